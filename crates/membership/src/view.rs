@@ -1,0 +1,153 @@
+//! A view: the members, and where every slab, parity, vCPU and device is.
+//!
+//! A view never changes. Every view but the first starts from a commit, with no copies and an empty
+//! directory. A slab changes its home in one way only: the new home inherits a parity that covers it.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{Epoch, NodeId, PageNumber, SlabId, StripeId, VcpuId, ViewId};
+
+/// The size of the guest, which is the same in every view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shape {
+    /// How many vCPUs the guest has.
+    pub vcpus: u16,
+    /// How much RAM the guest has. The last slab may be short.
+    pub ram_pages: u32,
+    /// The size of a slab, a power of two.
+    pub slab_pages: u32,
+    /// Whether the guest runs in epochs, with parity. If not, the first view is the only one.
+    pub protect: bool,
+}
+
+/// A node that belongs to a view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    /// Its identity.
+    pub id: NodeId,
+    /// Where it listens, for lanes and for clients.
+    pub address: SocketAddr,
+    /// Its process id on its own server.
+    pub pid: u32,
+    /// How many pages of RAM it may hold for the guest: frames, parity, copies and undo.
+    pub budget_pages: u32,
+}
+
+/// Slabs with different homes, whose XOR is kept by one more node.
+///
+/// A stripe of one slab is a mirror. A slab can be in several stripes, while it is being moved.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stripe {
+    /// Its identity.
+    pub id: StripeId,
+    /// The slabs that it covers.
+    pub slabs: Vec<SlabId>,
+    /// The node that keeps the parity.
+    pub holder: NodeId,
+    /// Whether the parity is complete when the view starts. If not, it starts empty and the homes seed it.
+    pub seeded: bool,
+}
+
+/// How a slab comes to a new home: out of a parity that the new home held in the view before.
+///
+/// The stripe's other slabs, which keep their homes, are XORed out of it. A mirror has none.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Inheritance {
+    /// The slab that changes its home.
+    pub slab: SlabId,
+    /// A seeded stripe of the view before, which is not in this one. Its holder is the slab's new home.
+    pub from: Stripe,
+}
+
+/// A node that keeps the guest's disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Replica {
+    /// The node.
+    pub node: NodeId,
+    /// Whether it is complete when the view starts. If not, the node with the devices fills it afresh.
+    pub seeded: bool,
+}
+
+/// The commit that a view starts from, and who has its checkpoints.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Resume {
+    /// The last committed epoch.
+    pub epoch: Epoch,
+    /// For each vCPU, a member that has it as of that commit: the node that ran it, or that node's second.
+    pub vcpu_sources: Vec<NodeId>,
+    /// The same for the devices.
+    pub devices_source: NodeId,
+}
+
+/// The members, and what each of them holds.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct View {
+    /// Its number.
+    pub id: ViewId,
+    /// The size of the guest.
+    pub shape: Shape,
+    /// The members, oldest first.
+    pub members: Vec<Member>,
+    /// The home of each slab.
+    pub homes: Vec<NodeId>,
+    /// Every parity that the members keep up to date.
+    pub stripes: Vec<Stripe>,
+    /// One for each slab whose home differs from the view before.
+    pub inheritances: Vec<Inheritance>,
+    /// The node that runs each vCPU.
+    pub hosts: Vec<NodeId>,
+    /// The node that runs the devices. It always has a seeded replica.
+    pub devices: NodeId,
+    /// The nodes that keep the disks.
+    pub replicas: Vec<Replica>,
+    /// For each member, the second node that keeps its checkpoints. Empty without protection.
+    pub seconds: BTreeMap<NodeId, NodeId>,
+    /// Where the view starts from. The first view starts from power-on.
+    pub resume: Option<Resume>,
+}
+
+impl Shape {
+    /// How many slabs RAM is cut into.
+    pub fn slabs(&self) -> u32 {
+        self.ram_pages.div_ceil(self.slab_pages)
+    }
+
+    /// The slab that a page is in, and the page's offset in it.
+    pub fn locate(&self, page: PageNumber) -> (SlabId, u32) {
+        (SlabId(page.0 >> self.slab_pages.trailing_zeros()), page.0 & (self.slab_pages - 1))
+    }
+
+    /// The page at an offset in a slab.
+    pub fn page(&self, slab: SlabId, offset: u32) -> PageNumber {
+        PageNumber(slab.0 * self.slab_pages + offset)
+    }
+}
+
+impl View {
+    /// The node that keeps a page's frame and its directory entry.
+    pub fn home_of(&self, page: PageNumber) -> NodeId {
+        self.homes[self.shape.locate(page).0.index()]
+    }
+
+    /// The node that runs a vCPU.
+    pub fn host_of(&self, vcpu: VcpuId) -> NodeId {
+        self.hosts[vcpu.index()]
+    }
+
+    /// The vCPUs that a node runs.
+    pub fn vcpus_on(&self, node: NodeId) -> impl Iterator<Item = VcpuId> {
+        (0..self.shape.vcpus).map(VcpuId).filter(move |&vcpu| self.host_of(vcpu) == node)
+    }
+
+    /// The member with an identity.
+    pub fn member(&self, node: NodeId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id == node)
+    }
+
+    /// Every member but one.
+    pub fn peers_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        self.members.iter().map(|member| member.id).filter(move |&id| id != node)
+    }
+}

@@ -1,0 +1,120 @@
+//! A type for each kind of number that more than one crate speaks of.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The size of a guest page, which is the unit of coherence.
+pub const PAGE_BYTES: usize = 4096;
+/// The guest-physical address at which RAM starts.
+pub const RAM_BASE: u64 = 0x8000_0000;
+/// The most RAM that a guest can have.
+pub const MAX_RAM_BYTES: u64 = 8 << 40;
+/// The most vCPUs that a guest can have.
+pub const MAX_VCPUS: usize = 4096;
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(pub $inner);
+
+        impl $name {
+            /// The number after this one.
+            #[must_use]
+            pub const fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+
+            /// This number as a position in a table.
+            pub const fn index(self) -> usize {
+                self.0 as usize
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+number! {
+    /// A page of guest RAM, counted from [`RAM_BASE`].
+    PageNumber(u32)
+}
+number! {
+    /// A virtual CPU. The guest sees this number as the hart id.
+    VcpuId(u16)
+}
+number! {
+    /// One life of a node process. It is drawn at random when the process starts, and is never zero.
+    NodeId(u32)
+}
+number! {
+    /// A run of pages that share a home.
+    SlabId(u32)
+}
+number! {
+    /// A group of slabs that share a parity. An id is never used for a second group.
+    StripeId(u32)
+}
+number! {
+    /// A view. The first is 1.
+    ViewId(u32)
+}
+number! {
+    /// A stretch of the guest's work that commits, or is undone, as a whole. The first is 1.
+    Epoch(u64)
+}
+number! {
+    /// The guest's clock, in ticks since it was switched on.
+    GuestTime(u64)
+}
+
+impl PageNumber {
+    /// The page that holds a guest-physical address, unless no guest could have RAM there.
+    pub fn containing(address: u64) -> Option<Self> {
+        let offset = address.checked_sub(RAM_BASE).filter(|&offset| offset < MAX_RAM_BYTES)?;
+        Some(Self((offset / PAGE_BYTES as u64) as u32))
+    }
+
+    /// The guest-physical address of the page's first byte.
+    pub const fn address(self) -> u64 {
+        RAM_BASE + self.0 as u64 * PAGE_BYTES as u64
+    }
+}
+
+impl GuestTime {
+    /// The timebase frequency.
+    pub const TICKS_PER_SECOND: u64 = 10_000_000;
+    /// The length of a tick.
+    pub const NANOS_PER_TICK: u64 = 1_000_000_000 / Self::TICKS_PER_SECOND;
+}
+
+/// What may be done with a page. Writing includes reading, and `None < Some(Read) < Some(Write)`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Access {
+    /// Loads, fetches and page walks.
+    Read,
+    /// Stores and atomics too.
+    Write,
+}
+
+/// One of the three ordered streams between two nodes, which never queue behind each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Interrupts, fences, device registers and membership.
+    Urgent,
+    /// Coherence.
+    Pages,
+    /// Checkpoints, parity and disks.
+    Bulk,
+}
+
+impl Lane {
+    /// Every lane, the most urgent first.
+    pub const ALL: [Self; 3] = [Self::Urgent, Self::Pages, Self::Bulk];
+}
