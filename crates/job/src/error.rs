@@ -1,0 +1,50 @@
+//! What can go wrong with a job. Each message is one line that names what to fix.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Why a job cannot start or go on.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum JobError {
+    #[error("cannot read --in {}", path.display())]
+    Input { path: PathBuf, source: io::Error },
+    #[error("--in {} is not a file, folder or link: pass a pipe as standard input", .0.display())]
+    InputKind(PathBuf),
+    #[error("--in {} needs a name of its own under /job: rename it", .0.display())]
+    InputName(PathBuf),
+    #[error("--in {} changed while it was being sent: run the job again", .0.display())]
+    InputChanged(PathBuf),
+    #[error("the command is empty, or has an argument that Linux cannot take")]
+    Command,
+    #[error("cannot write {}: choose a writable --out", path.display())]
+    Output { path: PathBuf, source: io::Error },
+    #[error("cannot keep the job's state in {}", path.display())]
+    State { path: PathBuf, source: io::Error },
+    #[error("another client is attached to this job: detach it first")]
+    Busy,
+    #[error("cannot pass on the job's output")]
+    Sink(#[source] io::Error),
+    #[error("the job's output skips from byte {received} to byte {offset}")]
+    Gap { received: u64, offset: u64 },
+    #[error("the image's runner speaks version {0} of the job protocol: build the image again")]
+    Version(u32),
+    #[error("the guest broke the job protocol: {0}")]
+    Protocol(&'static str),
+    #[error("the guest could not run the job: {0}")]
+    Runner(String),
+}
+
+impl JobError {
+    pub(crate) fn input(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |source| Self::Input { path: path.to_owned(), source }
+    }
+
+    pub(crate) fn output(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |source| Self::Output { path: path.to_owned(), source }
+    }
+
+    pub(crate) fn state(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |source| Self::State { path: path.to_owned(), source }
+    }
+}

@@ -1,0 +1,282 @@
+//! One job, from the host's side.
+//!
+//! Output has its effect, then the progress is saved, and only then may the guest forget it. So a kill at any
+//! moment loses none. It can repeat the one piece of standard output or error that was being written.
+//!
+//! Every method takes `&self`, and each stream has a lock of its own, so a slow reader of standard output holds
+//! up nothing else.
+
+use std::fs;
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::progress::{Progress, ProgressFile};
+use crate::record::{self, Kind, Record};
+use crate::request::{SavedRequest, Script};
+use crate::results::Results;
+use crate::stdin::{self, Spool};
+use crate::{JobError, Phase, Request, Stream};
+
+const REQUEST_FILE: &str = "request";
+const PROGRESS_FILE: &str = "progress";
+const STDIN_FILE: &str = "stdin";
+
+/// A job, and the only client of it.
+pub struct Job {
+    script: Script,
+    results: Option<Results>,
+    spool: Spool,
+    /// For each stream, output that has arrived but is not settled: the start of a record. Held while that
+    /// stream's output is handled, and taken before `state`.
+    unsettled: [Mutex<Vec<u8>>; 3],
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+struct State {
+    progress: Progress,
+    file: ProgressFile,
+    received: [u64; 3],
+    stdin_acknowledged: u64,
+    changes: u64,
+}
+
+impl Job {
+    /// Starts a job whose state is kept in `folder`, in place of any that was there. The inputs and the `--out`
+    /// folder are checked now, so call this before the guest boots.
+    pub fn create(folder: &Path, request: &Request) -> Result<Self, JobError> {
+        let request = SavedRequest::new(request)?;
+        fs::create_dir_all(folder).map_err(JobError::state(folder))?;
+        let file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
+        file.save(&Progress::default())?;
+        let bytes = postcard::to_stdvec(&request).expect("plain data can be serialized");
+        fs::write(folder.join(REQUEST_FILE), bytes).map_err(JobError::state(folder))?;
+        Self::open(folder, request, file, Progress::default())
+    }
+
+    /// Takes over the job that an earlier client left in `folder`.
+    pub fn resume(folder: &Path) -> Result<Self, JobError> {
+        let mut file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
+        let progress = file.load()?;
+        let request = fs::read(folder.join(REQUEST_FILE))
+            .and_then(|bytes| postcard::from_bytes(&bytes).map_err(io::Error::other))
+            .map_err(JobError::state(folder))?;
+        Self::open(folder, request, file, progress)
+    }
+
+    /// Whether `folder` holds a job.
+    pub fn exists(folder: &Path) -> bool {
+        folder.join(REQUEST_FILE).exists()
+    }
+
+    fn open(
+        folder: &Path,
+        request: SavedRequest,
+        file: ProgressFile,
+        progress: Progress,
+    ) -> Result<Self, JobError> {
+        let state = State { progress, file, received: progress.settled, stdin_acknowledged: 0, changes: 0 };
+        Ok(Self {
+            script: request.script,
+            results: request.out.map(|out| Results::open(Path::new(&out))).transpose()?,
+            spool: Spool::open(&folder.join(STDIN_FILE))?,
+            unsettled: Default::default(),
+            state: Mutex::new(state),
+            changed: Condvar::new(),
+        })
+    }
+
+    /// The stage that the job is at.
+    pub fn phase(&self) -> Phase {
+        self.progress().phase()
+    }
+
+    /// How many bytes of the job stream's input come before the command starts, for a progress bar.
+    pub fn request_bytes(&self) -> u64 {
+        self.script.len()
+    }
+
+    /// Waits until the count of changes is not `seen`, and returns it. New input and a new phase are changes.
+    pub fn wait_for_change(&self, seen: u64, timeout: Duration) -> u64 {
+        let mut state = self.state.lock();
+        self.changed.wait_while_for(&mut state, |state| state.changes == seen, timeout);
+        state.changes
+    }
+
+    /// Copies a stream's input from `offset` on into `buffer`, and says how much there was. Zero means none yet.
+    /// The offset must not be one that has been acknowledged.
+    pub fn input(&self, stream: Stream, offset: u64, buffer: &mut [u8]) -> Result<usize, JobError> {
+        let progress = self.progress();
+        match stream {
+            _ if progress.announced == Phase::Booting => Ok(0),
+            Stream::Job if offset < self.script.len() => self.script.read(offset, buffer),
+            Stream::Job => {
+                let epilogue = epilogue(&progress);
+                let mut rest = epilogue.get((offset - self.script.len()) as usize..).unwrap_or_default();
+                Ok(rest.read(buffer).expect("a slice can be read"))
+            }
+            Stream::Stdio => {
+                let count = progress.stdin_bytes.saturating_sub(offset).min(buffer.len() as u64) as usize;
+                self.spool.read(offset, &mut buffer[..count]).map(|()| count)
+            }
+            Stream::Stderr => Ok(0),
+        }
+    }
+
+    /// Says that a stream's input before `offset` will never be asked for again.
+    pub fn acknowledge_input(&self, stream: Stream, offset: u64) {
+        let mut state = self.state.lock();
+        let offset = offset.min(state.progress.stdin_bytes);
+        if stream == Stream::Stdio && offset > state.stdin_acknowledged {
+            state.stdin_acknowledged = offset;
+            self.spool.forget_before(offset);
+            self.changed.notify_all();
+        }
+    }
+
+    /// Makes `source` the rest of the command's standard input, calling `on_input` whenever there is more to
+    /// send. It blocks until the source or the job ends, so give it a thread. A source that fails has ended.
+    pub fn forward_stdin(&self, mut source: impl Read, on_input: impl Fn()) -> Result<(), JobError> {
+        let mut buffer = vec![0; 64 << 10];
+        while self.wait_for_stdin_room() {
+            match source.read(&mut buffer) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+                Ok(0) | Err(_) => self.update(|progress| progress.stdin_closed = true)?,
+                Ok(count) => self.append_stdin(&buffer[..count])?,
+            }
+            on_input();
+        }
+        Ok(())
+    }
+
+    fn wait_for_stdin_room(&self) -> bool {
+        let mut state = self.state.lock();
+        self.changed.wait_while(&mut state, |State { progress, stdin_acknowledged, .. }| {
+            !progress.stdin_closed && progress.stdin_bytes - *stdin_acknowledged >= stdin::WINDOW_BYTES
+        });
+        !state.progress.stdin_closed
+    }
+
+    fn append_stdin(&self, bytes: &[u8]) -> Result<(), JobError> {
+        self.spool.write(self.progress().stdin_bytes, bytes)?;
+        self.update(|progress| {
+            if !progress.stdin_closed {
+                progress.stdin_bytes += bytes.len() as u64;
+            }
+        })
+    }
+
+    /// The offset of the next byte of output that is wanted.
+    pub fn received(&self, stream: Stream) -> u64 {
+        self.state.lock().received[stream.index()]
+    }
+
+    /// The offset before which the guest may forget its output. It trails [`Job::received`] by less than
+    /// [`record::MAX_RECORD_BYTES`].
+    pub fn settled(&self, stream: Stream) -> u64 {
+        self.progress().settled[stream.index()]
+    }
+
+    /// Takes a stream's output from `offset` on, skipping what it has had. Standard output and error are
+    /// written to `sink` and flushed. The job stream does not use `sink`. Every error ends the job.
+    pub fn handle_output(
+        &self,
+        stream: Stream,
+        offset: u64,
+        bytes: &[u8],
+        sink: &mut dyn Write,
+    ) -> Result<(), JobError> {
+        let mut unsettled = self.unsettled[stream.index()].lock();
+        let received = self.received(stream);
+        let repeated = received.checked_sub(offset).ok_or(JobError::Gap { received, offset })?;
+        let Some(fresh @ [_, ..]) = bytes.get(repeated as usize..) else { return Ok(()) };
+        self.state.lock().received[stream.index()] += fresh.len() as u64;
+        if stream == Stream::Job {
+            unsettled.extend_from_slice(fresh);
+            return self.handle_records(&mut unsettled);
+        }
+        sink.write_all(fresh).and_then(|()| sink.flush()).map_err(JobError::Sink)?;
+        self.update(|progress| progress.settled[stream.index()] += fresh.len() as u64)
+    }
+
+    fn handle_records(&self, unsettled: &mut Vec<u8>) -> Result<(), JobError> {
+        let mut used = 0;
+        while let Some(record) = Record::decode(&unsettled[used..])? {
+            self.handle_record(&record)?;
+            used += record.encoded_bytes();
+        }
+        unsettled.drain(..used);
+        Ok(())
+    }
+
+    fn handle_record(&self, record: &Record) -> Result<(), JobError> {
+        let Progress { mut announced, mut ends, .. } = self.progress();
+        match (announced, record.kind, &self.results) {
+            (_, Kind::Failure, _) => return Err(JobError::Runner(printable(record.data))),
+            (Phase::Booting, Kind::Ready, _) if record.mode == record::VERSION => announced = Phase::Loading,
+            (Phase::Booting, Kind::Ready, _) => return Err(JobError::Version(record.mode)),
+            (Phase::Loading, Kind::Start, _) => announced = Phase::Running,
+            (
+                Phase::Running,
+                Kind::Folder | Kind::File | Kind::Link | Kind::Data | Kind::Close,
+                Some(results),
+            ) => {
+                results.apply(record)?;
+            }
+            (Phase::Running, Kind::End, _) => {
+                let stream = u8::try_from(record.mode).ok().and_then(Stream::from_port);
+                ends[stream.ok_or(JobError::Protocol("the end of an unknown stream"))?.index()] =
+                    record.number;
+            }
+            (Phase::Running, Kind::Exit, _) => {
+                announced = Phase::Exited(record.mode.try_into().unwrap_or(255))
+            }
+            _ => return Err(JobError::Protocol("a record out of turn")),
+        }
+        self.update(|progress| {
+            (progress.announced, progress.ends) = (announced, ends);
+            progress.stdin_closed |= record.kind == Kind::Exit;
+            progress.settled[Stream::Job.index()] += record.encoded_bytes() as u64;
+        })
+    }
+
+    fn progress(&self) -> Progress {
+        self.state.lock().progress
+    }
+
+    /// Nobody sees a change until it is saved.
+    fn update(&self, change: impl FnOnce(&mut Progress)) -> Result<(), JobError> {
+        let mut state = self.state.lock();
+        let mut progress = state.progress;
+        change(&mut progress);
+        state.file.save(&progress)?;
+        state.progress = progress;
+        state.changes += 1;
+        self.changed.notify_all();
+        Ok(())
+    }
+}
+
+/// The job stream's input after the script. An exit closes standard input, so the order is always the same.
+fn epilogue(progress: &Progress) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    if progress.stdin_closed {
+        let mode = Stream::Stdio.port().into();
+        bytes.extend(Record { mode, number: progress.stdin_bytes, ..Record::new(Kind::End) }.encode());
+    }
+    if let Phase::Exited(_) = progress.phase() {
+        bytes.extend(Record::new(Kind::Exit).encode());
+    }
+    bytes
+}
+
+/// The guest's words, made safe for one line of a terminal.
+fn printable(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(bytes).replace(char::is_control, " ")
+}

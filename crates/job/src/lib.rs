@@ -1,0 +1,32 @@
+//! The host's end of a job: its command, files, standard streams and exit status.
+//!
+//! The other end is `guest/linux/runner`. They talk over three [`Stream`]s, and this crate does not know how
+//! the bytes travel. Whoever carries them does four things for each stream:
+//!
+//! - sends [`Job::input`] from whatever offset the guest has got to, again after a rollback;
+//! - calls [`Job::acknowledge_input`] when input can no longer be rolled back;
+//! - passes output to [`Job::handle_output`], starting at or before [`Job::received`];
+//! - lets the guest forget output only up to [`Job::settled`].
+//!
+//! All that a job knows is in its folder, so the process that holds it may be killed at any moment, and
+//! another can [`Job::resume`].
+
+mod error;
+mod job;
+mod progress;
+pub mod record;
+mod request;
+mod results;
+mod stdin;
+mod stream;
+
+pub use error::JobError;
+pub use job::Job;
+pub use progress::Phase;
+pub use request::Request;
+pub use stream::Stream;
+
+/// The kernel command line that boots an image to a shell on the console.
+pub const SHELL_COMMAND_LINE: &str = "console=ttyS0 root=/dev/vda rw panic=-1";
+/// The kernel command line that boots an image to run a job.
+pub const JOB_COMMAND_LINE: &str = "console=ttyS0 root=/dev/vda rw panic=-1 spanvm.job";

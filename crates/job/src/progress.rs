@@ -1,0 +1,81 @@
+//! How far a job has got, kept where the next client finds it.
+//!
+//! The file is rewritten in place by one write of less than a page, which a kill cannot tear. It is not
+//! synced: it has to outlive a process, not the machine that the user sits at.
+
+use std::fs::{File, TryLockError};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{JobError, Stream};
+
+/// The stage that a job is at.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// The runner has not spoken yet.
+    #[default]
+    Booting,
+    /// The inputs are on their way.
+    Loading,
+    /// The command has started.
+    Running,
+    /// The job is over: its output has been passed on, and its results and the guest's data disk are synced.
+    /// The status is the command's, or 128 plus the signal that killed it.
+    Exited(u8),
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// What the job stream has said. Standard output and error may lag behind it.
+    pub(crate) announced: Phase,
+    /// For each stream, how much output has had its effect.
+    pub(crate) settled: [u64; 3],
+    /// For each stream, where the guest has said that its output ends.
+    pub(crate) ends: [u64; 3],
+    pub(crate) stdin_bytes: u64,
+    pub(crate) stdin_closed: bool,
+}
+
+impl Progress {
+    pub(crate) fn phase(&self) -> Phase {
+        let lags = |stream: Stream| self.settled[stream.index()] < self.ends[stream.index()];
+        match self.announced {
+            Phase::Exited(_) if Stream::ALL.into_iter().any(lags) => Phase::Running,
+            phase => phase,
+        }
+    }
+}
+
+/// The file that holds a job's progress. Its lock makes the holder the job's only client.
+pub(crate) struct ProgressFile {
+    path: PathBuf,
+    file: File,
+}
+
+impl ProgressFile {
+    pub(crate) fn lock(path: &Path) -> Result<Self, JobError> {
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
+        let file = file.map_err(JobError::state(path))?;
+        match file.try_lock() {
+            Ok(()) => Ok(Self { path: path.to_owned(), file }),
+            Err(TryLockError::WouldBlock) => Err(JobError::Busy),
+            Err(TryLockError::Error(error)) => Err(JobError::state(path)(error)),
+        }
+    }
+
+    pub(crate) fn load(&mut self) -> Result<Progress, JobError> {
+        let mut bytes = Vec::new();
+        self.file
+            .read_to_end(&mut bytes)
+            .and_then(|_| postcard::from_bytes(&bytes).map_err(io::Error::other))
+            .map_err(JobError::state(&self.path))
+    }
+
+    pub(crate) fn save(&self, progress: &Progress) -> Result<(), JobError> {
+        let bytes = postcard::to_stdvec(progress).expect("plain data can be serialized");
+        self.file.write_all_at(&bytes, 0).map_err(JobError::state(&self.path))
+    }
+}

@@ -1,0 +1,119 @@
+//! The records of the job stream. `guest/linux/runner/record.h` is the guest's copy of this file.
+//!
+//! Every record has one shape: a little-endian header of kind (4 bytes), mode (4), number (8), and the lengths
+//! of a name (4) and of data (4), followed by the name and the data.
+//!
+//! A record from the guest means the same without those before it, and does no harm if it is repeated. So a
+//! new client needs to know only where the last whole record ended.
+
+use crate::JobError;
+
+/// The version that the runner must state in [`Kind::Ready`].
+pub const VERSION: u32 = 1;
+/// The longest name in a record.
+pub const MAX_NAME_BYTES: usize = 4096;
+/// The most data in a record from the guest.
+pub const MAX_DATA_BYTES: usize = 16 << 10;
+/// The longest record from the guest. Whoever carries output must let this much stay unsettled.
+pub const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_NAME_BYTES + MAX_DATA_BYTES;
+
+const HEADER_BYTES: usize = 24;
+
+/// What a record says. Names are relative to `/job` on the way in, and to `/job/out` on the way out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Out: the ports are open. `mode` is the version. Linux drops what a closed port is sent, so input waits.
+    Ready = 1,
+    /// In: `data` is the command's next argument.
+    Argument,
+    /// Both: make the folder `name`. In: with `mode`.
+    Folder,
+    /// Both: make the file `name` anew. In: with `mode`, and its `number` bytes follow the record.
+    File,
+    /// Both: make `name` a symbolic link to `data`.
+    Link,
+    /// In: run the command, and send `/job/out` afterwards if `number` is 1. Out: the command has started.
+    Start,
+    /// Both: the stream on port `mode` ends at offset `number`.
+    End,
+    /// Out: `data` belongs at offset `number` of the file `name`.
+    Data,
+    /// Out: the file or folder `name` is complete, and has `mode`.
+    Close,
+    /// Out: the command's status is `mode`, and its results have been sent and its disk synced.
+    /// In: all of that has arrived, so power off.
+    Exit,
+    /// Out: the runner gave up, and `data` says why.
+    Failure,
+}
+
+impl Kind {
+    /// Every kind.
+    pub const ALL: [Self; 11] = [
+        Self::Ready,
+        Self::Argument,
+        Self::Folder,
+        Self::File,
+        Self::Link,
+        Self::Start,
+        Self::End,
+        Self::Data,
+        Self::Close,
+        Self::Exit,
+        Self::Failure,
+    ];
+}
+
+/// One record. Its [`Kind`] says what the other fields mean.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct Record<'a> {
+    pub kind: Kind,
+    pub mode: u32,
+    pub number: u64,
+    pub name: &'a [u8],
+    pub data: &'a [u8],
+}
+
+impl<'a> Record<'a> {
+    /// A record with nothing in it but its kind.
+    pub const fn new(kind: Kind) -> Self {
+        Self { kind, mode: 0, number: 0, name: &[], data: &[] }
+    }
+
+    /// The record's length on the stream.
+    pub const fn encoded_bytes(&self) -> usize {
+        HEADER_BYTES + self.name.len() + self.data.len()
+    }
+
+    /// The record as it travels.
+    pub fn encode(&self) -> Vec<u8> {
+        [
+            &(self.kind as u32).to_le_bytes()[..],
+            &self.mode.to_le_bytes(),
+            &self.number.to_le_bytes(),
+            &(self.name.len() as u32).to_le_bytes(),
+            &(self.data.len() as u32).to_le_bytes(),
+            self.name,
+            self.data,
+        ]
+        .concat()
+    }
+
+    /// The record from the guest at the start of `bytes`, or `None` if it has not all arrived.
+    pub fn decode(bytes: &'a [u8]) -> Result<Option<Self>, JobError> {
+        let Some((header, body)) = bytes.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
+        let word = |index: usize| u32::from_le_bytes(header.as_chunks().0[index]);
+        let kind = Kind::ALL.into_iter().find(|&kind| kind as u32 == word(0));
+        let kind = kind.ok_or(JobError::Protocol("a record of an unknown kind"))?;
+        let (name_bytes, data_bytes) = (word(4) as usize, word(5) as usize);
+        if name_bytes > MAX_NAME_BYTES || data_bytes > MAX_DATA_BYTES {
+            return Err(JobError::Protocol("a record that is too long"));
+        }
+        let number = u64::from(word(2)) | u64::from(word(3)) << 32;
+        Ok(body.get(..name_bytes + data_bytes).map(|body| {
+            let (name, data) = body.split_at(name_bytes);
+            Self { kind, mode: word(1), number, name, data }
+        }))
+    }
+}

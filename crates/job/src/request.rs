@@ -1,0 +1,182 @@
+//! What the guest is asked to do, as bytes that can be made again from any offset.
+//!
+//! The inputs may be far larger than memory, so a [`Script`] holds only their records and where their contents
+//! go. The same offset always yields the same byte: a file that changes on the way is an error.
+
+use std::collections::HashSet;
+use std::ffi::OsString;
+use std::fs::{self, File, Metadata};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{self, Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::JobError;
+use crate::record::{Kind, Record};
+
+/// Linux's `MAX_ARG_STRLEN`, which counts the final zero.
+const MAX_ARGUMENT_BYTES: usize = 128 << 10;
+
+/// A job as the user gives it.
+#[derive(Clone, Debug, Default)]
+pub struct Request {
+    /// The program and its arguments.
+    pub command: Vec<OsString>,
+    /// Files and trees to put in `/job`. A link is followed if it is named here, and kept if it is inside a tree.
+    pub inputs: Vec<PathBuf>,
+    /// The folder that takes what is left in `/job/out`.
+    pub out: Option<PathBuf>,
+}
+
+/// The job stream's input, up to and including the record that starts the command.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Script {
+    /// Each piece with the offset at which it ends. None is empty.
+    pieces: Vec<(u64, Piece)>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Piece {
+    Record(Vec<u8>),
+    Contents { path: OsString, version: FileVersion },
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct FileVersion {
+    bytes: u64,
+    modified: (i64, i64),
+}
+
+impl From<&Metadata> for FileVersion {
+    fn from(metadata: &Metadata) -> Self {
+        Self { bytes: metadata.len(), modified: (metadata.mtime(), metadata.mtime_nsec()) }
+    }
+}
+
+impl Script {
+    pub(crate) fn new(request: &Request) -> Result<Self, JobError> {
+        let mut script = Self::default();
+        script.add_command(&request.command)?;
+        let mut names = HashSet::new();
+        for given in &request.inputs {
+            let path = fs::canonicalize(given).map_err(JobError::input(given))?;
+            let name = given.file_name().or(path.file_name()).filter(|&name| names.insert(name.to_owned()));
+            let name = name.ok_or_else(|| JobError::InputName(given.clone()))?;
+            script.add_tree(&path, Path::new(name))?;
+        }
+        script.add_record(Record { number: request.out.is_some().into(), ..Record::new(Kind::Start) });
+        Ok(script)
+    }
+
+    pub(crate) fn len(&self) -> u64 {
+        self.pieces.last().map_or(0, |&(end, _)| end)
+    }
+
+    /// Fills as much of `buffer` as there is from `offset` on, and says how much that was.
+    pub(crate) fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<usize, JobError> {
+        let mut filled = 0;
+        for (end, piece) in &self.pieces[self.pieces.partition_point(|&(end, _)| end <= offset)..] {
+            let left = end - (offset + filled as u64);
+            let count = left.min((buffer.len() - filled) as u64) as usize;
+            piece.read(piece.len() - left, &mut buffer[filled..filled + count])?;
+            filled += count;
+            if filled == buffer.len() {
+                break;
+            }
+        }
+        Ok(filled)
+    }
+
+    fn add_command(&mut self, command: &[OsString]) -> Result<(), JobError> {
+        let fits = |word: &OsString| word.len() < MAX_ARGUMENT_BYTES && !word.as_bytes().contains(&0);
+        if command.is_empty() || !command.iter().all(fits) {
+            return Err(JobError::Command);
+        }
+        for word in command {
+            self.add_record(Record { data: word.as_bytes(), ..Record::new(Kind::Argument) });
+        }
+        Ok(())
+    }
+
+    fn add_tree(&mut self, path: &Path, name: &Path) -> Result<(), JobError> {
+        let unreadable = JobError::input(path);
+        let metadata = fs::symlink_metadata(path).map_err(&unreadable)?;
+        let mode = metadata.mode() & 0o7777;
+        let entry = |kind| Record { mode, name: name.as_os_str().as_bytes(), ..Record::new(kind) };
+        if metadata.is_file() {
+            File::open(path).map_err(&unreadable)?;
+            self.add_record(Record { number: metadata.len(), ..entry(Kind::File) });
+            self.add(Piece::Contents { path: path.into(), version: FileVersion::from(&metadata) });
+        } else if metadata.is_symlink() {
+            let target = fs::read_link(path).map_err(&unreadable)?;
+            self.add_record(Record { data: target.as_os_str().as_bytes(), ..entry(Kind::Link) });
+        } else if metadata.is_dir() {
+            self.add_record(entry(Kind::Folder));
+            for child in fs::read_dir(path).map_err(&unreadable)? {
+                let child = child.map_err(&unreadable)?;
+                self.add_tree(&child.path(), &name.join(child.file_name()))?;
+            }
+        } else {
+            return Err(JobError::InputKind(path.to_owned()));
+        }
+        Ok(())
+    }
+
+    fn add_record(&mut self, record: Record) {
+        self.add(Piece::Record(record.encode()));
+    }
+
+    fn add(&mut self, piece: Piece) {
+        if piece.len() > 0 {
+            self.pieces.push((self.len() + piece.len(), piece));
+        }
+    }
+}
+
+impl Piece {
+    fn len(&self) -> u64 {
+        match self {
+            Self::Record(bytes) => bytes.len() as u64,
+            Self::Contents { version, .. } => version.bytes,
+        }
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), JobError> {
+        match self {
+            Self::Record(bytes) => buffer.copy_from_slice(&bytes[offset as usize..][..buffer.len()]),
+            Self::Contents { path, version } => read_unchanged(Path::new(path), version, offset, buffer)?,
+        }
+        Ok(())
+    }
+}
+
+fn read_unchanged(
+    path: &Path,
+    version: &FileVersion,
+    offset: u64,
+    buffer: &mut [u8],
+) -> Result<(), JobError> {
+    let unreadable = JobError::input(path);
+    let file = File::open(path).map_err(&unreadable)?;
+    let outcome = file.read_exact_at(buffer, offset);
+    // Looked at after the read, so that a change during it is seen too.
+    if FileVersion::from(&file.metadata().map_err(&unreadable)?) != *version {
+        return Err(JobError::InputChanged(path.to_owned()));
+    }
+    outcome.map_err(unreadable)
+}
+
+/// A request as it is kept in the job's folder. Its paths hold wherever the next client is started.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedRequest {
+    pub(crate) script: Script,
+    pub(crate) out: Option<OsString>,
+}
+
+impl SavedRequest {
+    pub(crate) fn new(request: &Request) -> Result<Self, JobError> {
+        let out = request.out.as_deref().map(|out| path::absolute(out).map_err(JobError::output(out)));
+        Ok(Self { script: Script::new(request)?, out: out.transpose()?.map(OsString::from) })
+    }
+}

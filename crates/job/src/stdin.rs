@@ -1,0 +1,40 @@
+//! Standard input that the guest may still ask for.
+//!
+//! A pipe cannot be read twice, so what is taken from it goes to a file at its offset in the stream, and
+//! outlives both a rollback and the client. The part that has been acknowledged becomes a hole.
+
+use std::fs::File;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{FallocateFlags, fallocate};
+
+use crate::JobError;
+
+/// The most input that is read ahead of the guest's acknowledgment.
+pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
+
+pub(crate) struct Spool {
+    path: PathBuf,
+    file: File,
+}
+
+impl Spool {
+    pub(crate) fn open(path: &Path) -> Result<Self, JobError> {
+        let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path);
+        Ok(Self { path: path.to_owned(), file: file.map_err(JobError::state(path))? })
+    }
+
+    pub(crate) fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), JobError> {
+        self.file.write_all_at(bytes, offset).map_err(JobError::state(&self.path))
+    }
+
+    pub(crate) fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), JobError> {
+        self.file.read_exact_at(buffer, offset).map_err(JobError::state(&self.path))
+    }
+
+    pub(crate) fn forget_before(&self, offset: u64) {
+        // On a file system without holes the file just grows.
+        let _ = fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, offset);
+    }
+}
