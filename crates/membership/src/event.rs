@@ -1,0 +1,83 @@
+//! What membership and the rest of a node tell each other.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{Epoch, NodeId};
+
+use crate::view::{Member, View};
+
+/// What a member says of an epoch that it has staged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Staged {
+    /// Its part of the view's seeding and rebuilding is done.
+    pub whole: bool,
+    /// It was told to quiesce, and has done no work since this epoch's cut.
+    pub quiesced: bool,
+}
+
+/// Something that the node must act on. Every member sees commits and views in the same order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// The next epoch of the current view is committed, for good.
+    Committed(Epoch),
+    /// Undo to the last commit, and go on in this view. It ends a `Quiesce`, but not a `Freeze`.
+    /// The founders get none for the first view.
+    Enter(Arc<View>),
+    /// A planned view is coming: stop the guest's work, and stage an epoch as `quiesced`.
+    Quiesce,
+    /// Stop the vCPUs.
+    Freeze(FreezeReason),
+    /// Run again. It ends a `Freeze`, and cancels a `Quiesce`.
+    Thaw,
+    /// This node is no longer a member, and never will be again under this identity. No event follows.
+    Dropped(Departure),
+    /// Open lanes to a node. The founders get none for each other.
+    Connect(Member),
+    /// Close the lanes to a node, for good.
+    Disconnect(NodeId),
+}
+
+/// Why a node has stopped its vCPUs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FreezeReason {
+    /// These members are silent, to this node or to one that it hears.
+    Silent(Vec<NodeId>),
+    /// No member has answered this node lately, so it may have been dropped.
+    LeaseLost,
+}
+
+/// Why a node is no longer a member, or did not become one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Departure {
+    /// It fell silent, and the others went on without it. It may join again as a new member.
+    Evicted,
+    /// The operator took it out. It should stay out.
+    Drained,
+    /// It asked to join a guest that runs without protection, whose members cannot change.
+    Refused,
+}
+
+impl fmt::Display for FreezeReason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Silent(nodes) => {
+                let names: Vec<String> = nodes.iter().map(NodeId::to_string).collect();
+                let (subject, verb) = if nodes.len() == 1 { ("node", "is") } else { ("nodes", "are") };
+                write!(f, "{subject} {} {verb} silent to some or all of the others", names.join(", "))
+            }
+            Self::LeaseLost => f.write_str("no other node has answered this one lately"),
+        }
+    }
+}
+
+impl fmt::Display for Departure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Evicted => "it fell silent, and the others went on without it",
+            Self::Drained => "it was drained",
+            Self::Refused => "a guest without protection takes no new nodes",
+        })
+    }
+}

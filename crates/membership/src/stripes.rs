@@ -1,0 +1,133 @@
+//! Groups slabs into stripes, and finds a holder for each.
+//!
+//! No node has two parts of one stripe, whether slabs or the parity. While slabs move, that holds for the
+//! homes that they have and the homes that they are going to alike, so a stripe protects them throughout.
+//! Stripes are as wide as they may be, unless narrower ones leave every node half of its budget.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+
+use spanvm_units::{NodeId, SlabId, StripeId};
+
+use crate::placement::Load;
+use crate::view::{Member, Shape, Stripe};
+
+/// The most slabs in a stripe. Rebuilding a page reads this many.
+pub const MAX_STRIPE_WIDTH: usize = 9;
+
+/// Makes stripes for a layout.
+pub(crate) struct Striper<'a> {
+    shape: Shape,
+    /// The members that may hold parity. Every target is one of them.
+    members: &'a [Member],
+    homes: &'a [NodeId],
+    /// Where the slabs are going: the same as `homes` if nowhere.
+    targets: &'a [NodeId],
+}
+
+/// A member, while stripes are being made.
+struct Column {
+    member: Member,
+    load: Load,
+    /// The slabs that will be at home here and have no stripe yet.
+    uncovered: VecDeque<SlabId>,
+}
+
+impl<'a> Striper<'a> {
+    pub fn new(shape: Shape, members: &'a [Member], homes: &'a [NodeId], targets: &'a [NodeId]) -> Self {
+        Self { shape, members, homes, targets }
+    }
+
+    /// Makes unseeded stripes that cover each of `slabs` once. `kept` stripes count towards their holders' loads.
+    pub fn cover(
+        &self,
+        slabs: impl IntoIterator<Item = SlabId>,
+        kept: &[Stripe],
+        next_id: &mut StripeId,
+    ) -> Vec<Stripe> {
+        let mut columns = self.columns(slabs, kept);
+        let width = self.width(&columns);
+        let mut stripes = Vec::new();
+        while columns.iter().any(|column| !column.uncovered.is_empty()) {
+            let (slabs, taken) = self.take_slabs(&mut columns, width);
+            let holder = self.take_holder(&mut columns, &taken, slabs[0]);
+            stripes.push(Stripe { id: *next_id, slabs, holder, seeded: false });
+            *next_id = next_id.next();
+        }
+        stripes
+    }
+
+    fn columns(&self, slabs: impl IntoIterator<Item = SlabId>, kept: &[Stripe]) -> Vec<Column> {
+        let mut loads = Load::of_all(self.shape, self.targets, kept);
+        let mut uncovered = BTreeMap::<NodeId, VecDeque<SlabId>>::new();
+        for slab in slabs {
+            uncovered.entry(self.targets[slab.index()]).or_default().push_back(slab);
+        }
+        let column = |&member: &Member| Column {
+            member,
+            load: loads.remove(&member.id).unwrap_or_default(),
+            uncovered: uncovered.remove(&member.id).unwrap_or_default(),
+        };
+        self.members.iter().map(column).collect()
+    }
+
+    /// The narrowest width whose even share of the parity leaves ample room on every member.
+    fn width(&self, columns: &[Column]) -> usize {
+        let widest = MAX_STRIPE_WIDTH.min(columns.len() - 1);
+        let share_pages = u64::from(self.shape.ram_pages).div_ceil(columns.len() as u64);
+        let is_ample = |width: &usize| {
+            let parity_pages = share_pages.div_ceil(*width as u64) + u64::from(self.shape.slab_pages);
+            columns.iter().all(|column| {
+                let load = Load { parity_pages, ..column.load };
+                leaves_ample_room(self.shape, &column.member, load)
+            })
+        };
+        (1..widest).find(is_ample).unwrap_or(widest)
+    }
+
+    /// Takes a slab from each of the fullest columns, so that all run out together. Also returns their homes.
+    fn take_slabs(&self, columns: &mut [Column], width: usize) -> (Vec<SlabId>, Vec<NodeId>) {
+        let mut order: Vec<usize> = (0..columns.len()).collect();
+        order.sort_by_key(|&at| Reverse((columns[at].uncovered.len(), columns[at].load.pages())));
+        let (mut slabs, mut taken) = (Vec::new(), Vec::new());
+        for at in order {
+            let Some(&slab) = columns[at].uncovered.front().filter(|_| slabs.len() < width) else { break };
+            let homes = [self.homes[slab.index()], self.targets[slab.index()]];
+            let is_free = |node: &NodeId| !taken.contains(node);
+            let leaves_holder = self.members.iter().any(|m| is_free(&m.id) && !homes.contains(&m.id));
+            if homes.iter().all(is_free) && leaves_holder {
+                columns[at].uncovered.pop_front();
+                slabs.push(slab);
+                taken.extend(homes);
+            }
+        }
+        assert!(!slabs.is_empty(), "a slab's homes leave no node for its parity");
+        (slabs, taken)
+    }
+
+    /// Picks the least loaded member that has room. Ties are scattered, so that a node's heirs are many.
+    fn take_holder(&self, columns: &mut [Column], taken: &[NodeId], salt: SlabId) -> NodeId {
+        let needed_pages = i64::from(self.shape.slab_pages + self.shape.reserve_pages());
+        let free = columns.iter_mut().enumerate().filter(|(_, column)| !taken.contains(&column.member.id));
+        let (_, column) = free
+            .min_by_key(|(at, column)| {
+                let lacks_pages = (needed_pages - column.load.spare_on(&column.member)).max(0);
+                (lacks_pages, column.load.pages(), scatter(salt.0, *at as u32))
+            })
+            .expect("a holder was left free");
+        column.load.parity_pages += u64::from(self.shape.slab_pages);
+        column.member.id
+    }
+}
+
+/// Whether a member keeps half of its budget, and its reserve, for copies and undo.
+pub(crate) fn leaves_ample_room(shape: Shape, member: &Member, load: Load) -> bool {
+    load.spare_on(member) >= (member.budget_pages / 2).max(shape.reserve_pages()).into()
+}
+
+/// A fixed hash, so that every member makes the same stripes.
+fn scatter(a: u32, b: u32) -> u64 {
+    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+    let mixed = (u64::from(a) << 32 | u64::from(b)).wrapping_mul(GOLDEN_RATIO);
+    (mixed ^ mixed >> 32).wrapping_mul(GOLDEN_RATIO)
+}

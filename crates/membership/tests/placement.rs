@@ -1,0 +1,92 @@
+//! The first view: what fits, and how evenly it is spread.
+
+use std::collections::BTreeSet;
+
+use spanvm_membership::{DoesNotFit, MAX_STRIPE_WIDTH, Member, Shape, View, first_view};
+use spanvm_units::NodeId;
+
+const MIB: u32 = 256;
+const GIB: u32 = 1024 * MIB;
+
+fn place(
+    vcpus: u16,
+    ram_pages: u32,
+    nodes: u32,
+    budget_pages: u32,
+    protect: bool,
+) -> Result<View, DoesNotFit> {
+    let member =
+        |n| Member { id: NodeId(n), address: ([127, 0, 0, 1], n as u16).into(), pid: n, budget_pages };
+    first_view(Shape::new(vcpus, ram_pages, nodes as usize, protect), (1..=nodes).map(member).collect())
+}
+
+fn widest(view: &View) -> usize {
+    view.stripes.iter().map(|stripe| stripe.slabs.len()).max().unwrap()
+}
+
+#[test]
+fn ten_nodes_with_an_eighth_of_the_ram_each_hold_it_protected() {
+    for ram_pages in (1..=256).map(|n| n * 64 * MIB) {
+        let view = place(20, ram_pages, 10, ram_pages / 8 + 32 * MIB, true).unwrap();
+        let spare: Vec<u32> = view.members.iter().map(|member| view.spare_pages(member.id)).collect();
+        assert!(spare.iter().max().unwrap() - spare.iter().min().unwrap() <= 2 * view.shape.slab_pages);
+        assert!(widest(&view) <= MAX_STRIPE_WIDTH);
+    }
+}
+
+#[test]
+fn the_full_size_guest_fits_ten_servers_but_not_nine() {
+    assert_eq!(widest(&place(384, 1536 * GIB, 10, 184 * GIB, true).unwrap()), 9);
+    assert_eq!(
+        place(384, 1536 * GIB, 9, 184 * GIB, true).unwrap_err().to_string(),
+        "a guest with 1536 GiB of RAM does not fit on 9 nodes: a node needs 172 GiB of guest memory + 20 GiB of \
+         parity (stripes of 8+1) + 4 MiB for copies and undo = 192 GiB, but may hold only 184 GiB"
+    );
+    place(384, 1536 * GIB, 9, 184 * GIB, false).unwrap();
+}
+
+#[test]
+fn one_node_needs_only_the_guests_ram() {
+    let view = place(4, GIB, 1, GIB, true).unwrap();
+    assert!(!view.shape.protect && view.stripes.is_empty() && view.seconds.is_empty());
+    place(4, GIB, 1, GIB - 1, true).unwrap_err();
+}
+
+#[test]
+fn stripes_narrow_only_with_ample_room() {
+    let width = |budget_pages| widest(&place(8, GIB, 8, budget_pages, true).unwrap());
+    assert_eq!([width(GIB), width(400 * MIB), width(260 * MIB)], [1, 2, 7]);
+}
+
+#[test]
+fn a_nodes_slabs_have_many_heirs() {
+    for budget_pages in [4 * GIB, 80 * MIB] {
+        let view = place(16, GIB, 16, budget_pages, true).unwrap();
+        for member in &view.members {
+            let covering =
+                view.stripes.iter().filter(|s| s.slabs.iter().any(|s| view.homes[s.index()] == member.id));
+            let heirs: BTreeSet<NodeId> = covering.map(|stripe| stripe.holder).collect();
+            assert!(heirs.len() >= 8, "{heirs:?}");
+        }
+    }
+}
+
+#[test]
+fn numa_ranges_tile_the_guest_and_match_the_homes() {
+    for (vcpus, ram_pages, nodes) in [(20, GIB + 7, 10), (2, 64 * MIB, 5), (1024, 4 * GIB, 256)] {
+        let view = place(vcpus, ram_pages, nodes, GIB, true).unwrap();
+        let (mut vcpu, mut page) = (0, 0);
+        for range in view.numa() {
+            assert_eq!((range.vcpus.start, range.pages.start), (vcpu, page));
+            assert!(range.vcpus.clone().all(|vcpu| view.hosts[vcpu as usize] == range.node));
+            assert!(
+                range
+                    .pages
+                    .clone()
+                    .all(|page| view.homes[(page / view.shape.slab_pages) as usize] == range.node)
+            );
+            (vcpu, page) = (range.vcpus.end, range.pages.end);
+        }
+        assert_eq!((vcpu, page), (vcpus, ram_pages));
+    }
+}
