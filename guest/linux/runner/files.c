@@ -1,0 +1,140 @@
+// Files on their way in to /job and out of /job/out, and the disks that must be synced before the exit.
+
+#include <errno.h>
+#include <fcntl.h>
+#include <fts.h>
+#include <glob.h>
+#include <mntent.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "runner.h"
+
+#define RESULTS "/job/out"
+
+static void receive_file(const char *name, mode_t mode, uint64_t bytes) {
+    char buffer[COPY_BYTES];
+    int fd = open(name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+    if (fd < 0)
+        fail("create", name);
+    while (bytes > 0) {
+        size_t count = read_port(PORT_JOB, buffer, bytes < sizeof buffer ? bytes : sizeof buffer);
+        if (!write_all(fd, buffer, count))
+            fail("write", name);
+        bytes -= count;
+    }
+    if (fchmod(fd, mode) != 0 || close(fd) != 0)
+        fail("write", name);
+}
+
+void receive_entry(struct record record) {
+    mode_t mode = record.header.mode;
+    switch (record.header.kind) {
+    case REGULAR_FILE:
+        receive_file(record.name, mode, record.header.number);
+        break;
+    case FOLDER:
+        if (mkdir(record.name, mode) != 0 || chmod(record.name, mode) != 0)
+            fail("create", record.name);
+        break;
+    case LINK:
+        if (symlink(record.data, record.name) != 0)
+            fail("create", record.name);
+        break;
+    default:
+        errno = EPROTO;
+        fail("understand", "the request");
+    }
+}
+
+static void send_file(const char *path, const char *name, mode_t mode) {
+    char buffer[MAX_DATA_BYTES];
+    int fd = open(path, O_RDONLY | O_CLOEXEC);
+    if (fd < 0)
+        fail("read", path);
+    send_record((struct header){.kind = REGULAR_FILE}, name, "");
+    ssize_t count;
+    for (uint64_t offset = 0; (count = read(fd, buffer, sizeof buffer)) > 0; offset += count)
+        send_record((struct header){.kind = DATA, .number = offset, .data_bytes = count}, name, buffer);
+    if (count < 0)
+        fail("read", path);
+    close(fd);
+    send_record((struct header){.kind = CLOSE, .mode = mode}, name, "");
+}
+
+static void send_link(const char *path, const char *name) {
+    char target[MAX_NAME_BYTES];
+    ssize_t count = readlink(path, target, sizeof target);
+    if (count < 0)
+        fail("read", path);
+    send_record((struct header){.kind = LINK, .data_bytes = count}, name, target);
+}
+
+// Pipes, sockets and devices mean nothing on the host, and are left out.
+static void send_entry(const FTSENT *entry) {
+    bool top = entry->fts_level == FTS_ROOTLEVEL;
+    const char *name = top ? "" : entry->fts_path + strlen(RESULTS "/");
+    switch (entry->fts_info) {
+    case FTS_D:
+        if (!top)
+            send_record((struct header){.kind = FOLDER}, name, "");
+        break;
+    case FTS_DP:
+        send_record((struct header){.kind = CLOSE, .mode = entry->fts_statp->st_mode}, name, "");
+        break;
+    case FTS_F:
+        send_file(entry->fts_accpath, top ? "out" : name, entry->fts_statp->st_mode);
+        if (top)
+            send_record((struct header){.kind = CLOSE}, "", "");
+        break;
+    case FTS_SL:
+        send_link(entry->fts_accpath, name);
+        break;
+    case FTS_DNR:
+    case FTS_ERR:
+    case FTS_NS:
+        errno = entry->fts_errno;
+        fail("read", entry->fts_path);
+    }
+}
+
+// A command may have removed /job/out, or put a link or a single file in its place.
+void send_results(void) {
+    if (access(RESULTS, F_OK) != 0 && errno == ENOENT)
+        return;
+    FTS *tree = fts_open((char *[]){RESULTS, NULL}, FTS_PHYSICAL | FTS_COMFOLLOW | FTS_NOCHDIR, NULL);
+    if (!tree)
+        fail("read", RESULTS);
+    for (FTSENT *entry; (entry = fts_read(tree));)
+        send_entry(entry);
+    if (errno != 0)
+        fail("read", RESULTS);
+    fts_close(tree);
+}
+
+static void sync_path(const char *path, int (*sync_descriptor)(int)) {
+    int fd = open(path, O_RDONLY | O_CLOEXEC);
+    if (fd < 0 || sync_descriptor(fd) != 0)
+        fail("sync", path);
+    close(fd);
+}
+
+// The root disk ends with the guest, so the user is not kept waiting for it. Every other disk is synced,
+// whether the command mounted it or wrote to it directly.
+void sync_data_disks(void) {
+    glob_t disks;
+    if (glob("/dev/vd[b-z]*", 0, NULL, &disks) != 0)
+        return;
+    FILE *mounts = setmntent("/proc/mounts", "re");
+    if (!mounts)
+        fail("read", "/proc/mounts");
+    for (struct mntent *mount; (mount = getmntent(mounts));)
+        if (strncmp(mount->mnt_fsname, "/dev/vd", strlen("/dev/vd")) == 0)
+            sync_path(mount->mnt_dir, syncfs);
+    endmntent(mounts);
+    for (size_t i = 0; i < disks.gl_pathc; i++)
+        sync_path(disks.gl_pathv[i], fsync);
+    globfree(&disks);
+}

@@ -1,0 +1,71 @@
+// Runs one job and powers off.
+//
+// The exit status is sent last, so a client that has it has everything. Power goes off only when the client
+// says so, because output that is still in a port would be lost.
+
+#include <stdlib.h>
+#include <sys/mount.h>
+#include <sys/reboot.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "runner.h"
+
+struct request {
+    char **arguments;  // ends in NULL
+    size_t count;
+    bool wants_results;
+};
+
+static void add_argument(struct request *request, char *argument) {
+    request->arguments = reallocarray(request->arguments, request->count + 2, sizeof(char *));
+    if (!request->arguments)
+        fail("hold", "the command");
+    request->arguments[request->count++] = argument;
+    request->arguments[request->count] = NULL;
+}
+
+// Puts the inputs in the current folder as they come.
+static struct request receive_request(void) {
+    struct request request = {0};
+    for (bool complete = false; !complete;) {
+        struct record record = receive_record();
+        if (record.header.kind == START) {
+            request.wants_results = record.header.number;
+            complete = true;
+        } else if (record.header.kind == ARGUMENT) {
+            add_argument(&request, record.data);
+            record.data = NULL;
+        } else {
+            receive_entry(record);
+        }
+        free_record(record);
+    }
+    return request;
+}
+
+static void power_off(void) {
+    sync();
+    mount(NULL, "/", NULL, MS_REMOUNT | MS_RDONLY, NULL);
+    reboot(RB_POWER_OFF);
+}
+
+int main(void) {
+    open_ports();
+    send_record((struct header){.kind = READY, .mode = VERSION}, "", "");
+    if (chdir("/job") != 0)
+        fail("enter", "/job");
+    struct request request = receive_request();
+    mkdir("out", 0755);  // One of the inputs may have that name already.
+
+    send_record((struct header){.kind = START}, "", "");
+    start_command(request.arguments);
+    int status = finish_command();
+
+    if (request.wants_results)
+        send_results();
+    sync_data_disks();
+    send_record((struct header){.kind = EXIT, .mode = status}, "", "");
+    wait_for_host_to_finish();
+    power_off();
+}

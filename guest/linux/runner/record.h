@@ -1,0 +1,26 @@
+// The records of the job stream. crates/job/src/record.rs says what each one means.
+#pragma once
+
+#include <stddef.h>
+#include <stdint.h>
+
+enum { VERSION = 1, MAX_NAME_BYTES = 4096, MAX_DATA_BYTES = 16 << 10 };
+
+enum port { PORT_JOB = 1, PORT_STDIO, PORT_STDERR };
+
+enum kind { READY = 1, ARGUMENT, FOLDER, REGULAR_FILE, LINK, START, END, DATA, CLOSE, EXIT, FAILURE };
+
+struct header {
+    uint32_t kind;
+    uint32_t mode;
+    uint64_t number;
+    uint32_t name_bytes;
+    uint32_t data_bytes;
+};
+
+// A record that was received. The name and the data each end in a zero, and belong to the receiver.
+struct record {
+    struct header header;
+    char *name;
+    char *data;
+};
