@@ -2,7 +2,11 @@
 //!
 //! Frames are never unmapped, so a stale handle can give a wrong value but never touches anything except
 //! guest memory. Who may use a frame, and when, is the business of coherence.
+//!
+//! Each of a vCPU's accesses is one x86-64 instruction, which the compiler may not move, merge or split. So
+//! the guest gets the host's memory model, x86-TSO, mixed sizes included.
 
+use std::arch::asm;
 use std::ptr::NonNull;
 
 use spanvm_units::PAGE_BYTES;
@@ -27,6 +31,78 @@ impl Frame {
     /// The frame's first byte, which is page-aligned and valid for [`PAGE_BYTES`] for ever.
     pub fn as_ptr(self) -> *mut u8 {
         self.0.as_ptr()
+    }
+
+    /// Loads `BYTES` (1, 2, 4 or 8) bytes, zero-extended. This is atomic unless it crosses a cache line.
+    #[inline(always)]
+    pub fn load<const BYTES: usize>(self, offset: usize) -> u64 {
+        let at = self.word::<BYTES>(offset);
+        let value;
+        macro_rules! load {
+            ($text:literal) => {
+                asm!($text, out(reg) value, in(reg) at, options(nostack, preserves_flags, readonly))
+            };
+        }
+        // SAFETY: `word` checked that the bytes are inside the frame.
+        unsafe {
+            match BYTES {
+                1 => load!("movzx {:e}, byte ptr [{}]"),
+                2 => load!("movzx {:e}, word ptr [{}]"),
+                4 => load!("mov {:e}, [{}]"),
+                _ => load!("mov {}, [{}]"),
+            }
+        }
+        value
+    }
+
+    /// Stores the low `BYTES` (1, 2, 4 or 8) bytes of `value`. This is atomic unless it crosses a cache line.
+    #[inline(always)]
+    pub fn store<const BYTES: usize>(self, offset: usize, value: u64) {
+        let at = self.word::<BYTES>(offset);
+        macro_rules! store {
+            ($text:literal) => {
+                asm!($text, in(reg) at, in(reg) value, options(nostack, preserves_flags))
+            };
+        }
+        // SAFETY: `word` checked that the bytes are inside the frame.
+        unsafe {
+            match BYTES {
+                1 => store!("mov [{}], {:l}"),
+                2 => store!("mov [{}], {:x}"),
+                4 => store!("mov [{}], {:e}"),
+                _ => store!("mov [{}], {}"),
+            }
+        }
+    }
+
+    /// Stores `new` in an aligned word of `BYTES` (4 or 8) bytes if it holds `expected`, atomically and as a
+    /// full fence. Returns what it held, zero-extended. Only the low `BYTES` bytes of the arguments count.
+    #[inline]
+    pub fn compare_and_swap<const BYTES: usize>(self, offset: usize, expected: u64, new: u64) -> u64 {
+        const { assert!(BYTES >= 4) };
+        assert!(offset.is_multiple_of(BYTES));
+        let at = self.word::<BYTES>(offset);
+        let mut held = if BYTES == 4 { u64::from(expected as u32) } else { expected };
+        macro_rules! exchange {
+            ($text:literal) => {
+                asm!($text, in(reg) at, in(reg) new, inout("rax") held, options(nostack))
+            };
+        }
+        // SAFETY: `word` checked that the bytes are inside the frame.
+        unsafe {
+            match BYTES {
+                4 => exchange!("lock cmpxchg [{}], {:e}"),
+                _ => exchange!("lock cmpxchg [{}], {}"),
+            }
+        }
+        held
+    }
+
+    #[inline(always)]
+    fn word<const BYTES: usize>(self, offset: usize) -> *mut u8 {
+        const { assert!(matches!(BYTES, 1 | 2 | 4 | 8)) };
+        assert!(offset <= PAGE_BYTES - BYTES);
+        self.as_ptr().wrapping_add(offset)
     }
 
     /// Copies bytes out, as DMA does: in no particular order, and not atomically.

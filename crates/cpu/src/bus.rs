@@ -1,0 +1,64 @@
+//! The seam between a hart and the rest of the machine: what it asks for, and why it stops.
+
+use serde::{Deserialize, Serialize};
+use spanvm_memory::Frame;
+use spanvm_units::{Access, GuestTime, PageNumber};
+
+/// Where a hart gets memory and the time.
+pub trait Bus {
+    /// Asks for a page, when the TLB does not have it.
+    ///
+    /// The hart uses the frame for `access` only, and until its TLB is told to forget the page.
+    fn frame(&mut self, page: PageNumber, access: Access) -> Lookup;
+
+    /// The guest's clock, which never runs backwards.
+    fn now(&self) -> GuestTime;
+}
+
+/// The answer to [`Bus::frame`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lookup {
+    /// The page is here, with the access that was asked for.
+    Present(Frame),
+    /// The page is RAM, but the hart must wait for it.
+    Missing,
+    /// The guest has no RAM there.
+    NotRam,
+}
+
+/// Why [`run`](crate::run) returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Exit {
+    /// The instruction limit was reached, or attention was called for.
+    Limit,
+    /// The next instruction needs a page that the bus has just called missing. It has not been begun.
+    Miss {
+        /// The page.
+        page: PageNumber,
+        /// What the instruction needs to do with it.
+        access: Access,
+    },
+    /// A load or store outside RAM awaits [`Hart::complete_device`](crate::Hart::complete_device).
+    Device(DeviceAccess),
+    /// A supervisor's `ecall` awaits [`Hart::complete_sbi`](crate::Hart::complete_sbi).
+    Sbi,
+    /// A `wfi` has retired, with no wakeup pending.
+    Idle,
+    /// A `pause`, `wrs.nto` or `wrs.sto` has retired.
+    Spin,
+}
+
+/// A load or store outside RAM. It lies within one page, but may be misaligned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceAccess {
+    /// The guest-physical address.
+    pub address: u64,
+    /// 1, 2, 4 or 8.
+    pub bytes: u8,
+    /// What a store writes, zero-extended. `None` for a load.
+    pub store: Option<u64>,
+}
+
+/// No device accepted the access, so the guest gets an access fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessFault;

@@ -1,0 +1,214 @@
+//! A hart's whole state, as plain data.
+//!
+//! Nothing that matters to the guest lives anywhere else, so a copy of a [`Hart`] is a checkpoint. That
+//! includes a device access or SBI call that awaits its answer: until then `pc` names the instruction that
+//! asked, and the hart must not be run.
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{GuestTime, VcpuId};
+
+use crate::bus::{AccessFault, DeviceAccess, Exit};
+use crate::csr::{Csrs, status};
+use crate::instruction::Register;
+use crate::interrupts::InterruptController;
+use crate::trap::{Exception, Line, Purpose};
+
+const A0: usize = 10;
+const A1: usize = 11;
+
+/// A virtual CPU.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hart {
+    /// The integer registers. The first is always zero.
+    pub x: [u64; 32],
+    /// The floating-point registers.
+    pub f: [u64; 32],
+    /// The address of the next instruction, which is always even.
+    pub pc: u64,
+    /// The interrupts that other harts and devices have sent.
+    pub interrupts: InterruptController,
+    pub(crate) privilege: Privilege,
+    pub(crate) csrs: Csrs,
+    pub(crate) reservation: Option<Reservation>,
+    pub(crate) waiting: Option<Waiting>,
+    pub(crate) retired: u64,
+    id: VcpuId,
+}
+
+/// A privilege mode. The hypervisor stands in for machine mode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Privilege {
+    /// U-mode.
+    User,
+    /// S-mode.
+    Supervisor,
+}
+
+/// What the last LR read. Its SC succeeds if the word still holds that value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reservation {
+    /// The word's guest-physical address.
+    pub address: u64,
+    /// 4 or 8.
+    pub bytes: u8,
+    /// The word's value, zero-extended.
+    pub value: u64,
+}
+
+/// An instruction that awaits an answer from outside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Waiting {
+    Device { access: DeviceAccess, virtual_address: u64, destination: Option<Destination>, length: u8 },
+    Sbi,
+}
+
+/// Where a load puts its value, and how it widens it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Destination {
+    Signed(Register),
+    Unsigned(Register),
+    Float(Register),
+}
+
+impl Hart {
+    /// A hart as it is at reset, to be given an entry point by [`Self::start`].
+    pub fn new(id: VcpuId) -> Self {
+        Self {
+            x: [0; 32],
+            f: [0; 32],
+            pc: 0,
+            interrupts: InterruptController::default(),
+            privilege: Privilege::Supervisor,
+            csrs: Csrs::default(),
+            reservation: None,
+            waiting: None,
+            retired: 0,
+            id,
+        }
+    }
+
+    /// Enters the state that SBI's `hart_start` promises. The timer and queued interrupts are kept.
+    pub fn start(&mut self, pc: u64, opaque: u64) {
+        self.pc = pc & !1;
+        self.x[A0] = self.id.0.into();
+        self.x[A1] = opaque;
+        self.privilege = Privilege::Supervisor;
+        self.csrs.satp = 0;
+        self.csrs.sstatus &= !status::SIE;
+        self.reservation = None;
+        self.waiting = None;
+    }
+
+    /// The hart's number.
+    pub fn id(&self) -> VcpuId {
+        self.id
+    }
+
+    /// The mode that the hart is in.
+    pub fn privilege(&self) -> Privilege {
+        self.privilege
+    }
+
+    /// How many instructions have completed. One that traps does not count.
+    pub fn retired(&self) -> u64 {
+        self.retired
+    }
+
+    /// The word that an SC would write, or a `wrs` waits on.
+    pub fn reservation(&self) -> Option<Reservation> {
+        self.reservation
+    }
+
+    /// The exit that has not been answered yet, if any.
+    pub fn unanswered(&self) -> Option<Exit> {
+        self.waiting.map(|waiting| match waiting {
+            Waiting::Device { access, .. } => Exit::Device(access),
+            Waiting::Sbi => Exit::Sbi,
+        })
+    }
+
+    /// Answers [`Exit::Device`]. A store ignores the value.
+    pub fn complete_device(&mut self, result: Result<u64, AccessFault>) {
+        let Some(Waiting::Device { access, virtual_address, destination, length }) = self.waiting.take()
+        else {
+            panic!("hart {} awaits no device", self.id);
+        };
+        let Ok(value) = result else {
+            let purpose = if access.store.is_some() { Purpose::Store } else { Purpose::Load };
+            return self.raise(Exception::AccessFault(purpose, virtual_address));
+        };
+        if let Some(destination) = destination {
+            self.deliver(destination, access.bytes.into(), value);
+        }
+        self.retire(length);
+    }
+
+    /// Registers `a0` to `a7`.
+    pub fn sbi_arguments(&self) -> [u64; 8] {
+        std::array::from_fn(|n| self.x[A0 + n])
+    }
+
+    /// Answers [`Exit::Sbi`].
+    pub fn complete_sbi(&mut self, error: i64, value: u64) {
+        assert_eq!(self.waiting.take(), Some(Waiting::Sbi), "hart {} awaits no SBI call", self.id);
+        self.x[A0] = error as u64;
+        self.x[A1] = value;
+        self.retire(4);
+    }
+
+    /// Sets `stimecmp`, as SBI's `set_timer` does.
+    pub fn set_timer(&mut self, deadline: GuestTime) {
+        self.csrs.stimecmp = deadline;
+        self.csrs.timer_pending = false;
+    }
+
+    /// When the timer will end a `wfi`, if it ever will.
+    pub fn timer_deadline(&self) -> Option<GuestTime> {
+        let is_enabled = self.csrs.sie & Line::Timer.bit() != 0;
+        (is_enabled && self.csrs.stimecmp != Csrs::NEVER).then_some(self.csrs.stimecmp)
+    }
+
+    /// Whether a `wfi` would end now.
+    pub fn has_wakeup(&self, now: GuestTime) -> bool {
+        self.interrupts.raised_lines() & self.csrs.sie != 0
+            || self.timer_deadline().is_some_and(|deadline| deadline <= now)
+    }
+
+    pub(crate) fn observe_time(&mut self, now: GuestTime) {
+        self.csrs.timer_pending = self.csrs.stimecmp <= now;
+    }
+
+    #[inline(always)]
+    pub(crate) fn get(&self, register: Register) -> u64 {
+        self.x[register.index()]
+    }
+
+    #[inline(always)]
+    pub(crate) fn set(&mut self, register: Register, value: u64) {
+        self.x[register.index()] = value;
+        self.x[0] = 0;
+    }
+
+    #[inline(always)]
+    pub(crate) fn set_float(&mut self, register: Register, value: u64) {
+        self.f[register.index()] = value;
+        self.csrs.sstatus |= status::FS;
+    }
+
+    /// Widens the low `bytes` bytes of a loaded value into a register.
+    #[inline(always)]
+    pub(crate) fn deliver(&mut self, destination: Destination, bytes: usize, value: u64) {
+        let spare = 64 - 8 * bytes;
+        let mask = u64::MAX >> spare;
+        match destination {
+            Destination::Signed(rd) => self.set(rd, ((value as i64) << spare >> spare) as u64),
+            Destination::Unsigned(rd) => self.set(rd, value & mask),
+            Destination::Float(rd) => self.set_float(rd, value | !mask),
+        }
+    }
+
+    pub(crate) fn retire(&mut self, length: u8) {
+        self.pc = self.pc.wrapping_add(length.into());
+        self.retired += 1;
+    }
+}

@@ -1,0 +1,182 @@
+//! Decoded instructions.
+//!
+//! Names are the specification's mnemonics. A compressed instruction is the instruction that it expands to.
+//! Integer instructions are top-level variants, so that executing one takes a single jump.
+
+#![expect(missing_docs, reason = "the specification documents each mnemonic and field")]
+
+use serde::{Deserialize, Serialize};
+
+/// The number of an integer or floating-point register.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Register(u8);
+
+impl Register {
+    pub const ZERO: Self = Self(0);
+    pub const RA: Self = Self(1);
+    pub const SP: Self = Self(2);
+
+    /// The register that the low five bits name.
+    pub const fn new(bits: u32) -> Self {
+        Self(bits as u8 % 32)
+    }
+
+    pub const fn index(self) -> usize {
+        self.0 as usize % 32
+    }
+}
+
+/// The operands of an operation on two registers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RType {
+    pub rd: Register,
+    pub rs1: Register,
+    pub rs2: Register,
+}
+
+/// The operands of a load, or of an operation on a register and a constant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IType {
+    pub rd: Register,
+    pub rs1: Register,
+    pub imm: i16,
+}
+
+/// The operands of a store or a branch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SType {
+    pub rs1: Register,
+    pub rs2: Register,
+    pub offset: i16,
+}
+
+#[rustfmt::skip]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Instruction {
+    Illegal,
+
+    Lui { rd: Register, imm: i32 },
+    Auipc { rd: Register, imm: i32 },
+    Jal { rd: Register, offset: i32 },
+    Jalr(IType),
+    Beq(SType), Bne(SType), Blt(SType), Bge(SType), Bltu(SType), Bgeu(SType),
+
+    Lb(IType), Lh(IType), Lw(IType), Ld(IType), Lbu(IType), Lhu(IType), Lwu(IType), Flw(IType), Fld(IType),
+    Sb(SType), Sh(SType), Sw(SType), Sd(SType), Fsw(SType), Fsd(SType),
+
+    Addi(IType), Slti(IType), Sltiu(IType), Xori(IType), Ori(IType), Andi(IType),
+    Slli(IType), Srli(IType), Srai(IType),
+    Addiw(IType), Slliw(IType), Srliw(IType), Sraiw(IType),
+
+    Add(RType), Sub(RType), Slt(RType), Sltu(RType), Xor(RType), Or(RType), And(RType),
+    Sll(RType), Srl(RType), Sra(RType),
+    Addw(RType), Subw(RType), Sllw(RType), Srlw(RType), Sraw(RType),
+
+    Mul(RType), Mulh(RType), Mulhsu(RType), Mulhu(RType), Div(RType), Divu(RType), Rem(RType), Remu(RType),
+    Mulw(RType), Divw(RType), Divuw(RType), Remw(RType), Remuw(RType),
+
+    /// Under TSO, only a fence that orders earlier stores before later loads has anything to do.
+    Fence { store_to_load: bool },
+    FenceI,
+    CboZero { rs1: Register },
+    Atomic(Atomic),
+    Float(Float),
+    System(System),
+}
+
+/// An instruction of the A extension.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Atomic {
+    pub op: AtomicOp,
+    pub width: Width,
+    /// The `rl` bit. Under TSO every load acquires, so `aq` adds nothing.
+    pub release: bool,
+    pub operands: RType,
+}
+
+#[rustfmt::skip]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum AtomicOp { Lr, Sc, Swap, Add, Xor, And, Or, Min, Max, Minu, Maxu }
+
+/// 32 or 64 bits, of an integer or of a floating-point number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Width {
+    Word,
+    Double,
+}
+
+/// An instruction of the F or D extension that does not touch memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Float {
+    pub op: FloatOp,
+    pub width: Width,
+    /// `None` defers to `frm`. An operation that never rounds says [`Rounding::NearestEven`].
+    pub rounding: Option<Rounding>,
+    pub operands: RType,
+    pub rs3: Register,
+}
+
+#[rustfmt::skip]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum FloatOp {
+    Madd, Msub, Nmsub, Nmadd,
+    Add, Sub, Mul, Div, Sqrt,
+    Sgnj, Sgnjn, Sgnjx, Min, Max,
+    Eq, Lt, Le, Class,
+    ToW, ToWu, ToL, ToLu,
+    FromW, FromWu, FromL, FromLu,
+    /// `fcvt.s.d` or `fcvt.d.s`. The width is the result's.
+    FromOtherWidth,
+    MoveToInteger, MoveFromInteger,
+}
+
+/// A rounding mode, numbered as in `frm`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rounding {
+    NearestEven,
+    TowardZero,
+    Down,
+    Up,
+    NearestAway,
+}
+
+impl Rounding {
+    /// The mode with this number, unless it is reserved.
+    pub fn from_bits(bits: u32) -> Option<Self> {
+        let modes = [Self::NearestEven, Self::TowardZero, Self::Down, Self::Up, Self::NearestAway];
+        modes.get(bits as usize).copied()
+    }
+}
+
+/// An instruction that may change privilege, translation or interrupts, or give up the host's core.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum System {
+    Ecall,
+    Ebreak,
+    Sret,
+    Wfi,
+    Pause,
+    WrsNto,
+    WrsSto,
+    SfenceVma { rs1: Register, rs2: Register },
+    Csr(Csr),
+}
+
+/// An instruction of the Zicsr extension.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Csr {
+    pub op: CsrOp,
+    pub number: u16,
+    pub rd: Register,
+    pub rs1: Register,
+    /// Whether the operand is the number of `rs1`, not its content.
+    pub immediate: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum CsrOp {
+    Write,
+    Set,
+    Clear,
+}

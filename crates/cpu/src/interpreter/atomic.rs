@@ -1,0 +1,132 @@
+//! Atomic instructions (unprivileged specification, chapter 14).
+//!
+//! An AMO and a successful SC are each a locked host instruction, and so a full fence. An SC compares the
+//! word with what its LR read, so a reservation needs no page to stay, and survives a miss or a checkpoint.
+
+use std::sync::atomic::{Ordering, fence};
+
+use spanvm_units::Access;
+
+use super::fetch::CodePage;
+use super::{Stop, Stretch};
+use crate::decode::{decode, length};
+use crate::hart::{Destination, Reservation};
+use crate::instruction::{Atomic, AtomicOp, Instruction, Width};
+use crate::mmu::{Obstacle, offset_of};
+use crate::trap::{Exception, Purpose};
+
+/// The length of the longest LR/SC loop that must make progress (section 14.3).
+const CONSTRAINED_LOOP_INSTRUCTIONS: usize = 16;
+
+impl Stretch<'_> {
+    /// Executes an atomic instruction, which ends at `next`.
+    #[inline(never)]
+    pub(super) fn atomic(&mut self, atomic: &Atomic, code: CodePage, next: u64) -> Result<(), Stop> {
+        match atomic.width {
+            Width::Word => self.atomic_of::<4>(atomic, code, next),
+            Width::Double => self.atomic_of::<8>(atomic, code, next),
+        }
+    }
+
+    fn atomic_of<const BYTES: usize>(
+        &mut self,
+        atomic: &Atomic,
+        code: CodePage,
+        next: u64,
+    ) -> Result<(), Stop> {
+        let (address, operand) = (self.hart.get(atomic.operands.rs1), self.hart.get(atomic.operands.rs2));
+        if !address.is_multiple_of(BYTES as u64) {
+            let purpose = if atomic.op == AtomicOp::Lr { Purpose::Load } else { Purpose::Store };
+            return Err(Exception::Misaligned(purpose, address).into());
+        }
+        // Extending the sign keeps the order of signed and of unsigned words.
+        let widen = |value: u64| if BYTES == 4 { value as i32 as i64 } else { value as i64 };
+        let mut update = |new: fn(i64, i64) -> i64| {
+            self.update::<BYTES>(address, |old| new(widen(old), widen(operand)) as u64)
+        };
+        let result = match atomic.op {
+            AtomicOp::Swap => update(|_, b| b),
+            AtomicOp::Add => update(i64::wrapping_add),
+            AtomicOp::Xor => update(|a, b| a ^ b),
+            AtomicOp::And => update(|a, b| a & b),
+            AtomicOp::Or => update(|a, b| a | b),
+            AtomicOp::Min => update(i64::min),
+            AtomicOp::Max => update(i64::max),
+            AtomicOp::Minu => update(|a, b| (a as u64).min(b as u64) as i64),
+            AtomicOp::Maxu => update(|a, b| (a as u64).max(b as u64) as i64),
+            AtomicOp::Lr => self.load_reserved::<BYTES>(address, atomic.release, || sc_follows(code, next)),
+            AtomicOp::Sc => self.store_conditional::<BYTES>(address, operand).map(|stored| (!stored).into()),
+        }?;
+        self.hart.deliver(Destination::Signed(atomic.operands.rd), BYTES, result);
+        Ok(())
+    }
+
+    /// Replaces a word, and returns what it held.
+    fn update<const BYTES: usize>(
+        &mut self,
+        address: u64,
+        new: impl Fn(u64) -> u64,
+    ) -> Result<u64, Obstacle> {
+        let (frame, offset) = (self.mmu.ram(address, Purpose::Store)?, offset_of(address));
+        let mut old = frame.load::<BYTES>(offset);
+        loop {
+            match frame.compare_and_swap::<BYTES>(offset, old, new(old)) {
+                held if held == old => return Ok(old),
+                held => old = held,
+            }
+        }
+    }
+
+    /// An LR that leads to an SC asks to write at once, which saves a second fault. One that only waits for
+    /// the word to change must not take the page from the other waiters.
+    fn load_reserved<const BYTES: usize>(
+        &mut self,
+        address: u64,
+        release: bool,
+        sc_follows: impl FnOnce() -> bool,
+    ) -> Result<u64, Obstacle> {
+        let translation = self.mmu.translate(address, Purpose::Load)?;
+        let will_write = self.mmu.hit(address, BYTES, Purpose::Store).is_some()
+            || (translation.flags.allow(Purpose::Store) && sc_follows());
+        let access = if will_write { Access::Write } else { Access::Read };
+        let frame = self.mmu.ram_frame(address, translation, Purpose::Load, access)?;
+        if release {
+            fence(Ordering::SeqCst);
+        }
+        let value = frame.load::<BYTES>(offset_of(address));
+        let address = translation.base + offset_of(address) as u64;
+        self.hart.reservation = Some(Reservation { address, bytes: BYTES as u8, value });
+        Ok(value)
+    }
+
+    /// Returns whether it stored. Even an SC that fails must pass the permission checks.
+    fn store_conditional<const BYTES: usize>(&mut self, address: u64, new: u64) -> Result<bool, Obstacle> {
+        let (translation, offset) = (self.mmu.translate(address, Purpose::Store)?, offset_of(address));
+        let word = (translation.base + offset as u64, BYTES as u8);
+        let stored = match self.hart.reservation {
+            Some(reserved) if (reserved.address, reserved.bytes) == word => {
+                let frame = self.mmu.ram_frame(address, translation, Purpose::Store, Access::Write)?;
+                frame.compare_and_swap::<BYTES>(offset, reserved.value, new) == reserved.value
+            }
+            _ => false,
+        };
+        self.hart.reservation = None;
+        Ok(stored)
+    }
+}
+
+/// Whether the code from `pc` on reaches an SC within a constrained loop. Beyond the page, it is assumed to.
+fn sc_follows(code: CodePage, mut pc: u64) -> bool {
+    for _ in 1..CONSTRAINED_LOOP_INSTRUCTIONS {
+        let Some(bits) = code.read(pc) else {
+            return true;
+        };
+        match decode(bits) {
+            Instruction::Atomic(atomic) => return atomic.op == AtomicOp::Sc,
+            Instruction::System(_) | Instruction::Jalr(_) | Instruction::Illegal => return false,
+            Instruction::Jal { offset, .. } => pc = pc.wrapping_add(offset as u64),
+            _ => pc = pc.wrapping_add(length(bits).into()),
+        }
+    }
+    false
+}

@@ -1,0 +1,78 @@
+//! System instructions, which run between stretches, when the hart's `pc` and `retired` are exact.
+
+use std::sync::atomic::{Ordering, fence};
+
+use crate::bus::{Bus, Exit};
+use crate::csr::is_read_only;
+use crate::hart::{Hart, Privilege, Waiting};
+use crate::instruction::{Csr, CsrOp, Register, System};
+use crate::tlb::Tlb;
+use crate::trap::Exception;
+
+/// Executes the instruction at the hart's `pc`. It raises `illegal` if it is not allowed.
+pub(super) fn execute(
+    hart: &mut Hart,
+    tlb: &mut Tlb,
+    bus: &dyn Bus,
+    instruction: System,
+    illegal: Exception,
+) -> Result<Option<Exit>, Exception> {
+    let is_user = hart.privilege == Privilege::User;
+    let exit = match instruction {
+        System::Ebreak => return Err(Exception::Breakpoint),
+        System::Ecall if is_user => return Err(Exception::UserCall),
+        System::Sret | System::Wfi | System::SfenceVma { .. } if is_user => return Err(illegal),
+        System::Ecall => {
+            hart.reservation = None;
+            hart.waiting = Some(Waiting::Sbi);
+            return Ok(Some(Exit::Sbi));
+        }
+        System::Sret => {
+            hart.retired += 1;
+            hart.leave_handler();
+            return Ok(None);
+        }
+        System::Wfi => {
+            hart.observe_time(bus.now());
+            hart.top_line().is_none().then_some(Exit::Idle)
+        }
+        System::Pause | System::WrsNto | System::WrsSto => Some(Exit::Spin),
+        System::SfenceVma { rs1, rs2 } => {
+            fence_translations(hart, tlb, rs1, rs2);
+            None
+        }
+        System::Csr(csr) => {
+            access_csr(hart, bus, csr).ok_or(illegal)?;
+            None
+        }
+    };
+    hart.retire(4);
+    Ok(exit)
+}
+
+fn fence_translations(hart: &Hart, tlb: &mut Tlb, rs1: Register, rs2: Register) {
+    let [address, asid] = [rs1, rs2].map(|source| (source != Register::ZERO).then(|| hart.get(source)));
+    // Later walks are loads, and must not pass the stores to page tables that came before.
+    fence(Ordering::SeqCst);
+    tlb.fence(address.map(|address| address..address.wrapping_add(1)), asid.map(|asid| asid as u16));
+}
+
+/// `None` if the access is illegal.
+fn access_csr(hart: &mut Hart, bus: &dyn Bus, Csr { op, number, rd, rs1, immediate }: Csr) -> Option<()> {
+    let writes = op == CsrOp::Write || rs1 != Register::ZERO;
+    if writes && is_read_only(number) {
+        return None;
+    }
+    let old = hart.read_csr(number, bus)?;
+    if writes {
+        let operand = if immediate { rs1.index() as u64 } else { hart.get(rs1) };
+        let new = match op {
+            CsrOp::Write => operand,
+            CsrOp::Set => old | operand,
+            CsrOp::Clear => old & !operand,
+        };
+        hart.write_csr(number, new, bus);
+    }
+    hart.set(rd, old);
+    Some(())
+}

@@ -1,0 +1,30 @@
+//! One RISC-V hart, which knows nothing of nodes.
+//!
+//! It is RV64GC in supervisor and user mode, with Sv39, Sv48, Sstc, Ssaia, Zawrs, Zicboz, Zihintpause and
+//! Ztso. Section numbers refer to the unprivileged and privileged specifications of 2024-04-11.
+//!
+//! A [`Hart`] is plain data, and a [`Tlb`] is soft state that may be thrown away. [`run`] executes until the
+//! hart needs something from outside, and says what in an [`Exit`]. Memory comes from a [`Bus`], page by page.
+//! An instruction that needs a missing page is not begun, so a hart can be parked, saved or moved at any exit.
+
+mod bus;
+mod csr;
+pub mod decode;
+mod hart;
+pub mod instruction;
+mod interpreter;
+mod interrupts;
+mod mmu;
+mod softfloat;
+mod tlb;
+mod trap;
+mod walk;
+
+pub use bus::{AccessFault, Bus, DeviceAccess, Exit, Lookup};
+pub use hart::{Hart, Privilege, Reservation};
+pub use interpreter::run;
+pub use interrupts::{Interrupt, InterruptController};
+pub use tlb::Tlb;
+
+/// How much `cbo.zero` clears. The device tree must say the same.
+pub const CACHE_BLOCK_BYTES: usize = 64;
