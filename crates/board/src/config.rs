@@ -1,0 +1,29 @@
+//! What a board is built from.
+
+use serde::{Deserialize, Serialize};
+
+/// The shape of the machine. The same value must go to [`Board::new`](crate::Board::new) and to
+/// [`boot::prepare`](crate::boot::prepare), which checks it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Config {
+    /// How many vCPUs the guest has.
+    pub vcpus: usize,
+    /// How much RAM the guest has, in whole pages.
+    pub ram_bytes: u64,
+    /// The disks, at most [`MAX_DISKS`](crate::layout::MAX_DISKS). Linux calls the first `/dev/vda`.
+    pub disks: Vec<DiskConfig>,
+    /// The time of day at guest time zero, in nanoseconds since 1970.
+    pub wall_clock_at_boot_ns: u64,
+    /// Secret random bytes for the device tree, so that Linux need not wait for entropy.
+    /// Linux trusts them, so all zeros mean that there is no seed.
+    pub rng_seed: [u8; 32],
+}
+
+/// One disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskConfig {
+    /// The name by which the guest tells disks apart. It sees the first 20 bytes.
+    pub serial: String,
+    /// The disk's size. The guest sees its whole 512-byte sectors.
+    pub bytes: u64,
+}

@@ -1,0 +1,31 @@
+//! The machine around the vCPUs: devices, SBI calls, the device tree and kernel loading.
+//!
+//! A guest has one [`Board`], run by one node at a time. It is plain data with no thread, clock or
+//! socket, so it can be saved between any two calls and carried on elsewhere. The guest is hostile:
+//! whatever it does earns at worst an access fault or a device that needs a reset, and costs bounded
+//! work and memory.
+
+mod board;
+pub mod boot;
+mod config;
+mod dma;
+pub mod imsic;
+pub mod layout;
+mod outside;
+mod plic;
+mod request;
+mod rtc;
+pub mod sbi;
+mod terminal;
+mod uart;
+mod virtio;
+
+pub use board::Board;
+pub use config::{Config, DiskConfig};
+pub use dma::{Dma, Miss, Progress};
+pub use outside::{
+    DiskError, DiskOp, DiskRequest, MAX_FRAME_BYTES, MAX_PENDING_DISK_BYTES, Mark, Output,
+    STREAM_BUFFER_BYTES, StreamId,
+};
+pub use request::{AccessFault, Event, Halt, Request};
+pub use terminal::CONSOLE_PATIENCE_TICKS;

@@ -1,0 +1,65 @@
+//! Everything on its way between the guest and the world.
+//!
+//! What leaves is numbered, and stays here until the world has taken it, so it is in every checkpoint
+//! until then. It is let out only up to a [`Mark`]: the node passes that of the last commit, and so the
+//! world never sees work that a rollback could undo. Every buffer is bounded.
+
+mod disks;
+mod frames;
+mod streams;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use disks::DiskQueue;
+pub use disks::{DiskError, DiskOp, DiskRequest, MAX_PENDING_DISK_BYTES};
+pub(crate) use frames::FrameQueue;
+pub use frames::MAX_FRAME_BYTES;
+pub use streams::{Output, STREAM_BUFFER_BYTES, StreamId};
+pub(crate) use streams::{Pipe, Stream};
+
+use crate::Halt;
+
+/// How far the guest's dealings with the world had got at some moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// For each stream, how many bytes the guest had written.
+    pub output: [u64; StreamId::COUNT],
+    /// For each stream, how many bytes the board had taken in. Once this is committed, the client may
+    /// forget them.
+    pub input: [u64; StreamId::COUNT],
+    /// How many frames the guest had sent.
+    pub frames: u64,
+    /// One past the id of the last disk request that must wait for a commit. Reads do not move it.
+    pub disk_requests: u64,
+    /// Whether the guest had halted.
+    pub halted: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Outside {
+    pub streams: [Stream; StreamId::COUNT],
+    pub frames_out: FrameQueue,
+    pub frames_in: FrameQueue,
+    pub disks: DiskQueue,
+    pub halt: Option<Halt>,
+}
+
+impl Outside {
+    pub fn mark(&self) -> Mark {
+        Mark {
+            output: self.streams.each_ref().map(|stream| stream.output.end()),
+            input: self.streams.each_ref().map(|stream| stream.input.end()),
+            frames: self.frames_out.pushed(),
+            disk_requests: self.disks.mark(),
+            halted: self.halt.is_some(),
+        }
+    }
+
+    pub fn stream(&self, id: StreamId) -> &Stream {
+        &self.streams[id.index()]
+    }
+
+    pub fn stream_mut(&mut self, id: StreamId) -> &mut Stream {
+        &mut self.streams[id.index()]
+    }
+}

@@ -1,0 +1,106 @@
+//! Virtio 1.2 devices on the MMIO transport, with split queues.
+//!
+//! A device has taken a request only as far as its saved state says, so it can stop at any access to
+//! guest memory and go on later, on any node. A driver that breaks the rules stops its device, which
+//! then says that it needs a reset (section 2.1.2).
+
+mod block;
+mod chain;
+mod console;
+mod mmio;
+mod net;
+mod queue;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use mmio::Slot;
+
+use crate::DiskConfig;
+use crate::dma::Pass;
+use crate::layout::{MAX_DISKS, VIRTIO_SLOTS};
+use crate::outside::Outside;
+use block::Block;
+use console::Console;
+use net::Net;
+use queue::Queue;
+
+/// What the transport needs of a device.
+trait Device {
+    fn description(&self) -> Description;
+
+    /// The configuration space, which never changes.
+    fn config(&self) -> Vec<u8>;
+
+    /// Forgets everything that the driver has done.
+    fn reset(&mut self);
+
+    /// Gives each of the device's tasks its turn. Only called while a driver is running.
+    fn advance(&mut self, queues: &mut [Queue], pass: &mut Pass, outside: &mut Outside);
+
+    /// Called in place of `advance` while no driver is running.
+    fn idle(&mut self, _outside: &mut Outside) {}
+}
+
+#[derive(Clone, Copy, Default)]
+struct Description {
+    id: u32,
+    /// The device's own feature bits, without the transport's.
+    features: u64,
+    queues: usize,
+    max_queue_size: u16,
+}
+
+/// Whatever is in a slot, as plain data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Occupant {
+    Block(Block),
+    Net(Net),
+    Console(Box<Console>),
+    Vacancy(Vacancy),
+}
+
+impl Occupant {
+    fn device(&mut self) -> &mut dyn Device {
+        match self {
+            Self::Block(block) => block,
+            Self::Net(net) => net,
+            Self::Console(console) => console.as_mut(),
+            Self::Vacancy(vacancy) => vacancy,
+        }
+    }
+}
+
+/// Device 0, which tells a driver that probes every slot to move on (section 4.2.3.1.1).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Vacancy;
+
+impl Device for Vacancy {
+    fn description(&self) -> Description {
+        Description::default()
+    }
+
+    fn config(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn reset(&mut self) {}
+
+    fn advance(&mut self, _: &mut [Queue], _: &mut Pass, _: &mut Outside) {}
+}
+
+/// How many slots hold a device.
+pub(crate) fn occupied_slots(disks: &[DiskConfig]) -> usize {
+    disks.len() + VIRTIO_SLOTS - MAX_DISKS
+}
+
+/// Every slot, as at power-on.
+pub(crate) fn slots(disks: &[DiskConfig]) -> Vec<Slot> {
+    assert!(disks.len() <= MAX_DISKS, "more disks than virtio slots");
+    let disks = disks.iter().enumerate().map(|(disk, config)| Occupant::Block(Block::new(disk, config)));
+    disks
+        .chain([Occupant::Net(Net::default()), Occupant::Console(Box::default())])
+        .chain(std::iter::repeat(Occupant::Vacancy(Vacancy)))
+        .take(VIRTIO_SLOTS)
+        .map(Slot::new)
+        .collect()
+}
