@@ -1,0 +1,88 @@
+// Runs the program named by test=NAME, and ends the guest with its verdict.
+//
+// A verdict never depends on timing: the machine may stand still for any time, at any moment.
+// So nothing here has a timeout, and a lost interrupt shows as a guest that never ends.
+
+#include "kernel/sbi.h"
+
+enum { SHUTDOWN = 0, NO_REASON = 0, SYSTEM_FAILURE = 1 };
+
+extern const struct program programs_start[], programs_end[];
+
+static const struct program *program;
+static u64 passes, least_ticks, progress_steps, reporters;
+
+static const struct program *choose(void)
+{
+    const char *names[32];
+    u32 count = 0, hello = 0;
+    for (; programs_start + count < programs_end; count++) {
+        names[count] = programs_start[count].name;
+        if (same(names[count], "hello"))
+            hello = count;
+    }
+    return programs_start + option_choice("test", names, count, hello);
+}
+
+void program_setup(void)
+{
+    program = choose();
+    passes = option_in("passes", 1, 1, NEVER);
+    least_ticks = option("seconds", 0) * machine.ticks_per_second;
+    progress_steps = option("progress", 0);
+    reporters = option("reporters", machine.cpus);
+    program->setup();
+    options_refuse_unread();
+    print("toy cpus=%u nodes=%u vectors=%u", machine.cpus, machine.nodes, machine.vectors);
+}
+
+_Noreturn void program_run(void)
+{
+    if (program->join)
+        program->join();
+    barrier();
+
+    u64 total = 0, end = now() + least_ticks;
+    for (u64 pass = 0;; pass++) {
+        total += group_sum(EVERYONE, program->run(pass));
+        // Only vCPU 0 reads the clock, so that all agree on the last pass.
+        bool more_time = least_ticks && group_sum(EVERYONE, self->id == 0 && now() < end);
+        if (pass + 1 >= passes && !more_time)
+            break;
+    }
+    if (self->id == 0)
+        program->report(total);
+    for (;;)
+        wait_for_interrupt();
+}
+
+// A program calls this after each step of its work.
+void progress(void)
+{
+    self->steps++;
+    if (progress_steps && self->steps % progress_steps == 0 && self->id < reporters)
+        print_numbered("progress", "cpu=%u step=%lu", self->id, self->steps);
+}
+
+static _Noreturn void shut_down(u64 reason)
+{
+    sbi(SBI_SRST, SBI_SYSTEM_RESET, SHUTDOWN, reason, 0, 0);
+    for (;;)
+        wait_for_interrupt();
+}
+
+_Noreturn void ok(const char *format, ...)
+{
+    va_list arguments;
+    va_start(arguments, format);
+    print_last("ok", program->name, format, arguments);
+    shut_down(NO_REASON);
+}
+
+_Noreturn void wrong(const char *format, ...)
+{
+    va_list arguments;
+    va_start(arguments, format);
+    print_last("WRONG", program ? program->name : option_text("test", "boot"), format, arguments);
+    shut_down(SYSTEM_FAILURE);
+}
