@@ -1,0 +1,131 @@
+//! The transport's own thread. It answers calls, makes them, and looks after every link once a tick.
+//!
+//! It never blocks on one connection and never delivers a frame, so what happens to it cannot stall the lanes
+//! that are up.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Interest, Poll, Registry, Token};
+
+use crate::dialer::Dialer;
+use crate::doorman::{Doorman, OnClient};
+use crate::link::Link;
+use crate::poller::LinkId;
+use crate::transport::Shared;
+use crate::watch::{TICK, Watch};
+use crate::{Keys, sys};
+
+const LISTENER: Token = Token(0);
+/// Few enough that handshakes do not hold up a tick for long.
+const EVENTS_PER_ROUND: usize = 128;
+
+/// What the dialer and the doorman work with.
+pub struct Context {
+    pub shared: Arc<Shared>,
+    pub keys: Keys,
+    pub registry: Registry,
+}
+
+/// Names for sockets, each used once.
+pub struct Tokens(Token);
+
+impl Tokens {
+    pub fn next(&mut self) -> Token {
+        self.0.0 += 1;
+        self.0
+    }
+}
+
+pub struct Keeper {
+    context: Context,
+    poll: Poll,
+    tokens: Tokens,
+    doorman: Doorman,
+    dialer: Dialer,
+    watches: HashMap<LinkId, Watch>,
+}
+
+impl Keeper {
+    pub fn new(
+        shared: Arc<Shared>,
+        listener: std::net::TcpListener,
+        keys: Keys,
+        on_client: OnClient,
+    ) -> io::Result<Self> {
+        listener.set_nonblocking(true)?;
+        sys::lengthen_queue(&listener)?;
+        let mut listener = mio::net::TcpListener::from_std(listener);
+        let poll = Poll::new()?;
+        let registry = poll.registry().try_clone()?;
+        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        Ok(Self {
+            context: Context { shared, keys, registry },
+            poll,
+            tokens: Tokens(LISTENER),
+            doorman: Doorman::new(listener, on_client, sys::allow_many_files()?),
+            dialer: Dialer::default(),
+            watches: HashMap::new(),
+        })
+    }
+
+    pub fn run(mut self) {
+        let mut events = Events::with_capacity(EVENTS_PER_ROUND);
+        let mut next_tick = Instant::now();
+        let mut may_accept = true;
+        while !self.context.shared.stopping.load(Ordering::Acquire) {
+            let wait = if may_accept { Duration::ZERO } else { next_tick - Instant::now() };
+            if let Err(error) = self.poll.poll(&mut events, Some(wait)) {
+                assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot wait for sockets: {error}");
+            }
+            for token in events.iter().map(|event| event.token()) {
+                may_accept |= token == LISTENER;
+                self.doorman.handle_ready(token, &self.context);
+                self.dialer.handle_ready(token, &self.context);
+            }
+            if Instant::now() >= next_tick {
+                self.handle_tick();
+                next_tick = Instant::now() + TICK;
+                // An accept that failed for lack of files brings no second event.
+                may_accept = true;
+            }
+            may_accept = may_accept && self.doorman.accept(&self.context, &mut self.tokens);
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        let shared = self.context.shared.clone();
+        for link in shared.peers.links() {
+            self.look_after(link);
+        }
+        self.doorman.handle_tick();
+        self.dialer.handle_tick();
+    }
+
+    fn look_after(&mut self, link: &Link) {
+        let dials_first = self.context.shared.me < link.id.peer;
+        let needs = self.watches.entry(link.id).or_default().handle_tick(link.sample(), dials_first);
+        if needs.dial {
+            self.dialer.dial(link, &self.context, &mut self.tokens);
+        } else {
+            self.dialer.rest(link.id);
+        }
+        if needs.acknowledge {
+            link.acknowledge();
+        } else if needs.write {
+            link.write();
+        }
+        if needs.probe {
+            link.probe();
+        }
+        if needs.trim {
+            link.trim();
+        }
+        if needs.abandon {
+            link.abandon_unless_added();
+        }
+    }
+}

@@ -1,0 +1,311 @@
+//! One lane to one peer: a numbered stream each way, and the connection that carries them for now.
+//!
+//! One thread at a time reads, and one writes. `state` is the only lock that a thread can wait for, and it is
+//! never held over a read, a write, a cipher or a handler. A thread does a bounded amount of work and leaves
+//! the rest to the next poll, so a long frame keeps no worker from an urgent one.
+
+use std::net::{Shutdown, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use spanvm_units::NodeId;
+
+use crate::ConnectionError;
+use crate::opening::Secured;
+use crate::peers::Contact;
+use crate::poller::{LinkId, Poller};
+use crate::record::{MAX_CONTENT_BYTES, RecordReader, RecordWriter};
+use crate::stream::{Feedback, Receiver, Segment, Sender};
+use crate::turn::Turn;
+use crate::watch::Sample;
+
+/// This much is acknowledged at once. Less waits for a ride on a frame, or for the keeper.
+const ACKNOWLEDGE_BYTES: u64 = 32 << 10;
+/// How many batches a thread reads, or writes, in one turn.
+const BATCHES_PER_TURN: usize = 4;
+
+/// Orders a link's connections alike at both ends, which keep the higher of two. That settles who wins when
+/// both dial at once, and keeps a call that was long on its way from ousting a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    /// Above every attempt that the dialer had made or seen.
+    pub attempt: u64,
+    pub dialer: NodeId,
+}
+
+struct Connection {
+    socket: TcpStream,
+    rank: Rank,
+    /// Locked only by the holder of the reading turn.
+    reader: Mutex<RecordReader>,
+    /// Locked only by the holder of the writing turn.
+    writer: Mutex<RecordWriter>,
+}
+
+#[derive(Default)]
+struct State {
+    sender: Sender,
+    connection: Option<Arc<Connection>>,
+    last_attempt: u64,
+    /// Whether a flush is already due to write this link.
+    listed: bool,
+    /// Whether the next write must acknowledge, even with no frame to send.
+    must_acknowledge: bool,
+}
+
+pub struct Link {
+    pub id: LinkId,
+    pub contact: Arc<Contact>,
+    poller: Arc<Poller>,
+    state: Mutex<State>,
+    writing: Turn,
+    /// Whether a write is to go on when the poller finds room in the socket.
+    awaits_room: AtomicBool,
+    reading: Turn,
+    /// Locked only by the holder of the reading turn.
+    receiver: Mutex<Receiver>,
+    /// A copy of `receiver.received()`.
+    received: AtomicU64,
+}
+
+impl State {
+    fn uses(&self, connection: &Connection) -> bool {
+        self.connection.as_deref().is_some_and(|current| std::ptr::eq(current, connection))
+    }
+
+    fn replace_connection(&mut self, new: Option<Arc<Connection>>) {
+        if let Some(old) = std::mem::replace(&mut self.connection, new) {
+            old.socket.shutdown(Shutdown::Both).ok();
+        }
+        self.sender.handle_reconnect();
+    }
+}
+
+impl Link {
+    pub fn new(id: LinkId, contact: Arc<Contact>, poller: Arc<Poller>) -> Self {
+        Self {
+            id,
+            contact,
+            poller,
+            state: Mutex::default(),
+            writing: Turn::default(),
+            awaits_room: AtomicBool::new(false),
+            reading: Turn::default(),
+            receiver: Mutex::default(),
+            received: AtomicU64::new(0),
+        }
+    }
+
+    /// Appends a frame. True if the caller must list the link for the next flush.
+    pub fn push(&self, frame: &[u8]) -> bool {
+        let mut state = self.state.lock();
+        state.sender.push(frame);
+        !std::mem::replace(&mut state.listed, true)
+    }
+
+    /// Writes the link, which the caller has taken off the list.
+    pub fn flush(&self) {
+        self.state.lock().listed = false;
+        self.write();
+    }
+
+    /// Goes on with a write that was left for the poller, if there is one.
+    pub fn handle_room(&self) {
+        if self.awaits_room.load(Ordering::Acquire) && self.awaits_room.swap(false, Ordering::AcqRel) {
+            self.write();
+        }
+    }
+
+    /// Writes what is unsent, or leaves that to the thread that is writing now.
+    pub fn write(&self) {
+        for _ in 0..BATCHES_PER_TURN {
+            if !self.writing.take() {
+                return;
+            }
+            let connection = self.connection();
+            let result = connection.as_deref().map_or(Ok(false), |connection| self.write_batch(connection));
+            let asked = self.writing.release();
+            match (result, connection) {
+                (Ok(false), _) if !asked => return,
+                (Err(error), _) if error.would_block() => break,
+                (Err(error), Some(connection)) => self.fail(&connection, &error),
+                _ => {}
+            }
+        }
+        self.awaits_room.store(true, Ordering::Release);
+        self.repeat_event();
+    }
+
+    /// True if there may be more to write.
+    fn write_batch(&self, connection: &Connection) -> Result<bool, ConnectionError> {
+        let mut writer = connection.writer.lock();
+        let mut more = true;
+        while more && !writer.has_batch() {
+            writer.seal(|out| more = self.next_segment(connection, out));
+        }
+        writer.write_to(&connection.socket)?;
+        Ok(more)
+    }
+
+    /// Appends a segment, if one is due. True if another would follow it.
+    fn next_segment(&self, connection: &Connection, out: &mut Vec<u8>) -> bool {
+        let mut state = self.state.lock();
+        if !state.uses(connection) {
+            return false;
+        }
+        let can_dial = self.contact.can_dial.load(Ordering::Relaxed);
+        let feedback = Feedback { received: self.received(), can_dial };
+        let must_acknowledge = std::mem::take(&mut state.must_acknowledge);
+        state.sender.poll_segment(feedback, must_acknowledge, MAX_CONTENT_BYTES, out);
+        state.sender.has_unsent()
+    }
+
+    /// Delivers what has come, or leaves that to the thread that is reading now. True if anything had.
+    pub fn read(&self, ended: bool, mut deliver: impl FnMut(&[u8])) -> bool {
+        if !self.reading.take() {
+            return false;
+        }
+        let mut heard = false;
+        let more = self.connection().is_some_and(|connection| {
+            self.read_batches(&connection, ended, &mut heard, &mut deliver).unwrap_or_else(|error| {
+                if !error.would_block() {
+                    self.fail(&connection, &error);
+                }
+                false
+            })
+        });
+        if self.reading.release() || more {
+            self.repeat_event();
+        }
+        if self.received().saturating_sub(self.state.lock().sender.announced()) >= ACKNOWLEDGE_BYTES {
+            self.acknowledge();
+        }
+        heard
+    }
+
+    /// True if there may be more to read.
+    fn read_batches(
+        &self,
+        connection: &Connection,
+        ended: bool,
+        heard: &mut bool,
+        deliver: &mut impl FnMut(&[u8]),
+    ) -> Result<bool, ConnectionError> {
+        let (mut reader, mut receiver) = (connection.reader.lock(), self.receiver.lock());
+        for _ in 0..BATCHES_PER_TURN {
+            let more = reader.read_from(&connection.socket)?;
+            while let Some(content) = reader.open()? {
+                let segment = Segment::parse(reader.content(content))?;
+                *heard = true;
+                self.state.lock().sender.handle_acknowledgment(segment.feedback.received)?;
+                self.contact.can_dial_back.store(segment.feedback.can_dial, Ordering::Relaxed);
+                receiver.handle_segment(&segment, &mut *deliver)?;
+                self.received.store(receiver.received(), Ordering::Release);
+            }
+            if !more && !ended {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Tells the peer now how much has been received.
+    pub fn acknowledge(&self) {
+        self.state.lock().must_acknowledge = true;
+        self.write();
+    }
+
+    /// Gives the peer something to acknowledge, so that a dead connection shows.
+    pub fn probe(&self) {
+        self.state.lock().sender.push_probe();
+        self.write();
+    }
+
+    /// The number for a connection that we are about to offer.
+    pub fn next_attempt(&self) -> u64 {
+        let mut state = self.state.lock();
+        state.last_attempt = state.last_attempt.saturating_add(1);
+        state.last_attempt
+    }
+
+    /// Moves the link to a connection whose other end has `received` so much, unless it has a better one.
+    pub fn attach(&self, secured: Secured, rank: Rank, received: u64) -> Result<(), ConnectionError> {
+        let mut state = self.state.lock();
+        state.last_attempt = state.last_attempt.max(rank.attempt);
+        if state.connection.as_ref().is_some_and(|current| current.rank >= rank) {
+            return Ok(());
+        }
+        state.sender.handle_acknowledgment(received)?;
+        self.poller.register(&secured.socket, self.id)?;
+        let Secured { socket, reader, writer } = secured;
+        let connection = Connection { socket, rank, reader: reader.into(), writer: writer.into() };
+        state.replace_connection(Some(Arc::new(connection)));
+        drop(state);
+        tracing::debug!(peer = %self.id.peer, lane = ?self.id.lane, "connected");
+        self.acknowledge();
+        Ok(())
+    }
+
+    /// Closes the connection and gives up what is unacknowledged. The check is made under the lock, so a frame
+    /// that is sent after its peer was added is safe.
+    pub fn abandon_unless_added(&self) {
+        let mut state = self.state.lock();
+        if !self.contact.can_dial.load(Ordering::Relaxed) {
+            state.sender.abandon();
+            state.replace_connection(None);
+        }
+    }
+
+    /// Gives back the memory that a burst took.
+    pub fn trim(&self) {
+        self.state.lock().sender.trim();
+    }
+
+    pub fn received(&self) -> u64 {
+        self.received.load(Ordering::Acquire)
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.state.lock().sender.backlog_bytes()
+    }
+
+    pub fn sample(&self) -> Sample {
+        let state = self.state.lock();
+        Sample {
+            connection: state.connection.as_ref().map(|connection| connection.rank),
+            backlog_bytes: state.sender.backlog_bytes(),
+            has_unsent: state.sender.has_unsent(),
+            acknowledged: state.sender.acknowledged(),
+            received: self.received(),
+            announced: state.sender.announced(),
+            can_dial: self.contact.can_dial.load(Ordering::Relaxed),
+            can_dial_back: self.contact.can_dial_back.load(Ordering::Relaxed),
+        }
+    }
+
+    fn connection(&self) -> Option<Arc<Connection>> {
+        self.state.lock().connection.clone()
+    }
+
+    fn repeat_event(&self) {
+        if let Some(connection) = self.connection() {
+            self.poller.repeat(&connection.socket, self.id);
+        }
+    }
+
+    fn fail(&self, connection: &Connection, error: &ConnectionError) {
+        let mut state = self.state.lock();
+        if !state.uses(connection) {
+            return;
+        }
+        state.replace_connection(None);
+        drop(state);
+        let LinkId { peer, lane } = self.id;
+        if error.is_outage() {
+            tracing::debug!(%peer, ?lane, %error, "lost a connection");
+        } else {
+            tracing::warn!(%peer, ?lane, %error, "refused a connection's data");
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Every node that this one has dealt with, found without a lock.
+//!
+//! A peer's entry is never freed, because its place in each stream must outlive its removal: a process that
+//! was given up for dead may wake and call. An entry without connections holds about a kibibyte.
+
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use spanvm_units::{Lane, NodeId};
+
+use crate::link::Link;
+use crate::poller::{LinkId, Poller};
+
+const BUCKETS: usize = 1024;
+
+/// What a peer's three links have in common.
+#[derive(Default)]
+pub struct Contact {
+    /// Where to dial. Only a peer that was added has an address.
+    address: Mutex<Option<SocketAddr>>,
+    /// Whether there is an address, for the data path, which takes no lock that lanes share.
+    pub can_dial: AtomicBool,
+    /// Whether the peer last said that it has ours.
+    pub can_dial_back: AtomicBool,
+    /// When it was last heard, in nanoseconds since the transport started. Zero for never.
+    pub heard_ns: AtomicU64,
+}
+
+impl Contact {
+    pub fn address(&self) -> Option<SocketAddr> {
+        *self.address.lock()
+    }
+
+    pub fn set_address(&self, address: Option<SocketAddr>) {
+        let mut current = self.address.lock();
+        *current = address;
+        self.can_dial.store(address.is_some(), Ordering::Relaxed);
+    }
+}
+
+pub struct Peer {
+    pub id: NodeId,
+    pub contact: Arc<Contact>,
+    pub links: [Link; 3],
+    /// The next peer in the same bucket.
+    next: Slot,
+}
+
+type Slot = OnceLock<Box<Peer>>;
+
+pub struct Peers {
+    buckets: Box<[Slot]>,
+    poller: Arc<Poller>,
+}
+
+impl Peers {
+    pub fn new(poller: Arc<Poller>) -> Self {
+        Self { buckets: (0..BUCKETS).map(|_| Slot::new()).collect(), poller }
+    }
+
+    pub fn find(&self, id: NodeId) -> Option<&Peer> {
+        chain(&self.buckets[id.index() % BUCKETS]).find(|peer| peer.id == id)
+    }
+
+    pub fn find_or_insert(&self, id: NodeId) -> &Peer {
+        let mut slot = &self.buckets[id.index() % BUCKETS];
+        loop {
+            let peer = slot.get_or_init(|| self.new_peer(id));
+            if peer.id == id {
+                return peer;
+            }
+            slot = &peer.next;
+        }
+    }
+
+    pub fn link(&self, id: LinkId) -> &Link {
+        &self.find_or_insert(id.peer).links[id.lane as usize]
+    }
+
+    pub fn links(&self) -> impl Iterator<Item = &Link> {
+        self.buckets.iter().flat_map(chain).flat_map(|peer| &peer.links)
+    }
+
+    fn new_peer(&self, id: NodeId) -> Box<Peer> {
+        let contact = Arc::<Contact>::default();
+        let link = |lane| Link::new(LinkId { peer: id, lane }, contact.clone(), self.poller.clone());
+        Box::new(Peer { id, links: Lane::ALL.map(link), contact, next: Slot::new() })
+    }
+}
+
+fn chain(slot: &Slot) -> impl Iterator<Item = &Peer> {
+    std::iter::successors(slot.get(), |peer| peer.next.get()).map(Box::as_ref)
+}

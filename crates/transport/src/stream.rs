@@ -1,0 +1,262 @@
+//! One direction of a lane: frames that arrive once and in order, over connections that break.
+//!
+//! The sender lays its frames end to end, each after its length, and numbers the bytes. It cuts them into
+//! segments, and keeps every byte until it is acknowledged. On a new connection it starts again from the
+//! first byte that it keeps, and the receiver skips what it already has. So a connection must deliver a
+//! prefix of its segments, in order, and nothing more is asked of it. A frame that was cut off in the middle
+//! goes on from there, so even the largest crosses a link that keeps breaking.
+//!
+//! There is no socket, thread or clock here.
+
+use std::collections::VecDeque;
+
+/// The largest frame.
+pub const MAX_FRAME_BYTES: usize = 32 << 20;
+/// What a segment takes besides its data: two offsets and the flags.
+pub const SEGMENT_HEADER_BYTES: usize = 17;
+
+const LENGTH_BYTES: usize = 4;
+/// In place of a length: no frame, only something to acknowledge.
+const PROBE: u32 = u32::MAX;
+/// A buffer that has grown beyond this is given back when it is no longer in use.
+const KEPT_CAPACITY_BYTES: usize = 256 << 10;
+/// Beyond any real offset, and low enough that sums of offsets cannot overflow.
+const MAX_OFFSET: u64 = 1 << 62;
+const AFTER_GAP: u8 = 1;
+const CAN_DIAL: u8 = 2;
+
+/// How the other side broke the rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StreamError {
+    /// A segment's header is cut short or impossible.
+    #[error("the other side sent a malformed segment")]
+    Malformed,
+    /// Bytes are missing before a segment.
+    #[error("the other side skipped part of the lane")]
+    Gap,
+    /// A length is above [`MAX_FRAME_BYTES`].
+    #[error("the other side sent an oversized frame of {0} bytes")]
+    Oversized(u32),
+    /// More was acknowledged than was ever sent.
+    #[error("the other side acknowledged what was never sent")]
+    FalseAcknowledgment,
+}
+
+/// What a segment says about the opposite direction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Feedback {
+    /// How many bytes of it have been received.
+    pub received: u64,
+    /// Whether the segment's sender knows where to dial if the connection fails.
+    pub can_dial: bool,
+}
+
+/// A piece of the stream, as it crosses a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Segment<'a> {
+    /// The number of the first byte of `data`.
+    pub offset: u64,
+    /// Whether the sender has given up everything before `offset`, where a frame starts.
+    pub after_gap: bool,
+    /// The piggybacked acknowledgment.
+    pub feedback: Feedback,
+    /// The bytes. A bare acknowledgment has none.
+    pub data: &'a [u8],
+}
+
+impl<'a> Segment<'a> {
+    /// Reads what [`Sender::poll_segment`] wrote.
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, StreamError> {
+        let parse = || {
+            let (&offset, rest) = bytes.split_first_chunk()?;
+            let (&received, rest) = rest.split_first_chunk()?;
+            let (&flags, data) = rest.split_first()?;
+            let offset = u64::from_le_bytes(offset);
+            let feedback =
+                Feedback { received: u64::from_le_bytes(received), can_dial: flags & CAN_DIAL != 0 };
+            let segment = Self { offset, after_gap: flags & AFTER_GAP != 0, feedback, data };
+            (offset < MAX_OFFSET && flags & !(AFTER_GAP | CAN_DIAL) == 0).then_some(segment)
+        };
+        parse().ok_or(StreamError::Malformed)
+    }
+}
+
+/// The sending end.
+#[derive(Clone, Debug, Default)]
+pub struct Sender {
+    /// Every byte from `acknowledged` on.
+    kept: VecDeque<u8>,
+    acknowledged: u64,
+    /// How far the current connection has got.
+    sent: u64,
+    /// Everything before this was given up.
+    gap_end: u64,
+    /// The last acknowledgment that the current connection took for the opposite direction.
+    announced: u64,
+}
+
+impl Sender {
+    /// Appends a frame of at most [`MAX_FRAME_BYTES`].
+    pub fn push(&mut self, frame: &[u8]) {
+        assert!(frame.len() <= MAX_FRAME_BYTES, "a frame of {} bytes is too long", frame.len());
+        self.kept.extend(&(frame.len() as u32).to_le_bytes());
+        self.kept.extend(frame);
+    }
+
+    /// Appends something that the receiver acknowledges but does not deliver.
+    pub fn push_probe(&mut self) {
+        self.kept.extend(&PROBE.to_le_bytes());
+    }
+
+    /// Appends the next segment, of at most `max_bytes`, to `out`. False if there is nothing to say.
+    ///
+    /// A segment without data is made only if `must_acknowledge`, and `feedback` has news.
+    pub fn poll_segment(
+        &mut self,
+        feedback: Feedback,
+        must_acknowledge: bool,
+        max_bytes: usize,
+        out: &mut Vec<u8>,
+    ) -> bool {
+        let start = (self.sent - self.acknowledged) as usize;
+        let end = self.kept.len().min(start + (max_bytes - SEGMENT_HEADER_BYTES));
+        if start == end && !(must_acknowledge && feedback.received > self.announced) {
+            return false;
+        }
+        out.extend(self.sent.to_le_bytes());
+        out.extend(feedback.received.to_le_bytes());
+        out.push(
+            (u8::from(self.sent == self.gap_end) * AFTER_GAP) | (u8::from(feedback.can_dial) * CAN_DIAL),
+        );
+        let (front, back) = self.kept.as_slices();
+        out.extend_from_slice(&front[start.min(front.len())..end.min(front.len())]);
+        out.extend_from_slice(&back[start.saturating_sub(front.len())..end.saturating_sub(front.len())]);
+        self.sent += (end - start) as u64;
+        self.announced = feedback.received;
+        true
+    }
+
+    /// Frees what the other side has `received`. An old acknowledgment changes nothing.
+    pub fn handle_acknowledgment(&mut self, received: u64) -> Result<(), StreamError> {
+        let news = received.saturating_sub(self.acknowledged);
+        if news > self.kept.len() as u64 {
+            return Err(StreamError::FalseAcknowledgment);
+        }
+        self.kept.drain(..news as usize);
+        self.acknowledged += news;
+        self.sent = self.sent.max(self.acknowledged);
+        Ok(())
+    }
+
+    /// Starts again from the first unacknowledged byte, because the next segment goes on a new connection.
+    pub fn handle_reconnect(&mut self) {
+        self.sent = self.acknowledged;
+        self.announced = 0;
+    }
+
+    /// Gives up every frame so far. The receiver gets some prefix of them, and then the frames that follow.
+    pub fn abandon(&mut self) {
+        self.gap_end = self.acknowledged + self.kept.len() as u64;
+        (self.acknowledged, self.sent, self.kept) = (self.gap_end, self.gap_end, VecDeque::new());
+    }
+
+    /// Gives back the memory that a burst took, if it is over.
+    pub fn trim(&mut self) {
+        if self.kept.len() < KEPT_CAPACITY_BYTES / 2 {
+            self.kept.shrink_to(KEPT_CAPACITY_BYTES);
+        }
+    }
+
+    /// How many bytes are not yet acknowledged, sent or not.
+    pub fn backlog_bytes(&self) -> usize {
+        self.kept.len()
+    }
+
+    /// Whether some bytes have not been in a segment on the current connection.
+    pub fn has_unsent(&self) -> bool {
+        self.sent - self.acknowledged < self.kept.len() as u64
+    }
+
+    /// How many bytes have been acknowledged, or given up.
+    pub fn acknowledged(&self) -> u64 {
+        self.acknowledged
+    }
+
+    /// The last [`Feedback::received`] that went out on the current connection.
+    pub fn announced(&self) -> u64 {
+        self.announced
+    }
+}
+
+/// The receiving end.
+#[derive(Clone, Debug, Default)]
+pub struct Receiver {
+    received: u64,
+    /// The start of a frame that goes on in the next segment, its length first.
+    partial: Vec<u8>,
+}
+
+impl Receiver {
+    /// How many bytes have been taken: what to acknowledge.
+    pub fn received(&self) -> u64 {
+        self.received
+    }
+
+    /// Delivers each frame that the segment completes. One that lies within it is not copied.
+    pub fn handle_segment(
+        &mut self,
+        segment: &Segment,
+        mut deliver: impl FnMut(&[u8]),
+    ) -> Result<(), StreamError> {
+        if segment.offset > self.received {
+            if !segment.after_gap {
+                return Err(StreamError::Gap);
+            }
+            *self = Self { received: segment.offset, partial: Vec::new() };
+        }
+        let known = (self.received - segment.offset) as usize;
+        let mut data = segment.data.get(known..).unwrap_or_default();
+        while !data.is_empty() {
+            let taken = match data.get(..wanted_bytes(data).unwrap_or(usize::MAX)) {
+                Some(entry) if self.partial.is_empty() => {
+                    deliver_entry(entry, &mut deliver);
+                    entry.len()
+                }
+                _ => self.gather(data, &mut deliver)?,
+            };
+            self.received += taken as u64;
+            data = &data[taken..];
+        }
+        Ok(())
+    }
+
+    /// Adds to the partial frame, and says how much of `data` that took.
+    fn gather(&mut self, data: &[u8], deliver: &mut impl FnMut(&[u8])) -> Result<usize, StreamError> {
+        let held = self.partial.len();
+        let taken = data.len().min(wanted_bytes(&self.partial)? - held);
+        self.partial.extend_from_slice(&data[..taken]);
+        let wanted = wanted_bytes(&self.partial).inspect_err(|_| self.partial.truncate(held))?;
+        if self.partial.len() == wanted {
+            deliver_entry(&self.partial, deliver);
+            self.partial.clear();
+            self.partial.shrink_to(KEPT_CAPACITY_BYTES);
+        }
+        Ok(taken)
+    }
+}
+
+/// The size of the length and frame that `bytes` start with, or just of the length until that has come.
+fn wanted_bytes(bytes: &[u8]) -> Result<usize, StreamError> {
+    match bytes.first_chunk().map(|&length| u32::from_le_bytes(length)) {
+        None | Some(PROBE) => Ok(LENGTH_BYTES),
+        Some(length) if length as usize <= MAX_FRAME_BYTES => Ok(LENGTH_BYTES + length as usize),
+        Some(length) => Err(StreamError::Oversized(length)),
+    }
+}
+
+fn deliver_entry(entry: &[u8], deliver: &mut impl FnMut(&[u8])) {
+    let (length, frame) = entry.split_at(LENGTH_BYTES);
+    if length != PROBE.to_le_bytes() {
+        deliver(frame);
+    }
+}

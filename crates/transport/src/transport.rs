@@ -1,0 +1,194 @@
+//! A node's end of all its lanes.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use spanvm_units::{Lane, NodeId};
+
+use crate::keeper::Keeper;
+use crate::peers::Peers;
+use crate::poller::{LinkId, Poller, Ready};
+use crate::{ClientStream, Keys, Refused};
+
+/// What the workers and the keeper share.
+pub(crate) struct Shared {
+    pub me: NodeId,
+    pub peers: Peers,
+    pub stopping: AtomicBool,
+}
+
+/// A node's lanes to every other node, driven by the threads that call it.
+///
+/// Any holder of the key can exchange frames with it. Adding a peer only says where to dial, and that its
+/// frames are to be kept however long it is away; it is enough for one side of a pair to add the other.
+/// Frames for a peer that is not added are dropped after a minute in which their lane makes no progress.
+pub struct Transport {
+    shared: Arc<Shared>,
+    poller: Arc<Poller>,
+    /// The links that the next flush writes, urgent ones first.
+    listed: Mutex<VecDeque<LinkId>>,
+    /// The length of `listed`, so that a flush with nothing to do takes no lock.
+    listed_count: AtomicUsize,
+    address: SocketAddr,
+    started: Instant,
+    keeper: Option<JoinHandle<()>>,
+}
+
+impl Transport {
+    /// Starts to answer on `listener`. `on_client` runs on a new thread for each client, and may block.
+    ///
+    /// This raises the process's soft limit on open files, since every peer takes three.
+    pub fn new(
+        me: NodeId,
+        listener: TcpListener,
+        keys: &Keys,
+        on_client: impl Fn(ClientStream) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let address = listener.local_addr()?;
+        let poller = Arc::new(Poller::new()?);
+        let shared =
+            Arc::new(Shared { me, peers: Peers::new(poller.clone()), stopping: AtomicBool::new(false) });
+        let keeper = Keeper::new(shared.clone(), listener, keys.clone(), Arc::new(on_client))?;
+        Ok(Self {
+            shared,
+            poller,
+            listed: Mutex::default(),
+            listed_count: AtomicUsize::new(0),
+            address,
+            started: Instant::now(),
+            keeper: Some(thread::Builder::new().name("transport".into()).spawn(|| keeper.run())?),
+        })
+    }
+
+    /// This node.
+    pub fn me(&self) -> NodeId {
+        self.shared.me
+    }
+
+    /// Where this node listens.
+    pub fn local_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Keeps the lanes to `peer` connected, by dialing `address`: its own, or anything that leads to it.
+    ///
+    /// A later call changes the address for later connections. Adding this node itself does nothing.
+    pub fn add_peer(&self, peer: NodeId, address: SocketAddr) {
+        if peer != self.me() {
+            self.shared.peers.find_or_insert(peer).contact.set_address(Some(address));
+        }
+    }
+
+    /// Stops dialing `peer`, closes its connections and gives up the frames that it has not acknowledged.
+    ///
+    /// If it calls again, it gets the frames that were sent after this, and none of its own is lost or repeated.
+    pub fn remove_peer(&self, peer: NodeId) {
+        let Some(peer) = self.shared.peers.find(peer) else { return };
+        peer.contact.set_address(None);
+        for link in &peer.links {
+            link.write();
+            link.abandon_unless_added();
+        }
+    }
+
+    /// Appends a frame to a lane, for the next [`Self::flush`]. It never waits for the network.
+    ///
+    /// # Panics
+    ///
+    /// If the frame is longer than [`crate::MAX_FRAME_BYTES`], or `to` is this node.
+    pub fn send(&self, to: NodeId, lane: Lane, frame: &[u8]) {
+        assert_ne!(to, self.me(), "a node has no lane to itself");
+        let id = LinkId { peer: to, lane };
+        if self.shared.peers.link(id).push(frame) {
+            let mut listed = self.listed.lock();
+            match lane {
+                Lane::Urgent => listed.push_front(id),
+                Lane::Pages | Lane::Bulk => listed.push_back(id),
+            }
+            self.listed_count.store(listed.len(), Ordering::Release);
+        }
+    }
+
+    /// Writes every lane that has something to send. Beyond 256 KiB, or a full socket, polls write the rest.
+    pub fn flush(&self) {
+        // Bounded, since other threads may list links as fast as this one writes them. They flush too.
+        for _ in 0..self.listed_count.load(Ordering::Acquire) {
+            let mut listed = self.listed.lock();
+            let Some(id) = listed.pop_front() else { return };
+            self.listed_count.store(listed.len(), Ordering::Release);
+            drop(listed);
+            self.shared.peers.link(id).flush();
+        }
+    }
+
+    /// Hands the frames that have come to `handler`, and says whether there were any.
+    ///
+    /// With `None` it never sleeps. With a time it flushes, then sleeps until traffic or a [`Self::wake`], for
+    /// that long at most. Many threads may poll at once; each lane's frames come in order, to one thread at a
+    /// time. The handler may call anything here but `poll`, and what it sends waits for a flush.
+    pub fn poll(
+        &self,
+        wait: Option<Duration>,
+        mut handler: impl FnMut(NodeId, Lane, &[u8]) -> Result<(), Refused>,
+    ) -> bool {
+        let wait = wait.unwrap_or_default();
+        if !wait.is_zero() {
+            self.flush();
+        }
+        let mut delivered = false;
+        for ready in self.poller.poll(wait) {
+            let LinkId { peer, lane } = ready.link;
+            self.serve(ready, |frame| {
+                delivered = true;
+                if handler(peer, lane, frame).is_err() {
+                    tracing::warn!(%peer, ?lane, bytes = frame.len(), "refused a frame");
+                }
+            });
+        }
+        delivered
+    }
+
+    fn serve(&self, ready: Ready, deliver: impl FnMut(&[u8])) {
+        let link = self.shared.peers.link(ready.link);
+        if (ready.readable || ready.ended) && link.read(ready.ended, deliver) {
+            link.contact.heard_ns.fetch_max(self.started.elapsed().as_nanos() as u64, Ordering::Relaxed);
+        }
+        if ready.writable {
+            link.handle_room();
+        }
+    }
+
+    /// Ends one sleeping poll, or if none sleeps, the next that would.
+    pub fn wake(&self) {
+        self.poller.wake();
+    }
+
+    /// How much of a lane the peer has not yet taken: what a sender compares with its credit.
+    ///
+    /// The last 32 KiB may be acknowledged 140 ms late, so a credit should be well above that.
+    pub fn backlog_bytes(&self, to: NodeId, lane: Lane) -> usize {
+        self.shared.peers.find(to).map_or(0, |peer| peer.links[lane as usize].backlog_bytes())
+    }
+
+    /// When a poll last found anything from `peer`, if only an acknowledgment or a piece of a frame.
+    pub fn last_heard(&self, peer: NodeId) -> Option<Instant> {
+        let heard_ns = self.shared.peers.find(peer)?.contact.heard_ns.load(Ordering::Relaxed);
+        (heard_ns != 0).then(|| self.started + Duration::from_nanos(heard_ns))
+    }
+}
+
+impl Drop for Transport {
+    /// Closes the port and every lane. Clients' streams stay open.
+    fn drop(&mut self) {
+        self.shared.stopping.store(true, Ordering::Release);
+        if let Some(keeper) = self.keeper.take() {
+            keeper.join().ok();
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! What a link needs as time passes: an acknowledgment, a probe, a new connection, or to be given up.
+//!
+//! The keeper shows each link's counters to its watch once a tick, so the data path keeps no timers. Time is
+//! counted in ticks that really ran, so a process that was paused does not blame its peers on waking.
+
+use std::time::Duration;
+
+use crate::link::Rank;
+
+/// How often the keeper looks at every link.
+pub const TICK: Duration = Duration::from_millis(20);
+
+/// Longer than the gap between heartbeats, so that most acknowledgments find a ride.
+const ACKNOWLEDGE_TICKS: u32 = ticks(120);
+/// How often an idle link is probed when the peer cannot dial, and so relies on us to notice a failure.
+const PROBE_TICKS: u32 = ticks(500);
+/// How long data may go unacknowledged before a new connection is tried. TCP's own wait doubles with every
+/// loss, so after a long outage it would sit idle for about as long again.
+const PATIENCE_TICKS: u32 = ticks(1000);
+/// The patience doubles, this often at most, while new connections do not help: the peer is only slow.
+const MAX_DOUBLINGS: u32 = 3;
+/// The node with the higher id lets the other dial first, which saves half of the handshakes.
+const COURTESY_TICKS: u32 = ticks(60);
+/// How long a peer that was never added, or was removed, may make no progress before its frames are dropped.
+const VISITOR_TICKS: u32 = ticks(60_000);
+/// This much in a tick shows a busy connection, where our acknowledgment may be queued behind data.
+const BUSY_BYTES: u64 = 8 << 10;
+
+const fn ticks(millis: u32) -> u32 {
+    millis / TICK.as_millis() as u32
+}
+
+/// A link's counters at one moment.
+#[derive(Clone, Copy, Default)]
+pub struct Sample {
+    pub connection: Option<Rank>,
+    pub backlog_bytes: usize,
+    pub has_unsent: bool,
+    pub acknowledged: u64,
+    pub received: u64,
+    pub announced: u64,
+    pub can_dial: bool,
+    pub can_dial_back: bool,
+}
+
+/// What to do for a link now.
+pub struct Needs {
+    pub dial: bool,
+    pub acknowledge: bool,
+    pub write: bool,
+    pub probe: bool,
+    pub trim: bool,
+    pub abandon: bool,
+}
+
+#[derive(Default)]
+pub struct Watch {
+    last: Sample,
+    /// Without a connection.
+    down_ticks: u32,
+    /// With a backlog and no sign that the connection works.
+    stalled_ticks: u32,
+    /// With something received that the peer has not been told of.
+    owing_ticks: u32,
+    /// With something to keep, and nothing acknowledged or received.
+    quiet_ticks: u32,
+    doublings: u32,
+}
+
+impl Watch {
+    pub fn handle_tick(&mut self, now: Sample, dials_first: bool) -> Needs {
+        let last = std::mem::replace(&mut self.last, now);
+        let connected = now.connection.is_some();
+        let reconnected = now.connection != last.connection;
+        let advanced = now.acknowledged != last.acknowledged;
+        let busy = now.received - last.received >= BUSY_BYTES;
+        let waiting = now.backlog_bytes > 0;
+
+        if advanced || !waiting {
+            self.doublings = 0;
+        } else if reconnected && last.connection.is_some() && self.is_stalled() {
+            self.doublings = MAX_DOUBLINGS.min(self.doublings + 1);
+        }
+        count(&mut self.down_ticks, !connected);
+        count(&mut self.stalled_ticks, waiting && !advanced && !busy && !reconnected);
+        count(&mut self.owing_ticks, now.received > now.announced && now.announced == last.announced);
+        let quiet = !advanced && !reconnected && now.received == last.received;
+        count(&mut self.quiet_ticks, quiet && (connected || waiting));
+
+        let courtesy = if dials_first { 0 } else { COURTESY_TICKS };
+        Needs {
+            dial: now.can_dial && (self.down_ticks > courtesy || self.is_stalled()),
+            acknowledge: connected && self.owing_ticks >= ACKNOWLEDGE_TICKS,
+            write: connected && now.has_unsent && last.has_unsent,
+            probe: now.can_dial && !now.can_dial_back && !waiting && self.quiet_ticks >= PROBE_TICKS,
+            trim: self.quiet_ticks == PROBE_TICKS / 2,
+            abandon: !now.can_dial && self.quiet_ticks >= VISITOR_TICKS,
+        }
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.stalled_ticks >= PATIENCE_TICKS << self.doublings
+    }
+}
+
+fn count(ticks: &mut u32, condition: bool) {
+    *ticks = if condition { ticks.saturating_add(1) } else { 0 };
+}
