@@ -1,0 +1,59 @@
+//! Which disks a guest has, and which run of the guest they belong to.
+
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+
+/// One life of a guest, from boot to its end. It tells this guest's copies from any others in a folder.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct RunId(pub u64);
+
+impl RunId {
+    /// An id for a guest that is about to boot.
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+}
+
+impl fmt::Display for RunId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// One of the guest's disks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpec {
+    /// The name that the guest knows it by, such as `root` or `data`.
+    pub serial: String,
+    /// Its size.
+    pub bytes: u64,
+}
+
+/// The disks of one run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// The run.
+    pub run: RunId,
+    /// The disks, in the board's order.
+    pub disks: Vec<DiskSpec>,
+}
+
+impl Catalog {
+    /// The position of the disk with a serial.
+    pub fn position(&self, serial: &str) -> Option<usize> {
+        self.disks.iter().position(|disk| disk.serial == serial)
+    }
+
+    /// Refuses a range that is not wholly inside one of the disks.
+    pub fn check_range(&self, disk: usize, offset: u64, bytes: u64) -> io::Result<()> {
+        match (self.disks.get(disk), offset.checked_add(bytes)) {
+            (Some(spec), Some(end)) if end <= spec.bytes => Ok(()),
+            _ => Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                format!("disk {disk} has no {bytes} bytes at offset {offset}"),
+            )),
+        }
+    }
+}

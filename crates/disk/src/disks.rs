@@ -1,0 +1,209 @@
+//! Replication on a thread of its own, so that no worker ever waits for a file.
+//!
+//! One queue feeds the thread, so it sees views, requests and messages in the order they were given. The board
+//! bounds the requests and the primary bounds the messages, which bounds the queue.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use spanvm_board::{DiskError, DiskRequest};
+use spanvm_membership::View;
+use spanvm_units::{NodeId, ViewId};
+
+use crate::{Catalog, Error, Extents, Folder, Health, Import, Message, Outside, Replication, ViewRecord};
+
+/// How often what has failed is tried again.
+const TICK: Duration = Duration::from_secs(2);
+/// How long the host may take over one event before the operator hears of it.
+const STUCK: Duration = Duration::from_secs(30);
+
+/// A node's handle on the guest's disks. Every node has one, whether or not it is a replica.
+///
+/// The thread ends, after the work it has been given, when this is dropped.
+pub struct Disks {
+    events: Sender<Event>,
+    status: Arc<Mutex<Status>>,
+}
+
+enum Event {
+    View(ViewRecord),
+    Request(ViewId, DiskRequest),
+    Message(NodeId, Message),
+    ReadOut(String, Sender<Result<Extents, Error>>),
+    Tick,
+}
+
+/// What the thread shows of itself. The lock is never held across a file operation or a callback.
+#[derive(Default)]
+struct Status {
+    whole_view: Option<ViewId>,
+    health: Health,
+    busy_since: Option<Instant>,
+}
+
+impl Disks {
+    /// Starts the thread, which calls `send` and `done` with no lock held.
+    ///
+    /// `send` must deliver to the peer's [`handle_message`](Self::handle_message), in order and reliably. `done`
+    /// reports a request with the view that it was submitted in. Writes and flushes are reported in the order of
+    /// their ids, and must reach the board in that order.
+    pub fn new(
+        folder: impl AsRef<Path>,
+        me: NodeId,
+        send: impl Fn(NodeId, &[u8]) + Send + 'static,
+        done: impl Fn(ViewId, u64, Result<Vec<u8>, DiskError>) + Send + 'static,
+    ) -> Self {
+        let (events, queue) = mpsc::channel();
+        let status = Arc::new(Mutex::new(Status::default()));
+        let driver = Driver {
+            folder: folder.as_ref().to_owned(),
+            me,
+            replication: Replication::new(me, Folder::new(folder.as_ref(), me)),
+            outside: Callbacks { send, done },
+            status: Arc::clone(&status),
+        };
+        let thread = std::thread::Builder::new().name("disks".into());
+        thread.spawn(move || driver.run(&queue)).expect("the host can start a thread");
+        Self { events, status }
+    }
+
+    /// Forgets every request of the view before. The caller submits again those that its checkpoint holds.
+    ///
+    /// A replica of the first view must have finished its [`Import`] by now, unless the guest has no disks.
+    pub fn enter_view(&self, view: &View) {
+        self.post(Event::View(view.into()));
+    }
+
+    /// Carries out a request, on the node with the devices. Writes and flushes come in the order of their ids,
+    /// once in each view, and only after their epoch has committed.
+    pub fn submit(&self, view: ViewId, request: DiskRequest) {
+        self.post(Event::Request(view, request));
+    }
+
+    /// Takes what another node's `send` was given.
+    pub fn handle_message(&self, from: NodeId, bytes: &[u8]) -> Result<(), Error> {
+        self.post(Event::Message(from, Message::decode(bytes)?));
+        Ok(())
+    }
+
+    /// Whether every copy that this node keeps or fills in a view is complete and synced. When that holds on all
+    /// the members, the next view may call every replica seeded.
+    pub fn is_whole(&self, view: ViewId) -> bool {
+        self.status.lock().whole_view == Some(view)
+    }
+
+    /// How the disks are. Each change is also logged.
+    pub fn health(&self) -> Health {
+        let status = self.status.lock();
+        match status.busy_since.map(|since| since.elapsed()) {
+            Some(wait) if wait > STUCK && status.health == Health::Good => {
+                Health::Degraded(format!("this node's own disk has not answered for {} s", wait.as_secs()))
+            }
+            _ => status.health.clone(),
+        }
+    }
+
+    /// The content of a disk, on a seeded replica, after the guest has stopped. Unlike the other methods this one
+    /// blocks, until everything submitted before it has reached this node's copy.
+    pub fn read_out(&self, serial: &str) -> Result<Extents, Error> {
+        let (reply, answer) = mpsc::channel();
+        self.post(Event::ReadOut(serial.to_owned(), reply));
+        answer.recv().expect("the thread outlives its handle")
+    }
+
+    fn post(&self, event: Event) {
+        self.events.send(event).expect("the thread outlives its handle");
+    }
+}
+
+struct Callbacks<S, D> {
+    send: S,
+    done: D,
+}
+
+impl<S: Fn(NodeId, &[u8]), D: Fn(ViewId, u64, Result<Vec<u8>, DiskError>)> Outside for Callbacks<S, D> {
+    fn send(&mut self, to: NodeId, message: Message) {
+        (self.send)(to, &message.encode());
+    }
+
+    fn done(&mut self, view: ViewId, id: u64, result: Result<Vec<u8>, DiskError>) {
+        (self.done)(view, id, result);
+    }
+}
+
+struct Driver<O> {
+    folder: PathBuf,
+    me: NodeId,
+    replication: Replication<Folder>,
+    outside: O,
+    status: Arc<Mutex<Status>>,
+}
+
+impl<O: Outside> Driver<O> {
+    fn run(mut self, queue: &Receiver<Event>) {
+        let mut next_tick = Instant::now() + TICK;
+        loop {
+            match queue.recv_timeout(next_tick.saturating_duration_since(Instant::now())) {
+                Ok(event) => self.handle(event),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if Instant::now() >= next_tick {
+                self.handle(Event::Tick);
+                next_tick = Instant::now() + TICK;
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.status.lock().busy_since = Some(Instant::now());
+        match event {
+            Event::View(view) => self.enter_view(view),
+            Event::Request(view, request) => self.replication.submit(view, request, &mut self.outside),
+            Event::Message(from, message) => {
+                self.replication.handle_message(from, message, &mut self.outside)
+            }
+            Event::Tick => self.replication.handle_tick(&mut self.outside),
+            Event::ReadOut(serial, reply) => {
+                let extents = self.replication.sealed_copy().map(|copy| copy.extents(&serial));
+                let _ = reply.send(extents.unwrap_or(Err(Error::NoCopy(serial))));
+            }
+        }
+        self.publish();
+    }
+
+    fn enter_view(&mut self, view: ViewRecord) {
+        let seeded = view.replica(self.me).is_some_and(|replica| replica.seeded);
+        // Only an import can seed a node that has been in no view. Without it, every request fails.
+        if let Some(folder) = self.replication.storage_before_first_view().filter(|_| seeded)
+            && let Err(error) = open_import(folder, &self.folder, self.me)
+        {
+            tracing::error!("this node has no copy of the disks: {error}");
+        }
+        self.replication.enter_view(view, &mut self.outside);
+    }
+
+    fn publish(&mut self) {
+        let (whole_view, health) = (self.replication.whole_view(), self.replication.health());
+        let now = Status { whole_view, health: health.clone(), busy_since: None };
+        let before = std::mem::replace(&mut *self.status.lock(), now);
+        match health {
+            _ if health == before.health => {}
+            Health::Good => {}
+            Health::Degraded(why) => tracing::error!("{why}"),
+            Health::MustLeave(why) => tracing::error!("this node's disk has failed, so it must leave: {why}"),
+        }
+    }
+}
+
+/// A guest with no disks needs no import: its replicas keep an empty copy.
+fn open_import(folder: &mut Folder, path: &Path, me: NodeId) -> Result<(), Error> {
+    if !folder.open_import()? {
+        Import::begin(path, me, Catalog::default())?.finish()?;
+        folder.open_import()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,50 @@
+//! What can go wrong on the way into and out of the replicas.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use spanvm_units::ViewId;
+
+/// Why an import, an export, a recovery or a message was refused. Each reads as one complete line.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The host refused a file operation.
+    #[error("cannot {action} {}: {reason}", path.display())]
+    File {
+        /// What was tried.
+        action: &'static str,
+        /// The file or folder.
+        path: PathBuf,
+        /// The host's answer.
+        reason: io::Error,
+    },
+    /// A peer sent bytes that are not a message.
+    #[error("a peer sent a malformed disk message")]
+    Malformed,
+    /// No folder has a complete copy of the disk.
+    #[error("found no complete copy of the disk \"{0}\"; name the folder of every node of the run")]
+    NoCopy(String),
+    /// The folders hold the disk for more than one run, and none was named.
+    #[error("the folders hold the disk from several runs ({0}); name the run to recover")]
+    SeveralRuns(String),
+    /// The only complete copies had been left behind by the guest.
+    #[error(
+        "the copy in {} may lack confirmed writes: in view {view} the disk was kept by node {nodes}; \
+         add the folder of one of those", stale.display()
+    )]
+    OnlyStale {
+        /// The best of the copies that were found.
+        stale: PathBuf,
+        /// The last view that any folder knows of.
+        view: ViewId,
+        /// The seeded replicas of that view.
+        nodes: String,
+    },
+}
+
+impl Error {
+    /// For `map_err`: says which action on which path an error came from.
+    pub(crate) fn on(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |reason| Self::File { action, path: path.to_owned(), reason }
+    }
+}

@@ -1,0 +1,52 @@
+//! What the primary and the replicas say to each other, on the bulk lane.
+//!
+//! The lane is ordered and reliable, and a replica answers each order in turn, so nothing needs a number.
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::ViewId;
+
+use crate::{Catalog, Error, Extent, RunId};
+
+/// One message between two nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) view: ViewId,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// To a replica, which answers.
+    Order(Order),
+    /// To the primary: how the oldest unanswered order went.
+    Answer(Outcome),
+    /// To every member: record this view as one of this run's.
+    Witness(RunId),
+    /// To a replica: it failed where another did not, and holds the guest up.
+    Leave(String),
+}
+
+/// Success, or the reason in words.
+pub(crate) type Outcome = Result<(), String>;
+
+/// Something for a replica to do to its copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Order {
+    Write { disk: usize, extents: Vec<Extent> },
+    Zero { disk: usize, offset: u64, bytes: u64 },
+    Sync,
+    Begin { catalog: Catalog, used_bytes: u64 },
+    Seal,
+}
+
+impl Message {
+    /// The bytes to send.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a message is plain data")
+    }
+
+    /// Parses a peer's bytes.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        postcard::from_bytes(bytes).map_err(|_| Error::Malformed)
+    }
+}

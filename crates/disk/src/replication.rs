@@ -1,0 +1,169 @@
+//! One node's part in replication, as a state machine with no socket, thread or clock.
+//!
+//! Everything that comes in carries its view. An older one is dropped, and a newer one waits until this node has
+//! entered it. So a primary that has been replaced can reach only a replica that has not yet heard from its
+//! successor, and only with committed changes, which the successor is about to make again.
+
+use spanvm_board::{DiskError, DiskRequest};
+use spanvm_units::{NodeId, ViewId};
+
+use crate::keeper::Keeper;
+use crate::message::{Body, Message};
+use crate::primary::Primary;
+use crate::{RunId, Storage, ViewRecord};
+
+/// Where the state machine's actions go.
+pub trait Outside {
+    /// Sends a message, in order and reliably.
+    fn send(&mut self, to: NodeId, message: Message);
+    /// Reports a request that was submitted in `view`. Only a read has data.
+    fn done(&mut self, view: ViewId, id: u64, result: Result<Vec<u8>, DiskError>);
+}
+
+/// How the disks are, as far as one node knows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Health {
+    /// Nothing has failed.
+    #[default]
+    Good,
+    /// Something has failed that the operator should hear of. Stopping this node would not help.
+    Degraded(String),
+    /// This node's disk has failed and another replica's has not. The guest's writes wait until it works again
+    /// or a view leaves this node out, so the node should stop as soon as the guest can survive that.
+    MustLeave(String),
+}
+
+enum Input {
+    Request(DiskRequest),
+    Message(NodeId, Body),
+}
+
+/// The state machine.
+pub struct Replication<S> {
+    keeper: Keeper<S>,
+    /// Present while this node has the devices.
+    primary: Option<Primary>,
+    /// Inputs from later views. No sender goes far without an answer, which bounds them.
+    early: Vec<(ViewId, Input)>,
+    /// This node's health, unless it is the primary.
+    health: Health,
+}
+
+impl<S: Storage> Replication<S> {
+    /// A node that is in no view yet. If its first view calls it seeded, `storage` must have that copy open.
+    pub fn new(me: NodeId, storage: S) -> Self {
+        Self { keeper: Keeper::new(me, storage), primary: None, early: Vec::new(), health: Health::Good }
+    }
+
+    /// Forgets every request of the view before. The caller submits again those that its checkpoint holds.
+    pub fn enter_view(&mut self, view: ViewRecord, out: &mut impl Outside) {
+        if view.id <= self.keeper.view.id {
+            return;
+        }
+        self.primary = (view.primary == self.keeper.me).then(|| Primary::new(&view));
+        self.health = Health::Good;
+        self.keeper.enter_view(view);
+        self.spread_record(out);
+        self.advance(out);
+        for (view, input) in std::mem::take(&mut self.early) {
+            self.handle(view, input, out);
+        }
+    }
+
+    /// Carries out a request, on the node with the devices. Changes come in the order of their ids, once in each
+    /// view, and only after their epoch has committed.
+    pub fn submit(&mut self, view: ViewId, request: DiskRequest, out: &mut impl Outside) {
+        self.handle(view, Input::Request(request), out);
+    }
+
+    /// Takes a message from another node.
+    pub fn handle_message(&mut self, from: NodeId, message: Message, out: &mut impl Outside) {
+        self.handle(message.view, Input::Message(from, message.body), out);
+    }
+
+    /// Tries again whatever has failed. Call it every few seconds.
+    pub fn handle_tick(&mut self, out: &mut impl Outside) {
+        if let Some(primary) = &mut self.primary {
+            primary.handle_tick(&mut self.keeper, out);
+        }
+        self.advance(out);
+    }
+
+    /// The current view, if every copy that this node keeps or fills in it is sealed.
+    pub fn whole_view(&self) -> Option<ViewId> {
+        let whole = self.keeper.is_whole() && self.primary.as_ref().is_none_or(Primary::is_whole);
+        whole.then_some(self.keeper.view.id)
+    }
+
+    /// How the disks are.
+    pub fn health(&self) -> Health {
+        self.primary.as_ref().map_or_else(|| self.health.clone(), |primary| primary.health(self.keeper.me))
+    }
+
+    /// The storage, if its open copy has every change that has been reported in the current view.
+    pub fn sealed_copy(&mut self) -> Option<&mut S> {
+        let is_replica = self.keeper.view.replica(self.keeper.me).is_some();
+        (is_replica && self.keeper.is_whole()).then_some(&mut self.keeper.storage)
+    }
+
+    /// The storage, while there is still time to open an imported copy in it.
+    pub fn storage_before_first_view(&mut self) -> Option<&mut S> {
+        (self.keeper.view.id == ViewId::default()).then_some(&mut self.keeper.storage)
+    }
+
+    fn handle(&mut self, view: ViewId, input: Input, out: &mut impl Outside) {
+        if view > self.keeper.view.id {
+            return self.early.push((view, input));
+        }
+        if view < self.keeper.view.id {
+            return;
+        }
+        match (input, &mut self.primary) {
+            (Input::Request(request), Some(primary)) => primary.submit(request, &mut self.keeper, out),
+            (Input::Request(_), None) => panic!("only the node with the devices has disk requests"),
+            (Input::Message(from, Body::Answer(outcome)), Some(primary)) => {
+                primary.handle_answer(from, outcome)
+            }
+            (Input::Message(from, body), None) if from == self.keeper.view.primary => {
+                self.obey(from, body, out)
+            }
+            (Input::Message(..), _) => {}
+        }
+        self.advance(out);
+    }
+
+    fn obey(&mut self, primary: NodeId, body: Body, out: &mut impl Outside) {
+        match body {
+            Body::Order(order) => {
+                let outcome = self.keeper.carry_out(&order);
+                out.send(primary, Message { view: self.keeper.view.id, body: Body::Answer(outcome) });
+            }
+            Body::Witness(run) => self.witness(run),
+            Body::Leave(why) => self.health = Health::MustLeave(why),
+            Body::Answer(_) => {}
+        }
+    }
+
+    /// Has every member record the view, so that recovery can tell a stale copy even without the current ones.
+    fn spread_record(&mut self, out: &mut impl Outside) {
+        let (Some(_), Ok(catalog)) = (&self.primary, self.keeper.catalog()) else { return };
+        let (run, view) = (catalog.run, &self.keeper.view);
+        for &member in view.members.iter().filter(|&&member| member != view.primary) {
+            out.send(member, Message { view: view.id, body: Body::Witness(run) });
+        }
+        self.witness(run);
+    }
+
+    /// A failure costs nothing yet: a replica tries again before its first change, and fails that.
+    fn witness(&mut self, run: RunId) {
+        if let Err(error) = self.keeper.witness(run) {
+            tracing::warn!("cannot record view {}: {error}", self.keeper.view.id);
+        }
+    }
+
+    fn advance(&mut self, out: &mut impl Outside) {
+        if let Some(primary) = &mut self.primary {
+            primary.advance(&mut self.keeper, out);
+        }
+    }
+}

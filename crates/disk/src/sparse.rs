@@ -1,0 +1,102 @@
+//! Reading a disk without its zeros, which is how it travels and why copies stay sparse.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io::{self, Seek};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::SeekFrom;
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// How much of a disk is read at a time, and so the size of the largest extent.
+pub(crate) const CHUNK_BYTES: u64 = 256 << 10;
+/// The smallest run of zeros that is left out: the smallest hole that a host's file can have.
+const BLOCK_BYTES: usize = 4096;
+
+/// Some consecutive bytes of a disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// Where they start.
+    pub offset: u64,
+    /// The bytes.
+    #[serde(with = "serde_bytes")]
+    pub data: Vec<u8>,
+}
+
+/// The parts of a file that are not zero, in order, in extents of at most 256 KiB.
+#[derive(Debug)]
+pub struct Extents {
+    path: PathBuf,
+    file: File,
+    bytes: u64,
+    offset: u64,
+    ready: VecDeque<Extent>,
+}
+
+impl Extents {
+    /// Opens a disk image.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        let mut file = File::open(path).map_err(Error::on("open", path))?;
+        let bytes = file.seek(io::SeekFrom::End(0)).map_err(Error::on("measure", path))?;
+        Ok(Self { path: path.to_owned(), file, bytes, offset: 0, ready: VecDeque::new() })
+    }
+
+    /// The size of the whole file.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn read_chunk(&mut self) -> io::Result<()> {
+        let start = next_data(&self.file, self.offset)?.map_or(self.bytes, |start| start.min(self.bytes));
+        let mut chunk = vec![0; CHUNK_BYTES.min(self.bytes - start) as usize];
+        self.file.read_exact_at(&mut chunk, start)?;
+        self.offset = start + chunk.len() as u64;
+        self.ready = non_zero_extents(start, &chunk).into();
+        Ok(())
+    }
+}
+
+impl Iterator for Extents {
+    type Item = Result<Extent, Error>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        while self.ready.is_empty() && self.offset < self.bytes {
+            if let Err(error) = self.read_chunk() {
+                self.offset = self.bytes;
+                return Some(Err(Error::on("read", &self.path)(error)));
+            }
+        }
+        self.ready.pop_front().map(Ok)
+    }
+}
+
+/// Skips a file's holes. A file system that cannot say where they are has none.
+pub(crate) fn next_data(file: &File, from: u64) -> io::Result<Option<u64>> {
+    match rustix::fs::seek(file, SeekFrom::Data(from)) {
+        Ok(start) => Ok(Some(start)),
+        Err(Errno::NXIO) => Ok(None),
+        Err(Errno::INVAL | Errno::NOTSUP) => Ok(Some(from)),
+        Err(errno) => Err(errno.into()),
+    }
+}
+
+/// The runs of blocks that are not zero, in a chunk that was read at `start`.
+pub(crate) fn non_zero_extents(start: u64, chunk: &[u8]) -> Vec<Extent> {
+    let mut extents: Vec<Extent> = Vec::new();
+    for (offset, block) in (start..).step_by(BLOCK_BYTES).zip(chunk.chunks(BLOCK_BYTES)) {
+        if block == &[0; BLOCK_BYTES][..block.len()] {
+            continue;
+        }
+        match extents.last_mut() {
+            Some(last) if last.offset + last.data.len() as u64 == offset => {
+                last.data.extend_from_slice(block)
+            }
+            _ => extents.push(Extent { offset, data: block.to_vec() }),
+        }
+    }
+    extents
+}

@@ -1,0 +1,76 @@
+//! What replication needs from a node's own disk, and the facts that it keeps there for recovery.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use spanvm_membership::{Replica, View};
+use spanvm_units::{NodeId, ViewId};
+
+use crate::{Catalog, RunId};
+
+/// The part of a view that says who keeps the disks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewRecord {
+    /// The view.
+    pub id: ViewId,
+    /// The node with the devices.
+    pub primary: NodeId,
+    /// The nodes that keep the disks, the primary among them.
+    pub replicas: Vec<Replica>,
+    /// Every member. Each keeps this record, so that it can expose a stale copy.
+    pub members: Vec<NodeId>,
+}
+
+impl ViewRecord {
+    /// A node's place among the replicas.
+    pub fn replica(&self, node: NodeId) -> Option<Replica> {
+        self.replicas.iter().copied().find(|replica| replica.node == node)
+    }
+}
+
+impl From<&View> for ViewRecord {
+    fn from(view: &View) -> Self {
+        let members = view.members.iter().map(|member| member.id).collect();
+        Self { id: view.id, primary: view.devices, replicas: view.replicas.clone(), members }
+    }
+}
+
+/// Says that a copy is complete, and whose it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The node that keeps the copy up to date.
+    pub node: NodeId,
+    /// The view in which it was filled, or zero if it was imported before boot.
+    pub born: ViewId,
+    /// What it holds.
+    pub catalog: Catalog,
+}
+
+/// A node's own disk, with at most one copy open. Ranges have been checked against the catalog.
+pub trait Storage {
+    /// Durably replaces this node's record of the last view that it entered.
+    fn record_view(&mut self, run: RunId, record: &ViewRecord) -> io::Result<()>;
+
+    /// What the open copy holds.
+    fn catalog(&self) -> Option<&Catalog>;
+    /// Opens a new copy, all zeros, if there is room for `used_bytes` in it. Sealed copies stay as they are.
+    fn begin_copy(&mut self, seal: Seal, used_bytes: u64) -> io::Result<()>;
+    /// Durably seals the open copy, which has been synced. Only then may the run's older copies go.
+    fn seal_copy(&mut self) -> io::Result<()>;
+    /// Removes the open copy, which is incomplete.
+    fn abandon_copy(&mut self);
+
+    /// Reads from the open copy.
+    fn read(&mut self, disk: usize, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes to the open copy.
+    fn write(&mut self, disk: usize, offset: u64, data: &[u8]) -> io::Result<()>;
+    /// Writes zeros to the open copy.
+    fn zero(&mut self, disk: usize, offset: u64, bytes: u64) -> io::Result<()>;
+    /// Makes every write so far survive a loss of power.
+    fn sync(&mut self) -> io::Result<()>;
+
+    /// Skips holes: an offset, at or after `from`, before which there are only zeros. `None` if all the rest is.
+    fn next_data(&mut self, disk: usize, from: u64) -> io::Result<Option<u64>>;
+    /// How much room the open copy takes.
+    fn used_bytes(&mut self) -> io::Result<u64>;
+}

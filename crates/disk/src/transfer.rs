@@ -1,0 +1,113 @@
+//! Into the replicas before boot, and out of them afterwards.
+//!
+//! Both block on files, and both come to nothing unless they are finished: an import has no seal until then, and
+//! an export has not touched the file that it is to replace.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, fchown};
+use std::path::{Path, PathBuf};
+
+use spanvm_units::{NodeId, ViewId};
+use tempfile::NamedTempFile;
+
+use crate::{Catalog, Error, Extent, Folder, Seal, Storage, layout};
+
+/// The copy that a replica of the first view starts with, while it arrives.
+#[derive(Debug)]
+pub struct Import {
+    path: PathBuf,
+    catalog: Catalog,
+    folder: Folder,
+    sealed: bool,
+}
+
+impl Import {
+    /// Makes a copy of all zeros in a node's folder.
+    pub fn begin(path: &Path, me: NodeId, catalog: Catalog) -> Result<Self, Error> {
+        let mut folder = Folder::new(path, me);
+        let seal = Seal { node: me, born: ViewId::default(), catalog: catalog.clone() };
+        folder.begin_copy(seal, 0).map_err(Error::on("import the disks into", path))?;
+        Ok(Self { path: path.to_owned(), catalog, folder, sealed: false })
+    }
+
+    /// Writes a part of the disk at a position in the catalog.
+    pub fn write(&mut self, disk: usize, extent: &Extent) -> Result<(), Error> {
+        let checked = self.catalog.check_range(disk, extent.offset, extent.data.len() as u64);
+        checked
+            .and_then(|()| self.folder.write(disk, extent.offset, &extent.data))
+            .map_err(Error::on("import the disks into", &self.path))
+    }
+
+    /// Syncs and seals the copy. [`Disks`](crate::Disks) opens it on entering the first view.
+    pub fn finish(mut self) -> Result<(), Error> {
+        let sealed = self.folder.sync().and_then(|()| self.folder.seal_copy());
+        self.sealed = sealed.is_ok();
+        sealed.map_err(Error::on("import the disks into", &self.path))
+    }
+}
+
+impl Drop for Import {
+    fn drop(&mut self) {
+        if !self.sealed {
+            self.folder.abandon_copy();
+        }
+    }
+}
+
+/// The new content of a user's file, while it arrives.
+///
+/// To learn before boot whether a file can be replaced afterwards, begin an export and drop it.
+#[derive(Debug)]
+pub struct Export {
+    target: PathBuf,
+    draft: NamedTempFile,
+    bytes: u64,
+}
+
+impl Export {
+    /// Makes a file of `bytes` zeros beside the target. A link is followed, and the owner and mode are kept.
+    pub fn begin(target: &Path, bytes: u64) -> Result<Self, Error> {
+        layout::survive_file_size_limit();
+        Self::try_begin(target, bytes).map_err(Error::on("replace", target))
+    }
+
+    fn try_begin(target: &Path, bytes: u64) -> io::Result<Self> {
+        let target = layout::if_present(fs::canonicalize(target))?.unwrap_or_else(|| target.to_owned());
+        let old = layout::if_present(fs::metadata(&target))?;
+        if old.as_ref().is_some_and(|old| !old.is_file()) {
+            return Err(io::Error::other("it is not a regular file"));
+        }
+        let draft =
+            tempfile::Builder::new().prefix(".spanvm-export-").tempfile_in(layout::parent(&target))?;
+        draft.as_file().set_len(bytes)?;
+        if let Some(old) = old {
+            // A rename would get around a file's being read-only.
+            File::options().write(true).open(&target)?;
+            // Only root may give a file away, and for anyone else the content matters more.
+            let _ = fchown(draft.as_file(), Some(old.uid()), Some(old.gid()));
+            draft.as_file().set_permissions(old.permissions())?;
+        }
+        Ok(Self { target, draft, bytes })
+    }
+
+    /// Writes a part of the new content.
+    pub fn write(&mut self, extent: &Extent) -> Result<(), Error> {
+        let written = match extent.offset.checked_add(extent.data.len() as u64) {
+            Some(end) if end <= self.bytes => self.draft.as_file().write_all_at(&extent.data, extent.offset),
+            _ => Err(io::Error::other("an extent lies beyond the end of the disk")),
+        };
+        written.map_err(Error::on("write the new", &self.target))
+    }
+
+    /// Durably puts the new content in the target's place.
+    pub fn finish(self) -> Result<(), Error> {
+        let Self { target, draft, .. } = self;
+        let replace = || {
+            draft.as_file().sync_all()?;
+            draft.persist(&target)?;
+            layout::sync_parent(&target)
+        };
+        replace().map_err(Error::on("replace", &target))
+    }
+}

@@ -1,0 +1,124 @@
+//! The production state machine under seeded crashes, zombies, view changes, failing drives and losses of power.
+//!
+//! The guest checks every read as it goes. `DISK_SEEDS=FIRST..END` runs other seeds.
+
+mod cluster;
+mod drive;
+mod guest;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use cluster::Cluster;
+use drive::Fault;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+const FAULTS: [Fault; 4] = [Fault::Full, Fault::Full, Fault::Unreadable, Fault::LosesWrites];
+const STEPS_TO_SETTLE: u32 = 200_000;
+
+/// Runs a guest through trouble on each seed, and hands over the cluster at a random moment.
+fn for_each_seed(faults: &[Fault], check: impl Fn(&mut Cluster)) {
+    let seeds = std::env::var("DISK_SEEDS").unwrap_or("0..400".into());
+    let (first, end) = seeds.split_once("..").expect("DISK_SEEDS is FIRST..END");
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        let outcome = catch_unwind(AssertUnwindSafe(|| {
+            let mut cluster = Cluster::boot(seed);
+            let calm_steps = *[100, 400, 1500].choose(&mut cluster.rng).unwrap();
+            for _ in 0..cluster.rng.random_range(0..12_000) {
+                cluster.step();
+                if cluster.rng.random_ratio(1, 8) {
+                    cluster.guest.issue(&mut cluster.rng);
+                }
+                if cluster.rng.random_ratio(1, calm_steps) {
+                    make_trouble(&mut cluster, faults);
+                }
+            }
+            check(&mut cluster);
+        }));
+        assert!(outcome.is_ok(), "seed {seed} failed");
+    }
+}
+
+fn make_trouble(cluster: &mut Cluster, faults: &[Fault]) {
+    let node = cluster.any_member();
+    match cluster.rng.random_range(0..if faults.is_empty() { 4 } else { 12 }) {
+        0 | 1 => cluster.lose(node, false),
+        2 => cluster.lose(node, true),
+        3 => cluster.rearrange(),
+        4 | 5 => cluster.heed_health(),
+        6 | 7 => {
+            let fault = *faults.choose(&mut cluster.rng).unwrap();
+            cluster.set_fault(node, fault);
+        }
+        _ => cluster.set_fault(node, Fault::None),
+    }
+}
+
+/// Ends the faults, after which every request must end and every replica become whole and right.
+fn settle(cluster: &mut Cluster) {
+    cluster.drives.iter().for_each(|drive| drive.borrow_mut().fault = Fault::None);
+    for _ in 0..STEPS_TO_SETTLE {
+        if cluster.committed.pending.is_empty() && (cluster.whole || cluster.source_has_lost_writes()) {
+            let replicas = cluster.intact_replicas();
+            return replicas.iter().for_each(|content| cluster.committed.assert_holds_every_write(content));
+        }
+        cluster.step();
+        cluster.heed_health();
+    }
+    panic!("the disks are stuck");
+}
+
+fn lose_all_power(cluster: &mut Cluster) {
+    cluster.drives.iter().for_each(|drive| drive.borrow_mut().lose_power(&mut cluster.rng));
+}
+
+#[test]
+fn replicas_converge_after_crashes_zombies_and_view_changes() {
+    for_each_seed(&[], |cluster| {
+        settle(cluster);
+        assert_eq!(cluster.guest.errors, 0);
+        assert!(cluster.intact_replicas().len() >= 2);
+    });
+}
+
+#[test]
+fn failing_drives_lose_no_write_and_give_no_wrong_read() {
+    for_each_seed(&FAULTS, settle);
+}
+
+#[test]
+fn drives_that_fill_up_and_are_emptied_leave_every_replica_right() {
+    for_each_seed(&[Fault::Full], settle);
+}
+
+#[test]
+fn every_seeded_replica_has_every_confirmed_write_at_any_moment() {
+    for_each_seed(&FAULTS, |cluster| {
+        cluster
+            .intact_replicas()
+            .iter()
+            .for_each(|content| cluster.committed.assert_holds_every_write(content));
+    });
+}
+
+#[test]
+fn recovery_finds_every_flushed_write_after_all_nodes_lose_power() {
+    for faults in [&[][..], &FAULTS] {
+        for_each_seed(faults, |cluster| {
+            lose_all_power(cluster);
+            cluster.committed.assert_holds_every_flushed_write(&cluster.recover().expect("a copy is good"));
+        });
+    }
+}
+
+#[test]
+fn recovery_without_any_one_folder_is_right_or_refuses() {
+    for_each_seed(&[], |cluster| {
+        lose_all_power(cluster);
+        for _ in 0..cluster.drives.len() {
+            let missing = cluster.drives.remove(0);
+            cluster.recover().inspect(|content| cluster.committed.assert_holds_every_flushed_write(content));
+            cluster.drives.push(missing);
+        }
+    });
+}
