@@ -35,7 +35,7 @@ test: lint all
 	$(TEST) --locked --workspace
 
 demo: programs linux
-	target/release/spanvm-bench demo
+	target/release/spanvm-bench demo --nodes 1
 
 clean:
 	rm -rf build target

@@ -147,12 +147,17 @@ impl Job {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     std::thread::sleep(Duration::from_millis(10));
                 }
-                Ok(0) | Err(_) => self.update(|progress| progress.stdin_closed = true)?,
+                Ok(0) | Err(_) => self.close_stdin()?,
                 Ok(count) => self.append_stdin(&buffer[..count])?,
             }
             on_input();
         }
         Ok(())
+    }
+
+    /// Ends the command's standard input after what has been read so far.
+    pub fn close_stdin(&self) -> Result<(), JobError> {
+        self.update(|progress| progress.stdin_closed = true)
     }
 
     fn wait_for_stdin_room(&self) -> bool {

@@ -1,0 +1,45 @@
+//! `spanvm-bench assemble`: the main job, on spanvm and on QEMU, turn about.
+//!
+//! Each job first runs on QEMU with RAM to spare. That run is not timed. Its peak sets the guest's RAM for the
+//! rest, and its contigs are one more sample of how much right answers differ.
+
+mod options;
+mod trial;
+
+use std::path::Path;
+
+use anyhow::Result;
+
+use crate::figures::Figures;
+use crate::genome::SHORT_BASES;
+use crate::in_scratch_folder;
+use crate::workload::Sample;
+pub use options::{Figure, Options};
+use trial::Trial;
+
+/// Runs the benchmark. A wrong answer is an error, and gives no figures.
+pub fn run(options: &Options) -> Result<Figures> {
+    in_scratch_folder(|folder| measure(options, folder))
+}
+
+fn measure(options: &Options, folder: &Path) -> Result<Figures> {
+    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    eprintln!("seed {seed}");
+    let sample = Sample::new(options.short.then_some(SHORT_BASES), seed, folder)?;
+    let mut figures = Figures::default();
+    figures.set("seed", seed);
+    figures.set("short", options.short);
+    figures.set("nodes", options.nodes);
+    figures.set("cpus", options.cpus);
+    figures.set("runs", options.runs);
+    figures.set("protected", options.main_setup() == options::Setup::Protected);
+    for &workload in &options.jobs {
+        let mut trial = Trial::calibrate(options, workload, &sample, folder)?;
+        for round in 0..options.runs {
+            trial.run_round(seed.wrapping_add(round.into()))?;
+        }
+        trial.check_against_qemu(&mut figures)?;
+        trial.report(&mut figures);
+    }
+    Ok(figures)
+}

@@ -1,0 +1,118 @@
+//! The flags of `spanvm-bench assemble`. With none, it is the benchmark as defined.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use clap::{Args, ValueEnum};
+
+use crate::built_guest;
+use crate::spanvm::Spanvm;
+use crate::workload::Workload;
+
+/// Which part of the benchmark to run, and in what shape.
+#[derive(Args, Debug)]
+pub struct Options {
+    /// Use the first 400 kb of the genome. The bars are for all of it
+    #[arg(long)]
+    pub short: bool,
+    /// Only these jobs
+    #[arg(long = "job", value_delimiter = ',', default_value = "idba,abyss,minia,kmers")]
+    pub jobs: Vec<Workload>,
+    /// Only these figures
+    #[arg(long = "figure", value_delimiter = ',', default_value = "vs-qemu,vs-one-node,protection,crash")]
+    pub figures: Vec<Figure>,
+    /// How often each is measured
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    pub runs: u32,
+    /// The number of nodes
+    #[arg(long, default_value_t = 10)]
+    pub nodes: usize,
+    /// The number of vCPUs, and of each job's threads
+    #[arg(long, default_value_t = 20)]
+    pub cpus: usize,
+    /// The cores that each node has to itself; 0 pins nothing
+    #[arg(long, default_value_t = 3)]
+    pub pin_cores: usize,
+    /// Leave protection off, and with it the figures that need it
+    #[arg(long)]
+    pub no_protect: bool,
+    /// Draw the reads from this seed, not a fresh one
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Give up on a run after this many seconds
+    #[arg(long, default_value_t = 3600)]
+    pub timeout: u64,
+    /// The guest's image
+    #[arg(long, default_value_os_t = built_guest("linux"))]
+    pub image: PathBuf,
+    /// The program to measure
+    #[arg(long, default_value_os_t = Spanvm::built_program())]
+    pub spanvm: PathBuf,
+    /// Print the figures as one line of JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// A figure that can be asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Figure {
+    /// `worst_vs_qemu`. QEMU runs for the other figures too, since it gives the right answer
+    #[value(alias = "worst_vs_qemu")]
+    VsQemu,
+    /// `worst_speedup_vs_one_node`
+    #[value(alias = "worst_speedup_vs_one_node")]
+    VsOneNode,
+    /// `protection_cost`
+    #[value(alias = "protection_cost")]
+    Protection,
+    /// `crash_cost_s`
+    #[value(alias = "crash_cost_s")]
+    Crash,
+}
+
+/// One way to run a job on spanvm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Setup {
+    Protected,
+    Unprotected,
+    /// One node's cores with all the RAM.
+    OneNode,
+    /// Protected, and a node dies halfway.
+    Crash,
+}
+
+impl fmt::Display for Setup {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Protected => "protected",
+            Self::Unprotected => "unprotected",
+            Self::OneNode => "one_node",
+            Self::Crash => "crash",
+        })
+    }
+}
+
+impl Options {
+    /// The setup that every figure compares with another.
+    pub(super) fn main_setup(&self) -> Setup {
+        if self.no_protect || self.nodes < 3 { Setup::Unprotected } else { Setup::Protected }
+    }
+
+    /// The setups that the chosen figures need, the main one first.
+    pub(super) fn setups(&self) -> Vec<Setup> {
+        let protected = self.main_setup() == Setup::Protected;
+        let others = [
+            (Figure::Protection, Setup::Unprotected, protected),
+            (Figure::VsOneNode, Setup::OneNode, self.nodes > 1),
+            (Figure::Crash, Setup::Crash, protected),
+        ];
+        let wanted =
+            others.into_iter().filter(|(figure, _, possible)| *possible && self.figures.contains(figure));
+        [self.main_setup()].into_iter().chain(wanted.map(|(_, setup, _)| setup)).collect()
+    }
+
+    /// An eighth of the RAM plus 32 MiB on ten nodes. Other counts get the same margin over a share with parity.
+    pub(super) fn node_memory_mib(&self, guest_mib: u64) -> Option<u64> {
+        (self.nodes >= 3).then(|| guest_mib * 9 / (8 * (self.nodes as u64 - 1)) + 32)
+    }
+}

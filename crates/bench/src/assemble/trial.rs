@@ -1,0 +1,187 @@
+//! All the runs of one job, and the figures that come of them.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use super::options::{Options, Setup};
+use crate::figures::{Figures, median};
+use crate::kmers::KmerSet;
+use crate::qemu::Qemu;
+use crate::spanvm::{Crash, Spanvm, Summary};
+use crate::workload::{Answer, Sample, Workload};
+
+/// The guest's RAM while a job's peak is found.
+const AMPLE_MIB: u64 = 4096;
+/// With a small peak, a quarter is no room for the kernel. Only `--short` gets this low.
+const LEAST_MIB: u64 = 256;
+
+pub(super) struct Trial<'a> {
+    options: &'a Options,
+    workload: Workload,
+    sample: &'a Sample,
+    /// Holds the latest run only, which is the one that failed if one did.
+    folder: PathBuf,
+    guest_mib: u64,
+    qemu_seconds: Vec<f64>,
+    qemu_contigs: Vec<KmerSet>,
+    summaries: BTreeMap<Setup, Vec<Summary>>,
+    contigs: Vec<(Setup, KmerSet)>,
+}
+
+impl<'a> Trial<'a> {
+    /// Sets the guest's RAM to the job's peak plus a quarter, rounded up to 64 MiB.
+    pub(super) fn calibrate(
+        options: &'a Options,
+        workload: Workload,
+        sample: &'a Sample,
+        folder: &Path,
+    ) -> Result<Self> {
+        let mut trial = Self {
+            options,
+            workload,
+            sample,
+            folder: folder.join("run"),
+            guest_mib: AMPLE_MIB,
+            qemu_seconds: Vec::new(),
+            qemu_contigs: Vec::new(),
+            summaries: BTreeMap::new(),
+            contigs: Vec::new(),
+        };
+        let (_, answer) = trial.run_on_qemu()?;
+        trial.guest_mib = (answer.peak_mib * 5).div_ceil(4).next_multiple_of(64).max(LEAST_MIB);
+        eprintln!(
+            "{workload:<5} peaks at {} MiB, so the guest gets {} MiB",
+            answer.peak_mib, trial.guest_mib
+        );
+        trial.qemu_contigs.extend(answer.contigs);
+        Ok(trial)
+    }
+
+    /// Runs the job once on QEMU, and once in each setup.
+    pub(super) fn run_round(&mut self, seed: u64) -> Result<()> {
+        let (seconds, answer) = self.run_on_qemu()?;
+        eprintln!("{:<5} {:<11} {seconds:7.1} s; {}", self.workload, "qemu", answer.verdict);
+        self.qemu_seconds.push(seconds);
+        self.qemu_contigs.extend(answer.contigs);
+        self.options.setups().into_iter().try_for_each(|setup| self.run_on_spanvm(setup, seed))
+    }
+
+    fn run_on_qemu(&self) -> Result<(f64, Answer)> {
+        let Options { image, cpus, timeout, .. } = self.options;
+        let timeout = Duration::from_secs(*timeout);
+        let qemu =
+            Qemu { image: image.clone(), cpus: *cpus, memory_mib: self.guest_mib, disk: None, timeout };
+        let out = self.fresh_out_folder();
+        let outcome = qemu.run(&self.workload.request(self.sample, *cpus, &out), &[], &self.folder)?;
+        ensure!(outcome.status == 0, "{} exited with status {} on QEMU", self.workload, outcome.status);
+        Ok((outcome.job_seconds, self.workload.check(self.sample, &out)?))
+    }
+
+    fn run_on_spanvm(&mut self, setup: Setup, seed: u64) -> Result<()> {
+        let out = self.fresh_out_folder();
+        let request = self.workload.request(self.sample, self.options.cpus, &out);
+        let summary = self.guest(setup, seed).run(&request, &self.folder)?;
+        let answer = self.workload.check(self.sample, &out)?;
+        eprintln!(
+            "{:<5} {setup:<11} {:7.1} s; {}; {:.0} misses per million; resident MiB {:?}",
+            self.workload,
+            summary.job_seconds,
+            answer.verdict,
+            summary.misses_per_million(),
+            summary.resident_mib(),
+        );
+        self.summaries.entry(setup).or_default().push(summary);
+        self.contigs.extend(answer.contigs.map(|contigs| (setup, contigs)));
+        Ok(())
+    }
+
+    fn guest(&self, setup: Setup, seed: u64) -> Spanvm {
+        let options = self.options;
+        let halfway =
+            || Duration::from_secs_f64(self.seconds(Setup::Protected).expect("it runs first") / 2.0);
+        Spanvm {
+            program: options.spanvm.clone(),
+            image: options.image.clone(),
+            nodes: if setup == Setup::OneNode { 1 } else { options.nodes },
+            cpus: options.cpus,
+            memory_mib: self.guest_mib,
+            node_memory_mib: options.node_memory_mib(self.guest_mib).filter(|_| setup != Setup::OneNode),
+            pin_cores: Some(options.pin_cores).filter(|&cores| cores > 0),
+            protect: matches!(setup, Setup::Protected | Setup::Crash),
+            crash: (setup == Setup::Crash).then(|| Crash { after: halfway(), victim: seed as usize }),
+            timeout: Duration::from_secs(options.timeout),
+        }
+    }
+
+    fn fresh_out_folder(&self) -> PathBuf {
+        let _ = fs::remove_dir_all(&self.folder);
+        self.folder.join("out")
+    }
+
+    /// Contigs from spanvm must be as close to a QEMU run's as QEMU's runs are to each other.
+    pub(super) fn check_against_qemu(&self, figures: &mut Figures) -> Result<()> {
+        let from_qemu = |contigs| self.qemu_contigs.iter().map(move |qemu| qemu.difference(contigs));
+        let Some(allowed) = self.qemu_contigs.iter().flat_map(from_qemu).max() else { return Ok(()) };
+        figures.set(format!("{}_qemu_kmer_difference", self.workload), allowed);
+        for (setup, contigs) in &self.contigs {
+            let difference = from_qemu(contigs).min().expect("QEMU has run");
+            ensure!(
+                difference <= allowed,
+                "WRONG contigs: {} {setup} differs from QEMU by {difference} 31-mers, and QEMU from itself by {allowed}",
+                self.workload
+            );
+            figures.keep_worst(&format!("{}_kmer_difference", self.workload), difference as f64, f64::max);
+        }
+        Ok(())
+    }
+
+    pub(super) fn report(&self, figures: &mut Figures) {
+        let job = self.workload;
+        figures.set(format!("{job}_guest_mib"), self.guest_mib);
+        figures.set(format!("{job}_node_memory_mib"), self.options.node_memory_mib(self.guest_mib));
+        report_seconds(figures, &format!("{job}_qemu"), &self.qemu_seconds);
+        for (setup, runs) in &self.summaries {
+            let name = format!("{job}_{setup}");
+            report_seconds(figures, &name, &runs.iter().map(|run| run.job_seconds).collect::<Vec<_>>());
+            let misses = median(runs.iter().map(Summary::misses_per_million));
+            figures.measure(format!("{name}_misses_per_million"), misses);
+            figures
+                .set(format!("{name}_peak_resident_mib"), runs.iter().flat_map(Summary::resident_mib).max());
+        }
+        let main = self.seconds(self.options.main_setup()).expect("the main setup has run");
+        let vs_qemu = main / median(self.qemu_seconds.iter().copied());
+        figures.measure(format!("{job}_vs_qemu"), vs_qemu);
+        // The counter is there to be right. The worst of the three assemblers is what counts.
+        if job != Workload::Kmers {
+            figures.keep_worst("worst_vs_qemu", vs_qemu, f64::max);
+            self.report_comparisons(main, figures);
+        }
+    }
+
+    fn report_comparisons(&self, main: f64, figures: &mut Figures) {
+        if let Some(one_node) = self.seconds(Setup::OneNode) {
+            figures.keep_worst("worst_speedup_vs_one_node", one_node / main, f64::min);
+        }
+        if let Some((protected, unprotected)) =
+            self.seconds(Setup::Protected).zip(self.seconds(Setup::Unprotected))
+        {
+            figures.keep_worst("protection_cost", protected / unprotected, f64::max);
+        }
+        if let Some(crashed) = self.seconds(Setup::Crash) {
+            figures.keep_worst("crash_cost_s", crashed - main, f64::max);
+        }
+    }
+
+    fn seconds(&self, setup: Setup) -> Option<f64> {
+        self.summaries.get(&setup).map(|runs| median(runs.iter().map(|run| run.job_seconds)))
+    }
+}
+
+fn report_seconds(figures: &mut Figures, name: &str, seconds: &[f64]) {
+    figures.measure(format!("{name}_s"), median(seconds.iter().copied()));
+    figures.measure(format!("{name}_worst_s"), seconds.iter().copied().fold(0.0, f64::max));
+}

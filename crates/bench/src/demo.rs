@@ -1,0 +1,43 @@
+//! `make demo`: a small genome is assembled, and checked. With three nodes or more, one dies on the way.
+
+use std::time::Duration;
+
+use anyhow::Result;
+
+use crate::spanvm::{Crash, Spanvm};
+use crate::workload::{Sample, Workload};
+use crate::{built_guest, in_scratch_folder};
+
+const BASES: usize = 100_000;
+const CPUS: usize = 4;
+
+/// Runs the demonstration, and tells what it is doing.
+pub fn run(nodes: usize) -> Result<()> {
+    let seed: u32 = rand::random();
+    let crash = Crash { after: Duration::from_secs(2), victim: seed as usize };
+    let guest = Spanvm {
+        program: Spanvm::built_program(),
+        image: built_guest("linux"),
+        nodes,
+        cpus: CPUS,
+        memory_mib: 512,
+        node_memory_mib: None,
+        pin_cores: None,
+        protect: true,
+        crash: (nodes >= 3).then_some(crash),
+        timeout: Duration::from_secs(3600),
+    };
+    in_scratch_folder(|folder| {
+        println!("Drawing reads from the first {BASES} bases of H. pylori G27, with seed {seed}.");
+        let sample = Sample::new(Some(BASES), seed.into(), folder)?;
+        let plural = if nodes == 1 { "" } else { "s" };
+        println!(
+            "Booting Linux with {CPUS} vCPUs on {nodes} node{plural}, and running Debian's idba_ud in it."
+        );
+        let out = folder.join("out");
+        let summary = guest.run(&Workload::Idba.request(&sample, CPUS, &out), folder)?;
+        let answer = Workload::Idba.check(&sample, &out)?;
+        println!("ok: after {:.1} s, the contigs hold {}.", summary.job_seconds, answer.verdict);
+        Ok(())
+    })
+}

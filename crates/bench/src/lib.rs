@@ -1,0 +1,28 @@
+//! The benchmarks, their data, their checks, and QEMU as their peer.
+//!
+//! spanvm is driven only through its command line, and every time is taken outside the guest.
+
+pub mod assemble;
+pub mod demo;
+pub mod figures;
+pub mod genome;
+pub mod kmers;
+mod process;
+pub mod qemu;
+pub mod reads;
+pub mod spanvm;
+pub mod workload;
+
+use std::path::{Path, PathBuf};
+
+/// Where `make` leaves one of the guests' files, in the tree that this program was built in.
+pub fn built_guest(name: &str) -> PathBuf {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).expect("crates/bench has a root");
+    root.join("build/guest").join(name)
+}
+
+/// Does some work in a new folder, which is kept as evidence if the work fails.
+fn in_scratch_folder<T>(work: impl FnOnce(&Path) -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let folder = tempfile::Builder::new().prefix("spanvm-bench-").tempdir()?;
+    work(folder.path()).inspect_err(|_| eprintln!("the files are kept in {}", folder.keep().display()))
+}

@@ -1,0 +1,83 @@
+//! The `spanvm-bench` command.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Args, Parser};
+use spanvm_bench::kmers::KmerSet;
+use spanvm_bench::{assemble, demo, genome, reads};
+
+/// Measures spanvm, and checks every answer.
+#[derive(Parser)]
+#[command(name = "spanvm-bench", version)]
+enum Command {
+    /// Assemble a genome on many nodes, and on QEMU
+    Assemble(assemble::Options),
+    /// Assemble a small genome, and check it
+    Demo {
+        /// The number of nodes. With three or more, one dies on the way
+        #[arg(long, default_value_t = 4)]
+        nodes: usize,
+    },
+    /// Write 30× paired reads of H. pylori G27
+    Reads {
+        /// The FASTA file to write
+        file: PathBuf,
+        /// Draw the reads from this seed, not a fresh one
+        #[arg(long)]
+        seed: Option<u64>,
+        #[command(flatten)]
+        part: Part,
+    },
+    /// Check that contigs hold 98% of the genome's 31-mers
+    Check {
+        /// The assembler's FASTA file
+        contigs: PathBuf,
+        #[command(flatten)]
+        part: Part,
+    },
+}
+
+#[derive(Args)]
+struct Part {
+    /// Use the first 400 kb of the genome
+    #[arg(long, conflicts_with = "length")]
+    short: bool,
+    /// Use this many bases from the start of the genome
+    #[arg(long)]
+    length: Option<usize>,
+}
+
+impl Part {
+    fn load(&self) -> Result<Vec<u8>> {
+        genome::load(self.short.then_some(genome::SHORT_BASES).or(self.length))
+    }
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Assemble(options) => assemble::run(&options)?.print(options.json),
+        Command::Demo { nodes } => demo::run(nodes)?,
+        Command::Reads { file, seed, part } => {
+            let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());
+            reads::write_file(&part.load()?, seed, &file)?;
+            println!("seed {seed}");
+        }
+        Command::Check { contigs, part } => {
+            let contigs = KmerSet::new(&genome::read_fasta(&contigs)?);
+            println!("ok: the contigs hold {}", contigs.check_covers(&KmerSet::new(&[part.load()?]))?);
+        }
+    }
+    Ok(())
+}
+
+fn main() -> ExitCode {
+    match run(Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("spanvm-bench: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

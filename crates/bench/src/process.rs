@@ -1,0 +1,71 @@
+//! A child process that cannot outlive its use, or run for ever.
+
+use std::process::{Child, Command, ExitStatus};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+
+const POLL: Duration = Duration::from_millis(5);
+/// How long a process has to clean up after itself before it is killed.
+const GRACE: Duration = Duration::from_secs(20);
+
+pub(crate) struct Process {
+    name: String,
+    child: Child,
+    deadline: Instant,
+}
+
+impl Process {
+    pub(crate) fn spawn(command: &mut Command, timeout: Duration) -> Result<Self> {
+        let name = command.get_program().display().to_string();
+        let child = command.spawn().with_context(|| format!("cannot start {name}: run `make`"))?;
+        Ok(Self { name, child, deadline: Instant::now() + timeout })
+    }
+
+    /// Asks `probe` until it has something. It is an error if the process ends first.
+    pub(crate) fn wait_for<T>(
+        &mut self,
+        what: &str,
+        mut probe: impl FnMut() -> Result<Option<T>>,
+    ) -> Result<T> {
+        loop {
+            let ended = self.poll()?.is_some();
+            if let Some(found) = probe()? {
+                return Ok(found);
+            }
+            ensure!(!ended, "{} ended before {what}", self.name);
+            sleep(POLL);
+        }
+    }
+
+    pub(crate) fn wait(&mut self) -> Result<ExitStatus> {
+        loop {
+            match self.poll()? {
+                Some(status) => return Ok(status),
+                None => sleep(POLL),
+            }
+        }
+    }
+
+    fn poll(&mut self) -> Result<Option<ExitStatus>> {
+        let status = self.child.try_wait()?;
+        ensure!(status.is_some() || Instant::now() < self.deadline, "{} ran out of time", self.name);
+        Ok(status)
+    }
+}
+
+impl Drop for Process {
+    /// SIGTERM comes first, since `spanvm run` leaves its nodes running if it is killed outright.
+    fn drop(&mut self) {
+        if let Ok(None) = self.child.try_wait() {
+            let _ = kill_process(Pid::from_child(&self.child), Signal::TERM);
+            self.deadline = Instant::now() + GRACE;
+            if self.wait().is_err() {
+                let _ = self.child.kill();
+                let _ = self.child.wait();
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! A simulated sequencer: 30× paired 100-base reads, with errors and uneven coverage.
+//!
+//! The same genome and seed always give the same file. Mates follow each other, as `idba_ud` expects.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::genome::reverse_complement;
+
+const COVERAGE: usize = 30;
+const READ_BASES: usize = 100;
+/// The chance that a base is read as another.
+const ERROR_RATE: f64 = 0.005;
+/// The depth is drawn anew this often along the genome, and changes smoothly in between.
+const DEPTH_SPAN_BASES: usize = 2000;
+/// The depth's bounds, over its mean.
+const DEPTH_RANGE: std::ops::Range<f64> = 0.5..1.5;
+
+/// Writes the reads of `genome` to a FASTA file.
+pub fn write_file(genome: &[u8], seed: u64, path: &Path) -> Result<()> {
+    File::create(path)
+        .and_then(|file| write(genome, seed, BufWriter::new(file)))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Writes the reads of `genome` as FASTA.
+pub fn write(genome: &[u8], seed: u64, mut out: impl Write) -> io::Result<()> {
+    let mut sequencer = Sequencer::new(genome, seed);
+    for pair in 0..genome.len() * COVERAGE / (2 * READ_BASES) {
+        for (mate, read) in (1..).zip(sequencer.read_pair()) {
+            writeln!(out, ">{pair}/{mate}")?;
+            out.write_all(&read)?;
+            writeln!(out)?;
+        }
+    }
+    out.flush()
+}
+
+struct Sequencer<'a> {
+    genome: &'a [u8],
+    depths: Vec<f64>,
+    random: ChaCha8Rng,
+}
+
+impl<'a> Sequencer<'a> {
+    fn new(genome: &'a [u8], seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let depths = (0..genome.len() / DEPTH_SPAN_BASES + 2).map(|_| random.random_range(DEPTH_RANGE));
+        Self { genome, depths: depths.collect(), random }
+    }
+
+    /// The two ends of one fragment, facing each other.
+    fn read_pair(&mut self) -> [Vec<u8>; 2] {
+        let fragment = self.draw_fragment();
+        let mut pair =
+            [fragment[..READ_BASES].to_vec(), reverse_complement(&fragment[fragment.len() - READ_BASES..])];
+        if self.random.random() {
+            pair.reverse();
+        }
+        pair.iter_mut().flatten().for_each(|base| self.misread(base));
+        pair
+    }
+
+    /// About 300 bases, from a place that is as likely as its depth says.
+    fn draw_fragment(&mut self) -> &'a [u8] {
+        let bases: usize = (0..4).map(|_| self.random.random_range(50..=100)).sum();
+        loop {
+            let start = self.random.random_range(0..=self.genome.len() - bases);
+            if self.random.random_bool(self.depth_at(start) / DEPTH_RANGE.end) {
+                return &self.genome[start..start + bases];
+            }
+        }
+    }
+
+    fn depth_at(&self, position: usize) -> f64 {
+        let span = position / DEPTH_SPAN_BASES;
+        let along = (position % DEPTH_SPAN_BASES) as f64 / DEPTH_SPAN_BASES as f64;
+        self.depths[span] * (1.0 - along) + self.depths[span + 1] * along
+    }
+
+    fn misread(&mut self, base: &mut u8) {
+        if self.random.random_bool(ERROR_RATE) {
+            let truth = *base;
+            while *base == truth {
+                *base = b"ACGT"[self.random.random_range(0..4)];
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! A job on spanvm, started as a user would start it, and with a node's death on the way if that is asked for.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+use spanvm_job::Request;
+
+use crate::process::Process;
+
+/// A guest for `spanvm run` to start on this machine.
+#[derive(Clone, Debug)]
+pub struct Spanvm {
+    /// The `spanvm` program.
+    pub program: PathBuf,
+    /// The folder with `Image` and `rootfs.ext4`.
+    pub image: PathBuf,
+    /// The number of nodes.
+    pub nodes: usize,
+    /// The number of vCPUs.
+    pub cpus: usize,
+    /// The guest's RAM.
+    pub memory_mib: u64,
+    /// The cap on what one node holds.
+    pub node_memory_mib: Option<u64>,
+    /// How many cores each node has to itself.
+    pub pin_cores: Option<usize>,
+    /// Whether protection is left on.
+    pub protect: bool,
+    /// A node's death on the way.
+    pub crash: Option<Crash>,
+    /// How long `spanvm run` may take.
+    pub timeout: Duration,
+}
+
+/// A node goes silent, and a new one joins when the others have dropped it.
+#[derive(Clone, Copy, Debug)]
+pub struct Crash {
+    /// When, from the job's first output.
+    pub after: Duration,
+    /// Which node, counted round the members.
+    pub victim: usize,
+}
+
+/// What `spanvm run --summary` writes.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Summary {
+    /// From the command's start until its results were synced, by the client's clock.
+    pub job_seconds: f64,
+    instructions: u64,
+    misses: u64,
+    nodes: Vec<NodeSummary>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct NodeSummary {
+    peak_resident_bytes: u64,
+}
+
+impl Summary {
+    /// Misses per million guest instructions, boot included.
+    pub fn misses_per_million(&self) -> f64 {
+        self.misses as f64 * 1e6 / self.instructions.max(1) as f64
+    }
+
+    /// Each node's peak resident size, as the host sees it.
+    pub fn resident_mib(&self) -> Vec<u64> {
+        self.nodes.iter().map(|node| node.peak_resident_bytes >> 20).collect()
+    }
+}
+
+#[derive(Deserialize)]
+struct Status {
+    nodes: Vec<Member>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+struct Member {
+    id: u64,
+    pid: i32,
+}
+
+impl Spanvm {
+    /// The `spanvm` that was built together with this program.
+    pub fn built_program() -> PathBuf {
+        std::env::current_exe().unwrap_or_default().with_file_name("spanvm")
+    }
+
+    /// Runs a job, which must succeed. `folder` gets its `stdout`, `stderr` and `state`.
+    pub fn run(&self, request: &Request, folder: &Path) -> Result<Summary> {
+        self.run_in(request, folder).with_context(|| format!("on spanvm (see {})", folder.display()))
+    }
+
+    fn run_in(&self, request: &Request, folder: &Path) -> Result<Summary> {
+        fs::create_dir_all(folder)?;
+        let mut command = self.command(request, folder);
+        command.stdout(File::create(folder.join("stdout"))?).stderr(File::create(folder.join("stderr"))?);
+        let mut client = Process::spawn(command.stdin(Stdio::null()), self.timeout)?;
+        if let Some(crash) = self.crash {
+            self.replace_node(crash, &mut client, folder)?;
+        }
+        let status = client.wait()?;
+        let stderr = fs::read(folder.join("stderr"))?;
+        let stderr = String::from_utf8_lossy(&stderr);
+        ensure!(status.success(), "{status}: {}", stderr.lines().last().unwrap_or("nothing on stderr"));
+        Ok(serde_json::from_slice(&fs::read(folder.join("summary.json"))?)?)
+    }
+
+    fn command(&self, request: &Request, folder: &Path) -> Command {
+        let mut command = self.subcommand("run", folder);
+        command.arg("--image").arg(&self.image).arg("--summary").arg(folder.join("summary.json"));
+        command.args([format!("--nodes={}", self.nodes), format!("--cpus={}", self.cpus)]);
+        command.arg(format!("--memory={}M", self.memory_mib));
+        command.args(self.node_memory_mib.map(|mib| format!("--node-memory={mib}M")));
+        command.args(self.pin_cores.map(|cores| format!("--pin-cores={cores}")));
+        command.args((!self.protect).then_some("--no-protect"));
+        for input in &request.inputs {
+            command.arg("--in").arg(input);
+        }
+        if let Some(out) = &request.out {
+            command.arg("--out").arg(out);
+        }
+        command.arg("--").args(&request.command);
+        command
+    }
+
+    fn subcommand(&self, name: &str, folder: &Path) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args([name, "--state"]).arg(folder.join("state"));
+        command
+    }
+
+    fn replace_node(&self, crash: Crash, client: &mut Process, folder: &Path) -> Result<()> {
+        let has_output = || Ok((fs::metadata(folder.join("stdout"))?.len() > 0).then(Instant::now));
+        let due = client.wait_for("the job started", has_output)? + crash.after;
+        client.wait_for("it was time for the crash", || Ok((Instant::now() >= due).then_some(())))?;
+        let members = self.members(folder)?;
+        let victim = members[crash.victim % members.len()];
+        let silenced = Silenced::new(victim.pid)?;
+        eprintln!("node {} has died without a word", victim.id);
+        client.wait_for("the dead node was dropped", || {
+            sleep(Duration::from_millis(100));
+            Ok(self.members(folder)?.iter().all(|member| member.id != victim.id).then_some(()))
+        })?;
+        drop(silenced);
+        let mut adding = self.subcommand("add-node", folder);
+        let status = Process::spawn(adding.stdout(Stdio::null()), self.timeout)?.wait()?;
+        ensure!(status.success(), "a new node could not join");
+        eprintln!("the guest carried on, and a new node has joined it");
+        Ok(())
+    }
+
+    fn members(&self, folder: &Path) -> Result<Vec<Member>> {
+        let output = self.subcommand("status", folder).arg("--json").output()?;
+        let status: Status = serde_json::from_slice(&output.stdout).context("`spanvm status` failed")?;
+        ensure!(!status.nodes.is_empty(), "the guest has no nodes left");
+        Ok(status.nodes)
+    }
+}
+
+/// A node that is stopped, and is killed when this is dropped. A kill alone would close its sockets, and so tell
+/// its peers more than a dead server does.
+struct Silenced(Pid);
+
+impl Silenced {
+    fn new(pid: i32) -> Result<Self> {
+        let pid = Pid::from_raw(pid.max(0)).context("the node has no process")?;
+        kill_process(pid, Signal::STOP)?;
+        Ok(Self(pid))
+    }
+}
+
+impl Drop for Silenced {
+    fn drop(&mut self) {
+        let _ = kill_process(self.0, Signal::KILL);
+    }
+}
