@@ -26,3 +26,14 @@ void cpu_init(u32 id)
     self->node = cpu_table[id].node;
     self->random = mix(seed, id);
 }
+
+// vCPUs as a ring.
+u32 cpu_after(u32 id, u64 distance)
+{
+    return (id + distance % machine.cpus) % machine.cpus;
+}
+
+u32 cpu_before(u32 id, u64 distance)
+{
+    return cpu_after(id, machine.cpus - distance % machine.cpus);
+}

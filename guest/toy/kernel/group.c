@@ -38,7 +38,8 @@ static u32 member(struct group group, u32 rank)
 u64 group_sum(struct group group, u64 value)
 {
     u32 rank = (self->id - group.first) / group.stride;
-    FOR_CHILDREN(child, rank, group.size) {
+    FOR_CHILDREN(child, rank, group.size)
+    {
         struct mailbox *mailbox = &cpu_table[member(group, child)].cpu->mailbox;
         SLEEP_UNTIL(load_acquire(&mailbox->awaited) == self->id + 1);
         value += mailbox->value;
@@ -51,7 +52,8 @@ u64 group_sum(struct group group, u64 value)
         SLEEP_UNTIL(load_acquire(&self->mailbox.awaited) == 0);
         value = self->mailbox.value;
     }
-    FOR_CHILDREN(child, rank, group.size) {
+    FOR_CHILDREN(child, rank, group.size)
+    {
         struct mailbox *mailbox = &cpu_table[member(group, child)].cpu->mailbox;
         mailbox->value = value;
         store_release(&mailbox->awaited, 0);

@@ -1,8 +1,8 @@
 // Interrupts between vCPUs: plain ones through SBI, and vectored ones through the target's IMSIC
 // interrupt file (Advanced Interrupt Architecture, chapter 3).
 //
-// An interrupt must not arrive before its sender's earlier stores. A machine with Ztso has to see to
-// that itself, so it is given no fence to hide behind.
+// An interrupt must not arrive before its sender's earlier stores. A machine with Ztso has to see
+// to that itself, so it is given no fence to hide behind.
 
 #include "kernel/sbi.h"
 

@@ -1,8 +1,8 @@
 // What the kernel offers its programs, file by file.
 //
 // The kernel expects far more vCPUs than host cores, and pages that are slow to move between NUMA
-// nodes. So a vCPU that waits says so, and data that is written has a page to itself, on the node of
-// its writer. Global variables are set before the other vCPUs start and only read afterwards,
+// nodes. So a vCPU that waits says so, and data that is written has a page to itself, on the node
+// of its writer. Global variables are set before the other vCPUs start and only read afterwards,
 // unless their type is OWN_PAGE.
 #pragma once
 
@@ -17,8 +17,18 @@
 #define OWN_PAGE __attribute__((aligned(PAGE_BYTES)))
 #define PRINTF(n) __attribute__((format(printf, n, n + 1)))
 #define COUNT(array) (sizeof(array) / sizeof((array)[0]))
-#define MIN(a, b) ({ __auto_type a_ = (a); __auto_type b_ = (b); a_ < b_ ? a_ : b_; })
-#define MAX(a, b) ({ __auto_type c_ = (a); __auto_type d_ = (b); c_ > d_ ? c_ : d_; })
+#define MIN(a, b)                                                                                  \
+    ({                                                                                             \
+        __auto_type a_ = (a);                                                                      \
+        __auto_type b_ = (b);                                                                      \
+        a_ < b_ ? a_ : b_;                                                                         \
+    })
+#define MAX(a, b)                                                                                  \
+    ({                                                                                             \
+        __auto_type c_ = (a);                                                                      \
+        __auto_type d_ = (b);                                                                      \
+        c_ > d_ ? c_ : d_;                                                                         \
+    })
 #define ROUND_UP(value, unit) (((value) + (unit)-1) / (unit) * (unit))
 
 // machine.c: what the device tree says. A vCPU's number is its hart's.
@@ -45,6 +55,7 @@ void machine_discover(const void *device_tree);
 
 // cpu.c: each vCPU's own memory.
 #define STACK_PAGES 3
+#define SHOOTDOWN_SLOTS 8
 struct mailbox { // Where it meets its parent in the tree. See group.c.
     u64 value;
     u64 awaited; // One more than the parent's number while it waits, otherwise 0.
@@ -57,6 +68,7 @@ struct cpu {
     u64 steps;       // Calls of progress().
     void **recovery; // Where a fault goes during attempt().
     u64 fault;
+    u64 shootdowns_done[SHOOTDOWN_SLOTS];
     u8 private[2048] __attribute__((aligned(16)));
 
     struct mailbox mailbox;
@@ -64,10 +76,16 @@ struct cpu {
 };
 register struct cpu *self asm("tp");
 // The program's state for one vCPU, zero at first: what is its alone, and what others may touch.
-#define VIEW(type, bytes) ({ _Static_assert(sizeof(type) <= sizeof(bytes), ""); (type *)(bytes); })
+#define VIEW(type, bytes)                                                                          \
+    ({                                                                                             \
+        _Static_assert(sizeof(type) <= sizeof(bytes), "");                                         \
+        (type *)(bytes);                                                                           \
+    })
 #define PRIVATE(type) VIEW(type, self->private)
 #define PUBLIC(type, id) VIEW(type, cpu_table[id].cpu->public)
 void cpus_allocate(void);
+u32 cpu_after(u32 id, u64 distance);
+u32 cpu_before(u32 id, u64 distance);
 void cpu_init(u32 id);
 
 // options.c: the command line. Options are read in a program's setup.
@@ -100,7 +118,7 @@ struct program {
     u64 (*run)(u64 pass);      // On every vCPU, for every pass. Returns how much it checked.
     void (*report)(u64 total); // On vCPU 0, with the sum of all that. Calls ok().
 };
-#define PROGRAM(...) \
+#define PROGRAM(...)                                                                               \
     static const struct program program __attribute__((used, section(".programs"))) = {__VA_ARGS__}
 #define require(condition, ...) ((condition) ? (void)0 : wrong(__VA_ARGS__))
 void program_setup(void);
@@ -172,7 +190,9 @@ void back_off(u32 *tries);
         interrupts_restore(were_on_);                                                              \
     } while (0)
 // Looks at the condition less and less often, for when nobody will tell.
-#define POLL_UNTIL(condition) for (u32 tries_ = 0; !(condition);) back_off(&tries_)
+#define POLL_UNTIL(condition)                                                                      \
+    for (u32 tries_ = 0; !(condition);)                                                            \
+    back_off(&tries_)
 
 // spinlock.c
 struct spinlock {
@@ -187,7 +207,7 @@ struct group {
     u32 first, stride, size;
 };
 #define EVERYONE ((struct group){0, 1, machine.cpus})
-#define FOR_CHILDREN(child, rank, size) \
+#define FOR_CHILDREN(child, rank, size)                                                            \
     for (u32 child = next_child(rank, rank); child < (size); child = next_child(rank, child))
 u32 next_child(u32 rank, u32 previous);
 u64 group_sum(struct group group, u64 value);

@@ -48,6 +48,6 @@ _Noreturn void cpu_main(u64 id)
     if (id == boot_hart)
         start(0);
     FOR_CHILDREN(child, id, machine.cpus)
-        start(child);
+    start(child);
     program_run();
 }

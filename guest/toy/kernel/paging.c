@@ -51,7 +51,8 @@ void paging_init(void)
     kernel_table = page_alloc(0);
     // One page more than there is, so that a program can reach past the end of memory.
     for (u64 at = 0; at < machine.ram_end + GIGAPAGE_BYTES; at += GIGAPAGE_BYTES)
-        *walk(kernel_table, at, GIGAPAGE_LEVEL, true) = entry_for((void *)at, PTE_R | PTE_W | PTE_X);
+        *walk(kernel_table, at, GIGAPAGE_LEVEL, true) =
+            entry_for((void *)at, PTE_R | PTE_W | PTE_X);
 }
 
 void paging_switch(const u64 *table)

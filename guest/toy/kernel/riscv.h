@@ -14,12 +14,17 @@ typedef long i64;
 #define PAGE_BYTES 4096ul
 #define LINE_BYTES 64ul
 
-#define csr_read(csr) ({ u64 value_; asm volatile("csrr %0, " #csr : "=r"(value_)); value_; })
+#define csr_read(csr)                                                                              \
+    ({                                                                                             \
+        u64 value_;                                                                                \
+        asm volatile("csrr %0, " #csr : "=r"(value_));                                             \
+        value_;                                                                                    \
+    })
 #define csr_write(csr, value) asm volatile("csrw " #csr ", %0" ::"r"((u64)(value)) : "memory")
 #define csr_set(csr, bits) asm volatile("csrs " #csr ", %0" ::"r"((u64)(bits)) : "memory")
 #define csr_clear(csr, bits) asm volatile("csrc " #csr ", %0" ::"r"((u64)(bits)) : "memory")
 
-enum { SSTATUS_SIE = 1 << 1, SSTATUS_SPP = 1 << 8, SSTATUS_FS = 3 << 13 };
+enum { SSTATUS_SIE = 1 << 1, SSTATUS_SPIE = 1 << 5, SSTATUS_SPP = 1 << 8, SSTATUS_FS = 3 << 13 };
 
 #define CAUSE_INTERRUPT (1ul << 63)
 enum { INTERRUPT_SOFTWARE = 1, INTERRUPT_TIMER = 5, INTERRUPT_EXTERNAL = 9 };
@@ -43,7 +48,11 @@ enum { PTE_V = 1, PTE_R = 2, PTE_W = 4, PTE_X = 8, PTE_U = 16, PTE_A = 64, PTE_D
 #define ONCE(place) (*(volatile __typeof__(place) *)&(place))
 
 #define load_acquire(pointer) __atomic_load_n(pointer, __ATOMIC_ACQUIRE)
-#define store_release(pointer, value) ({ fence(); ONCE(*(pointer)) = (value); })
+#define store_release(pointer, value)                                                              \
+    ({                                                                                             \
+        fence();                                                                                   \
+        ONCE(*(pointer)) = (value);                                                                \
+    })
 #define atomic_add(pointer, value) __atomic_fetch_add(pointer, value, __ATOMIC_SEQ_CST)
 #define atomic_swap(pointer, value) __atomic_exchange_n(pointer, value, __ATOMIC_SEQ_CST)
 

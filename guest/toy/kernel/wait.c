@@ -27,7 +27,8 @@ void doze(u32 *tries)
     interrupts_off();
 }
 
-// One turn of POLL_UNTIL. The longest nap grows with the machine, to bound all vCPUs' polls together.
+// One turn of POLL_UNTIL. The longest nap grows with the machine, to bound all vCPUs' polls
+// together.
 void back_off(u32 *tries)
 {
     if (++*tries <= SPINS) {

@@ -1,0 +1,52 @@
+// timer: each vCPU's timer fires once for each deadline, never early, and not for one that was
+// replaced. How late it fires is no part of the verdict.
+
+#include "kernel/kernel.h"
+
+struct state {
+    u64 fired;
+};
+
+static u64 rounds, longest_ticks;
+
+static void fire(void)
+{
+    u64 time = now();
+    require(time >= self->timer_deadline, "cpu=%u: the timer for %lu fired at %lu", self->id,
+            self->timer_deadline, time);
+    PRIVATE(struct state)->fired++;
+    timer_set(NEVER);
+}
+
+static void setup(void)
+{
+    rounds = option("rounds", 20);
+    longest_ticks = microseconds(option_in("longest_us", 2000, 1, 60000000));
+    handlers.timer = fire;
+}
+
+static u64 run(u64 pass)
+{
+    volatile u64 *fired = &PRIVATE(struct state)->fired;
+    for (u64 round = pass * rounds; round < (pass + 1) * rounds; round++) {
+        interrupts_off();
+        timer_set(round % 2 ? 0 : NEVER - 1); // Overdue or distant: the next line must replace it.
+        timer_set(now() + random() % longest_ticks);
+        interrupts_on();
+        if (round % 4 < 2)
+            SLEEP_UNTIL(*fired > round);
+        while (*fired <= round) // A running vCPU must be interrupted too.
+            pause();
+        require(*fired == round + 1, "cpu=%u: %lu timers for %lu deadlines", self->id, *fired,
+                round + 1);
+        progress();
+    }
+    return rounds;
+}
+
+static void report(u64 total)
+{
+    ok("cpus=%u timers=%lu", machine.cpus, total);
+}
+
+PROGRAM("timer", setup, NULL, run, report);
