@@ -22,6 +22,9 @@ const PROBE: u32 = u32::MAX;
 const KEPT_CAPACITY_BYTES: usize = 256 << 10;
 /// Beyond any real offset, and low enough that sums of offsets cannot overflow.
 const MAX_OFFSET: u64 = 1 << 62;
+/// A segment arrives whole or not at all. So a connection's first ones are short, and double from this size:
+/// even connections that break soon after their handshake then move the stream forward.
+const FIRST_DATA_BYTES: u64 = 64;
 const AFTER_GAP: u8 = 1;
 const CAN_DIAL: u8 = 2;
 
@@ -89,6 +92,8 @@ pub struct Sender {
     acknowledged: u64,
     /// How far the current connection has got.
     sent: u64,
+    /// How many bytes of data the current connection has taken.
+    carried: u64,
     /// Everything before this was given up.
     gap_end: u64,
     /// The last acknowledgment that the current connection took for the opposite direction.
@@ -119,7 +124,8 @@ impl Sender {
         out: &mut Vec<u8>,
     ) -> bool {
         let start = (self.sent - self.acknowledged) as usize;
-        let end = self.kept.len().min(start + (max_bytes - SEGMENT_HEADER_BYTES));
+        let room = (max_bytes - SEGMENT_HEADER_BYTES).min(self.carried.max(FIRST_DATA_BYTES) as usize);
+        let end = self.kept.len().min(start + room);
         if start == end && !(must_acknowledge && feedback.received > self.announced) {
             return false;
         }
@@ -132,6 +138,7 @@ impl Sender {
         out.extend_from_slice(&front[start.min(front.len())..end.min(front.len())]);
         out.extend_from_slice(&back[start.saturating_sub(front.len())..end.saturating_sub(front.len())]);
         self.sent += (end - start) as u64;
+        self.carried += (end - start) as u64;
         self.announced = feedback.received;
         true
     }
@@ -151,6 +158,7 @@ impl Sender {
     /// Starts again from the first unacknowledged byte, because the next segment goes on a new connection.
     pub fn handle_reconnect(&mut self) {
         self.sent = self.acknowledged;
+        self.carried = 0;
         self.announced = 0;
     }
 
