@@ -1,0 +1,225 @@
+//! The gateway's thread: takes the guest's frames, accepts callers, pumps every connection, and sleeps.
+
+use std::collections::HashMap;
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::mpsc::{Receiver, TryRecvError};
+use std::time::{Duration, Instant};
+
+use mio::net::{TcpListener, TcpStream};
+use mio::{Events, Interest, Poll, Token};
+use smoltcp::iface::{Config, Interface, SocketHandle, SocketSet};
+use smoltcp::socket::tcp::{Socket, State};
+use smoltcp::wire::IpCidr;
+
+use crate::clock::Clock;
+use crate::connection::{self, Connection};
+use crate::wire::{GATEWAY_MAC, ToGuest, Wire};
+use crate::{Forward, GATEWAY_ADDRESS, GUEST_ADDRESS};
+
+/// A connection's token is its port on the gateway, so these are free.
+pub const WAKER: Token = Token(0);
+const LISTENERS: Token = Token(1);
+const GATEWAY_PORTS: RangeInclusive<u16> = 16_384..=u16::MAX;
+
+/// Further callers wait in the listeners' queues.
+const MAX_CONNECTIONS: usize = 1024;
+/// Connections that are over but still answer the guest's last frames, beyond which the oldest is forgotten.
+const MAX_CLOSING: usize = 256;
+/// Between rounds, the guest gets its acknowledgments.
+const FRAMES_PER_ROUND: usize = 32;
+/// How often a silent guest is asked for, while TCP waits for it, and how often a failed accept is retried.
+const RETRY: Duration = Duration::from_millis(250);
+const FAREWELL: Duration = Duration::from_secs(2);
+
+pub struct Port {
+    pub listener: TcpListener,
+    pub forward: Forward,
+    pub may_accept: bool,
+}
+
+pub struct Gateway {
+    poll: Poll,
+    ports: Vec<Port>,
+    from_guest: Receiver<Vec<u8>>,
+    wire: Wire,
+    clock: Clock,
+    interface: Interface,
+    sockets: SocketSet<'static>,
+    /// By their port on the gateway.
+    connections: HashMap<u16, Connection>,
+    /// Sockets in TIME-WAIT or with a reset to send, the oldest first.
+    closing: Vec<SocketHandle>,
+    last_port: u16,
+    asked_for_guest: Instant,
+    /// Set once the `Forwarder` has been dropped.
+    stopping_since: Option<Instant>,
+}
+
+impl Gateway {
+    pub fn new(
+        poll: Poll,
+        mut ports: Vec<Port>,
+        from_guest: Receiver<Vec<u8>>,
+        to_guest: ToGuest,
+    ) -> io::Result<Self> {
+        for port in &mut ports {
+            poll.registry().register(&mut port.listener, LISTENERS, Interest::READABLE)?;
+        }
+        let (mut wire, clock) = (Wire { incoming: None, to_guest }, Clock::new());
+        // The guest may still hold the connections of an earlier client, so ports and numbers start at random.
+        let mut config = Config::new(GATEWAY_MAC.into());
+        config.random_seed = rand::random();
+        let mut interface = Interface::new(config, &mut wire, clock.now());
+        interface.update_ip_addrs(|addresses| addresses.extend([IpCidr::new(GATEWAY_ADDRESS.into(), 24)]));
+        Ok(Self {
+            poll,
+            ports,
+            from_guest,
+            wire,
+            clock,
+            interface,
+            sockets: SocketSet::new(Vec::new()),
+            connections: HashMap::new(),
+            closing: Vec::new(),
+            last_port: rand::random_range(GATEWAY_PORTS),
+            asked_for_guest: Instant::now(),
+            stopping_since: None,
+        })
+    }
+
+    pub fn run(mut self) {
+        let mut events = Events::with_capacity(256);
+        loop {
+            let more_frames = self.take_frames();
+            self.pump();
+            self.accept();
+            self.interface.poll(self.clock.now(), &mut self.wire, &mut self.sockets);
+            self.forget_closed();
+            if self.stopping_since.is_some_and(|since| since.elapsed() > FAREWELL || !self.owes_host()) {
+                return;
+            }
+            let wait = if more_frames { Some(Duration::ZERO) } else { self.prepare_to_sleep() };
+            if let Err(error) = self.poll.poll(&mut events, wait) {
+                assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot wait for sockets: {error}");
+            }
+            events.iter().for_each(|event| self.handle_ready(event.token()));
+        }
+    }
+
+    /// True if more may be waiting.
+    fn take_frames(&mut self) -> bool {
+        for _ in 0..FRAMES_PER_ROUND {
+            match self.from_guest.try_recv() {
+                Ok(frame) => self.wire.incoming = Some(frame),
+                Err(TryRecvError::Empty) => return false,
+                Err(TryRecvError::Disconnected) => {
+                    self.stopping_since.get_or_insert_with(Instant::now);
+                    return false;
+                }
+            }
+            self.clock.handle_frame();
+            self.interface.poll_ingress_single(self.clock.now(), &mut self.wire, &mut self.sockets);
+        }
+        true
+    }
+
+    fn pump(&mut self) {
+        self.connections.retain(|_, connection| {
+            let guest = self.sockets.get_mut::<Socket>(connection.handle);
+            let result = connection.pump(guest);
+            if let Err(error) = &result {
+                tracing::debug!(%error, "a forwarded connection failed on the host's side");
+                guest.abort();
+            }
+            let over = result.is_err() || connection.is_over(guest);
+            self.closing.extend(over.then_some(connection.handle));
+            !over
+        });
+    }
+
+    fn forget_closed(&mut self) {
+        let mut excess = self.closing.len().saturating_sub(MAX_CLOSING);
+        self.closing.retain(|&handle| {
+            let keep = excess == 0 && self.sockets.get::<Socket>(handle).state() == State::TimeWait;
+            excess = excess.saturating_sub(1);
+            if !keep {
+                self.sockets.remove(handle);
+            }
+            keep
+        });
+    }
+
+    fn accept(&mut self) {
+        for index in 0..self.ports.len() {
+            while self.ports[index].may_accept && self.connections.len() < MAX_CONNECTIONS {
+                let Port { listener, forward: Forward { guest_port, .. }, .. } = &self.ports[index];
+                let guest_port = *guest_port;
+                match listener.accept().and_then(|(host, _)| self.open(host, guest_port)) {
+                    Ok(()) => {}
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                        self.ports[index].may_accept = false
+                    }
+                    Err(error) => {
+                        tracing::debug!(%error, guest_port, "cannot forward a connection");
+                        break;
+                    }
+                }
+            }
+        }
+    }
+
+    fn open(&mut self, mut host: TcpStream, guest_port: u16) -> io::Result<()> {
+        let port = self.next_free_port();
+        connection::prepare(&host)?;
+        self.poll.registry().register(
+            &mut host,
+            Token(port.into()),
+            Interest::READABLE | Interest::WRITABLE,
+        )?;
+        let mut guest = connection::new_socket();
+        guest
+            .connect(self.interface.context(), (GUEST_ADDRESS, guest_port), port)
+            .map_err(io::Error::other)?;
+        self.connections.insert(port, Connection::new(host, self.sockets.add(guest)));
+        Ok(())
+    }
+
+    /// Goes round all the ports, so that each rests as long as it can.
+    fn next_free_port(&mut self) -> u16 {
+        loop {
+            self.last_port = self.last_port.checked_add(1).unwrap_or(*GATEWAY_PORTS.start());
+            if !self.connections.contains_key(&self.last_port) {
+                return self.last_port;
+            }
+        }
+    }
+
+    fn owes_host(&self) -> bool {
+        self.connections.values().any(|connection| connection.owes_host(self.sockets.get(connection.handle)))
+    }
+
+    /// Asks for the guest if TCP is waiting on a stopped clock, and says how long to sleep.
+    fn prepare_to_sleep(&mut self) -> Option<Duration> {
+        let Some(delay) = self.interface.poll_delay(self.clock.now(), &self.sockets) else {
+            let has_work = self.stopping_since.is_some() || self.ports.iter().any(|port| port.may_accept);
+            return has_work.then_some(RETRY);
+        };
+        if !self.clock.is_stopped() || delay == smoltcp::time::Duration::ZERO {
+            return Some(Clock::real(delay).min(RETRY));
+        }
+        if self.asked_for_guest.elapsed() >= RETRY {
+            self.wire.ask_for_guest();
+            self.asked_for_guest = Instant::now();
+        }
+        Some(RETRY)
+    }
+
+    fn handle_ready(&mut self, token: Token) {
+        if token == LISTENERS {
+            self.ports.iter_mut().for_each(|port| port.may_accept = true);
+        } else if let Some(connection) = self.connections.get_mut(&(token.0 as u16)) {
+            connection.handle_ready();
+        }
+    }
+}

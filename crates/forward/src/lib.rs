@@ -1,0 +1,130 @@
+//! The client's end of the guest's network: `--forward HOST_PORT:GUEST_PORT`.
+//!
+//! A thread listens on the host's loopback, and for each connection opens one to the guest, as its gateway
+//! 10.0.2.2. It runs in the client, which outlives any node, and the other end is the guest's own TCP. So a
+//! failover or a freeze only loses, repeats or delays some frames, and connections live through it.
+//!
+//! The guest cannot open a connection to the host, or to anywhere else.
+
+mod clock;
+mod connection;
+mod gateway;
+mod wire;
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::str::FromStr;
+use std::sync::mpsc::{self, SyncSender};
+use std::thread::{self, JoinHandle};
+
+use mio::net::TcpListener;
+use mio::{Poll, Waker};
+
+use crate::gateway::{Gateway, Port};
+
+/// The address that the guest sees its callers come from.
+pub const GATEWAY_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 2, 2);
+/// The address that the guest must give itself.
+pub const GUEST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 2, 15);
+/// The longest Ethernet frame that the guest is sent.
+pub const MAX_FRAME_BYTES: usize = 1514;
+
+/// How many of the guest's frames may wait for the thread. More are lost, as on any network.
+const QUEUED_FRAMES: usize = 8192;
+
+/// A port on the host's loopback, and the guest's port that it leads to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Forward {
+    /// Zero picks a free one.
+    pub host_port: u16,
+    /// Never zero.
+    pub guest_port: u16,
+}
+
+/// Why ports cannot be forwarded.
+#[derive(Debug, thiserror::Error)]
+pub enum ForwardError {
+    /// The text is not two ports.
+    #[error("write a forward as HOST_PORT:GUEST_PORT, such as 2222:22")]
+    Syntax,
+    /// The host's port is taken, or needs privileges.
+    #[error("cannot listen on 127.0.0.1:{0}; give --forward another host port")]
+    Listen(u16, #[source] io::Error),
+    /// The host is out of threads or files.
+    #[error("cannot start forwarding")]
+    Start(#[from] io::Error),
+}
+
+impl FromStr for Forward {
+    type Err = ForwardError;
+
+    fn from_str(text: &str) -> Result<Self, ForwardError> {
+        match text.split_once(':').map(|(host, guest)| (host.parse(), guest.parse())) {
+            Some((Ok(host_port), Ok(guest_port @ 1..))) => Ok(Self { host_port, guest_port }),
+            _ => Err(ForwardError::Syntax),
+        }
+    }
+}
+
+/// The running gateway.
+///
+/// Dropping it gives the host up to two seconds to take what the guest has sent. Then every connection that
+/// the guest had not closed is reset, so that nobody takes a truncated stream for a whole one.
+pub struct Forwarder {
+    forwards: Vec<Forward>,
+    /// Closing this stops the thread.
+    from_guest: Option<SyncSender<Vec<u8>>>,
+    waker: Waker,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Forwarder {
+    /// Listens on every forward's host port. Callers wait until the guest's network is up.
+    ///
+    /// `to_guest` gets each Ethernet frame for the guest, on the gateway's thread. It should drop a frame
+    /// sooner than block for long, and must not own this `Forwarder`.
+    pub fn start(
+        forwards: &[Forward],
+        to_guest: impl FnMut(&[u8]) + Send + 'static,
+    ) -> Result<Self, ForwardError> {
+        let ports = forwards.iter().map(listen).collect::<Result<Vec<_>, _>>()?;
+        let forwards = ports.iter().map(|port| port.forward).collect();
+        let poll = Poll::new()?;
+        let waker = Waker::new(poll.registry(), gateway::WAKER)?;
+        let (from_guest, frames) = mpsc::sync_channel(QUEUED_FRAMES);
+        let gateway = Gateway::new(poll, ports, frames, Box::new(to_guest))?;
+        let thread = thread::Builder::new().name("forward".into()).spawn(|| gateway.run())?;
+        Ok(Self { forwards, from_guest: Some(from_guest), waker, thread: Some(thread) })
+    }
+
+    /// The forwards, with the host ports that were picked for any zeros.
+    pub fn forwards(&self) -> &[Forward] {
+        &self.forwards
+    }
+
+    /// Takes an Ethernet frame from the guest. It never blocks.
+    pub fn handle_frame(&self, frame: &[u8]) {
+        if self.from_guest.as_ref().is_some_and(|queue| queue.try_send(frame.to_vec()).is_ok()) {
+            self.waker.wake().ok();
+        }
+    }
+}
+
+impl Drop for Forwarder {
+    fn drop(&mut self) {
+        self.from_guest = None;
+        self.waker.wake().ok();
+        if let Some(thread) = self.thread.take() {
+            thread.join().ok();
+        }
+    }
+}
+
+fn listen(&Forward { host_port, guest_port }: &Forward) -> Result<Port, ForwardError> {
+    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, host_port));
+    let listener = TcpListener::bind(address).map_err(|error| ForwardError::Listen(host_port, error))?;
+    // The queue must hold a burst of callers. The host cuts this down to its own limit.
+    socket2::SockRef::from(&listener).listen(i32::MAX)?;
+    let forward = Forward { host_port: listener.local_addr()?.port(), guest_port };
+    Ok(Port { listener, forward, may_accept: true })
+}
