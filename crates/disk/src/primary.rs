@@ -7,9 +7,11 @@
 //! A change is done when every sealed copy has it, and an I/O error when none has. If they disagree it is
 //! neither, because either copy could be the one that survives: the change waits and is tried again at each
 //! tick, and the replica that failed is asked to leave. At most one is asked in a view, so a disk that fills up
-//! under all of them cannot stop them all. A copy that fails while it is being filled holds nothing up.
+//! under all of them cannot stop them all. A replica that the cluster cannot do without is never asked, and its
+//! failure is the guest's error. A copy that fails while it is being filled holds nothing up.
 
 use std::collections::VecDeque;
+use std::io::ErrorKind;
 
 use spanvm_board::{DiskError, DiskOp, DiskRequest};
 use spanvm_units::NodeId;
@@ -164,8 +166,7 @@ impl Primary {
             Ok(data) => return out.done(own.view.id, request.id, Ok(data)),
             Err(error) => error,
         };
-        let another_can = error.kind() != std::io::ErrorKind::InvalidInput
-            && self.others.iter().any(|other| matches!(other.copy, CopyState::Sealed));
+        let another_can = error.kind() != ErrorKind::InvalidInput && self.can_spare(own.me, &own.view);
         if another_can && self.leaving.get_or_insert((own.me, error.to_string())).0 == own.me {
             self.failed_reads.push(request);
         } else {
@@ -198,7 +199,7 @@ impl Primary {
                     self.guest_error = None;
                     out.done(own.view.id, change.id, Ok(Vec::new()));
                 }
-                Some((_, why)) if !change.kept => {
+                Some((node, why)) if !change.kept || !self.can_spare(node, &own.view) => {
                     self.guest_error = Some(why);
                     out.done(own.view.id, change.id, Err(DiskError));
                 }
@@ -206,6 +207,12 @@ impl Primary {
             }
             self.changes.pop_front();
         }
+    }
+
+    /// Whether a view without a replica would have a seeded one. A copy that was sealed in this view counts only
+    /// once all are, because that is all that membership is told.
+    fn can_spare(&self, node: NodeId, view: &ViewRecord) -> bool {
+        view.replicas.iter().any(|replica| replica.node != node && (replica.seeded || self.is_whole()))
     }
 
     fn ask_to_leave(

@@ -196,3 +196,21 @@ fn no_write_is_confirmed_before_its_view_is_on_record() {
     cluster.write(0, b"second view").unwrap();
     assert!(recovered(&[&a, &b], None).unwrap().starts_with(b"second view"));
 }
+
+#[test]
+fn fill_restarts_cleanly_while_a_change_is_tried_again() {
+    let [a, b, c] = folders();
+    let mut cluster = Cluster::boot(a.path(), b.path());
+    cluster.write(0, b"first view").unwrap();
+    let obstacles =
+        [(&b, 2), (&c, 3)].map(|(at, node)| at.path().join(format!("disks/run-{RUN}/view-{node}.new")));
+    obstacles.iter().for_each(|obstacle| fs::create_dir_all(obstacle).unwrap());
+    cluster.start(3, c.path());
+    cluster.enter_view(&[(1, SEEDED), (2, SEEDED), (3, UNSEEDED)]);
+    cluster.submit(DiskOp::Write { offset: 0, data: b"disputed".to_vec() });
+    cluster.run_until(|cluster| matches!(cluster.nodes[&2].health(), Health::MustLeave(_)));
+    obstacles.iter().for_each(|obstacle| fs::remove_dir(obstacle).unwrap());
+    cluster.run_until(|cluster| cluster.is_whole() && cluster.pending.is_empty());
+    cluster.write(8, b" and more").unwrap();
+    assert!(recovered(&[&c], None).unwrap().starts_with(b"disputed and more"));
+}

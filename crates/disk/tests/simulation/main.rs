@@ -14,13 +14,15 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 const FAULTS: [Fault; 4] = [Fault::Full, Fault::Full, Fault::Unreadable, Fault::LosesWrites];
+/// Reaches a rare state: the only seeded replica fails when one of two fills has been sealed.
+const RARE_SEEDS: [u64; 1] = [4104];
 const STEPS_TO_SETTLE: u32 = 200_000;
 
 /// Runs a guest through trouble on each seed, and hands over the cluster at a random moment.
 fn for_each_seed(faults: &[Fault], check: impl Fn(&mut Cluster)) {
     let seeds = std::env::var("DISK_SEEDS").unwrap_or("0..400".into());
     let (first, end) = seeds.split_once("..").expect("DISK_SEEDS is FIRST..END");
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    for seed in (first.parse().unwrap()..end.parse().unwrap()).chain(RARE_SEEDS) {
         let outcome = catch_unwind(AssertUnwindSafe(|| {
             let mut cluster = Cluster::boot(seed);
             let calm_steps = *[100, 400, 1500].choose(&mut cluster.rng).unwrap();
