@@ -7,6 +7,7 @@
 #include <mntent.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -130,9 +131,12 @@ void sync_data_disks(void) {
     FILE *mounts = setmntent("/proc/mounts", "re");
     if (!mounts)
         fail("read", "/proc/mounts");
-    for (struct mntent *mount; (mount = getmntent(mounts));)
-        if (strncmp(mount->mnt_fsname, "/dev/vd", strlen("/dev/vd")) == 0)
-            sync_path(mount->mnt_dir, syncfs);
+    for (struct mntent *entry; (entry = getmntent(mounts));) {
+        if (strncmp(entry->mnt_fsname, "/dev/vd", strlen("/dev/vd")) != 0)
+            continue;
+        sync_path(entry->mnt_dir, syncfs);
+        mount(NULL, entry->mnt_dir, NULL, MS_REMOUNT | MS_RDONLY, NULL);  // Leaves no journal to replay.
+    }
     endmntent(mounts);
     for (size_t i = 0; i < disks.gl_pathc; i++)
         sync_path(disks.gl_pathv[i], fsync);

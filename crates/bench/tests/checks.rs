@@ -1,0 +1,50 @@
+//! The data is what the benchmark says it is, and the checks can fail.
+
+use spanvm_bench::genome::{self, reverse_complement};
+use spanvm_bench::kmers::{KmerSet, census};
+use spanvm_bench::reads;
+
+const BASES: usize = 50_000;
+
+fn genome() -> Vec<u8> {
+    genome::load(Some(BASES)).unwrap()
+}
+
+fn reads(seed: u64) -> Vec<Vec<u8>> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    reads::write_file(&genome(), seed, file.path()).unwrap();
+    genome::read_fasta(file.path()).unwrap()
+}
+
+#[test]
+fn reads_depend_on_the_seed_alone() {
+    assert!(reads(1) == reads(1) && reads(1) != reads(2));
+}
+
+#[test]
+fn reads_cover_the_genome_thirty_times_with_errors() {
+    let (reads, genome) = (reads(1), KmerSet::new(&[genome()]));
+    assert!(reads.iter().all(|read| read.len() == 100));
+    assert_eq!(reads.len() * 100, BASES * 30);
+    let seen = KmerSet::new(&reads);
+    seen.check_covers(&genome).unwrap();
+    assert!(seen.difference(&genome) > BASES);
+}
+
+#[test]
+fn contigs_may_be_on_either_strand() {
+    assert_eq!(KmerSet::new(&[genome()]), KmerSet::new(&[reverse_complement(&genome())]));
+}
+
+#[test]
+fn contigs_that_lack_over_two_percent_are_wrong() {
+    let covers = |bases| KmerSet::new(&[&genome()[..bases]]).check_covers(&KmerSet::new(&[genome()])).is_ok();
+    assert!(covers(BASES * 985 / 1000) && !covers(BASES * 975 / 1000) && !covers(0));
+}
+
+#[test]
+fn census_notices_one_count_moved_to_another_kmer() {
+    let genome = genome();
+    let (a, b) = (&genome[..31], &genome[1..32]);
+    assert_ne!(census(&[a, a, b]), census(&[a, b, b]));
+}

@@ -1,0 +1,19 @@
+//! Builds what a runner would say.
+
+use std::path::Path;
+
+use spanvm_job::Request;
+use spanvm_job::record::{Kind, Record, VERSION};
+
+pub fn request(root: &Path) -> Request {
+    Request { command: vec!["true".into()], inputs: Vec::new(), out: Some(root.join("out")) }
+}
+
+pub fn started() -> Vec<u8> {
+    [Record { mode: VERSION, ..Record::new(Kind::Ready) }.encode(), Record::new(Kind::Start).encode()]
+        .concat()
+}
+
+pub fn entry(kind: Kind, name: &str, data: &[u8]) -> Vec<u8> {
+    Record { mode: 0o6750, name: name.as_bytes(), data, ..Record::new(kind) }.encode()
+}

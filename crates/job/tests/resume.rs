@@ -1,0 +1,153 @@
+//! A client may be killed anywhere, and the guest may be rolled back to any offset that is not acknowledged.
+
+mod common;
+
+use std::fs;
+use std::io::{Read, repeat, sink};
+use std::time::Duration;
+
+use common::{entry, request, started};
+use proptest::prelude::*;
+use spanvm_job::record::{Kind, MAX_DATA_BYTES, MAX_RECORD_BYTES, Record};
+use spanvm_job::{Job, JobError, Phase, Request, Stream};
+use tempfile::tempdir;
+
+fn pattern(bytes: usize) -> Vec<u8> {
+    (0..bytes).map(|index| (index % 251) as u8).collect()
+}
+
+fn exit_after(stdout_bytes: usize, status: u32) -> Vec<u8> {
+    let end =
+        Record { mode: Stream::Stdio.port().into(), number: stdout_bytes as u64, ..Record::new(Kind::End) };
+    [end.encode(), Record { mode: status, ..Record::new(Kind::Exit) }.encode()].concat()
+}
+
+fn whole_job(result: &[u8], stdout_bytes: usize) -> Vec<u8> {
+    let mut bytes = [started(), entry(Kind::Folder, "a", &[]), entry(Kind::File, "a/b", &[])].concat();
+    for (number, data) in (0..).step_by(MAX_DATA_BYTES).zip(result.chunks(MAX_DATA_BYTES)) {
+        bytes.extend(Record { number, name: b"a/b", data, ..Record::new(Kind::Data) }.encode());
+    }
+    bytes.extend(["a/b", "a", ""].map(|name| entry(Kind::Close, name, &[])).concat());
+    [bytes, exit_after(stdout_bytes, 7)].concat()
+}
+
+fn input(job: &Job, stream: Stream, from: usize, step: usize) -> Result<Vec<u8>, JobError> {
+    let (mut bytes, mut buffer) = (Vec::new(), vec![0; step]);
+    loop {
+        match job.input(stream, (from + bytes.len()) as u64, &mut buffer)? {
+            0 => return Ok(bytes),
+            count => bytes.extend(&buffer[..count]),
+        }
+    }
+}
+
+fn start(job: &Job) {
+    job.handle_output(Stream::Job, 0, &started(), &mut sink()).unwrap();
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn output_arrives_once_however_clients_are_killed(
+        steps in prop::collection::vec((0..2usize, 1..30_000usize, any::<bool>()), 0..20),
+    ) {
+        let root = tempdir().unwrap();
+        let (folder, data) = (root.path().join("job"), pattern(70_000));
+        let streams = [(Stream::Job, whole_job(&data, data.len())), (Stream::Stdio, data.clone())];
+        let (mut job, mut stdout) = (Job::create(&folder, &request(root.path())).unwrap(), Vec::new());
+        for (index, count, killed) in steps.into_iter().chain([(0, 1 << 20, true), (1, 1 << 20, true)]) {
+            // The guest keeps nothing that is settled, and sends again all that is not.
+            let (stream, ref bytes) = streams[index];
+            let (from, to) = (job.settled(stream), bytes.len().min(job.received(stream) as usize + count));
+            job.handle_output(stream, from, &bytes[from as usize..to], &mut stdout).unwrap();
+            prop_assert!(job.received(stream) - job.settled(stream) < MAX_RECORD_BYTES as u64);
+            if killed {
+                drop(job);
+                job = Job::resume(&folder).unwrap();
+            }
+        }
+        prop_assert_eq!(job.phase(), Phase::Exited(7));
+        prop_assert!(stdout == data && fs::read(root.path().join("out/a/b")).unwrap() == data);
+    }
+
+    #[test]
+    fn input_is_the_same_from_any_offset_and_any_client(from in 0..9000usize, step in 1..5000usize) {
+        let root = tempdir().unwrap();
+        let (folder, tree) = (root.path().join("job"), root.path().join("tree"));
+        fs::create_dir(&tree).unwrap();
+        for bytes in [0, 1, 3000, 6000] {
+            fs::write(tree.join(bytes.to_string()), pattern(bytes)).unwrap();
+        }
+        let job = Job::create(&folder, &Request { inputs: vec![tree], ..request(root.path()) }).unwrap();
+        start(&job);
+        job.forward_stdin(&pattern(9000)[..], || ()).unwrap();
+        let whole = input(&job, Stream::Job, 0, 1 << 20).unwrap();
+        drop(job);
+        let job = Job::resume(&folder).unwrap();
+        prop_assert!(input(&job, Stream::Job, from, step).unwrap() == whole[from..]);
+        prop_assert!(input(&job, Stream::Stdio, from, step).unwrap() == pattern(9000)[from..]);
+    }
+}
+
+#[test]
+fn job_is_not_over_until_its_stdout_has_arrived() {
+    let root = tempdir().unwrap();
+    let job = Job::create(&root.path().join("job"), &request(root.path())).unwrap();
+    job.handle_output(Stream::Job, 0, &[started(), exit_after(2, 0)].concat(), &mut sink()).unwrap();
+    assert_eq!(job.phase(), Phase::Running);
+    job.handle_output(Stream::Stdio, 0, b"ok", &mut sink()).unwrap();
+    assert_eq!(job.phase(), Phase::Exited(0));
+}
+
+#[test]
+fn stdin_is_read_only_a_window_ahead_of_the_guest() {
+    let root = tempdir().unwrap();
+    let job = Job::create(&root.path().join("job"), &request(root.path())).unwrap();
+    start(&job);
+    let has = |offset| job.input(Stream::Stdio, offset, &mut [0]).unwrap() == 1;
+    std::thread::scope(|scope| {
+        scope.spawn(|| job.forward_stdin(repeat(1).take(6 << 20), || ()).unwrap());
+        while !has(3 << 20) {
+            std::thread::yield_now();
+        }
+        std::thread::sleep(Duration::from_millis(100));
+        let ran_ahead = has(5 << 20);
+        job.acknowledge_input(Stream::Stdio, 3 << 20);
+        assert!(!ran_ahead);
+    });
+    assert!(input(&job, Stream::Stdio, 3 << 20, 1 << 20).unwrap() == vec![1; 3 << 20]);
+}
+
+#[test]
+fn input_that_changes_on_the_way_is_an_error() {
+    let root = tempdir().unwrap();
+    let file = root.path().join("reads");
+    fs::write(&file, "before").unwrap();
+    let request = Request { inputs: vec![file.clone()], ..request(root.path()) };
+    let job = Job::create(&root.path().join("job"), &request).unwrap();
+    start(&job);
+    fs::write(&file, "and afterwards").unwrap();
+    assert!(matches!(input(&job, Stream::Job, 0, 100), Err(JobError::InputChanged(_))));
+}
+
+#[test]
+fn job_has_one_client_at_a_time() {
+    let root = tempdir().unwrap();
+    let _first = Job::create(root.path(), &request(root.path())).unwrap();
+    assert!(matches!(Job::resume(root.path()), Err(JobError::Busy)));
+}
+
+#[test]
+fn bad_requests_are_refused_before_the_guest_boots() {
+    let root = tempdir().unwrap();
+    let refusal = |request| Job::create(&root.path().join("job"), &request).err().unwrap();
+    let with_inputs =
+        |inputs: &[&str]| Request { inputs: inputs.iter().map(Into::into).collect(), ..request(root.path()) };
+    assert!(matches!(refusal(with_inputs(&["missing"])), JobError::Input { .. }));
+    assert!(matches!(refusal(with_inputs(&["/dev/null"])), JobError::InputKind(_)));
+    assert!(matches!(refusal(with_inputs(&["src", "../units/src"])), JobError::InputName(_)));
+    assert!(matches!(refusal(Request::default()), JobError::Command));
+    let unwritable = Request { out: Some("/proc".into()), ..request(root.path()) };
+    assert!(matches!(refusal(unwritable), JobError::Output { .. }));
+}
