@@ -1,0 +1,125 @@
+//! The rules that every view keeps, on its own and towards the view before, as checks for tests.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use spanvm_units::{NodeId, SlabId, StripeId};
+
+use crate::stripes::MAX_STRIPE_WIDTH;
+use crate::view::{Inheritance, Stripe, View};
+
+/// A rule that a view breaks.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Violation(String);
+
+macro_rules! require {
+    ($rule:expr, $($complaint:tt)+) => {
+        if !$rule {
+            return Err(Violation(format!($($complaint)+)));
+        }
+    };
+}
+
+impl View {
+    /// Checks the rules that hold within one view.
+    pub fn check(&self) -> Result<(), Violation> {
+        let members: BTreeSet<NodeId> = self.members.iter().map(|member| member.id).collect();
+        require!(members.len() == self.members.len(), "a member is listed twice");
+        require!(self.homes.len() == self.shape.slabs() as usize, "not every slab has one home");
+        require!(self.hosts.len() == usize::from(self.shape.vcpus), "not every vCPU has one host");
+        if let Some(stranger) = self.named_nodes().find(|node| !members.contains(node)) {
+            return Err(Violation(format!("node {stranger} has a part, but is no member")));
+        }
+        let keepers: BTreeSet<NodeId> = self.replicas.iter().map(|replica| replica.node).collect();
+        require!(keepers.len() == self.replicas.len(), "two replicas are on one node");
+        let has_disk = self.replicas.iter().any(|replica| replica.node == self.devices && replica.seeded);
+        require!(has_disk, "the devices have no seeded replica");
+        if self.shape.protect && members.len() > 1 {
+            require!(keepers.len() >= 2, "the disks have one replica");
+            let has_second = |node| self.seconds.get(node).is_some_and(|second| second != node);
+            require!(members.iter().all(has_second), "a member has no second");
+            self.check_stripes()?;
+        }
+        Ok(())
+    }
+
+    /// Checks the rules that tie a view to the one before. `whole` says whether that had a whole commit.
+    pub fn check_follows(&self, before: &View, whole: bool) -> Result<(), Violation> {
+        require!(self.id == before.id.next() && self.shape == before.shape, "it is not the next view");
+        require!(self.resume.is_some(), "it starts from no commit");
+        let rebuilding = before.inheritances.iter().any(|inheritance| inheritance.from.slabs.len() > 1);
+        require!(whole || !rebuilding, "it interrupts a rebuild");
+
+        let complete: BTreeMap<StripeId, &Stripe> =
+            before.stripes.iter().filter(|s| s.seeded || whole).map(|s| (s.id, s)).collect();
+        let was_complete = |stripe: &Stripe| {
+            complete
+                .get(&stripe.id)
+                .is_some_and(|old| (&old.slabs, old.holder) == (&stripe.slabs, stripe.holder))
+        };
+        let newest = before.stripes.iter().map(|stripe| stripe.id).max();
+        for stripe in &self.stripes {
+            let is_sound = if stripe.seeded { was_complete(stripe) } else { Some(stripe.id) > newest };
+            require!(is_sound, "stripe {} is neither complete nor new", stripe.id);
+        }
+        for replica in self.replicas.iter().filter(|replica| replica.seeded) {
+            let was_seeded =
+                before.replicas.iter().any(|old| old.node == replica.node && (old.seeded || whole));
+            require!(was_seeded, "the replica on node {} was never seeded", replica.node);
+        }
+
+        let has_moved = |slab: &SlabId| self.homes[slab.index()] != before.homes[slab.index()];
+        let mut inherited: Vec<SlabId> =
+            self.inheritances.iter().map(|inheritance| inheritance.slab).collect();
+        inherited.sort_unstable();
+        let moved = (0..self.shape.slabs()).map(SlabId).filter(has_moved);
+        require!(moved.eq(inherited), "the slabs that moved are not those that are inherited");
+        for Inheritance { slab, from } in &self.inheritances {
+            require!(from.seeded && was_complete(from), "slab {slab} comes from an incomplete parity");
+            require!(from.holder == self.homes[slab.index()], "slab {slab} is not where its parity was");
+            require!(
+                from.slabs.iter().copied().filter(has_moved).eq([*slab]),
+                "slab {slab} cannot be rebuilt"
+            );
+            require!(self.stripes.iter().all(|s| s.id != from.id), "stripe {} is used up, yet kept", from.id);
+        }
+        Ok(())
+    }
+
+    fn named_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let sources = self.resume.iter().flat_map(|r| r.vcpu_sources.iter().chain([&r.devices_source]));
+        let seconds = self.seconds.keys().chain(self.seconds.values());
+        let holders = self.stripes.iter().map(|stripe| &stripe.holder);
+        let keepers = self.replicas.iter().map(|replica| &replica.node);
+        self.homes
+            .iter()
+            .chain(&self.hosts)
+            .chain(sources)
+            .chain(seconds)
+            .chain(holders)
+            .chain(keepers)
+            .copied()
+    }
+
+    fn check_stripes(&self) -> Result<(), Violation> {
+        let (mut ids, mut covered) = (BTreeSet::new(), BTreeSet::<SlabId>::new());
+        for stripe in &self.stripes {
+            let id = stripe.id;
+            require!(ids.insert(id), "stripe {id} is listed twice");
+            require!((1..=MAX_STRIPE_WIDTH).contains(&stripe.slabs.len()), "stripe {id} has a bad width");
+            require!(stripe.slabs.iter().all(|s| s.0 < self.shape.slabs()), "stripe {id} is outside RAM");
+            require!(stripe.is_spread_over(&self.homes), "one node has two parts of stripe {id}");
+            covered.extend(&stripe.slabs);
+        }
+        require!(covered.len() == self.homes.len(), "a slab is in no stripe");
+        Ok(())
+    }
+}
+
+impl Stripe {
+    /// Whether its slabs and its parity would all be on different nodes, given these homes.
+    pub(crate) fn is_spread_over(&self, homes: &[NodeId]) -> bool {
+        let mut nodes = BTreeSet::from([self.holder]);
+        self.slabs.iter().all(|slab| nodes.insert(homes[slab.index()]))
+    }
+}

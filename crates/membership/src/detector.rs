@@ -1,0 +1,299 @@
+//! Heartbeats: who is silent, to this node or to any that it hears, and whether its lease holds.
+//!
+//! Every pair of nodes exchanges heartbeats, but only the links to a few hubs, which include the voters,
+//! keep the full rate in a large cluster. Hubs pass on what they are told, so one cut link freezes everyone.
+//! Silence is measured in time that this node was awake for: one that was paused or starved blames nobody.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{NodeId, ViewId};
+
+use crate::event::FreezeReason;
+use crate::ledger::MAX_VOTERS;
+use crate::message::{Body, Outbox};
+use crate::roll_call::{Call, RollCall};
+use crate::view::View;
+
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(200);
+/// Room for a heartbeat that is a second late, and two more periods.
+pub(crate) const SILENCE: Duration = Duration::from_millis(1600);
+/// Room for a heartbeat and its echo that are both that late.
+const LEASE: Duration = Duration::from_millis(3500);
+/// The most that counts as awake between two calls.
+const MAX_STEP: Duration = Duration::from_millis(250);
+/// A node that is no hub sends one heartbeat to another such node this often, however many there are.
+const FAR_SPACING: Duration = Duration::from_millis(20);
+/// How long the last silent member is waited for after wider trouble, since cuts heal in stages.
+const HEALING_GRACE: Duration = Duration::from_secs(4);
+/// How long a far suspect has to answer a roll call, since its usual silence says little.
+const FAR_PROBE: Duration = Duration::from_millis(250);
+/// The oldest members are hubs: the voters, and one to stand in for a voter that is drained.
+const HUBS: usize = MAX_VOTERS + 1;
+const MAX_NAMED: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    /// By the sender's clock.
+    sent_at: Duration,
+    /// The latest `sent_at` that the sender has had from the receiver.
+    echo: Option<Duration>,
+    report: Report,
+    /// The roll call that the sender is answering.
+    call: Option<Call>,
+    /// Whether it hears everyone but that call's suspect.
+    confirms: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Report {
+    /// The members that the sender does not hear.
+    silent: Vec<NodeId>,
+    /// From a hub: those that others say they do not hear. It is never passed on, so it ends with its cause.
+    hearsay: Vec<NodeId>,
+}
+
+/// What is known of one peer. Times are awake times, unless they say otherwise.
+#[derive(Default)]
+struct Link {
+    /// An applicant's silence troubles nobody.
+    is_member: bool,
+    period: Duration,
+    heard_at: Duration,
+    /// By this node's clock.
+    next_beat_at: Duration,
+    /// By the peer's clock.
+    echo: Option<Duration>,
+    has_answered: bool,
+    report: Report,
+}
+
+pub(crate) struct Detector {
+    me: NodeId,
+    view: ViewId,
+    is_member: bool,
+    is_hub: bool,
+    links: BTreeMap<NodeId, Link>,
+    now: Duration,
+    awake: Duration,
+    /// By this node's clock: the latest heartbeat that was echoed, and the end of the last long pause.
+    renewed_at: Duration,
+    woke_at: Duration,
+    report: Report,
+    /// Every member that is silent to anyone, as far as this node knows, and since when there has been one.
+    troubled: BTreeSet<NodeId>,
+    troubled_since: Duration,
+    /// When the trouble was last more than one silent member.
+    wider_trouble_at: Option<Duration>,
+    pub roll: RollCall,
+}
+
+impl Link {
+    fn is_close(&self) -> bool {
+        self.period == HEARTBEAT
+    }
+
+    fn is_silent(&self, awake: Duration) -> bool {
+        awake - self.heard_at >= SILENCE + 2 * (self.period - HEARTBEAT)
+    }
+}
+
+impl Detector {
+    pub fn new(me: NodeId, now: Duration) -> Self {
+        Self {
+            me,
+            view: ViewId(0),
+            is_member: false,
+            is_hub: false,
+            links: BTreeMap::new(),
+            now,
+            awake: Duration::ZERO,
+            renewed_at: now,
+            woke_at: now,
+            report: Report::default(),
+            troubled: BTreeSet::new(),
+            troubled_since: Duration::ZERO,
+            wider_trouble_at: None,
+            roll: RollCall::default(),
+        }
+    }
+
+    /// Watches the members of a view, and keeps in touch with the applicants.
+    pub fn watch(&mut self, view: &View, applicants: impl Iterator<Item = NodeId>) {
+        let is_hub = |node| view.members.iter().take(HUBS).any(|member| member.id == node);
+        (self.view, self.is_member, self.is_hub) = (view.id, view.member(self.me).is_some(), is_hub(self.me));
+        let far_period = HEARTBEAT.max(FAR_SPACING * view.members.len() as u32);
+        let peers =
+            view.peers_of(self.me).map(|node| (node, true)).chain(applicants.map(|node| (node, false)));
+        let mut known = std::mem::take(&mut self.links);
+        for (node, is_member) in peers.filter(|&(node, _)| node != self.me) {
+            let period = if self.is_hub || is_hub(node) { HEARTBEAT } else { far_period };
+            let fresh = || Link { heard_at: self.awake, period, is_member, ..Link::default() };
+            let mut link = known.remove(&node).unwrap_or_else(fresh);
+            if period == HEARTBEAT && !link.is_close() {
+                (link.heard_at, link.next_beat_at, link.report) = (self.awake, self.now, Report::default());
+            }
+            self.links.insert(node, Link { is_member, period, ..link });
+        }
+    }
+
+    pub fn advance(&mut self, now: Duration) {
+        let step = now.saturating_sub(self.now);
+        self.now += step;
+        self.awake += step.min(MAX_STEP);
+        if step >= SILENCE - HEARTBEAT {
+            self.woke_at = self.now;
+        }
+    }
+
+    /// How long this node has been running for, leaving out its pauses.
+    pub fn awake(&self) -> Duration {
+        self.awake
+    }
+
+    /// Any message is a sign of life.
+    pub fn hear(&mut self, from: NodeId) {
+        if let Some(link) = self.links.get_mut(&from) {
+            link.heard_at = self.awake;
+        }
+    }
+
+    /// Says whether the heartbeat had news, which should not wait for the next tick.
+    pub fn handle_heartbeat(&mut self, from: NodeId, beat: Heartbeat) -> bool {
+        let Some(link) = self.links.get_mut(&from).filter(|link| link.echo <= Some(beat.sent_at)) else {
+            return false;
+        };
+        let has_news = link.report != beat.report || beat.call.is_some() || self.troubled.contains(&from);
+        if link.echo.is_none() || beat.echo.is_none() && !link.is_close() {
+            link.next_beat_at = self.now;
+        }
+        (link.echo, link.report) = (Some(beat.sent_at), beat.report);
+        link.has_answered |= beat.echo.is_some();
+        self.renewed_at = self.renewed_at.max(beat.echo.unwrap_or_default().min(self.now));
+        if let Some(call) = beat.call {
+            self.join_call(call);
+            self.roll.record(from, call, beat.confirms);
+        }
+        has_news
+    }
+
+    /// Answers a roll call, to everyone, unless it is an old one.
+    pub fn join_call(&mut self, call: Call) {
+        if self.roll.join(call, self.awake) {
+            self.hurry(|_, _| true);
+        }
+    }
+
+    /// Works out who is silent, and sends the heartbeats that are due.
+    pub fn review(&mut self, out: &mut Outbox) {
+        self.review_silence();
+        let call = self.roll.open_call(self.awake);
+        let confirms = call.is_some_and(|call| self.can_confirm(call));
+        if std::mem::replace(&mut self.roll.confirms, confirms) != confirms {
+            self.hurry(|node, _| call.is_some_and(|call| call.caller == node));
+        }
+        for (&node, link) in self.links.iter_mut().filter(|(_, link)| link.next_beat_at <= self.now) {
+            link.next_beat_at = self.now + link.period;
+            let report = self.report.clone();
+            out.send(
+                node,
+                Body::Heartbeat(Heartbeat { sent_at: self.now, echo: link.echo, report, call, confirms }),
+            );
+        }
+    }
+
+    pub fn freeze_reason(&self) -> Option<FreezeReason> {
+        if !self.troubled.is_empty() {
+            return Some(FreezeReason::Silent(self.troubled.iter().copied().collect()));
+        }
+        (!self.has_lease()).then_some(FreezeReason::LeaseLost)
+    }
+
+    pub fn troubled_for(&self) -> Duration {
+        self.awake - self.troubled_since
+    }
+
+    /// The one member that may have crashed: nothing else is wrong, and no wider cut may still be healing.
+    pub fn suspect(&self) -> Option<NodeId> {
+        let &[suspect] = self.report.silent.as_slice() else { return None };
+        let heard_at = self.links.get(&suspect)?.heard_at;
+        let may_heal =
+            self.wider_trouble_at.is_some_and(|at| heard_at <= at && self.awake < at + HEALING_GRACE);
+        (self.is_silent(suspect) && self.troubled.len() == 1 && !may_heal).then_some(suspect)
+    }
+
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.is_silent(self.awake))
+    }
+
+    pub fn unheard_for(&self, node: NodeId) -> Duration {
+        self.links.get(&node).map_or(Duration::ZERO, |link| self.awake - link.heard_at)
+    }
+
+    /// Whether every member has shown that it hears this node, and is still heard.
+    pub fn is_answered_by_all(&self) -> bool {
+        self.members().all(|(_, link)| link.has_answered && !link.is_silent(self.awake))
+    }
+
+    fn members(&self) -> impl Iterator<Item = (NodeId, &Link)> {
+        self.links.iter().filter(|(_, link)| link.is_member).map(|(&node, link)| (node, link))
+    }
+
+    fn has_lease(&self) -> bool {
+        self.links.is_empty() || (self.renewed_at >= self.woke_at && self.now < self.renewed_at + LEASE)
+    }
+
+    fn review_silence(&mut self) {
+        let is_member = |node: &NodeId| *node == self.me || self.links.get(node).is_some_and(|l| l.is_member);
+        let (mut silent, mut told, mut troubled) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        for (node, link) in self.members().filter(|_| self.is_member) {
+            if link.is_silent(self.awake) {
+                silent.push(node);
+            } else if link.is_close() {
+                told.extend(link.report.silent.iter().copied().filter(is_member));
+                troubled.extend(link.report.hearsay.iter().copied().filter(is_member));
+            }
+        }
+        troubled.extend(silent.iter().chain(&told));
+        if self.troubled.is_empty() {
+            self.troubled_since = self.awake;
+        }
+        if troubled.len() > 1 || !self.has_lease() {
+            self.wider_trouble_at = Some(self.awake);
+        }
+        self.troubled = troubled;
+        silent.truncate(MAX_NAMED);
+        let report =
+            Report { silent, hearsay: told.into_iter().filter(|_| self.is_hub).take(MAX_NAMED).collect() };
+        // Only the start and the end of trouble are urgent. The names can wait for the next heartbeat.
+        let gist = |report: &Report| (report.silent.len().min(2), report.hearsay.len().min(2));
+        if gist(&report) != gist(&self.report) {
+            self.hurry(|_, link| link.is_close());
+        }
+        self.report = report;
+    }
+
+    /// Whether the suspect is silent here, and everyone else has been heard since the call.
+    fn can_confirm(&self, call: Call) -> bool {
+        let Some(suspect) = self.links.get(&call.suspect).filter(|_| call.view == self.view) else {
+            return false;
+        };
+        let called_at = self.roll.joined_at;
+        let had_its_chance = if suspect.is_close() {
+            suspect.is_silent(self.awake)
+        } else {
+            self.awake >= called_at + FAR_PROBE
+        };
+        let mut others = self.members().filter(|&(node, _)| node != call.suspect);
+        had_its_chance
+            && suspect.heard_at < called_at
+            && others.all(|(node, link)| self.roll.is_present(node) && !link.is_silent(self.awake))
+    }
+
+    fn hurry(&mut self, is_chosen: impl Fn(NodeId, &Link) -> bool) {
+        for (_, link) in self.links.iter_mut().filter(|(node, link)| is_chosen(**node, link)) {
+            link.next_beat_at = self.now;
+        }
+    }
+}

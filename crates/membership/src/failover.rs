@@ -1,0 +1,72 @@
+//! The view that follows the loss of a member.
+//!
+//! Only what the lost member held moves. Each of its slabs goes to the holder of its parity, and takes the
+//! parity's place there, so the survivors resume at once. A move that was being prepared is given up.
+
+use std::collections::BTreeMap;
+
+use spanvm_units::NodeId;
+
+use crate::planner::{Planner, ids, target_replicas};
+use crate::stripes::Striper;
+use crate::view::{Inheritance, Member, Replica, Stripe, View};
+
+impl Planner {
+    /// Finds a new place for everything that a view still gives to `lost`, which is no longer a member.
+    pub(crate) fn fail_over(&mut self, mut view: View, lost: NodeId) -> View {
+        if let Some(abandoned) = self.moving.take() {
+            view.stripes.retain(|stripe| stripe.id < abandoned.first_new_stripe);
+        }
+        let staying = self.staying(&view);
+        let nodes = ids(&staying);
+        self.inherit_slabs(&mut view, lost, &staying);
+        spread_vcpus(&mut view.hosts, lost, &nodes);
+        replace_replica(&mut view, lost, &nodes);
+        view.seconds = self.seconds(&nodes);
+        view
+    }
+
+    fn inherit_slabs(&mut self, view: &mut View, lost: NodeId, staying: &[Member]) {
+        let mut uncovered = Vec::new();
+        for stripe in std::mem::take(&mut view.stripes) {
+            let orphan = stripe.slabs.iter().copied().find(|slab| view.homes[slab.index()] == lost);
+            if orphan.is_none() && stripe.holder != lost {
+                view.stripes.push(stripe);
+                continue;
+            }
+            uncovered.extend(&stripe.slabs);
+            if let Some(slab) = orphan {
+                view.homes[slab.index()] = stripe.holder;
+                view.inheritances.push(Inheritance { slab, from: stripe });
+            }
+        }
+        // A node that is being drained still has slabs, which need stripes like any others.
+        let has_slabs = self.leaving.is_some_and(|leaving| view.homes.contains(&leaving));
+        let members = if has_slabs { &view.members } else { staying };
+        let striper = Striper::new(view.shape, members, &view.homes, &view.homes);
+        let fresh: Vec<Stripe> = striper.cover(uncovered, &view.stripes, &mut self.next_stripe);
+        view.stripes.extend(fresh);
+    }
+}
+
+/// Gives each of the lost member's vCPUs to the node that runs the fewest.
+fn spread_vcpus(hosts: &mut [NodeId], lost: NodeId, nodes: &[NodeId]) {
+    let mut counts = BTreeMap::<NodeId, usize>::new();
+    hosts.iter().for_each(|&host| *counts.entry(host).or_default() += 1);
+    for host in hosts.iter_mut().filter(|host| **host == lost) {
+        *host = *nodes.iter().min_by_key(|node| counts.get(node)).expect("a member survives");
+        *counts.entry(*host).or_default() += 1;
+    }
+}
+
+/// Keeps two seeded replicas if there are two, and otherwise names a new one.
+fn replace_replica(view: &mut View, lost: NodeId, staying: &[NodeId]) {
+    view.replicas.retain(|replica| replica.seeded && replica.node != lost);
+    view.replicas.sort_by_key(|replica| (replica.node != view.devices, !staying.contains(&replica.node)));
+    view.replicas.truncate(2);
+    view.devices = view.replicas[0].node;
+    if view.replicas.len() < 2 {
+        let fresh = target_replicas(view, staying).into_iter().find(|&node| node != view.devices);
+        view.replicas.extend(fresh.map(|node| Replica { node, seeded: false }));
+    }
+}

@@ -1,0 +1,122 @@
+//! What the leader proposes: commits, evictions, and the roles in the log.
+//!
+//! It proposes no commit until the right members vote. So a commit also proves that the log would survive
+//! the loss of any one member.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use spanvm_units::{Epoch, NodeId, ViewId};
+
+use crate::detector::Detector;
+use crate::ledger::{Command, Ledger};
+use crate::log::{Log, Role};
+use crate::roll_call::Call;
+use crate::tally::Tally;
+
+/// How long a silent applicant is waited for. It holds up nothing but the compaction of the log.
+const APPLICANT_PATIENCE: Duration = Duration::from_secs(5);
+
+/// What a leader remembers for one term.
+#[derive(Default)]
+pub(crate) struct Leader {
+    pub term: u64,
+    /// The last commit that it proposed.
+    proposed: (ViewId, Epoch),
+    /// The other commands that it has proposed, and not yet seen applied.
+    pending: Vec<Command>,
+    /// Its roll call, while the reason for it lasts.
+    call: Option<Call>,
+    rounds: u32,
+    /// Whether the roles were right when they were last looked at, and nothing has happened since.
+    roles_are_right: bool,
+    voters_are_right: bool,
+}
+
+impl Leader {
+    pub fn new(term: u64) -> Self {
+        Self { term, ..Self::default() }
+    }
+
+    /// To be called when the ledger has changed by more than a commit.
+    pub fn handle_change(&mut self) {
+        self.pending.clear();
+        self.roles_are_right = false;
+    }
+
+    /// Proposes a command, unless it just has, so that the log does not fill up while it cannot advance.
+    pub fn propose(&mut self, log: &mut Log, command: Command) {
+        if !self.pending.contains(&command) && log.propose(command) {
+            self.pending.push(command);
+        }
+    }
+
+    /// Proposes the next change of role, or else every epoch that all have staged.
+    pub fn keep_log(&mut self, log: &mut Log, tally: &Tally) {
+        if !self.roles_are_right {
+            self.assign_roles(log);
+        }
+        while let Some(command @ Command::Commit { view, epoch, .. }) = self.next_commit(ledger(log), tally) {
+            if !log.propose(command) {
+                break;
+            }
+            self.proposed = (view, epoch);
+        }
+    }
+
+    /// Calls the roll on a suspect that can be spared, evicts it if all confirm, and gives up on applicants.
+    pub fn watch_peers(&mut self, me: NodeId, log: &mut Log, detector: &mut Detector) {
+        let mut applicants = ledger(log).applicants.iter().map(|applicant| applicant.member.id);
+        let absent = applicants.find(|&node| detector.unheard_for(node) >= APPLICANT_PATIENCE);
+        drop(applicants);
+        if let Some(node) = absent {
+            self.propose(log, Command::Withdraw(node));
+        }
+
+        let view = ledger(log).view.clone();
+        let Some(suspect) = detector.suspect().filter(|&node| ledger(log).can_spare(node)) else {
+            self.call = None;
+            return;
+        };
+        let open = detector.roll.open_call(detector.awake());
+        if self.call != open || open.is_none_or(|call| (call.view, call.suspect) != (view.id, suspect)) {
+            self.rounds += 1;
+            let call = Call { term: self.term, round: self.rounds, caller: me, view: view.id, suspect };
+            detector.join_call(*self.call.insert(call));
+        } else if detector.roll.is_confirmed_by(view.peers_of(me).filter(|&node| node != suspect)) {
+            self.propose(log, Command::Evict { view: view.id, node: suspect });
+        }
+    }
+
+    fn next_commit(&self, ledger: &Ledger, tally: &Tally) -> Option<Command> {
+        let (view, last) = self.proposed.max((ledger.view.id, ledger.epoch));
+        let staged = tally.unanimous(&ledger.view, last.next()).filter(|_| self.voters_are_right)?;
+        Some(Command::Commit { view, epoch: last.next(), staged })
+    }
+
+    /// Takes one step towards the roles that the ledger calls for. Voters are added before any is demoted.
+    fn assign_roles(&mut self, log: &mut Log) {
+        let wanted = ledger(log).voters();
+        let followers: BTreeSet<NodeId> = ledger(log).followers().map(|member| member.id).collect();
+        let voters: BTreeSet<NodeId> = log.voters().collect();
+        let listed: BTreeSet<NodeId> = log.voters().chain(log.learners()).collect();
+        self.voters_are_right = voters == wanted.iter().copied().collect();
+        self.roles_are_right = self.voters_are_right && listed == followers;
+
+        if let Some(&node) = listed.difference(&followers).next() {
+            log.propose_role(node, Role::Out);
+        } else if let Some(&node) = wanted.iter().find(|node| !voters.contains(node)) {
+            log.propose_role(node, Role::Voter);
+        } else if log.leader().is_some_and(|me| !wanted.contains(&me)) {
+            log.hand_over(wanted[0]);
+        } else if let Some(&node) = voters.iter().find(|node| !wanted.contains(node)) {
+            log.propose_role(node, Role::Learner);
+        } else if let Some(&node) = followers.difference(&listed).next() {
+            log.propose_role(node, Role::Learner);
+        }
+    }
+}
+
+fn ledger(log: &Log) -> &Ledger {
+    log.ledger().expect("a leader has the ledger")
+}

@@ -1,0 +1,311 @@
+//! What the log adds up to: the view, the last commit, and who is coming and going.
+//!
+//! Every node applies the same commands in the same order, and works out each view for itself. A command
+//! is judged where it stands in the log, not where it was proposed, so a late or repeated one is void.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{Epoch, NodeId, ViewId};
+
+use crate::event::{Departure, Staged};
+use crate::placement::{DoesNotFit, MIN_PROTECTED_MEMBERS};
+use crate::planner::{Planner, ids};
+use crate::view::{Member, Resume, View};
+
+/// The most members that vote in the log.
+pub(crate) const MAX_VOTERS: usize = 5;
+const MAX_HISTORY: usize = 32;
+
+/// A request to change the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Every member has staged an epoch. `staged` is what all of them said.
+    Commit { view: ViewId, epoch: Epoch, staged: Staged },
+    /// A roll call found one member silent to all.
+    Evict { view: ViewId, node: NodeId },
+    /// A node asks to join. It starts to follow the log.
+    Apply(Member),
+    /// An applicant has caught up, and has been answered by every member.
+    Admit(NodeId),
+    /// An applicant has fallen silent.
+    Withdraw(NodeId),
+    /// The operator wants a member taken out.
+    Drain(NodeId),
+}
+
+/// What a command did.
+#[derive(Debug)]
+pub(crate) enum Change {
+    Committed(Epoch),
+    Entered(Arc<View>),
+    Applied(Member),
+    Departed(NodeId, Departure),
+    DrainAnswered(NodeId),
+    /// This node has been sent the whole ledger.
+    Restored(Box<Ledger>),
+}
+
+/// Why a node cannot be drained.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum DrainRefused {
+    /// The guest has only its first view.
+    #[error("the guest runs without protection, so nothing can move")]
+    Unprotected,
+    /// There is no such member.
+    #[error("node {0} is not a member")]
+    NoMember(NodeId),
+    /// One node is drained at a time.
+    #[error("node {0} is being drained: wait until it has left")]
+    Busy(NodeId),
+    /// The rest could not survive a loss.
+    #[error(
+        "fewer than {MIN_PROTECTED_MEMBERS} nodes would be left, too few for protection: add a node first"
+    )]
+    TooFew,
+    /// The rest have too little memory.
+    #[error("there is no room, so add a node first: {0}")]
+    NoRoom(DoesNotFit),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Applicant {
+    pub member: Member,
+    /// Whether the next planned view takes it in.
+    pub admitted: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    pub view: Arc<View>,
+    /// The last committed epoch, or zero.
+    pub epoch: Epoch,
+    /// The view in which it was committed, which says who keeps its checkpoints.
+    committed_in: Arc<View>,
+    /// Whether the current view has had a whole commit.
+    pub whole: bool,
+    /// Whether there has been no commit since power-on or the last failover.
+    pub exposed: bool,
+    /// Whether a join or a drain may have left something to move.
+    pub unsettled: bool,
+    /// Whether a planned view waits for a quiesced commit.
+    pub quiescing: bool,
+    pub planner: Planner,
+    pub applicants: Vec<Applicant>,
+    /// Everyone who has left. An identity never comes back.
+    pub departed: BTreeMap<NodeId, Departure>,
+    pub failovers: u32,
+    /// The latest things that happened, for the operator.
+    pub history: VecDeque<String>,
+}
+
+impl Ledger {
+    pub fn new(first: Arc<View>) -> Self {
+        Self {
+            planner: Planner::new(&first),
+            committed_in: first.clone(),
+            view: first,
+            epoch: Epoch(0),
+            whole: false,
+            exposed: true,
+            unsettled: false,
+            quiescing: false,
+            applicants: Vec::new(),
+            departed: BTreeMap::new(),
+            failovers: 0,
+            history: VecDeque::new(),
+        }
+    }
+
+    pub fn apply(&mut self, command: Command, changes: &mut Vec<Change>) {
+        match command {
+            Command::Commit { view, epoch, staged } if view == self.view.id && epoch == self.epoch.next() => {
+                self.commit(epoch, staged, changes);
+            }
+            Command::Evict { view, node } if view == self.view.id && self.can_spare(node) => {
+                self.evict(node, changes);
+            }
+            Command::Apply(member) if !self.knows(member.id) => {
+                self.applicants.push(Applicant { member, admitted: false });
+                changes.push(Change::Applied(member));
+            }
+            Command::Admit(node) if self.applicant(node).is_some() => {
+                self.applicants.iter_mut().filter(|a| a.member.id == node).for_each(|a| a.admitted = true);
+                self.unsettled = true;
+                self.review();
+            }
+            Command::Withdraw(node) if self.applicant(node).is_some() => {
+                self.applicants.retain(|applicant| applicant.member.id != node);
+                self.depart(node, Departure::Evicted, changes);
+                self.review();
+            }
+            Command::Drain(node) => self.drain(node, changes),
+            _ => {}
+        }
+    }
+
+    /// Whether the guest would survive the loss of any one member.
+    ///
+    /// A planned view never drops a keeper of the last commit's checkpoints, so only a failover exposes them.
+    /// Until a commit with three members, the log may have too few voters.
+    pub fn is_protected(&self) -> bool {
+        !self.exposed && self.committed_in.members.len() >= MIN_PROTECTED_MEMBERS && self.is_redundant()
+    }
+
+    /// Whether the guest can go on without a member. One that came after the last commit has nothing yet.
+    pub fn can_spare(&self, node: NodeId) -> bool {
+        let is_newcomer = !self.exposed && self.committed_in.member(node).is_none();
+        self.view.member(node).is_some() && (self.is_protected() || is_newcomer)
+    }
+
+    /// Whether every slab and the disks have a complete second source, and nothing is being rebuilt.
+    fn is_redundant(&self) -> bool {
+        let view = &self.view;
+        let first_new = self.planner.moving.as_ref().map(|moving| moving.first_new_stripe);
+        let mut relied_on =
+            view.stripes.iter().filter(|stripe| first_new.is_none_or(|first| stripe.id < first));
+        self.whole
+            || (relied_on.all(|stripe| stripe.seeded)
+                && view.replicas.iter().filter(|replica| replica.seeded).count() >= 2
+                && view.inheritances.iter().all(|inheritance| inheritance.from.slabs.len() == 1))
+    }
+
+    /// The members that should vote: the oldest three or five that are staying.
+    pub fn voters(&self) -> Vec<NodeId> {
+        let mut staying = ids(&self.planner.staying(&self.view));
+        staying.truncate(if staying.len() >= MAX_VOTERS { MAX_VOTERS } else { MIN_PROTECTED_MEMBERS });
+        staying
+    }
+
+    /// Every node that follows the log.
+    pub fn followers(&self) -> impl Iterator<Item = Member> {
+        self.view.members.iter().copied().chain(self.applicants.iter().map(|applicant| applicant.member))
+    }
+
+    pub fn applicant(&self, node: NodeId) -> Option<&Applicant> {
+        self.applicants.iter().find(|applicant| applicant.member.id == node)
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        self.departed.contains_key(&node) || self.followers().any(|member| member.id == node)
+    }
+
+    pub fn check_drain(&self, node: NodeId) -> Result<(), DrainRefused> {
+        self.view.member(node).ok_or(DrainRefused::NoMember(node))?;
+        if let Some(other) = self.planner.leaving.filter(|&leaving| leaving != node) {
+            return Err(DrainRefused::Busy(other));
+        }
+        if self.view.members.len() <= MIN_PROTECTED_MEMBERS {
+            return Err(DrainRefused::TooFew);
+        }
+        self.planner.check_room_without(&self.view, node).map_err(DrainRefused::NoRoom)
+    }
+
+    fn commit(&mut self, epoch: Epoch, staged: Staged, changes: &mut Vec<Change>) {
+        (self.epoch, self.committed_in, self.exposed) = (epoch, self.view.clone(), false);
+        changes.push(Change::Committed(epoch));
+        if staged.whole && !self.whole {
+            self.whole = true;
+            self.review();
+        } else if staged.quiesced && self.quiescing {
+            self.enter_planned_view(changes);
+        }
+    }
+
+    fn drain(&mut self, node: NodeId, changes: &mut Vec<Change>) {
+        changes.push(Change::DrainAnswered(node));
+        if self.planner.leaving == Some(node) || self.departed.contains_key(&node) {
+            return;
+        }
+        match self.check_drain(node) {
+            Ok(()) => {
+                (self.planner.leaving, self.unsettled) = (Some(node), true);
+                self.record(format!("node {node} is being drained"));
+                self.review();
+            }
+            Err(refusal) => self.record(format!("node {node} cannot be drained: {refusal}")),
+        }
+    }
+
+    /// Calls a drain off if a failover has taken away its room.
+    fn review_drain(&mut self) {
+        let Some(node) = self.planner.leaving else { return };
+        if let Err(refusal) = self.check_drain(node) {
+            self.planner.leaving = None;
+            self.record(format!("the drain of node {node} is called off: {refusal}"));
+        }
+    }
+
+    /// Decides whether a planned view is due.
+    fn review(&mut self) {
+        if self.whole && self.unsettled {
+            self.quiescing = self.planner.clone().plan(self.successor(), &self.admitted()).is_some();
+            self.unsettled = self.quiescing;
+        }
+    }
+
+    fn admitted(&self) -> Vec<Member> {
+        self.applicants.iter().filter(|applicant| applicant.admitted).map(|a| a.member).collect()
+    }
+
+    fn enter_planned_view(&mut self, changes: &mut Vec<Change>) {
+        let (successor, joiners, leaving) = (self.successor(), self.admitted(), self.planner.leaving);
+        let view = self.planner.plan(successor, &joiners).expect("every change to the plan is reviewed");
+        self.applicants.retain(|applicant| view.member(applicant.member.id).is_none());
+        self.enter(view, changes);
+        for Member { id, address, .. } in joiners {
+            if self.view.member(id).is_some() {
+                self.record(format!("node {id} at {address} joined"));
+            }
+        }
+        if let Some(node) = leaving.filter(|&node| self.view.member(node).is_none()) {
+            self.record(format!("node {node} was drained, and has left"));
+            self.depart(node, Departure::Drained, changes);
+        }
+    }
+
+    fn evict(&mut self, node: NodeId, changes: &mut Vec<Change>) {
+        let (mut rest, epoch) = (self.successor(), self.epoch);
+        rest.members.retain(|member| member.id != node);
+        // From here on the ledger speaks of the new view, so that a drain is judged by who is left.
+        self.view = Arc::new(rest.clone());
+        self.record(format!("node {node} was lost, and the guest went back to the commit of epoch {epoch}"));
+        self.planner.leaving.take_if(|leaving| *leaving == node);
+        self.review_drain();
+        let view = self.planner.fail_over(rest, node);
+        self.unsettled |= view.members.iter().any(|member| !self.planner.seats.contains(&member.id));
+        (self.exposed, self.failovers) = (true, self.failovers + 1);
+        self.enter(view, changes);
+        self.depart(node, Departure::Evicted, changes);
+    }
+
+    /// The current view, renumbered, as the next one finds it.
+    fn successor(&self) -> View {
+        let mut view = View { id: self.view.id.next(), inheritances: Vec::new(), ..View::clone(&self.view) };
+        view.stripes.iter_mut().for_each(|stripe| stripe.seeded |= self.whole);
+        view.replicas.iter_mut().for_each(|replica| replica.seeded |= self.whole);
+        view
+    }
+
+    fn enter(&mut self, mut view: View, changes: &mut Vec<Change>) {
+        let then = &self.committed_in;
+        let source = |host: &NodeId| if view.member(*host).is_some() { *host } else { then.seconds[host] };
+        let (vcpu_sources, devices_source) = (then.hosts.iter().map(source).collect(), source(&then.devices));
+        view.resume = Some(Resume { epoch: self.epoch, vcpu_sources, devices_source });
+        (self.view, self.whole, self.quiescing) = (Arc::new(view), false, false);
+        changes.push(Change::Entered(self.view.clone()));
+    }
+
+    fn depart(&mut self, node: NodeId, departure: Departure, changes: &mut Vec<Change>) {
+        self.departed.insert(node, departure);
+        changes.push(Change::Departed(node, departure));
+    }
+
+    fn record(&mut self, news: String) {
+        if self.history.len() == MAX_HISTORY {
+            self.history.pop_front();
+        }
+        self.history.push_back(format!("view {}: {news}", self.view.id));
+    }
+}

@@ -1,0 +1,251 @@
+//! The replicated log: the `raft` library, and the rules by which we drive it.
+//!
+//! The library draws its election timeouts from a generator that cannot be seeded, so it never times an
+//! election. Voters stand in turn instead, oldest first. An entry is forgotten only once every node has
+//! it, so a member sees every commit and every view, and only a joiner is ever sent a snapshot.
+
+use std::time::Duration;
+
+use raft::eraftpb::{self, ConfChange, ConfChangeType, ConfState, Entry, MessageType};
+use raft::{Config, RawNode, SnapshotStatus, StateRole};
+use serde::{Deserialize, Serialize};
+use spanvm_units::NodeId;
+
+use crate::detector::{Detector, HEARTBEAT, SILENCE};
+use crate::ledger::{Change, Command, Ledger, MAX_VOTERS};
+use crate::message::{Body, Outbox, RaftMessage};
+use crate::store::Store;
+
+/// Short of `SILENCE`, so that a silent leader has a successor by the time that it is suspected.
+const ELECTION_AFTER: Duration = SILENCE.saturating_sub(HEARTBEAT);
+/// How long each voter has to win before the next one stands. It doubles with each round, for slow links.
+const ELECTION_TURN: Duration = Duration::from_millis(150);
+const MAX_TURN_DOUBLINGS: u32 = 3;
+const MAX_APPEND_BYTES: u64 = 64 << 10;
+
+/// What an entry says. It is kept in the entry's context, which the library never reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Record {
+    /// A command, and the index up to which every node had the log when it was proposed.
+    Command(Command, u64),
+    /// A node's new part in the log.
+    Role(NodeId, Role),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Role {
+    Voter,
+    Learner,
+    Out,
+}
+
+pub(crate) struct Log {
+    raft: RawNode<Store>,
+    /// The last node known to lead, and when it was last heard doing so, by the detector's clock.
+    last_led: (Option<NodeId>, Duration),
+    /// How often this node has stood since then, and when it last did.
+    stood: (u32, Duration),
+}
+
+impl Record {
+    pub fn of(entry: &Entry) -> Option<Self> {
+        let decode = || postcard::from_bytes(&entry.context).expect("this node encoded the record");
+        (!entry.context.is_empty()).then(decode)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a record can be encoded")
+    }
+}
+
+impl Role {
+    fn given_to(self, node: NodeId) -> ConfChange {
+        let change_type = match self {
+            Self::Voter => ConfChangeType::AddNode,
+            Self::Learner => ConfChangeType::AddLearnerNode,
+            Self::Out => ConfChangeType::RemoveNode,
+        };
+        ConfChange { change_type, node_id: node.0.into(), ..ConfChange::default() }
+    }
+}
+
+impl Log {
+    /// A founder's log. The oldest founder stands at once.
+    pub fn found(me: NodeId, ledger: Ledger) -> Self {
+        let voters = ledger.voters();
+        let learners = ledger.followers().map(|member| member.id).filter(|node| !voters.contains(node));
+        let number = |node: NodeId| u64::from(node.0);
+        let roles = ConfState::from((voters.iter().copied().map(number), learners.map(number)));
+        let mut log = Self::over(me, Store::founded(ledger, roles));
+        if voters[0] == me {
+            log.raft.campaign().expect("a voter may stand");
+        }
+        log
+    }
+
+    /// A joiner's log, which waits for a snapshot.
+    pub fn empty(me: NodeId) -> Self {
+        Self::over(me, Store::default())
+    }
+
+    fn over(me: NodeId, store: Store) -> Self {
+        let config = Config {
+            applied: store.applied,
+            heartbeat_tick: 1,
+            // A range of one value leaves the library nothing to draw.
+            election_tick: 10,
+            min_election_tick: 10,
+            max_election_tick: 11,
+            pre_vote: true,
+            max_size_per_msg: MAX_APPEND_BYTES,
+            ..Config::new(me.0.into())
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let raft = RawNode::new(&config, store, &logger).expect("a node's identity is not zero");
+        Self { raft, last_led: (None, Duration::ZERO), stood: (0, Duration::ZERO) }
+    }
+
+    pub fn ledger(&self) -> Option<&Ledger> {
+        self.raft.store().ledger.as_ref()
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        Some(NodeId(self.raft.raft.leader_id as u32)).filter(|leader| leader.0 != 0)
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.raft.term
+    }
+
+    pub fn len(&self) -> usize {
+        self.raft.store().len()
+    }
+
+    pub fn voters(&self) -> impl Iterator<Item = NodeId> {
+        self.raft.store().state.conf_state.voters.iter().map(|&id| NodeId(id as u32))
+    }
+
+    pub fn learners(&self) -> impl Iterator<Item = NodeId> {
+        self.raft.store().state.conf_state.learners.iter().map(|&id| NodeId(id as u32))
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, message: RaftMessage, awake: Duration) {
+        let Some(message) = message.into_library(from, self.raft.raft.id) else { return };
+        let kind = message.msg_type;
+        // The library refuses only answers from nodes that it has since removed.
+        let _ = self.raft.step(message);
+        if matches!(kind, MessageType::MsgAppend | MessageType::MsgHeartbeat) && self.leader() == Some(from) {
+            (self.last_led, self.stood.0) = ((Some(from), awake), 0);
+        }
+    }
+
+    /// Sends the leader's heartbeats. To be called once per `HEARTBEAT`.
+    pub fn beat(&mut self) {
+        if self.is_leader() {
+            self.raft.tick();
+        }
+    }
+
+    /// Stands for election if no leader has been heard, it is this node's turn, and it could win.
+    pub fn watch_leader(&mut self, detector: &Detector) {
+        let (me, awake) = (NodeId(self.raft.raft.id as u32), detector.awake());
+        if self.is_leader() {
+            (self.last_led, self.stood.0) = ((Some(me), awake), 0);
+        }
+        let Some(ledger) = self.ledger().filter(|_| awake >= self.last_led.1 + ELECTION_AFTER) else {
+            return;
+        };
+        let is_heard_voter = |node: &NodeId| self.voters().any(|v| v == *node) && !detector.is_silent(*node);
+        let mut heard: Vec<NodeId> =
+            ledger.followers().map(|member| member.id).filter(is_heard_voter).collect();
+        heard.sort_by_key(|&node| Some(node) == self.last_led.0);
+        let Some(rank) = heard.iter().position(|&node| node == me) else { return };
+        let due = match self.stood {
+            (0, _) => self.last_led.1 + ELECTION_AFTER + ELECTION_TURN * rank as u32,
+            (rounds, last) => {
+                let turn = ELECTION_TURN * (1 << (rounds - 1).min(MAX_TURN_DOUBLINGS));
+                last + turn * (MAX_VOTERS + rank) as u32
+            }
+        };
+        if awake >= due && heard.len() > self.voters().count() / 2 {
+            self.stood = (self.stood.0 + 1, awake);
+            self.raft.campaign().expect("a voter may stand");
+        }
+    }
+
+    /// Says whether the command was taken: not unless this node leads, and is not handing over.
+    pub fn propose(&mut self, command: Command) -> bool {
+        let everyone_has = self.raft.raft.prs().iter().map(|(_, progress)| progress.matched).min();
+        let record = Record::Command(command, everyone_has.unwrap_or(0));
+        self.is_leader() && self.raft.propose(record.encode(), Vec::new()).is_ok()
+    }
+
+    /// Proposes a change of role, unless another is under way.
+    pub fn propose_role(&mut self, node: NodeId, role: Role) {
+        if self.is_leader() && !self.raft.raft.has_pending_conf() {
+            // Refused only during a handover, after which the next leader sees to it.
+            let _ = self.raft.propose_conf_change(Record::Role(node, role).encode(), role.given_to(node));
+        }
+    }
+
+    pub fn hand_over(&mut self, to: NodeId) {
+        if self.raft.raft.lead_transferee.is_none() && !self.raft.raft.has_pending_conf() {
+            self.raft.transfer_leader(to.0.into());
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.raft.has_ready()
+    }
+
+    /// Stores, sends and applies whatever the library has ready.
+    pub fn work(&mut self, out: &mut Outbox) -> Vec<Change> {
+        let mut changes = Vec::new();
+        let mut ready = self.raft.ready();
+        let store = self.raft.mut_store();
+        if !ready.snapshot().is_empty() {
+            store.restore(ready.snapshot());
+            changes.extend(store.ledger.clone().map(|ledger| Change::Restored(Box::new(ledger))));
+        }
+        store.append(ready.entries());
+        let (mut messages, mut committed) = (ready.take_messages(), ready.take_committed_entries());
+        messages.extend(ready.take_persisted_messages());
+        let mut rest = self.raft.advance_append(ready);
+        messages.extend(rest.take_messages());
+        committed.extend(rest.take_committed_entries());
+        messages.iter().for_each(|message| self.send(message, out));
+        committed.iter().for_each(|entry| self.apply(entry, &mut changes));
+        self.raft.advance_apply();
+        changes
+    }
+
+    fn send(&mut self, message: &eraftpb::Message, out: &mut Outbox) {
+        if let Some(wire) = RaftMessage::from_library(message) {
+            out.send(NodeId(message.to as u32), Body::Raft(wire));
+        }
+        if message.msg_type == MessageType::MsgSnapshot {
+            // If it is lost, the joiner refuses the next append and is sent another.
+            self.raft.report_snapshot(message.to, SnapshotStatus::Finish);
+        }
+    }
+
+    fn apply(&mut self, entry: &Entry, changes: &mut Vec<Change>) {
+        match Record::of(entry) {
+            Some(Record::Command(command, everyone_has)) => {
+                let store = self.raft.mut_store();
+                store.ledger.as_mut().expect("entries follow a snapshot").apply(command, changes);
+                store.compact(everyone_has);
+            }
+            Some(Record::Role(node, role)) => {
+                let roles = self.raft.apply_conf_change(&role.given_to(node)).expect("a voter is left");
+                self.raft.mut_store().state.conf_state = roles;
+            }
+            None => {}
+        }
+        self.raft.mut_store().applied = entry.index;
+    }
+}

@@ -1,0 +1,362 @@
+//! One node's membership: messages and time in, messages and events out.
+//!
+//! Commits and views are announced only once the log has committed them and the ledger has found them
+//! valid. Nothing on the way from the last staged report to the commit waits for a tick.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use spanvm_units::{Epoch, NodeId, ViewId};
+
+use crate::detector::{Detector, HEARTBEAT};
+use crate::event::{Departure, Event, Staged};
+use crate::leader::Leader;
+use crate::ledger::{Change, Command, DrainRefused, Ledger};
+use crate::log::Log;
+use crate::message::{Body, Message, Outbox};
+use crate::roster::Roster;
+use crate::tally::Tally;
+use crate::view::{Member, View};
+
+/// One node's part in agreeing on commits and views.
+///
+/// After each call, poll the events and then the messages, so that lanes are open before they are used.
+/// `now` is any clock of this node's that does not run backwards.
+pub struct Membership {
+    me: Member,
+    /// The view that this node has entered. A joiner has none yet.
+    pub(crate) view: Option<Arc<View>>,
+    /// A guest without protection has none.
+    pub(crate) log: Option<Log>,
+    pub(crate) detector: Detector,
+    pub(crate) departure: Option<Departure>,
+    leader: Leader,
+    tally: Tally,
+    roster: Roster,
+    /// Whom a joiner asks to be let in, the next one first.
+    contacts: Vec<NodeId>,
+    /// The drain that this node has asked for, until the log has an answer.
+    drain: Option<NodeId>,
+    /// The leader, and its term, that this node's requests last went to.
+    asked: Option<(NodeId, u64)>,
+    next_beat_at: Duration,
+    /// What the node has been told.
+    is_frozen: bool,
+    is_quiescing: bool,
+    out: Outbox,
+}
+
+impl Membership {
+    /// Starts as a member of the first view, whose lanes are open.
+    pub fn found(me: NodeId, first: impl Into<Arc<View>>, now: Duration) -> Self {
+        let first = first.into();
+        let log = first.shape.protect.then(|| Log::found(me, Ledger::new(first.clone())));
+        let mut this = Self::new(*first.member(me).expect("a founder is in the first view"), log, now);
+        this.roster = Roster::of_founders(me, &first.members);
+        this.detector.watch(&first, std::iter::empty());
+        this.view = Some(first);
+        this.handle_tick(now);
+        this
+    }
+
+    /// Starts as a new node, which asks some members of a running guest to be let in.
+    pub fn join(me: Member, contacts: impl IntoIterator<Item = Member>, now: Duration) -> Self {
+        let mut this = Self::new(me, Some(Log::empty(me.id)), now);
+        for contact in contacts.into_iter().filter(|contact| contact.id != me.id) {
+            this.roster.connect(contact, &mut this.out);
+            this.contacts.push(contact.id);
+        }
+        this.handle_tick(now);
+        this
+    }
+
+    fn new(me: Member, log: Option<Log>, now: Duration) -> Self {
+        Self {
+            me,
+            view: None,
+            log,
+            detector: Detector::new(me.id, now),
+            departure: None,
+            leader: Leader::default(),
+            tally: Tally::default(),
+            roster: Roster::default(),
+            contacts: Vec::new(),
+            drain: None,
+            asked: None,
+            next_beat_at: now,
+            is_frozen: false,
+            is_quiescing: false,
+            out: Outbox::default(),
+        }
+    }
+
+    /// Takes a message from another node, which need not be a member.
+    pub fn handle_message(&mut self, from: NodeId, Message(body): Message, now: Duration) {
+        if self.departure.is_some() {
+            return;
+        }
+        self.detector.advance(now);
+        if let Some(departure) = self.departure_of(from) {
+            match body {
+                Body::Farewell => self.roster.disconnect(from, &mut self.out),
+                Body::Heartbeat(_) | Body::Apply(_) => self.out.send(from, Body::Dropped(departure)),
+                _ => {}
+            }
+            return;
+        }
+        self.detector.hear(from);
+        let has_news = self.dispatch(from, body);
+        self.settle(has_news);
+    }
+
+    /// Lets time pass. Call it every 10 to 50 ms.
+    pub fn handle_tick(&mut self, now: Duration) {
+        if self.departure.is_some() {
+            return;
+        }
+        self.detector.advance(now);
+        if now >= self.next_beat_at {
+            self.next_beat_at = now + HEARTBEAT;
+            self.log.iter_mut().for_each(Log::beat);
+            self.apply_to_contact();
+            self.asked = None;
+        }
+        if let Some(log) = &mut self.log {
+            log.watch_leader(&self.detector);
+        }
+        self.settle(true);
+    }
+
+    /// Reports that this node has staged an epoch. Every epoch of a view is reported, once and in order.
+    pub fn handle_staged(&mut self, view: ViewId, epoch: Epoch, staged: Staged) {
+        let is_open = self.ledger().is_some_and(|ledger| view == ledger.view.id && epoch > ledger.epoch);
+        if is_open && self.departure.is_none() {
+            self.tally.own.insert((view, epoch), staged);
+            self.ask_leader(Body::Staged(view, epoch, staged));
+            self.settle(false);
+        }
+    }
+
+    /// Asks for a member to be emptied and taken out. [`Membership::status`] follows its progress.
+    pub fn request_drain(&mut self, node: NodeId) -> Result<(), DrainRefused> {
+        self.log.as_ref().ok_or(DrainRefused::Unprotected)?;
+        let is_member = self.view.is_some() && self.departure.is_none();
+        self.ledger().filter(|_| is_member).ok_or(DrainRefused::NoMember(self.me.id))?.check_drain(node)?;
+        if let Some(other) = self.drain.filter(|&other| other != node) {
+            return Err(DrainRefused::Busy(other));
+        }
+        self.drain = Some(node);
+        self.ask_leader(Body::Drain(node));
+        self.settle(false);
+        Ok(())
+    }
+
+    /// The next thing for this node to act on.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.out.events.pop_front()
+    }
+
+    /// The next message to send, and to whom.
+    pub fn poll_message(&mut self) -> Option<(NodeId, Message)> {
+        self.out.messages.pop_front()
+    }
+
+    pub(crate) fn ledger(&self) -> Option<&Ledger> {
+        self.log.as_ref()?.ledger()
+    }
+
+    fn departure_of(&self, node: NodeId) -> Option<Departure> {
+        self.roster.departure_of(node).or_else(|| self.ledger()?.departed.get(&node).copied())
+    }
+
+    /// Says whether the detector has news.
+    fn dispatch(&mut self, from: NodeId, body: Body) -> bool {
+        match body {
+            Body::Heartbeat(beat) => return self.detector.handle_heartbeat(from, beat),
+            Body::Raft(message) => {
+                if let Some(log) = &mut self.log {
+                    log.handle_message(from, message, self.detector.awake());
+                }
+            }
+            Body::Staged(view, epoch, staged) => {
+                if self.ledger().is_some_and(|ledger| (view, epoch) > (ledger.view.id, ledger.epoch)) {
+                    self.tally.record(from, view, epoch, staged);
+                }
+            }
+            Body::Apply(member) => self.handle_application(from, member),
+            Body::Ready => {
+                if self.ledger().and_then(|ledger| ledger.applicant(from)).is_some_and(|a| !a.admitted) {
+                    self.propose(Command::Admit(from));
+                }
+            }
+            Body::Drain(node) => self.propose(Command::Drain(node)),
+            Body::Dropped(departure) => self.leave(departure),
+            Body::Farewell => {}
+        }
+        false
+    }
+
+    fn handle_application(&mut self, from: NodeId, member: Member) {
+        match &self.log {
+            _ if member.id.0 == 0 || self.ledger().is_some_and(|ledger| ledger.knows(member.id)) => {}
+            Some(log) if log.is_leader() => self.propose(Command::Apply(member)),
+            Some(_) if from == member.id => self.ask_leader(Body::Apply(member)),
+            Some(_) => {}
+            None if self.view.as_ref().is_some_and(|view| view.member(member.id).is_some()) => {}
+            None => {
+                self.roster.connect(member, &mut self.out);
+                self.roster.dismiss(member.id, Departure::Refused, &mut self.out);
+            }
+        }
+    }
+
+    fn apply_to_contact(&mut self) {
+        if let Some(&contact) = self.contacts.first() {
+            self.out.send(contact, Body::Apply(self.me));
+            self.contacts.rotate_left(1);
+        }
+    }
+
+    fn ask_leader(&mut self, request: Body) {
+        match self.log.as_ref().and_then(Log::leader) {
+            Some(leader) if leader == self.me.id => _ = self.dispatch(leader, request),
+            Some(leader) => self.out.send(leader, request),
+            None => {}
+        }
+    }
+
+    /// Repeats every open request: for a new leader, and now and then in case one was lost.
+    fn repeat_requests(&mut self) {
+        let leader = self.log.as_ref().and_then(|log| Some((log.leader()?, log.term())));
+        if leader.is_none() || std::mem::replace(&mut self.asked, leader) == leader {
+            return;
+        }
+        let staged = self.tally.own.iter().map(|(&(view, epoch), &staged)| Body::Staged(view, epoch, staged));
+        let mut requests: Vec<Body> = staged.chain(self.drain.map(Body::Drain)).collect();
+        if self.view.is_none() && self.ledger().is_some() && self.detector.is_answered_by_all() {
+            requests.push(Body::Ready);
+        }
+        requests.into_iter().for_each(|request| self.ask_leader(request));
+    }
+
+    fn leading(&mut self) -> Option<(&mut Leader, &mut Log, &mut Detector, &Tally)> {
+        let log = self.log.as_mut().filter(|log| log.is_leader())?;
+        if self.leader.term != log.term() {
+            self.leader = Leader::new(log.term());
+        }
+        Some((&mut self.leader, log, &mut self.detector, &self.tally))
+    }
+
+    fn propose(&mut self, command: Command) {
+        if let Some((leader, log, ..)) = self.leading() {
+            leader.propose(log, command);
+        }
+    }
+
+    /// Does everything that follows from a call, until nothing more does.
+    fn settle(&mut self, mut has_news: bool) {
+        let me = self.me.id;
+        while self.departure.is_none() {
+            if std::mem::take(&mut has_news) {
+                self.detector.review(&mut self.out);
+                if let Some((leader, log, detector, _)) = self.leading() {
+                    leader.watch_peers(me, log, detector);
+                    self.detector.review(&mut self.out);
+                }
+            }
+            self.repeat_requests();
+            if let Some((leader, log, _, tally)) = self.leading() {
+                leader.keep_log(log, tally);
+            }
+            let Some(log) = self.log.as_mut().filter(|log| log.has_work()) else {
+                return self.announce_pauses();
+            };
+            for change in log.work(&mut self.out) {
+                has_news |= !matches!(change, Change::Committed(_));
+                self.handle_change(change);
+            }
+            if has_news {
+                self.follow_ledger();
+            }
+        }
+    }
+
+    fn handle_change(&mut self, change: Change) {
+        match change {
+            _ if self.departure.is_some() => {}
+            Change::Committed(epoch) => {
+                if let Some(view) = &self.view {
+                    self.tally.forget_through(view.id, epoch);
+                    self.out.emit(Event::Committed(epoch));
+                }
+            }
+            Change::Entered(view) => self.enter(view),
+            Change::Applied(member) if member.id != self.me.id => self.roster.connect(member, &mut self.out),
+            Change::Applied(_) => {}
+            Change::Departed(node, departure) if node == self.me.id => self.leave(departure),
+            Change::Departed(node, departure) => self.roster.dismiss(node, departure, &mut self.out),
+            Change::DrainAnswered(node) => _ = self.drain.take_if(|asked| *asked == node),
+            Change::Restored(ledger) => self.catch_up(&ledger),
+        }
+    }
+
+    /// Opens a joiner's lanes to the nodes that the ledger names, in the place of its contacts.
+    fn catch_up(&mut self, ledger: &Ledger) {
+        assert!(self.view.is_none(), "a member has missed part of the log");
+        self.contacts.clear();
+        let is_stranger = |&node: &NodeId| ledger.followers().all(|member| member.id != node);
+        for stranger in self.roster.nodes().filter(is_stranger).collect::<Vec<_>>() {
+            self.roster.disconnect(stranger, &mut self.out);
+        }
+        for member in ledger.followers().filter(|member| member.id != self.me.id) {
+            self.roster.connect(member, &mut self.out);
+        }
+        match ledger.departed.get(&self.me.id) {
+            Some(&departure) => self.leave(departure),
+            None => self.enter(ledger.view.clone()),
+        }
+    }
+
+    fn enter(&mut self, view: Arc<View>) {
+        if view.member(self.me.id).is_some() {
+            self.tally.forget_through(view.id, Epoch(0));
+            self.is_quiescing = false;
+            self.view = Some(view.clone());
+            self.out.emit(Event::Enter(view));
+        }
+    }
+
+    fn leave(&mut self, departure: Departure) {
+        self.departure = Some(departure);
+        self.roster.nodes().for_each(|node| self.out.send(node, Body::Farewell));
+        self.out.emit(Event::Dropped(departure));
+    }
+
+    fn follow_ledger(&mut self) {
+        if let Some(ledger) = self.log.as_ref().and_then(Log::ledger) {
+            self.detector.watch(&ledger.view, ledger.applicants.iter().map(|applicant| applicant.member.id));
+            self.leader.handle_change();
+        }
+    }
+
+    /// Tells the node when to stop and when to run. A thaw cancels a quiesce, which is then asked for again.
+    fn announce_pauses(&mut self) {
+        if self.view.is_none() {
+            return;
+        }
+        let should_quiesce = self.ledger().is_some_and(|ledger| ledger.quiescing);
+        if let Some(reason) = self.detector.freeze_reason() {
+            if !std::mem::replace(&mut self.is_frozen, true) {
+                self.out.emit(Event::Freeze(reason));
+            }
+            return;
+        }
+        if self.is_frozen || (self.is_quiescing && !should_quiesce) {
+            (self.is_frozen, self.is_quiescing) = (false, false);
+            self.out.emit(Event::Thaw);
+        }
+        if should_quiesce && !std::mem::replace(&mut self.is_quiescing, true) {
+            self.out.emit(Event::Quiesce);
+        }
+    }
+}

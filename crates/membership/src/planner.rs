@@ -1,0 +1,192 @@
+//! Planned views: taking nodes in, evening the load, and emptying a node.
+//!
+//! A move takes two views, and no moment of it is unprotected. The first only adds: a mirror of each
+//! moving slab on its next home, and whatever stripes and replica the target needs. Once those are
+//! seeded, the second switches over and drops what is no longer needed. An emptied node leaves in a third.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{NodeId, SlabId, StripeId};
+
+use crate::placement::{DoesNotFit, Load, MIN_PROTECTED_MEMBERS, check_fit, deal, ring};
+use crate::stripes::{Striper, leaves_ample_room};
+use crate::view::{Inheritance, Member, Replica, Stripe, View};
+
+/// What has to be remembered from one view to the next in order to make it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Planner {
+    /// For each of the guest's NUMA nodes, the node that holds it or last did.
+    pub seats: Vec<NodeId>,
+    pub next_stripe: StripeId,
+    /// The member that is being drained.
+    pub leaving: Option<NodeId>,
+    /// The move that the current view prepares.
+    pub moving: Option<Move>,
+}
+
+/// Where things will be after the switch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Move {
+    /// This stripe and all later ones were made for the move. The earlier ones cover each slab once.
+    pub first_new_stripe: StripeId,
+    homes: Vec<NodeId>,
+    hosts: Vec<NodeId>,
+    stripes: BTreeSet<StripeId>,
+    replicas: Vec<NodeId>,
+}
+
+impl Planner {
+    pub fn new(first: &View) -> Self {
+        let next_stripe = first.stripes.iter().map(|stripe| stripe.id.next()).max().unwrap_or_default();
+        Self { seats: ids(&first.members), next_stripe, leaving: None, moving: None }
+    }
+
+    /// Turns a copy of a whole view into the next planned one, unless nothing is left to do.
+    pub fn plan(&mut self, mut view: View, joiners: &[Member]) -> Option<View> {
+        if let Some(prepared) = self.moving.take() {
+            return Some(prepared.switch(view));
+        }
+        view.members.extend(joiners);
+        let staying = self.staying(&view);
+        if staying.len() < MIN_PROTECTED_MEMBERS {
+            return None;
+        }
+        let prepared = self.prepare(&view, &staying);
+        if prepared.is_some() {
+            return prepared;
+        }
+        let emptied = self.leaving.take()?;
+        view.members = staying;
+        view.seconds.remove(&emptied);
+        Some(view)
+    }
+
+    /// Checks that the others could hold the guest without `node`.
+    pub fn check_room_without(&self, view: &View, node: NodeId) -> Result<(), DoesNotFit> {
+        let mut trial = Self { leaving: Some(node), moving: None, ..self.clone() };
+        let staying = trial.staying(view);
+        let (homes, _) = trial.targets(view, &ids(&staying));
+        let striper = Striper::new(view.shape, &staying, &homes, &homes);
+        let stripes = striper.cover(all_slabs(view), &[], &mut trial.next_stripe);
+        check_fit(view.shape, &staying, &homes, &stripes)
+    }
+
+    pub fn staying(&self, view: &View) -> Vec<Member> {
+        view.members.iter().filter(|member| Some(member.id) != self.leaving).copied().collect()
+    }
+
+    /// A node that is leaving keeps nobody's checkpoints.
+    pub fn seconds(&self, staying: &[NodeId]) -> BTreeMap<NodeId, NodeId> {
+        let mut seconds = ring(staying);
+        seconds.extend(self.leaving.map(|leaving| (leaving, staying[0])));
+        seconds
+    }
+
+    /// The view that prepares a move, unless everything is where it belongs.
+    fn prepare(&mut self, view: &View, staying: &[Member]) -> Option<View> {
+        let nodes = ids(staying);
+        let (homes, hosts) = self.targets(view, &nodes);
+        let first_new_stripe = self.next_stripe;
+        let stripes = self.target_stripes(view, staying, &homes);
+        let replicas = target_replicas(view, &nodes);
+
+        let mut next = View { seconds: self.seconds(&nodes), ..view.clone() };
+        next.stripes.extend(stripes.iter().filter(|stripe| !stripe.seeded).cloned());
+        for slab in all_slabs(view).filter(|slab| homes[slab.index()] != view.homes[slab.index()]) {
+            let holder = homes[slab.index()];
+            next.stripes.push(Stripe { id: self.next_stripe, slabs: vec![slab], holder, seeded: false });
+            self.next_stripe = self.next_stripe.next();
+        }
+        let fresh = replicas.iter().filter(|&&node| view.replicas.iter().all(|old| old.node != node));
+        next.replicas.extend(fresh.map(|&node| Replica { node, seeded: false }));
+        if next == *view && hosts == view.hosts {
+            return None;
+        }
+        let stripes = stripes.iter().map(|stripe| stripe.id).collect();
+        self.moving = Some(Move { first_new_stripe, homes, hosts, stripes, replicas });
+        Some(next)
+    }
+
+    /// Gives empty seats to members that have none, and says where each slab and each vCPU belongs.
+    fn targets(&mut self, view: &View, staying: &[NodeId]) -> (Vec<NodeId>, Vec<NodeId>) {
+        let unseated: Vec<NodeId> =
+            staying.iter().copied().filter(|node| !self.seats.contains(node)).collect();
+        for (seat, node) in self.seats.iter_mut().filter(|seat| !staying.contains(seat)).zip(unseated) {
+            *seat = node;
+        }
+        (spread(&view.homes, &self.seats, staying), spread(&view.hosts, &self.seats, staying))
+    }
+
+    /// Keeps the stripes that still hold after the move, unless starting afresh frees room that is needed.
+    fn target_stripes(&mut self, view: &View, staying: &[Member], homes: &[NodeId]) -> Vec<Stripe> {
+        let striper = Striper::new(view.shape, staying, &view.homes, homes);
+        let (mut patched, broken): (Vec<Stripe>, Vec<Stripe>) = (view.stripes.iter().cloned())
+            .partition(|stripe| Some(stripe.holder) != self.leaving && stripe.is_spread_over(homes));
+        let uncovered = broken.into_iter().flat_map(|stripe| stripe.slabs);
+        patched.extend(striper.cover(uncovered, &patched, &mut self.next_stripe));
+        let (member, load) = Load::tightest(view.shape, staying, homes, &patched);
+        if leaves_ample_room(view.shape, &member, load) {
+            return patched;
+        }
+        let afresh = striper.cover(all_slabs(view), &[], &mut self.next_stripe);
+        let (best_member, best_load) = Load::tightest(view.shape, staying, homes, &afresh);
+        let (spare, best_spare) = (load.spare_on(&member), best_load.spare_on(&best_member));
+        let gains_much = best_spare - spare > (best_spare.abs() / 8).max(view.shape.slab_pages.into());
+        let ends_spilling = (spare + 1..=best_spare).contains(&view.shape.reserve_pages().into());
+        if gains_much || ends_spilling { afresh } else { patched }
+    }
+}
+
+impl Move {
+    fn switch(self, mut view: View) -> View {
+        let (kept, spent): (Vec<Stripe>, Vec<Stripe>) =
+            view.stripes.drain(..).partition(|stripe| self.stripes.contains(&stripe.id));
+        let mirrors = spent.into_iter().filter(|stripe| stripe.id >= self.first_new_stripe);
+        View {
+            inheritances: mirrors.map(|from| Inheritance { slab: from.slabs[0], from }).collect(),
+            stripes: kept,
+            homes: self.homes,
+            hosts: self.hosts,
+            devices: if self.replicas.contains(&view.devices) { view.devices } else { self.replicas[0] },
+            replicas: self.replicas.iter().map(|&node| Replica { node, seeded: true }).collect(),
+            ..view
+        }
+    }
+}
+
+/// The two nodes that should keep the disks: those that do, as far as they stay.
+pub(crate) fn target_replicas(view: &View, staying: &[NodeId]) -> Vec<NodeId> {
+    let mut nodes = staying.to_vec();
+    nodes.sort_by_key(|&node| (node != view.devices, view.replicas.iter().all(|old| old.node != node)));
+    nodes.truncate(2);
+    nodes
+}
+
+/// Shares slabs or vCPUs evenly. Each goes to its seat if it can, else stays put if it can.
+///
+/// Spreading what was spread changes nothing, so planning comes to an end.
+fn spread(current: &[NodeId], seats: &[NodeId], nodes: &[NodeId]) -> Vec<NodeId> {
+    let (share, mut odd_ones) = (current.len() / nodes.len(), current.len() % nodes.len());
+    let mut counts: BTreeMap<NodeId, usize> = nodes.iter().map(|&node| (node, 0)).collect();
+    let mut claim = |node: &NodeId| {
+        let count = counts.get_mut(node).filter(|count| **count < share + usize::from(odd_ones > 0))?;
+        odd_ones -= usize::from(*count == share);
+        *count += 1;
+        Some(*node)
+    };
+    let mut placed: Vec<Option<NodeId>> = deal(current.len() as u32, seats).iter().map(&mut claim).collect();
+    for (place, node) in placed.iter_mut().zip(current) {
+        *place = place.or_else(|| claim(node));
+    }
+    let mut anywhere = || nodes.iter().find_map(&mut claim).expect("the shares add up");
+    placed.into_iter().map(|place| place.unwrap_or_else(&mut anywhere)).collect()
+}
+
+fn all_slabs(view: &View) -> impl Iterator<Item = SlabId> + use<> {
+    (0..view.shape.slabs()).map(SlabId)
+}
+
+pub(crate) fn ids(members: &[Member]) -> Vec<NodeId> {
+    members.iter().map(|member| member.id).collect()
+}

@@ -1,0 +1,142 @@
+//! How things stand, for the operator: what happened, and what can be done about it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{Epoch, NodeId, ViewId};
+
+use crate::event::{Departure, FreezeReason};
+use crate::ledger::Ledger;
+use crate::log::Log;
+use crate::membership::Membership;
+use crate::placement::MIN_PROTECTED_MEMBERS;
+
+/// A failover that has not come by now is not coming: somebody still hears the suspect.
+const FAILOVER_EXPECTED_WITHIN: Duration = Duration::from_secs(2);
+
+/// What the guest is doing, as one node sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    /// Nothing is committed yet, or this node has yet to join.
+    Booting,
+    /// It runs, protected or not.
+    Running,
+    /// A member is being given up on, or nothing has been committed since.
+    Recovering,
+    /// It waits for members that it cannot do without.
+    Frozen,
+    /// This node is out.
+    Stopped,
+}
+
+/// How things stand, as one node sees them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// What the guest is doing.
+    pub state: State,
+    /// Whether it would survive the loss of any one member now.
+    pub protected: bool,
+    /// The current view, or zero on a joiner that has heard nothing yet.
+    pub view: ViewId,
+    /// The last committed epoch, or zero.
+    pub epoch: Epoch,
+    /// The leader of the log.
+    pub leader: Option<NodeId>,
+    /// The members that vote in it.
+    pub voters: Vec<NodeId>,
+    /// How many of its entries this node keeps.
+    pub log_entries: usize,
+    /// The members that some member does not hear.
+    pub silent: Vec<NodeId>,
+    /// The nodes that are waiting to be taken in.
+    pub joining: Vec<NodeId>,
+    /// The member that is being drained.
+    pub draining: Option<NodeId>,
+    /// Whether a join or a drain still has things to move.
+    pub moving: bool,
+    /// How often the guest has gone back to a commit because a member was lost.
+    pub failovers: u32,
+    /// The latest losses, joins and drains, oldest first.
+    pub history: Vec<String>,
+    /// What is wrong, and what the operator can do.
+    pub advice: Option<String>,
+}
+
+impl Membership {
+    /// How things stand.
+    pub fn status(&self) -> Status {
+        let (log, ledger) = (self.log.as_ref(), self.ledger());
+        let freeze = self.view.as_ref().and_then(|_| self.detector.freeze_reason());
+        let silent = if let Some(FreezeReason::Silent(nodes)) = &freeze { nodes.clone() } else { Vec::new() };
+        let state = self.state(freeze.is_some(), &silent);
+        let mut voters: Vec<NodeId> = log.into_iter().flat_map(Log::voters).collect();
+        voters.sort_unstable();
+        Status {
+            state,
+            protected: state == State::Running && ledger.is_some_and(Ledger::is_protected),
+            view: ledger.map(|ledger| &ledger.view).or(self.view.as_ref()).map_or(ViewId(0), |view| view.id),
+            epoch: ledger.map_or(Epoch(0), |ledger| ledger.epoch),
+            leader: log.and_then(Log::leader),
+            voters,
+            log_entries: log.map_or(0, Log::len),
+            silent,
+            joining: ledger.iter().flat_map(|ledger| &ledger.applicants).map(|a| a.member.id).collect(),
+            draining: ledger.and_then(|ledger| ledger.planner.leaving),
+            moving: ledger.is_some_and(|ledger| ledger.unsettled),
+            failovers: ledger.map_or(0, |ledger| ledger.failovers),
+            history: ledger.iter().flat_map(|ledger| &ledger.history).cloned().collect(),
+            advice: self.advice(state, freeze),
+        }
+    }
+
+    fn state(&self, is_frozen: bool, silent: &[NodeId]) -> State {
+        let is_failing_over = matches!(silent, &[node] if self.ledger().is_some_and(|l| l.can_spare(node)))
+            && self.detector.troubled_for() < FAILOVER_EXPECTED_WITHIN;
+        match self.ledger() {
+            _ if self.departure.is_some() => State::Stopped,
+            _ if self.view.is_none() => State::Booting,
+            _ if is_failing_over => State::Recovering,
+            _ if is_frozen => State::Frozen,
+            Some(ledger) if ledger.epoch == Epoch(0) => State::Booting,
+            Some(ledger) if ledger.exposed => State::Recovering,
+            _ => State::Running,
+        }
+    }
+
+    fn advice(&self, state: State, freeze: Option<FreezeReason>) -> Option<String> {
+        if let Some(departure) = self.departure {
+            let remedy =
+                if departure == Departure::Evicted { " It can join again as a new member." } else { "" };
+            return Some(format!("This node is out: {departure}.{remedy}"));
+        }
+        match (state, freeze, self.ledger()) {
+            (State::Frozen, Some(reason), ledger) => {
+                let cause = match ledger {
+                    Some(ledger) if ledger.is_protected() => {
+                        "only the loss of one whole node can be survived"
+                    }
+                    _ => "it is not protected",
+                };
+                Some(format!(
+                    "The guest is frozen: {reason}, and {cause}. Resume or reconnect the nodes, and it goes on \
+                     unharmed. If they are gone for good, so is its memory: stop it, and recover its disk, which \
+                     has every confirmed write, from a replica."
+                ))
+            }
+            (State::Recovering, Some(reason), _) => {
+                Some(format!("Failing over: {reason}. There is nothing to do."))
+            }
+            (State::Booting, ..) | (_, _, None) => None,
+            (_, _, Some(ledger)) if ledger.view.members.len() < MIN_PROTECTED_MEMBERS => {
+                Some("The guest is not protected, since only two nodes are left. Add a node.".into())
+            }
+            (_, _, Some(ledger)) if !ledger.is_protected() => {
+                Some("The guest is not protected until its parity is made anew. Keep every node up.".into())
+            }
+            (_, _, Some(ledger)) => (ledger.view.members.len() < ledger.planner.seats.len()).then(|| {
+                "The guest has fewer nodes than it started on. Add a node to give it the room back.".into()
+            }),
+        }
+    }
+}
