@@ -87,7 +87,7 @@ impl Board {
     pub fn handle_request(&mut self, from: VcpuId, request: Request, now: GuestTime) {
         self.rtc.handle_time(now);
         let result = match request {
-            Request::Load { address, bytes } => self.load(address, bytes, now).map(Some),
+            Request::Load { address, bytes } => self.load(from, address, bytes, now).map(Some),
             Request::Store { address, bytes, value } => self.store(from, address, bytes, value, now),
             Request::ConsoleWriteByte(byte) => Ok(self.print(from, byte)),
             Request::ConsoleWrite { address, len } => {
@@ -142,10 +142,10 @@ impl Board {
         self.plic.line(vcpu)
     }
 
-    fn load(&mut self, address: u64, bytes: u8, now: GuestTime) -> Result<u64, AccessFault> {
+    fn load(&mut self, from: VcpuId, address: u64, bytes: u8, now: GuestTime) -> Result<u64, AccessFault> {
         let console = self.outside.stream_mut(StreamId::Console);
         Ok(match Register::decode(address, bytes)? {
-            Register::Uart(offset) => self.uart.load(offset, &mut console.input).into(),
+            Register::Uart(offset) => self.uart.load(from, offset, &mut console.input).into(),
             Register::Rtc(offset) => self.rtc.load(offset, now).into(),
             Register::Plic(offset) => self.plic.load(offset).into(),
             Register::Virtio { slot, offset } => self.virtio[slot].load(offset, bytes)?,

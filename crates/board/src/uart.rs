@@ -9,6 +9,7 @@
 //! the receive interrupt, or that polls the line status.
 
 use serde::{Deserialize, Serialize};
+use spanvm_units::VcpuId;
 
 use crate::outside::Pipe;
 
@@ -36,7 +37,7 @@ const STATUS_TRANSMITTER_EMPTY: u8 = 0x60;
 /// Carrier detect, data set ready and clear to send.
 const MODEM_CONNECTED: u8 = 0xb0;
 
-/// This many reads of the line status, with only received bytes between them, are polling.
+/// This many reads of the line status by one vCPU, with only received bytes between them, are polling.
 const POLLING: u8 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,10 +52,14 @@ pub(crate) struct Uart {
     transmitted: bool,
     looped_back: Option<u8>,
     status_reads: u8,
+    last_reader: VcpuId,
 }
 
 impl Uart {
-    pub fn load(&mut self, offset: u64, input: &mut Pipe) -> u8 {
+    pub fn load(&mut self, from: VcpuId, offset: u64, input: &mut Pipe) -> u8 {
+        if std::mem::replace(&mut self.last_reader, from) != from {
+            self.status_reads = 0;
+        }
         self.status_reads = match offset {
             LINE_STATUS => self.status_reads.saturating_add(1),
             DATA => self.status_reads,

@@ -94,10 +94,6 @@ fn load_image(image: Vec<u8>) -> Result<Kernel, BootError> {
     if !LARGEST_RAM.contains(KERNEL_BASE, claimed) {
         return Err(damaged("its header gives an impossible size"));
     }
-    // Every page of code is in the file, and no kernel's zeroed data is many times its code.
-    if claimed / 16 > image.len() as u64 {
-        return Err(cut_short());
-    }
     let end = KERNEL_BASE + claimed.max(image.len() as u64);
     let segments = vec![Segment { address: KERNEL_BASE, bytes: image }];
     Ok(Kernel { format: Format::LinuxImage, segments, entry: KERNEL_BASE, end })

@@ -12,9 +12,9 @@ use virtio_bindings::virtio_ids::VIRTIO_ID_CONSOLE;
 use super::chain::{Chain, Message};
 use super::queue::Queue;
 use super::{Description, Device};
-use crate::StreamId;
 use crate::dma::{Pass, Ram, Stop};
 use crate::outside::{Outside, Pipe};
+use crate::{STREAM_BUFFER_BYTES, StreamId};
 
 const PORTS: [(StreamId, &str); 3] =
     [(StreamId::Job, "spanvm.job"), (StreamId::Stdio, "spanvm.stdio"), (StreamId::Stderr, "spanvm.stderr")];
@@ -71,7 +71,8 @@ impl Port {
         while self.open && !input.is_empty() {
             let Some(chain) = queue.pop_into(&mut self.receiving, ram)? else { break };
             input.discard(chain.write_some(ram, input.bytes())?);
-            let long_enough = chain.written() as usize >= crate::STREAM_BUFFER_BYTES;
+            // The count of bytes written has 32 bits, and a chain may be longer.
+            let long_enough = chain.written() as usize >= STREAM_BUFFER_BYTES;
             if input.is_empty() || chain.writable_bytes() == 0 || long_enough {
                 queue.finish(chain);
                 self.receiving = None;
