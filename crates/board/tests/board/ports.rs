@@ -1,0 +1,93 @@
+use spanvm_board::{STREAM_BUFFER_BYTES, StreamId};
+
+use crate::rig::*;
+
+const DEVICE_READY: u16 = 0;
+const DEVICE_ADD: u16 = 1;
+const PORT_READY: u16 = 3;
+const PORT_OPEN: u16 = 6;
+const PORT_NAME: u16 = 7;
+
+fn control(port: u32, event: u16) -> Vec<u8> {
+    [&port.to_le_bytes()[..], &event.to_le_bytes(), &[1, 0]].concat()
+}
+
+fn tell(rig: &mut Rig, ring: &mut Ring, port: u32, event: u16) {
+    ring.send(rig, &[&control(port, event)], &[]);
+    ring.reap(rig).unwrap();
+}
+
+fn hear(rig: &mut Rig, ring: &mut Ring, room: usize) -> Option<Vec<u8>> {
+    ring.send(rig, &[], &[room]);
+    ring.reap(rig).map(|used| used.bytes[..used.written].to_vec())
+}
+
+#[test]
+fn driver_finds_three_open_ports_by_name() {
+    for mut rig in Rig::in_all_weathers() {
+        let [mut incoming, mut outgoing] = start(&mut rig, PORTS, [2, 3]);
+        tell(&mut rig, &mut outgoing, u32::MAX, DEVICE_READY);
+        for port in 1..=3 {
+            assert_eq!(hear(&mut rig, &mut incoming, 64).unwrap(), control(port, DEVICE_ADD));
+        }
+        for (port, name) in [(1, "spanvm.job"), (2, "spanvm.stdio"), (3, "spanvm.stderr")] {
+            tell(&mut rig, &mut outgoing, port, PORT_READY);
+            assert_eq!(hear(&mut rig, &mut incoming, 64).unwrap(), control(port, PORT_OPEN));
+            let named = [control(port, PORT_NAME), name.into()].concat();
+            assert_eq!(hear(&mut rig, &mut incoming, 64).unwrap(), named);
+        }
+    }
+}
+
+#[test]
+fn repeated_control_messages_cannot_pile_up_answers() {
+    let mut rig = Rig::new(1);
+    let [mut incoming, mut outgoing] = start(&mut rig, PORTS, [2, 3]);
+    (0..100).for_each(|_| tell(&mut rig, &mut outgoing, 0, DEVICE_READY));
+    assert_eq!(std::iter::from_fn(|| hear(&mut rig, &mut incoming, 64)).count(), 3);
+}
+
+#[test]
+fn input_waits_for_the_port_to_open_and_arrives_once_however_it_is_repeated() {
+    for mut rig in Rig::in_all_weathers() {
+        let [mut outgoing, mut receive] = start(&mut rig, PORTS, [3, 6]);
+        let text = noise(5, 30_000);
+        assert_eq!(rig.board.handle_input(StreamId::Stdio, 0, &text[..10_000]), 10_000);
+        assert_eq!(rig.board.handle_input(StreamId::Stdio, 10_001, &text[10_001..]), 10_000);
+        assert_eq!(hear(&mut rig, &mut receive, 4096), None);
+
+        tell(&mut rig, &mut outgoing, 2, PORT_OPEN);
+        let mut heard = receive.reap(&mut rig).unwrap().bytes;
+        assert_eq!(rig.board.handle_input(StreamId::Stdio, 0, &text[..50]), 10_000);
+        assert_eq!(rig.board.handle_input(StreamId::Stdio, 20, &text[20..]), 30_000);
+        heard.extend(std::iter::from_fn(|| hear(&mut rig, &mut receive, 4096)).flatten());
+        assert!(heard == text);
+    }
+}
+
+#[test]
+fn input_is_taken_only_as_far_as_it_fits() {
+    let mut rig = Rig::new(1);
+    let taken = rig.board.handle_input(StreamId::Job, 0, &vec![0; 2 * STREAM_BUFFER_BYTES]);
+    assert_eq!((taken, rig.board.input_room(StreamId::Job)), (STREAM_BUFFER_BYTES as u64, 0));
+    assert_eq!(rig.board.mark().input, [0, taken, 0, 0]);
+}
+
+#[test]
+fn output_pushes_back_for_as_long_as_it_takes_and_loses_nothing() {
+    for mut rig in Rig::in_all_weathers() {
+        let [mut transmit] = start(&mut rig, PORTS, [9]);
+        let text = noise(6, STREAM_BUFFER_BYTES + 10_000);
+        transmit.send(&mut rig, &[&text[..7], &text[7..]], &[]);
+        rig.now.0 += 1 << 50;
+        assert!(transmit.reap(&mut rig).is_none());
+        assert!(
+            rig.board.output(StreamId::Stderr, 0, &rig.board.mark()).bytes == &text[..STREAM_BUFFER_BYTES]
+        );
+
+        rig.board.acknowledge(StreamId::Stderr, 20_000);
+        assert!(transmit.reap(&mut rig).is_some());
+        let output = rig.board.output(StreamId::Stderr, 20_000, &rig.board.mark());
+        assert!(output.offset == 20_000 && output.bytes == &text[20_000..]);
+    }
+}
