@@ -1,7 +1,13 @@
-//! Host memory that holds guest pages: a [`Frame`] is one page of it.
+//! Host memory that holds guest pages: a [`Frame`] is one page of it, and a [`Pool`] hands them out.
 
 #![allow(unsafe_code)]
 
 mod frame;
+mod pool;
+mod region;
 
 pub use frame::Frame;
+pub use pool::{Pool, Usage};
+
+/// The content of a page.
+pub type PageBytes = [u8; spanvm_units::PAGE_BYTES];

@@ -1,0 +1,29 @@
+//! Coherence of guest memory, as two state machines that never see a page's bytes.
+//!
+//! The [`Directory`] is the home's side, and [`Holdings`] is the side of a node that uses pages. A home is
+//! a holder like any other, and talks to itself. Between them go four messages:
+//!
+//! ```text
+//! holder -> home   request(page, access)      home -> holder   grant(page, access), with the bytes if needed
+//! holder -> home   release(page, keep),       home -> holder   recall(page, keep)
+//!                  with the bytes if written
+//! ```
+//!
+//! Both rely on one thing: messages about a page between two nodes arrive in the order in which they were made.
+
+mod directory;
+mod holdings;
+
+pub use directory::{Directory, HomeAction};
+pub use holdings::{HolderAction, Holdings, Place, Users, Waiter};
+
+/// A message that a correct peer cannot have sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    /// A node gave up more than the directory says it has.
+    #[error("a release of page {0}, which the sender does not hold")]
+    NotHeld(spanvm_units::PageNumber),
+    /// A home granted what was not asked for.
+    #[error("a grant of page {0}, which was not requested")]
+    NotRequested(spanvm_units::PageNumber),
+}

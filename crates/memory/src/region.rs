@@ -1,0 +1,89 @@
+//! A region: one host mapping, cut into frames from front to back.
+//!
+//! A region is never unmapped, which is what makes a [`Frame`] safe to keep.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::ptr::{self, NonNull};
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use spanvm_units::PAGE_BYTES;
+
+use crate::Frame;
+
+/// Smaller regions stay in small pages, so that the host's rounding is a small part of them.
+const HUGE_FROM_BYTES: usize = 16 << 20;
+
+/// Regions of pools that are gone. Only a simulator makes more than one pool.
+static RETIRED: Mutex<Vec<Region>> = Mutex::new(Vec::new());
+
+pub(crate) struct Region {
+    first: Frame,
+    pages: usize,
+    taken: AtomicUsize,
+}
+
+impl Region {
+    /// Zeroed RAM, which costs nothing until it is touched.
+    pub fn in_ram(pages: usize) -> io::Result<Self> {
+        if let Some(region) = RETIRED.lock().extract_if(.., |region| region.pages == pages).next() {
+            return Ok(region);
+        }
+        let region = Self::map(pages, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE, -1, 0)?;
+        region.advise(libc::MADV_DONTDUMP);
+        if pages * PAGE_BYTES >= HUGE_FROM_BYTES {
+            region.advise(libc::MADV_HUGEPAGE);
+        }
+        Ok(region)
+    }
+
+    /// Zeroed pages at the end of a file. The blocks are allocated now, so that using them cannot fail.
+    pub fn in_file(file: &File, pages: usize) -> io::Result<Self> {
+        let end = file.metadata()?.len() as libc::off_t;
+        // SAFETY: a plain system call on a descriptor that is open.
+        match unsafe { libc::posix_fallocate(file.as_raw_fd(), end, (pages * PAGE_BYTES) as libc::off_t) } {
+            0 => Self::map(pages, libc::MAP_SHARED, file.as_raw_fd(), end),
+            error => Err(io::Error::from_raw_os_error(error)),
+        }
+    }
+
+    fn map(pages: usize, flags: i32, descriptor: i32, offset: libc::off_t) -> io::Result<Self> {
+        let protection = libc::PROT_READ | libc::PROT_WRITE;
+        // SAFETY: the kernel chooses the address, so nothing of ours is replaced.
+        let start = unsafe { libc::mmap(ptr::null_mut(), pages * PAGE_BYTES, protection, flags, descriptor, offset) };
+        let start = NonNull::new(start).filter(|_| start != libc::MAP_FAILED).ok_or_else(io::Error::last_os_error)?;
+        // SAFETY: the mapping is page-aligned, not empty, and never unmapped.
+        Ok(Self { first: unsafe { Frame::at(start.cast()) }, pages, taken: AtomicUsize::new(0) })
+    }
+
+    fn advise(&self, advice: i32) {
+        // SAFETY: the range is our own mapping, to which no Rust reference exists.
+        unsafe { libc::madvise(self.first.as_ptr().cast(), self.pages * PAGE_BYTES, advice) };
+    }
+
+    /// A frame that has never been used, and so is zero.
+    pub fn take(&self) -> Option<Frame> {
+        let bump = |taken| (taken < self.pages).then_some(taken + 1);
+        let index = self.taken.fetch_update(Ordering::Relaxed, Ordering::Relaxed, bump).ok()?;
+        // SAFETY: the page is inside the mapping.
+        Some(unsafe { Frame::at(NonNull::new_unchecked(self.first.as_ptr().add(index * PAGE_BYTES))) })
+    }
+
+    /// How many frames have ever been taken.
+    pub fn taken(&self) -> usize {
+        self.taken.load(Ordering::Relaxed)
+    }
+
+    pub fn contains(&self, frame: Frame) -> bool {
+        frame.as_ptr().addr().wrapping_sub(self.first.as_ptr().addr()) < self.pages * PAGE_BYTES
+    }
+
+    /// Gives a RAM region's memory back to the host, and keeps its addresses for a later pool.
+    pub fn retire(&mut self) {
+        self.advise(libc::MADV_DONTNEED);
+        RETIRED.lock().push(Self { first: self.first, pages: self.pages, taken: AtomicUsize::new(0) });
+        self.pages = 0;
+    }
+}

@@ -1,0 +1,65 @@
+//! Shards and columns: how a node's lasting memory is cut up.
+//!
+//! A shard has every n-th page of every slab. So the pages of a stripe that share a parity page are in the
+//! same shard on every node, and a parity can become a slab without leaving its shard.
+
+use spanvm_memory::{Frame, Pool};
+use spanvm_units::PageNumber;
+
+/// One of a node's equal parts of the page space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shard {
+    /// Which one this is.
+    pub number: u32,
+    /// How many there are: a power of two that divides the size of a slab.
+    pub count: u32,
+}
+
+impl Shard {
+    /// The shard of a page, among `count`.
+    pub fn number_of(page: PageNumber, count: u32) -> usize {
+        (page.0 & (count - 1)) as usize
+    }
+
+    /// The row of a column that an offset in a slab falls in.
+    pub(crate) fn row(self, offset: u32) -> usize {
+        (offset >> self.count.trailing_zeros()) as usize
+    }
+
+    pub(crate) fn offset(self, row: usize) -> u32 {
+        row as u32 * self.count + self.number
+    }
+}
+
+/// One shard's part of a slab or a parity. A row without a frame is zero.
+#[derive(Debug, Default)]
+pub(crate) struct Column(Vec<Option<Frame>>);
+
+impl Column {
+    pub fn get(&self, row: usize) -> Option<Frame> {
+        self.0.get(row).copied().flatten()
+    }
+
+    pub fn slot(&mut self, row: usize) -> &mut Option<Frame> {
+        if row >= self.0.len() {
+            self.0.resize(row + 1, None);
+        }
+        &mut self.0[row]
+    }
+
+    /// A row's frame, which is made if it is missing.
+    pub fn touch(&mut self, row: usize, pool: &Pool) -> Frame {
+        *self.slot(row).get_or_insert_with(|| pool.allocate_zeroed())
+    }
+
+    /// The first row with a frame, from `row` on.
+    pub fn next_from(&self, row: usize) -> Option<usize> {
+        (row..self.0.len()).find(|&row| self.0[row].is_some())
+    }
+
+    /// Frees the last rows, and says whether any remain.
+    pub fn free_some(&mut self, rows: usize, pool: &Pool) -> bool {
+        self.0.drain(self.0.len().saturating_sub(rows)..).flatten().for_each(|frame| pool.free(frame));
+        !self.0.is_empty()
+    }
+}

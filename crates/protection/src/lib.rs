@@ -1,0 +1,39 @@
+//! What lets the guest outlive any one node, as state machines.
+//!
+//! [`Epochs`] is a node's progress through cut, stage and commit, and [`Pace`] says how much an epoch may
+//! hold. A [`Vault`] keeps one shard of the node's lasting memory: its home pages, their undo, and the
+//! parity that it holds for others. [`Checkpoints`] keeps the rest of the guest: vCPUs and devices.
+
+mod checkpoints;
+mod column;
+mod delta;
+mod epochs;
+mod pace;
+mod parity;
+mod rebuild;
+mod store;
+mod vault;
+
+pub use checkpoints::Checkpoints;
+pub use column::Shard;
+pub use delta::Delta;
+pub use epochs::{Epochs, Step};
+pub use pace::Pace;
+pub use vault::{Action, Message, Vault};
+
+/// A message that a correct peer cannot have sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    /// A delta's lines and bytes disagree.
+    #[error("a malformed delta")]
+    MalformedDelta,
+    /// A delta for a parity that is elsewhere.
+    #[error("a delta for stripe {0}, whose parity is not here")]
+    NotTheHolder(spanvm_units::StripeId),
+    /// A marker when none is awaited.
+    #[error("a marker on the {0:?} lane, where none is due")]
+    UnexpectedMarker(spanvm_units::Lane),
+    /// A peer cannot be further ahead than one cut.
+    #[error("a message from epoch {0}, which cannot be open")]
+    ImpossibleEpoch(spanvm_units::Epoch),
+}

@@ -1,0 +1,63 @@
+//! How much an epoch may write, and how long it may last.
+//!
+//! An epoch must fit in its share of the node's memory, and must be staged in about half a second, or a
+//! failover would wait behind it. The link's speed is not known, so the limit follows how long staging took.
+
+use std::time::Duration;
+
+const LONGEST_EPOCH: Duration = Duration::from_secs(1);
+/// A chatty guest would otherwise spend its time being cut.
+const SHORTEST_EPOCH: Duration = Duration::from_millis(4);
+const SLOW_STAGING: Duration = Duration::from_millis(500);
+const FIRST_LIMIT_PAGES: usize = 2048;
+const LEAST_LIMIT_PAGES: usize = 128;
+
+/// The limits on one node's epochs.
+#[derive(Clone, Debug)]
+pub struct Pace {
+    room_pages: usize,
+    limit_pages: usize,
+    cut_at: Duration,
+    /// Whether the epoch that is being staged came near the limit.
+    was_large: bool,
+}
+
+impl Pace {
+    /// Limits for a node that has room for the undo of `room_pages` in each epoch.
+    pub fn new(room_pages: usize, now: Duration) -> Self {
+        Self { room_pages, limit_pages: room_pages.min(FIRST_LIMIT_PAGES), cut_at: now, was_large: false }
+    }
+
+    /// How many of its pages a home lets an epoch change. Further first writes wait for the next.
+    pub fn limit_pages(&self) -> usize {
+        self.limit_pages
+    }
+
+    /// When the running epoch should end. It ends at half of its limit, so that it can go on while the epoch
+    /// before is still being staged. It is `awaited` if output, a new view or protection waits for it.
+    pub fn cut_due_at(&self, written_pages: usize, awaited: bool) -> Duration {
+        self.cut_at
+            + match (written_pages * 2 >= self.limit_pages, awaited) {
+                (true, _) => Duration::ZERO,
+                (false, true) => SHORTEST_EPOCH,
+                (false, false) => LONGEST_EPOCH,
+            }
+    }
+
+    /// An epoch was cut.
+    pub fn handle_cut(&mut self, written_pages: usize, now: Duration) {
+        self.cut_at = now;
+        self.was_large = written_pages * 2 >= self.limit_pages;
+    }
+
+    /// That epoch has committed.
+    pub fn handle_commit(&mut self, now: Duration) {
+        let took = now.saturating_sub(self.cut_at);
+        if took > SLOW_STAGING {
+            self.limit_pages = (self.limit_pages / 2).max(LEAST_LIMIT_PAGES);
+        } else if took < SLOW_STAGING / 3 && self.was_large {
+            self.limit_pages *= 2;
+        }
+        self.limit_pages = self.limit_pages.min(self.room_pages);
+    }
+}

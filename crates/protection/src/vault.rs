@@ -1,0 +1,290 @@
+//! One shard of what a node keeps from view to view: home pages with their undo, and parity.
+//!
+//! Only a home sends deltas, and only when an epoch is staged. A new stripe is *seeded* a little in each
+//! epoch: rows before its cursor send deltas, and a row sends its whole content as the cursor passes it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use spanvm_membership::{Inheritance, Shape, View};
+use spanvm_memory::{Frame, Pool};
+use spanvm_units::{Epoch, Lane, NodeId, PageNumber, SlabId, StripeId};
+
+use crate::column::{Column, Shard};
+use crate::parity::Parities;
+use crate::rebuild::{Debt, Heritage};
+use crate::store::Store;
+use crate::{Delta, Violation};
+
+/// How many rows of discarded columns are freed in an epoch, so that a view never waits for it.
+const FREED_ROWS_PER_EPOCH: usize = 8192;
+const SEEDED: usize = usize::MAX;
+
+/// What one vault says to the same shard on another node, about a page.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Message {
+    /// The sender's page changed like this in the epoch that is being staged.
+    Change(StripeId, Delta),
+    /// The sender's page has this content, which the stripe's parity does not have yet.
+    Seed(StripeId, Delta),
+    /// The heir of a lost slab asks for the receiver's page.
+    Contribute(SlabId),
+    /// Something to XOR out of the receiver's lost page.
+    Contribution(Delta),
+    /// The heir of a lost slab needs no more from the column that the receiver's page is in.
+    Rebuilt(SlabId),
+}
+
+/// What a vault needs done.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Send a message about a page.
+    Send(NodeId, PageNumber, Message),
+    /// A lost page is back, and its requests can be served.
+    Found(PageNumber),
+}
+
+/// One shard of a node's lasting memory.
+pub struct Vault {
+    me: NodeId,
+    protect: bool,
+    pool: Arc<Pool>,
+    store: Store,
+    parities: Parities,
+    /// Where the changes of each of our slabs go.
+    sinks: BTreeMap<SlabId, Vec<Sink>>,
+    heritages: BTreeMap<SlabId, Heritage>,
+    debts: FxHashMap<SlabId, Vec<Debt>>,
+    discarded: Vec<Column>,
+}
+
+struct Sink {
+    stripe: StripeId,
+    holder: NodeId,
+    /// The first row that the parity does not cover.
+    cursor: usize,
+}
+
+impl Message {
+    /// Rebuilding has vCPUs waiting for it; parity can take its time.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Change(..) | Self::Seed(..) => Lane::Bulk,
+            Self::Contribute(_) | Self::Contribution(_) | Self::Rebuilt(_) => Lane::Pages,
+        }
+    }
+}
+
+/// A home's pages.
+impl Vault {
+    /// An empty vault, which is in no view yet.
+    pub fn new(me: NodeId, shape: Shape, shard: Shard, pool: Arc<Pool>) -> Self {
+        let (sinks, heritages, debts, discarded) = Default::default();
+        let (store, parities) = (Store::new(shape, shard, pool.clone()), Parities::new(pool.clone()));
+        Self { me, protect: shape.protect, pool, store, parities, sinks, heritages, debts, discarded }
+    }
+
+    /// A page's frame, unless it is untouched.
+    pub fn frame(&self, page: PageNumber) -> Option<Frame> {
+        self.store.frame(page)
+    }
+
+    /// A page as of the last commit, unless it was untouched.
+    pub fn committed_frame(&self, page: PageNumber) -> Option<Frame> {
+        self.store.committed_version(page)
+    }
+
+    /// A page's frame, to be read.
+    pub fn frame_to_read(&mut self, page: PageNumber) -> Frame {
+        self.store.touch(page)
+    }
+
+    /// A page's frame, to take writes that belong to an open epoch.
+    pub fn frame_to_write(&mut self, page: PageNumber, epoch: Epoch) -> Frame {
+        if self.protect {
+            self.store.keep_undo(page, epoch);
+        }
+        self.store.touch(page)
+    }
+
+    /// Whether writing a page would add to an epoch's undo.
+    pub fn needs_undo(&self, page: PageNumber, epoch: Epoch) -> bool {
+        self.protect && !self.store.has_undo(page, epoch)
+    }
+
+    /// Whether a page must be rebuilt before it is used.
+    pub fn is_lost(&self, page: PageNumber) -> bool {
+        let (slab, row) = self.store.locate(page);
+        self.heritages.get(&slab).is_some_and(|heritage| heritage.is_lost(row))
+    }
+
+    /// Rebuilds a lost page ahead of the others. [`Action::Found`] follows.
+    pub fn demand(&mut self, page: PageNumber, out: &mut Vec<Action>) {
+        let (slab, row) = self.store.locate(page);
+        self.heritages.get_mut(&slab).expect("only a lost page is demanded").demand(row);
+        self.continue_rebuild(slab, out);
+    }
+
+    /// A message from the same shard of another node.
+    pub fn handle_message(&mut self, page: PageNumber, message: Message, out: &mut Vec<Action>) -> Result<(), Violation> {
+        let (slab, row) = self.store.locate(page);
+        match message {
+            Message::Change(stripe, delta) => delta.check().and_then(|()| self.parities.stage(stripe, row, &delta))?,
+            Message::Seed(stripe, content) => content.check().and_then(|()| self.parities.seed(stripe, row, &content))?,
+            Message::Contribute(lost) => contribute(&self.store, &mut self.debts, page, Some(lost), out),
+            Message::Contribution(content) => content.check().map(|()| self.take_contribution(page, &content, out))?,
+            Message::Rebuilt(lost) => self.debts.entry(slab).or_default().retain(|debt| debt.lost != lost),
+        }
+        Ok(())
+    }
+}
+
+/// Epochs.
+impl Vault {
+    /// Sends the changes of the oldest open epoch, which every writer has returned, and up to `seeds` seeds.
+    /// Says whether this shard is *whole*: nothing is lost, and nothing is left to seed.
+    pub fn stage(&mut self, seeds: usize, out: &mut Vec<Action>) -> bool {
+        for (page, old) in self.store.changes() {
+            contribute(&self.store, &mut self.debts, page, None, out);
+            let delta = Delta::between(old, self.store.staged_version(page));
+            let (slab, row) = self.store.locate(page);
+            let sinks = self.sinks.get(&slab).filter(|_| !delta.is_empty()).into_iter().flatten();
+            for sink in sinks.filter(|sink| row < sink.cursor) {
+                out.push(Action::Send(sink.holder, page, Message::Change(sink.stripe, delta.clone())));
+            }
+        }
+        self.discarded.pop_if(|column| !column.free_some(FREED_ROWS_PER_EPOCH, &self.pool));
+        self.seed(seeds, out);
+        self.heritages.is_empty() && self.sinks.values().flatten().all(|sink| sink.cursor == SEEDED)
+    }
+
+    fn seed(&mut self, mut quota: usize, out: &mut Vec<Action>) {
+        for (&slab, sinks) in self.sinks.iter_mut().filter(|(slab, _)| !self.heritages.contains_key(slab)) {
+            for sink in sinks {
+                while let Some(row) = self.store.slabs.get(&slab).and_then(|column| column.next_from(sink.cursor)) {
+                    let Some(left) = quota.checked_sub(1) else { return };
+                    let page = self.store.page(slab, row);
+                    let content = Delta::of(self.store.staged_version(page));
+                    if !content.is_empty() {
+                        out.push(Action::Send(sink.holder, page, Message::Seed(sink.stripe, content)));
+                    }
+                    (quota, sink.cursor) = (left, row + 1);
+                }
+                sink.cursor = SEEDED;
+            }
+        }
+    }
+
+    /// The oldest open epoch has committed.
+    pub fn commit(&mut self) {
+        self.store.commit();
+        self.parities.commit();
+    }
+}
+
+/// Views, and rebuilding.
+impl Vault {
+    /// Goes back to the last commit, and takes up what a view gives to this node. No TLB may have a frame.
+    pub fn enter_view(&mut self, view: &View, out: &mut Vec<Action>) {
+        assert!(self.heritages.is_empty(), "view {} came in the midst of a rebuild", view.id);
+        self.store.roll_back(view.resume.as_ref().map_or(Epoch(0), |resume| resume.epoch));
+        self.parities.roll_back();
+        self.debts.clear();
+        view.inheritances.iter().for_each(|inheritance| self.inherit(view, inheritance));
+
+        let moved = self.store.slabs.extract_if(|slab, _| view.homes[slab.index()] != self.me);
+        self.discarded.extend(moved.map(|(_, column)| column));
+        self.enter_stripes(view);
+        self.continue_background_rebuild(out);
+    }
+
+    fn inherit(&mut self, view: &View, Inheritance { slab: lost, from }: &Inheritance) {
+        let others = from.slabs.iter().filter(|&slab| slab != lost).map(|&slab| (slab, view.homes[slab.index()]));
+        if from.holder != self.me {
+            for (slab, _) in others.filter(|&(_, home)| home == self.me) {
+                self.debts.entry(slab).or_default().push(Debt::new(*lost, from.holder));
+            }
+            return;
+        }
+        let parity = self.parities.stripes.remove(&from.id).expect("an heir holds the parity");
+        if from.slabs.len() == 1 {
+            self.store.slabs.insert(*lost, parity);
+        } else {
+            self.heritages.insert(*lost, Heritage::new(parity, others.collect()));
+        }
+    }
+
+    fn enter_stripes(&mut self, view: &View) {
+        let mut before = std::mem::take(&mut self.parities.stripes);
+        self.sinks.clear();
+        for stripe in &view.stripes {
+            if stripe.holder == self.me {
+                let kept = if stripe.seeded { before.remove(&stripe.id) } else { None };
+                assert!(kept.is_some() || !stripe.seeded || view.resume.is_none(), "stripe {} is gone", stripe.id);
+                self.parities.stripes.insert(stripe.id, kept.unwrap_or_default());
+            }
+            for &slab in stripe.slabs.iter().filter(|slab| view.homes[slab.index()] == self.me) {
+                let cursor = if stripe.seeded { SEEDED } else { 0 };
+                self.sinks.entry(slab).or_default().push(Sink { stripe: stripe.id, holder: stripe.holder, cursor });
+            }
+        }
+        self.discarded.extend(before.into_values());
+    }
+
+    fn take_contribution(&mut self, page: PageNumber, content: &Delta, out: &mut Vec<Action>) {
+        let (slab, row) = self.store.locate(page);
+        let heritage = self.heritages.get_mut(&slab);
+        if let Some(frame) = heritage.and_then(|heritage| heritage.handle_contribution(row, content)) {
+            *self.store.slot(page) = Some(frame);
+            out.push(Action::Found(page));
+            self.continue_rebuild(slab, out);
+        }
+    }
+
+    fn continue_rebuild(&mut self, slab: SlabId, out: &mut Vec<Action>) {
+        let heritage = self.heritages.get_mut(&slab).expect("the slab is being rebuilt");
+        while let Some(row) = heritage.ask_demanded() {
+            tell_contributors(&self.store, heritage, row, &Message::Contribute(slab), out);
+        }
+        self.continue_background_rebuild(out);
+    }
+
+    /// Asks for one more page, unless any is being asked for, so that it yields to pages that vCPUs need.
+    fn continue_background_rebuild(&mut self, out: &mut Vec<Action>) {
+        if self.heritages.values().any(Heritage::is_asking) {
+            return;
+        }
+        while let Some(mut first) = self.heritages.first_entry() {
+            let slab = *first.key();
+            if let Some(row) = first.get_mut().ask_next() {
+                return tell_contributors(&self.store, first.get(), row, &Message::Contribute(slab), out);
+            }
+            tell_contributors(&self.store, &first.remove(), 0, &Message::Rebuilt(slab), out);
+        }
+    }
+}
+
+fn tell_contributors(store: &Store, heritage: &Heritage, row: usize, message: &Message, out: &mut Vec<Action>) {
+    let send = |&(slab, home)| Action::Send(home, store.page(slab, row), message.clone());
+    out.extend(heritage.contributors.iter().map(send));
+}
+
+/// Sends a page to the heir of `only`, or to every heir, unless it has had it. A page that is still owed has
+/// not been staged in this view, so its committed version is the one that the view started with.
+fn contribute(
+    store: &Store,
+    debts: &mut FxHashMap<SlabId, Vec<Debt>>,
+    page: PageNumber,
+    only: Option<SlabId>,
+    out: &mut Vec<Action>,
+) {
+    let (slab, row) = store.locate(page);
+    for debt in debts.get_mut(&slab).into_iter().flatten() {
+        if only.is_none_or(|lost| lost == debt.lost) && debt.pay(row) {
+            let content = Delta::of(store.committed_version(page));
+            out.push(Action::Send(debt.heir, store.page(debt.lost, row), Message::Contribution(content)));
+        }
+    }
+}
