@@ -1,0 +1,70 @@
+//! What every part of an engine shares, in every view.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use spanvm_membership::Staged;
+use spanvm_memory::Pool;
+use spanvm_units::{Epoch, NodeId, ViewId};
+
+use crate::{Counters, Host};
+
+pub(crate) struct Context {
+    pub me: NodeId,
+    pub host: Arc<dyn Host>,
+    pub pool: Arc<Pool>,
+    pub alarm: Alarm,
+    /// Set while membership wants the guest stopped for lack of a node.
+    pub frozen: AtomicBool,
+    /// A staged epoch that membership has not heard of yet. Its lock comes before the gate, so it must wait.
+    pub report: Mutex<Option<(ViewId, Epoch, Staged)>>,
+    pub instructions: AtomicU64,
+    pub misses: AtomicU64,
+    pub epochs: AtomicU64,
+}
+
+/// The host time at which the engine next has something to do. Too early is harmless.
+#[derive(Default)]
+pub(crate) struct Alarm {
+    nanos: AtomicU64,
+}
+
+impl Context {
+    pub fn new(me: NodeId, host: Arc<dyn Host>, pool: Pool) -> Self {
+        let (alarm, frozen, report, instructions, misses, epochs) = Default::default();
+        Self { me, host, pool: Arc::new(pool), alarm, frozen, report, instructions, misses, epochs }
+    }
+
+    pub fn counters(&self) -> Counters {
+        let usage = self.pool.usage();
+        Counters {
+            instructions: self.instructions.load(Relaxed),
+            misses: self.misses.load(Relaxed),
+            epochs: self.epochs.load(Relaxed),
+            peak_ram_pages: usage.peak_ram_pages as u64,
+            peak_spilled_pages: usage.peak_spilled_pages as u64,
+        }
+    }
+}
+
+impl Alarm {
+    pub fn ring_by(&self, time: Duration) {
+        self.nanos.fetch_min(time.as_nanos().try_into().unwrap_or(u64::MAX), SeqCst);
+    }
+
+    pub fn ring_now(&self) {
+        self.nanos.store(0, SeqCst);
+    }
+
+    pub fn time(&self) -> Duration {
+        Duration::from_nanos(self.nanos.load(SeqCst))
+    }
+
+    /// Silences the alarm if it is due. The one caller that does so must set it again.
+    pub fn answer(&self, now: Duration) -> bool {
+        self.time() <= now && Duration::from_nanos(self.nanos.swap(u64::MAX, SeqCst)) < Duration::from_nanos(u64::MAX)
+    }
+}

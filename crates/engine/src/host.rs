@@ -1,0 +1,38 @@
+//! What an engine needs from the world.
+
+use std::time::Duration;
+
+use spanvm_board::DiskRequest;
+use spanvm_membership::{Member, View};
+use spanvm_units::{Lane, NodeId, ViewId};
+
+/// The clock, network and disks of a node.
+///
+/// The engine calls these while it holds locks, so they must not block, and must not call the engine.
+pub trait Host: Send + Sync {
+    /// The time since some moment. It never goes back.
+    fn now(&self) -> Duration;
+
+    /// Queues a message. A lane delivers each once, in order, for as long as both nodes live.
+    fn send(&self, to: NodeId, lane: Lane, message: &[u8]);
+    /// Whether a lane can take traffic that nothing else bounds.
+    fn has_credit(&self, to: NodeId, lane: Lane) -> bool;
+    /// Opens lanes to a node.
+    fn connect(&self, member: &Member);
+    /// Closes the lanes to a node for good.
+    fn disconnect(&self, node: NodeId);
+
+    /// [`Engine::work`](crate::Engine::work) has something new to do.
+    fn wake_worker(&self);
+    /// Something that a client may be waiting for has changed: output, room for input, the view or the state.
+    fn wake_clients(&self);
+
+    /// The disks must serve this view from now on.
+    fn enter_disk_view(&self, view: &View);
+    /// Carries out a disk request, and later calls [`Engine::handle_disk_done`](crate::Engine::handle_disk_done).
+    fn submit_to_disks(&self, view: ViewId, request: &DiskRequest);
+    /// Another node's disks sent this with [`wire::for_disks`](crate::wire::for_disks).
+    fn handle_disk_message(&self, from: NodeId, message: &[u8]);
+    /// Whether this node has done its part in filling the view's new disk replicas.
+    fn are_disks_whole(&self, view: ViewId) -> bool;
+}

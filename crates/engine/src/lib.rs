@@ -1,0 +1,23 @@
+//! One node's share of a guest: where the CPU, the board and the protocols meet.
+//!
+//! An [`Engine`] has no thread, socket, file or clock of its own. It gets those from a [`Host`], which is
+//! either a real node or the simulator, and does nothing except when it is called. Any number of threads
+//! may call it at once.
+//!
+//! Locks are taken in this order: membership, the gate, staging, the board, a shard, a seat.
+
+mod clock;
+mod context;
+mod engine;
+mod gate;
+mod host;
+mod machine;
+mod schedule;
+mod seat;
+mod status;
+pub mod wire;
+
+pub use engine::{BootSpec, Engine};
+pub use host::Host;
+pub use schedule::{Worked, Worker};
+pub use status::{Counters, Rollback, Status};

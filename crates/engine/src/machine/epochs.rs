@@ -1,0 +1,193 @@
+//! Ending an epoch on a node: the cut, the staging and the commit. [`Epochs`] gives the order.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use spanvm_board::Board;
+use spanvm_interrupts::{Letter, Part, Vcpu};
+use spanvm_membership::Staged;
+use spanvm_protection::{Checkpoints, Epochs, Pace, Step};
+use spanvm_units::{Epoch, GuestTime, Lane};
+
+use super::Machine;
+use crate::schedule::Task;
+use crate::wire::{Message, Refused};
+
+pub(super) struct Staging {
+    pub epochs: Epochs,
+    pace: Pace,
+    pub checkpoints: Checkpoints<Part>,
+    /// This node's parts as the cut found them, until the last crossing letter has come.
+    saving: BTreeMap<Part, Saved>,
+    cut_at: Duration,
+    /// When the last committed epoch was cut.
+    pub committed_at: Duration,
+    /// How many pages each shard may seed in this epoch.
+    seeds: usize,
+    /// Whether this node had nothing left to seed or rebuild when it last staged.
+    whole: bool,
+    /// Whether the guest has done nothing here since the cut.
+    pub quiesced: bool,
+}
+
+/// A part's checkpoint.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Saved {
+    pub state: SavedState,
+    /// No later than this can the part have seen the clock.
+    pub time: GuestTime,
+    /// Sent before their senders' cuts, and delivered after this one.
+    pub crossing: Vec<Letter>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum SavedState {
+    Vcpu(Box<Vcpu>),
+    Devices(Box<Board>),
+}
+
+impl Staging {
+    pub fn new(epochs: Epochs, pace: Pace, checkpoints: Checkpoints<Part>, now: Duration) -> Self {
+        let (saving, seeds, whole, quiesced) = Default::default();
+        Self { epochs, pace, checkpoints, saving, cut_at: now, committed_at: now, seeds, whole, quiesced }
+    }
+}
+
+impl Machine {
+    /// When this node should end the epoch, if it can.
+    pub(super) fn cut_due_at(&self) -> Option<Duration> {
+        let staging = self.staging.lock();
+        let output_waits = self.devices.as_ref().is_some_and(|devices| devices.output_waits());
+        let awaited = output_waits || self.quiescing || !staging.whole;
+        let can_cut = self.view.shape.protect && staging.epochs.staging().is_none() && !self.is_restoring();
+        can_cut.then(|| staging.pace.cut_due_at(self.written_pages.load(Relaxed), awaited))
+    }
+
+    /// Takes room for one page's undo, if the epoch has any.
+    pub(super) fn reserve_undo(&self) -> bool {
+        let take = |written| (written < self.write_limit_pages).then_some(written + 1);
+        let written = self.written_pages.fetch_update(Relaxed, Relaxed, take);
+        if written.is_err() || written == Ok(self.write_limit_pages / 2) {
+            self.cx.alarm.ring_now();
+        }
+        written.is_ok()
+    }
+
+    /// Follows a peer that is running in the next epoch.
+    pub fn catch_up(&mut self, epoch: Epoch) -> Result<(), Refused> {
+        let epochs = &self.staging.get_mut().epochs;
+        epochs.check_later(epoch)?;
+        if let Some(staged) = epochs.staging() {
+            self.commit(staged);
+        }
+        self.cut();
+        Ok(())
+    }
+
+    pub(super) fn cut(&mut self) {
+        self.shards.iter().for_each(|shard| self.stop_writing(&mut shard.lock()));
+        let (now, saving) = (self.cx.host.now(), self.save_parts());
+        let staging = self.staging.get_mut();
+        // The first commit of a view ends a failover's pause, so seeding does not hold it up.
+        let is_first = self.view.resume.as_ref().is_some_and(|resume| resume.epoch == staging.epochs.committed());
+        staging.seeds = if is_first { 0 } else { staging.pace.limit_pages().div_ceil(self.shards.len()) };
+        (staging.saving, staging.cut_at, staging.quiesced) = (saving, now, self.quiescing);
+        staging.pace.handle_cut(std::mem::take(self.written_pages.get_mut()), now);
+        staging.epochs.cut();
+        self.epoch = staging.epochs.running();
+        self.write_limit_pages = staging.pace.limit_pages();
+        self.cx.epochs.fetch_add(1, Relaxed);
+
+        self.send_markers(Lane::Urgent);
+        self.send_markers(Lane::Pages);
+        self.shards.iter().for_each(|shard| self.resume_writing(&mut shard.lock()));
+        self.take_steps(&mut self.staging.lock());
+    }
+
+    fn save_parts(&mut self) -> BTreeMap<Part, Saved> {
+        let time = self.now();
+        let vcpus = self.seats.iter_mut().map(|seat| (Part::Vcpu(seat.id), SavedState::Vcpu(Box::new(seat.vcpu_mut().clone()))));
+        let devices = self.devices.as_mut().map(|devices| (Part::Devices, SavedState::Devices(Box::new(devices.cut()))));
+        vcpus.chain(devices).map(|(part, state)| (part, Saved { state, time, crossing: Vec::new() })).collect()
+    }
+
+    pub(super) fn save_crossing_letter(&self, letter: Letter) -> Result<(), Refused> {
+        let mut staging = self.staging.lock();
+        let saved = staging.saving.get_mut(&letter.recipient()).ok_or(Refused::Misplaced("a letter after its marker"))?;
+        saved.crossing.push(letter);
+        Ok(())
+    }
+
+    pub(super) fn handle_marker(&self, lane: Lane) -> Result<(), Refused> {
+        let staging = &mut *self.staging.lock();
+        staging.epochs.handle_marker(lane)?;
+        self.take_steps(staging);
+        Ok(())
+    }
+
+    pub(super) fn handle_checkpoint(&self, part: Part, saved: &[u8]) -> Result<(), Refused> {
+        let mut staging = self.staging.lock();
+        staging.epochs.staging().ok_or(Refused::Misplaced("a checkpoint before its cut"))?;
+        staging.checkpoints.stage(part, saved.to_vec());
+        Ok(())
+    }
+
+    pub(super) fn stage_shard(&self, number: usize) {
+        let seeds = self.staging.lock().seeds;
+        let whole = {
+            let shard = &mut *self.shards[number].lock();
+            let whole = shard.vault.stage(seeds, &mut shard.vault_actions);
+            self.settle(shard);
+            whole
+        };
+        let staging = &mut *self.staging.lock();
+        staging.epochs.handle_shard_staged(whole);
+        self.take_steps(staging);
+    }
+
+    fn take_steps(&self, staging: &mut Staging) {
+        while let Some(step) = staging.epochs.poll_step() {
+            match step {
+                Step::StagePages => (0..self.shards.len()).for_each(|shard| self.enqueue(Task::Stage(shard), true)),
+                Step::SendCheckpoint => self.send_checkpoint(staging),
+                Step::SendBulkMarkers => self.send_markers(Lane::Bulk),
+                Step::Report { epoch, whole } => {
+                    staging.whole = whole && self.cx.host.are_disks_whole(self.view.id);
+                    let staged = Staged { whole: staging.whole, quiesced: staging.quiesced };
+                    *self.cx.report.lock() = Some((self.view.id, epoch, staged));
+                    self.cx.alarm.ring_now();
+                }
+            }
+        }
+    }
+
+    fn send_checkpoint(&self, staging: &mut Staging) {
+        for (part, saved) in std::mem::take(&mut staging.saving) {
+            let bytes = postcard::to_stdvec(&saved).expect("a checkpoint can be encoded");
+            self.send(self.view.seconds[&self.cx.me], Message::Checkpoint(part, &bytes));
+            staging.checkpoints.stage(part, bytes);
+        }
+    }
+
+    fn send_markers(&self, lane: Lane) {
+        self.view.peers_of(self.cx.me).for_each(|peer| self.send(peer, Message::Marker(lane)));
+    }
+
+    /// An epoch has committed. A peer's message may have said so already.
+    pub fn commit(&self, epoch: Epoch) {
+        let staging = &mut *self.staging.lock();
+        if epoch <= staging.epochs.committed() {
+            return;
+        }
+        staging.epochs.commit();
+        assert_eq!(staging.epochs.committed(), epoch, "epochs commit in order");
+        self.release_output();
+        self.shards.iter().for_each(|shard| shard.lock().vault.commit());
+        staging.checkpoints.commit();
+        staging.pace.handle_commit(self.cx.host.now());
+        staging.committed_at = staging.cut_at;
+        self.cx.alarm.ring_now();
+    }
+}

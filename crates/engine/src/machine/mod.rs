@@ -1,0 +1,156 @@
+//! A node's part of the guest, in one view.
+//!
+//! Methods that take `&self` run on many threads at once. Those that take `&mut self` run with the gate
+//! shut: no vCPU is out of its seat, and no message is half handled.
+
+mod devices;
+mod epochs;
+mod letters;
+mod pages;
+mod running;
+mod views;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use spanvm_interrupts::{Fences, Letter, Part};
+use spanvm_membership::View;
+use spanvm_units::{Epoch, GuestTime, NodeId};
+
+use self::devices::Devices;
+use self::epochs::Staging;
+use self::pages::Shard;
+pub(crate) use self::views::Legacy;
+use crate::clock::Clock;
+use crate::context::Context;
+use crate::schedule::{Schedule, Task};
+use crate::seat::{Note, Seat};
+use crate::wire::{Envelope, Message, Refused, Stamp};
+use crate::{Worked, Worker};
+
+pub(crate) struct Machine {
+    cx: Arc<Context>,
+    pub view: Arc<View>,
+    /// The epoch that the guest runs in.
+    pub epoch: Epoch,
+    clock: Clock,
+    schedule: Schedule,
+    shards: Box<[Mutex<Shard>]>,
+    /// In the order of their ids.
+    seats: Box<[Seat]>,
+    devices: Option<Devices>,
+    fences: Mutex<Fences>,
+    staging: Mutex<Staging>,
+    /// How many of this home's pages the epoch has been allowed to change, and the most that it may.
+    written_pages: AtomicUsize,
+    write_limit_pages: usize,
+    /// A planned view is coming, so the guest must not run.
+    quiescing: bool,
+    /// The parts that have yet to be restored in this view, and the letters saved with those that have.
+    missing: BTreeSet<Part>,
+    undelivered: Vec<Letter>,
+}
+
+impl Machine {
+    /// Does one task.
+    pub fn work(&self, worker: &mut Worker) -> Worked {
+        match self.schedule.pop(worker, self.guest_may_run()) {
+            None => return Worked::No,
+            Some(Task::Seat(seat)) => return self.run_vcpu(seat, worker),
+            Some(Task::Devices) => self.run_devices(),
+            Some(Task::Stage(shard)) => self.stage_shard(shard),
+        }
+        Worked::Yes
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.schedule.has_work(self.guest_may_run())
+    }
+
+    /// Takes a message of this view, from this epoch or the one before.
+    pub fn handle_message(&self, from: NodeId, stamp: Stamp, message: Message) -> Result<(), Refused> {
+        self.clock.observe(stamp.time, self.cx.host.now());
+        match message {
+            Message::Coherence(page, message) => self.handle_coherence(from, stamp.epoch, page, message),
+            Message::Vault(page, message) => self.handle_vault_message(page, message),
+            Message::Letter(letter) => self.handle_letter(stamp.epoch, letter),
+            Message::Fence(sender, harts, fence) => self.handle_fence(sender, harts, &fence),
+            Message::Fenced(sender) => self.acknowledge_fence(sender),
+            Message::Marker(lane) => self.handle_marker(lane),
+            Message::Checkpoint(part, saved) => self.handle_checkpoint(part, saved),
+            Message::Restore(..) => Err(Refused::Misplaced("a part that is running already")),
+        }
+    }
+
+    /// Wakes what sleeps until now, and sets the engine's alarm for the rest. Says whether the gate must be
+    /// shut for [`Machine::handle_time_exclusively`].
+    pub fn handle_time(&self, now: Duration) -> bool {
+        if self.cx.frozen.load(Relaxed) || self.is_restoring() {
+            return false;
+        }
+        if !self.clock.renew(now) {
+            return true;
+        }
+        let next = loop {
+            match self.schedule.pop_alarm(self.clock.now(now)) {
+                Ok(Task::Seat(seat)) => self.notify(seat, Note::Alarm),
+                Ok(_) => self.schedule_devices(),
+                Err(next) => break next,
+            }
+        };
+        let cut_due_at = self.cut_due_at();
+        next.map(|time| self.clock.host_time_of(time)).into_iter().chain(cut_due_at).for_each(|time| self.cx.alarm.ring_by(time));
+        cut_due_at.is_some_and(|due| due <= now)
+    }
+
+    pub fn handle_time_exclusively(&mut self) {
+        let now = self.cx.host.now();
+        if !self.clock.renew(now) {
+            self.clock = Clock::starting_at(self.clock.now(now), now);
+        }
+        if self.cut_due_at().is_some_and(|due| due <= now) {
+            self.cut();
+        }
+        self.cx.alarm.ring_now();
+    }
+
+    pub fn is_restoring(&self) -> bool {
+        !self.missing.is_empty()
+    }
+
+    fn guest_may_run(&self) -> bool {
+        !(self.cx.frozen.load(Relaxed) || self.quiescing || self.is_restoring())
+    }
+
+    fn now(&self) -> GuestTime {
+        self.clock.now(self.cx.host.now())
+    }
+
+    fn node_of(&self, part: Part) -> NodeId {
+        match part {
+            Part::Vcpu(vcpu) => self.view.host_of(vcpu),
+            Part::Devices => self.view.devices,
+        }
+    }
+
+    fn send(&self, to: NodeId, message: Message) {
+        let lane = message.lane();
+        let stamp = Stamp { view: self.view.id, epoch: self.epoch, time: self.now() };
+        Envelope::Guest(stamp, message).encode(|bytes| self.cx.host.send(to, lane, bytes));
+    }
+
+    fn enqueue(&self, task: Task, urgent: bool) {
+        self.schedule.push(task, urgent);
+        self.cx.host.wake_worker();
+    }
+
+    fn set_alarm(&self, task: Task, current: &mut Option<GuestTime>, new: Option<GuestTime>) {
+        if let (true, Some(time)) = (self.schedule.set_alarm(task, current, new), new) {
+            self.cx.alarm.ring_by(self.clock.host_time_of(time));
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! Guest memory on a node: coherence, joined to frames, TLBs and the vault.
+//!
+//! Pages are spread over shards, each with its own lock, so no lock is common to all faults. Everything about
+//! a page happens under its shard's lock, sending included, which keeps its messages in order.
+//!
+//! A node may write only in the epoch in which it got the right to. So a home keeps undo when it grants
+//! itself a write, and when another node returns a page; that message's epoch is the epoch of the writes.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::MutexGuard;
+use rustc_hash::FxHashMap;
+use spanvm_coherence::{Directory, HolderAction, Holdings, HomeAction, Place, Users, Waiter};
+use spanvm_memory::Frame;
+use spanvm_protection::{self as protection, Vault};
+use spanvm_units::{Access, Epoch, NodeId, PageNumber};
+
+use super::Machine;
+use crate::seat::Note;
+use crate::wire::{Coherence, Content, Message, Refused};
+
+const OWN_MESSAGE: &str = "a node keeps the rules when it talks to itself";
+
+pub(super) struct Shard {
+    pub vault: Vault,
+    pub holdings: Holdings<Frame>,
+    directory: Directory,
+    /// How many running vCPUs still have a page in their TLBs.
+    unmapping: FxHashMap<PageNumber, usize>,
+    /// Requests for pages that are being rebuilt.
+    awaiting_rebuild: FxHashMap<PageNumber, Vec<(NodeId, Access)>>,
+    /// Requests to write for which this epoch has no room.
+    awaiting_cut: Vec<(PageNumber, NodeId)>,
+    /// What the state machines have asked for. Empty whenever the lock is free.
+    holder_actions: Vec<HolderAction<Frame>>,
+    home_actions: Vec<HomeAction>,
+    pub vault_actions: Vec<protection::Action>,
+}
+
+impl Shard {
+    pub fn new(vault: Vault, copies: usize) -> Self {
+        let (directory, unmapping, awaiting_rebuild, awaiting_cut) = Default::default();
+        let (holder_actions, home_actions, vault_actions) = Default::default();
+        let holdings = Holdings::new(copies);
+        Self { vault, holdings, directory, unmapping, awaiting_rebuild, awaiting_cut, holder_actions, home_actions, vault_actions }
+    }
+}
+
+/// For this node's vCPUs and devices.
+impl Machine {
+    pub(super) fn shard(&self, page: PageNumber) -> MutexGuard<'_, Shard> {
+        self.shards[protection::Shard::number_of(page, self.shards.len() as u32)].lock()
+    }
+
+    pub(super) fn map(&self, page: PageNumber, access: Access, user: Waiter) -> Option<Frame> {
+        self.shard(page).holdings.map(page, access, user)
+    }
+
+    pub(super) fn handle_miss(&self, page: PageNumber, access: Access, waiter: Waiter) {
+        let shard = &mut *self.shard(page);
+        shard.holdings.handle_miss(page, access, waiter, &mut shard.holder_actions);
+        self.settle(shard);
+        if shard.holdings.lookup(page, access).is_none() {
+            self.cx.misses.fetch_add(1, Relaxed);
+        }
+    }
+
+    pub(super) fn unpin(&self, page: PageNumber) {
+        let shard = &mut *self.shard(page);
+        shard.holdings.unpin(page, &mut shard.holder_actions);
+        self.settle(shard);
+    }
+
+    /// A vCPU that was running has taken a page out of its TLB.
+    pub(super) fn handle_unmapped(&self, page: PageNumber) {
+        let shard = &mut *self.shard(page);
+        let remaining = shard.unmapping.get_mut(&page).expect("the page is being unmapped");
+        *remaining -= 1;
+        if *remaining == 0 {
+            shard.unmapping.remove(&page);
+            shard.holdings.handle_unmapped(page, &mut shard.holder_actions);
+            self.settle(shard);
+        }
+    }
+
+    /// Returns every page that this epoch may have written. What that sets free is for the next epoch, and
+    /// waits for [`Machine::resume_writing`].
+    pub(super) fn stop_writing(&self, shard: &mut Shard) {
+        shard.holdings.give_up_writing(&mut shard.holder_actions);
+        while !shard.holder_actions.is_empty() {
+            self.act_as_holder(shard);
+        }
+    }
+
+    pub(super) fn resume_writing(&self, shard: &mut Shard) {
+        self.written_pages.fetch_add(shard.awaiting_cut.len(), Relaxed);
+        for (page, from) in shard.awaiting_cut.drain(..) {
+            shard.directory.handle_request(page, from, Access::Write, &mut shard.home_actions);
+        }
+        self.settle(shard);
+    }
+}
+
+/// For other nodes.
+impl Machine {
+    pub(super) fn handle_coherence(&self, from: NodeId, sent_in: Epoch, page: PageNumber, message: Coherence) -> Result<(), Refused> {
+        let home = match message {
+            Coherence::Request(_) | Coherence::Release(..) => self.cx.me,
+            Coherence::Grant(..) | Coherence::Recall(_) => from,
+        };
+        if page.0 >= self.view.shape.ram_pages || self.view.home_of(page) != home {
+            return Err(Refused::Misplaced("a page with another home"));
+        }
+        let shard = &mut *self.shard(page);
+        match message {
+            Coherence::Request(access) => self.admit(shard, page, from, access),
+            Coherence::Recall(keep) => shard.holdings.handle_recall(page, keep, &mut shard.holder_actions),
+            Coherence::Release(keep, content) => {
+                shard.directory.handle_release(page, from, keep, &mut shard.home_actions)?;
+                content.store(|| shard.vault.frame_to_write(page, sent_in));
+            }
+            Coherence::Grant(access, content) => {
+                let place = content.store(|| self.cx.pool.allocate()).map_or(Place::Unchanged, Place::Copy);
+                shard.holdings.handle_grant(page, access, place, &mut shard.holder_actions)?;
+            }
+        }
+        self.settle(shard);
+        Ok(())
+    }
+
+    pub(super) fn handle_vault_message(&self, page: PageNumber, message: protection::Message) -> Result<(), Refused> {
+        let shard = &mut *self.shard(page);
+        shard.vault.handle_message(page, message, &mut shard.vault_actions)?;
+        self.settle(shard);
+        Ok(())
+    }
+
+    /// Passes a request to the directory, once the page exists and the epoch has room for its undo.
+    fn admit(&self, shard: &mut Shard, page: PageNumber, from: NodeId, access: Access) {
+        if shard.vault.is_lost(page) {
+            shard.awaiting_rebuild.entry(page).or_default().push((from, access));
+            shard.vault.demand(page, &mut shard.vault_actions);
+        } else if access == Access::Write && shard.vault.needs_undo(page, self.epoch) && !self.reserve_undo() {
+            shard.awaiting_cut.push((page, from));
+        } else {
+            shard.directory.handle_request(page, from, access, &mut shard.home_actions);
+        }
+    }
+}
+
+/// Doing what the state machines ask.
+impl Machine {
+    pub(super) fn settle(&self, shard: &mut Shard) {
+        while !(shard.holder_actions.is_empty() && shard.home_actions.is_empty() && shard.vault_actions.is_empty()) {
+            self.act_as_holder(shard);
+            drain(shard, |shard| &mut shard.home_actions, |shard, action| self.act_as_home(shard, action));
+            drain(shard, |shard| &mut shard.vault_actions, |shard, action| self.act_for_vault(shard, action));
+        }
+    }
+
+    fn act_as_holder(&self, shard: &mut Shard) {
+        drain(shard, |shard| &mut shard.holder_actions, |shard, action| match action {
+            HolderAction::Request { page, access } => match self.view.home_of(page) {
+                home if home == self.cx.me => self.admit(shard, page, home, access),
+                home => self.send(home, Message::Coherence(page, Coherence::Request(access))),
+            },
+            HolderAction::Unmap { page, keep, users } => self.unmap(shard, page, keep, users),
+            HolderAction::Release { page, had, keep, frame } => self.release(shard, page, had, keep, frame),
+            HolderAction::Wake { page, waiter } if waiter == self.devices_waiter() => self.wake_devices(page),
+            HolderAction::Wake { page, waiter } => self.notify(waiter.0.into(), Note::Granted(page)),
+        });
+    }
+
+    fn unmap(&self, shard: &mut Shard, page: PageNumber, keep: Option<Access>, users: Users) {
+        let is_running = |user: &Waiter| !self.seats[usize::from(user.0)].unmap(page, keep);
+        match users.below(self.seats.len()).filter(is_running).count() {
+            0 => shard.holdings.handle_unmapped(page, &mut shard.holder_actions),
+            running => drop(shard.unmapping.insert(page, running)),
+        }
+    }
+
+    fn release(&self, shard: &mut Shard, page: PageNumber, had: Access, keep: Option<Access>, frame: Frame) {
+        let home = self.view.home_of(page);
+        if home == self.cx.me {
+            return shard.directory.handle_release(page, home, keep, &mut shard.home_actions).expect(OWN_MESSAGE);
+        }
+        let written = (had == Access::Write).then(|| frame.to_bytes());
+        let content = written.as_ref().map_or(Content::Unchanged, Content::of);
+        self.send(home, Message::Coherence(page, Coherence::Release(keep, content)));
+        if keep.is_none() {
+            self.cx.pool.free(frame);
+        }
+    }
+
+    fn act_as_home(&self, shard: &mut Shard, action: HomeAction) {
+        match action {
+            HomeAction::Recall { page, from, keep } if from == self.cx.me => {
+                shard.holdings.handle_recall(page, keep, &mut shard.holder_actions);
+            }
+            HomeAction::Recall { page, from, keep } => self.send(from, Message::Coherence(page, Coherence::Recall(keep))),
+            HomeAction::Grant { page, to, access, upgrade } if to == self.cx.me => {
+                let frame = match access {
+                    Access::Read => shard.vault.frame_to_read(page),
+                    Access::Write => shard.vault.frame_to_write(page, self.epoch),
+                };
+                let place = if upgrade { Place::Unchanged } else { Place::Home(frame) };
+                shard.holdings.handle_grant(page, access, place, &mut shard.holder_actions).expect(OWN_MESSAGE);
+            }
+            HomeAction::Grant { page, to, access, upgrade } => {
+                let bytes = shard.vault.frame(page).filter(|_| !upgrade).map(Frame::to_bytes);
+                let content = if upgrade { Content::Unchanged } else { bytes.as_ref().map_or(Content::Zero, Content::of) };
+                self.send(to, Message::Coherence(page, Coherence::Grant(access, content)));
+            }
+        }
+    }
+
+    fn act_for_vault(&self, shard: &mut Shard, action: protection::Action) {
+        match action {
+            protection::Action::Send(to, page, message) => self.send(to, Message::Vault(page, message)),
+            protection::Action::Found(page) => {
+                for (from, access) in shard.awaiting_rebuild.remove(&page).unwrap_or_default() {
+                    self.admit(shard, page, from, access);
+                }
+            }
+        }
+    }
+}
+
+/// Acts on what is in one of a shard's lists now, in order. Acting may add to the list.
+fn drain<A>(shard: &mut Shard, list: impl Fn(&mut Shard) -> &mut Vec<A>, mut act: impl FnMut(&mut Shard, A)) {
+    let mut batch = std::mem::take(list(shard));
+    batch.drain(..).for_each(|action| act(shard, action));
+    if list(shard).is_empty() {
+        *list(shard) = batch;
+    }
+}

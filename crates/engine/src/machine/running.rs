@@ -1,0 +1,151 @@
+//! Running a vCPU for one slice.
+//!
+//! An access that needs a missing page parks the vCPU, with the instruction not begun. The page comes
+//! pinned, and stays so for a short hold. An instruction can need several pages, so a vCPU that misses again
+//! without having made progress keeps the pins below the page that it now waits for. Pinning in rising order
+//! cannot deadlock, and the instruction gets all of its pages in the end.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use spanvm_coherence::Waiter;
+use spanvm_cpu::{Bus, Exit, Lookup};
+use spanvm_interrupts::Action;
+use spanvm_units::{Access, GuestTime, Lane, PageNumber};
+
+use super::Machine;
+use crate::schedule::Task;
+use crate::seat::{Note, Occupant, SeatState, Sequel};
+use crate::{Worked, Worker};
+
+/// The longest that a worker stays away from the network and the other vCPUs.
+const SLICE_INSTRUCTIONS: u64 = 20_000;
+/// How long a vCPU keeps a page that it has waited for, unless it waits again sooner.
+const HOLD_INSTRUCTIONS: u64 = 1_000;
+
+/// Guest memory, as the vCPU in one seat sees it.
+struct SeatBus<'a> {
+    machine: &'a Machine,
+    user: Waiter,
+}
+
+impl Bus for SeatBus<'_> {
+    fn frame(&mut self, page: PageNumber, access: Access) -> Lookup {
+        if page.0 >= self.machine.view.shape.ram_pages {
+            return Lookup::NotRam;
+        }
+        self.machine.map(page, access, self.user).map_or(Lookup::Missing, Lookup::Present)
+    }
+
+    fn now(&self) -> GuestTime {
+        self.machine.now()
+    }
+}
+
+impl Machine {
+    pub(super) fn run_vcpu(&self, seat: usize, worker: &mut Worker) -> Worked {
+        let mut occupant = self.seats[seat].lock().occupant.take().expect("a seat is scheduled once at a time");
+        let Occupant { vcpu, tlb, pins, .. } = &mut *occupant;
+        let limit = if pins.is_empty() { SLICE_INSTRUCTIONS } else { HOLD_INSTRUCTIONS };
+        let mut bus = SeatBus { machine: self, user: Waiter(seat as u16) };
+        let before = vcpu.hart.retired();
+        let exit = spanvm_cpu::run(&mut vcpu.hart, tlb, &mut bus, limit, &self.seats[seat].attention);
+        self.cx.instructions.fetch_add(vcpu.hart.retired().wrapping_sub(before), Relaxed);
+
+        self.drop_pins(&mut occupant, &exit, self.seats[seat].attention.load(Relaxed));
+        let worked = if matches!(exit, Exit::Spin) { Worked::Spun } else { Worked::Yes };
+        self.handle_exit(seat, &mut occupant, exit);
+        self.put_down(seat, occupant, worker);
+        worked
+    }
+
+    fn drop_pins(&self, occupant: &mut Occupant, exit: &Exit, called_back: bool) {
+        let used_for = occupant.vcpu.hart.retired().wrapping_sub(occupant.pinned_at);
+        let keep_below = match *exit {
+            Exit::Miss { page, .. } if used_for == 0 => page,
+            Exit::Limit if used_for == 0 && called_back => PageNumber(u32::MAX),
+            _ => PageNumber(0),
+        };
+        occupant.pins.extract_if(.., |page| *page >= keep_below).for_each(|page| self.unpin(page));
+    }
+
+    fn handle_exit(&self, seat: usize, occupant: &mut Occupant, exit: Exit) {
+        let vcpus = self.view.hosts.len();
+        let has_credit = |target| {
+            let node = self.view.host_of(target);
+            node == self.cx.me || self.cx.host.has_credit(node, Lane::Urgent)
+        };
+        let mut actions = Vec::new();
+        match exit {
+            Exit::Limit | Exit::Spin => {}
+            Exit::Idle => occupant.vcpu.handle_idle(),
+            Exit::Device(access) => occupant.vcpu.handle_device_access(access, vcpus, has_credit, &mut actions),
+            Exit::Sbi => occupant.vcpu.handle_sbi_call(vcpus, has_credit, &mut actions),
+            Exit::Miss { page, access } => {
+                occupant.parked = true;
+                self.handle_miss(page, access, Waiter(seat as u16));
+            }
+        }
+        occupant.vcpu.handle_progress(&mut actions);
+        occupant.parked |= actions.iter().any(|action| matches!(action, Action::Fence(..)));
+        // Before the vCPU can run again, so that what it sends stays in order.
+        self.carry_out(seat, Sequel { actions, ..Sequel::default() });
+    }
+
+    /// Returns a vCPU to its seat, with every note applied.
+    fn put_down(&self, seat: usize, mut occupant: Box<Occupant>, worker: &mut Worker) {
+        let mut sequel = Sequel::default();
+        let mut state = self.seats[seat].lock();
+        state.notes.drain(..).for_each(|note| occupant.apply(note, &mut sequel));
+        self.seats[seat].attention.store(false, Relaxed);
+        state.scheduled = self.poll_runnable(seat, &mut occupant);
+        if state.scheduled {
+            self.schedule.keep(worker, Task::Seat(seat), !occupant.pins.is_empty());
+        }
+        state.occupant = Some(occupant);
+        drop(state);
+        self.carry_out(seat, sequel);
+    }
+
+    /// Gives a note to the vCPU in a seat.
+    pub(super) fn notify(&self, seat: usize, note: Note) {
+        let mut sequel = Sequel::default();
+        let mut state = self.seats[seat].lock();
+        match &mut state.occupant {
+            Some(occupant) => occupant.apply(note, &mut sequel),
+            None => return self.seats[seat].leave(&mut state, note),
+        }
+        self.schedule_if_runnable(seat, &mut state);
+        drop(state);
+        self.carry_out(seat, sequel);
+    }
+
+    pub(super) fn schedule_if_runnable(&self, seat: usize, state: &mut SeatState) {
+        let Some(occupant) = state.occupant.as_mut().filter(|_| !state.scheduled) else { return };
+        if self.poll_runnable(seat, occupant) {
+            state.scheduled = true;
+            self.enqueue(Task::Seat(seat), !occupant.pins.is_empty());
+        }
+    }
+
+    /// Whether a vCPU can run. If it is idle, its timer will wake it.
+    fn poll_runnable(&self, seat: usize, occupant: &mut Occupant) -> bool {
+        let runnable = !occupant.parked && occupant.vcpu.poll_runnable(|| self.now());
+        if let Some(alarm) = occupant.vcpu.alarm() {
+            self.set_alarm(Task::Seat(seat), &mut occupant.alarm, Some(alarm));
+        }
+        runnable
+    }
+
+    fn carry_out(&self, seat: usize, Sequel { actions, unmapped, fenced }: Sequel) {
+        unmapped.into_iter().for_each(|page| self.handle_unmapped(page));
+        for sender in fenced {
+            self.acknowledge_fence(sender).expect("a fence is counted before its targets hear of it");
+        }
+        for action in actions {
+            match action {
+                Action::Send(letter) => self.post(letter),
+                Action::Fence(harts, fence) => self.start_fence(self.seats[seat].id, harts, &fence),
+            }
+        }
+    }
+}

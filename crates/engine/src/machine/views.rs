@@ -1,0 +1,198 @@
+//! Starting a view: from power-on, or from the last commit.
+//!
+//! A new view keeps the vaults, the committed checkpoints and the clock, and nothing else. Every part is
+//! restored from its checkpoint, even one that stays where it was, so a failover, a join and a drain all
+//! take the same path. Nothing here takes time in proportion to the guest's memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use spanvm_board::Board;
+use spanvm_board::boot::Segment;
+use spanvm_interrupts::Part;
+use spanvm_membership::{Shape, View};
+use spanvm_protection::{self as protection, Checkpoints, Epochs, Pace, Vault};
+use spanvm_units::{Epoch, GuestTime, NodeId, PAGE_BYTES, PageNumber, VcpuId};
+
+use super::Machine;
+use super::devices::Devices;
+use super::epochs::{Saved, SavedState, Staging};
+use super::pages::Shard;
+use crate::BootSpec;
+use crate::clock::Clock;
+use crate::context::Context;
+use crate::schedule::Schedule;
+use crate::seat::Seat;
+use crate::wire::{Message, Refused};
+
+const MOST_SHARDS: u32 = 64;
+
+/// What outlives a view.
+pub(crate) struct Legacy {
+    vaults: Vec<Vault>,
+    checkpoints: Checkpoints<Part>,
+    clock: Clock,
+}
+
+/// How a node shares out the memory that its homes and parity leave.
+struct Shares {
+    copies_pages: usize,
+    /// Three times this is needed: for the undo of two epochs, and for the deltas of one.
+    undo_pages: usize,
+}
+
+impl Shares {
+    fn of(view: &View, me: NodeId) -> Self {
+        let mut spare = view.spare_pages(me) as usize;
+        if view.resume.is_some() {
+            // After a loss there may be none, and it is better to spill than to crawl.
+            spare = spare.max(view.member(me).expect("a node enters only its own views").budget_pages as usize / 8);
+        }
+        let eighths = if view.shape.protect { 4 } else { 7 };
+        Self { copies_pages: spare * eighths / 8, undo_pages: (spare / 8).max(2) }
+    }
+}
+
+impl Legacy {
+    /// That of a node that has been in no view.
+    pub fn empty(cx: &Context, shape: Shape) -> Self {
+        let count = MOST_SHARDS.min(shape.slab_pages);
+        let vault = |number| Vault::new(cx.me, shape, protection::Shard { number, count }, cx.pool.clone());
+        let clock = Clock::starting_at(GuestTime(0), cx.host.now());
+        Self { vaults: (0..count).map(vault).collect(), checkpoints: Checkpoints::default(), clock }
+    }
+}
+
+impl Machine {
+    /// Switches the guest on, with the pages of the boot image that this node is the home of.
+    pub fn power_on(cx: Arc<Context>, spec: &BootSpec, segments: &[Segment]) -> Self {
+        let legacy = Legacy::empty(&cx, spec.view.shape);
+        let mut machine = Self::new(cx, spec.view.clone(), legacy);
+        segments.iter().for_each(|segment| machine.load(segment));
+        if let Ok(seat) = machine.seat_of(VcpuId(0)) {
+            machine.seats[seat].vcpu_mut().start(spec.entry, spec.device_tree);
+        }
+        if machine.view.devices == machine.cx.me {
+            machine.devices = Some(Devices::new(Board::new(&spec.board)));
+        }
+        machine.start();
+        machine
+    }
+
+    fn load(&self, segment: &Segment) {
+        let (mut address, mut rest) = (segment.address, &segment.bytes[..]);
+        while !rest.is_empty() {
+            let offset = address as usize % PAGE_BYTES;
+            let (bytes, later) = rest.split_at(rest.len().min(PAGE_BYTES - offset));
+            let in_ram = PageNumber::containing(address).filter(|page| page.0 < self.view.shape.ram_pages);
+            if let Some(page) = in_ram.filter(|&page| self.view.home_of(page) == self.cx.me) {
+                self.shard(page).vault.frame_to_write(page, self.epoch).write(offset, bytes);
+            }
+            (address, rest) = (address + bytes.len() as u64, later);
+        }
+    }
+
+    /// Enters a view that starts from a commit, and sends out the checkpoints that others need.
+    pub fn resume(cx: Arc<Context>, view: Arc<View>, legacy: Legacy) -> Self {
+        let mut machine = Self::new(cx, view.clone(), legacy);
+        let resume = view.resume.as_ref().expect("every view but the first starts from a commit");
+        let vcpus = (0..).map(|vcpu| Part::Vcpu(VcpuId(vcpu))).zip(resume.vcpu_sources.iter().copied());
+        let parts: Vec<(Part, NodeId)> = vcpus.chain([(Part::Devices, resume.devices_source)]).collect();
+        let me = machine.cx.me;
+        machine.missing = parts.iter().map(|&(part, _)| part).filter(|&part| machine.node_of(part) == me).collect();
+        for (part, _) in parts.into_iter().filter(|&(_, source)| source == me) {
+            let saved = machine.staging.get_mut().checkpoints.committed(&part).expect("a source has the part").to_vec();
+            match machine.node_of(part) {
+                node if node == me => machine.restore(part, &saved).expect("our own checkpoint is sound"),
+                node => machine.send(node, Message::Restore(part, &saved)),
+            }
+        }
+        machine
+    }
+
+    fn new(cx: Arc<Context>, view: Arc<View>, Legacy { vaults, checkpoints, clock }: Legacy) -> Self {
+        let (now, shares, shards) = (cx.host.now(), Shares::of(&view, cx.me), vaults.len());
+        let committed = view.resume.as_ref().map_or(Epoch(0), |resume| resume.epoch);
+        let epochs = Epochs::new(committed, view.members.len() - 1, shards);
+        let pace = Pace::new(shares.undo_pages, now);
+        let shard = |vault| Mutex::new(Shard::new(vault, (shares.copies_pages / shards).max(1)));
+        cx.host.enter_disk_view(&view);
+        let machine = Self {
+            epoch: epochs.running(),
+            clock,
+            schedule: Schedule::new(view.id),
+            shards: vaults.into_iter().map(shard).collect(),
+            seats: view.vcpus_on(cx.me).map(Seat::new).collect(),
+            devices: None,
+            fences: Mutex::default(),
+            written_pages: 0.into(),
+            write_limit_pages: pace.limit_pages(),
+            staging: Mutex::new(Staging::new(epochs, pace, checkpoints, now)),
+            quiescing: false,
+            missing: Default::default(),
+            undelivered: Vec::new(),
+            view,
+            cx,
+        };
+        for shard in &machine.shards {
+            let shard = &mut *shard.lock();
+            shard.vault.enter_view(&machine.view, &mut shard.vault_actions);
+            machine.settle(shard);
+        }
+        machine
+    }
+
+    /// Takes the checkpoint of a part that this node is to run.
+    pub fn restore(&mut self, part: Part, saved: &[u8]) -> Result<(), Refused> {
+        let Saved { state, time, mut crossing } = postcard::from_bytes(saved)?;
+        match (part, state) {
+            _ if !self.missing.contains(&part) => return Err(Refused::Misplaced("a part that is not missing")),
+            (Part::Vcpu(id), SavedState::Vcpu(vcpu)) => *self.seats[self.seat_of(id)?].vcpu_mut() = *vcpu,
+            (Part::Devices, SavedState::Devices(board)) => self.devices = Some(Devices::new(*board)),
+            _ => return Err(Refused::Misplaced("the checkpoint of another part")),
+        }
+        self.missing.remove(&part);
+        self.clock.observe(time, self.cx.host.now());
+        self.undelivered.append(&mut crossing);
+        Ok(())
+    }
+
+    /// Lets the guest run, once every part is here.
+    pub fn start(&mut self) {
+        for letter in std::mem::take(&mut self.undelivered) {
+            self.post(letter);
+        }
+        for (number, seat) in self.seats.iter().enumerate() {
+            self.schedule_if_runnable(number, &mut seat.lock());
+        }
+        self.with_board(|_, _| ());
+        self.cx.alarm.ring_now();
+        self.cx.host.wake_clients();
+    }
+
+    /// Stops or restarts the guest's work for the sake of a planned view.
+    pub fn set_quiescing(&mut self, quiescing: bool) {
+        self.quiescing = quiescing;
+        self.staging.get_mut().quiesced &= quiescing;
+    }
+
+    /// How long the guest had run since the last commit's cut when it stopped, unless it did no work since.
+    pub fn uncommitted_work(&self, stopped_at: Duration) -> Option<Duration> {
+        let staging = self.staging.lock();
+        (!staging.quiesced).then(|| stopped_at.saturating_sub(staging.committed_at))
+    }
+
+    /// Ends the view, and drops every copy.
+    pub fn leave(self) -> Legacy {
+        let is_copy = |page| self.view.home_of(page) != self.cx.me;
+        let vaults = self.shards.into_iter().map(Mutex::into_inner).map(|Shard { vault, holdings, .. }| {
+            holdings.pages().filter(|&(page, ..)| is_copy(page)).for_each(|(.., frame)| self.cx.pool.free(frame));
+            vault
+        });
+        let vaults = vaults.collect();
+        let mut checkpoints = self.staging.into_inner().checkpoints;
+        checkpoints.roll_back();
+        Legacy { vaults, checkpoints, clock: self.clock }
+    }
+}

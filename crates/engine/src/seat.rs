@@ -1,0 +1,130 @@
+//! A seat: where a vCPU is kept on its node, and how others reach it.
+//!
+//! A worker takes the vCPU out of its seat to run it. A note for a vCPU that is in its seat is applied on
+//! the spot, by the sender. A note for one that is out waits in the seat, and the worker is told to come
+//! back; it applies every note before it puts the vCPU down. So an idle or parked vCPU delays nobody.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::{Mutex, MutexGuard};
+use spanvm_board::sbi::Fence;
+use spanvm_cpu::Tlb;
+use spanvm_interrupts::{Action, Post, Vcpu};
+use spanvm_units::{Access, GuestTime, PageNumber, VcpuId};
+
+pub(crate) struct Seat {
+    pub id: VcpuId,
+    /// Set while notes are waiting.
+    pub attention: AtomicBool,
+    state: Mutex<SeatState>,
+}
+
+pub(crate) struct SeatState {
+    pub occupant: Option<Box<Occupant>>,
+    pub notes: Vec<Note>,
+    /// Whether the schedule, or a worker, has this seat's task.
+    pub scheduled: bool,
+}
+
+/// A vCPU, with all that a new view starts without.
+pub(crate) struct Occupant {
+    pub vcpu: Vcpu,
+    pub tlb: Tlb,
+    /// It waits for a page or for its fence.
+    pub parked: bool,
+    /// The pages that were granted for its next instruction.
+    pub pins: Vec<PageNumber>,
+    /// The count of retired instructions when the last of them came.
+    pub pinned_at: u64,
+    pub alarm: Option<GuestTime>,
+    /// Senders of fences that wait for its device access to end.
+    fences_owed: Vec<VcpuId>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Note {
+    Post(Post),
+    Granted(PageNumber),
+    Unmap(PageNumber, Option<Access>),
+    Fence(VcpuId, Fence),
+    FenceDone,
+    Alarm,
+}
+
+/// What applying notes leaves to be done, once the seat is unlocked.
+#[derive(Default)]
+pub(crate) struct Sequel {
+    pub actions: Vec<Action>,
+    pub unmapped: Vec<PageNumber>,
+    pub fenced: Vec<VcpuId>,
+}
+
+impl Seat {
+    pub fn new(id: VcpuId) -> Self {
+        let occupant = Occupant {
+            vcpu: Vcpu::new(id),
+            tlb: Tlb::new(),
+            parked: false,
+            pins: Vec::new(),
+            pinned_at: 0,
+            alarm: None,
+            fences_owed: Vec::new(),
+        };
+        let state = SeatState { occupant: Some(Box::new(occupant)), notes: Vec::new(), scheduled: false };
+        Self { id, attention: AtomicBool::new(false), state: Mutex::new(state) }
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, SeatState> {
+        self.state.lock()
+    }
+
+    /// The vCPU, while the node is stopped.
+    pub fn vcpu_mut(&mut self) -> &mut Vcpu {
+        &mut self.state.get_mut().occupant.as_mut().expect("no vCPU runs while the gate is shut").vcpu
+    }
+
+    /// Leaves a note for a vCPU that is out.
+    pub fn leave(&self, state: &mut SeatState, note: Note) {
+        state.notes.push(note);
+        self.attention.store(true, Ordering::Relaxed);
+    }
+
+    /// Takes a page out of the TLB, and says whether that is done. If not, it will be in a [`Sequel`].
+    pub fn unmap(&self, page: PageNumber, keep: Option<Access>) -> bool {
+        let mut state = self.lock();
+        match &mut state.occupant {
+            Some(occupant) => occupant.tlb.forget(page, keep),
+            None => self.leave(&mut state, Note::Unmap(page, keep)),
+        }
+        state.occupant.is_some()
+    }
+}
+
+impl Occupant {
+    pub fn apply(&mut self, note: Note, sequel: &mut Sequel) {
+        match note {
+            Note::Post(post) => self.vcpu.handle_post(post, &mut sequel.actions),
+            Note::Granted(page) => {
+                self.parked = false;
+                self.pins.push(page);
+                self.pinned_at = self.vcpu.hart.retired();
+            }
+            Note::Unmap(page, keep) => {
+                self.tlb.forget(page, keep);
+                sequel.unmapped.push(page);
+            }
+            Note::Fence(sender, fence) => {
+                // Every fetch goes to coherent memory, so a fence of instructions has nothing to forget.
+                if let Fence::Translations { range, asid } = fence {
+                    self.tlb.fence(range, asid);
+                }
+                self.fences_owed.push(sender);
+            }
+            Note::FenceDone => self.parked = false,
+            Note::Alarm => self.alarm = None,
+        }
+        if !self.vcpu.is_accessing_device() {
+            sequel.fenced.append(&mut self.fences_owed);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! The messages between engines.
+//!
+//! Each message about the guest carries a stamp: its sender's view, epoch and guest time. The receiver must
+//! have reached all three before it looks at the message.
+
+use std::cell::RefCell;
+
+use serde::{Deserialize, Serialize};
+use spanvm_board::sbi::{Fence, HartSet};
+use spanvm_interrupts::{Letter, Part};
+use spanvm_memory::{Frame, PageBytes};
+use spanvm_units::{Access, Epoch, GuestTime, Lane, PAGE_BYTES, PageNumber, VcpuId, ViewId};
+
+/// Why a message was not taken. The guest is none the worse for it.
+#[derive(Debug, thiserror::Error)]
+pub enum Refused {
+    /// It is not a message.
+    #[error("a malformed message: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// It does not come from a member, or is about something that is not here.
+    #[error("a message that has no place on this node: {0}")]
+    Misplaced(&'static str),
+    /// It breaks the rules of coherence.
+    #[error(transparent)]
+    Coherence(#[from] spanvm_coherence::Violation),
+    /// It breaks the rules of protection.
+    #[error(transparent)]
+    Protection(#[from] spanvm_protection::Violation),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Envelope<'a> {
+    Guest(Stamp, #[serde(borrow)] Message<'a>),
+    Membership(spanvm_membership::Message),
+    Disks(#[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub view: ViewId,
+    pub epoch: Epoch,
+    pub time: GuestTime,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message<'a> {
+    Coherence(PageNumber, #[serde(borrow)] Coherence<'a>),
+    Vault(PageNumber, spanvm_protection::Message),
+    Letter(Letter),
+    /// This vCPU fences those of the harts that the receiver runs.
+    Fence(VcpuId, HartSet, Fence),
+    /// The sender's vCPUs have all done this vCPU's fence.
+    Fenced(VcpuId),
+    /// The sender has nothing more on this lane for the epoch that is being staged.
+    Marker(Lane),
+    /// For the sender's second to keep.
+    Checkpoint(Part, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// For the receiver to run, at the start of a view.
+    Restore(Part, #[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Coherence<'a> {
+    Request(Access),
+    Grant(Access, #[serde(borrow)] Content<'a>),
+    Recall(Option<Access>),
+    Release(Option<Access>, #[serde(borrow)] Content<'a>),
+}
+
+/// The bytes that go with a page.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Content<'a> {
+    /// The receiver has them.
+    Unchanged,
+    Zero,
+    Bytes(#[serde(with = "serde_bytes", borrow)] &'a PageBytes),
+}
+
+impl Message<'_> {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Letter(_) | Self::Fence(..) | Self::Fenced(_) => Lane::Urgent,
+            Self::Coherence(..) => Lane::Pages,
+            Self::Checkpoint(..) | Self::Restore(..) => Lane::Bulk,
+            Self::Vault(_, message) => message.lane(),
+            Self::Marker(lane) => *lane,
+        }
+    }
+}
+
+impl<'a> Content<'a> {
+    pub fn of(bytes: &'a PageBytes) -> Self {
+        if *bytes == [0; PAGE_BYTES] { Self::Zero } else { Self::Bytes(bytes) }
+    }
+
+    /// Puts the bytes, if there are any, in the frame that `frame` provides.
+    pub fn store(self, frame: impl FnOnce() -> Frame) -> Option<Frame> {
+        let bytes = match self {
+            Self::Unchanged => return None,
+            Self::Zero => &[0; PAGE_BYTES],
+            Self::Bytes(bytes) => bytes,
+        };
+        let frame = frame();
+        frame.write(0, bytes);
+        Some(frame)
+    }
+}
+
+impl<'a> Envelope<'a> {
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, Refused> {
+        Ok(postcard::from_bytes(bytes)?)
+    }
+
+    pub fn encode(&self, with_bytes: impl FnOnce(&[u8])) {
+        thread_local!(static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+        BUFFER.with_borrow_mut(|buffer| {
+            buffer.clear();
+            with_bytes(postcard::to_io(self, buffer).expect("a message can be encoded"));
+        });
+    }
+}
+
+/// Wraps a message from one node's disks to another's, to be sent on the bulk lane.
+pub fn for_disks(message: &[u8], send: impl FnOnce(&[u8])) {
+    Envelope::Disks(message).encode(send);
+}

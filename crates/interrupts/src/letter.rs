@@ -1,0 +1,64 @@
+//! The messages between the parts of a guest.
+
+use serde::{Deserialize, Serialize};
+use spanvm_board::{AccessFault, Event, Request};
+use spanvm_cpu::Interrupt;
+use spanvm_units::VcpuId;
+
+/// A part of the guest that runs on one node, and is saved as one piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Part {
+    /// A vCPU.
+    Vcpu(VcpuId),
+    /// All of the devices.
+    Devices,
+}
+
+/// A message to a part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Letter {
+    /// To this vCPU.
+    ToVcpu(VcpuId, Post),
+    /// To the devices, from this vCPU, which waits for [`Post::BoardReply`].
+    ToDevices(VcpuId, Request),
+}
+
+/// What a vCPU can be told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of the SBI specification")]
+pub enum Post {
+    /// A vCPU interrupts it.
+    Interrupt { from: VcpuId, interrupt: Interrupt },
+    /// Its line from the PLIC has a new level.
+    ExternalLine(bool),
+    /// The devices have done what it asked.
+    BoardReply(Result<u64, AccessFault>),
+    /// A vCPU wants to start it, and waits for [`Post::HartReply`].
+    Start { from: VcpuId, pc: u64, opaque: u64 },
+    /// A vCPU asks whether it has started, and waits for [`Post::HartReply`].
+    Status { from: VcpuId },
+    /// The outcome of its SBI call.
+    HartReply { error: i64, value: u64 },
+    /// A target has run out of room for its interrupts, or has room again. Two of these cancel out, so
+    /// their order does not matter.
+    ToggleThrottle { by: VcpuId },
+}
+
+impl Letter {
+    /// Who it is for.
+    pub fn recipient(&self) -> Part {
+        match *self {
+            Self::ToVcpu(vcpu, _) => Part::Vcpu(vcpu),
+            Self::ToDevices(..) => Part::Devices,
+        }
+    }
+}
+
+impl From<Event> for Letter {
+    fn from(event: Event) -> Self {
+        match event {
+            Event::Reply { to, result } => Self::ToVcpu(to, Post::BoardReply(result)),
+            Event::ExternalLine { vcpu, raised } => Self::ToVcpu(vcpu, Post::ExternalLine(raised)),
+        }
+    }
+}

@@ -1,0 +1,15 @@
+//! Everything that passes between the parts of a guest, other than memory.
+//!
+//! A [`Vcpu`] turns what its hart asks for into [`Letter`]s, and takes the letters of others. A letter is
+//! delivered exactly once, and in order per sender and recipient, wherever the two run: the urgent lane
+//! loses and reorders nothing, and a letter that is on its way at a cut is saved with its recipient.
+//!
+//! [`Fences`] counts the acknowledgments of remote fences, which are not saved: a rollback empties every TLB.
+
+mod fences;
+mod letter;
+mod vcpu;
+
+pub use fences::Fences;
+pub use letter::{Letter, Part, Post};
+pub use vcpu::{Action, Vcpu};

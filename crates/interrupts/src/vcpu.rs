@@ -1,0 +1,212 @@
+//! A vCPU as the rest of the guest sees it: a hart, and what it is waiting for. All of it is saved.
+//!
+//! Sending an interrupt does not wait for the target. A target's queue is still bounded: when one sender
+//! has too much in it, the target throttles that sender, whose sending instruction then repeats, taking
+//! interrupts as usual, until there is room.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use spanvm_board::sbi::{self, Call, Fence, HartSet};
+use spanvm_board::{Request, imsic};
+use spanvm_cpu::{AccessFault, DeviceAccess, Hart, Interrupt};
+use spanvm_units::{GuestTime, VcpuId};
+
+use crate::{Letter, Post};
+
+/// How many runs of like interrupts one sender may have queued at one target.
+const THROTTLE_AT_RUNS: usize = 4096;
+const RESUME_AT_RUNS: usize = THROTTLE_AT_RUNS / 2;
+
+/// What a vCPU needs done.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Deliver a letter.
+    Send(Letter),
+    /// Fence these vCPUs, and do not run this one until they all have.
+    Fence(HartSet, Fence),
+}
+
+/// One vCPU.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vcpu {
+    /// Its processor.
+    pub hart: Hart,
+    id: VcpuId,
+    activity: Activity,
+    /// The targets that have no room for its interrupts.
+    throttled_by: BTreeSet<VcpuId>,
+    /// The senders that it has no room for.
+    throttling: BTreeSet<VcpuId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Activity {
+    Stopped,
+    Running,
+    Idle,
+    AccessingDevice,
+    InCall,
+}
+
+impl Vcpu {
+    /// A vCPU that waits to be started.
+    pub fn new(id: VcpuId) -> Self {
+        let (throttled_by, throttling) = Default::default();
+        Self { hart: Hart::new(id), id, activity: Activity::Stopped, throttled_by, throttling }
+    }
+
+    /// Starts it, as firmware would.
+    pub fn start(&mut self, pc: u64, opaque: u64) {
+        self.hart.start(pc, opaque);
+        self.activity = Activity::Running;
+    }
+
+    /// Whether it has instructions to run. The clock is read only if it is idle.
+    pub fn poll_runnable(&mut self, now: impl FnOnce() -> GuestTime) -> bool {
+        if self.activity == Activity::Idle && self.hart.has_wakeup(now()) {
+            self.activity = Activity::Running;
+        }
+        self.activity == Activity::Running
+    }
+
+    /// When its timer will end its idleness.
+    pub fn alarm(&self) -> Option<GuestTime> {
+        self.hart.timer_deadline().filter(|_| self.activity == Activity::Idle)
+    }
+
+    /// Whether it has translated an address and not yet finished the access, which a fence must wait for.
+    pub fn is_accessing_device(&self) -> bool {
+        self.activity == Activity::AccessingDevice
+    }
+
+    /// The hart waits for an interrupt.
+    pub fn handle_idle(&mut self) {
+        self.activity = Activity::Idle;
+    }
+
+    /// The hart has run, and may have taken interrupts.
+    pub fn handle_progress(&mut self, out: &mut Vec<Action>) {
+        let has_room = |sender: &VcpuId| self.hart.interrupts.backlog(*sender) <= RESUME_AT_RUNS;
+        let resume = |sender| send(sender, Post::ToggleThrottle { by: self.id });
+        out.extend(self.throttling.extract_if(.., has_room).map(resume));
+    }
+
+    /// The hart loads or stores outside RAM. `has_credit` says whether the lane to a vCPU has room.
+    pub fn handle_device_access(
+        &mut self,
+        DeviceAccess { address, bytes, store }: DeviceAccess,
+        vcpus: usize,
+        has_credit: impl Fn(VcpuId) -> bool,
+        out: &mut Vec<Action>,
+    ) {
+        match (imsic::decode(address, bytes, store, vcpus), store) {
+            (Some(imsic::Action::Send { to, vector }), _) => {
+                if self.interrupt(|| [to].into_iter(), Interrupt::Vector(vector), has_credit, out) {
+                    self.hart.complete_device(Ok(0));
+                }
+            }
+            (Some(imsic::Action::Ignore), _) => self.hart.complete_device(Ok(0)),
+            (None, Some(value)) => self.ask_board(Request::Store { address, bytes, value }, Activity::AccessingDevice, out),
+            (None, None) => self.ask_board(Request::Load { address, bytes }, Activity::AccessingDevice, out),
+        }
+    }
+
+    /// The hart makes an SBI call.
+    pub fn handle_sbi_call(&mut self, vcpus: usize, has_credit: impl Fn(VcpuId) -> bool, out: &mut Vec<Action>) {
+        let from = self.id;
+        match sbi::decode(self.hart.sbi_arguments(), vcpus) {
+            Call::Return { error, value } => return self.hart.complete_sbi(error, value),
+            Call::Board(request) => return self.ask_board(request, Activity::InCall, out),
+            Call::HartStart { hart, pc, opaque } => return self.ask_hart(hart, Post::Start { from, pc, opaque }, out),
+            Call::HartStatus(hart) => return self.ask_hart(hart, Post::Status { from }, out),
+            Call::SendIpi(harts) => {
+                if !self.interrupt(|| harts.iter(), Interrupt::Software, has_credit, out) {
+                    return;
+                }
+            }
+            Call::SetTimer(deadline) => self.hart.set_timer(deadline),
+            Call::RemoteFence { harts, fence } => out.push(Action::Fence(harts, fence)),
+            Call::HartSuspend => self.activity = Activity::Idle,
+            Call::HartStop => {
+                self.activity = Activity::Stopped;
+                let itself = HartSet::Mask { base: from.0, mask: 1 };
+                out.push(Action::Fence(itself, Fence::Translations { range: None, asid: None }));
+            }
+        }
+        self.hart.complete_sbi(sbi::SUCCESS, 0);
+    }
+
+    /// A letter for it has come.
+    pub fn handle_post(&mut self, post: Post, out: &mut Vec<Action>) {
+        let stopped = self.activity == Activity::Stopped;
+        match post {
+            Post::Interrupt { from, interrupt } => {
+                self.hart.interrupts.push(from, interrupt);
+                if self.hart.interrupts.backlog(from) >= THROTTLE_AT_RUNS && self.throttling.insert(from) {
+                    out.push(send(from, Post::ToggleThrottle { by: self.id }));
+                }
+            }
+            Post::ToggleThrottle { by } => {
+                if !self.throttled_by.remove(&by) {
+                    self.throttled_by.insert(by);
+                }
+            }
+            Post::ExternalLine(raised) => self.hart.interrupts.set_external(raised),
+            Post::Start { from, pc, opaque } => {
+                if stopped {
+                    self.start(pc, opaque);
+                }
+                let error = if stopped { sbi::SUCCESS } else { sbi::ERR_ALREADY_AVAILABLE };
+                out.push(send(from, Post::HartReply { error, value: 0 }));
+            }
+            Post::Status { from } => {
+                let value = if stopped { sbi::HART_STOPPED } else { sbi::HART_STARTED };
+                out.push(send(from, Post::HartReply { error: sbi::SUCCESS, value }));
+            }
+            Post::BoardReply(result) if self.is_accessing_device() => {
+                self.hart.complete_device(result.map_err(|_| AccessFault));
+                self.activity = Activity::Running;
+            }
+            Post::BoardReply(result) => self.return_from_call(sbi::outcome(result)),
+            Post::HartReply { error, value } => self.return_from_call((error, value)),
+        }
+    }
+
+    /// Interrupts all of the targets, or else none and leaves the instruction to be tried again.
+    fn interrupt<Targets: Iterator<Item = VcpuId>>(
+        &mut self,
+        targets: impl Fn() -> Targets,
+        interrupt: Interrupt,
+        has_credit: impl Fn(VcpuId) -> bool,
+        out: &mut Vec<Action>,
+    ) -> bool {
+        let has_room = targets().all(|to| !self.throttled_by.contains(&to) && has_credit(to));
+        if has_room {
+            out.extend(targets().map(|to| send(to, Post::Interrupt { from: self.id, interrupt })));
+        } else {
+            self.hart.retry();
+        }
+        has_room
+    }
+
+    fn ask_board(&mut self, request: Request, waiting: Activity, out: &mut Vec<Action>) {
+        self.activity = waiting;
+        out.push(Action::Send(Letter::ToDevices(self.id, request)));
+    }
+
+    fn ask_hart(&mut self, hart: VcpuId, question: Post, out: &mut Vec<Action>) {
+        self.activity = Activity::InCall;
+        out.push(send(hart, question));
+    }
+
+    fn return_from_call(&mut self, (error, value): (i64, u64)) {
+        assert_eq!(self.activity, Activity::InCall, "vCPU {} got a reply that it did not ask for", self.id);
+        self.hart.complete_sbi(error, value);
+        self.activity = Activity::Running;
+    }
+}
+
+fn send(to: VcpuId, post: Post) -> Action {
+    Action::Send(Letter::ToVcpu(to, post))
+}
