@@ -60,7 +60,13 @@ struct Request {
 
 impl Directory {
     /// A node asks for a page.
-    pub fn handle_request(&mut self, page: PageNumber, from: NodeId, access: Access, out: &mut Vec<HomeAction>) {
+    pub fn handle_request(
+        &mut self,
+        page: PageNumber,
+        from: NodeId,
+        access: Access,
+        out: &mut Vec<HomeAction>,
+    ) {
         let request = Request { from, access };
         if let Some(queue) = self.waiting.get_mut(&page) {
             queue.push_back(request);

@@ -134,7 +134,8 @@ impl<F: Copy> Holdings<F> {
         place: Place<F>,
         out: &mut Out<F>,
     ) -> Result<(), Violation> {
-        let busy = self.busy.get_mut(&page).filter(|busy| busy.requested).ok_or(Violation::NotRequested(page))?;
+        let busy =
+            self.busy.get_mut(&page).filter(|busy| busy.requested).ok_or(Violation::NotRequested(page))?;
         busy.requested = false;
         let fresh = |frame, position| Held { frame, access, users: Users::default(), position };
         match (self.held.get_mut(&page), place) {
@@ -169,7 +170,8 @@ impl<F: Copy> Holdings<F> {
 
     /// No TLB has more of a page than [`HolderAction::Unmap`] allowed.
     pub fn handle_unmapped(&mut self, page: PageNumber, out: &mut Out<F>) {
-        let keep = self.busy.get_mut(&page).and_then(|busy| busy.unmapping.take()).expect("an unmap was asked for");
+        let keep =
+            self.busy.get_mut(&page).and_then(|busy| busy.unmapping.take()).expect("an unmap was asked for");
         let held = self.held.get_mut(&page).expect("a page is held until it is released");
         out.push(HolderAction::Release { page, had: held.access, keep, frame: held.frame });
         self.writable.remove(&page);

@@ -156,6 +156,11 @@ impl Hart {
         self.retire(4);
     }
 
+    /// Answers [`Exit::Device`] or [`Exit::Sbi`] with "not now": the instruction has not been begun.
+    pub fn retry(&mut self) {
+        self.waiting = None;
+    }
+
     /// Sets `stimecmp`, as SBI's `set_timer` does.
     pub fn set_timer(&mut self, deadline: GuestTime) {
         self.csrs.stimecmp = deadline;

@@ -41,7 +41,9 @@ impl Clock {
     #[must_use]
     pub fn renew(&self, host: Duration) -> bool {
         let now = self.unleased(host);
-        self.lease_end.fetch_update(SeqCst, SeqCst, |end| (now <= end).then(|| end.max(now + LEASE_TICKS))).is_ok()
+        self.lease_end
+            .fetch_update(SeqCst, SeqCst, |end| (now <= end).then(|| end.max(now + LEASE_TICKS)))
+            .is_ok()
     }
 
     /// The host time at which a running clock reads `time`.

@@ -65,6 +65,7 @@ impl Alarm {
 
     /// Silences the alarm if it is due. The one caller that does so must set it again.
     pub fn answer(&self, now: Duration) -> bool {
-        self.time() <= now && Duration::from_nanos(self.nanos.swap(u64::MAX, SeqCst)) < Duration::from_nanos(u64::MAX)
+        self.time() <= now
+            && Duration::from_nanos(self.nanos.swap(u64::MAX, SeqCst)) < Duration::from_nanos(u64::MAX)
     }
 }

@@ -72,7 +72,9 @@ impl Engine {
     /// Takes a message from a peer. Those of one lane must be given in order, one at a time.
     pub fn handle_message(&self, from: NodeId, bytes: &[u8]) -> Result<(), Refused> {
         match Envelope::decode(bytes)? {
-            Envelope::Membership(message) => self.consult(|membership, now| membership.handle_message(from, message, now)),
+            Envelope::Membership(message) => {
+                self.consult(|membership, now| membership.handle_message(from, message, now))
+            }
             Envelope::Disks(message) => self.cx.host.handle_disk_message(from, message),
             Envelope::Guest(stamp, message) => {
                 let gate = self.gate.read();
@@ -184,7 +186,9 @@ impl Engine {
     fn apply(&self, event: Event) {
         let host = &self.cx.host;
         match event {
-            Event::Committed(epoch) => return self.with_machine(|machine| machine.commit(epoch)).unwrap_or(()),
+            Event::Committed(epoch) => {
+                return self.with_machine(|machine| machine.commit(epoch)).unwrap_or(());
+            }
             Event::Connect(member) => return host.connect(&member),
             Event::Disconnect(node) => return host.disconnect(node),
             Event::Enter(view) => {

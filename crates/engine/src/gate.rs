@@ -49,13 +49,19 @@ impl Gate {
 
     /// Takes any message about the guest.
     pub fn admit(&mut self, from: NodeId, bytes: &[u8]) -> Result<(), Refused> {
-        let Envelope::Guest(stamp, message) = Envelope::decode(bytes)? else { unreachable!("the engine sorts messages") };
+        let Envelope::Guest(stamp, message) = Envelope::decode(bytes)? else {
+            unreachable!("the engine sorts messages")
+        };
         if self.is_stale(stamp) {
             return Ok(());
         }
         match (self.machine.as_mut().filter(|machine| machine.view.id == stamp.view), message) {
-            (Some(machine), _) if machine.view.member(from).is_none() => Err(Refused::Misplaced("not a member")),
-            (Some(machine), Message::Restore(part, saved)) => machine.restore(part, saved).map(|()| self.start_if_restored()),
+            (Some(machine), _) if machine.view.member(from).is_none() => {
+                Err(Refused::Misplaced("not a member"))
+            }
+            (Some(machine), Message::Restore(part, saved)) => {
+                machine.restore(part, saved).map(|()| self.start_if_restored())
+            }
             (Some(machine), message) if !machine.is_restoring() => {
                 if stamp.epoch != machine.epoch && stamp.epoch.next() != machine.epoch {
                     machine.catch_up(stamp.epoch)?;

@@ -27,8 +27,8 @@ pub trait Host: Send + Sync {
     /// Something that a client may be waiting for has changed: output, room for input, the view or the state.
     fn wake_clients(&self);
 
-    /// The disks must serve this view from now on.
-    fn enter_disk_view(&self, view: &View);
+    /// The node is entering a view, which the disks must serve from now on.
+    fn enter_view(&self, view: &View);
     /// Carries out a disk request, and later calls [`Engine::handle_disk_done`](crate::Engine::handle_disk_done).
     fn submit_to_disks(&self, view: ViewId, request: &DiskRequest);
     /// Another node's disks sent this with [`wire::for_disks`](crate::wire::for_disks).

@@ -107,18 +107,27 @@ impl Vcpu {
                 }
             }
             (Some(imsic::Action::Ignore), _) => self.hart.complete_device(Ok(0)),
-            (None, Some(value)) => self.ask_board(Request::Store { address, bytes, value }, Activity::AccessingDevice, out),
+            (None, Some(value)) => {
+                self.ask_board(Request::Store { address, bytes, value }, Activity::AccessingDevice, out)
+            }
             (None, None) => self.ask_board(Request::Load { address, bytes }, Activity::AccessingDevice, out),
         }
     }
 
     /// The hart makes an SBI call.
-    pub fn handle_sbi_call(&mut self, vcpus: usize, has_credit: impl Fn(VcpuId) -> bool, out: &mut Vec<Action>) {
+    pub fn handle_sbi_call(
+        &mut self,
+        vcpus: usize,
+        has_credit: impl Fn(VcpuId) -> bool,
+        out: &mut Vec<Action>,
+    ) {
         let from = self.id;
         match sbi::decode(self.hart.sbi_arguments(), vcpus) {
             Call::Return { error, value } => return self.hart.complete_sbi(error, value),
             Call::Board(request) => return self.ask_board(request, Activity::InCall, out),
-            Call::HartStart { hart, pc, opaque } => return self.ask_hart(hart, Post::Start { from, pc, opaque }, out),
+            Call::HartStart { hart, pc, opaque } => {
+                return self.ask_hart(hart, Post::Start { from, pc, opaque }, out);
+            }
             Call::HartStatus(hart) => return self.ask_hart(hart, Post::Status { from }, out),
             Call::SendIpi(harts) => {
                 if !self.interrupt(|| harts.iter(), Interrupt::Software, has_credit, out) {

@@ -11,6 +11,8 @@ use std::ptr::NonNull;
 
 use spanvm_units::PAGE_BYTES;
 
+use crate::PageBytes;
+
 /// A handle to one page of host memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Frame(NonNull<u8>);
@@ -26,6 +28,12 @@ impl Frame {
         #[repr(align(4096))]
         struct Aligned(#[expect(dead_code)] [u8; PAGE_BYTES]);
         Self(NonNull::from(Box::leak(Box::new(Aligned([0; PAGE_BYTES])))).cast())
+    }
+
+    /// # Safety
+    /// `start` must begin a page of memory that is never unmapped, and that no Rust reference points to.
+    pub(crate) unsafe fn at(start: NonNull<u8>) -> Self {
+        Self(start)
     }
 
     /// The frame's first byte, which is page-aligned and valid for [`PAGE_BYTES`] for ever.
@@ -117,5 +125,22 @@ impl Frame {
         assert!(offset <= PAGE_BYTES && from.len() <= PAGE_BYTES - offset);
         // SAFETY: the range is inside the frame, which no slice can overlap.
         unsafe { self.as_ptr().add(offset).copy_from_nonoverlapping(from.as_ptr(), from.len()) }
+    }
+
+    /// The frame's content.
+    pub fn to_bytes(self) -> PageBytes {
+        // SAFETY: the frame is a page of initialised bytes.
+        unsafe { self.as_ptr().cast::<PageBytes>().read() }
+    }
+
+    /// Gives the frame the content of another.
+    pub fn copy_from(self, other: Self) {
+        // SAFETY: both are whole pages.
+        unsafe { self.as_ptr().copy_from(other.as_ptr(), PAGE_BYTES) }
+    }
+
+    /// Clears the frame.
+    pub fn zero(self) {
+        self.write(0, &[0; PAGE_BYTES]);
     }
 }

@@ -59,7 +59,9 @@ impl Pool {
     pub fn allocate(&self) -> Frame {
         self.free_in_ram.pop().or_else(|| self.ram.take()).unwrap_or_else(|| {
             let spilled = self.spill.lock().allocate();
-            spilled.unwrap_or_else(|error| panic!("--node-memory is used up, and spilling to disk failed: {error}"))
+            spilled.unwrap_or_else(|error| {
+                panic!("--node-memory is used up, and spilling to disk failed: {error}")
+            })
         })
     }
 

@@ -52,8 +52,10 @@ impl Region {
     fn map(pages: usize, flags: i32, descriptor: i32, offset: libc::off_t) -> io::Result<Self> {
         let protection = libc::PROT_READ | libc::PROT_WRITE;
         // SAFETY: the kernel chooses the address, so nothing of ours is replaced.
-        let start = unsafe { libc::mmap(ptr::null_mut(), pages * PAGE_BYTES, protection, flags, descriptor, offset) };
-        let start = NonNull::new(start).filter(|_| start != libc::MAP_FAILED).ok_or_else(io::Error::last_os_error)?;
+        let start =
+            unsafe { libc::mmap(ptr::null_mut(), pages * PAGE_BYTES, protection, flags, descriptor, offset) };
+        let start =
+            NonNull::new(start).filter(|_| start != libc::MAP_FAILED).ok_or_else(io::Error::last_os_error)?;
         // SAFETY: the mapping is page-aligned, not empty, and never unmapped.
         Ok(Self { first: unsafe { Frame::at(start.cast()) }, pages, taken: AtomicUsize::new(0) })
     }

@@ -25,7 +25,8 @@ impl Delta {
         xor(&mut difference, &content(new));
         let changed = |(_, line): &(usize, &Line)| line.iter().fold(0, |any, byte| any | byte) != 0;
         let all = difference.as_chunks::<LINE_BYTES>().0;
-        let lines = all.iter().enumerate().filter(changed).fold(0u64, |lines, (number, _)| lines | 1 << number);
+        let lines =
+            all.iter().enumerate().filter(changed).fold(0u64, |lines, (number, _)| lines | 1 << number);
         let mut bytes = Vec::with_capacity(lines.count_ones() as usize * LINE_BYTES);
         numbers(lines).for_each(|number| bytes.extend_from_slice(&all[number]));
         Self { lines, bytes }

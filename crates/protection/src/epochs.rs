@@ -75,7 +75,8 @@ impl Epochs {
 
     /// Checks that a peer can be running in an epoch that is later than ours.
     pub fn check_later(&self, epoch: Epoch) -> Result<(), Violation> {
-        let possible = epoch == self.running().next() && self.staging.as_ref().is_none_or(|staging| staging.reported);
+        let possible =
+            epoch == self.running().next() && self.staging.as_ref().is_none_or(|staging| staging.reported);
         possible.then_some(()).ok_or(Violation::ImpossibleEpoch(epoch))
     }
 
@@ -116,7 +117,8 @@ impl Epochs {
             Some(Step::StagePages)
         } else if urgent && first_time(&mut staging.checkpoint_sent) {
             Some(Step::SendCheckpoint)
-        } else if staging.checkpoint_sent && staging.shards_due == 0 && first_time(&mut staging.markers_sent) {
+        } else if staging.checkpoint_sent && staging.shards_due == 0 && first_time(&mut staging.markers_sent)
+        {
             Some(Step::SendBulkMarkers)
         } else if staging.markers_sent && bulk && first_time(&mut staging.reported) {
             Some(Step::Report { epoch: self.committed.next(), whole: staging.whole })

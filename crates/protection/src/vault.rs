@@ -128,13 +128,24 @@ impl Vault {
     }
 
     /// A message from the same shard of another node.
-    pub fn handle_message(&mut self, page: PageNumber, message: Message, out: &mut Vec<Action>) -> Result<(), Violation> {
+    pub fn handle_message(
+        &mut self,
+        page: PageNumber,
+        message: Message,
+        out: &mut Vec<Action>,
+    ) -> Result<(), Violation> {
         let (slab, row) = self.store.locate(page);
         match message {
-            Message::Change(stripe, delta) => delta.check().and_then(|()| self.parities.stage(stripe, row, &delta))?,
-            Message::Seed(stripe, content) => content.check().and_then(|()| self.parities.seed(stripe, row, &content))?,
+            Message::Change(stripe, delta) => {
+                delta.check().and_then(|()| self.parities.stage(stripe, row, &delta))?
+            }
+            Message::Seed(stripe, content) => {
+                content.check().and_then(|()| self.parities.seed(stripe, row, &content))?
+            }
             Message::Contribute(lost) => contribute(&self.store, &mut self.debts, page, Some(lost), out),
-            Message::Contribution(content) => content.check().map(|()| self.take_contribution(page, &content, out))?,
+            Message::Contribution(content) => {
+                content.check().map(|()| self.take_contribution(page, &content, out))?
+            }
             Message::Rebuilt(lost) => self.debts.entry(slab).or_default().retain(|debt| debt.lost != lost),
         }
         Ok(())
@@ -163,7 +174,9 @@ impl Vault {
     fn seed(&mut self, mut quota: usize, out: &mut Vec<Action>) {
         for (&slab, sinks) in self.sinks.iter_mut().filter(|(slab, _)| !self.heritages.contains_key(slab)) {
             for sink in sinks {
-                while let Some(row) = self.store.slabs.get(&slab).and_then(|column| column.next_from(sink.cursor)) {
+                while let Some(row) =
+                    self.store.slabs.get(&slab).and_then(|column| column.next_from(sink.cursor))
+                {
                     let Some(left) = quota.checked_sub(1) else { return };
                     let page = self.store.page(slab, row);
                     let content = Delta::of(self.store.staged_version(page));
@@ -201,7 +214,8 @@ impl Vault {
     }
 
     fn inherit(&mut self, view: &View, Inheritance { slab: lost, from }: &Inheritance) {
-        let others = from.slabs.iter().filter(|&slab| slab != lost).map(|&slab| (slab, view.homes[slab.index()]));
+        let others =
+            from.slabs.iter().filter(|&slab| slab != lost).map(|&slab| (slab, view.homes[slab.index()]));
         if from.holder != self.me {
             for (slab, _) in others.filter(|&(_, home)| home == self.me) {
                 self.debts.entry(slab).or_default().push(Debt::new(*lost, from.holder));
@@ -222,12 +236,20 @@ impl Vault {
         for stripe in &view.stripes {
             if stripe.holder == self.me {
                 let kept = if stripe.seeded { before.remove(&stripe.id) } else { None };
-                assert!(kept.is_some() || !stripe.seeded || view.resume.is_none(), "stripe {} is gone", stripe.id);
+                assert!(
+                    kept.is_some() || !stripe.seeded || view.resume.is_none(),
+                    "stripe {} is gone",
+                    stripe.id
+                );
                 self.parities.stripes.insert(stripe.id, kept.unwrap_or_default());
             }
             for &slab in stripe.slabs.iter().filter(|slab| view.homes[slab.index()] == self.me) {
                 let cursor = if stripe.seeded { SEEDED } else { 0 };
-                self.sinks.entry(slab).or_default().push(Sink { stripe: stripe.id, holder: stripe.holder, cursor });
+                self.sinks.entry(slab).or_default().push(Sink {
+                    stripe: stripe.id,
+                    holder: stripe.holder,
+                    cursor,
+                });
             }
         }
         self.discarded.extend(before.into_values());
@@ -266,7 +288,13 @@ impl Vault {
     }
 }
 
-fn tell_contributors(store: &Store, heritage: &Heritage, row: usize, message: &Message, out: &mut Vec<Action>) {
+fn tell_contributors(
+    store: &Store,
+    heritage: &Heritage,
+    row: usize,
+    message: &Message,
+    out: &mut Vec<Action>,
+) {
     let send = |&(slab, home)| Action::Send(home, store.page(slab, row), message.clone());
     out.extend(heritage.contributors.iter().map(send));
 }

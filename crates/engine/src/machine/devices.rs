@@ -35,7 +35,8 @@ struct State {
 impl Devices {
     /// Devices at power-on or as of a commit, so that all their output so far is safe.
     pub fn new(board: Board) -> Self {
-        let state = State { released: board.mark(), at_cut: board.mark(), board, next_disk_request: 0, alarm: None };
+        let state =
+            State { released: board.mark(), at_cut: board.mark(), board, next_disk_request: 0, alarm: None };
         let (scheduled, pins, output_waits) = Default::default();
         Self { state: Mutex::new(state), scheduled, pins, output_waits }
     }
@@ -108,7 +109,8 @@ impl Machine {
         if !self.view.shape.protect && mark != state.released {
             state.released = mark;
             self.cx.host.wake_clients();
-        } else if self.view.shape.protect && mark != state.at_cut && !devices.output_waits.swap(true, SeqCst) {
+        } else if self.view.shape.protect && mark != state.at_cut && !devices.output_waits.swap(true, SeqCst)
+        {
             self.cx.alarm.ring_now();
         }
         for request in state.board.disk_requests(state.next_disk_request, &state.released) {
@@ -164,10 +166,10 @@ impl Dma for DeviceBus<'_> {
     }
 
     fn load_u16(&mut self, page: PageNumber, offset: usize) -> Result<u16, Miss> {
-        self.fenced(page, Access::Read, |frame| frame.load(offset, 2) as u16)
+        self.fenced(page, Access::Read, |frame| frame.load::<2>(offset) as u16)
     }
 
     fn store_u16(&mut self, page: PageNumber, offset: usize, value: u16) -> Result<(), Miss> {
-        self.fenced(page, Access::Write, |frame| frame.store(offset, 2, value.into()))
+        self.fenced(page, Access::Write, |frame| frame.store::<2>(offset, value.into()))
     }
 }

@@ -91,7 +91,8 @@ impl Machine {
         let (now, saving) = (self.cx.host.now(), self.save_parts());
         let staging = self.staging.get_mut();
         // The first commit of a view ends a failover's pause, so seeding does not hold it up.
-        let is_first = self.view.resume.as_ref().is_some_and(|resume| resume.epoch == staging.epochs.committed());
+        let is_first =
+            self.view.resume.as_ref().is_some_and(|resume| resume.epoch == staging.epochs.committed());
         staging.seeds = if is_first { 0 } else { staging.pace.limit_pages().div_ceil(self.shards.len()) };
         (staging.saving, staging.cut_at, staging.quiesced) = (saving, now, self.quiescing);
         staging.pace.handle_cut(std::mem::take(self.written_pages.get_mut()), now);
@@ -108,14 +109,26 @@ impl Machine {
 
     fn save_parts(&mut self) -> BTreeMap<Part, Saved> {
         let time = self.now();
-        let vcpus = self.seats.iter_mut().map(|seat| (Part::Vcpu(seat.id), SavedState::Vcpu(Box::new(seat.vcpu_mut().clone()))));
-        let devices = self.devices.as_mut().map(|devices| (Part::Devices, SavedState::Devices(Box::new(devices.cut()))));
-        vcpus.chain(devices).map(|(part, state)| (part, Saved { state, time, crossing: Vec::new() })).collect()
+        let vcpus = self
+            .seats
+            .iter_mut()
+            .map(|seat| (Part::Vcpu(seat.id), SavedState::Vcpu(Box::new(seat.vcpu_mut().clone()))));
+        let devices = self
+            .devices
+            .as_mut()
+            .map(|devices| (Part::Devices, SavedState::Devices(Box::new(devices.cut()))));
+        vcpus
+            .chain(devices)
+            .map(|(part, state)| (part, Saved { state, time, crossing: Vec::new() }))
+            .collect()
     }
 
     pub(super) fn save_crossing_letter(&self, letter: Letter) -> Result<(), Refused> {
         let mut staging = self.staging.lock();
-        let saved = staging.saving.get_mut(&letter.recipient()).ok_or(Refused::Misplaced("a letter after its marker"))?;
+        let saved = staging
+            .saving
+            .get_mut(&letter.recipient())
+            .ok_or(Refused::Misplaced("a letter after its marker"))?;
         saved.crossing.push(letter);
         Ok(())
     }
@@ -150,7 +163,9 @@ impl Machine {
     fn take_steps(&self, staging: &mut Staging) {
         while let Some(step) = staging.epochs.poll_step() {
             match step {
-                Step::StagePages => (0..self.shards.len()).for_each(|shard| self.enqueue(Task::Stage(shard), true)),
+                Step::StagePages => {
+                    (0..self.shards.len()).for_each(|shard| self.enqueue(Task::Stage(shard), true))
+                }
                 Step::SendCheckpoint => self.send_checkpoint(staging),
                 Step::SendBulkMarkers => self.send_markers(Lane::Bulk),
                 Step::Report { epoch, whole } => {

@@ -56,7 +56,13 @@ impl Machine {
     }
 
     /// Fences the targets on this node, and has `others` fence theirs.
-    fn fence_here(&self, sender: VcpuId, harts: HartSet, fence: &Fence, others: &BTreeSet<NodeId>) -> Result<(), Refused> {
+    fn fence_here(
+        &self,
+        sender: VcpuId,
+        harts: HartSet,
+        fence: &Fence,
+        others: &BTreeSet<NodeId>,
+    ) -> Result<(), Refused> {
         let seats: Vec<usize> = harts.iter().filter_map(|hart| self.seat_of(hart).ok()).collect();
         // One more, which is counted below, so that a fence with no targets ends too.
         if !self.fences.lock().begin(sender, NonZeroUsize::MIN.saturating_add(seats.len() + others.len())) {
@@ -68,7 +74,8 @@ impl Machine {
     }
 
     pub(super) fn acknowledge_fence(&self, sender: VcpuId) -> Result<(), Refused> {
-        let last = self.fences.lock().handle_acknowledgment(sender).ok_or(Refused::Misplaced("a fence's end"))?;
+        let last =
+            self.fences.lock().handle_acknowledgment(sender).ok_or(Refused::Misplaced("a fence's end"))?;
         match self.seat_of(sender) {
             _ if !last => {}
             Ok(seat) => self.notify(seat, Note::FenceDone),

@@ -103,7 +103,10 @@ impl Machine {
             }
         };
         let cut_due_at = self.cut_due_at();
-        next.map(|time| self.clock.host_time_of(time)).into_iter().chain(cut_due_at).for_each(|time| self.cx.alarm.ring_by(time));
+        next.map(|time| self.clock.host_time_of(time))
+            .into_iter()
+            .chain(cut_due_at)
+            .for_each(|time| self.cx.alarm.ring_by(time));
         cut_due_at.is_some_and(|due| due <= now)
     }
 

@@ -42,7 +42,17 @@ impl Shard {
         let (directory, unmapping, awaiting_rebuild, awaiting_cut) = Default::default();
         let (holder_actions, home_actions, vault_actions) = Default::default();
         let holdings = Holdings::new(copies);
-        Self { vault, holdings, directory, unmapping, awaiting_rebuild, awaiting_cut, holder_actions, home_actions, vault_actions }
+        Self {
+            vault,
+            holdings,
+            directory,
+            unmapping,
+            awaiting_rebuild,
+            awaiting_cut,
+            holder_actions,
+            home_actions,
+            vault_actions,
+        }
     }
 }
 
@@ -103,7 +113,13 @@ impl Machine {
 
 /// For other nodes.
 impl Machine {
-    pub(super) fn handle_coherence(&self, from: NodeId, sent_in: Epoch, page: PageNumber, message: Coherence) -> Result<(), Refused> {
+    pub(super) fn handle_coherence(
+        &self,
+        from: NodeId,
+        sent_in: Epoch,
+        page: PageNumber,
+        message: Coherence,
+    ) -> Result<(), Refused> {
         let home = match message {
             Coherence::Request(_) | Coherence::Release(..) => self.cx.me,
             Coherence::Grant(..) | Coherence::Recall(_) => from,
@@ -128,7 +144,11 @@ impl Machine {
         Ok(())
     }
 
-    pub(super) fn handle_vault_message(&self, page: PageNumber, message: protection::Message) -> Result<(), Refused> {
+    pub(super) fn handle_vault_message(
+        &self,
+        page: PageNumber,
+        message: protection::Message,
+    ) -> Result<(), Refused> {
         let shard = &mut *self.shard(page);
         shard.vault.handle_message(page, message, &mut shard.vault_actions)?;
         self.settle(shard);
@@ -140,7 +160,8 @@ impl Machine {
         if shard.vault.is_lost(page) {
             shard.awaiting_rebuild.entry(page).or_default().push((from, access));
             shard.vault.demand(page, &mut shard.vault_actions);
-        } else if access == Access::Write && shard.vault.needs_undo(page, self.epoch) && !self.reserve_undo() {
+        } else if access == Access::Write && shard.vault.needs_undo(page, self.epoch) && !self.reserve_undo()
+        {
             shard.awaiting_cut.push((page, from));
         } else {
             shard.directory.handle_request(page, from, access, &mut shard.home_actions);
@@ -151,7 +172,10 @@ impl Machine {
 /// Doing what the state machines ask.
 impl Machine {
     pub(super) fn settle(&self, shard: &mut Shard) {
-        while !(shard.holder_actions.is_empty() && shard.home_actions.is_empty() && shard.vault_actions.is_empty()) {
+        while !(shard.holder_actions.is_empty()
+            && shard.home_actions.is_empty()
+            && shard.vault_actions.is_empty())
+        {
             self.act_as_holder(shard);
             drain(shard, |shard| &mut shard.home_actions, |shard, action| self.act_as_home(shard, action));
             drain(shard, |shard| &mut shard.vault_actions, |shard, action| self.act_for_vault(shard, action));
@@ -159,16 +183,24 @@ impl Machine {
     }
 
     fn act_as_holder(&self, shard: &mut Shard) {
-        drain(shard, |shard| &mut shard.holder_actions, |shard, action| match action {
-            HolderAction::Request { page, access } => match self.view.home_of(page) {
-                home if home == self.cx.me => self.admit(shard, page, home, access),
-                home => self.send(home, Message::Coherence(page, Coherence::Request(access))),
+        drain(
+            shard,
+            |shard| &mut shard.holder_actions,
+            |shard, action| match action {
+                HolderAction::Request { page, access } => match self.view.home_of(page) {
+                    home if home == self.cx.me => self.admit(shard, page, home, access),
+                    home => self.send(home, Message::Coherence(page, Coherence::Request(access))),
+                },
+                HolderAction::Unmap { page, keep, users } => self.unmap(shard, page, keep, users),
+                HolderAction::Release { page, had, keep, frame } => {
+                    self.release(shard, page, had, keep, frame)
+                }
+                HolderAction::Wake { page, waiter } if waiter == self.devices_waiter() => {
+                    self.wake_devices(page)
+                }
+                HolderAction::Wake { page, waiter } => self.notify(waiter.0.into(), Note::Granted(page)),
             },
-            HolderAction::Unmap { page, keep, users } => self.unmap(shard, page, keep, users),
-            HolderAction::Release { page, had, keep, frame } => self.release(shard, page, had, keep, frame),
-            HolderAction::Wake { page, waiter } if waiter == self.devices_waiter() => self.wake_devices(page),
-            HolderAction::Wake { page, waiter } => self.notify(waiter.0.into(), Note::Granted(page)),
-        });
+        );
     }
 
     fn unmap(&self, shard: &mut Shard, page: PageNumber, keep: Option<Access>, users: Users) {
@@ -182,7 +214,10 @@ impl Machine {
     fn release(&self, shard: &mut Shard, page: PageNumber, had: Access, keep: Option<Access>, frame: Frame) {
         let home = self.view.home_of(page);
         if home == self.cx.me {
-            return shard.directory.handle_release(page, home, keep, &mut shard.home_actions).expect(OWN_MESSAGE);
+            return shard
+                .directory
+                .handle_release(page, home, keep, &mut shard.home_actions)
+                .expect(OWN_MESSAGE);
         }
         let written = (had == Access::Write).then(|| frame.to_bytes());
         let content = written.as_ref().map_or(Content::Unchanged, Content::of);
@@ -197,18 +232,27 @@ impl Machine {
             HomeAction::Recall { page, from, keep } if from == self.cx.me => {
                 shard.holdings.handle_recall(page, keep, &mut shard.holder_actions);
             }
-            HomeAction::Recall { page, from, keep } => self.send(from, Message::Coherence(page, Coherence::Recall(keep))),
+            HomeAction::Recall { page, from, keep } => {
+                self.send(from, Message::Coherence(page, Coherence::Recall(keep)))
+            }
             HomeAction::Grant { page, to, access, upgrade } if to == self.cx.me => {
                 let frame = match access {
                     Access::Read => shard.vault.frame_to_read(page),
                     Access::Write => shard.vault.frame_to_write(page, self.epoch),
                 };
                 let place = if upgrade { Place::Unchanged } else { Place::Home(frame) };
-                shard.holdings.handle_grant(page, access, place, &mut shard.holder_actions).expect(OWN_MESSAGE);
+                shard
+                    .holdings
+                    .handle_grant(page, access, place, &mut shard.holder_actions)
+                    .expect(OWN_MESSAGE);
             }
             HomeAction::Grant { page, to, access, upgrade } => {
                 let bytes = shard.vault.frame(page).filter(|_| !upgrade).map(Frame::to_bytes);
-                let content = if upgrade { Content::Unchanged } else { bytes.as_ref().map_or(Content::Zero, Content::of) };
+                let content = if upgrade {
+                    Content::Unchanged
+                } else {
+                    bytes.as_ref().map_or(Content::Zero, Content::of)
+                };
                 self.send(to, Message::Coherence(page, Coherence::Grant(access, content)));
             }
         }

@@ -43,7 +43,8 @@ impl Bus for SeatBus<'_> {
 
 impl Machine {
     pub(super) fn run_vcpu(&self, seat: usize, worker: &mut Worker) -> Worked {
-        let mut occupant = self.seats[seat].lock().occupant.take().expect("a seat is scheduled once at a time");
+        let mut occupant =
+            self.seats[seat].lock().occupant.take().expect("a seat is scheduled once at a time");
         let Occupant { vcpu, tlb, pins, .. } = &mut *occupant;
         let limit = if pins.is_empty() { SLICE_INSTRUCTIONS } else { HOLD_INSTRUCTIONS };
         let mut bus = SeatBus { machine: self, user: Waiter(seat as u16) };
@@ -78,7 +79,9 @@ impl Machine {
         match exit {
             Exit::Limit | Exit::Spin => {}
             Exit::Idle => occupant.vcpu.handle_idle(),
-            Exit::Device(access) => occupant.vcpu.handle_device_access(access, vcpus, has_credit, &mut actions),
+            Exit::Device(access) => {
+                occupant.vcpu.handle_device_access(access, vcpus, has_credit, &mut actions)
+            }
             Exit::Sbi => occupant.vcpu.handle_sbi_call(vcpus, has_credit, &mut actions),
             Exit::Miss { page, access } => {
                 occupant.parked = true;

@@ -47,7 +47,8 @@ impl Shares {
         let mut spare = view.spare_pages(me) as usize;
         if view.resume.is_some() {
             // After a loss there may be none, and it is better to spill than to crawl.
-            spare = spare.max(view.member(me).expect("a node enters only its own views").budget_pages as usize / 8);
+            spare = spare
+                .max(view.member(me).expect("a node enters only its own views").budget_pages as usize / 8);
         }
         let eighths = if view.shape.protect { 4 } else { 7 };
         Self { copies_pages: spare * eighths / 8, undo_pages: (spare / 8).max(2) }
@@ -100,9 +101,16 @@ impl Machine {
         let vcpus = (0..).map(|vcpu| Part::Vcpu(VcpuId(vcpu))).zip(resume.vcpu_sources.iter().copied());
         let parts: Vec<(Part, NodeId)> = vcpus.chain([(Part::Devices, resume.devices_source)]).collect();
         let me = machine.cx.me;
-        machine.missing = parts.iter().map(|&(part, _)| part).filter(|&part| machine.node_of(part) == me).collect();
+        machine.missing =
+            parts.iter().map(|&(part, _)| part).filter(|&part| machine.node_of(part) == me).collect();
         for (part, _) in parts.into_iter().filter(|&(_, source)| source == me) {
-            let saved = machine.staging.get_mut().checkpoints.committed(&part).expect("a source has the part").to_vec();
+            let saved = machine
+                .staging
+                .get_mut()
+                .checkpoints
+                .committed(&part)
+                .expect("a source has the part")
+                .to_vec();
             match machine.node_of(part) {
                 node if node == me => machine.restore(part, &saved).expect("our own checkpoint is sound"),
                 node => machine.send(node, Message::Restore(part, &saved)),
@@ -117,7 +125,7 @@ impl Machine {
         let epochs = Epochs::new(committed, view.members.len() - 1, shards);
         let pace = Pace::new(shares.undo_pages, now);
         let shard = |vault| Mutex::new(Shard::new(vault, (shares.copies_pages / shards).max(1)));
-        cx.host.enter_disk_view(&view);
+        cx.host.enter_view(&view);
         let machine = Self {
             epoch: epochs.running(),
             clock,
@@ -147,7 +155,9 @@ impl Machine {
     pub fn restore(&mut self, part: Part, saved: &[u8]) -> Result<(), Refused> {
         let Saved { state, time, mut crossing } = postcard::from_bytes(saved)?;
         match (part, state) {
-            _ if !self.missing.contains(&part) => return Err(Refused::Misplaced("a part that is not missing")),
+            _ if !self.missing.contains(&part) => {
+                return Err(Refused::Misplaced("a part that is not missing"));
+            }
             (Part::Vcpu(id), SavedState::Vcpu(vcpu)) => *self.seats[self.seat_of(id)?].vcpu_mut() = *vcpu,
             (Part::Devices, SavedState::Devices(board)) => self.devices = Some(Devices::new(*board)),
             _ => return Err(Refused::Misplaced("the checkpoint of another part")),
@@ -186,10 +196,14 @@ impl Machine {
     /// Ends the view, and drops every copy.
     pub fn leave(self) -> Legacy {
         let is_copy = |page| self.view.home_of(page) != self.cx.me;
-        let vaults = self.shards.into_iter().map(Mutex::into_inner).map(|Shard { vault, holdings, .. }| {
-            holdings.pages().filter(|&(page, ..)| is_copy(page)).for_each(|(.., frame)| self.cx.pool.free(frame));
-            vault
-        });
+        let vaults =
+            self.shards.into_iter().map(Mutex::into_inner).map(|Shard { vault, holdings, .. }| {
+                holdings
+                    .pages()
+                    .filter(|&(page, ..)| is_copy(page))
+                    .for_each(|(.., frame)| self.cx.pool.free(frame));
+                vault
+            });
         let vaults = vaults.collect();
         let mut checkpoints = self.staging.into_inner().checkpoints;
         checkpoints.roll_back();

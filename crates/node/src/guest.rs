@@ -1,0 +1,195 @@
+//! A guest, as this node runs it: an engine, joined to the transport, the disks and the workers.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io;
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use spanvm_board::boot::Segment;
+use spanvm_board::{Board, DiskRequest, Mark};
+use spanvm_disk::Disks;
+use spanvm_engine::{BootSpec, Engine, Host, Status, wire};
+use spanvm_membership::{Departure, DrainRefused, Member, View};
+use spanvm_memory::Pool;
+use spanvm_transport::Transport;
+use spanvm_units::{Lane, NodeId, ViewId};
+
+use crate::workers::{self, Crew};
+
+/// How much unacknowledged traffic a lane may have before vCPUs must wait to add interrupts to it.
+const CREDIT_BYTES: usize = 4 << 20;
+
+/// What a node has before it has a guest.
+pub struct Setup {
+    /// The node itself.
+    pub me: Member,
+    /// Its lanes.
+    pub transport: Arc<Transport>,
+    /// Its own folder, with any disks imported.
+    pub folder: PathBuf,
+    /// For a peer's address, another address to dial instead.
+    pub routes: HashMap<SocketAddr, SocketAddr>,
+}
+
+/// How a node comes by its guest.
+pub enum Origin {
+    /// It is one of those that switch it on, with at least its own pages of the boot image.
+    Boot(BootSpec, Vec<Segment>),
+    /// It asks these members to let it in.
+    Join(Vec<Member>),
+}
+
+/// A running guest. Its threads last as long as the process.
+pub struct Guest {
+    engine: Arc<Engine>,
+    host: Arc<NodeHost>,
+}
+
+struct NodeHost {
+    setup: Setup,
+    started: Instant,
+    disks: Disks,
+    crew: Arc<Crew>,
+    /// Counts the changes that a client may be waiting for.
+    changes: Mutex<u64>,
+    changed: Condvar,
+}
+
+impl Guest {
+    /// Starts this node's share of a guest.
+    pub fn start(setup: Setup, origin: Origin) -> io::Result<Arc<Self>> {
+        let (me, transport) = (setup.me, setup.transport.clone());
+        let pool = Pool::new(me.budget_pages as usize, Some(spill_file(&setup.folder)?))?;
+        let engine_for_disks = Arc::new(OnceLock::new());
+        let host = Arc::new(NodeHost {
+            started: Instant::now(),
+            disks: start_disks(&setup, engine_for_disks.clone()),
+            crew: Arc::new(Crew::new(transport)),
+            changes: Mutex::new(0),
+            changed: Condvar::new(),
+            setup,
+        });
+        let engine = Arc::new(match origin {
+            Origin::Boot(spec, segments) => Engine::boot(me.id, host.clone(), pool, &spec, &segments),
+            Origin::Join(contacts) => Engine::join(me, host.clone(), pool, contacts),
+        });
+        engine_for_disks.get_or_init(|| engine.clone());
+        workers::start(&host.crew, &engine, host.started);
+        Ok(Arc::new(Self { engine, host }))
+    }
+
+    /// Lends the board, with the mark up to which its output may leave, if this node runs it in `view`.
+    ///
+    /// A new view may take the board back to the last commit, so offsets mean something in one view only.
+    pub fn with_board<R>(&self, view: ViewId, use_board: impl FnOnce(&mut Board, &Mark) -> R) -> Option<R> {
+        self.engine.with_board(view, use_board)
+    }
+
+    /// Waits until there has been a change since `seen` was returned: in released output, in the room for
+    /// input, in the view or in the state.
+    pub fn wait_for_change(&self, seen: u64, timeout: Duration) -> u64 {
+        let mut changes = self.host.changes.lock();
+        self.host.changed.wait_while_for(&mut changes, |changes| *changes == seen, timeout);
+        *changes
+    }
+
+    /// The present view, unless this node is still joining.
+    pub fn view(&self) -> Option<Arc<View>> {
+        self.engine.view()
+    }
+
+    /// This node's account of the guest.
+    pub fn status(&self) -> Status {
+        self.engine.status()
+    }
+
+    /// Asks for a node to be emptied and let go.
+    pub fn drain(&self, node: NodeId) -> Result<(), DrainRefused> {
+        self.engine.drain(node)
+    }
+
+    /// Why this node is no longer a member, if it is not.
+    pub fn departure(&self) -> Option<Departure> {
+        self.engine.departure()
+    }
+
+    /// The guest's disks, as far as this node has them.
+    pub fn disks(&self) -> &Disks {
+        &self.host.disks
+    }
+}
+
+/// A file for frames beyond the budget. It has no name, so guest memory never outlives the process.
+fn spill_file(folder: &Path) -> io::Result<File> {
+    let path = folder.join("spill");
+    let file = File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+    fs::remove_file(path)?;
+    Ok(file)
+}
+
+fn start_disks(setup: &Setup, engine: Arc<OnceLock<Arc<Engine>>>) -> Disks {
+    let transport = setup.transport.clone();
+    let send = move |to, message: &[u8]| {
+        wire::for_disks(message, |bytes| transport.send(to, Lane::Bulk, bytes));
+        transport.flush();
+    };
+    Disks::new(&setup.folder, setup.me.id, send, move |view, id, result| {
+        engine.wait().handle_disk_done(view, id, result)
+    })
+}
+
+impl Host for NodeHost {
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn send(&self, to: NodeId, lane: Lane, message: &[u8]) {
+        self.setup.transport.send(to, lane, message);
+    }
+
+    fn has_credit(&self, to: NodeId, lane: Lane) -> bool {
+        self.setup.transport.backlog_bytes(to, lane) < CREDIT_BYTES
+    }
+
+    fn connect(&self, member: &Member) {
+        let address = self.setup.routes.get(&member.address).unwrap_or(&member.address);
+        self.setup.transport.add_peer(member.id, *address);
+    }
+
+    fn disconnect(&self, node: NodeId) {
+        self.setup.transport.remove_peer(node);
+    }
+
+    fn wake_worker(&self) {
+        self.crew.wake();
+    }
+
+    fn wake_clients(&self) {
+        *self.changes.lock() += 1;
+        self.changed.notify_all();
+    }
+
+    fn enter_view(&self, view: &View) {
+        self.disks.enter_view(view);
+        self.crew.size_for(view.vcpus_on(self.setup.me.id).count());
+    }
+
+    fn submit_to_disks(&self, view: ViewId, request: &DiskRequest) {
+        self.disks.submit(view, request.clone());
+    }
+
+    fn handle_disk_message(&self, from: NodeId, message: &[u8]) {
+        if let Err(error) = self.disks.handle_message(from, message) {
+            tracing::error!("refused from node {from}: {error}");
+        }
+    }
+
+    fn are_disks_whole(&self, view: ViewId) -> bool {
+        self.disks.is_whole(view)
+    }
+}
