@@ -126,14 +126,14 @@ impl<F: Copy> Holdings<F> {
         self.advance(page, out);
     }
 
-    /// The home grants the page that was asked for.
+    /// The home grants the page that was asked for. Returns its frame.
     pub fn handle_grant(
         &mut self,
         page: PageNumber,
         access: Access,
         place: Place<F>,
         out: &mut Out<F>,
-    ) -> Result<(), Violation> {
+    ) -> Result<F, Violation> {
         let busy =
             self.busy.get_mut(&page).filter(|busy| busy.requested).ok_or(Violation::NotRequested(page))?;
         busy.requested = false;
@@ -152,7 +152,7 @@ impl<F: Copy> Holdings<F> {
         }
         self.advance(page, out);
         self.evict_surplus(out);
-        Ok(())
+        Ok(self.held[&page].frame)
     }
 
     /// The home wants a page back. If a release crossed this recall, there may be nothing left to do.

@@ -4,7 +4,23 @@ use std::time::Duration;
 
 use spanvm_board::DiskRequest;
 use spanvm_membership::{Member, View};
-use spanvm_units::{Lane, NodeId, ViewId};
+use spanvm_memory::Frame;
+use spanvm_units::{Access, Epoch, Lane, NodeId, PageNumber, ViewId};
+
+/// A change in what a node may do with a page. A view's end ends all of its rights, and is not reported.
+#[derive(Clone, Copy, Debug)]
+pub struct Handover {
+    /// The node's view.
+    pub view: ViewId,
+    /// The node's epoch.
+    pub epoch: Epoch,
+    /// The page.
+    pub page: PageNumber,
+    /// What the node may do from now on. A gain is reported before it is used, and a loss after its last use.
+    pub access: Option<Access>,
+    /// The page's content, which nothing is writing during the call.
+    pub frame: Frame,
+}
 
 /// The clock, network and disks of a node.
 ///
@@ -26,6 +42,9 @@ pub trait Host: Send + Sync {
     fn wake_worker(&self);
     /// Something that a client may be waiting for has changed: output, room for input, the view or the state.
     fn wake_clients(&self);
+
+    /// For whoever checks coherence from outside.
+    fn record_handover(&self, handover: Handover);
 
     /// The node is entering a view, which the disks must serve from now on.
     fn enter_view(&self, view: &View);

@@ -18,6 +18,6 @@ mod status;
 pub mod wire;
 
 pub use engine::{BootSpec, Engine};
-pub use host::Host;
+pub use host::{Handover, Host};
 pub use schedule::{Worked, Worker};
 pub use status::{Counters, Rollback, Status};

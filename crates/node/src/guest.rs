@@ -13,12 +13,13 @@ use parking_lot::{Condvar, Mutex};
 use spanvm_board::boot::Segment;
 use spanvm_board::{Board, DiskRequest, Mark};
 use spanvm_disk::Disks;
-use spanvm_engine::{BootSpec, Engine, Host, Status, wire};
+use spanvm_engine::{BootSpec, Engine, Handover, Host, Status, wire};
 use spanvm_membership::{Departure, DrainRefused, Member, View};
 use spanvm_memory::Pool;
 use spanvm_transport::Transport;
 use spanvm_units::{Lane, NodeId, ViewId};
 
+use crate::audit::Audit;
 use crate::workers::{self, Crew};
 
 /// How much unacknowledged traffic a lane may have before vCPUs must wait to add interrupts to it.
@@ -55,6 +56,7 @@ struct NodeHost {
     started: Instant,
     disks: Disks,
     crew: Arc<Crew>,
+    audit: Option<Audit>,
     /// Counts the changes that a client may be waiting for.
     changes: Mutex<u64>,
     changed: Condvar,
@@ -70,6 +72,7 @@ impl Guest {
             started: Instant::now(),
             disks: start_disks(&setup, engine_for_disks.clone()),
             crew: Arc::new(Crew::new(transport)),
+            audit: Audit::if_asked_for(&setup.folder, me.id)?,
             changes: Mutex::new(0),
             changed: Condvar::new(),
             setup,
@@ -172,6 +175,12 @@ impl Host for NodeHost {
     fn wake_clients(&self) {
         *self.changes.lock() += 1;
         self.changed.notify_all();
+    }
+
+    fn record_handover(&self, handover: Handover) {
+        if let Some(audit) = &self.audit {
+            audit.record(handover);
+        }
     }
 
     fn enter_view(&self, view: &View) {

@@ -1,5 +1,6 @@
 //! A node process: where the engine meets threads, sockets and disks.
 
+mod audit;
 mod guest;
 mod workers;
 

@@ -16,6 +16,7 @@ use spanvm_protection::{self as protection, Vault};
 use spanvm_units::{Access, Epoch, NodeId, PageNumber};
 
 use super::Machine;
+use crate::Handover;
 use crate::seat::Note;
 use crate::wire::{Coherence, Content, Message, Refused};
 
@@ -137,7 +138,7 @@ impl Machine {
             }
             Coherence::Grant(access, content) => {
                 let place = content.store(|| self.cx.pool.allocate()).map_or(Place::Unchanged, Place::Copy);
-                shard.holdings.handle_grant(page, access, place, &mut shard.holder_actions)?;
+                self.take_grant(shard, page, access, place)?;
             }
         }
         self.settle(shard);
@@ -203,6 +204,22 @@ impl Machine {
         );
     }
 
+    fn take_grant(
+        &self,
+        shard: &mut Shard,
+        page: PageNumber,
+        access: Access,
+        place: Place<Frame>,
+    ) -> Result<(), Refused> {
+        let frame = shard.holdings.handle_grant(page, access, place, &mut shard.holder_actions)?;
+        self.record(page, Some(access), frame);
+        Ok(())
+    }
+
+    fn record(&self, page: PageNumber, access: Option<Access>, frame: Frame) {
+        self.cx.host.record_handover(Handover { view: self.view.id, epoch: self.epoch, page, access, frame });
+    }
+
     fn unmap(&self, shard: &mut Shard, page: PageNumber, keep: Option<Access>, users: Users) {
         let is_running = |user: &Waiter| !self.seats[usize::from(user.0)].unmap(page, keep);
         match users.below(self.seats.len()).filter(is_running).count() {
@@ -212,6 +229,7 @@ impl Machine {
     }
 
     fn release(&self, shard: &mut Shard, page: PageNumber, had: Access, keep: Option<Access>, frame: Frame) {
+        self.record(page, keep, frame);
         let home = self.view.home_of(page);
         if home == self.cx.me {
             return shard

@@ -1,0 +1,39 @@
+//! A node's own record of the pages that it was granted and gave up, for checks from outside.
+//!
+//! Each line is written before the node acts on it, so the record is complete however the node ends.
+//! `docs/usage.md` gives the format.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use rustix::time::{ClockId, clock_gettime};
+use spanvm_engine::Handover;
+use spanvm_units::{Access, NodeId};
+
+const SWITCH: &str = "SPANVM_AUDIT";
+
+pub(crate) struct Audit(File);
+
+impl Audit {
+    pub fn if_asked_for(folder: &Path, me: NodeId) -> io::Result<Option<Self>> {
+        let open = || {
+            File::options().append(true).create(true).mode(0o600).open(folder.join(format!("audit-{me}.log")))
+        };
+        std::env::var_os(SWITCH).map(|_| open().map(Self)).transpose()
+    }
+
+    pub fn record(&self, Handover { view, epoch, page, access, frame }: Handover) {
+        let now = clock_gettime(ClockId::Monotonic);
+        let nanos = now.tv_sec * 1_000_000_000 + now.tv_nsec;
+        let right = match access {
+            None => "none",
+            Some(Access::Read) => "read",
+            Some(Access::Write) => "write",
+        };
+        let line =
+            format!("{nanos} {view} {epoch} {page} {right} {:08x}\n", crc32fast::hash(&frame.to_bytes()));
+        (&self.0).write_all(line.as_bytes()).expect("the audit log can be written");
+    }
+}
