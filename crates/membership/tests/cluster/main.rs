@@ -1,0 +1,9 @@
+//! Whole clusters of membership machines, under a made-up clock and a seeded network.
+//!
+//! Each node runs a model of the engine, and an oracle judges every event of every test as it happens.
+
+mod failover;
+mod freeze;
+mod moves;
+mod random;
+mod world;

@@ -1,0 +1,111 @@
+//! Faults, joins and drains at random. The oracle judges safety throughout, and progress once they end.
+//!
+//! `SPANVM_SEEDS=first..end` runs other seeds.
+
+use std::ops::Range;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use spanvm_membership::Shape;
+use spanvm_units::NodeId;
+
+use crate::world::{RAM_PAGES, Setup, World, ms, secs};
+
+fn seeds() -> Range<u64> {
+    let Ok(text) = std::env::var("SPANVM_SEEDS") else { return 0..300 };
+    let (first, end) = text.split_once("..").expect("a range");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+fn live_nodes(world: &World) -> Vec<NodeId> {
+    world.nodes.iter().filter(|(_, node)| node.engine.departure.is_none()).map(|(&id, _)| id).collect()
+}
+
+fn end_faults(world: &mut World) {
+    world.heal(|_, _| true);
+    world.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|node| world.resume(node));
+}
+
+/// A crash is survived for certain only if nothing else is wrong, so all is mended first.
+fn crash_when_protected(world: &mut World, node: NodeId) {
+    end_faults(world);
+    world.run(secs(3));
+    if world
+        .members()
+        .iter()
+        .all(|&member| world.nodes.contains_key(&member) && world.status(member).protected)
+    {
+        world.crash(node);
+        world.run_until(secs(5), |world| world.view().member(node).is_none());
+    }
+}
+
+fn disturb(world: &mut World) {
+    let live = live_nodes(world);
+    let (a, b) = (*live.choose(&mut world.rng).unwrap(), *live.choose(&mut world.rng).unwrap());
+    match world.rng.random_range(0..16) {
+        0 | 1 => world.pause(a),
+        2 => world.isolate(a),
+        3 => world.cut(|from, to| (from, to) == (a, b)),
+        4 => world.cut(|from, _| from == a),
+        5 => world.cut(|from, to| (from <= a) != (to <= a)),
+        6 => world.heal(|from, to| from == a || to == a),
+        7 => world.jump_clock(a, secs(100)),
+        8 | 9 if live.len() < 14 => _ = world.add_node(),
+        10 if !world.network.is_paused(a) => _ = world.drain(a, b),
+        11 => crash_when_protected(world, a),
+        _ => end_faults(world),
+    }
+}
+
+fn setup(seed: u64) -> Setup {
+    let mut setup = Setup { seeding: ms(10)..ms(1500), ..Setup::new(3 + seed as usize % 10, seed) };
+    if seed.is_multiple_of(3) {
+        setup.budget_pages = RAM_PAGES * 2;
+    }
+    setup.delay.end = ms([2, 3, 20, 60][seed as usize / 10 % 4]);
+    setup
+}
+
+fn survive(setups: impl Iterator<Item = Setup>) {
+    let (mut views, mut evictions) = (0, 0);
+    for setup in setups {
+        println!("seed {}", setup.seed);
+        let mut world = World::start(setup);
+        world.network.is_lossy = world.setup.seed / 40 % 2 == 1;
+        for _ in 0..40 {
+            disturb(&mut world);
+            let longest = *[ms(100), ms(1000), ms(2500), ms(7000)].choose(&mut world.rng).unwrap();
+            let span = world.rng.random_range(ms(0)..longest);
+            world.run(span);
+        }
+        end_faults(&mut world);
+        world.run(secs(5));
+        world.settle();
+        let commits = world.oracle.commits.len();
+        world.run(secs(2));
+        assert!(world.oracle.commits.len() > commits);
+        views += world.oracle.views.len();
+        evictions += world.oracle.evicted.len();
+    }
+    println!("{views} views, {evictions} evictions");
+}
+
+#[test]
+fn a_few_nodes_go_on_once_random_faults_end() {
+    survive(seeds().map(setup).filter(|setup| setup.nodes < 10));
+}
+
+#[test]
+fn many_nodes_go_on_once_random_faults_end() {
+    survive(seeds().map(setup).filter(|setup| setup.nodes >= 10));
+}
+
+#[test]
+fn a_guest_of_a_few_slabs_goes_on_once_random_faults_end() {
+    survive(seeds().map(setup).filter(|setup| setup.nodes < 7).map(|setup| {
+        let (ram_pages, vcpus) = (2 + setup.seed as u32 * 7 % 53, 1 + setup.seed as u16 % 7);
+        let shape = Shape { vcpus, ram_pages, slab_pages: 4, protect: true };
+        Setup { shape, budget_pages: ram_pages + 8, ..setup }
+    }));
+}

@@ -1,0 +1,306 @@
+//! The nodes, their clocks, and the faults that a test can bring about.
+
+mod engine;
+mod network;
+mod oracle;
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use spanvm_membership::{DrainRefused, Event, Member, Membership, Shape, State, Status, View, first_view};
+use spanvm_units::NodeId;
+
+use self::engine::Engine;
+use self::network::{Link, Network, Packet};
+use self::oracle::Oracle;
+
+const TICK: Duration = ms(20);
+pub const RAM_PAGES: u32 = 1 << 18;
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub const fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+#[derive(Clone)]
+pub struct Setup {
+    pub seed: u64,
+    pub nodes: usize,
+    pub budget_pages: u32,
+    pub shape: Shape,
+    /// One way.
+    pub delay: Range<Duration>,
+    pub epoch_length: Duration,
+    /// How long seeding and rebuilding take, in a view that has any.
+    pub seeding: Range<Duration>,
+}
+
+impl Setup {
+    /// Nodes with a quarter more than their share of the RAM and its parity, on 3 ms links.
+    pub fn new(nodes: usize, seed: u64) -> Self {
+        Self {
+            seed,
+            nodes,
+            budget_pages: RAM_PAGES / (nodes as u32 - 1) * 5 / 4 + 1024,
+            shape: Shape::new(2 * nodes as u16, RAM_PAGES, nodes, true),
+            delay: ms(1)..ms(3),
+            epoch_length: ms(100),
+            seeding: ms(300)..ms(900),
+        }
+    }
+}
+
+pub struct Node {
+    pub membership: Membership,
+    pub engine: Engine,
+    /// Its clock is `offset + rate * now`.
+    offset: Duration,
+    rate: f64,
+}
+
+pub struct World {
+    pub setup: Setup,
+    pub now: Duration,
+    pub rng: ChaCha8Rng,
+    pub network: Network,
+    pub oracle: Oracle,
+    /// The processes that exist, dropped ones included.
+    pub nodes: BTreeMap<NodeId, Box<Node>>,
+    pub messages: u64,
+    /// Every message so far, with its link and its time.
+    pub trace: DefaultHasher,
+}
+
+impl World {
+    /// A cluster that has just been switched on.
+    pub fn boot(setup: Setup) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(setup.seed);
+        let members: Vec<Member> = (0..setup.nodes).map(|_| new_member(&mut rng, &setup)).collect();
+        let first = Arc::new(first_view(setup.shape, members.clone()).unwrap());
+        let (now, network, nodes, messages, trace) = Default::default();
+        let mut world =
+            Self { setup, now, rng, network, oracle: Oracle::new(first.clone()), nodes, messages, trace };
+        for Member { id, .. } in members {
+            let mut engine = Engine::default();
+            engine.lanes = first.peers_of(id).collect();
+            engine.enter(first.clone());
+            world.spawn(id, engine, |now| Membership::found(id, first.clone(), now));
+        }
+        world
+    }
+
+    /// A cluster that has been running for a while.
+    pub fn start(setup: Setup) -> Self {
+        let mut world = Self::boot(setup);
+        world.settle();
+        let phase = world.rng.random_range(ms(200)..ms(600));
+        world.run(phase);
+        world
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        self.oracle.view().clone()
+    }
+
+    pub fn members(&self) -> Vec<NodeId> {
+        self.view().members.iter().map(|member| member.id).collect()
+    }
+
+    pub fn status(&self, node: NodeId) -> Status {
+        self.nodes[&node].membership.status()
+    }
+
+    pub fn engine(&self, node: NodeId) -> &Engine {
+        &self.nodes[&node].engine
+    }
+
+    pub fn crash(&mut self, node: NodeId) {
+        self.nodes.remove(&node);
+    }
+
+    pub fn pause(&mut self, node: NodeId) {
+        self.network.pause(node);
+    }
+
+    pub fn resume(&mut self, node: NodeId) {
+        self.network.resume(node, self.now);
+    }
+
+    /// Cuts, one way, the links that a rule picks.
+    pub fn cut(&mut self, is_chosen: impl Fn(NodeId, NodeId) -> bool) {
+        let links = self.nodes.keys().flat_map(|&from| self.nodes.keys().map(move |&to| (from, to)));
+        links.filter(|&(from, to)| is_chosen(from, to)).for_each(|link| self.network.cut(link));
+    }
+
+    pub fn isolate(&mut self, node: NodeId) {
+        self.cut(|from, to| from == node || to == node);
+    }
+
+    pub fn heal(&mut self, is_chosen: impl Fn(NodeId, NodeId) -> bool) {
+        self.network.heal(|(from, to)| is_chosen(from, to), self.now);
+    }
+
+    pub fn jump_clock(&mut self, node: NodeId, by: Duration) {
+        self.nodes.get_mut(&node).unwrap().offset += by;
+    }
+
+    pub fn add_node(&mut self) -> NodeId {
+        let (member, contacts) = (new_member(&mut self.rng, &self.setup), self.view().members.clone());
+        self.spawn(member.id, Engine::default(), |now| Membership::join(member, contacts, now));
+        member.id
+    }
+
+    pub fn drain(&mut self, asker: NodeId, node: NodeId) -> Result<(), DrainRefused> {
+        self.oracle.draining.insert(node);
+        let answer = self.nodes.get_mut(&asker).unwrap().membership.request_drain(node);
+        self.pump(asker);
+        answer
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            self.tick();
+        }
+    }
+
+    /// Runs until something holds, and says how long that took.
+    #[track_caller]
+    pub fn run_until(&mut self, limit: Duration, holds: impl Fn(&Self) -> bool) -> Duration {
+        let start = self.now;
+        while !holds(self) {
+            let statuses = || self.nodes.keys().map(|&node| (node, self.status(node))).collect::<Vec<_>>();
+            assert!(
+                self.now - start < limit,
+                "seed {}: still not after {limit:?}: {:#?}",
+                self.setup.seed,
+                statuses()
+            );
+            self.tick();
+        }
+        self.now - start
+    }
+
+    /// Runs until every process is out or is a running member, with nothing to move and all the protection
+    /// that there can be.
+    #[track_caller]
+    pub fn settle(&mut self) {
+        self.run_until(secs(60), |world| {
+            let (view, epoch) = (world.view(), world.oracle.commits.len());
+            let can_be_protected = view.shape.protect && view.members.len() >= 3;
+            let is_settled = |&id: &NodeId| {
+                let (status, engine) = (world.status(id), world.engine(id));
+                let is_steady = status.state == State::Running && status.view == view.id && !status.moving;
+                let is_current = status.epoch.index() == epoch && status.protected == can_be_protected;
+                engine.departure.is_some() || (is_steady && is_current && !engine.is_frozen)
+            };
+            world.members().iter().all(|id| world.nodes.contains_key(id))
+                && world.nodes.keys().all(is_settled)
+        });
+    }
+
+    fn spawn(&mut self, id: NodeId, engine: Engine, start: impl FnOnce(Duration) -> Membership) {
+        let (offset, rate) = (self.rng.random_range(secs(0)..secs(1000)), self.rng.random_range(0.95..1.05));
+        let membership = start(offset + self.now.mul_f64(rate));
+        self.nodes.insert(id, Box::new(Node { membership, engine, offset, rate }));
+        self.pump(id);
+    }
+
+    fn tick(&mut self) {
+        let end = self.now + TICK;
+        while let Some((at, link, packet)) = self.network.receive(end) {
+            self.now = self.now.max(at);
+            self.deliver(link, packet);
+        }
+        self.now = end;
+        for id in self.nodes.keys().copied().collect::<Vec<_>>() {
+            if !self.network.is_paused(id) {
+                let node = self.nodes.get_mut(&id).unwrap();
+                node.membership.handle_tick(node.offset + end.mul_f64(node.rate));
+                self.pump(id);
+            }
+        }
+    }
+
+    fn deliver(&mut self, (from, to): Link, packet: Packet) {
+        let Some(node) = self.nodes.get_mut(&to) else { return };
+        match packet {
+            Packet::Membership(bytes) => {
+                let now = node.offset + self.now.mul_f64(node.rate);
+                node.membership.handle_message(from, postcard::from_bytes(&bytes).unwrap(), now);
+            }
+            Packet::Marker(view, epoch) => node.engine.handle_marker(view, epoch),
+        }
+        self.pump(to);
+    }
+
+    /// Lets one node's membership and engine act on each other until both are done.
+    fn pump(&mut self, id: NodeId) {
+        let mut node = self.nodes.remove(&id).unwrap();
+        loop {
+            if let Some(event) = node.membership.poll_event() {
+                self.observe(&mut node.engine, &event);
+                node.engine.handle_event(event);
+            } else if let Some((to, message)) = node.membership.poll_message() {
+                if node.engine.lanes.contains(&to) {
+                    let bytes = postcard::to_stdvec(&message).unwrap();
+                    (self.now, id, to, &bytes).hash(&mut self.trace);
+                    self.messages += 1;
+                    self.send((id, to), Packet::Membership(bytes));
+                }
+            } else if node.engine.departure.is_some() {
+                break;
+            } else if let Some((view, epoch)) = node.engine.poll_cut(self.now) {
+                node.engine.next_cut_at = self.now + self.setup.epoch_length;
+                for peer in node.engine.view.as_ref().unwrap().peers_of(id) {
+                    assert!(node.engine.lanes.contains(&peer), "no lanes to a member");
+                    self.send((id, peer), Packet::Marker(view, epoch));
+                }
+            } else if let Some((view, epoch, staged)) = node.engine.poll_staged() {
+                self.oracle.observe_staged(id, view, epoch, staged);
+                node.membership.handle_staged(view, epoch, staged);
+            } else {
+                break;
+            }
+        }
+        self.nodes.insert(id, node);
+    }
+
+    fn observe(&mut self, engine: &mut Engine, event: &Event) {
+        match event {
+            Event::Committed(epoch) => self.oracle.observe_commit(engine.view.as_ref().unwrap(), *epoch),
+            Event::Enter(view) => {
+                self.oracle.observe_view(view);
+                let seeding = self.rng.random_range(self.setup.seeding.clone());
+                let is_seeded =
+                    view.stripes.iter().all(|s| s.seeded) && view.replicas.iter().all(|r| r.seeded);
+                engine.whole_at = if is_seeded { self.now } else { self.now + seeding };
+                engine.next_cut_at = self.now;
+            }
+            _ => {}
+        }
+    }
+
+    fn send(&mut self, link: Link, packet: Packet) {
+        let delay = self.rng.random_range(self.setup.delay.clone());
+        self.network.send(link, packet, self.now + delay);
+    }
+}
+
+fn new_member(rng: &mut ChaCha8Rng, setup: &Setup) -> Member {
+    let id = rng.random_range(1..=u32::MAX);
+    Member {
+        id: NodeId(id),
+        address: (id.to_be_bytes(), 7100).into(),
+        pid: id,
+        budget_pages: setup.budget_pages,
+    }
+}
