@@ -1,0 +1,126 @@
+//! How a run ends and goes on, and the instructions that QEMU 7.2 cannot judge.
+
+use std::sync::atomic::AtomicBool;
+
+use spanvm_cpu::{AccessFault, DeviceAccess, Exit, run};
+use spanvm_units::{Access, GuestTime, RAM_BASE};
+
+use crate::machine::{Machine, page};
+
+const DATA: u64 = RAM_BASE + 0x1_0000;
+const UART: u64 = 0x1000_0000;
+const ENTER_USER_MODE: &str = "la t0, 9f; csrw sepc, t0; sret; 9:";
+
+#[test]
+fn the_limit_is_exact_and_ends_even_a_loop_of_traps() {
+    let mut machine = Machine::with_program("1: addi a0, a0, 1; csrr a1, sscratch; j 1b");
+    assert_eq!((machine.run_for(1001), machine.hart.retired()), (Exit::Limit, 1001));
+    assert_eq!(Machine::with_program("csrw stvec, zero; ebreak").run_for(1000), Exit::Limit);
+}
+
+#[test]
+fn attention_ends_an_endless_loop() {
+    for source in ["1: j 1b", "1: beqz zero, 1b", "csrw stvec, zero; ebreak"] {
+        let Machine { hart, tlb, ram } = &mut Machine::with_program(source);
+        for _ in 0..20 {
+            assert_eq!(run(hart, tlb, ram, u64::MAX, &AtomicBool::new(true)), Exit::Limit);
+        }
+    }
+}
+
+#[test]
+fn a_device_access_is_completed_with_its_width_and_sign() {
+    let source = format!("li t0, {UART}; lb a0, 5(t0); lhu a1, (t0); c.mv s0, t0; c.sw a0, (s0); ecall");
+    let mut machine = Machine::with_program(&source);
+    for (address, bytes, store) in [(UART + 5, 1, None), (UART, 2, None), (UART, 4, Some(0xffff_ff80))] {
+        let exit = Exit::Device(DeviceAccess { address, bytes, store });
+        assert_eq!((machine.run(), machine.hart.unanswered()), (exit, Some(exit)));
+        machine.hart.complete_device(Ok(0x12_8380));
+    }
+    assert_eq!(machine.run_to_call()[..2], [-128_i64 as u64, 0x8380]);
+}
+
+#[test]
+fn a_refused_device_access_is_an_access_fault() {
+    let mut machine = Machine::with_program(&format!("li t0, {UART}; sb t0, 3(t0)"));
+    assert!(matches!(machine.run(), Exit::Device(_)));
+    machine.hart.complete_device(Err(AccessFault));
+    assert_eq!(machine.run_to_trap(), (7, UART + 3));
+}
+
+#[test]
+fn devices_serve_no_atomic_fetch_or_block_and_no_half_of_an_access() {
+    for (instruction, cause) in
+        [("amoadd.w a0, a0, (t0)", 7), ("lr.w a0, (t0)", 5), ("jr t0", 1), ("cbo.zero (t0)", 7)]
+    {
+        assert_eq!(
+            Machine::with_program(&format!("li t0, {UART}; {instruction}")).run_to_trap(),
+            (cause, UART)
+        );
+    }
+    let mut machine = Machine::with_program(&format!("li t0, {RAM_BASE} + (4 << 20); sd t0, -4(t0)"));
+    assert_eq!(machine.run_to_trap(), (7, RAM_BASE + (4 << 20)));
+    assert_eq!(machine.ram.get(RAM_BASE + (4 << 20) - 8), 0);
+}
+
+#[test]
+fn a_misaligned_sc_traps_even_without_a_reservation() {
+    let mut machine = Machine::with_program(&format!("li t0, {DATA} + 4; sc.d a0, a0, (t0)"));
+    assert_eq!(machine.run_to_trap(), (6, DATA + 4));
+}
+
+#[test]
+fn waiting_instructions_retire_and_give_up_the_core_in_either_mode() {
+    for mode in ["", ENTER_USER_MODE] {
+        for wait in ["pause", "wrs.nto", "wrs.sto"] {
+            let mut machine =
+                Machine::with_program(&format!("{mode} li t0, {DATA}; lr.w a0, (t0); {wait}; li a0, 5"));
+            assert_eq!(machine.run(), Exit::Spin);
+            assert_eq!(machine.hart.reservation().map(|reserved| reserved.address), Some(DATA));
+            assert_eq!((machine.run_for(1), machine.hart.x[10]), (Exit::Limit, 5));
+        }
+    }
+}
+
+#[test]
+fn cbo_zero_clears_exactly_its_block_and_needs_write_access() {
+    let mut machine = Machine::with_program(&format!("li t0, {DATA} + 100; cbo.zero (t0); ecall"));
+    machine.ram.write(DATA, &[0xff; 192]);
+    machine.limit(page(DATA), Some(Access::Read));
+    assert_eq!(machine.run(), Exit::Miss { page: page(DATA), access: Access::Write });
+    machine.limit(page(DATA), Some(Access::Write));
+    machine.run_to_call();
+    assert_eq!(machine.ram.page_contents(page(DATA))[..192], [[0xff; 64], [0; 64], [0xff; 64]].concat());
+}
+
+#[test]
+fn user_mode_may_use_cbo_zero_only_when_senvcfg_says_so() {
+    for (senvcfg, cause) in [(0, 2), (0x80, 8)] {
+        let source = format!(
+            "li t0, {senvcfg}; csrw senvcfg, t0; {ENTER_USER_MODE} li t0, {DATA}; cbo.zero (t0); ecall"
+        );
+        assert_eq!(Machine::with_program(&source).run_to_trap().0, cause);
+    }
+}
+
+#[test]
+fn the_timer_ends_a_wfi_at_its_deadline_and_not_before() {
+    let mut machine = Machine::with_program("li t0, 0x20; csrw sie, t0; csrsi sstatus, 2; 1: wfi; j 1b");
+    machine.hart.set_timer(GuestTime(100));
+    assert_eq!(machine.hart.timer_deadline(), None);
+    machine.ram.now = GuestTime(99);
+    assert_eq!((machine.run(), machine.hart.timer_deadline()), (Exit::Idle, Some(GuestTime(100))));
+    assert!(!machine.hart.has_wakeup(GuestTime(99)) && machine.hart.has_wakeup(GuestTime(100)));
+    machine.ram.now = GuestTime(100);
+    assert_eq!(machine.run_to_trap(), (1 << 63 | 5, 0));
+}
+
+#[test]
+fn code_that_was_overwritten_runs_as_it_now_reads_without_a_fence() {
+    let mut machine = Machine::with_program(
+        ".option norvc; la t0, 1f; lw t1, 2f; li t2, 2
+         1: addi a0, a0, 1; sw t1, (t0); addi t2, t2, -1; bnez t2, 1b; ecall
+         2: addi a0, a0, 100",
+    );
+    assert_eq!(machine.run_to_call()[0], 101);
+}

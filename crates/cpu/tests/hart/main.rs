@@ -1,0 +1,10 @@
+//! The hart's tests. They need `riscv64-linux-gnu-gcc` and `qemu-system-riscv64`.
+
+mod exits;
+mod interrupts;
+mod machine;
+mod misses;
+mod paging;
+mod qemu;
+mod random;
+mod tso;
