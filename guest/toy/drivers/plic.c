@@ -38,6 +38,7 @@ void plic_join(struct virtio *device)
     source = device;
     context = cpu_table[self->id].plic_context;
     handlers.device = take_interrupt;
+    fence(); // An interrupt may be waiting already.
     PLIC(PRIORITY + 4 * device->irq) = 1;
     PLIC(ENABLE + context * ENABLE_STRIDE + device->irq / 32 * 4) = 1 << device->irq % 32;
     PLIC(THRESHOLD + context * CONTEXT_STRIDE) = 0;

@@ -1,12 +1,12 @@
 // memory: what one vCPU writes, any other reads back.
 //
-// Each vCPU has a region. Every round, one vCPU checks and changes it and two others check it, all
+// Each vCPU has a region. Every round, one vCPU changes it and two others check it, all
 // chosen anew. Its content follows from the round and the address, and does not compress.
 // Then all vCPUs make misaligned stores at once, across the edges of pages that neighbours share.
 
 #include "kernel/kernel.h"
 
-// What a round does to a region: every word, a few words, or a few whole pages.
+// What a round does to a region: every word, one word of each page, or some whole pages.
 enum change { FILL, SCATTER, CLEAR, CHANGES };
 
 enum { WORDS_PER_PAGE = PAGE_BYTES / 8, OWN_NODE = MAX_NODES };
@@ -39,46 +39,52 @@ static void join(void)
         pages_reserve(home == OWN_NODE ? self->node : home, region_pages);
 }
 
-static bool is_changed(u64 round, const u64 *word)
+// What a page holds after a round: the last fill, with one word changed since, unless it is
+// cleared.
+struct content {
+    u64 key, changed_word;
+    bool cleared;
+};
+
+static struct content content_after(u64 round, const u64 *page)
 {
-    switch (round % CHANGES) {
-    case SCATTER:
-        return mix(~round, (u64)word) % 256 == 0;
-    case CLEAR:
-        return mix(~round, (u64)word / PAGE_BYTES) % 4 == 0;
-    default:
-        return true;
-    }
+    enum change change = round % CHANGES;
+    u64 key = mix(round - change, (u64)page) | 1;
+    return (struct content){key, change == FILL ? NEVER : mix(key, SCATTER) % WORDS_PER_PAGE,
+                            change == CLEAR && mix(key, CLEAR) % 4 == 0};
 }
 
-static u64 value_after(u64 round, const u64 *word)
+static u64 word_of(struct content content, u64 i)
 {
-    while (!is_changed(round, word))
-        round--;
-    return round % CHANGES == CLEAR ? 0 : mix(round, (u64)word);
+    if (content.cleared)
+        return 0;
+    u64 product = content.key * (2 * i + 1);
+    u64 word = (product ^ product >> 32) * content.key;
+    return i == content.changed_word ? ~word : word;
 }
 
 static void check_page(u64 round, const u64 *page)
 {
-    for (const u64 *word = page; word < page + WORDS_PER_PAGE; word++) {
-        u64 found = ONCE(*word), expected = value_after(round, word);
-        require(found == expected, "cpu=%u read %lx at %lx after round %lu, not %lx", self->id,
-                found, (u64)word, round, expected);
+    struct content content = content_after(round, page);
+    for (u64 i = 0; i < WORDS_PER_PAGE; i++) {
+        u64 found = ONCE(page[i]);
+        require(found == word_of(content, i), "cpu=%u read %lx at %lx after round %lu, not %lx",
+                self->id, found, (u64)&page[i], round, word_of(content, i));
     }
 }
 
+// Only a change of one word reads the page first, so that both kinds of write fault occur.
 static void change_page(u64 round, u64 *page)
 {
-    if (round % CHANGES == SCATTER) // The other changes come as a write with no read before it.
-        check_page(round - 1, page);
-    if (round % CHANGES == CLEAR) {
-        if (is_changed(round, page))
-            page_clear(page);
-        return;
+    struct content content = content_after(round, page);
+    if (round % CHANGES == FILL) {
+        for (u64 i = 0; i < WORDS_PER_PAGE; i++)
+            page[i] = word_of(content, i);
+    } else if (round % CHANGES == SCATTER) {
+        page[content.changed_word] = ~page[content.changed_word];
+    } else if (content.cleared) {
+        page_clear(page);
     }
-    for (u64 *word = page; word < page + WORDS_PER_PAGE; word++)
-        if (is_changed(round, word))
-            *word = value_after(round, word);
 }
 
 static u64 *region_for(u64 round, u64 role)
