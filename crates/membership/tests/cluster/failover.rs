@@ -154,3 +154,22 @@ fn a_seed_replays_exactly() {
     assert_eq!(trace(8), trace(8));
     assert_ne!(trace(8), trace(9));
 }
+
+#[test]
+fn a_loss_at_the_instant_that_protection_is_back_is_survived() {
+    for seed in 0..240 {
+        let (nodes, delay, seeding) = (3 + seed as usize % 2, ms(1)..ms(150), ms(0)..ms(1));
+        let mut world =
+            World::start(Setup { delay, seeding, epoch_length: ms(0), ..Setup::new(nodes, seed) });
+        let first = world.members()[0];
+        world.crash(first);
+        await_failover(&mut world, first);
+        if nodes == 3 {
+            world.add_node();
+        }
+        world.run_until(secs(20), |world| world.members().iter().any(|&node| world.status(node).protected));
+        let second = world.members()[seed as usize / 2 % 3];
+        world.isolate(second);
+        await_failover(&mut world, second);
+    }
+}

@@ -1,0 +1,60 @@
+# Telling a crash from a cut
+
+## The problem
+
+One silent member must be replaced well within 5 s. Any other silence must freeze every side and evict nobody. The two
+look alike from any one node, and they must be told apart on a machine where hundreds of node processes share a few
+cores. Safety is not at stake, since the log decides what stands. But a wrong eviction costs a rollback and a spell
+without protection.
+
+Every figure here comes from the seeded clusters in `crates/membership/tests/cluster`: simulated time, links of 1 to
+3 ms each way, ticks of 20 ms, clocks up to 5% fast or slow. None includes CPU time or real sockets. The design was
+reasoned out first. Each rule was then taken out again, to see whether it earns its place.
+
+## How long to wait
+
+Heartbeats go out every 200 ms, so one that is a second late leaves a gap of 1.2 s.
+
+| Silence | From the fault until all run in the new view (114 faults, 3 to 16 nodes, each rank as victim) | Heartbeats a second late |
+|---|---|---|
+| 1.2 s | median 1.24 s, worst 1.56 s | nodes freeze |
+| **1.6 s** | median 1.66 s, worst 1.98 s | nothing happens |
+
+Nearly all of the pause is this wait. The goal of a 1 s pause cannot be met together with heartbeats that may be a second
+late. A killed process could be noticed sooner, by its closed connections; a silent one cannot.
+
+An election starts after 1.4 s, since a needless one harms nothing. So a dead leader has a successor by the time that it
+is suspected.
+
+## How many heartbeats
+
+A single cut link must freeze everyone, so every link needs some. At the full rate that is 311 messages per node and
+second at 64 nodes, and it grows with the cluster. Instead, only the links of the six oldest members, the hubs, keep the
+full rate, and every other node spreads 50 a second over its other links. Hubs pass on what they are told.
+
+| Nodes | Messages per node and second, Raft's included | Failover of the leader |
+|---|---|---|
+| 64, all links at the full rate | 311 | 1.60 s |
+| 64 | 102 | 1.62 s |
+| 256 | 105 | 1.68 s |
+
+The price: at 256 nodes a cut between two ordinary nodes takes up to 11.4 s to notice (arithmetic). No epoch can commit
+meanwhile, since staging needs every link.
+
+## The rules, and what fails without each
+
+| Rule | Without it |
+|---|---|
+| **A roll call before an eviction.** Lanes hold messages through a cut, so a heartbeat can be a minute old, and slow links say little. Everyone answers a numbered call, to everyone, once. | Three tests fail: cuts that should freeze, healing in stages, and a crash beside a cut link. |
+| **Silence counts only while the listener is awake,** at most 250 ms per call. | A node that wakes from a pause names the others as silent. The roll call still kept it from evicting anyone. |
+| **Four seconds of grace** for a member whose silence overlapped wider trouble. | When two nodes come back 3 s apart, the second is evicted. |
+
+The grace is tied to the overlap, and is not a quiet period after any trouble. Otherwise a crash soon after a harmless
+hiccup would pause the guest for more than 5 s.
+
+## What it cannot do
+
+- A node that hears everything and can send nothing looks like a crash to the rest, and is evicted.
+- If a partition heals in stages more than 4 s apart, the last node is evicted: by then it is one silent member.
+- A lost node's lanes stay open, so that it can be told that it is out. Only the last eight are kept. One that wakes after
+  more losses than that may stay frozen until it is restarted.
