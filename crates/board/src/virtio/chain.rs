@@ -122,7 +122,7 @@ pub(super) struct Walk {
     indirect: bool,
     buffers_seen: u16,
     next: u16,
-    /// Descriptor `next`, so far. One in an indirect table may straddle two pages.
+    /// Descriptor `next`, so far. It may straddle two pages.
     descriptor: [u8; DESCRIPTOR_BYTES],
     descriptor_bytes_read: usize,
 }

@@ -28,13 +28,15 @@ pub(super) struct Layout {
 }
 
 impl Layout {
+    /// The specification asks drivers for more alignment, but QEMU does not, and drivers rely on that.
+    /// Only the indices need any here, to be atomic.
     fn is_valid(self, ram: RamExtent) -> bool {
         let size = u64::from(self.size);
         let fits = |address: u64, align, len| address.is_multiple_of(align) && ram.contains(address, len);
         size.is_power_of_two()
-            && fits(self.descriptors, 16, size * DESCRIPTOR_BYTES as u64)
+            && fits(self.descriptors, 1, size * DESCRIPTOR_BYTES as u64)
             && fits(self.available, 2, RING_ENTRIES + size * AVAILABLE_ENTRY_BYTES)
-            && fits(self.used, 4, RING_ENTRIES + size * USED_ENTRY_BYTES)
+            && fits(self.used, 2, RING_ENTRIES + size * USED_ENTRY_BYTES)
     }
 
     fn available_entry(self, index: u16) -> u64 {

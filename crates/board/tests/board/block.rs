@@ -141,14 +141,14 @@ fn each_disk_tells_its_serial_and_size() {
 fn slow_disk_pushes_back_and_freed_room_serves_the_other_disk() {
     let mut rig = Rig::new(1);
     let ([mut root], [mut data]) = (start(&mut rig, ROOT_DISK, [0]), start(&mut rig, DATA_DISK, [0]));
-    let quarter = MAX_PENDING_DISK_BYTES / 4;
-    for _ in 0..4 {
-        data.send(&mut rig, &[&header(READ, 0)], &[quarter + 1]);
+    let half = MAX_PENDING_DISK_BYTES / 2;
+    for len in [512, half - 512, half] {
+        data.send(&mut rig, &[&header(READ, 0)], &[len + 1]);
     }
     root.send(&mut rig, &[&header(WRITE, 0), &[1; 512]], &[1]);
-    assert_eq!(pending(&rig).len(), 4);
+    assert_eq!(pending(&rig).len(), 3);
 
-    rig.board.handle_disk_done(0, Ok(vec![0; quarter]));
+    rig.board.handle_disk_done(0, Ok(vec![0; 512]));
     rig.settle();
     assert_eq!(pending(&rig).last().unwrap().disk, 0);
 }

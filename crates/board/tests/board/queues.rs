@@ -53,6 +53,17 @@ fn index_that_leaps_stops_its_device_until_a_reset() {
 }
 
 #[test]
+fn device_holds_no_more_chains_than_its_ring_has_entries() {
+    let mut rig = Rig::new(1);
+    let [mut ring] = start(&mut rig, ROOT_DISK, [0]);
+    let read = [descriptor(BUFFER, 16, NEXT, 1), descriptor(BUFFER + 16, 513, WRITE, 0)];
+    rig.memory.put(ring.descriptors, &read.concat());
+    (0..=QUEUE_SIZE).for_each(|_| ring.offer(&mut rig, 0));
+    assert_ne!(rig.load(register(ROOT_DISK, STATUS), 4) & NEEDS_RESET, 0);
+    assert_eq!(rig.board.disk_requests(0, &rig.board.mark()).count(), QUEUE_SIZE.into());
+}
+
+#[test]
 fn queue_that_was_never_laid_out_stops_its_device_until_a_reset() {
     let mut rig = Rig::new(1);
     let [] = start(&mut rig, NET, []);

@@ -74,7 +74,7 @@ pub fn start<const N: usize>(rig: &mut Rig, slot: u64, queues: [u64; N]) -> [Rin
 
 impl Ring {
     fn new(rig: &mut Rig, slot: u64, index: u64) -> Self {
-        let [descriptors, available, used] = [32, 6, 16].map(|skew| rig.memory.allocate(1024, skew));
+        let [descriptors, available, used] = [488, 6, 16].map(|skew| rig.memory.allocate(1024, skew));
         rig.store(register(slot, 0x30), 4, index);
         rig.store(register(slot, 0x38), 4, QUEUE_SIZE.into());
         for (offset, address) in [(0x80, descriptors), (0x90, available), (0xa0, used)] {
