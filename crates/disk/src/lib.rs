@@ -31,7 +31,7 @@ pub use disks::Disks;
 pub use error::Error;
 pub use folder::Folder;
 pub use message::Message;
-pub use recovery::{Recovered, choose_copy, discard, recover};
+pub use recovery::{Holdings, Recovered, choose_copy, discard, read_copy, recover};
 pub use replication::{Health, Outside, Replication};
 pub use sparse::{Extent, Extents};
 pub use storage::{Seal, Storage, ViewRecord};

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use serde::{Deserialize, Serialize};
 use spanvm_units::{NodeId, ViewId};
 
 use crate::{Error, Export, Extents, RunId, Seal, ViewRecord, layout};
@@ -23,6 +24,32 @@ pub struct Recovered {
     pub node: NodeId,
     /// The file that was read.
     pub image: PathBuf,
+}
+
+/// What one folder holds of a run: enough to [`choose_copy`] among folders that are on different servers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// The newest of its records.
+    pub newest: Option<ViewRecord>,
+    /// Its sealed copies.
+    pub seals: Vec<Seal>,
+}
+
+impl Holdings {
+    /// Looks in a folder.
+    pub fn of(folder: &Path, run: RunId) -> Result<Self, Error> {
+        let seals = layout::sealed_copies(folder)?.into_iter().map(|(_, seal)| seal);
+        Ok(Self {
+            newest: layout::view_records(folder, run)?.into_iter().max_by_key(|record| record.id),
+            seals: seals.filter(|seal| seal.catalog.run == run).collect(),
+        })
+    }
+}
+
+/// The content of one disk of a sealed copy in a folder.
+pub fn read_copy(folder: &Path, seal: &Seal, serial: &str) -> Result<Extents, Error> {
+    let disk = seal.catalog.position(serial).ok_or_else(|| Error::NoCopy(serial.to_owned()))?;
+    open_whole(&layout::image_path(&layout::copy_path(folder, seal), disk), seal.catalog.disks[disk].bytes)
 }
 
 /// The position of the best of a run's sealed copies, given its newest record. `None` if all may be stale.
@@ -103,12 +130,17 @@ fn only_stale(copies: Vec<(PathBuf, Seal)>, newest: &ViewRecord) -> Error {
     Error::OnlyStale { stale, view: newest.id, nodes }
 }
 
-fn export(image: &Path, bytes: u64, target: &Path) -> Result<(), Error> {
+fn open_whole(image: &Path, bytes: u64) -> Result<Extents, Error> {
     let extents = Extents::open(image)?;
     if extents.bytes() != bytes {
         let damage = format!("it has {} bytes and should have {bytes}", extents.bytes());
         return Err(Error::on("use", image)(std::io::Error::other(damage)));
     }
+    Ok(extents)
+}
+
+fn export(image: &Path, bytes: u64, target: &Path) -> Result<(), Error> {
+    let extents = open_whole(image, bytes)?;
     let mut export = Export::begin(target, bytes)?;
     for extent in extents {
         export.write(&extent?)?;

@@ -19,6 +19,7 @@ use std::thread::{self, JoinHandle};
 
 use mio::net::TcpListener;
 use mio::{Poll, Waker};
+use serde::{Deserialize, Serialize};
 
 use crate::gateway::{Gateway, Port};
 
@@ -33,7 +34,7 @@ pub const MAX_FRAME_BYTES: usize = 1514;
 const QUEUED_FRAMES: usize = 8192;
 
 /// A port on the host's loopback, and the guest's port that it leads to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Forward {
     /// Zero picks a free one.
     pub host_port: u16,

@@ -31,7 +31,7 @@ pub struct Keys {
 #[derive(Debug, thiserror::Error)]
 pub enum KeyError {
     /// The file could not be read.
-    #[error("cannot read the cluster's key from {0}")]
+    #[error("cannot read the cluster's key, which `spanvm keygen` makes, from {0}")]
     Read(PathBuf, #[source] io::Error),
     /// The file could not be written.
     #[error("cannot write the cluster's key to {0}")]

@@ -1,0 +1,207 @@
+//! Being a guest's client, from the moment that its nodes exist until its run ends.
+//!
+//! The work is done by other threads, any of which may be blocked on a node, a pipe or a terminal. The main
+//! thread only waits for the first reason to end, so a signal is always heard.
+
+use std::fs::File;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+use std::time::Duration;
+
+use signal_hook::consts::{SIGHUP, SIGINT, SIGPIPE, SIGTERM};
+use signal_hook::iterator::Signals;
+use spanvm_forward::Forwarder;
+use spanvm_job::Job;
+
+use crate::follower::{Follower, Gateway};
+use crate::launch::{Launch, Loaded};
+use crate::local::LocalNodes;
+use crate::session::Outbound;
+use crate::state::{Run, Stage};
+use crate::streams::Streams;
+use crate::terminal::{Escape, RawTerminal};
+use crate::{Error, StateFolder, ending, say};
+
+/// How often the client looks whether its local nodes still exist.
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What the other threads tell the main one.
+pub(crate) enum Event {
+    Loaded(Loaded),
+    Signal(i32),
+    Escape(Escape),
+    /// The job has ended, or the guest has halted, with this exit status.
+    Finished(u8),
+    Failed(Error),
+}
+
+#[derive(Clone)]
+pub(crate) struct Events(Sender<Event>);
+
+/// How a client's part ends.
+enum Outcome {
+    Finished(u8),
+    /// The user ended the guest before its time.
+    Stopped(u8),
+    Detached(u8),
+}
+
+/// The one client of a guest.
+pub(crate) struct Client {
+    pub state: StateFolder,
+    pub nodes: LocalNodes,
+    gateway: Gateway,
+    events: Events,
+    inbox: Receiver<Event>,
+    _lock: File,
+}
+
+/// Takes over a guest whose client has gone, and returns the run's exit status.
+pub fn attach(state: &StateFolder) -> Result<u8, Error> {
+    let (mut client, run) = Client::take_over(state)?;
+    match run.stage {
+        Stage::Loading => ending::end(state, &mut client.nodes, 0).and(Err(Error::NeverStarted)),
+        Stage::Ending(status) => ending::end(state, &mut client.nodes, status).map(|()| status),
+        Stage::Ended => Err(Error::Ended),
+        Stage::Started => {
+            let job = run.has_job.then(|| Job::resume(&state.streams().join("job"))).transpose()?;
+            let follower = client.prepare(&run, job)?;
+            client.attend(&run, follower, None)
+        }
+    }
+}
+
+/// Ends a guest that has no client, and writes its disk back.
+pub fn stop(state: &StateFolder) -> Result<(), Error> {
+    let (mut client, _) = Client::take_over(state)?;
+    ending::end(state, &mut client.nodes, signal_status(SIGTERM))
+}
+
+impl Events {
+    pub fn send(&self, event: Event) {
+        // If the main thread no longer listens, it has had its reason to end.
+        let _ = self.0.send(event);
+    }
+}
+
+impl Client {
+    /// Takes the folder's lock. From now on, a signal does not end the process before the guest is seen to.
+    pub fn new(state: &StateFolder) -> Result<Self, Error> {
+        let lock = state.lock()?;
+        let (sender, inbox) = mpsc::channel();
+        let events = Events(sender);
+        let heeded = [SIGINT, SIGTERM].into_iter().chain((!is_ignored(SIGHUP)).then_some(SIGHUP));
+        let mut signals = Signals::new(heeded).map_err(Error::host("listen for signals"))?;
+        let listener = events.clone();
+        thread::spawn(move || signals.forever().for_each(|signal| listener.send(Event::Signal(signal))));
+        let (nodes, gateway) = (LocalNodes::of(state), Gateway::default());
+        Ok(Self { state: state.clone(), nodes, gateway, events, inbox, _lock: lock })
+    }
+
+    fn take_over(state: &StateFolder) -> Result<(Self, Run), Error> {
+        state.run()?;
+        Ok((Self::new(state)?, state.run()?))
+    }
+
+    /// Opens the streams and the forwarded ports. If this fails, the guest is as it was.
+    pub fn prepare(&self, run: &Run, job: Option<Job>) -> Result<Follower, Error> {
+        let (streams, sinks) = Streams::open(&self.state, job, self.events.clone())?;
+        let outbound = Outbound::new(streams, self.events.clone());
+        let to_guest = outbound.clone();
+        let forward = || Forwarder::start(&run.forwards, move |frame| to_guest.send_frame(frame.to_vec()));
+        *self.gateway.lock() = (!run.forwards.is_empty()).then(forward).transpose()?;
+        Follower::new(self.state.clone(), run.clone(), outbound, sinks, self.gateway.clone())
+    }
+
+    /// Launches the guest if it is new, sees it to its end, and returns the run's exit status.
+    pub fn attend(mut self, run: &Run, follower: Follower, launch: Option<Launch>) -> Result<u8, Error> {
+        let outcome = self.wait_for_outcome(run, follower, launch);
+        // This hands the host the last bytes of its connections.
+        drop(self.gateway.lock().take());
+        let Self { state, nodes, .. } = &mut self;
+        match outcome {
+            Ok(Outcome::Finished(status)) => {
+                let summary = ending::write_summary(state, run);
+                ending::end(state, nodes, status).and(summary).map(|()| status)
+            }
+            Ok(Outcome::Stopped(status)) => ending::end(state, nodes, status).map(|()| status),
+            Ok(Outcome::Detached(status)) => {
+                say(format_args!("the guest runs on: `spanvm attach --state {}`", state.path().display()));
+                Ok(status)
+            }
+            Err(error) => ending::fail(state, nodes, error),
+        }
+    }
+
+    fn wait_for_outcome(&mut self, run: &Run, follower: Follower, launch: Option<Launch>) -> Result<Outcome, Error> {
+        if let Some(launch) = launch {
+            let (state, run, events) = (self.state.clone(), run.clone(), self.events.clone());
+            thread::spawn(move || events.send(launch.load(&state, &run).map_or_else(Event::Failed, Event::Loaded)));
+            match self.inbox.recv().expect("this client holds a sender") {
+                Event::Loaded(loaded) => loaded.start(&self.state)?,
+                Event::Signal(signal) => return Ok(Outcome::Stopped(signal_status(signal))),
+                event => return outcome_of(event),
+            }
+        }
+        let _raw = if run.has_job { None } else { RawTerminal::enter().map_err(Error::host("set the terminal"))? };
+        self.follow(follower);
+        loop {
+            match self.inbox.recv_timeout(WATCH_INTERVAL) {
+                Ok(event) => return outcome_of(event),
+                Err(_) if run.is_local() => self.check_local_nodes()?,
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn follow(&self, follower: Follower) {
+        let (events, streams, log) = (self.events.clone(), follower.streams(), self.state.console_log());
+        let has_job = streams.has_job();
+        streams.read_stdin();
+        thread::spawn(move || {
+            // A job that ended has said so before this.
+            events.send(match follower.follow() {
+                Ok(_) if has_job => Event::Failed(Error::HaltedEarly(log)),
+                Ok(halt) => Event::Finished(halt.exit_status()),
+                Err(error) => Event::Failed(error),
+            });
+        });
+    }
+
+    /// On this machine a dead node can be told from a silent one, so there is no need to wait for it.
+    fn check_local_nodes(&mut self) -> Result<(), Error> {
+        self.nodes.reap();
+        let (roster, live) = (self.state.roster(), self.state.live_nodes());
+        let dead = roster.members().find(|member| !live.iter().any(|node| node.id == member.id));
+        match dead {
+            Some(member) if !roster.protect => Err(Error::Unprotected(member.id)),
+            Some(_) if live.is_empty() => Err(Error::AllNodesLost),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn outcome_of(event: Event) -> Result<Outcome, Error> {
+    Ok(match event {
+        Event::Finished(status) => Outcome::Finished(status),
+        Event::Signal(SIGHUP) => Outcome::Detached(signal_status(SIGHUP)),
+        Event::Signal(signal) => Outcome::Stopped(signal_status(signal)),
+        Event::Escape(Escape::Stop) => Outcome::Stopped(0),
+        Event::Escape(Escape::Detach) => Outcome::Detached(0),
+        Event::Failed(Error::ReaderGone) => Outcome::Stopped(signal_status(SIGPIPE)),
+        Event::Failed(error) => return Err(error),
+        Event::Loaded(_) => unreachable!("a guest is loaded once"),
+    })
+}
+
+/// What a shell reports for a command that a signal ended.
+fn signal_status(signal: i32) -> u8 {
+    128 + signal as u8
+}
+
+/// Under `nohup`, a hangup must stay ignored.
+fn is_ignored(signal: i32) -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    mask.is_some_and(|mask| mask >> (signal - 1) & 1 == 1)
+}

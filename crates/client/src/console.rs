@@ -1,0 +1,90 @@
+//! The console's files: the log of its output, and the input that the guest may still ask for.
+//!
+//! In both, a byte lies at its offset in the stream, so writing one twice does no harm.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use parking_lot::{Condvar, Mutex};
+use rustix::fs::{FallocateFlags, fallocate};
+
+use crate::{Error, StateFolder};
+
+/// The most input that is read ahead of the last commit.
+const READ_AHEAD_BYTES: u64 = 4 << 20;
+
+pub(crate) struct Console {
+    folder: PathBuf,
+    log: File,
+    typed: File,
+    offsets: Mutex<ConsoleOffsets>,
+    room: Condvar,
+}
+
+struct ConsoleOffsets {
+    logged: u64,
+    typed: u64,
+    committed: u64,
+}
+
+impl Console {
+    pub fn open(state: &StateFolder) -> Result<Self, Error> {
+        let (log, logged) = open(&state.console_log())?;
+        let (typed, typed_bytes) = open(&state.streams().join("console.in"))?;
+        let offsets = Mutex::new(ConsoleOffsets { logged, typed: typed_bytes, committed: 0 });
+        Ok(Self { folder: state.path().to_owned(), log, typed, offsets, room: Condvar::new() })
+    }
+
+    /// Where the log ends.
+    pub fn logged(&self) -> u64 {
+        self.offsets.lock().logged
+    }
+
+    pub fn log(&self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        self.log.write_all_at(bytes, offset).map_err(|error| self.failed(error))?;
+        let logged = &mut self.offsets.lock().logged;
+        *logged = (offset + bytes.len() as u64).max(*logged);
+        Ok(())
+    }
+
+    /// Adds to the input.
+    pub fn type_in(&self, bytes: &[u8]) -> Result<(), Error> {
+        let mut offsets = self.offsets.lock();
+        self.typed.write_all_at(bytes, offsets.typed).map_err(|error| self.failed(error))?;
+        offsets.typed += bytes.len() as u64;
+        Ok(())
+    }
+
+    pub fn wait_for_room(&self) {
+        let is_full = |at: &mut ConsoleOffsets| at.typed.saturating_sub(at.committed) >= READ_AHEAD_BYTES;
+        self.room.wait_while(&mut self.offsets.lock(), is_full);
+    }
+
+    /// Copies the input from `offset` on, and says how much there was.
+    pub fn input(&self, offset: u64, buffer: &mut [u8]) -> Result<usize, Error> {
+        let count = self.offsets.lock().typed.saturating_sub(offset).min(buffer.len() as u64) as usize;
+        self.typed.read_exact_at(&mut buffer[..count], offset).map_err(|error| self.failed(error))?;
+        Ok(count)
+    }
+
+    pub fn forget_input_before(&self, offset: u64) {
+        let mut offsets = self.offsets.lock();
+        if offset > offsets.committed {
+            offsets.committed = offset;
+            // On a file system without holes the file just grows.
+            let _ = fallocate(&self.typed, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, offset);
+            self.room.notify_all();
+        }
+    }
+
+    fn failed(&self, error: io::Error) -> Error {
+        Error::file("keep the console in", &self.folder)(error)
+    }
+}
+
+fn open(path: &Path) -> Result<(File, u64), Error> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path);
+    file.and_then(|file| file.metadata().map(|metadata| (file, metadata.len()))).map_err(Error::file("open", path))
+}

@@ -1,0 +1,113 @@
+//! What can go wrong for a client. Each error is one line that says what to do.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use spanvm_control::CallError;
+use spanvm_membership::DoesNotFit;
+use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, NodeId};
+
+use crate::{NodeName, Size};
+
+/// Why a command failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error("a guest cannot have {0} vCPUs: give --cpus from 1 to {MAX_VCPUS}")]
+    Vcpus(usize),
+    #[error("a guest cannot have {0} bytes of RAM: give --memory from 1M to {most}, in steps of 4K", most = Size(MAX_RAM_BYTES))]
+    Memory(Size),
+    #[error("cannot read {}: {reason}; {advice}", path.display())]
+    Unreadable { path: PathBuf, reason: io::Error, advice: &'static str },
+    #[error("cannot boot {}: {reason}", kernel.display())]
+    Boot { kernel: PathBuf, reason: spanvm_board::boot::BootError },
+    #[error("{} has {bytes} bytes: a disk needs a multiple of 512, as `truncate -s 1G` makes", path.display())]
+    DiskSize { path: PathBuf, bytes: u64 },
+    #[error("a COMMAND needs an image to run in: give --image")]
+    CommandWithoutImage,
+    #[error(transparent)]
+    DoesNotFit(#[from] DoesNotFit),
+    #[error("--pin-cores needs {needed} cores, and only {available} can be used here: pin fewer")]
+    TooFewCores { needed: usize, available: usize },
+
+    #[error("cannot {action} {}: {reason}", path.display())]
+    File { action: &'static str, path: PathBuf, reason: io::Error },
+    #[error("cannot {action}: {reason}")]
+    Host { action: &'static str, reason: io::Error },
+    #[error("{} holds no run: give the --state folder of a `spanvm run`", .0.display())]
+    NoRun(PathBuf),
+    #[error("found {0} runs that were started without --state: name a state folder with --state")]
+    WhichRun(usize),
+    #[error("another client is attached to the guest in {}: end that one first", .0.display())]
+    ClientAttached(PathBuf),
+    #[error("a guest still lives in {0}: use `spanvm attach --state {0}`, `spanvm stop --state {0}`, or another folder", .folder.display())]
+    GuestLives { folder: PathBuf },
+    #[error("the replicas in {0} hold a --disk that was never written back: run `spanvm recover-disk --state {0}`, or remove the folder", .folder.display())]
+    UnsavedDisk { folder: PathBuf },
+    #[error("{} exists already: keep it, or name another folder", .0.display())]
+    KeysExist(PathBuf),
+    #[error(transparent)]
+    Keys(#[from] spanvm_transport::KeyError),
+
+    #[error("the node at {address} failed: {reason}")]
+    Node { address: SocketAddr, reason: CallError },
+    #[error("cannot reach a node at {address}: {reason}; check that `spanvm node` runs there, with the same --keys")]
+    Unreachable { address: SocketAddr, reason: CallError },
+    #[error("the node at {0} is busy with another guest: stop that one, or leave the node out")]
+    Busy(SocketAddr),
+    #[error("--cluster names the node at {0} twice: name each node once")]
+    NamedTwice(SocketAddr),
+    #[error("the new node stopped: see {}", .0.display())]
+    NodeStopped(PathBuf),
+
+    #[error("the guest has already ended")]
+    Ended,
+    #[error("the guest never started, since its client was killed before that: run it again")]
+    NeverStarted,
+    #[error("node {0} died, and a guest without protection cannot survive that: its node.log may say why")]
+    Unprotected(NodeId),
+    #[error("every node of the guest has died")]
+    AllNodesLost,
+    #[error("the guest halted before its command ended: see {}", .0.display())]
+    HaltedEarly(PathBuf),
+    #[error("whatever read the output has gone")]
+    ReaderGone,
+
+    #[error("a guest without protection cannot change its nodes: run it on three or more")]
+    FixedMembers,
+    #[error("this guest runs on a cluster: start `spanvm node` on the new server, with the others as --peers")]
+    NotLocal,
+    #[error("{0} is not a member: `spanvm status` lists them")]
+    NotAMember(NodeName),
+    #[error("cannot drain node {node}: {reason}")]
+    DrainRefused { node: NodeId, reason: String },
+    #[error("this run has no --disk")]
+    NoDisk,
+    #[error("the disk has already been written back to {}", .0.display())]
+    DiskSaved(PathBuf),
+    #[error("no node that answers has an up-to-date copy of the disk: start the others on their folders, and run `spanvm recover-disk`")]
+    NoReplica,
+
+    #[error(transparent)]
+    Job(#[from] spanvm_job::JobError),
+    #[error(transparent)]
+    Disk(#[from] spanvm_disk::Error),
+    #[error(transparent)]
+    Forward(#[from] spanvm_forward::ForwardError),
+}
+
+/// Each of these is for `map_err`.
+impl Error {
+    pub(crate) fn file(action: &'static str, path: &Path) -> impl Fn(io::Error) -> Self {
+        move |reason| Self::File { action, path: path.to_owned(), reason }
+    }
+
+    pub(crate) fn host<E: Into<io::Error>>(action: &'static str) -> impl Fn(E) -> Self {
+        move |reason| Self::Host { action, reason: reason.into() }
+    }
+
+    pub(crate) fn node(address: SocketAddr) -> impl Fn(CallError) -> Self {
+        move |reason| Self::Node { address, reason }
+    }
+}

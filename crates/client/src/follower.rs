@@ -1,0 +1,174 @@
+//! Following the devices from node to node.
+//!
+//! The follower believes the newest view that any node has shown it, and never an older one again. It leaves a
+//! node that is silent for a second. A node that is cut off from its peers is not silent, so whenever the guest
+//! is not running, the follower also asks the others whether there is a newer view.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use spanvm_board::Halt;
+use spanvm_control::{Description, Downstream, GuestState, GuestStatus, Request, Roster};
+use spanvm_forward::Forwarder;
+use spanvm_transport::Keys;
+
+use crate::narrator::Narrator;
+use crate::scout::{Scout, Sighting};
+use crate::session::{Outbound, Session};
+use crate::state::Run;
+use crate::streams::{Sinks, Streams};
+use crate::{Error, StateFolder, load_keys};
+
+const SILENCE: Duration = Duration::from_secs(1);
+/// On a host so busy that no session can even be opened in a second, patience grows as far as this.
+const MAX_SILENCE: Duration = Duration::from_secs(8);
+
+/// The forwarded ports, if there are any, until the client closes them.
+pub(crate) type Gateway = Arc<Mutex<Option<Forwarder>>>;
+
+pub(crate) struct Follower {
+    state: StateFolder,
+    run: Run,
+    keys: Keys,
+    /// The newest view.
+    roster: Roster,
+    /// There while the guest is not known to be running.
+    scout: Option<Scout>,
+    /// Addresses of the newest view's members at which another node now answers.
+    replaced: HashSet<SocketAddr>,
+    narrator: Narrator,
+    outbound: Outbound,
+    sinks: Sinks,
+    gateway: Gateway,
+}
+
+impl Follower {
+    pub fn new(
+        state: StateFolder,
+        run: Run,
+        outbound: Outbound,
+        sinks: Sinks,
+        gateway: Gateway,
+    ) -> Result<Self, Error> {
+        Ok(Self {
+            keys: load_keys(&run.keys)?,
+            roster: state.roster(),
+            scout: None,
+            replaced: HashSet::new(),
+            narrator: Narrator::new(&state),
+            state,
+            run,
+            outbound,
+            sinks,
+            gateway,
+        })
+    }
+
+    pub fn streams(&self) -> Arc<Streams> {
+        self.outbound.streams.clone()
+    }
+
+    /// Carries the guest's traffic until it has halted and all its output has been passed on.
+    pub fn follow(mut self) -> Result<Halt, Error> {
+        let mut patience = SILENCE;
+        loop {
+            let devices = self.roster.member(self.roster.devices).ok_or(Error::NeverStarted)?.address;
+            let attach = Request::Attach { run: self.run.id, view: self.roster.view, wanted: self.sinks.wanted() };
+            let began = Instant::now();
+            match Session::open(devices, &self.keys, patience, &attach, &self.outbound) {
+                Ok(session) => {
+                    if let Some(halt) = self.attend(session)? {
+                        self.sinks.drain();
+                        return Ok(halt);
+                    }
+                    patience = SILENCE;
+                }
+                Err(_) if began.elapsed() >= patience => patience = MAX_SILENCE.min(patience * 2),
+                Err(_) => {}
+            }
+            self.find_devices()?;
+        }
+    }
+
+    /// Returns `None` when the session is of no more use.
+    fn attend(&mut self, mut session: Session) -> Result<Option<Halt>, Error> {
+        let view = self.roster.view;
+        while self.roster.view == view {
+            match session.receive() {
+                Ok(Downstream::Progress(progress)) => session.handle_progress(progress),
+                Ok(Downstream::Output { stream, offset, bytes }) => self.sinks.handle_output(stream, offset, bytes)?,
+                Ok(Downstream::Frame(frame)) => self.gateway.lock().iter().for_each(|to| to.handle_frame(&frame)),
+                Ok(Downstream::Status(status)) => self.handle_heartbeat(&status)?,
+                Ok(Downstream::Halted(halt)) => return Ok(Some(halt)),
+                Err(_) => break,
+            }
+        }
+        Ok(None)
+    }
+
+    fn handle_heartbeat(&mut self, status: &GuestStatus) -> Result<(), Error> {
+        self.learn_view(status)?;
+        self.narrator.handle_status(status);
+        if matches!(status.state, GuestState::Running | GuestState::Booting) {
+            self.scout = None;
+            return Ok(());
+        }
+        while let Some(sighting) = self.scout().poll(Duration::ZERO) {
+            self.handle_sighting(sighting)?;
+        }
+        Ok(())
+    }
+
+    /// Waits until the node that runs the devices in the newest view says so itself.
+    fn find_devices(&mut self) -> Result<(), Error> {
+        let began = Instant::now();
+        loop {
+            let sighting = self.scout().poll(SILENCE);
+            match sighting.map(|sighting| self.handle_sighting(sighting)).transpose()?.flatten() {
+                Some(node) if node.member.id == self.roster.devices => return Ok(()),
+                Some(node) => node.guest(self.run.id).into_iter().for_each(|status| self.narrator.handle_status(status)),
+                None => self.narrator.handle_silence(began),
+            }
+        }
+    }
+
+    /// Returns the node's description if it is in the newest view.
+    fn handle_sighting(&mut self, Sighting { address, answer }: Sighting) -> Result<Option<Description>, Error> {
+        let Ok(node) = answer else { return Ok(None) };
+        if let Some(status) = node.guest(self.run.id) {
+            self.learn_view(status)?;
+        }
+        self.check_for_replacement(address, &node)?;
+        let is_current = node.guest(self.run.id).is_some_and(|status| status.roster.view == self.roster.view);
+        Ok(is_current.then_some(node))
+    }
+
+    fn learn_view(&mut self, status: &GuestStatus) -> Result<(), Error> {
+        if status.roster.view > self.roster.view {
+            self.roster = status.roster.clone();
+            self.replaced.clear();
+            self.state.save_roster(&self.roster)?;
+            self.scout.iter_mut().for_each(|scout| scout.learn(&self.roster));
+        }
+        Ok(())
+    }
+
+    /// A member may be silent for any time and come back, but not once a new process has its address.
+    fn check_for_replacement(&mut self, address: SocketAddr, node: &Description) -> Result<(), Error> {
+        let earlier = self.roster.members().find(|member| member.address == address && member.id != node.member.id);
+        match earlier {
+            Some(member) if !self.roster.protect => return Err(Error::Unprotected(member.id)),
+            // One that is with the guest again will show the view that it joined.
+            Some(_) if node.activity.run() != Some(self.run.id) => _ = self.replaced.insert(address),
+            _ => _ = self.replaced.remove(&address),
+        }
+        if self.replaced.len() == self.roster.seats.len() { Err(Error::AllNodesLost) } else { Ok(()) }
+    }
+
+    fn scout(&mut self) -> &mut Scout {
+        self.scout.get_or_insert_with(|| Scout::new(&self.keys, self.state.addresses(&self.run)))
+    }
+}

@@ -1,0 +1,43 @@
+//! The client: starts a guest, carries its streams, and follows it from node to node.
+//!
+//! The guest does not need its client. All that a client knows is in the state folder before it is acted on,
+//! so a client may be killed at any moment and another can take its place.
+//!
+//! [`run`] checks a `machine`, starts `local` nodes or takes a cluster's, and has `launch` load them. Then it
+//! does what [`attach`] does: a `follower` keeps a `session` open to the node with the devices, with a `scout`
+//! to find that node, and moves bytes to and from the `streams`, until the `ending`.
+
+mod attend;
+mod console;
+mod doorbell;
+mod ending;
+mod error;
+mod fanout;
+mod follower;
+mod launch;
+mod local;
+mod machine;
+mod maintenance;
+mod narrator;
+pub mod outlet;
+mod replicas;
+mod report;
+mod run;
+mod scout;
+mod session;
+mod size;
+mod state;
+mod streams;
+pub mod terminal;
+
+pub use attend::{attach, stop};
+pub use ending::OWN_ERROR;
+pub use error::Error;
+pub use machine::MachineOptions;
+pub use maintenance::{NodeName, add_node, drain};
+pub use narrator::say;
+pub use replicas::{recover_disk, recover_disk_from};
+pub use report::{NodeReport, Report, status, status_of_cluster};
+pub use run::{NodeOptions, RunOptions, run};
+pub use size::{NotASize, Size};
+pub use state::{StateFolder, keygen, load_keys};

@@ -1,0 +1,154 @@
+//! Nodes that are processes on this machine.
+//!
+//! A local node is an ordinary `spanvm node`, and its command line is all that it takes to start it again. The
+//! client binds every port first, so that each node can be told of all the others, and hands a node its socket
+//! as stdin, as inetd would.
+
+use std::fs::{self, File};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::os::fd::OwnedFd;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_getaffinity};
+use spanvm_control::folder::{self, NodeFolder};
+
+use crate::{Error, Size, StateFolder};
+
+/// A process that holds terabytes takes a while to die.
+const DEATH_PATIENCE: Duration = Duration::from_secs(60);
+
+/// The local nodes of one guest. Dropping this leaves them running.
+pub(crate) struct LocalNodes {
+    state: StateFolder,
+    children: Vec<Child>,
+}
+
+impl LocalNodes {
+    pub fn of(state: &StateFolder) -> Self {
+        Self { state: state.clone(), children: Vec::new() }
+    }
+
+    /// Starts a guest's first nodes, and returns their addresses.
+    pub fn start(&mut self, count: usize, memory: Size, pin: Option<usize>) -> Result<Vec<SocketAddr>, Error> {
+        let cores = usable_cores(None);
+        let each = pin.unwrap_or(0);
+        if count * each > cores.len() {
+            return Err(Error::TooFewCores { needed: count * each, available: cores.len() });
+        }
+        let listeners = (0..count).map(|_| listen()).collect::<Result<Vec<_>, _>>()?;
+        let addresses: Vec<_> = listeners.iter().map(|&(_, address)| address).collect();
+        for (index, listener) in listeners.into_iter().enumerate() {
+            self.spawn(&self.state.node(index), listener, &addresses, memory, &cores[index * each..][..each])?;
+        }
+        Ok(addresses)
+    }
+
+    /// Starts one more node in a new folder. It is pinned if enough cores are free.
+    pub fn add(
+        &mut self,
+        peers: &[SocketAddr],
+        memory: Size,
+        pin: Option<usize>,
+    ) -> Result<(NodeFolder, SocketAddr), Error> {
+        let pids = self.state.live_nodes().into_iter().map(|member| Pid::from_raw(member.pid as i32));
+        let taken: Vec<_> = pids.flat_map(usable_cores).collect();
+        let free: Vec<_> = usable_cores(None).into_iter().filter(|core| !taken.contains(core)).collect();
+        let (folder, (listener, address)) = (self.new_folder()?, listen()?);
+        let cores = free.get(..pin.unwrap_or(0)).unwrap_or_default();
+        self.spawn(&folder, (listener, address), peers, memory, cores)?;
+        Ok((folder, address))
+    }
+
+    /// Making the folder is what claims its number, so two commands at once get two folders.
+    fn new_folder(&self) -> Result<NodeFolder, Error> {
+        let mut index = self.state.nodes().len();
+        loop {
+            let folder = self.state.node(index);
+            match fs::create_dir(&folder.0) {
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => index += 1,
+                made => return made.map_err(Error::file("make", &folder.0)).map(|()| folder.clone()),
+            }
+        }
+    }
+
+    fn spawn(
+        &mut self,
+        folder: &NodeFolder,
+        (listener, address): (TcpListener, SocketAddr),
+        peers: &[SocketAddr],
+        memory: Size,
+        cores: &[usize],
+    ) -> Result<(), Error> {
+        folder::create_private(&folder.0).map_err(Error::file("make", &folder.0))?;
+        let log = File::options().create(true).append(true).open(folder.log());
+        let mut command = Command::new(std::env::current_exe().map_err(Error::host("find this program"))?);
+        command.args(["node", "--once", "--listen", &address.to_string(), "--peers", &comma_separated(peers)]);
+        command.args(["--node-memory", &memory.to_string()]);
+        command.arg("--keys").arg(self.state.keys()).arg("--state").arg(&folder.0);
+        if !cores.is_empty() {
+            command.args(["--cores", &comma_separated(cores)]);
+        }
+        command.stdin(OwnedFd::from(listener)).stdout(Stdio::null());
+        command.stderr(log.map_err(Error::file("write", &folder.log()))?);
+        self.children.push(command.spawn().map_err(Error::host("start a node"))?);
+        Ok(())
+    }
+
+    /// Collects the nodes that this process started and that have exited. Says whether any are left.
+    pub fn reap(&mut self) -> bool {
+        self.children.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
+        !self.children.is_empty()
+    }
+
+    /// Kills the nodes that this process started.
+    pub fn kill_children(&mut self) {
+        self.children.iter_mut().for_each(|child| drop(child.kill()));
+    }
+
+    /// Kills every node in the state folder, paused or not and whoever started it, and waits until they are gone.
+    ///
+    /// Nodes are built to be killed, and what they have written to their replicas stays.
+    pub fn kill(&mut self) {
+        self.kill_children();
+        let deadline = Instant::now() + DEATH_PATIENCE;
+        let mut dying = Vec::new();
+        loop {
+            for member in self.state.live_nodes() {
+                let Some(pid) = Pid::from_raw(member.pid as i32) else { continue };
+                dying.extend(kill_process(pid, Signal::KILL).ok().map(|()| member.pid));
+            }
+            dying.retain(|&pid| is_alive(pid));
+            if !self.reap() && dying.is_empty() || Instant::now() > deadline {
+                return;
+            }
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+}
+
+fn listen() -> Result<(TcpListener, SocketAddr), Error> {
+    let bind = || {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        listener.local_addr().map(|address| (listener, address))
+    };
+    bind().map_err(Error::host("listen on loopback"))
+}
+
+/// The cores that a process, or else this one, may run on.
+fn usable_cores(pid: Option<Pid>) -> Vec<usize> {
+    let set = sched_getaffinity(pid).unwrap_or_default();
+    (0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect()
+}
+
+/// A zombie has no program any more. Collecting it is up to its parent, which may not be us.
+fn is_alive(pid: u32) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status"));
+    status.is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
+}
+
+fn comma_separated(items: &[impl ToString]) -> String {
+    items.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
+}

@@ -1,0 +1,146 @@
+//! The machine that the user asks for, checked before any node hears of it.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use spanvm_board::boot::{self, Boot, NumaNode};
+use spanvm_board::{Config, DiskConfig};
+use spanvm_disk::{Export, Extents};
+use spanvm_job::{JOB_COMMAND_LINE, SHELL_COMMAND_LINE};
+use spanvm_membership::View;
+use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, PAGE_BYTES, PageNumber};
+
+use crate::{Error, Size};
+
+/// The serial of the disk that `--disk` names.
+pub(crate) const DATA_SERIAL: &str = "data";
+const ROOT_SERIAL: &str = "root";
+const SECTOR_BYTES: u64 = 512;
+const MIN_RAM_BYTES: u64 = 1 << 20;
+const IMAGE_ADVICE: &str = "give --image a folder with Image and rootfs.ext4, such as `make` builds";
+
+/// The guest's hardware, and what it boots.
+#[derive(Clone, Debug)]
+pub struct MachineOptions {
+    /// How many vCPUs it has.
+    pub vcpus: usize,
+    /// How much RAM it has.
+    pub memory: Size,
+    /// A folder with a kernel and a root disk. With neither this nor `kernel`, the default image is used.
+    pub image: Option<PathBuf>,
+    /// A kernel, in place of the image's.
+    pub kernel: Option<PathBuf>,
+    /// An initial RAM disk.
+    pub initrd: Option<PathBuf>,
+    /// More for the kernel's command line.
+    pub append: Option<String>,
+    /// A disk whose writes are kept.
+    pub disk: Option<PathBuf>,
+}
+
+/// A machine whose files can all be read.
+pub(crate) struct Machine {
+    pub board: Config,
+    /// The content of each of the board's disks.
+    pub disk_files: Vec<PathBuf>,
+    kernel_path: PathBuf,
+    kernel: Vec<u8>,
+    initrd: Option<Vec<u8>>,
+    command_line: String,
+}
+
+impl Machine {
+    pub fn check(options: &MachineOptions, has_job: bool) -> Result<Self, Error> {
+        let image = options.image.clone().or_else(|| options.kernel.is_none().then(default_image));
+        let (kernel_path, advice) = match (&options.kernel, &image) {
+            (None, Some(image)) => (image.join("Image"), IMAGE_ADVICE),
+            (kernel, _) => (kernel.clone().unwrap_or_default(), "give --kernel an ELF file or a Linux Image"),
+        };
+        let start_of_line = match (&image, has_job) {
+            (Some(_), true) => Some(JOB_COMMAND_LINE),
+            (Some(_), false) => Some(SHELL_COMMAND_LINE),
+            (None, true) => return Err(Error::CommandWithoutImage),
+            (None, false) => None,
+        };
+        let mut machine = Self {
+            board: board(options)?,
+            disk_files: Vec::new(),
+            kernel: read(&kernel_path, advice)?,
+            kernel_path,
+            initrd: options.initrd.as_deref().map(|path| read(path, "check --initrd")).transpose()?,
+            command_line: Vec::from_iter(start_of_line.into_iter().chain(options.append.as_deref())).join(" "),
+        };
+        if let Some(image) = image {
+            machine.add_disk(ROOT_SERIAL, &image.join("rootfs.ext4"), IMAGE_ADVICE)?;
+        }
+        if let Some(path) = &options.disk {
+            let bytes = machine.add_disk(DATA_SERIAL, path, "make a file for --disk with `truncate -s 1G`")?;
+            // Better to learn now than after the job that it cannot be written back.
+            drop(Export::begin(path, bytes)?);
+        }
+        Ok(machine)
+    }
+
+    fn add_disk(&mut self, serial: &str, path: &Path, advice: &'static str) -> Result<u64, Error> {
+        check_is_file(path, advice)?;
+        let bytes = Extents::open(path)?.bytes();
+        if bytes == 0 || !bytes.is_multiple_of(SECTOR_BYTES) {
+            return Err(Error::DiskSize { path: path.to_owned(), bytes });
+        }
+        self.board.disks.push(DiskConfig { serial: serial.to_owned(), bytes });
+        self.disk_files.push(path.to_owned());
+        Ok(bytes)
+    }
+
+    /// What RAM holds at power-on, with a device tree that shows the guest where the first view puts it.
+    pub fn boot(&self, view: &View) -> Result<Boot, Error> {
+        let ranges = view.numa().into_iter().map(|range| NumaNode {
+            vcpus: range.vcpus,
+            ram: PageNumber(range.pages.start).address()..PageNumber(range.pages.end).address(),
+        });
+        let numa: Vec<_> = ranges.collect();
+        boot::prepare(&self.kernel, self.initrd.as_deref(), &self.command_line, &self.board, &numa)
+            .map_err(|reason| Error::Boot { kernel: self.kernel_path.clone(), reason })
+    }
+}
+
+fn board(&MachineOptions { vcpus, memory, .. }: &MachineOptions) -> Result<Config, Error> {
+    if !(1..=MAX_VCPUS).contains(&vcpus) {
+        return Err(Error::Vcpus(vcpus));
+    }
+    if !(MIN_RAM_BYTES..=MAX_RAM_BYTES).contains(&memory.0) || !memory.0.is_multiple_of(PAGE_BYTES as u64) {
+        return Err(Error::Memory(memory));
+    }
+    Ok(Config {
+        vcpus,
+        ram_bytes: memory.0,
+        disks: Vec::new(),
+        wall_clock_at_boot_ns: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,
+        rng_seed: rand::random(),
+    })
+}
+
+/// `$SPANVM_IMAGE`, or the image in the tree that this program was built in, or else in the current folder.
+fn default_image() -> PathBuf {
+    const IN_TREE: &str = "build/guest/linux";
+    let program = std::env::current_exe().unwrap_or_default();
+    let beside_program = || program.ancestors().map(|tree| tree.join(IN_TREE)).find(|image| image.is_dir());
+    std::env::var_os("SPANVM_IMAGE").map(PathBuf::from).or_else(beside_program).unwrap_or(IN_TREE.into())
+}
+
+fn read(path: &Path, advice: &'static str) -> Result<Vec<u8>, Error> {
+    check_is_file(path, advice)?;
+    fs::read(path).map_err(|reason| Error::Unreadable { path: path.to_owned(), reason, advice })
+}
+
+/// A pipe or a device might never end.
+fn check_is_file(path: &Path, advice: &'static str) -> Result<(), Error> {
+    let reason = match fs::metadata(path) {
+        Ok(metadata) if metadata.is_file() => return Ok(()),
+        Ok(_) => io::Error::other("it is not a regular file"),
+        Err(error) => error,
+    };
+    Err(Error::Unreadable { path: path.to_owned(), reason, advice })
+}

@@ -1,0 +1,132 @@
+//! Adding a node to a running guest, and taking one out.
+//!
+//! The nodes do the work, and go on with it if these commands are killed. The commands only ask and then watch.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::str::FromStr;
+use std::thread::sleep;
+use std::time::Duration;
+
+use spanvm_control::{CallError, Connection, GuestState, GuestStatus, Request};
+use spanvm_membership::Member;
+use spanvm_transport::Keys;
+use spanvm_units::NodeId;
+
+use crate::local::LocalNodes;
+use crate::report::Survey;
+use crate::state::{Nodes, Run, Stage};
+use crate::{Error, Size, StateFolder, load_keys, say};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// A node as the user names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeName {
+    /// By its id.
+    Id(NodeId),
+    /// By where it listens.
+    Address(SocketAddr),
+}
+
+/// Starts a local node, and waits until it is a member.
+pub fn add_node(state: &StateFolder, memory: Option<Size>) -> Result<NodeId, Error> {
+    let mut watch = Watch::new(state)?;
+    let Nodes::Local { memory: usual, pin_cores } = watch.run.nodes else { return Err(Error::NotLocal) };
+    let peers: Vec<_> = watch.status()?.roster.members().map(|member| member.address).collect();
+    let mut nodes = LocalNodes::of(state);
+    let (folder, address) = nodes.add(&peers, memory.unwrap_or(usual), pin_cores)?;
+    loop {
+        let status = watch.status().inspect_err(|_| nodes.kill_children())?;
+        if let Some(member) = status.roster.members().find(|member| member.address == address) {
+            return Ok(member.id);
+        }
+        if !nodes.reap() {
+            return Err(Error::NodeStopped(folder.log()));
+        }
+        sleep(INTERVAL);
+    }
+}
+
+/// Moves everything off a member, and waits until it has left.
+pub fn drain(state: &StateFolder, name: NodeName) -> Result<(), Error> {
+    let mut watch = Watch::new(state)?;
+    let mut status = watch.status()?;
+    let node = status.roster.members().find(|member| name.names(member)).ok_or(Error::NotAMember(name))?.id;
+    // A request can be lost with the member that took it, and asking twice does no harm.
+    while status.roster.member(node).is_some() {
+        if let Some(member) = status.roster.member(status.leader.unwrap_or(status.roster.devices)) {
+            let request = Request::Drain { run: watch.run.id, node };
+            let asked = Connection::open(member.address, &watch.keys, PATIENCE).and_then(|mut to| to.order(&request));
+            if let Err(CallError::Refused(reason)) = asked
+                && watch.status()?.roster.member(node).is_some()
+            {
+                return Err(Error::DrainRefused { node, reason });
+            }
+        }
+        sleep(INTERVAL);
+        status = watch.status()?;
+    }
+    Ok(())
+}
+
+/// Looks at a guest whose members can change.
+struct Watch<'a> {
+    state: &'a StateFolder,
+    run: Run,
+    keys: Keys,
+    has_told_of_freeze: bool,
+}
+
+impl<'a> Watch<'a> {
+    fn new(state: &'a StateFolder) -> Result<Self, Error> {
+        let run = state.run()?;
+        Ok(Self { state, keys: load_keys(&run.keys)?, run, has_told_of_freeze: false })
+    }
+
+    /// Waits until a member answers, or the guest is gone.
+    fn status(&mut self) -> Result<GuestStatus, Error> {
+        loop {
+            let survey = Survey::take(&self.keys, self.state.addresses(&self.run), Some(self.run.id));
+            match survey.best {
+                Some(status) if !status.roster.protect => return Err(Error::FixedMembers),
+                Some(status) if status.state == GuestState::Stopped => return Err(Error::Ended),
+                Some(status) => {
+                    if status.state == GuestState::Frozen && !std::mem::replace(&mut self.has_told_of_freeze, true) {
+                        say("waiting, since the guest is frozen: `spanvm status` says why");
+                    }
+                    return Ok(status);
+                }
+                None if self.state.run().is_ok_and(|run| run.stage == Stage::Loading) && self.state.has_client() => {}
+                None if survey.may_have_members() => {}
+                None => return Err(Error::Ended),
+            }
+            sleep(INTERVAL);
+        }
+    }
+}
+
+impl NodeName {
+    fn names(self, member: &Member) -> bool {
+        self == Self::Id(member.id) || self == Self::Address(member.address)
+    }
+}
+
+impl FromStr for NodeName {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let by_id = text.parse().map(|id| Self::Id(NodeId(id)));
+        by_id.or(text.parse().map(Self::Address)).map_err(|_| "give a node's id or address, as `spanvm status` shows")
+    }
+}
+
+impl fmt::Display for NodeName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Id(id) => write!(f, "node {id}"),
+            Self::Address(address) => write!(f, "the node at {address}"),
+        }
+    }
+}

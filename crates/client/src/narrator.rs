@@ -1,0 +1,99 @@
+//! Telling the user what befalls the guest.
+//!
+//! Each thing is told once, whichever nodes report it, and a run in which nothing goes wrong is silent. Trouble
+//! is told only once it has lasted, since a failover passes through it and is told for itself.
+
+use std::collections::HashSet;
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
+
+use spanvm_control::{GuestState, GuestStatus};
+use spanvm_units::ViewId;
+
+use crate::StateFolder;
+
+const LASTING: Duration = Duration::from_secs(2);
+const LONG_SILENCE: Duration = Duration::from_secs(5);
+
+pub(crate) struct Narrator {
+    how_to_give_up: String,
+    told: HashSet<String>,
+    rollback_told: ViewId,
+    last_heard: Instant,
+    troubled_since: Option<Instant>,
+    /// The guest's state, and what was wrong, when that was last told.
+    trouble_told: Option<(GuestState, String)>,
+}
+
+/// Prints one line of spanvm's own on stderr.
+pub fn say(message: impl Display) {
+    // One write, so that it is not torn by other output; and if stderr has gone, there is nobody to tell.
+    let _ = io::stderr().write_all(format!("spanvm: {message}\n").as_bytes());
+}
+
+impl Narrator {
+    pub fn new(state: &StateFolder) -> Self {
+        let state = state.path().display();
+        Self {
+            how_to_give_up: format!(
+                "to give up, send this client SIGTERM; any --disk is then saved (state folder {state})"
+            ),
+            told: HashSet::new(),
+            rollback_told: ViewId::default(),
+            last_heard: Instant::now(),
+            troubled_since: None,
+            trouble_told: None,
+        }
+    }
+
+    pub fn handle_status(&mut self, status: &GuestStatus) {
+        self.last_heard = Instant::now();
+        for line in &status.history {
+            if !self.told.contains(line) {
+                say(line);
+                self.told.insert(line.clone());
+            }
+        }
+        if let Some(rollback) = status.rollback.filter(|rollback| rollback.view > self.rollback_told) {
+            say(rollback);
+            self.rollback_told = rollback.view;
+        }
+        let is_frozen = status.state == GuestState::Frozen;
+        if is_frozen || status.detail.is_some() {
+            if self.troubled_since.get_or_insert_with(Instant::now).elapsed() >= LASTING {
+                self.tell_trouble(status.state, status.detail.as_deref().unwrap_or("The guest is frozen."));
+            }
+        } else {
+            self.troubled_since = None;
+        }
+        if status.state == GuestState::Running && self.trouble_told.take_if(is_freeze).is_some() {
+            say("the guest is running again");
+        }
+    }
+
+    /// Nothing has been heard from the devices since `since`.
+    pub fn handle_silence(&mut self, since: Instant) {
+        if since.max(self.last_heard).elapsed() >= LONG_SILENCE {
+            self.tell_trouble(GuestState::Frozen, "The guest may be frozen: no member answers this client, which keeps trying.");
+        }
+    }
+
+    /// Nodes word the same trouble differently, so it is told again only when the state changes.
+    fn tell_trouble(&mut self, state: GuestState, detail: &str) {
+        match &self.trouble_told {
+            Some((before, _)) if *before == state && state != GuestState::Running => return,
+            Some((_, told)) if told == detail => return,
+            _ if state == GuestState::Frozen => {
+                say(detail);
+                say(&self.how_to_give_up);
+            }
+            _ => say(detail),
+        }
+        self.trouble_told = Some((state, detail.to_owned()));
+    }
+}
+
+fn is_freeze((state, _): &mut (GuestState, String)) -> bool {
+    *state == GuestState::Frozen
+}

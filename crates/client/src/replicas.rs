@@ -1,0 +1,147 @@
+//! Getting the guest's disk out of its replicas, once no node writes to them.
+//!
+//! A clean stop and a recovery after a loss of power take the same path, so the rare one is well trodden. Local
+//! folders are read directly, and a cluster's through its idle nodes.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use spanvm_control::{CallError, Connection, Reply, Request, Roster};
+use spanvm_disk::{Export, Holdings, RunId, Seal, ViewRecord, choose_copy, recover};
+use spanvm_transport::Keys;
+
+use crate::fanout::fan_out;
+use crate::local::LocalNodes;
+use crate::machine::DATA_SERIAL;
+use crate::state::{Run, Stage};
+use crate::{Error, OWN_ERROR, StateFolder, ending, load_keys, say, status};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+const READING_PATIENCE: Duration = Duration::from_secs(120);
+
+/// Writes a run's disk to `target`, or else back to its `--disk` file, and returns which.
+///
+/// A guest that still runs is refused. A frozen one is left as it is if there is a `target`, and otherwise ended.
+pub fn recover_disk(state: &StateFolder, target: Option<&Path>) -> Result<PathBuf, Error> {
+    use spanvm_control::GuestState::{Frozen, Stopped};
+    let run = state.run()?;
+    let disk = run.disk.clone().ok_or(Error::NoDisk)?;
+    if !matches!(status(state)?.state, Frozen | Stopped) {
+        return Err(Error::GuestLives { folder: state.path().to_owned() });
+    }
+    match (target, run.stage) {
+        (None, Stage::Ended) => {}
+        (Some(_), Stage::Ended) => return Err(Error::DiskSaved(disk)),
+        (Some(target), _) => return export(state, &run, target).map(|()| target.to_owned()),
+        (None, _) => {
+            let _lock = state.lock()?;
+            ending::conclude(state, &ending::stop_nodes(state, &mut LocalNodes::of(state), OWN_ERROR)?)?;
+        }
+    }
+    Ok(disk)
+}
+
+/// Writes the disk in some nodes' folders to `target`.
+pub fn recover_disk_from(folders: &[PathBuf], target: &Path) -> Result<(), Error> {
+    recover(folders, None, DATA_SERIAL, target)?;
+    Ok(())
+}
+
+/// Replaces `target` by the newest complete copy of the disk.
+pub(crate) fn export(state: &StateFolder, run: &Run, target: &Path) -> Result<(), Error> {
+    let keys = load_keys(&run.keys)?;
+    let folders = if run.is_local() { state.nodes() } else { Vec::new() };
+    let mut sources = Vec::new();
+    for folder in folders {
+        match Holdings::of(&folder.0, run.id) {
+            Ok(holdings) => sources.push((Source::Folder(folder.0), holdings)),
+            Err(error) => say(error),
+        }
+    }
+    let answers = fan_out(remote_nodes(state, run), |address| Some((Source::Node(address), ask(address, &keys, run.id).ok()?)));
+    sources.extend(answers.into_iter().flatten());
+
+    let records = sources.iter().filter_map(|(_, holdings)| holdings.newest.clone());
+    let newest = records.chain(last_seen(&state.roster())).max_by_key(|record| record.id);
+    let mut copies: Vec<_> =
+        sources.iter().flat_map(|(source, holdings)| holdings.seals.iter().map(move |seal| (source, seal))).collect();
+    let mut failure = Error::NoReplica;
+    while let Some(best) = choose_copy(newest.as_ref(), copies.iter().map(|&(_, seal)| seal)) {
+        let (source, seal) = copies.swap_remove(best);
+        match source.export(&keys, seal, target) {
+            Ok(()) => return Ok(()),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+/// Frees the room that a run's replicas take. One that is missed only wastes that room.
+pub(crate) fn discard(state: &StateFolder, run: &Run) {
+    for folder in state.nodes().iter().filter(|_| run.is_local()) {
+        spanvm_disk::discard(&folder.0, run.id).unwrap_or_else(say);
+    }
+    if let Ok(keys) = load_keys(&run.keys) {
+        let discard = |address| Connection::open(address, &keys, PATIENCE)?.order(&Request::Discard(run.id));
+        fan_out(remote_nodes(state, run), discard);
+    }
+}
+
+/// Where a copy can be read.
+enum Source {
+    Folder(PathBuf),
+    Node(SocketAddr),
+}
+
+impl Source {
+    fn export(&self, keys: &Keys, seal: &Seal, target: &Path) -> Result<(), Error> {
+        let disk = seal.catalog.position(DATA_SERIAL).ok_or(Error::NoDisk)?;
+        let mut export = Export::begin(target, seal.catalog.disks[disk].bytes)?;
+        match *self {
+            Self::Folder(ref folder) => {
+                spanvm_disk::read_copy(folder, seal, DATA_SERIAL)?.try_for_each(|extent| export.write(&extent?))?;
+            }
+            Self::Node(address) => download(address, keys, seal, &mut export)?,
+        }
+        Ok(export.finish()?)
+    }
+}
+
+fn download(address: SocketAddr, keys: &Keys, seal: &Seal, export: &mut Export) -> Result<(), Error> {
+    let failed = Error::node(address);
+    let mut connection = Connection::open(address, keys, READING_PATIENCE).map_err(&failed)?;
+    connection.send(&Request::ReadCopy { seal: seal.clone(), serial: DATA_SERIAL.into() }).map_err(&failed)?;
+    loop {
+        match connection.receive().map_err(&failed)? {
+            Reply::Extent(extent) => export.write(&extent)?,
+            Reply::Done => return Ok(()),
+            _ => return Err(failed(CallError::Unexpected)),
+        }
+    }
+}
+
+fn ask(address: SocketAddr, keys: &Keys, run: RunId) -> Result<Holdings, CallError> {
+    match Connection::open(address, keys, PATIENCE)?.call(&Request::Holdings(run))? {
+        Reply::Holdings(holdings) => Ok(holdings),
+        _ => Err(CallError::Unexpected),
+    }
+}
+
+/// The nodes whose folders are not in the state folder. Even a local guest may have been joined by one.
+pub(crate) fn remote_nodes(state: &StateFolder, run: &Run) -> BTreeSet<SocketAddr> {
+    let loaded = || state.roster().members().map(|member| member.address).collect();
+    let mut addresses = BTreeSet::from_iter(if run.stage == Stage::Loading { loaded() } else { state.addresses(run) });
+    for member in state.nodes().iter().filter(|_| run.is_local()).filter_map(|node| node.last_member()) {
+        addresses.remove(&member.address);
+    }
+    addresses
+}
+
+/// The client's last view exposes a stale copy just as a node's record does.
+fn last_seen(roster: &Roster) -> Option<ViewRecord> {
+    let members: Vec<_> = roster.members().map(|member| member.id).collect();
+    let record = ViewRecord { id: roster.view, primary: roster.devices, replicas: roster.replicas.clone(), members };
+    (!record.members.is_empty()).then_some(record)
+}

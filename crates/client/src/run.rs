@@ -1,0 +1,156 @@
+//! Starting a run. Everything that the user can have got wrong is checked before a node is started.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{self, Path, PathBuf};
+use std::time::SystemTime;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use spanvm_control::{GuestState, folder};
+use spanvm_disk::{Export, RunId};
+use spanvm_forward::Forward;
+use spanvm_job::Job;
+
+use crate::attend::Client;
+use crate::follower::Follower;
+use crate::launch::Launch;
+use crate::machine::Machine;
+use crate::state::{Nodes, Run, Stage};
+use crate::{Error, MachineOptions, Size, StateFolder, ending, keygen, load_keys, status};
+
+/// All that `spanvm run` is given.
+#[derive(Clone, Debug)]
+pub struct RunOptions {
+    /// The guest.
+    pub machine: MachineOptions,
+    /// Where it runs.
+    pub nodes: NodeOptions,
+    /// Whether it is protected, if it has nodes enough.
+    pub protect: bool,
+    /// The command to run in it. Without one, stdin and stdout are its console.
+    pub job: Option<spanvm_job::Request>,
+    /// Ports of this machine that lead into it.
+    pub forwards: Vec<Forward>,
+    /// The state folder.
+    pub state: Option<PathBuf>,
+    /// The file that takes the run's figures.
+    pub summary: Option<PathBuf>,
+}
+
+/// Where a guest runs.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum NodeOptions {
+    /// On `count` new processes, each holding at most `memory` and with `pin_cores` cores of its own.
+    Local { count: usize, memory: Option<Size>, pin_cores: Option<usize> },
+    /// On idle nodes at these addresses, whose keys are in this folder.
+    Cluster { addresses: Vec<SocketAddr>, keys: PathBuf },
+}
+
+/// Runs a guest to its end, and returns the exit status.
+pub fn run(options: &RunOptions) -> Result<u8, Error> {
+    allow_many_files();
+    let machine = Machine::check(&options.machine, options.job.is_some())?;
+    if let Some(summary) = &options.summary {
+        drop(Export::begin(summary, 0)?);
+    }
+    let id = RunId::random();
+    let state = StateFolder::create(options.state.as_deref(), id)?;
+    vacate(&state)?;
+    let mut client = Client::new(&state)?;
+    if let Ok(earlier) = state.run() {
+        state.clear(&earlier)?;
+    }
+    let run = options.record(id, &state)?;
+    state.save_run(&run)?;
+    match set_up(&mut client, &run, options) {
+        Ok((follower, addresses)) => {
+            client.attend(&run, follower, Some(Launch { machine, addresses, protect: options.protect }))
+        }
+        Err(error) => ending::fail(&state, &mut client.nodes, error),
+    }
+}
+
+/// Refuses a folder that an earlier run still needs.
+fn vacate(state: &StateFolder) -> Result<(), Error> {
+    let folder = state.path().to_owned();
+    let earlier = match state.run() {
+        Err(Error::NoRun(_)) => return Ok(()),
+        earlier => earlier?,
+    };
+    let lives = match earlier.nodes {
+        Nodes::Local { .. } => !state.live_nodes().is_empty(),
+        Nodes::Cluster(_) => status(state).is_ok_and(|report| report.state != GuestState::Stopped),
+    };
+    if lives {
+        Err(Error::GuestLives { folder })
+    } else if earlier.has_unsaved_disk() {
+        Err(Error::UnsavedDisk { folder })
+    } else {
+        Ok(())
+    }
+}
+
+fn set_up(client: &mut Client, run: &Run, options: &RunOptions) -> Result<(Follower, Vec<SocketAddr>), Error> {
+    let streams = client.state.streams();
+    if streams.exists() {
+        fs::remove_dir(&streams).map_err(Error::file("use", &streams))?;
+    }
+    folder::create_private(&streams).map_err(Error::file("make", &streams))?;
+    if run.is_local() && load_keys(&run.keys).is_err() {
+        keygen(&run.keys)?;
+    }
+    let job = options.job.as_ref().map(|request| Job::create(&streams.join("job"), request)).transpose()?;
+    let follower = client.prepare(run, job)?;
+    let addresses = match &run.nodes {
+        Nodes::Local { memory, pin_cores } => client.nodes.start(options.nodes.count(), *memory, *pin_cores)?,
+        Nodes::Cluster(addresses) => addresses.clone(),
+    };
+    Ok((follower, addresses))
+}
+
+impl RunOptions {
+    fn record(&self, id: RunId, state: &StateFolder) -> Result<Run, Error> {
+        let absolute = |path: &Path| path::absolute(path).map_err(Error::file("use", path));
+        let (nodes, keys) = match &self.nodes {
+            &NodeOptions::Local { memory, pin_cores, .. } => {
+                (Nodes::Local { memory: memory.unwrap_or(generous(self.machine.memory)), pin_cores }, state.keys())
+            }
+            NodeOptions::Cluster { addresses, keys } => (Nodes::Cluster(addresses.clone()), absolute(keys)?),
+        };
+        Ok(Run {
+            id,
+            stage: Stage::Loading,
+            began: SystemTime::now(),
+            nodes,
+            keys,
+            has_job: self.job.is_some(),
+            disk: self.machine.disk.as_deref().map(absolute).transpose()?,
+            forwards: self.forwards.clone(),
+            summary: self.summary.as_deref().map(absolute).transpose()?,
+            temporary: self.state.is_none(),
+        })
+    }
+}
+
+impl NodeOptions {
+    /// How many nodes there are.
+    pub fn count(&self) -> usize {
+        match self {
+            Self::Local { count, .. } => *count,
+            Self::Cluster { addresses, .. } => addresses.len(),
+        }
+    }
+}
+
+/// Room for one node to hold all of the guest, as frames or copies, and as much again of parity and undo.
+fn generous(guest: Size) -> Size {
+    Size(2 * guest.0 + (256 << 20))
+}
+
+/// A client has a connection to every node while it loads them.
+fn allow_many_files() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // If this is refused, a run that needs more will say so.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

@@ -1,0 +1,223 @@
+//! The state folder: all that one client leaves for the next.
+//!
+//! A run's [`Stage`] is saved before the step that it names, so whoever comes next can finish that step. Only
+//! the holder of the folder's lock writes here.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+use std::{env, io};
+
+use serde::{Deserialize, Serialize};
+use spanvm_control::folder::{self, NodeFolder};
+use spanvm_control::{Roster, key_file};
+use spanvm_disk::RunId;
+use spanvm_forward::Forward;
+use spanvm_transport::Keys;
+
+use crate::{Error, Size};
+
+/// The folder of one guest.
+#[derive(Clone, Debug)]
+pub struct StateFolder {
+    path: PathBuf,
+}
+
+/// What was asked for, as far as it matters after the boot. Its paths are absolute.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub id: RunId,
+    pub stage: Stage,
+    pub began: SystemTime,
+    pub nodes: Nodes,
+    pub keys: PathBuf,
+    pub has_job: bool,
+    pub disk: Option<PathBuf>,
+    pub forwards: Vec<Forward>,
+    pub summary: Option<PathBuf>,
+    /// Whether the user did not name the folder, so that it goes when the run ends well.
+    pub temporary: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    /// No node has been started, so the replicas hold nothing of value.
+    Loading,
+    Started,
+    /// The run is over, with this exit status, but its nodes may be there and its disk is not written back.
+    Ending(u8),
+    Ended,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Nodes {
+    Local { memory: Size, pin_cores: Option<usize> },
+    Cluster(Vec<SocketAddr>),
+}
+
+impl Run {
+    pub fn is_local(&self) -> bool {
+        matches!(self.nodes, Nodes::Local { .. })
+    }
+
+    /// Whether the replicas may hold writes that the user's file does not.
+    pub fn has_unsaved_disk(&self) -> bool {
+        self.disk.is_some() && matches!(self.stage, Stage::Started | Stage::Ending(_))
+    }
+}
+
+impl StateFolder {
+    /// The folder that the user named, or else the only one that a run without `--state` has left.
+    pub fn find(given: Option<&Path>) -> Result<Self, Error> {
+        if let Some(path) = given {
+            return Self::at(path);
+        }
+        let entries = temporary_homes().flat_map(fs::read_dir).flatten().flatten();
+        let mut found: Vec<_> = entries.map(|entry| Self { path: entry.path() }).collect();
+        found.retain(|state| state.run().is_ok_and(|run| run.stage != Stage::Ended));
+        if found.len() == 1 { Ok(found.remove(0)) } else { Err(Error::WhichRun(found.len())) }
+    }
+
+    /// Makes the folder that the user named, or else one for this run alone.
+    pub(crate) fn create(given: Option<&Path>, run: RunId) -> Result<Self, Error> {
+        let create = |path: &Path| {
+            folder::create_private(path).map_err(Error::file("make the state folder", path))?;
+            Self::at(path)
+        };
+        if let Some(path) = given {
+            return create(path);
+        }
+        let mut attempts = temporary_homes().map(|home| create(&home.join(run.to_string())));
+        let first = attempts.next().expect("there is always the host's temporary folder");
+        first.or_else(|error| attempts.next().unwrap_or(Err(error)))
+    }
+
+    fn at(path: &Path) -> Result<Self, Error> {
+        Ok(Self { path: std::path::absolute(path).map_err(Error::file("use", path))? })
+    }
+
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Makes this process the guest's only client, until the file is closed.
+    pub(crate) fn lock(&self) -> Result<File, Error> {
+        let lock = folder::lock(&self.lock_path()).map_err(Error::file("write in", &self.path))?;
+        lock.ok_or_else(|| Error::ClientAttached(self.path.clone()))
+    }
+
+    pub(crate) fn has_client(&self) -> bool {
+        folder::is_locked(&self.lock_path())
+    }
+
+    fn lock_path(&self) -> PathBuf {
+        self.path.join("client.lock")
+    }
+
+    pub(crate) fn run(&self) -> Result<Run, Error> {
+        let path = self.path.join("run.json");
+        folder::load_json(&path).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => Error::NoRun(self.path.clone()),
+            _ => Error::file("read", &path)(error),
+        })
+    }
+
+    /// Synced, since after a loss of power it says which replicas to recover.
+    pub(crate) fn save_run(&self, run: &Run) -> Result<(), Error> {
+        let path = self.path.join("run.json");
+        let save = if run.disk.is_some() { folder::save_json_durably } else { folder::save_json };
+        save(&path, run).map_err(Error::file("write", &path))
+    }
+
+    pub(crate) fn enter_stage(&self, stage: Stage) -> Result<(), Error> {
+        self.save_run(&Run { stage, ..self.run()? })
+    }
+
+    /// The newest view that a client has seen. It is empty before the first.
+    pub(crate) fn roster(&self) -> Roster {
+        folder::load_json(&self.path.join("view.json")).unwrap_or_default()
+    }
+
+    pub(crate) fn save_roster(&self, roster: &Roster) -> Result<(), Error> {
+        let path = self.path.join("view.json");
+        folder::save_json(&path, roster).map_err(Error::file("write", &path))
+    }
+
+    /// Everywhere that a member may be, the likeliest to run the devices first. It may name one twice.
+    pub(crate) fn addresses(&self, run: &Run) -> Vec<SocketAddr> {
+        let roster = self.roster();
+        let members = roster.member(roster.devices).into_iter().chain(roster.members());
+        let others = match &run.nodes {
+            Nodes::Cluster(addresses) => addresses.clone(),
+            Nodes::Local { .. } => self.live_nodes().iter().map(|member| member.address).collect(),
+        };
+        members.map(|member| member.address).chain(others).collect()
+    }
+
+    pub(crate) fn node(&self, index: usize) -> NodeFolder {
+        NodeFolder(self.path.join(format!("node{index}")))
+    }
+
+    /// The folder of every local node that there has been.
+    pub(crate) fn nodes(&self) -> Vec<NodeFolder> {
+        let names = fs::read_dir(&self.path).into_iter().flatten().flatten().map(|entry| entry.file_name());
+        let indices = names.filter_map(|name| name.to_str()?.strip_prefix("node")?.parse().ok());
+        indices.map(|index| self.node(index)).filter(|node| node.0.is_dir()).collect()
+    }
+
+    /// The local nodes whose processes exist.
+    pub(crate) fn live_nodes(&self) -> Vec<spanvm_membership::Member> {
+        self.nodes().iter().filter(|node| node.is_claimed()).filter_map(NodeFolder::last_member).collect()
+    }
+
+    pub(crate) fn keys(&self) -> PathBuf {
+        self.path.join("keys")
+    }
+
+    pub(crate) fn streams(&self) -> PathBuf {
+        self.path.join("streams")
+    }
+
+    pub(crate) fn console_log(&self) -> PathBuf {
+        self.path.join("console.log")
+    }
+
+    /// Removes what an earlier run left, and nothing else: the folder may hold the user's own files too.
+    pub(crate) fn clear(&self, earlier: &Run) -> Result<(), Error> {
+        let nodes = if earlier.is_local() { self.nodes() } else { Vec::new() };
+        for path in nodes.into_iter().map(|node| node.0).chain([self.streams()]).filter(|path| path.exists()) {
+            fs::remove_dir_all(&path).map_err(Error::file("remove", &path))?;
+        }
+        for path in ["console.log", "view.json", "run.json"].map(|name| self.path.join(name)) {
+            if path.exists() {
+                fs::remove_file(&path).map_err(Error::file("remove", &path))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Where folders go that the user did not name. A replica should outlive a reboot, so `/tmp` comes last.
+fn temporary_homes() -> impl Iterator<Item = PathBuf> {
+    let state_home = env::var_os("XDG_STATE_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
+    let state_home = state_home.or_else(|| Some(env::home_dir()?.join(".local/state")));
+    let fallback = env::temp_dir().join(format!("spanvm-{}", rustix::process::getuid().as_raw()));
+    state_home.map(|home| home.join("spanvm")).into_iter().chain([fallback])
+}
+
+/// Makes the keys of a new cluster, in a folder that only its owner can read.
+pub fn keygen(folder: &Path) -> Result<(), Error> {
+    let file = key_file(folder);
+    if file.exists() {
+        return Err(Error::KeysExist(file));
+    }
+    folder::create_private(folder).map_err(Error::file("make", folder))?;
+    Ok(Keys::generate().save(&file)?)
+}
+
+/// Reads the keys that [`keygen`] made.
+pub fn load_keys(folder: &Path) -> Result<Keys, Error> {
+    Ok(Keys::load(&key_file(folder))?)
+}

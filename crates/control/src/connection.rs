@@ -1,0 +1,90 @@
+//! The asking end of a connection to a node.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use spanvm_transport::{ClientReader, ClientStream, ClientWriter, ConnectionError, Keys, connect_client};
+
+use crate::wire::{self, WireError};
+use crate::{Description, Reply, Request};
+
+/// An authenticated connection to one node.
+pub struct Connection(ClientStream);
+
+/// Why a request came to nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum CallError {
+    /// No connection could be made.
+    #[error(transparent)]
+    Connect(#[from] ConnectionError),
+    /// The connection failed.
+    #[error(transparent)]
+    Wire(#[from] WireError),
+    /// The node said no.
+    #[error("{0}")]
+    Refused(String),
+    /// The node's reply does not go with the request.
+    #[error("it answered another question")]
+    Unexpected,
+}
+
+impl Connection {
+    /// Connects. `patience` bounds that, and each read and write after it.
+    pub fn open(address: SocketAddr, keys: &Keys, patience: Duration) -> Result<Self, CallError> {
+        let connection = Self(connect_client(address, keys, patience)?);
+        connection.set_patience(patience)?;
+        Ok(connection)
+    }
+
+    /// Bounds each read and write from now on.
+    pub fn set_patience(&self, patience: Duration) -> Result<(), WireError> {
+        self.0.socket().set_read_timeout(Some(patience))?;
+        Ok(self.0.socket().set_write_timeout(Some(patience))?)
+    }
+
+    /// Sends a request without waiting for a reply.
+    pub fn send(&mut self, request: &Request) -> Result<(), CallError> {
+        Ok(wire::send(&mut self.0, request)?)
+    }
+
+    /// Reads one reply. A refusal is an error.
+    pub fn receive(&mut self) -> Result<Reply, CallError> {
+        match wire::receive(&mut self.0)? {
+            Reply::Refused(reason) => Err(CallError::Refused(reason)),
+            reply => Ok(reply),
+        }
+    }
+
+    /// Sends a request and reads its reply.
+    pub fn call(&mut self, request: &Request) -> Result<Reply, CallError> {
+        self.send(request)?;
+        self.receive()
+    }
+
+    /// Sends a request whose reply is [`Reply::Done`], and waits for that.
+    pub fn order(&mut self, request: &Request) -> Result<(), CallError> {
+        match self.call(request)? {
+            Reply::Done => Ok(()),
+            _ => Err(CallError::Unexpected),
+        }
+    }
+
+    /// Asks the node who it is and what it is doing.
+    pub fn describe(&mut self) -> Result<Description, CallError> {
+        match self.call(&Request::Describe)? {
+            Reply::Description(description) => Ok(*description),
+            _ => Err(CallError::Unexpected),
+        }
+    }
+
+    /// The two halves of a connection that has become a session.
+    pub fn split(self) -> (ClientReader, ClientWriter) {
+        self.0.split()
+    }
+}
+
+/// The file in a folder of keys that holds the cluster's key.
+pub fn key_file(folder: &Path) -> PathBuf {
+    folder.join("cluster.key")
+}

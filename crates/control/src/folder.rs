@@ -1,0 +1,113 @@
+//! A node's folder, which a client on the same machine reads too.
+//!
+//! The process that runs in a folder holds its lock for as long as it lives. So the lock, and never a
+//! process id alone, says whether a node is there: an id may since have gone to another program.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use spanvm_membership::Member;
+
+/// How long a lock may seem taken because someone is only looking at it, or is about to let it go.
+const LOCK_PATIENCE: Duration = Duration::from_millis(500);
+
+/// The folder of one node.
+#[derive(Clone, Debug)]
+pub struct NodeFolder(pub PathBuf);
+
+impl NodeFolder {
+    /// Takes the folder for this process until the file is closed. `None` if another process has it.
+    pub fn claim(&self) -> io::Result<Option<File>> {
+        create_private(&self.0)?;
+        // The last process's id must not pass for that of the one which holds the lock.
+        if !self.is_claimed() {
+            let _ = fs::remove_file(self.0.join("node.json"));
+        }
+        lock(&self.0.join("lock"))
+    }
+
+    /// Records which node runs here.
+    pub fn announce(&self, member: &Member) -> io::Result<()> {
+        save_json(&self.0.join("node.json"), member)
+    }
+
+    /// Whether a process has claimed the folder.
+    pub fn is_claimed(&self) -> bool {
+        is_locked(&self.0.join("lock"))
+    }
+
+    /// The node that last ran here.
+    pub fn last_member(&self) -> Option<Member> {
+        load_json(&self.0.join("node.json")).ok()
+    }
+
+    /// The node's log.
+    pub fn log(&self) -> PathBuf {
+        self.0.join("node.log")
+    }
+
+    /// Where the node notes the addresses of its guest's members.
+    pub fn peers(&self) -> PathBuf {
+        self.0.join("peers.json")
+    }
+
+    /// Where the node notes the last guest that it saw end.
+    pub fn ended(&self) -> PathBuf {
+        self.0.join("ended.json")
+    }
+}
+
+/// Creates a folder, and any parents, that only its owner can enter.
+pub fn create_private(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Locks a file until it is closed. `None` if another process holds it.
+pub fn lock(path: &Path) -> io::Result<Option<File>> {
+    let file = File::options().create(true).append(true).open(path)?;
+    let deadline = Instant::now() + LOCK_PATIENCE;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(Some(file)),
+            Err(TryLockError::Error(error)) => return Err(error),
+            Err(TryLockError::WouldBlock) if Instant::now() > deadline => return Ok(None),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(5)),
+        }
+    }
+}
+
+/// Whether a process holds a file's [`lock`].
+pub fn is_locked(path: &Path) -> bool {
+    File::open(path).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
+/// Replaces a JSON file in one step, so that a reader sees the old one or the new one.
+pub fn save_json<T: Serialize>(path: &Path, value: &T) -> io::Result<()> {
+    let (draft, _) = write_draft(path, value)?;
+    fs::rename(draft, path)
+}
+
+/// Like [`save_json`], and the new file survives a loss of power.
+pub fn save_json_durably<T: Serialize>(path: &Path, value: &T) -> io::Result<()> {
+    let (draft, file) = write_draft(path, value)?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    File::open(path.parent().unwrap_or(path))?.sync_all()
+}
+
+fn write_draft(path: &Path, value: &impl Serialize) -> io::Result<(PathBuf, File)> {
+    let draft = path.with_extension("draft");
+    let mut file = File::create(&draft)?;
+    file.write_all(&serde_json::to_vec_pretty(value)?)?;
+    Ok((draft, file))
+}
+
+/// Reads a file that [`save_json`] wrote.
+pub fn load_json<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
+    Ok(serde_json::from_slice(&fs::read(path)?)?)
+}

@@ -1,0 +1,16 @@
+//! What a client and a node say to each other.
+//!
+//! A client sends a [`Request`] and reads a [`Reply`], as often as it likes. [`Request::Attach`] turns the
+//! connection into a session, on which [`Upstream`] and [`Downstream`] messages flow freely.
+
+mod connection;
+pub mod folder;
+mod request;
+mod session;
+mod status;
+pub mod wire;
+
+pub use connection::{CallError, Connection, key_file};
+pub use request::{Plan, Reply, Request};
+pub use session::{Downstream, HEARTBEAT, INPUT_WINDOW_BYTES, InputProgress, Offsets, Upstream};
+pub use status::{Activity, Description, GuestState, GuestStatus, Rollback, Roster, Seat, Usage};

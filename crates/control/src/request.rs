@@ -1,0 +1,77 @@
+//! Requests and their replies.
+//!
+//! Every request about a guest names its run, so that a client left over from one guest cannot touch the next.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use spanvm_board::Config;
+use spanvm_disk::{Extent, Holdings, RunId, Seal};
+use spanvm_membership::View;
+use spanvm_units::{NodeId, ViewId};
+
+use crate::{Description, Offsets};
+
+/// What a client asks of a node. Unless it says otherwise, the reply is [`Reply::Done`] or [`Reply::Refused`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Request {
+    /// Who are you, and what are you doing? The reply is [`Reply::Description`].
+    Describe,
+    /// Reserves an idle node for a guest. If the connection ends before `Start`, the node is idle again.
+    Load(Box<Plan>),
+    /// A part of a disk, for a replica that is loading. It has no reply: `Prepare` tells of any failure.
+    DiskExtent { disk: usize, extent: Extent },
+    /// Bytes of the boot image, for their home. It has no reply either.
+    Segment {
+        address: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: Vec<u8>,
+    },
+    /// Everything has been sent. Once this is done, `Start` will not be refused.
+    Prepare,
+    /// Switches the guest on.
+    Start,
+    /// Opens the guest's only session, on the node that runs the devices in `view`. Output goes on from `wanted`.
+    Attach { run: RunId, view: ViewId, wanted: Offsets },
+    /// Begins to take a member out.
+    Drain { run: RunId, node: NodeId },
+    /// The guest is over. The node leaves it, if it is in it, and never joins it.
+    Stop(RunId),
+    /// What does your folder hold of a run's disks? The reply is [`Reply::Holdings`].
+    Holdings(RunId),
+    /// The replies are the [`Reply::Extent`]s of one disk in a sealed copy, and then `Done`.
+    ReadCopy { seal: Seal, serial: String },
+    /// Frees the room that an ended run's disks take.
+    Discard(RunId),
+}
+
+/// What a node answers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// The request was carried out.
+    Done,
+    /// It was not, for a reason that the user can read.
+    Refused(String),
+    /// See [`Request::Describe`].
+    Description(Box<Description>),
+    /// See [`Request::Holdings`].
+    Holdings(Holdings),
+    /// See [`Request::ReadCopy`].
+    Extent(Extent),
+}
+
+/// A guest that is about to boot, less the contents of its memory and its disks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    /// Its identity.
+    pub run: RunId,
+    /// The first view.
+    pub view: Arc<View>,
+    /// Its devices.
+    pub board: Config,
+    /// Where vCPU 0 starts.
+    pub entry: u64,
+    /// The address of the device tree.
+    pub device_tree: u64,
+}

@@ -1,0 +1,189 @@
+//! What a node says of itself and of its guest.
+//!
+//! It is one node's belief. A node that was cut off or paused may describe a view that has ended, so whoever
+//! asks several believes the newest view.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use spanvm_disk::RunId;
+use spanvm_membership::{Member, Replica, View};
+use spanvm_units::{Epoch, NodeId, ViewId};
+
+/// A node's account of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Description {
+    /// Who it is.
+    pub member: Member,
+    /// What it is doing.
+    pub activity: Activity,
+    /// The last guest that it was told is over.
+    pub ended: Option<RunId>,
+    /// What it has used.
+    pub usage: Usage,
+}
+
+/// What a node is doing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Activity {
+    /// Waiting for a guest.
+    Idle,
+    /// Taking in a guest that has not started.
+    Loading(RunId),
+    /// Asking to become a member.
+    Joining(RunId),
+    /// Running its part of a guest.
+    Member(GuestStatus),
+}
+
+/// What one node has used so far.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// The instructions that vCPUs have retired there.
+    pub instructions: u64,
+    /// How often one of them had to wait for a page.
+    pub misses: u64,
+    /// The peak resident size of the process.
+    pub peak_resident_bytes: u64,
+}
+
+/// A member's account of the guest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GuestStatus {
+    /// Which guest.
+    pub run: RunId,
+    /// What it is doing.
+    pub state: GuestState,
+    /// Whether it would survive the loss of any one node.
+    pub protected: bool,
+    /// The last commit.
+    pub epoch: Epoch,
+    /// The member that leads the log, if this one knows.
+    pub leader: Option<NodeId>,
+    /// The members.
+    pub roster: Roster,
+    /// What has happened to it, oldest first, in sentences for the user.
+    pub history: Vec<String>,
+    /// The last time that this member had to undo work.
+    pub rollback: Option<Rollback>,
+    /// What is wrong now, and what the operator can do.
+    pub detail: Option<String>,
+}
+
+/// Work that was undone, and done again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rollback {
+    /// The view that began with it.
+    pub view: ViewId,
+    /// The commit that the guest went back to.
+    pub epoch: Epoch,
+    /// How long the guest had run since then.
+    pub work_lost: Duration,
+}
+
+/// What a guest is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum GuestState {
+    /// Its nodes are being loaded, or have not all met yet.
+    Booting,
+    /// Its vCPUs run.
+    Running,
+    /// A failover is under way.
+    Recovering,
+    /// It waits for nodes to come back.
+    Frozen,
+    /// It has halted, or its nodes are gone.
+    Stopped,
+}
+
+/// The part of a view that concerns people and clients.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    /// The view.
+    pub view: ViewId,
+    /// Whether the guest runs with protection, and so whether its members can change.
+    pub protect: bool,
+    /// The members, oldest first.
+    pub seats: Vec<Seat>,
+    /// The node that runs the devices.
+    pub devices: NodeId,
+    /// The nodes that keep the disks.
+    pub replicas: Vec<Replica>,
+}
+
+/// One member of a [`Roster`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// The member.
+    pub member: Member,
+    /// How many vCPUs it runs.
+    pub vcpus: usize,
+}
+
+impl Description {
+    /// The node's account of a guest, if it is a member of that one.
+    pub fn guest(&self, run: RunId) -> Option<&GuestStatus> {
+        match &self.activity {
+            Activity::Member(status) if status.run == run => Some(status),
+            _ => None,
+        }
+    }
+}
+
+impl Activity {
+    /// The guest that the node is busy with.
+    pub fn run(&self) -> Option<RunId> {
+        match self {
+            Self::Idle => None,
+            Self::Loading(run) | Self::Joining(run) | Self::Member(GuestStatus { run, .. }) => Some(*run),
+        }
+    }
+}
+
+impl Roster {
+    /// The members, oldest first.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.seats.iter().map(|seat| &seat.member)
+    }
+
+    /// The member with an identity.
+    pub fn member(&self, node: NodeId) -> Option<&Member> {
+        self.members().find(|member| member.id == node)
+    }
+}
+
+impl From<&View> for Roster {
+    fn from(view: &View) -> Self {
+        let mut hosts = view.hosts.clone();
+        hosts.sort_unstable();
+        let vcpus = |node| hosts.partition_point(|&host| host <= node) - hosts.partition_point(|&host| host < node);
+        Self {
+            view: view.id,
+            protect: view.shape.protect,
+            seats: view.members.iter().map(|&member| Seat { member, vcpus: vcpus(member.id) }).collect(),
+            devices: view.devices,
+            replicas: view.replicas.clone(),
+        }
+    }
+}
+
+impl fmt::Display for Rollback {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (view, epoch, seconds) = (self.view, self.epoch, self.work_lost.as_secs_f64());
+        write!(f, "view {view}: rolled back to epoch {epoch}; {seconds:.2} s of work that nobody had seen is redone")
+    }
+}
+
+impl fmt::Display for GuestState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Booting => "booting",
+            Self::Running => "running",
+            Self::Recovering => "recovering",
+            Self::Frozen => "frozen",
+            Self::Stopped => "stopped",
+        })
+    }
+}
