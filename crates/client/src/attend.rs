@@ -133,17 +133,25 @@ impl Client {
         }
     }
 
-    fn wait_for_outcome(&mut self, run: &Run, follower: Follower, launch: Option<Launch>) -> Result<Outcome, Error> {
+    fn wait_for_outcome(
+        &mut self,
+        run: &Run,
+        follower: Follower,
+        launch: Option<Launch>,
+    ) -> Result<Outcome, Error> {
         if let Some(launch) = launch {
             let (state, run, events) = (self.state.clone(), run.clone(), self.events.clone());
-            thread::spawn(move || events.send(launch.load(&state, &run).map_or_else(Event::Failed, Event::Loaded)));
+            thread::spawn(move || {
+                events.send(launch.load(&state, &run).map_or_else(Event::Failed, Event::Loaded))
+            });
             match self.inbox.recv().expect("this client holds a sender") {
                 Event::Loaded(loaded) => loaded.start(&self.state)?,
                 Event::Signal(signal) => return Ok(Outcome::Stopped(signal_status(signal))),
                 event => return outcome_of(event),
             }
         }
-        let _raw = if run.has_job { None } else { RawTerminal::enter().map_err(Error::host("set the terminal"))? };
+        let _raw =
+            if run.has_job { None } else { RawTerminal::enter().map_err(Error::host("set the terminal"))? };
         self.follow(follower);
         loop {
             match self.inbox.recv_timeout(WATCH_INTERVAL) {
@@ -202,6 +210,7 @@ fn signal_status(signal: i32) -> u8 {
 /// Under `nohup`, a hangup must stay ignored.
 fn is_ignored(signal: i32) -> bool {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let mask = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    let mask =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
     mask.is_some_and(|mask| mask >> (signal - 1) & 1 == 1)
 }

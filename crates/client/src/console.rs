@@ -86,5 +86,6 @@ impl Console {
 
 fn open(path: &Path) -> Result<(File, u64), Error> {
     let file = File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path);
-    file.and_then(|file| file.metadata().map(|metadata| (file, metadata.len()))).map_err(Error::file("open", path))
+    file.and_then(|file| file.metadata().map(|metadata| (file, metadata.len())))
+        .map_err(Error::file("open", path))
 }

@@ -44,8 +44,12 @@ pub(crate) fn fail(state: &StateFolder, nodes: &mut LocalNodes, error: Error) ->
     }
     let path = state.path().display();
     match stop_nodes(state, nodes, OWN_ERROR) {
-        Ok(run) if run.disk.is_some() => say(format_args!("`spanvm recover-disk --state {path}` saves the disk")),
-        Ok(run) if conclude(state, &run).is_ok() && run.temporary => say(format_args!("the logs are in {path}")),
+        Ok(run) if run.disk.is_some() => {
+            say(format_args!("`spanvm recover-disk --state {path}` saves the disk"))
+        }
+        Ok(run) if conclude(state, &run).is_ok() && run.temporary => {
+            say(format_args!("the logs are in {path}"))
+        }
         _ => {}
     }
     Err(error)
@@ -55,7 +59,10 @@ pub(crate) fn fail(state: &StateFolder, nodes: &mut LocalNodes, error: Error) ->
 pub(crate) fn conclude(state: &StateFolder, run: &Run) -> Result<(), Error> {
     if let Some(disk) = run.disk.as_ref().filter(|_| run.has_unsaved_disk()) {
         replicas::export(state, run, disk).inspect_err(|_| {
-            say(format_args!("the disk is still in its replicas: see `spanvm recover-disk --state {}`", state.path().display()));
+            say(format_args!(
+                "the disk is still in its replicas: see `spanvm recover-disk --state {}`",
+                state.path().display()
+            ));
         })?;
     }
     state.enter_stage(Stage::Ended)?;
@@ -74,8 +81,12 @@ pub(crate) fn stop_nodes(state: &StateFolder, nodes: &mut LocalNodes, status: u8
     if !elsewhere.is_empty() {
         let keys = load_keys(&run.keys)?;
         let outcomes = fan_out(elsewhere, |address| (address, dismiss(address, &keys, run.id)));
-        for (address, _) in outcomes.iter().filter(|(_, outcome)| outcome.is_err() && run.stage == Stage::Started) {
-            say(format_args!("the node at {address} does not answer; it leaves the guest when it hears from its peers"));
+        for (address, _) in
+            outcomes.iter().filter(|(_, outcome)| outcome.is_err() && run.stage == Stage::Started)
+        {
+            say(format_args!(
+                "the node at {address} does not answer; it leaves the guest when it hears from its peers"
+            ));
         }
     }
     noted.map(|()| run)
@@ -113,9 +124,12 @@ pub(crate) fn write_summary(state: &StateFolder, run: &Run) -> Result<(), Error>
     let now = SystemTime::now();
     let seconds_since = |then| now.duration_since(then).unwrap_or_default().as_secs_f64();
     let (keys, roster) = (load_keys(&run.keys)?, state.roster());
-    let answers = fan_out(roster.members(), |member| Connection::open(member.address, &keys, PATIENCE)?.describe());
+    let answers =
+        fan_out(roster.members(), |member| Connection::open(member.address, &keys, PATIENCE)?.describe());
     let nodes: Vec<_> = answers.into_iter().flatten().filter(|node| node.guest(run.id).is_some()).collect();
-    let sizes = nodes.iter().map(|node| json!({"id": node.member.id, "peak_resident_bytes": node.usage.peak_resident_bytes}));
+    let sizes = nodes
+        .iter()
+        .map(|node| json!({"id": node.member.id, "peak_resident_bytes": node.usage.peak_resident_bytes}));
     let summary = json!({
         "seconds": seconds_since(run.began),
         "job_seconds": job_began(state).map(seconds_since),

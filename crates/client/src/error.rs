@@ -52,7 +52,9 @@ pub enum Error {
 
     #[error("the node at {address} failed: {reason}")]
     Node { address: SocketAddr, reason: CallError },
-    #[error("cannot reach a node at {address}: {reason}; check that `spanvm node` runs there, with the same --keys")]
+    #[error(
+        "cannot reach a node at {address}: {reason}; check that `spanvm node` runs there, with the same --keys"
+    )]
     Unreachable { address: SocketAddr, reason: CallError },
     #[error("the node at {0} is busy with another guest: stop that one, or leave the node out")]
     Busy(SocketAddr),
@@ -76,7 +78,9 @@ pub enum Error {
 
     #[error("a guest without protection cannot change its nodes: run it on three or more")]
     FixedMembers,
-    #[error("this guest runs on a cluster: start `spanvm node` on the new server, with the others as --peers")]
+    #[error(
+        "this guest runs on a cluster: start `spanvm node` on the new server, with the others as --peers"
+    )]
     NotLocal,
     #[error("{0} is not a member: `spanvm status` lists them")]
     NotAMember(NodeName),
@@ -86,7 +90,9 @@ pub enum Error {
     NoDisk,
     #[error("the disk has already been written back to {}", .0.display())]
     DiskSaved(PathBuf),
-    #[error("no node that answers has an up-to-date copy of the disk: start the others on their folders, and run `spanvm recover-disk`")]
+    #[error(
+        "no node that answers has an up-to-date copy of the disk: start the others on their folders, and run `spanvm recover-disk`"
+    )]
     NoReplica,
 
     #[error(transparent)]

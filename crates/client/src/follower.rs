@@ -55,7 +55,7 @@ impl Follower {
     ) -> Result<Self, Error> {
         Ok(Self {
             keys: load_keys(&run.keys)?,
-            roster: state.roster(),
+            roster: Roster::default(),
             scout: None,
             replaced: HashSet::new(),
             narrator: Narrator::new(&state),
@@ -73,10 +73,12 @@ impl Follower {
 
     /// Carries the guest's traffic until it has halted and all its output has been passed on.
     pub fn follow(mut self) -> Result<Halt, Error> {
+        self.roster = self.state.roster();
         let mut patience = SILENCE;
         loop {
             let devices = self.roster.member(self.roster.devices).ok_or(Error::NeverStarted)?.address;
-            let attach = Request::Attach { run: self.run.id, view: self.roster.view, wanted: self.sinks.wanted() };
+            let attach =
+                Request::Attach { run: self.run.id, view: self.roster.view, wanted: self.sinks.wanted() };
             let began = Instant::now();
             match Session::open(devices, &self.keys, patience, &attach, &self.outbound) {
                 Ok(session) => {
@@ -99,8 +101,12 @@ impl Follower {
         while self.roster.view == view {
             match session.receive() {
                 Ok(Downstream::Progress(progress)) => session.handle_progress(progress),
-                Ok(Downstream::Output { stream, offset, bytes }) => self.sinks.handle_output(stream, offset, bytes)?,
-                Ok(Downstream::Frame(frame)) => self.gateway.lock().iter().for_each(|to| to.handle_frame(&frame)),
+                Ok(Downstream::Output { stream, offset, bytes }) => {
+                    self.sinks.handle_output(stream, offset, bytes)?
+                }
+                Ok(Downstream::Frame(frame)) => {
+                    self.gateway.lock().iter().for_each(|to| to.handle_frame(&frame))
+                }
                 Ok(Downstream::Status(status)) => self.handle_heartbeat(&status)?,
                 Ok(Downstream::Halted(halt)) => return Ok(Some(halt)),
                 Err(_) => break,
@@ -129,14 +135,19 @@ impl Follower {
             let sighting = self.scout().poll(SILENCE);
             match sighting.map(|sighting| self.handle_sighting(sighting)).transpose()?.flatten() {
                 Some(node) if node.member.id == self.roster.devices => return Ok(()),
-                Some(node) => node.guest(self.run.id).into_iter().for_each(|status| self.narrator.handle_status(status)),
+                Some(node) => {
+                    node.guest(self.run.id).into_iter().for_each(|status| self.narrator.handle_status(status))
+                }
                 None => self.narrator.handle_silence(began),
             }
         }
     }
 
     /// Returns the node's description if it is in the newest view.
-    fn handle_sighting(&mut self, Sighting { address, answer }: Sighting) -> Result<Option<Description>, Error> {
+    fn handle_sighting(
+        &mut self,
+        Sighting { address, answer }: Sighting,
+    ) -> Result<Option<Description>, Error> {
         let Ok(node) = answer else { return Ok(None) };
         if let Some(status) = node.guest(self.run.id) {
             self.learn_view(status)?;
@@ -158,7 +169,8 @@ impl Follower {
 
     /// A member may be silent for any time and come back, but not once a new process has its address.
     fn check_for_replacement(&mut self, address: SocketAddr, node: &Description) -> Result<(), Error> {
-        let earlier = self.roster.members().find(|member| member.address == address && member.id != node.member.id);
+        let earlier =
+            self.roster.members().find(|member| member.address == address && member.id != node.member.id);
         match earlier {
             Some(member) if !self.roster.protect => return Err(Error::Unprotected(member.id)),
             // One that is with the guest again will show the view that it joined.

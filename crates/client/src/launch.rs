@@ -62,7 +62,8 @@ impl Launch {
             return Err(Error::NamedTwice(member.address));
         }
         let board = &self.machine.board;
-        let shape = Shape::new(board.vcpus as u16, Size(board.ram_bytes).pages(), members.len(), self.protect);
+        let shape =
+            Shape::new(board.vcpus as u16, Size(board.ram_bytes).pages(), members.len(), self.protect);
         Ok(first_view(shape, members)?)
     }
 
@@ -94,8 +95,9 @@ impl Recruit {
                 }
                 Ok(_) if may_pass => {}
                 Ok(_) => return Err(Error::Busy(address)),
-                Err(CallError::Connect(ConnectionError::Io(_) | ConnectionError::Closed) | CallError::Wire(_))
-                    if may_pass => {}
+                Err(
+                    CallError::Connect(ConnectionError::Io(_) | ConnectionError::Closed) | CallError::Wire(_),
+                ) if may_pass => {}
                 Err(reason) => return Err(Error::Unreachable { address, reason }),
             }
             std::thread::sleep(Duration::from_millis(20));
@@ -129,7 +131,8 @@ fn pages_at_home(boot: &Boot, view: &View, node: NodeId) -> impl Iterator<Item =
         let addresses = (segment.address + first.len() as u64..).step_by(PAGE_BYTES);
         [(segment.address, first)].into_iter().chain(addresses.zip(rest.chunks(PAGE_BYTES)))
     });
-    let is_home = move |address| PageNumber::containing(address).is_some_and(|page| view.home_of(page) == node);
+    let is_home =
+        move |address| PageNumber::containing(address).is_some_and(|page| view.home_of(page) == node);
     let own = pieces.filter(move |&(address, bytes)| !bytes.is_empty() && is_home(address));
     own.map(|(address, bytes)| Request::Segment { address, bytes: bytes.to_vec() })
 }

@@ -32,7 +32,12 @@ impl LocalNodes {
     }
 
     /// Starts a guest's first nodes, and returns their addresses.
-    pub fn start(&mut self, count: usize, memory: Size, pin: Option<usize>) -> Result<Vec<SocketAddr>, Error> {
+    pub fn start(
+        &mut self,
+        count: usize,
+        memory: Size,
+        pin: Option<usize>,
+    ) -> Result<Vec<SocketAddr>, Error> {
         let cores = usable_cores(None);
         let each = pin.unwrap_or(0);
         if count * each > cores.len() {
@@ -41,7 +46,13 @@ impl LocalNodes {
         let listeners = (0..count).map(|_| listen()).collect::<Result<Vec<_>, _>>()?;
         let addresses: Vec<_> = listeners.iter().map(|&(_, address)| address).collect();
         for (index, listener) in listeners.into_iter().enumerate() {
-            self.spawn(&self.state.node(index), listener, &addresses, memory, &cores[index * each..][..each])?;
+            self.spawn(
+                &self.state.node(index),
+                listener,
+                &addresses,
+                memory,
+                &cores[index * each..][..each],
+            )?;
         }
         Ok(addresses)
     }
@@ -85,7 +96,14 @@ impl LocalNodes {
         folder::create_private(&folder.0).map_err(Error::file("make", &folder.0))?;
         let log = File::options().create(true).append(true).open(folder.log());
         let mut command = Command::new(std::env::current_exe().map_err(Error::host("find this program"))?);
-        command.args(["node", "--once", "--listen", &address.to_string(), "--peers", &comma_separated(peers)]);
+        command.args([
+            "node",
+            "--once",
+            "--listen",
+            &address.to_string(),
+            "--peers",
+            &comma_separated(peers),
+        ]);
         command.args(["--node-memory", &memory.to_string()]);
         command.arg("--keys").arg(self.state.keys()).arg("--state").arg(&folder.0);
         if !cores.is_empty() {

@@ -70,13 +70,15 @@ impl Machine {
             kernel: read(&kernel_path, advice)?,
             kernel_path,
             initrd: options.initrd.as_deref().map(|path| read(path, "check --initrd")).transpose()?,
-            command_line: Vec::from_iter(start_of_line.into_iter().chain(options.append.as_deref())).join(" "),
+            command_line: Vec::from_iter(start_of_line.into_iter().chain(options.append.as_deref()))
+                .join(" "),
         };
         if let Some(image) = image {
             machine.add_disk(ROOT_SERIAL, &image.join("rootfs.ext4"), IMAGE_ADVICE)?;
         }
         if let Some(path) = &options.disk {
-            let bytes = machine.add_disk(DATA_SERIAL, path, "make a file for --disk with `truncate -s 1G`")?;
+            let bytes =
+                machine.add_disk(DATA_SERIAL, path, "make a file for --disk with `truncate -s 1G`")?;
             // Better to learn now than after the job that it cannot be written back.
             drop(Export::begin(path, bytes)?);
         }

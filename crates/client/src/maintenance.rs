@@ -58,7 +58,8 @@ pub fn drain(state: &StateFolder, name: NodeName) -> Result<(), Error> {
     while status.roster.member(node).is_some() {
         if let Some(member) = status.roster.member(status.leader.unwrap_or(status.roster.devices)) {
             let request = Request::Drain { run: watch.run.id, node };
-            let asked = Connection::open(member.address, &watch.keys, PATIENCE).and_then(|mut to| to.order(&request));
+            let asked =
+                Connection::open(member.address, &watch.keys, PATIENCE).and_then(|mut to| to.order(&request));
             if let Err(CallError::Refused(reason)) = asked
                 && watch.status()?.roster.member(node).is_some()
             {
@@ -93,12 +94,15 @@ impl<'a> Watch<'a> {
                 Some(status) if !status.roster.protect => return Err(Error::FixedMembers),
                 Some(status) if status.state == GuestState::Stopped => return Err(Error::Ended),
                 Some(status) => {
-                    if status.state == GuestState::Frozen && !std::mem::replace(&mut self.has_told_of_freeze, true) {
+                    if status.state == GuestState::Frozen
+                        && !std::mem::replace(&mut self.has_told_of_freeze, true)
+                    {
                         say("waiting, since the guest is frozen: `spanvm status` says why");
                     }
                     return Ok(status);
                 }
-                None if self.state.run().is_ok_and(|run| run.stage == Stage::Loading) && self.state.has_client() => {}
+                None if self.state.run().is_ok_and(|run| run.stage == Stage::Loading)
+                    && self.state.has_client() => {}
                 None if survey.may_have_members() => {}
                 None => return Err(Error::Ended),
             }
@@ -118,7 +122,9 @@ impl FromStr for NodeName {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let by_id = text.parse().map(|id| Self::Id(NodeId(id)));
-        by_id.or(text.parse().map(Self::Address)).map_err(|_| "give a node's id or address, as `spanvm status` shows")
+        by_id
+            .or(text.parse().map(Self::Address))
+            .map_err(|_| "give a node's id or address, as `spanvm status` shows")
     }
 }
 

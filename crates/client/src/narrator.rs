@@ -75,7 +75,10 @@ impl Narrator {
     /// Nothing has been heard from the devices since `since`.
     pub fn handle_silence(&mut self, since: Instant) {
         if since.max(self.last_heard).elapsed() >= LONG_SILENCE {
-            self.tell_trouble(GuestState::Frozen, "The guest may be frozen: no member answers this client, which keeps trying.");
+            self.tell_trouble(
+                GuestState::Frozen,
+                "The guest may be frozen: no member answers this client, which keeps trying.",
+            );
         }
     }
 

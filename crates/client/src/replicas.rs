@@ -60,13 +60,17 @@ pub(crate) fn export(state: &StateFolder, run: &Run, target: &Path) -> Result<()
             Err(error) => say(error),
         }
     }
-    let answers = fan_out(remote_nodes(state, run), |address| Some((Source::Node(address), ask(address, &keys, run.id).ok()?)));
+    let answers = fan_out(remote_nodes(state, run), |address| {
+        Some((Source::Node(address), ask(address, &keys, run.id).ok()?))
+    });
     sources.extend(answers.into_iter().flatten());
 
     let records = sources.iter().filter_map(|(_, holdings)| holdings.newest.clone());
     let newest = records.chain(last_seen(&state.roster())).max_by_key(|record| record.id);
-    let mut copies: Vec<_> =
-        sources.iter().flat_map(|(source, holdings)| holdings.seals.iter().map(move |seal| (source, seal))).collect();
+    let mut copies: Vec<_> = sources
+        .iter()
+        .flat_map(|(source, holdings)| holdings.seals.iter().map(move |seal| (source, seal)))
+        .collect();
     let mut failure = Error::NoReplica;
     while let Some(best) = choose_copy(newest.as_ref(), copies.iter().map(|&(_, seal)| seal)) {
         let (source, seal) = copies.swap_remove(best);
@@ -101,7 +105,8 @@ impl Source {
         let mut export = Export::begin(target, seal.catalog.disks[disk].bytes)?;
         match *self {
             Self::Folder(ref folder) => {
-                spanvm_disk::read_copy(folder, seal, DATA_SERIAL)?.try_for_each(|extent| export.write(&extent?))?;
+                spanvm_disk::read_copy(folder, seal, DATA_SERIAL)?
+                    .try_for_each(|extent| export.write(&extent?))?;
             }
             Self::Node(address) => download(address, keys, seal, &mut export)?,
         }
@@ -112,7 +117,9 @@ impl Source {
 fn download(address: SocketAddr, keys: &Keys, seal: &Seal, export: &mut Export) -> Result<(), Error> {
     let failed = Error::node(address);
     let mut connection = Connection::open(address, keys, READING_PATIENCE).map_err(&failed)?;
-    connection.send(&Request::ReadCopy { seal: seal.clone(), serial: DATA_SERIAL.into() }).map_err(&failed)?;
+    connection
+        .send(&Request::ReadCopy { seal: seal.clone(), serial: DATA_SERIAL.into() })
+        .map_err(&failed)?;
     loop {
         match connection.receive().map_err(&failed)? {
             Reply::Extent(extent) => export.write(&extent)?,
@@ -132,7 +139,8 @@ fn ask(address: SocketAddr, keys: &Keys, run: RunId) -> Result<Holdings, CallErr
 /// The nodes whose folders are not in the state folder. Even a local guest may have been joined by one.
 pub(crate) fn remote_nodes(state: &StateFolder, run: &Run) -> BTreeSet<SocketAddr> {
     let loaded = || state.roster().members().map(|member| member.address).collect();
-    let mut addresses = BTreeSet::from_iter(if run.stage == Stage::Loading { loaded() } else { state.addresses(run) });
+    let mut addresses =
+        BTreeSet::from_iter(if run.stage == Stage::Loading { loaded() } else { state.addresses(run) });
     for member in state.nodes().iter().filter(|_| run.is_local()).filter_map(|node| node.last_member()) {
         addresses.remove(&member.address);
     }
@@ -142,6 +150,7 @@ pub(crate) fn remote_nodes(state: &StateFolder, run: &Run) -> BTreeSet<SocketAdd
 /// The client's last view exposes a stale copy just as a node's record does.
 fn last_seen(roster: &Roster) -> Option<ViewRecord> {
     let members: Vec<_> = roster.members().map(|member| member.id).collect();
-    let record = ViewRecord { id: roster.view, primary: roster.devices, replicas: roster.replicas.clone(), members };
+    let record =
+        ViewRecord { id: roster.view, primary: roster.devices, replicas: roster.replicas.clone(), members };
     (!record.members.is_empty()).then_some(record)
 }

@@ -83,7 +83,9 @@ pub fn status(state: &StateFolder) -> Result<Report, Error> {
 /// The state of whatever guest some nodes run.
 pub fn status_of_cluster(addresses: Vec<SocketAddr>, keys: &Path) -> Result<Report, Error> {
     match Survey::take(&load_keys(keys)?, addresses, None) {
-        Survey { best: None, wrong_peer: Some((address, reason)), .. } => Err(Error::Unreachable { address, reason }),
+        Survey { best: None, wrong_peer: Some((address, reason)), .. } => {
+            Err(Error::Unreachable { address, reason })
+        }
         survey => Ok(survey.report(&Roster::default())),
     }
 }
@@ -125,7 +127,8 @@ impl Survey {
 
     fn handle_failure(&mut self, address: SocketAddr, error: CallError) {
         match &error {
-            CallError::Connect(ConnectionError::Io(error)) if error.kind() == std::io::ErrorKind::ConnectionRefused => {}
+            CallError::Connect(ConnectionError::Io(error))
+                if error.kind() == std::io::ErrorKind::ConnectionRefused => {}
             CallError::Connect(ConnectionError::WrongKey | ConnectionError::WrongVersion { .. }) => {
                 self.wrong_peer = Some((address, error));
             }
@@ -134,18 +137,29 @@ impl Survey {
     }
 
     fn report(self, last_known: &Roster) -> Report {
-        let frozen = |detail: &str| Report { detail: Some(detail.into()), ..Report::of(GuestState::Frozen, last_known, None) };
+        let frozen = |detail: &str| Report {
+            detail: Some(detail.into()),
+            ..Report::of(GuestState::Frozen, last_known, None)
+        };
         match self.best {
             Some(status) if status.roster.view >= last_known.view => Report {
                 protected: status.protected,
                 epoch: status.epoch,
                 detail: status.detail,
-                history: status.history.into_iter().chain(status.rollback.map(|last| last.to_string())).collect(),
+                history: status
+                    .history
+                    .into_iter()
+                    .chain(status.rollback.map(|last| last.to_string()))
+                    .collect(),
                 ..Report::of(status.state, &status.roster, status.leader)
             },
-            Some(_) => frozen("only nodes that are behind the times answer: check the members and the network"),
+            Some(_) => {
+                frozen("only nodes that are behind the times answer: check the members and the network")
+            }
             None if self.is_loading => Report::of(GuestState::Booting, last_known, None),
-            None if self.has_silence => frozen("no node answers: check that they run, and the network to them"),
+            None if self.has_silence => {
+                frozen("no node answers: check that they run, and the network to them")
+            }
             None => Report::of(GuestState::Stopped, &Roster::default(), None),
         }
     }
@@ -168,7 +182,15 @@ impl Report {
             NodeReport { id: member.id, pid: member.pid, address: member.address, vcpus, roles }
         };
         let nodes = roster.seats.iter().map(node).collect();
-        Self { state, protected: false, view: roster.view, epoch: Epoch(0), detail: None, history: vec![], nodes }
+        Self {
+            state,
+            protected: false,
+            view: roster.view,
+            epoch: Epoch(0),
+            detail: None,
+            history: vec![],
+            nodes,
+        }
     }
 }
 

@@ -91,7 +91,11 @@ fn vacate(state: &StateFolder) -> Result<(), Error> {
     }
 }
 
-fn set_up(client: &mut Client, run: &Run, options: &RunOptions) -> Result<(Follower, Vec<SocketAddr>), Error> {
+fn set_up(
+    client: &mut Client,
+    run: &Run,
+    options: &RunOptions,
+) -> Result<(Follower, Vec<SocketAddr>), Error> {
     let streams = client.state.streams();
     if streams.exists() {
         fs::remove_dir(&streams).map_err(Error::file("use", &streams))?;
@@ -103,7 +107,9 @@ fn set_up(client: &mut Client, run: &Run, options: &RunOptions) -> Result<(Follo
     let job = options.job.as_ref().map(|request| Job::create(&streams.join("job"), request)).transpose()?;
     let follower = client.prepare(run, job)?;
     let addresses = match &run.nodes {
-        Nodes::Local { memory, pin_cores } => client.nodes.start(options.nodes.count(), *memory, *pin_cores)?,
+        Nodes::Local { memory, pin_cores } => {
+            client.nodes.start(options.nodes.count(), *memory, *pin_cores)?
+        }
         Nodes::Cluster(addresses) => addresses.clone(),
     };
     Ok((follower, addresses))
@@ -113,9 +119,10 @@ impl RunOptions {
     fn record(&self, id: RunId, state: &StateFolder) -> Result<Run, Error> {
         let absolute = |path: &Path| path::absolute(path).map_err(Error::file("use", path));
         let (nodes, keys) = match &self.nodes {
-            &NodeOptions::Local { memory, pin_cores, .. } => {
-                (Nodes::Local { memory: memory.unwrap_or(generous(self.machine.memory)), pin_cores }, state.keys())
-            }
+            &NodeOptions::Local { memory, pin_cores, .. } => (
+                Nodes::Local { memory: memory.unwrap_or(generous(self.machine.memory)), pin_cores },
+                state.keys(),
+            ),
             NodeOptions::Cluster { addresses, keys } => (Nodes::Cluster(addresses.clone()), absolute(keys)?),
         };
         Ok(Run {

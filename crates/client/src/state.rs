@@ -187,7 +187,8 @@ impl StateFolder {
     /// Removes what an earlier run left, and nothing else: the folder may hold the user's own files too.
     pub(crate) fn clear(&self, earlier: &Run) -> Result<(), Error> {
         let nodes = if earlier.is_local() { self.nodes() } else { Vec::new() };
-        for path in nodes.into_iter().map(|node| node.0).chain([self.streams()]).filter(|path| path.exists()) {
+        for path in nodes.into_iter().map(|node| node.0).chain([self.streams()]).filter(|path| path.exists())
+        {
             fs::remove_dir_all(&path).map_err(Error::file("remove", &path))?;
         }
         for path in ["console.log", "view.json", "run.json"].map(|name| self.path.join(name)) {

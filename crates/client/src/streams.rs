@@ -26,6 +26,9 @@ use crate::outlet::Outlet;
 use crate::terminal::Keyboard;
 use crate::{Error, StateFolder, say};
 
+/// Some of a stream's output, with its offset.
+type Piece = (u64, Vec<u8>);
+
 /// What the threads that read input, pass on output and talk to the guest share.
 pub(crate) struct Streams {
     pub bell: Doorbell,
@@ -41,7 +44,7 @@ pub(crate) struct Streams {
 pub(crate) struct Sinks {
     streams: Arc<Streams>,
     wanted: Offsets,
-    queues: [Option<Sender<(u64, Vec<u8>)>>; StreamId::COUNT],
+    queues: [Option<Sender<Piece>>; StreamId::COUNT],
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -66,7 +69,8 @@ impl Streams {
         };
         let (bell, start_marker) = (Doorbell::default(), start_marker(state));
         let streams = Arc::new(Self { bell, console, job, start_marker, settled: wanted.into(), events });
-        let mut sinks = Sinks { streams: streams.clone(), wanted, queues: Default::default(), threads: vec![] };
+        let mut sinks =
+            Sinks { streams: streams.clone(), wanted, queues: Default::default(), threads: vec![] };
         outlets.into_iter().for_each(|(stream, outlet)| sinks.add(stream, outlet));
         streams.follow_job()?;
         Ok((streams, sinks))
@@ -133,7 +137,13 @@ impl Streams {
         self.bell.ring();
     }
 
-    fn pass(&self, stream: StreamId, outlet: Option<&mut Outlet>, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+    fn pass(
+        &self,
+        stream: StreamId,
+        outlet: Option<&mut Outlet>,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<(), Error> {
         outlet.map_or(Ok(()), |outlet| outlet.pass(offset, bytes)).map_err(|error| match error.kind() {
             io::ErrorKind::BrokenPipe => Error::ReaderGone,
             _ => Error::host("pass on the guest's output")(error),
@@ -166,12 +176,13 @@ impl Streams {
 
 impl Sinks {
     fn add(&mut self, stream: StreamId, mut outlet: Option<Outlet>) {
-        let (queue, pieces) = mpsc::channel::<(u64, Vec<u8>)>();
+        let (queue, pieces) = mpsc::channel::<Piece>();
         let streams = self.streams.clone();
         self.queues[stream.index()] = Some(queue);
         self.threads.push(thread::spawn(move || {
             let mut pieces = pieces.into_iter();
-            let passed = pieces.try_for_each(|(offset, bytes)| streams.pass(stream, outlet.as_mut(), offset, &bytes));
+            let passed =
+                pieces.try_for_each(|(offset, bytes)| streams.pass(stream, outlet.as_mut(), offset, &bytes));
             passed.unwrap_or_else(|error| streams.events.send(Event::Failed(error)));
         }));
     }
@@ -187,7 +198,10 @@ impl Sinks {
         if stream == StreamId::Console {
             self.streams.console.log(offset, &bytes)?;
             if offset > wanted {
-                say(format_args!("the guest dropped {} bytes of console output that nobody took", offset - wanted));
+                say(format_args!(
+                    "the guest dropped {} bytes of console output that nobody took",
+                    offset - wanted
+                ));
             }
         }
         match &self.queues[stream.index()] {

@@ -158,7 +158,8 @@ impl From<&View> for Roster {
     fn from(view: &View) -> Self {
         let mut hosts = view.hosts.clone();
         hosts.sort_unstable();
-        let vcpus = |node| hosts.partition_point(|&host| host <= node) - hosts.partition_point(|&host| host < node);
+        let vcpus =
+            |node| hosts.partition_point(|&host| host <= node) - hosts.partition_point(|&host| host < node);
         Self {
             view: view.id,
             protect: view.shape.protect,
@@ -172,7 +173,10 @@ impl From<&View> for Roster {
 impl fmt::Display for Rollback {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (view, epoch, seconds) = (self.view, self.epoch, self.work_lost.as_secs_f64());
-        write!(f, "view {view}: rolled back to epoch {epoch}; {seconds:.2} s of work that nobody had seen is redone")
+        write!(
+            f,
+            "view {view}: rolled back to epoch {epoch}; {seconds:.2} s of work that nobody had seen is redone"
+        )
     }
 }
 

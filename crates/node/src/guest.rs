@@ -101,6 +101,11 @@ impl Guest {
         *changes
     }
 
+    /// Counts as a change, for [`Guest::wait_for_change`].
+    pub fn wake_clients(&self) {
+        self.host.wake_clients();
+    }
+
     /// The present view, unless this node is still joining.
     pub fn view(&self) -> Option<Arc<View>> {
         self.engine.view()

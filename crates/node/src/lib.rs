@@ -1,7 +1,20 @@
 //! A node process: where the engine meets threads, sockets and disks.
+//!
+//! A `process` starts as an idle `node`. It comes by a `guest` when a client's `requests` lead to `loading` one,
+//! or when its `lookout` finds one to join. The `workers` then run the guest, and on the node with the devices a
+//! `session` joins it to its client.
 
+mod account;
 mod audit;
 mod guest;
+mod loading;
+mod log;
+mod lookout;
+mod node;
+mod process;
+mod requests;
+mod session;
 mod workers;
 
 pub use guest::{Guest, Origin, Setup};
+pub use process::{NodeError, NodeOptions, run_node};

@@ -1,0 +1,214 @@
+//! The command line. The comments here are its help.
+
+use std::ffi::OsString;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+use clap::{Args, Parser, Subcommand, value_parser};
+use spanvm_client::{MachineOptions, NodeName, NodeOptions, RunOptions, Size};
+use spanvm_forward::Forward;
+
+/// Runs one unmodified RISC-V guest across many servers.
+#[derive(Parser)]
+#[command(name = "spanvm", version)]
+pub struct Arguments {
+    #[command(subcommand)]
+    pub command: Command,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start a guest, and run a command in it or become its console
+    Run(Box<Run>),
+    /// Pick up a guest whose client was killed or detached
+    Attach(State),
+    /// Say what the guest is doing, and on which nodes
+    Status {
+        #[command(flatten)]
+        state: State,
+        #[command(flatten)]
+        cluster: Cluster,
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    /// Stop a guest that has no client, and write its disk back
+    Stop(State),
+    /// Start one more node on this machine, which joins the guest
+    AddNode {
+        #[command(flatten)]
+        state: State,
+        /// The most that it holds for the guest [default: as the others]
+        #[arg(long, value_name = "SIZE")]
+        node_memory: Option<Size>,
+    },
+    /// Take a node out, with no rollback
+    Drain {
+        #[command(flatten)]
+        state: State,
+        /// Its id or its address
+        node: NodeName,
+    },
+    /// Write the guest's --disk to a file from its replicas
+    RecoverDisk {
+        #[command(flatten)]
+        state: State,
+        /// A node's folder to read, in place of --state; name every one that is left
+        #[arg(long, value_name = "DIR", requires = "to", conflicts_with = "state")]
+        from: Vec<PathBuf>,
+        /// The file to write [default: the run's --disk]
+        #[arg(long, value_name = "FILE")]
+        to: Option<PathBuf>,
+    },
+    /// Make the keys of a new cluster
+    Keygen {
+        /// The folder to make
+        #[arg(value_name = "DIR")]
+        folder: PathBuf,
+    },
+    /// Run one node, on a server of its own
+    Node(Node),
+}
+
+#[derive(Args)]
+pub struct State {
+    /// The guest's state folder
+    #[arg(long, value_name = "DIR")]
+    pub state: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Cluster {
+    /// Nodes that were started by hand
+    #[arg(long, value_name = "ADDR,…", value_delimiter = ',', value_parser = address, requires = "keys")]
+    pub cluster: Vec<SocketAddr>,
+    /// The folder with their keys
+    #[arg(long, value_name = "DIR", requires = "cluster")]
+    pub keys: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Run {
+    /// How many node processes to start on this machine
+    #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "cluster")]
+    #[arg(value_parser = value_parser!(u16).range(1..=4096))]
+    nodes: u16,
+    /// The guest's vCPUs [default: one for each node]
+    #[arg(long, value_name = "C")]
+    cpus: Option<usize>,
+    /// The guest's RAM
+    #[arg(long, value_name = "SIZE", default_value = "1G")]
+    memory: Size,
+    /// The most that a node holds for the guest: frames, parity, copies and undo
+    #[arg(long, value_name = "SIZE", conflicts_with = "cluster")]
+    node_memory: Option<Size>,
+    /// Do without protection, which is on with three nodes or more
+    #[arg(long)]
+    no_protect: bool,
+    /// Give each node this many cores of its own
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..), conflicts_with = "cluster")]
+    pin_cores: Option<u16>,
+    #[command(flatten)]
+    cluster: Cluster,
+    #[command(flatten)]
+    state: State,
+    /// A folder with Image and rootfs.ext4 [default: $SPANVM_IMAGE, or build/guest/linux]
+    #[arg(long, value_name = "DIR")]
+    image: Option<PathBuf>,
+    /// An ELF file or a Linux Image to boot
+    #[arg(long, value_name = "FILE")]
+    kernel: Option<PathBuf>,
+    /// An initial RAM disk
+    #[arg(long, value_name = "FILE")]
+    initrd: Option<PathBuf>,
+    /// More for the kernel's command line
+    #[arg(long, value_name = "TEXT")]
+    append: Option<String>,
+    /// A disk that keeps what the guest writes
+    #[arg(long, value_name = "FILE")]
+    disk: Option<PathBuf>,
+    /// Lead a port on this machine's loopback to one of the guest's
+    #[arg(long, value_name = "HOST_PORT:GUEST_PORT")]
+    forward: Vec<Forward>,
+    /// A file or folder to put in /job
+    #[arg(long = "in", value_name = "PATH", requires = "command")]
+    inputs: Vec<PathBuf>,
+    /// The folder that takes what COMMAND leaves in /job/out
+    #[arg(long, value_name = "DIR", requires = "command")]
+    out: Option<PathBuf>,
+    /// Write the run's figures to this file, as JSON
+    #[arg(long, value_name = "FILE")]
+    summary: Option<PathBuf>,
+    /// What to run in the guest. Without it, the terminal is the guest's console: Ctrl-A x leaves
+    #[arg(last = true)]
+    command: Vec<OsString>,
+}
+
+#[derive(Args)]
+pub struct Node {
+    /// Where to listen, for peers and for clients
+    #[arg(long, value_name = "ADDR", value_parser = address)]
+    listen: SocketAddr,
+    /// The address that others know this node by [default: --listen]
+    #[arg(long, value_name = "ADDR", value_parser = address)]
+    advertise: Option<SocketAddr>,
+    /// The nodes whose guest this one joins when it is idle
+    #[arg(long, value_name = "ADDR,…", value_delimiter = ',', value_parser = address)]
+    peers: Vec<SocketAddr>,
+    /// Dial the peer at ADDR through another address
+    #[arg(long, value_name = "ADDR=VIA", value_parser = route)]
+    route: Vec<(SocketAddr, SocketAddr)>,
+    /// The folder with the cluster's keys
+    #[arg(long, value_name = "DIR")]
+    keys: PathBuf,
+    /// This node's own folder
+    #[arg(long, value_name = "DIR")]
+    state: PathBuf,
+    /// The most to hold for a guest [default: this server's RAM]
+    #[arg(long, value_name = "SIZE")]
+    node_memory: Option<Size>,
+    /// The only cores to run on
+    #[arg(long, value_name = "CORE,…", value_delimiter = ',')]
+    cores: Vec<usize>,
+    /// Exit when the guest ends, rather than wait for another
+    #[arg(long)]
+    once: bool,
+}
+
+impl From<Run> for RunOptions {
+    fn from(run: Run) -> Self {
+        let pin_cores = run.pin_cores.map(usize::from);
+        let nodes = match run.cluster.keys {
+            Some(keys) => NodeOptions::Cluster { addresses: run.cluster.cluster, keys },
+            None => NodeOptions::Local { count: run.nodes.into(), memory: run.node_memory, pin_cores },
+        };
+        let Run { memory, image, kernel, initrd, append, disk, command, inputs, out, .. } = run;
+        let vcpus = run.cpus.unwrap_or(nodes.count());
+        Self {
+            machine: MachineOptions { vcpus, memory, image, kernel, initrd, append, disk },
+            nodes,
+            protect: !run.no_protect,
+            job: (!command.is_empty()).then_some(spanvm_job::Request { command, inputs, out }),
+            forwards: run.forward,
+            state: run.state.state,
+            summary: run.summary,
+        }
+    }
+}
+
+impl From<Node> for spanvm_node::NodeOptions {
+    fn from(Node { listen, advertise, peers, route, keys, state, node_memory, cores, once }: Node) -> Self {
+        let (routes, budget_pages) = (route.into_iter().collect(), node_memory.map(Size::pages));
+        Self { listen, advertise, peers, routes, keys, state, budget_pages, cores, once }
+    }
+}
+
+fn address(text: &str) -> Result<SocketAddr, &'static str> {
+    let found = text.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+    found.ok_or("write HOST:PORT, with a host that this machine can find")
+}
+
+fn route(text: &str) -> Result<(SocketAddr, SocketAddr), &'static str> {
+    let (peer, via) = text.split_once('=').ok_or("write two addresses, as ADDR=VIA")?;
+    Ok((address(peer)?, address(via)?))
+}

@@ -1,0 +1,58 @@
+//! The guest as this node reports it to clients.
+
+use std::fs;
+
+use spanvm_control::{GuestState, GuestStatus, Rollback, Roster, Usage};
+use spanvm_disk::{Health, RunId};
+use spanvm_membership::State;
+
+use crate::guest::Guest;
+
+/// `None` while this node is not a member, or no longer is.
+pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
+    let view = guest.view().filter(|_| guest.departure().is_none())?;
+    let status = guest.status();
+    let mut membership = status.membership;
+    let has_halted =
+        guest.with_board(view.id, |board, released| board.halt(released).is_some()) == Some(true);
+    let state = match membership.state {
+        _ if has_halted => GuestState::Stopped,
+        // Without protection nothing is ever committed.
+        State::Booting if !view.shape.protect => GuestState::Running,
+        State::Booting => GuestState::Booting,
+        State::Running => GuestState::Running,
+        State::Recovering => GuestState::Recovering,
+        State::Frozen => GuestState::Frozen,
+        State::Stopped => return None,
+    };
+    if let Health::Degraded(why) | Health::MustLeave(why) = guest.disks().health() {
+        membership.history.push(format!("disk trouble: {why}"));
+    }
+    Some(GuestStatus {
+        run,
+        state,
+        protected: membership.protected,
+        epoch: membership.epoch,
+        leader: membership.leader,
+        roster: Roster::from(&*view),
+        history: membership.history,
+        rollback: status.rollback.map(|last| Rollback {
+            view: last.view,
+            epoch: last.epoch,
+            work_lost: last.work_lost,
+        }),
+        detail: membership.advice,
+    })
+}
+
+pub(crate) fn usage(guest: Option<&Guest>) -> Usage {
+    let counters = guest.map(|guest| guest.status().counters).unwrap_or_default();
+    let peak_resident_bytes = peak_resident_bytes().unwrap_or(0);
+    Usage { instructions: counters.instructions, misses: counters.misses, peak_resident_bytes }
+}
+
+fn peak_resident_bytes() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"))?;
+    Some(kib.trim().parse::<u64>().ok()? << 10)
+}

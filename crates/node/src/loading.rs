@@ -1,0 +1,126 @@
+//! Taking in a guest before it starts.
+//!
+//! The node belongs to the client that loads it for as long as their connection lasts. If that ends before the
+//! start, nothing of the guest is left, and the node is idle again.
+
+use std::time::Duration;
+
+use spanvm_board::boot::Segment;
+use spanvm_board::layout::MAX_DISKS;
+use spanvm_control::wire::{self, WireError};
+use spanvm_control::{Plan, Reply, Request};
+use spanvm_disk::{Catalog, DiskSpec, Extent, Import};
+use spanvm_engine::BootSpec;
+use spanvm_transport::ClientStream;
+use spanvm_units::{PAGE_BYTES, PageNumber};
+
+use crate::guest::Origin;
+use crate::node::Node;
+use crate::requests::{refusal, reply};
+
+/// The client may be sending terabytes of disk to other nodes before it starts this one.
+const PATIENCE: Duration = Duration::from_secs(4 * 3600);
+
+#[derive(Debug, thiserror::Error)]
+enum LoadError {
+    #[error("the plan makes no sense, or is not for this node")]
+    Plan,
+    #[error("it was sent memory or disks that are not its own")]
+    NotOurs,
+    #[error(transparent)]
+    Disk(#[from] spanvm_disk::Error),
+}
+
+/// What has arrived so far.
+struct Cargo<'a> {
+    node: &'a Node,
+    plan: &'a Plan,
+    segments: Vec<Segment>,
+    import: Option<Import>,
+}
+
+pub(crate) fn serve(node: &Node, client: &mut ClientStream, plan: Plan) -> Result<(), WireError> {
+    let run = plan.run;
+    if !node.reserve(run) {
+        return wire::send(client, &refusal("it is busy with another guest"));
+    }
+    let outcome = receive(node, client, &plan);
+    if let Ok(Some(segments)) = outcome {
+        tracing::info!("run {run} starts, on {} nodes", plan.view.members.len());
+        let Plan { view, board, entry, device_tree, .. } = plan;
+        node.start_guest(run, Origin::Boot(BootSpec { view, board, entry, device_tree }, segments));
+        return wire::send(client, &Reply::Done);
+    }
+    if let Err(error) = spanvm_disk::discard(&node.folder.0, run) {
+        tracing::warn!("the disks of a guest that never started stay: {error}");
+    }
+    node.release();
+    outcome.map(drop)
+}
+
+/// Returns this node's pages once it is told to start, and `None` if it has refused.
+fn receive(node: &Node, client: &mut ClientStream, plan: &Plan) -> Result<Option<Vec<Segment>>, WireError> {
+    client.socket().set_read_timeout(Some(PATIENCE))?;
+    let mut cargo = Cargo::new(node, plan);
+    wire::send(client, &reply(cargo.as_ref().map(drop)))?;
+    // After a failure the rest is read and dropped, so that the client gets as far as hearing why.
+    loop {
+        cargo = match wire::receive(client)? {
+            Request::Segment { address, bytes } => {
+                cargo.and_then(|cargo| cargo.add(Segment { address, bytes }))
+            }
+            Request::DiskExtent { disk, extent } => cargo.and_then(|cargo| cargo.write(disk, &extent)),
+            Request::Prepare => break,
+            _ => return Err(WireError::Malformed),
+        };
+    }
+    let segments = cargo.and_then(Cargo::finish);
+    wire::send(client, &reply(segments.as_ref().map(drop)))?;
+    let Ok(segments) = segments else { return Ok(None) };
+    match wire::receive(client)? {
+        Request::Start => Ok(Some(segments)),
+        _ => Err(WireError::Malformed),
+    }
+}
+
+impl<'a> Cargo<'a> {
+    fn new(node: &'a Node, plan: &'a Plan) -> Result<Self, LoadError> {
+        let (view, board) = (&plan.view, &plan.board);
+        let is_sound = view.check().is_ok()
+            && view.members.contains(&node.me)
+            && board.vcpus == usize::from(view.shape.vcpus)
+            && board.ram_bytes == u64::from(view.shape.ram_pages) * PAGE_BYTES as u64
+            && board.disks.len() <= MAX_DISKS;
+        if !is_sound {
+            return Err(LoadError::Plan);
+        }
+        let disks =
+            board.disks.iter().map(|disk| DiskSpec { serial: disk.serial.clone(), bytes: disk.bytes });
+        let catalog = Catalog { run: plan.run, disks: disks.collect() };
+        let is_replica = view.replicas.iter().any(|replica| replica.node == node.me.id);
+        let import = is_replica.then(|| Import::begin(&node.folder.0, node.me.id, catalog)).transpose()?;
+        Ok(Self { node, plan, segments: Vec::new(), import })
+    }
+
+    fn add(mut self, segment: Segment) -> Result<Self, LoadError> {
+        let view = &self.plan.view;
+        let is_ours =
+            |page: PageNumber| page.0 < view.shape.ram_pages && view.home_of(page) == self.node.me.id;
+        let fits_its_page = segment.address as usize % PAGE_BYTES + segment.bytes.len() <= PAGE_BYTES;
+        if !(fits_its_page && PageNumber::containing(segment.address).is_some_and(is_ours)) {
+            return Err(LoadError::NotOurs);
+        }
+        self.segments.push(segment);
+        Ok(self)
+    }
+
+    fn write(mut self, disk: usize, extent: &Extent) -> Result<Self, LoadError> {
+        self.import.as_mut().ok_or(LoadError::NotOurs)?.write(disk, extent)?;
+        Ok(self)
+    }
+
+    fn finish(self) -> Result<Vec<Segment>, LoadError> {
+        self.import.map(Import::finish).transpose()?;
+        Ok(self.segments)
+    }
+}

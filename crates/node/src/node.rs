@@ -1,0 +1,152 @@
+//! What a node is doing. It goes from idle to a guest once, by a client's loading it or by joining, never both.
+
+use std::net::{SocketAddr, TcpListener};
+use std::sync::atomic::AtomicU64;
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, OnceLock};
+use std::{fs, io};
+
+use parking_lot::Mutex;
+use spanvm_control::folder::{NodeFolder, load_json, save_json};
+use spanvm_control::{Activity, Description};
+use spanvm_disk::RunId;
+use spanvm_membership::{Departure, Member};
+use spanvm_transport::{Keys, Transport};
+
+use crate::guest::{Guest, Origin, Setup};
+use crate::process::{NodeError, NodeOptions};
+use crate::{account, requests};
+
+pub(crate) struct Node {
+    pub me: Member,
+    pub folder: NodeFolder,
+    pub keys: Keys,
+    pub options: NodeOptions,
+    /// Counts sessions. Only the last one goes on.
+    pub sessions: AtomicU64,
+    transport: Arc<Transport>,
+    state: Mutex<State>,
+    partings: Sender<Parting>,
+}
+
+struct State {
+    phase: Phase,
+    /// The last guest that this node was told is over, in this life or an earlier one.
+    ended: Option<RunId>,
+}
+
+#[derive(Clone)]
+enum Phase {
+    Idle,
+    Reserved(RunId),
+    Guest(RunId, Arc<Guest>),
+}
+
+/// Why this life of the node ends.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Parting {
+    #[error("the guest has ended")]
+    GuestEnded,
+    #[error("{0}")]
+    Dropped(Departure),
+    #[error("the guest that it asked to join is out of reach")]
+    NobodyToJoin,
+    #[error("{0}")]
+    Failed(NodeError),
+}
+
+impl Node {
+    /// Starts to serve clients, idle.
+    pub fn start(
+        me: Member,
+        options: NodeOptions,
+        keys: Keys,
+        listener: TcpListener,
+        partings: Sender<Parting>,
+    ) -> io::Result<Arc<Self>> {
+        let slot = Arc::new(OnceLock::<Arc<Self>>::new());
+        let server = slot.clone();
+        let transport =
+            Transport::new(me.id, listener, &keys, move |client| requests::serve(server.wait(), client))?;
+        let folder = NodeFolder(options.state.clone());
+        let state = Mutex::new(State { phase: Phase::Idle, ended: load_json(&folder.ended()).ok() });
+        let (transport, sessions) = (Arc::new(transport), AtomicU64::new(0));
+        let node = Self { me, folder, keys, options, sessions, transport, state, partings };
+        Ok(slot.get_or_init(|| Arc::new(node)).clone())
+    }
+
+    /// Sets an idle node aside for a guest that has not ended, and says whether it could.
+    pub fn reserve(&self, run: RunId) -> bool {
+        let mut state = self.state.lock();
+        let is_free = matches!(state.phase, Phase::Idle) && state.ended != Some(run);
+        if is_free {
+            state.phase = Phase::Reserved(run);
+        }
+        is_free
+    }
+
+    /// Undoes [`Node::reserve`].
+    pub fn release(&self) {
+        self.state.lock().phase = Phase::Idle;
+    }
+
+    /// Starts the guest that the node is reserved for.
+    pub fn start_guest(&self, run: RunId, origin: Origin) {
+        let (transport, routes) = (self.transport.clone(), self.options.routes.clone());
+        match Guest::start(Setup { me: self.me, transport, folder: self.folder.0.clone(), routes }, origin) {
+            Ok(guest) => self.state.lock().phase = Phase::Guest(run, guest),
+            Err(error) => self.part(Parting::Failed(NodeError::Host("make room for the guest", error))),
+        }
+    }
+
+    /// Notes that a guest is over, and says whether this node has a part in it.
+    pub fn handle_end_of(&self, run: RunId) -> bool {
+        let mut state = self.state.lock();
+        state.ended = Some(run);
+        if let Err(error) = save_json(&self.folder.ended(), &run) {
+            tracing::warn!("cannot note the end of run {run}: {error}");
+        }
+        let is_ours = matches!(state.phase, Phase::Reserved(ours) | Phase::Guest(ours, _) if ours == run);
+        if is_ours {
+            let _ = fs::remove_file(self.folder.peers());
+        }
+        is_ours
+    }
+
+    /// Has the main thread end this life.
+    pub fn part(&self, parting: Parting) {
+        // If nobody listens, it is ending already.
+        let _ = self.partings.send(parting);
+    }
+
+    pub fn guest(&self) -> Option<(RunId, Arc<Guest>)> {
+        match &self.state.lock().phase {
+            Phase::Guest(run, guest) => Some((*run, guest.clone())),
+            Phase::Idle | Phase::Reserved(_) => None,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        matches!(self.state.lock().phase, Phase::Idle)
+    }
+
+    pub fn describe(&self) -> Description {
+        let (phase, ended) = {
+            let state = self.state.lock();
+            (state.phase.clone(), state.ended)
+        };
+        let (activity, guest) = match phase {
+            Phase::Idle => (Activity::Idle, None),
+            Phase::Reserved(run) => (Activity::Loading(run), None),
+            Phase::Guest(run, guest) => {
+                (account::status(run, &guest).map_or(Activity::Joining(run), Activity::Member), Some(guest))
+            }
+        };
+        Description { member: self.me, activity, ended, usage: account::usage(guest.as_deref()) }
+    }
+
+    /// Where to dial to reach a peer.
+    pub fn route_to(&self, peer: SocketAddr) -> SocketAddr {
+        self.options.routes.get(&peer).copied().unwrap_or(peer)
+    }
+}

@@ -1,0 +1,177 @@
+//! The life of a node process.
+//!
+//! A process is one life of a node: it draws an identity, and takes part in one guest at most. To be idle again,
+//! or to come back after being dropped, it executes itself anew. So nothing of an old life can leak into the
+//! next, and a restart by hand, by a service manager or by the node itself are all the same thing.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use rustix::thread::{CpuSet, sched_setaffinity};
+use spanvm_control::folder::NodeFolder;
+use spanvm_control::key_file;
+use spanvm_disk::Health;
+use spanvm_membership::{Departure, Member};
+use spanvm_transport::{KeyError, Keys};
+use spanvm_units::{NodeId, PAGE_BYTES};
+
+use crate::node::{Node, Parting};
+use crate::{log, lookout};
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// Long enough for a client to hear that this node's disk has failed.
+const NOTICE: Duration = Duration::from_secs(1);
+
+/// All that `spanvm node` is given.
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// Where it listens.
+    pub listen: SocketAddr,
+    /// The address that others know it by, if that is another.
+    pub advertise: Option<SocketAddr>,
+    /// Nodes whose guest it joins.
+    pub peers: Vec<SocketAddr>,
+    /// For a peer's address, another address to dial instead.
+    pub routes: HashMap<SocketAddr, SocketAddr>,
+    /// The folder with the cluster's keys.
+    pub keys: PathBuf,
+    /// Its own folder.
+    pub state: PathBuf,
+    /// How much it may hold for a guest, if not as much as the server has.
+    pub budget_pages: Option<u32>,
+    /// The only cores that it runs on, unless this is empty.
+    pub cores: Vec<usize>,
+    /// Whether it exits when its guest ends, and does not wait for another.
+    pub once: bool,
+}
+
+/// Why a node cannot start or go on.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum NodeError {
+    #[error("cannot listen on {0}: {1}; give --listen another address")]
+    Listen(SocketAddr, io::Error),
+    #[error("other nodes cannot dial {0}: say with --advertise what they should")]
+    Unspecified(SocketAddr),
+    #[error("cannot write in {path}: {1}; give --state another folder", path = .0.display())]
+    Folder(PathBuf, io::Error),
+    #[error("another node runs in {}: give each its own --state", .0.display())]
+    FolderTaken(PathBuf),
+    #[error("cannot run on these --cores: give some that this server has")]
+    Cores,
+    #[error(transparent)]
+    Keys(#[from] KeyError),
+    #[error("cannot {0}: {1}")]
+    Host(&'static str, io::Error),
+    #[error("this node's disk has failed, so it has left the guest: {0}; mend that, and start it again")]
+    DiskFailed(String),
+}
+
+/// Runs a node. It returns only if the node is to stay away.
+pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
+    pin(&options.cores)?;
+    if options.once && rustix::net::sockopt::socket_acceptconn(io::stdin()) == Ok(true) {
+        // A client started this node, and its terminal's signals are not for us. In a later life this is refused.
+        let _ = rustix::process::setsid();
+    }
+    let keys = Keys::load(&key_file(&options.keys))?;
+    let folder = NodeFolder(options.state.clone());
+    let unwritable = |error| NodeError::Folder(options.state.clone(), error);
+    let listener = listen(options.listen)?;
+    let me = introduce(&options, &listener)?;
+    let _claim = folder.claim().map_err(unwritable)?.ok_or(NodeError::FolderTaken(options.state.clone()))?;
+    log::start(&folder.log()).and_then(|()| folder.announce(&me)).map_err(unwritable)?;
+    tracing::info!("node {} listens at {}", me.id, me.address);
+
+    let (sender, partings) = mpsc::channel();
+    let once = options.once;
+    let start = || Node::start(me, options, keys, listener.try_clone()?, sender);
+    let node = start().map_err(|error| NodeError::Host("start the transport", error))?;
+    let lookout = node.clone();
+    thread::spawn(move || lookout::run(&lookout));
+
+    let parting = wait_for_parting(&node, &partings);
+    tracing::info!("node {} leaves: {parting}", me.id);
+    match parting {
+        Parting::Failed(error) => Err(error),
+        Parting::Dropped(Departure::Drained) => Ok(()),
+        Parting::GuestEnded if once => Ok(()),
+        Parting::GuestEnded | Parting::Dropped(_) | Parting::NobodyToJoin => Err(start_anew(listener)),
+    }
+}
+
+fn pin(cores: &[usize]) -> Result<(), NodeError> {
+    if cores.is_empty() {
+        return Ok(());
+    }
+    let mut set = CpuSet::new();
+    cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| set.set(core));
+    sched_setaffinity(None, &set).map_err(|_| NodeError::Cores)
+}
+
+/// Takes the socket on stdin if it is bound to the address, as a client or this node's last life leaves it.
+fn listen(address: SocketAddr) -> Result<TcpListener, NodeError> {
+    let is_it = |bound: SocketAddr| bound.ip() == address.ip() && [0, bound.port()].contains(&address.port());
+    let inherited = io::stdin().as_fd().try_clone_to_owned().map(TcpListener::from);
+    match inherited {
+        Ok(listener) if listener.local_addr().is_ok_and(is_it) => Ok(listener),
+        _ => TcpListener::bind(address).map_err(|error| NodeError::Listen(address, error)),
+    }
+}
+
+fn introduce(options: &NodeOptions, listener: &TcpListener) -> Result<Member, NodeError> {
+    let bound = listener.local_addr().map_err(|error| NodeError::Listen(options.listen, error))?;
+    let address = options.advertise.unwrap_or(bound);
+    if address.ip().is_unspecified() {
+        return Err(NodeError::Unspecified(address));
+    }
+    let server = rustix::system::sysinfo();
+    let server_pages = server.totalram * u64::from(server.mem_unit) / PAGE_BYTES as u64;
+    Ok(Member {
+        id: NodeId(rand::random_range(1..=u32::MAX)),
+        address,
+        pid: std::process::id(),
+        budget_pages: options.budget_pages.unwrap_or(server_pages.try_into().unwrap_or(u32::MAX)),
+    })
+}
+
+fn wait_for_parting(node: &Arc<Node>, partings: &Receiver<Parting>) -> Parting {
+    let mut disk_failed_at = None;
+    loop {
+        if let Ok(parting) = partings.recv_timeout(WATCH_INTERVAL) {
+            return parting;
+        }
+        let Some((_, guest)) = node.guest() else { continue };
+        if let Some(departure) = guest.departure() {
+            return Parting::Dropped(departure);
+        }
+        let Health::MustLeave(why) = guest.disks().health() else {
+            disk_failed_at = None;
+            continue;
+        };
+        // Leaving is a loss like any other, so it must wait until the guest can survive one.
+        if disk_failed_at.get_or_insert_with(Instant::now).elapsed() > NOTICE
+            && guest.status().membership.protected
+        {
+            return Parting::Failed(NodeError::DiskFailed(why));
+        }
+    }
+}
+
+/// The socket stays open throughout, so callers wait and are not refused. Returns only if it fails.
+fn start_anew(listener: TcpListener) -> NodeError {
+    let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
+    let mut arguments = env::args_os();
+    let mut command = Command::new(program);
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments).stdin(OwnedFd::from(listener));
+    NodeError::Host("start anew", command.exec())
+}

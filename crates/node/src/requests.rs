@@ -1,0 +1,85 @@
+//! Answering a client, on that connection's own thread.
+//!
+//! A client has the cluster's key, and yet what it sends is checked like anything else from the network. A
+//! request that cannot be granted is refused with a reason, and one that cannot be read ends the connection.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use spanvm_control::wire::{self, WireError};
+use spanvm_control::{Reply, Request};
+use spanvm_disk::{Holdings, RunId, Seal};
+use spanvm_transport::ClientStream;
+
+use crate::guest::Guest;
+use crate::node::{Node, Parting};
+use crate::{loading, session};
+
+pub(crate) fn serve(node: &Node, client: ClientStream) {
+    let from = client.socket().peer_addr();
+    match (answer_all(node, client), from) {
+        (Err(error @ (WireError::Malformed | WireError::TooLong(_))), Ok(from)) => {
+            tracing::warn!("refused the client at {from}: {error}");
+        }
+        (outcome, _) => tracing::trace!("a client has gone: {outcome:?}"),
+    }
+}
+
+fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
+    loop {
+        let reply = match wire::receive(&mut client)? {
+            Request::Describe => Reply::Description(Box::new(node.describe())),
+            Request::Load(plan) => return loading::serve(node, &mut client, *plan),
+            Request::Attach { run, view, wanted } => match guest_of(node, run) {
+                Ok(guest) => return session::serve(node, run, &guest, view, wanted, client),
+                Err(refusal) => Reply::Refused(refusal),
+            },
+            Request::Drain { run, node: leaver } => reply(
+                guest_of(node, run).and_then(|guest| guest.drain(leaver).map_err(|why| why.to_string())),
+            ),
+            Request::Stop(run) if node.handle_end_of(run) => {
+                let sent = wire::send(&mut client, &Reply::Done);
+                node.part(Parting::GuestEnded);
+                sent?;
+                continue;
+            }
+            Request::Stop(_) => Reply::Done,
+            Request::Holdings(run) => Holdings::of(&node.folder.0, run).map_or_else(refusal, Reply::Holdings),
+            Request::ReadCopy { seal, serial } => send_copy(node, &mut client, &seal, &serial)?,
+            Request::Discard(run) if guest_of(node, run).is_ok() => refusal("the guest has not ended"),
+            Request::Discard(run) => reply(spanvm_disk::discard(&node.folder.0, run)),
+            Request::DiskExtent { .. } | Request::Segment { .. } | Request::Prepare | Request::Start => {
+                refusal("no guest is being loaded")
+            }
+        };
+        wire::send(&mut client, &reply)?;
+    }
+}
+
+/// Sends the extents, and returns the reply that ends them.
+fn send_copy(node: &Node, client: &mut ClientStream, seal: &Seal, serial: &str) -> Result<Reply, WireError> {
+    let extents = match spanvm_disk::read_copy(&node.folder.0, seal, serial) {
+        Ok(extents) => extents,
+        Err(error) => return Ok(refusal(error)),
+    };
+    for extent in extents {
+        match extent {
+            Ok(extent) => wire::send(client, &Reply::Extent(extent))?,
+            Err(error) => return Ok(refusal(error)),
+        }
+    }
+    Ok(Reply::Done)
+}
+
+fn guest_of(node: &Node, run: RunId) -> Result<Arc<Guest>, String> {
+    let guest = node.guest().and_then(|(ours, guest)| (ours == run).then_some(guest));
+    guest.ok_or_else(|| "this node has no part in that guest".to_owned())
+}
+
+pub(crate) fn reply(outcome: Result<(), impl Display>) -> Reply {
+    outcome.map_or_else(refusal, |()| Reply::Done)
+}
+
+pub(crate) fn refusal(reason: impl Display) -> Reply {
+    Reply::Refused(reason.to_string())
+}

@@ -1,0 +1,187 @@
+//! The node's end of a session: between a client and the board, for one view.
+//!
+//! Nothing leaves beyond the released mark. Nothing here needs to survive: input that the board has no room for
+//! yet waits here, but the client still has it. The session ends with its view, since the next may take the
+//! board back to the last commit, and it ends when another client attaches.
+
+use std::collections::VecDeque;
+use std::net::Shutdown;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use spanvm_board::{Board, Mark, StreamId};
+use spanvm_control::wire::{self, WireError};
+use spanvm_control::{Downstream, HEARTBEAT, INPUT_WINDOW_BYTES, InputProgress, Offsets, Reply, Upstream};
+use spanvm_disk::RunId;
+use spanvm_transport::{ClientReader, ClientStream, ClientWriter};
+use spanvm_units::ViewId;
+
+use crate::account;
+use crate::guest::Guest;
+use crate::node::Node;
+use crate::requests::refusal;
+
+/// The most of one stream that is copied while the board is held.
+const PIECE_BYTES: usize = 128 << 10;
+
+struct Session<'a> {
+    guest: &'a Guest,
+    view: ViewId,
+    /// Taken before the board.
+    waiting: Mutex<[WaitingInput; StreamId::COUNT]>,
+    closed: AtomicBool,
+}
+
+/// Input that has come from the client and not yet gone to the board.
+#[derive(Default)]
+struct WaitingInput {
+    offset: u64,
+    bytes: VecDeque<u8>,
+}
+
+/// What the client has been sent.
+struct Sent {
+    output: Offsets,
+    progress: Option<InputProgress>,
+    halt: bool,
+}
+
+pub(crate) fn serve(
+    node: &Node,
+    run: RunId,
+    guest: &Guest,
+    view: ViewId,
+    wanted: Offsets,
+    mut client: ClientStream,
+) -> Result<(), WireError> {
+    if guest.with_board(view, |_, _| ()).is_none() {
+        return wire::send(&mut client, &refusal("this node does not run the devices in that view"));
+    }
+    let number = node.sessions.fetch_add(1, Ordering::Relaxed) + 1;
+    wire::send(&mut client, &Reply::Done)?;
+    let session = Session { guest, view, waiting: Mutex::default(), closed: AtomicBool::new(false) };
+    let (mut reader, mut writer) = client.split();
+    thread::scope(|scope| {
+        let listening = scope.spawn(|| {
+            let outcome = session.listen(&mut reader);
+            session.closed.store(true, Ordering::Relaxed);
+            let _ = reader.socket().shutdown(Shutdown::Both);
+            outcome
+        });
+        let is_superseded = || node.sessions.load(Ordering::Relaxed) != number;
+        let told = session.tell(run, wanted, &mut writer, is_superseded);
+        let _ = writer.socket().shutdown(Shutdown::Both);
+        listening.join().expect("a panic ends the process").and(told)
+    })
+}
+
+impl Session<'_> {
+    fn listen(&self, reader: &mut ClientReader) -> Result<(), WireError> {
+        loop {
+            match wire::receive(reader)? {
+                Upstream::Input { stream, offset, bytes } => {
+                    self.waiting.lock()[stream.index()].push(offset, bytes)?;
+                    self.guest.wake_clients();
+                }
+                Upstream::Acknowledge(offsets) => {
+                    self.guest.with_board(self.view, |board, _| {
+                        StreamId::ALL
+                            .into_iter()
+                            .for_each(|stream| board.acknowledge(stream, offsets[stream.index()]));
+                    });
+                }
+                Upstream::Frame(frame) => {
+                    _ = self.guest.with_board(self.view, |board, _| board.handle_frame(&frame))
+                }
+            }
+        }
+    }
+
+    fn tell(
+        &self,
+        run: RunId,
+        wanted: Offsets,
+        writer: &mut ClientWriter,
+        is_superseded: impl Fn() -> bool,
+    ) -> Result<(), WireError> {
+        let mut sent = Sent { output: wanted, progress: None, halt: false };
+        let (mut changes, mut next_heartbeat) = (0, Instant::now());
+        while !self.closed.load(Ordering::Relaxed) && !is_superseded() {
+            let Some(mut news) = self.visit_board(&mut sent) else { break };
+            if Instant::now() >= next_heartbeat {
+                let Some(status) = account::status(run, self.guest) else { break };
+                news.insert(0, Downstream::Status(Box::new(status)));
+                next_heartbeat = Instant::now() + HEARTBEAT;
+            }
+            news.iter().try_for_each(|message| wire::send(writer, message))?;
+            if news.is_empty() {
+                changes = self
+                    .guest
+                    .wait_for_change(changes, next_heartbeat.saturating_duration_since(Instant::now()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the board what it has room for, and takes what it has for the client. `None` once the view has ended.
+    fn visit_board(&self, sent: &mut Sent) -> Option<Vec<Downstream>> {
+        let mut waiting = self.waiting.lock();
+        self.guest.with_board(self.view, |board, released| {
+            StreamId::ALL.into_iter().for_each(|stream| waiting[stream.index()].offer(board, stream));
+            sent.take_news(board, released)
+        })
+    }
+}
+
+impl WaitingInput {
+    fn push(&mut self, offset: u64, bytes: Vec<u8>) -> Result<(), WireError> {
+        // The client skips ahead if the board got further by an earlier session's last words.
+        if offset.checked_sub(self.offset) != Some(self.bytes.len() as u64) {
+            *self = Self { offset, bytes: VecDeque::new() };
+        }
+        self.bytes.extend(bytes);
+        if self.bytes.len() as u64 <= INPUT_WINDOW_BYTES {
+            Ok(())
+        } else {
+            Err(WireError::TooLong(self.bytes.len()))
+        }
+    }
+
+    fn offer(&mut self, board: &mut Board, stream: StreamId) {
+        while !self.bytes.is_empty() {
+            let next = board.handle_input(stream, self.offset, self.bytes.as_slices().0);
+            let taken = next.saturating_sub(self.offset).min(self.bytes.len() as u64);
+            if taken == 0 {
+                return;
+            }
+            self.bytes.drain(..taken as usize);
+            self.offset += taken;
+        }
+    }
+}
+
+impl Sent {
+    fn take_news(&mut self, board: &mut Board, released: &Mark) -> Vec<Downstream> {
+        let mut news = Vec::new();
+        let progress = InputProgress { accepted: board.mark().input, committed: released.input };
+        if self.progress.replace(progress) != Some(progress) {
+            news.push(Downstream::Progress(progress));
+        }
+        // Frames first: the client may be gone as soon as it has a job's last output.
+        news.extend(board.take_frames(released).into_iter().map(Downstream::Frame));
+        for stream in StreamId::ALL {
+            let output = board.output(stream, self.output[stream.index()], released);
+            if let bytes @ [_, ..] = &output.bytes[..output.bytes.len().min(PIECE_BYTES)] {
+                self.output[stream.index()] = output.offset + bytes.len() as u64;
+                news.push(Downstream::Output { stream, offset: output.offset, bytes: bytes.to_vec() });
+            }
+        }
+        if let Some(halt) = board.halt(released).filter(|_| news.is_empty() && !self.halt) {
+            self.halt = true;
+            news.push(Downstream::Halted(halt));
+        }
+        news
+    }
+}
