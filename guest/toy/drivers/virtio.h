@@ -42,7 +42,7 @@ struct used_buffer {
 
 // Fits in a page. Its driver sees to it that one vCPU uses it at a time.
 struct virtqueue {
-    struct descriptor descriptors[QUEUE_SIZE];
+    _Alignas(16) struct descriptor descriptors[QUEUE_SIZE];
     struct {
         u16 flags, index, ring[QUEUE_SIZE], event;
     } available;
