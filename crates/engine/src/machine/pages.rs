@@ -259,10 +259,7 @@ impl Machine {
                     Access::Write => shard.vault.frame_to_write(page, self.epoch),
                 };
                 let place = if upgrade { Place::Unchanged } else { Place::Home(frame) };
-                shard
-                    .holdings
-                    .handle_grant(page, access, place, &mut shard.holder_actions)
-                    .expect(OWN_MESSAGE);
+                self.take_grant(shard, page, access, place).expect(OWN_MESSAGE);
             }
             HomeAction::Grant { page, to, access, upgrade } => {
                 let bytes = shard.vault.frame(page).filter(|_| !upgrade).map(Frame::to_bytes);

@@ -1,0 +1,22 @@
+//! Builds the simulated guest.
+
+use std::env;
+use std::path::PathBuf;
+use std::process::Command;
+
+fn main() {
+    println!("cargo::rerun-if-changed=guest");
+    let elf = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets OUT_DIR")).join("guest.elf");
+    let flags = "-O2 -Wall -Wextra -Werror -march=rv64gc -mcmodel=medany -mno-relax -ffreestanding -fno-pie \
+                 -nostdlib -static -Wl,--build-id=none,--no-warn-rwx-segments -T guest/guest.ld guest/guest.c -o";
+    run(Command::new("riscv64-linux-gnu-gcc").args(flags.split_whitespace()).arg(&elf));
+    run(Command::new("riscv64-linux-gnu-objcopy")
+        .args(["-O", "binary"])
+        .arg(&elf)
+        .arg(elf.with_extension("bin")));
+}
+
+fn run(command: &mut Command) {
+    let status = command.status().expect("the RISC-V compiler is installed, as `make` sees to");
+    assert!(status.success(), "{command:?} failed");
+}

@@ -1,0 +1,186 @@
+// The simulator's guest: a few pages in which every vCPU does random things to all the others.
+//
+// It checks what it can see, and halts with the number of the line that found something wrong. It sleeps
+// between its steps, so that seconds of faults cost few instructions.
+//
+// Page 0 is this code and page 1 the plan. Then comes a stack page for each vCPU, and then the shared pages.
+
+#include <stdint.h>
+
+enum { PAGE = 4096, MAX_VCPUS = 16, MAX_SHARED = 128, VECTORS = 8 };
+enum { SBI_IPI = 0x735049, SBI_RFENCE = 0x52464e43, SBI_HSM = 0x48534d, SBI_SRST = 0x53525354, SBI_DBCN = 0x4442434e };
+
+#define RAM 0x80000000ul
+#define IMSIC 0x28000000ul
+#define CHECK(condition) ((condition) ? (void)0 : halt(__LINE__))
+#define ADD(word, n) __atomic_fetch_add(&(word), n, __ATOMIC_SEQ_CST)
+
+struct plan {
+    uint64_t seed, vcpus, shared_pages, steps, longest_sleep;
+};
+
+// Every shared page has all of these, though some are used on one page only.
+struct shared {
+    uint32_t straddled_high;
+    uint32_t lock, guarded, counter, total, tickets, finished, checked;
+    uint64_t latest_time;
+    uint32_t own[MAX_VCPUS];
+    uint32_t vectors_sent[MAX_VCPUS][MAX_VCPUS];
+    uint32_t software_sent[MAX_VCPUS];
+};
+
+struct vcpu {
+    uint64_t id, random;
+    uint32_t counted, software_taken;
+    uint32_t vectors_taken[MAX_VCPUS];
+    uint32_t own[MAX_SHARED], straddled[MAX_SHARED];
+};
+
+static const struct plan *const plan = (void *)(RAM + PAGE);
+
+void entry(void);
+__asm__(".section .text.entry\n"
+        "entry: addi t0, a0, 3; slli t0, t0, 12; li sp, 0x80000000; add sp, sp, t0; j run\n"
+        ".text");
+
+static long sbi(long extension, long function, long first, long second, long third) {
+    register long a0 __asm__("a0") = first, a1 __asm__("a1") = second, a2 __asm__("a2") = third;
+    register long a3 __asm__("a3") = 0, a6 __asm__("a6") = function, a7 __asm__("a7") = extension;
+    __asm__ volatile("ecall" : "+r"(a0), "+r"(a1) : "r"(a2), "r"(a3), "r"(a6), "r"(a7) : "memory");
+    return a0 < 0 ? a0 : a1;
+}
+
+static _Noreturn void halt(long line) {
+    // Reasons from 0xf0000000 up are the platform's own.
+    for (;;) sbi(SBI_SRST, 0, 0, line ? 0xf0000000 + line : 0, 0);
+}
+
+static uint64_t now(void) {
+    uint64_t time;
+    __asm__ volatile("rdtime %0" : "=r"(time) : : "memory");
+    return time;
+}
+
+static uint64_t below(struct vcpu *me, uint64_t bound) {
+    me->random = me->random * 6364136223846793005ul + 1442695040888963407ul;
+    return (me->random >> 33) % bound;
+}
+
+static volatile struct shared *shared(uint64_t number) {
+    return (void *)(RAM + (2 + plan->vcpus + number % plan->shared_pages) * PAGE);
+}
+
+// Each sender's vectors must come in the order sent, and never ahead of the store that counts them.
+static void take_interrupts(struct vcpu *me) {
+    for (uint64_t top, pending;;) {
+        __asm__ volatile("csrrci %0, sip, 2; csrrw %1, 0x15c, zero" : "=r"(pending), "=r"(top) : : "memory");
+        if (pending & 2) CHECK(++me->software_taken <= shared(5)->software_sent[me->id]);
+        if (top) {
+            uint64_t vector = (top >> 16) - 1, from = vector / VECTORS;
+            CHECK(vector % VECTORS == me->vectors_taken[from] / 2 % VECTORS);
+            CHECK(++me->vectors_taken[from] <= shared(from)->vectors_sent[from][me->id]);
+        }
+        if (!top && !(pending & 2)) return;
+    }
+}
+
+static void sleep(struct vcpu *me, uint64_t ticks) {
+    uint64_t until = now() + ticks;
+    __asm__ volatile("csrw 0x14d, %0" : : "r"(until));
+    do {
+        __asm__ volatile("wfi");
+        take_interrupts(me);
+    } while (now() < until);
+}
+
+static void wait_for(struct vcpu *me, volatile uint32_t *word, uint32_t value) {
+    while (*word < value) sleep(me, plan->longest_sleep);
+    CHECK(*word == value);
+}
+
+static void under_lock(struct vcpu *me, uint64_t n) {
+    while (__atomic_exchange_n(&shared(n)->lock, 1, __ATOMIC_ACQUIRE)) sleep(me, plan->longest_sleep / 4);
+    CHECK(shared(n + 3)->guarded++ == shared(n + 8)->own[MAX_VCPUS - 1]++);
+    shared(n)->lock = 0;
+}
+
+static void count_with_compare_and_swap(volatile uint32_t *counter) {
+    uint32_t seen = *counter;
+    while (!__atomic_compare_exchange_n(counter, &seen, seen + 1, 0, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST)) {}
+}
+
+// One access to the end of the page before, and the start of this one.
+static void straddle(struct vcpu *me, uint64_t n) {
+    if (n == 0 || n % plan->vcpus != me->id) return;
+    uint64_t seen, both = 0x100000001ul;
+    volatile char *address = (volatile char *)shared(n) - 4;
+    __asm__ volatile("ld %0, 0(%1)" : "=r"(seen) : "r"(address) : "memory");
+    CHECK(seen == me->straddled[n]++ * both);
+    __asm__ volatile("sd %0, 0(%1)" : : "r"(seen + both), "r"(address) : "memory");
+}
+
+// Which vCPU prints which ticket is a race, so output that left too early would be contradicted.
+static void print_ticket(struct vcpu *me) {
+    volatile uint32_t record = ADD(shared(4)->tickets, 1) << 8 | me->id;
+    CHECK(sbi(SBI_DBCN, 0, sizeof record, (long)&record, 0) == sizeof record);
+}
+
+static void step(struct vcpu *me) {
+    uint64_t n = below(me, 2) ? below(me, plan->shared_pages) : below(me, 2), other = below(me, plan->vcpus);
+    switch (below(me, 11)) {
+    case 0: ADD(shared(n)->counter, 1), me->counted++; break;
+    case 1: count_with_compare_and_swap(&shared(n)->counter), me->counted++; break;
+    case 2: under_lock(me, n); break;
+    case 3: straddle(me, n); break;
+    case 4: CHECK(sbi(SBI_RFENCE, 1, below(me, 1 << plan->vcpus), 0, 0) == 0); break;
+    case 5: ADD(shared(5)->software_sent[other], 1), sbi(SBI_IPI, 0, 1, other, 0); break;
+    case 6: {
+        uint32_t sent = shared(me->id)->vectors_sent[me->id][other]++;
+        *(volatile uint32_t *)(IMSIC + other * PAGE) = 1 + me->id * VECTORS + sent / 2 % VECTORS;
+        break;
+    }
+    case 7: {
+        uint64_t seen = shared(n)->latest_time;
+        CHECK(seen <= now());
+        shared(n)->latest_time = now();
+        break;
+    }
+    case 8: below(me, 4) ? (void)0 : print_ticket(me); break;
+    default: CHECK(shared(n)->own[me->id]++ == me->own[n]++);
+    }
+}
+
+static void finish(struct vcpu *me) {
+    ADD(shared(6)->total, me->counted);
+    ADD(shared(7)->finished, 1);
+    wait_for(me, &shared(7)->finished, plan->vcpus);
+    wait_for(me, &me->software_taken, shared(5)->software_sent[me->id]);
+    for (uint64_t from = 0; from < plan->vcpus; from++)
+        wait_for(me, &me->vectors_taken[from], shared(from)->vectors_sent[from][me->id]);
+    uint32_t total = 0;
+    for (uint64_t n = 0; n < plan->shared_pages; n++) {
+        CHECK(shared(n)->own[me->id] == me->own[n]);
+        total += shared(n)->counter;
+    }
+    CHECK(total == shared(6)->total);
+    if (ADD(shared(7)->checked, 1) + 1 == plan->vcpus) halt(0);
+}
+
+void run(uint64_t id) {
+    // The stack page starts as zeros, and its far end is free.
+    struct vcpu *me = (void *)(RAM + (2 + id) * PAGE);
+    me->id = id, me->random = plan->seed + id * 0x9e3779b97f4a7c15ul;
+    if (id + 1 < plan->vcpus) CHECK(sbi(SBI_HSM, 0, id + 1, (long)entry, 0) == 0);
+
+    // Interrupts end a wfi but never trap. These are the IMSIC's eidelivery, eie0 and eie2.
+    __asm__ volatile("csrw sie, %0" : : "r"(0x222));
+    __asm__ volatile("csrw 0x150, %0; csrwi 0x151, 1" : : "r"(0x70));
+    for (uint64_t eie = 0xc0; eie <= 0xc2; eie += 2) __asm__ volatile("csrw 0x150, %0; csrw 0x151, %1" : : "r"(eie), "r"(-1l));
+
+    for (uint64_t steps = 0; steps < plan->steps; steps++) {
+        step(me);
+        if (below(me, 4) == 0) sleep(me, below(me, plan->longest_sleep));
+    }
+    finish(me);
+    sbi(SBI_HSM, 1, 0, 0, 0);
+}

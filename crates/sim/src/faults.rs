@@ -1,0 +1,203 @@
+//! The faults, and when they strike.
+//!
+//! Epochs follow each other closely, so a fault at a random moment hits every step of cut, stage and commit.
+//! A new view often draws the next fault at once, to hit restoring, rebuilding, seeding and moving.
+//!
+//! Pauses and cuts always end, so the guest must finish after any number of them. Most crashes wait until
+//! they can be survived. The rest may be a second loss, after which the guest need only do nothing wrong.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+use spanvm_engine::Engine;
+use spanvm_membership::{Member, View};
+use spanvm_units::NodeId;
+
+use crate::Faults;
+use crate::node::Node;
+use crate::scenario::member;
+use crate::world::{Event, World};
+
+/// After a pause or a cut has ended, the eviction that it caused may still be on its way for this long.
+const AFTERMATH: Duration = Duration::from_secs(2);
+const LOOK_AGAIN: Duration = Duration::from_millis(20);
+
+#[derive(Debug)]
+pub(crate) enum Fault {
+    /// One of the kinds below, chosen when it strikes.
+    Next,
+    SurvivableCrash,
+    Resume(NodeId),
+    Heal(NodeId, NodeId),
+    /// A new process on the server of an old one. It remembers nothing, whatever its disk holds.
+    Restart(Member),
+}
+
+pub(crate) struct Nemesis {
+    faults_left: u32,
+    last_id: NodeId,
+    /// Until when some pause or cut may matter.
+    disturbed_until: Duration,
+    pub last_fault_at: Duration,
+    pub may_have_lost_two: bool,
+}
+
+impl Nemesis {
+    pub fn new(rng: &mut ChaCha8Rng, faults: Faults, first: &View) -> Self {
+        let faults_left = if faults == Faults::All { rng.random_range(1..=6) } else { 0 };
+        let (disturbed_until, last_fault_at, may_have_lost_two) = Default::default();
+        Self {
+            faults_left,
+            last_id: NodeId(first.members.len() as u32),
+            disturbed_until,
+            last_fault_at,
+            may_have_lost_two,
+        }
+    }
+}
+
+impl World {
+    pub fn plan_fault(&mut self) {
+        let delay = self.scenario.length.mul_f64(self.rng.random_range(0.0..0.5));
+        self.plan(self.now + delay, Event::Fault(Fault::Next));
+    }
+
+    pub fn handle_new_view(&mut self) {
+        if self.rng.random_ratio(1, 3) {
+            let delay = self.scenario.latency.mul_f64(self.rng.random_range(0.0..40.0));
+            self.plan(self.now + delay, Event::Fault(Fault::Next));
+        }
+    }
+
+    pub fn inject(&mut self, fault: Fault) {
+        match fault {
+            Fault::Next if self.nemesis.faults_left == 0 => return,
+            Fault::Next => self.strike(),
+            Fault::SurvivableCrash if self.can_survive_a_crash() => self.crash(),
+            Fault::SurvivableCrash => return self.plan(self.now + LOOK_AGAIN, Event::Fault(fault)),
+            Fault::Resume(id) => self.resume(id),
+            Fault::Heal(from, to) => self.network.heal(from, to),
+            Fault::Restart(old) => self.join(old),
+        }
+        self.nemesis.last_fault_at = self.now;
+    }
+
+    fn strike(&mut self) {
+        self.nemesis.faults_left -= 1;
+        self.coverage.faults += 1;
+        self.plan_fault();
+        let Some(victim) = self.any_member() else { return };
+        let others: Vec<NodeId> = self.nodes.keys().copied().filter(|&id| id != victim).collect();
+        let Some(&other) = others.choose(&mut self.rng) else { return };
+        let both_ways = |other: &NodeId| [(victim, *other), (*other, victim)];
+        match self.rng.random_range(0..20) {
+            0..6 => self.inject(Fault::SurvivableCrash),
+            6 => {
+                self.nemesis.may_have_lost_two |= !self.can_survive_a_crash();
+                self.crash();
+            }
+            7..10 => self.pause(victim),
+            10..12 => self.cut(others.iter().flat_map(both_ways).collect()),
+            12 => self.cut(both_ways(&other).into()),
+            13 => self.cut(vec![(victim, other)]),
+            14 => self.cut(others.iter().map(|&other| (victim, other)).collect()),
+            15 => self.cut(others.iter().map(|&other| (other, victim)).collect()),
+            16..18 => self.join(member(
+                victim,
+                100 + self.nemesis.last_id.0 as u16,
+                self.nodes[&victim].member.budget_pages,
+            )),
+            _ => {
+                let answer = self.nodes[&other].engine.drain(victim);
+                self.note(format!("node {victim} is to be drained: {answer:?}"));
+                self.plan_turn(other, self.now);
+            }
+        }
+    }
+
+    fn any_member(&mut self) -> Option<NodeId> {
+        let alive = self.view.members.iter().map(|member| member.id).filter(|id| self.nodes.contains_key(id));
+        alive.choose(&mut self.rng)
+    }
+
+    fn can_survive_a_crash(&self) -> bool {
+        let is_protected = |node: &Node| {
+            let status = node.engine.status().membership;
+            status.protected && status.view == self.view.id
+        };
+        let mut members = self.view.members.iter().map(|member| self.nodes.get(&member.id));
+        self.now > self.nemesis.disturbed_until && members.all(|node| node.is_some_and(is_protected))
+    }
+
+    fn crash(&mut self) {
+        let Some(victim) = self.any_member() else { return };
+        self.note(format!("node {victim} crashes"));
+        // Of what it had sent, some lanes still deliver.
+        for other in self.nodes.keys().copied().collect::<Vec<_>>() {
+            if self.rng.random() {
+                self.network.cut(victim, other);
+            }
+        }
+        let restart = self.rng.random_ratio(3, 4);
+        self.stop(victim, restart);
+    }
+
+    pub fn stop(&mut self, id: NodeId, restart: bool) {
+        let node = self.nodes.remove(&id).expect("only a running node stops");
+        if restart {
+            let delay = self.outage();
+            self.plan(self.now + delay, Event::Fault(Fault::Restart(node.member)));
+        }
+    }
+
+    fn join(&mut self, like: Member) {
+        self.nemesis.last_id = self.nemesis.last_id.next();
+        let me = member(self.nemesis.last_id, like.address.port(), like.budget_pages);
+        self.note(format!("node {} starts on server {}", me.id, me.address.port()));
+        let (clock, contacts) = (self.skewed_clock(), self.nodes.values().map(|node| node.member).collect());
+        self.add(Node::new(me, clock, self.now, |host, pool| Engine::join(me, host, pool, contacts)));
+    }
+
+    fn pause(&mut self, id: NodeId) {
+        let until = self.disturb();
+        self.note(format!("node {id} is paused until {until:.3?}"));
+        self.nodes.get_mut(&id).expect("the victim is running").paused = true;
+        self.plan(until, Event::Fault(Fault::Resume(id)));
+    }
+
+    fn resume(&mut self, id: NodeId) {
+        let Some(node) = self.nodes.get_mut(&id) else { return };
+        (node.paused, node.turn_at) = (false, None);
+        self.plan_turn(id, self.now);
+        for packet in self.held.extract_if(.., |packet| packet.route.1 == id).collect::<Vec<_>>() {
+            self.plan(self.now, Event::Arrival(packet));
+        }
+    }
+
+    /// The links heal one by one.
+    fn cut(&mut self, links: Vec<(NodeId, NodeId)>) {
+        let until = self.disturb();
+        let names: Vec<String> = links.iter().map(|(from, to)| format!("{from}>{to}")).collect();
+        self.note(format!("links {} are cut until {until:.3?}", names.join(" ")));
+        for (from, to) in links {
+            self.network.cut(from, to);
+            let healing = self.now + (until - self.now).mul_f64(self.rng.random_range(0.9..1.0));
+            self.plan(healing, Event::Fault(Fault::Heal(from, to)));
+        }
+    }
+
+    /// Starts a pause or a cut, and says when it ends.
+    fn disturb(&mut self) -> Duration {
+        let until = self.now + self.outage();
+        self.nemesis.disturbed_until = self.nemesis.disturbed_until.max(until + AFTERMATH);
+        until
+    }
+
+    /// Far below the timeouts, near them, or well above.
+    fn outage(&mut self) -> Duration {
+        let longest_ms = *[100, 3_000, 8_000].choose(&mut self.rng).expect("there are choices");
+        Duration::from_millis(self.rng.random_range(1..longest_ms))
+    }
+}

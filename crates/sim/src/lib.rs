@@ -1,0 +1,89 @@
+//! The simulator: whole clusters of the production engine, under a seeded clock, network and faults.
+//!
+//! A seed chooses the cluster, what its guest does, every delay and every fault, so it replays exactly.
+//! Three parties judge a run: the [`ledger`] at every handover of a page, the guest from inside, and the
+//! [`client`] from outside. After the faults end, the guest must finish.
+
+mod client;
+mod faults;
+mod ledger;
+mod network;
+mod node;
+mod scenario;
+mod world;
+
+use std::fmt;
+use std::time::Duration;
+
+pub use scenario::Faults;
+
+/// What went wrong in a run.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Violation(String);
+
+/// How a run went.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The seed.
+    pub seed: u64,
+    /// What went wrong, if anything did.
+    pub violation: Option<Violation>,
+    /// A hash of every message and its time, which is the same in every run of the seed.
+    pub fingerprint: u64,
+    /// What happened, and when.
+    pub timeline: Vec<(Duration, String)>,
+    /// How much of the system the run reached.
+    pub coverage: Coverage,
+}
+
+/// Counts of things that happened in runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Coverage {
+    /// Changes in what a node may do with a page.
+    pub handovers: u64,
+    /// Faults that were injected.
+    pub faults: u64,
+    /// Views after the first.
+    pub views: u64,
+    /// Of those, the ones that rebuilt lost slabs from a stripe of several.
+    pub rebuilds: u64,
+    /// Runs that lost two nodes at once, and rightly never finished.
+    pub frozen_for_good: u64,
+}
+
+/// Runs one seed.
+pub fn run(seed: u64, faults: Faults) -> Report {
+    world::World::new(seed, faults).run()
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (time, event) in &self.timeline {
+            writeln!(f, "{:>11.6}  {event}", time.as_secs_f64())?;
+        }
+        match &self.violation {
+            Some(violation) => write!(f, "seed {}: WRONG: {violation}", self.seed),
+            None => write!(f, "seed {}: ok", self.seed),
+        }
+    }
+}
+
+impl std::ops::AddAssign for Coverage {
+    fn add_assign(&mut self, other: Self) {
+        self.handovers += other.handovers;
+        self.faults += other.faults;
+        self.views += other.views;
+        self.rebuilds += other.rebuilds;
+        self.frozen_for_good += other.frozen_for_good;
+    }
+}
+
+macro_rules! ensure {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err($crate::Violation(format!($($message)+)));
+        }
+    };
+}
+use ensure;

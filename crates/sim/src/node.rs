@@ -1,0 +1,116 @@
+//! A simulated node: the production engine, on a host that only takes notes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use spanvm_board::DiskRequest;
+use spanvm_engine::{Engine, Handover, Host, Worker};
+use spanvm_membership::{Member, View};
+use spanvm_memory::Pool;
+use spanvm_units::{Lane, NodeId, ViewId};
+
+use crate::ledger;
+
+/// More than any guest here needs, unless frames leak.
+const POOL_PAGES: usize = 1024;
+
+pub(crate) struct Node {
+    pub member: Member,
+    pub engine: Engine,
+    pub host: Arc<SimulatedHost>,
+    pub workers: [Worker; 2],
+    pub clock: Skew,
+    pub paused: bool,
+    /// When its next turn is, if one is planned.
+    pub turn_at: Option<Duration>,
+}
+
+/// A host clock that has its own zero and its own speed.
+#[derive(Clone, Copy)]
+pub(crate) struct Skew {
+    pub ahead: Duration,
+    pub rate: f64,
+}
+
+#[derive(Default)]
+pub(crate) struct SimulatedHost {
+    pub now: Mutex<Duration>,
+    pub effects: Mutex<Vec<Effect>>,
+}
+
+/// Something that an engine did to its host.
+pub(crate) enum Effect {
+    Send(NodeId, Lane, Vec<u8>),
+    /// With the hash of the page at that moment.
+    Handover(Handover, u64),
+    Enter(View),
+    WakeClients,
+}
+
+impl Node {
+    pub fn new(
+        member: Member,
+        clock: Skew,
+        now: Duration,
+        start: impl FnOnce(Arc<dyn Host>, Pool) -> Engine,
+    ) -> Self {
+        let host =
+            Arc::new(SimulatedHost { now: Mutex::new(clock.host_time(now)), ..SimulatedHost::default() });
+        let engine = start(host.clone(), Pool::new(POOL_PAGES, None).expect("the host has a few megabytes"));
+        Self { member, engine, host, workers: Default::default(), clock, paused: false, turn_at: None }
+    }
+}
+
+impl Skew {
+    pub fn host_time(self, world_time: Duration) -> Duration {
+        self.ahead + world_time.mul_f64(self.rate)
+    }
+
+    pub fn world_time(self, host_time: Duration) -> Duration {
+        host_time.saturating_sub(self.ahead).div_f64(self.rate)
+    }
+}
+
+impl Host for SimulatedHost {
+    fn now(&self) -> Duration {
+        *self.now.lock()
+    }
+
+    fn send(&self, to: NodeId, lane: Lane, message: &[u8]) {
+        self.effects.lock().push(Effect::Send(to, lane, message.to_vec()));
+    }
+
+    fn has_credit(&self, _: NodeId, _: Lane) -> bool {
+        // Now and then there is none, so that sending has to be tried again.
+        !self.now().subsec_nanos().is_multiple_of(13)
+    }
+
+    fn connect(&self, _: &Member) {}
+
+    fn disconnect(&self, _: NodeId) {}
+
+    fn wake_worker(&self) {}
+
+    fn wake_clients(&self) {
+        self.effects.lock().push(Effect::WakeClients);
+    }
+
+    fn record_handover(&self, handover: Handover) {
+        self.effects.lock().push(Effect::Handover(handover, ledger::hash(&handover.frame.to_bytes())));
+    }
+
+    fn enter_view(&self, view: &View) {
+        self.effects.lock().push(Effect::Enter(view.clone()));
+    }
+
+    fn submit_to_disks(&self, _: ViewId, _: &DiskRequest) {
+        unreachable!("the guest has no disk; the disks have a simulator of their own");
+    }
+
+    fn handle_disk_message(&self, _: NodeId, _: &[u8]) {}
+
+    fn are_disks_whole(&self, _: ViewId) -> bool {
+        true
+    }
+}

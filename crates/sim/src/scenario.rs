@@ -1,0 +1,88 @@
+//! What a seed chooses before the run starts: the cluster, the guest and the speed of things.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use spanvm_board::Config;
+use spanvm_board::boot::Segment;
+use spanvm_engine::BootSpec;
+use spanvm_membership::{Member, Shape, first_view};
+use spanvm_units::{GuestTime, NodeId, PAGE_BYTES, PageNumber};
+
+const GUEST_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/guest.bin"));
+const SLAB_PAGES: u32 = 4;
+/// Enough for placement to accept.
+const ROOMY_BUDGET_PAGES: u32 = 4096;
+
+/// What may go wrong in a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Faults {
+    /// Delays, reordering across lanes and reconnects, with and without protection.
+    Network,
+    /// Also crashes, restarts, pauses, cuts, joins and drains, with protection.
+    All,
+}
+
+pub(crate) struct Scenario {
+    pub spec: BootSpec,
+    pub segments: Vec<Segment>,
+    /// The usual delay of a message, and the usual length of a worker's turn.
+    pub latency: Duration,
+    pub turn: Duration,
+    /// About how long the guest runs if nothing stops it.
+    pub length: Duration,
+}
+
+impl Scenario {
+    pub fn choose(rng: &mut ChaCha8Rng, faults: Faults) -> Self {
+        let (nodes, protect, seconds) = match faults {
+            Faults::Network => (rng.random_range(1..=6), rng.random(), 1),
+            Faults::All => (rng.random_range(3..=6), true, rng.random_range(2..=8)),
+        };
+        let vcpus = rng.random_range(2..=10);
+        let shared_pages = rng.random_range(9..=100);
+        let ram_pages = (2 + u32::from(vcpus) + shared_pages).max(nodes * SLAB_PAGES);
+        let shape = Shape { vcpus, ram_pages, slab_pages: SLAB_PAGES, protect: protect && nodes >= 3 };
+
+        let steps = rng.random_range(50..=300);
+        // The guest sleeps after one step in four, for half of the longest sleep on average.
+        let longest_sleep = seconds * GuestTime::TICKS_PER_SECOND * 8 / steps;
+        let plan = [rng.random(), vcpus.into(), shared_pages.into(), steps, longest_sleep];
+        let segment = |page, bytes| Segment { address: PageNumber(page).address(), bytes };
+        let micros =
+            |choices: &[u64], rng: &mut ChaCha8Rng| Duration::from_micros(*choices.choose(rng).unwrap());
+        Self {
+            spec: boot_spec(rng, shape, nodes),
+            segments: vec![segment(0, GUEST_CODE.to_vec()), segment(1, plan.map(u64::to_le_bytes).concat())],
+            latency: micros(&[10, 200, 1500, 4000], rng),
+            turn: micros(&[2, 50, 500], rng),
+            length: Duration::from_secs(seconds),
+        }
+    }
+}
+
+/// A node on one of the simulated servers.
+pub(crate) fn member(id: NodeId, server: u16, budget_pages: u32) -> Member {
+    Member { id, address: SocketAddr::from(([127, 0, 0, 1], server)), pid: id.0, budget_pages }
+}
+
+fn boot_spec(rng: &mut ChaCha8Rng, shape: Shape, nodes: u32) -> BootSpec {
+    // The least that placement accepts gives the widest stripes, and plenty gives mirrors.
+    let with_budget = |pages| (1..=nodes).map(|id| member(NodeId(id), id as u16, pages)).collect();
+    let least = if rng.random_ratio(1, 4) { 100 * ROOMY_BUDGET_PAGES } else { ROOMY_BUDGET_PAGES / 4 };
+    let mut view = (least..).step_by(4).find_map(|pages| first_view(shape, with_budget(pages)).ok()).unwrap();
+    if rng.random() {
+        // So little room that copies are evicted, and epochs fill up, all the time.
+        for index in 0..view.members.len() {
+            let spare = view.spare_pages(view.members[index].id);
+            view.members[index].budget_pages -= spare - rng.random_range(8..40);
+        }
+    }
+    let ram_bytes = u64::from(shape.ram_pages) * PAGE_BYTES as u64;
+    let board = Config { vcpus: shape.vcpus.into(), ram_bytes, ..Config::default() };
+    BootSpec { view: Arc::new(view), board, entry: PageNumber(0).address(), device_tree: 0 }
+}

@@ -1,0 +1,246 @@
+//! One run: a queue of events in simulated time, and the judges that watch them.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxBuildHasher;
+use spanvm_engine::{Engine, Worked};
+use spanvm_membership::{Departure, View};
+use spanvm_units::NodeId;
+
+use crate::client::Client;
+use crate::faults::{Fault, Nemesis};
+use crate::ledger::Ledger;
+use crate::network::{Network, Packet};
+use crate::node::{Effect, Node, Skew};
+use crate::scenario::Scenario;
+use crate::{Coverage, Faults, Report, Violation, ensure};
+
+/// How long after its last fault a guest may go without finishing. The slowest network needs most of it.
+const PATIENCE: Duration = Duration::from_secs(240);
+/// How long a guest that cannot go on is watched for doing so.
+const VIGIL: Duration = Duration::from_secs(15);
+
+pub(crate) enum Event {
+    Turn(NodeId),
+    Arrival(Packet),
+    Fault(Fault),
+}
+
+pub(crate) struct World {
+    seed: u64,
+    pub rng: ChaCha8Rng,
+    pub now: Duration,
+    pub scenario: Scenario,
+    /// By time, and then in the order in which they were planned.
+    events: BTreeMap<(Duration, u64), Event>,
+    planned: u64,
+    pub nodes: BTreeMap<NodeId, Node>,
+    pub network: Network,
+    pub nemesis: Nemesis,
+    /// Packets for paused nodes.
+    pub held: Vec<Packet>,
+    /// The newest view that any node has entered.
+    pub view: View,
+    ledger: Ledger,
+    client: Client,
+    fingerprint: u64,
+    timeline: Vec<(Duration, String)>,
+    pub coverage: Coverage,
+}
+
+impl World {
+    pub fn new(seed: u64, faults: Faults) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let scenario = Scenario::choose(&mut rng, faults);
+        let view = View::clone(&scenario.spec.view);
+        let (now, events, planned, nodes, held, client, fingerprint, timeline, coverage) = Default::default();
+        let (network, ledger) = (Network::new(scenario.latency), Ledger::new(&view, &scenario.segments));
+        let nemesis = Nemesis::new(&mut rng, faults, &view);
+        Self {
+            seed,
+            rng,
+            now,
+            scenario,
+            events,
+            planned,
+            nodes,
+            network,
+            nemesis,
+            held,
+            view,
+            ledger,
+            client,
+            fingerprint,
+            timeline,
+            coverage,
+        }
+    }
+
+    pub fn run(mut self) -> Report {
+        self.note(format!(
+            "{} nodes, {:?}, latency {:?}",
+            self.view.members.len(),
+            self.view.shape,
+            self.scenario.latency
+        ));
+        for member in self.view.members.clone() {
+            let (clock, Scenario { spec, segments, .. }) = (self.skewed_clock(), &self.scenario);
+            let node = Node::new(member, clock, self.now, |host, pool| {
+                Engine::boot(member.id, host, pool, spec, segments)
+            });
+            self.add(node);
+        }
+        self.plan_fault();
+        let violation = self.run_to_the_end().err();
+        if violation.is_some() {
+            let accounts: Vec<_> = self
+                .nodes
+                .iter()
+                .map(|(id, node)| format!("node {id}: {:?}", node.engine.status()))
+                .collect();
+            accounts.into_iter().for_each(|account| self.note(account));
+        }
+        let Self { seed, fingerprint, timeline, coverage, .. } = self;
+        Report { seed, violation, fingerprint, timeline, coverage }
+    }
+
+    fn run_to_the_end(&mut self) -> Result<(), Violation> {
+        while !self.client.finished {
+            let Some(((time, _), event)) = self.events.pop_first() else { break };
+            self.now = time;
+            match event {
+                Event::Turn(id) => self.take_turn(id)?,
+                Event::Arrival(packet) => self.deliver(packet)?,
+                Event::Fault(fault) => self.inject(fault),
+            }
+            for (time, packet) in self.network.flush(self.now, &mut self.rng) {
+                self.plan(time, Event::Arrival(packet));
+            }
+            let quiet_for = self.now.saturating_sub(self.nemesis.last_fault_at);
+            if self.nemesis.may_have_lost_two && quiet_for > VIGIL {
+                self.coverage.frozen_for_good += 1;
+                break;
+            }
+            ensure!(quiet_for < PATIENCE, "the guest has not finished {PATIENCE:?} after the last fault");
+        }
+        let leak = self.nodes.iter().find(|(_, node)| node.engine.status().counters.peak_spilled_pages > 0);
+        ensure!(leak.is_none(), "node {:?} leaks frames", leak.map(|(id, _)| id));
+        Ok(())
+    }
+
+    fn take_turn(&mut self, id: NodeId) -> Result<(), Violation> {
+        let Some(node) =
+            self.nodes.get_mut(&id).filter(|node| !node.paused && node.turn_at == Some(self.now))
+        else {
+            return Ok(());
+        };
+        *node.host.now.lock() = node.clock.host_time(self.now);
+        node.turn_at = None;
+        let worked = node.workers.each_mut().map(|worker| node.engine.work(worker)) != [Worked::No; 2];
+        let alarm = node.clock.world_time(node.engine.handle_time());
+        let next = if worked || node.engine.has_work() { self.now } else { alarm.max(self.now) };
+        let departure = node.engine.departure();
+        self.plan_turn(id, next);
+        self.judge(id)?;
+        if let Some(departure) = departure {
+            self.note(format!("node {id} is out: {departure}"));
+            self.stop(id, departure == Departure::Evicted);
+        }
+        Ok(())
+    }
+
+    fn deliver(&mut self, packet: Packet) -> Result<(), Violation> {
+        let (from, to, lane) = packet.route;
+        let Some(node) = self.nodes.get(&to) else { return Ok(()) };
+        if node.paused {
+            self.held.push(packet);
+            return Ok(());
+        }
+        *node.host.now.lock() = node.clock.host_time(self.now);
+        for frame in self.network.receive(&packet, &mut self.rng) {
+            self.fingerprint = FxBuildHasher.hash_one((self.fingerprint, self.now, &frame));
+            let taken = node.engine.handle_message(from, &frame);
+            taken.map_err(|refused| {
+                Violation(format!("node {to} refused from {from} on {lane:?}: {refused}"))
+            })?;
+        }
+        self.plan_turn(to, self.now);
+        self.judge(to)
+    }
+
+    /// Passes on and checks what a node has just done.
+    fn judge(&mut self, id: NodeId) -> Result<(), Violation> {
+        let effects = std::mem::take(&mut *self.nodes[&id].host.effects.lock());
+        for effect in effects {
+            match effect {
+                Effect::Send(to, lane, message) => self.network.send((id, to, lane), &message),
+                Effect::Handover(handover, content) => {
+                    self.coverage.handovers += 1;
+                    self.ledger.check(id, &handover, content)?;
+                }
+                Effect::Enter(view) => self.enter(view)?,
+                Effect::WakeClients => {
+                    let engine = &self.nodes[&id].engine;
+                    let read =
+                        |view: &View| engine.with_board(view.id, |board, mark| self.client.read(board, mark));
+                    engine.view().as_deref().and_then(read).transpose()?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn enter(&mut self, view: View) -> Result<(), Violation> {
+        ensure!(view.id != self.view.id || view == self.view, "there are two views {}", view.id);
+        let Some(commit) = view.resume.as_ref().map(|resume| resume.epoch).filter(|_| view.id > self.view.id)
+        else {
+            return Ok(());
+        };
+        view.check().map_err(|flaw| Violation(format!("view {}: {flaw}", view.id)))?;
+        let members: Vec<u32> = view.members.iter().map(|member| member.id.0).collect();
+        self.note(format!("view {} of {members:?} starts from epoch {commit}", view.id));
+        self.ledger.enter(view.id, commit);
+        self.coverage.views += 1;
+        self.coverage.rebuilds += u64::from(view.inheritances.iter().any(|heir| heir.from.slabs.len() > 1));
+        self.view = view;
+        self.handle_new_view();
+        Ok(())
+    }
+
+    pub fn add(&mut self, node: Node) {
+        let id = node.member.id;
+        self.nodes.insert(id, node);
+        self.plan_turn(id, self.now);
+    }
+
+    pub fn skewed_clock(&mut self) -> Skew {
+        Skew {
+            ahead: Duration::from_secs(self.rng.random_range(0..100_000)),
+            rate: self.rng.random_range(0.95..1.05),
+        }
+    }
+
+    /// Gives a node a turn a little after `time`, unless it has an earlier one.
+    pub fn plan_turn(&mut self, id: NodeId, time: Duration) {
+        let time = time + self.scenario.turn.mul_f64(self.rng.random_range(0.1..2.0));
+        if let Some(node) =
+            self.nodes.get_mut(&id).filter(|node| node.turn_at.is_none_or(|planned| time < planned))
+        {
+            node.turn_at = Some(time);
+            self.plan(time, Event::Turn(id));
+        }
+    }
+
+    pub fn plan(&mut self, time: Duration, event: Event) {
+        self.planned += 1;
+        self.events.insert((time, self.planned), event);
+    }
+
+    pub fn note(&mut self, event: String) {
+        self.timeline.push((self.now, event));
+    }
+}
