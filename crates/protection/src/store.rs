@@ -55,14 +55,10 @@ impl Store {
         self.slabs.entry(slab).or_default().touch(row, &self.pool)
     }
 
-    pub fn has_undo(&self, page: PageNumber, epoch: Epoch) -> bool {
-        self.undo[self.age(epoch)].contains_key(&page)
-    }
-
     /// Keeps a page's content, if this is its first change in the epoch.
     pub fn keep_undo(&mut self, page: PageNumber, epoch: Epoch) {
         assert!(epoch > self.oldest || !self.undo[1].contains_key(&page), "page {page} went back an epoch");
-        if !self.has_undo(page, epoch) {
+        if !self.undo[self.age(epoch)].contains_key(&page) {
             let old = self.frame(page).map(|frame| {
                 let old = self.pool.allocate();
                 old.copy_from(frame);

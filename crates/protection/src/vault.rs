@@ -91,11 +91,6 @@ impl Vault {
         self.store.frame(page)
     }
 
-    /// A page as of the last commit, unless it was untouched.
-    pub fn committed_frame(&self, page: PageNumber) -> Option<Frame> {
-        self.store.committed_version(page)
-    }
-
     /// A page's frame, to be read.
     pub fn frame_to_read(&mut self, page: PageNumber) -> Frame {
         self.store.touch(page)
@@ -107,11 +102,6 @@ impl Vault {
             self.store.keep_undo(page, epoch);
         }
         self.store.touch(page)
-    }
-
-    /// Whether writing a page would add to an epoch's undo.
-    pub fn needs_undo(&self, page: PageNumber, epoch: Epoch) -> bool {
-        self.protect && !self.store.has_undo(page, epoch)
     }
 
     /// Whether a page must be rebuilt before it is used.

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use spanvm_board::Board;
 use spanvm_interrupts::{Letter, Part, Vcpu};
 use spanvm_membership::Staged;
 use spanvm_protection::{Checkpoints, Epochs, Pace, Step};
-use spanvm_units::{Epoch, GuestTime, Lane};
+use spanvm_units::{Epoch, GuestTime, Lane, PageNumber};
 
 use super::Machine;
 use crate::schedule::Task;
@@ -65,14 +66,17 @@ impl Machine {
         can_cut.then(|| staging.pace.cut_due_at(self.written_pages.load(Relaxed), awaited))
     }
 
-    /// Takes room for one page's undo, if the epoch has any.
-    pub(super) fn reserve_undo(&self) -> bool {
+    /// Makes sure that the epoch has room for a page's undo, unless it is full.
+    pub(super) fn reserve_undo(&self, page: PageNumber, reserved: &mut FxHashSet<PageNumber>) -> bool {
+        if !self.view.shape.protect || reserved.contains(&page) {
+            return true;
+        }
         let take = |written| (written < self.write_limit_pages).then_some(written + 1);
         let written = self.written_pages.fetch_update(Relaxed, Relaxed, take);
         if written.is_err() || written == Ok(self.write_limit_pages / 2) {
             self.cx.alarm.ring_now();
         }
-        written.is_ok()
+        written.is_ok() && reserved.insert(page)
     }
 
     /// Follows a peer that is running in the next epoch.

@@ -9,7 +9,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::MutexGuard;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use spanvm_coherence::{Directory, HolderAction, Holdings, HomeAction, Place, Users, Waiter};
 use spanvm_memory::Frame;
 use spanvm_protection::{self as protection, Vault};
@@ -30,6 +30,8 @@ pub(super) struct Shard {
     unmapping: FxHashMap<PageNumber, usize>,
     /// Requests for pages that are being rebuilt.
     awaiting_rebuild: FxHashMap<PageNumber, Vec<(NodeId, Access)>>,
+    /// The home pages that this epoch has room to change.
+    reserved: FxHashSet<PageNumber>,
     /// Requests to write for which this epoch has no room.
     awaiting_cut: Vec<(PageNumber, NodeId)>,
     /// What the state machines have asked for. Empty whenever the lock is free.
@@ -40,7 +42,7 @@ pub(super) struct Shard {
 
 impl Shard {
     pub fn new(vault: Vault, copies: usize) -> Self {
-        let (directory, unmapping, awaiting_rebuild, awaiting_cut) = Default::default();
+        let (directory, unmapping, awaiting_rebuild, reserved, awaiting_cut) = Default::default();
         let (holder_actions, home_actions, vault_actions) = Default::default();
         let holdings = Holdings::new(copies);
         Self {
@@ -49,6 +51,7 @@ impl Shard {
             directory,
             unmapping,
             awaiting_rebuild,
+            reserved,
             awaiting_cut,
             holder_actions,
             home_actions,
@@ -104,8 +107,9 @@ impl Machine {
     }
 
     pub(super) fn resume_writing(&self, shard: &mut Shard) {
-        self.written_pages.fetch_add(shard.awaiting_cut.len(), Relaxed);
+        shard.reserved.clear();
         for (page, from) in shard.awaiting_cut.drain(..) {
+            self.written_pages.fetch_add(shard.reserved.insert(page).into(), Relaxed);
             shard.directory.handle_request(page, from, Access::Write, &mut shard.home_actions);
         }
         self.settle(shard);
@@ -161,8 +165,7 @@ impl Machine {
         if shard.vault.is_lost(page) {
             shard.awaiting_rebuild.entry(page).or_default().push((from, access));
             shard.vault.demand(page, &mut shard.vault_actions);
-        } else if access == Access::Write && shard.vault.needs_undo(page, self.epoch) && !self.reserve_undo()
-        {
+        } else if access == Access::Write && !self.reserve_undo(page, &mut shard.reserved) {
             shard.awaiting_cut.push((page, from));
         } else {
             shard.directory.handle_request(page, from, access, &mut shard.home_actions);
