@@ -36,6 +36,8 @@ pub(crate) struct Occupant {
     pub pins: Vec<PageNumber>,
     /// The count of retired instructions when the last of them came.
     pub pinned_at: u64,
+    /// The same count when it last missed a page that it would write.
+    pub write_missed_at: Option<u64>,
     pub alarm: Option<GuestTime>,
     /// Senders of fences that wait for its device access to end.
     fences_owed: Vec<VcpuId>,
@@ -67,6 +69,7 @@ impl Seat {
             parked: false,
             pins: Vec::new(),
             pinned_at: 0,
+            write_missed_at: None,
             alarm: None,
             fences_owed: Vec::new(),
         };

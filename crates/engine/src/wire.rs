@@ -61,10 +61,17 @@ pub(crate) enum Message<'a> {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Coherence<'a> {
-    Request(Access),
+    Request(Request),
     Grant(Access, #[serde(borrow)] Content<'a>),
     Recall(Option<Access>),
     Release(Option<Access>, #[serde(borrow)] Content<'a>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub access: Access,
+    /// Whether to grant a write even if the epoch has no room left.
+    pub overdraft: bool,
 }
 
 /// The bytes that go with a page.

@@ -67,11 +67,16 @@ impl Machine {
     }
 
     /// Makes sure that the epoch has room for a page's undo, unless it is full.
-    pub(super) fn reserve_undo(&self, page: PageNumber, reserved: &mut FxHashSet<PageNumber>) -> bool {
+    pub(super) fn reserve_undo(
+        &self,
+        page: PageNumber,
+        overdraft: bool,
+        reserved: &mut FxHashSet<PageNumber>,
+    ) -> bool {
         if !self.view.shape.protect || reserved.contains(&page) {
             return true;
         }
-        let take = |written| (written < self.write_limit_pages).then_some(written + 1);
+        let take = |written| (overdraft || written < self.write_limit_pages).then_some(written + 1);
         let written = self.written_pages.fetch_update(Relaxed, Relaxed, take);
         if written.is_err() || written == Ok(self.write_limit_pages / 2) {
             self.cx.alarm.ring_now();

@@ -18,7 +18,7 @@ use spanvm_units::{Access, Epoch, NodeId, PageNumber};
 use super::Machine;
 use crate::Handover;
 use crate::seat::Note;
-use crate::wire::{Coherence, Content, Message, Refused};
+use crate::wire::{Coherence, Content, Message, Refused, Request};
 
 const OWN_MESSAGE: &str = "a node keeps the rules when it talks to itself";
 
@@ -29,9 +29,11 @@ pub(super) struct Shard {
     /// How many running vCPUs still have a page in their TLBs.
     unmapping: FxHashMap<PageNumber, usize>,
     /// Requests for pages that are being rebuilt.
-    awaiting_rebuild: FxHashMap<PageNumber, Vec<(NodeId, Access)>>,
+    awaiting_rebuild: FxHashMap<PageNumber, Vec<(NodeId, Request)>>,
     /// The home pages that this epoch has room to change.
     reserved: FxHashSet<PageNumber>,
+    /// Pages that are wanted for the second half of a store.
+    second_halves: FxHashSet<PageNumber>,
     /// Requests to write for which this epoch has no room.
     awaiting_cut: Vec<(PageNumber, NodeId)>,
     /// What the state machines have asked for. Empty whenever the lock is free.
@@ -42,7 +44,8 @@ pub(super) struct Shard {
 
 impl Shard {
     pub fn new(vault: Vault, copies: usize) -> Self {
-        let (directory, unmapping, awaiting_rebuild, reserved, awaiting_cut) = Default::default();
+        let (directory, unmapping, awaiting_rebuild, reserved, second_halves, awaiting_cut) =
+            Default::default();
         let (holder_actions, home_actions, vault_actions) = Default::default();
         let holdings = Holdings::new(copies);
         Self {
@@ -52,6 +55,7 @@ impl Shard {
             unmapping,
             awaiting_rebuild,
             reserved,
+            second_halves,
             awaiting_cut,
             holder_actions,
             home_actions,
@@ -68,6 +72,12 @@ impl Machine {
 
     pub(super) fn map(&self, page: PageNumber, access: Access, user: Waiter) -> Option<Frame> {
         self.shard(page).holdings.map(page, access, user)
+    }
+
+    /// The page about to be missed completes a store across two pages. Its home must not make it wait for the
+    /// next epoch, since the cut would take the other page away.
+    pub(super) fn expect_second_half(&self, page: PageNumber) {
+        self.shard(page).second_halves.insert(page);
     }
 
     pub(super) fn handle_miss(&self, page: PageNumber, access: Access, waiter: Waiter) {
@@ -126,7 +136,7 @@ impl Machine {
         message: Coherence,
     ) -> Result<(), Refused> {
         let home = match message {
-            Coherence::Request(_) | Coherence::Release(..) => self.cx.me,
+            Coherence::Request(..) | Coherence::Release(..) => self.cx.me,
             Coherence::Grant(..) | Coherence::Recall(_) => from,
         };
         if page.0 >= self.view.shape.ram_pages || self.view.home_of(page) != home {
@@ -134,7 +144,7 @@ impl Machine {
         }
         let shard = &mut *self.shard(page);
         match message {
-            Coherence::Request(access) => self.admit(shard, page, from, access),
+            Coherence::Request(request) => self.admit(shard, page, from, request),
             Coherence::Recall(keep) => shard.holdings.handle_recall(page, keep, &mut shard.holder_actions),
             Coherence::Release(keep, content) => {
                 shard.directory.handle_release(page, from, keep, &mut shard.home_actions)?;
@@ -161,14 +171,16 @@ impl Machine {
     }
 
     /// Passes a request to the directory, once the page exists and the epoch has room for its undo.
-    fn admit(&self, shard: &mut Shard, page: PageNumber, from: NodeId, access: Access) {
+    fn admit(&self, shard: &mut Shard, page: PageNumber, from: NodeId, request: Request) {
         if shard.vault.is_lost(page) {
-            shard.awaiting_rebuild.entry(page).or_default().push((from, access));
+            shard.awaiting_rebuild.entry(page).or_default().push((from, request));
             shard.vault.demand(page, &mut shard.vault_actions);
-        } else if access == Access::Write && !self.reserve_undo(page, &mut shard.reserved) {
+        } else if request.access == Access::Write
+            && !self.reserve_undo(page, request.overdraft, &mut shard.reserved)
+        {
             shard.awaiting_cut.push((page, from));
         } else {
-            shard.directory.handle_request(page, from, access, &mut shard.home_actions);
+            shard.directory.handle_request(page, from, request.access, &mut shard.home_actions);
         }
     }
 }
@@ -191,10 +203,7 @@ impl Machine {
             shard,
             |shard| &mut shard.holder_actions,
             |shard, action| match action {
-                HolderAction::Request { page, access } => match self.view.home_of(page) {
-                    home if home == self.cx.me => self.admit(shard, page, home, access),
-                    home => self.send(home, Message::Coherence(page, Coherence::Request(access))),
-                },
+                HolderAction::Request { page, access } => self.request(shard, page, access),
                 HolderAction::Unmap { page, keep, users } => self.unmap(shard, page, keep, users),
                 HolderAction::Release { page, had, keep, frame } => {
                     self.release(shard, page, had, keep, frame)
@@ -207,6 +216,14 @@ impl Machine {
         );
     }
 
+    fn request(&self, shard: &mut Shard, page: PageNumber, access: Access) {
+        let request = Request { access, overdraft: shard.second_halves.contains(&page) };
+        match self.view.home_of(page) {
+            home if home == self.cx.me => self.admit(shard, page, home, request),
+            home => self.send(home, Message::Coherence(page, Coherence::Request(request))),
+        }
+    }
+
     fn take_grant(
         &self,
         shard: &mut Shard,
@@ -216,6 +233,9 @@ impl Machine {
     ) -> Result<(), Refused> {
         let frame = shard.holdings.handle_grant(page, access, place, &mut shard.holder_actions)?;
         self.record(page, Some(access), frame);
+        if access == Access::Write {
+            shard.second_halves.remove(&page);
+        }
         Ok(())
     }
 
@@ -280,8 +300,8 @@ impl Machine {
         match action {
             protection::Action::Send(to, page, message) => self.send(to, Message::Vault(page, message)),
             protection::Action::Found(page) => {
-                for (from, access) in shard.awaiting_rebuild.remove(&page).unwrap_or_default() {
-                    self.admit(shard, page, from, access);
+                for (from, request) in shard.awaiting_rebuild.remove(&page).unwrap_or_default() {
+                    self.admit(shard, page, from, request);
                 }
             }
         }

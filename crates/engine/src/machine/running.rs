@@ -84,6 +84,10 @@ impl Machine {
             }
             Exit::Sbi => occupant.vcpu.handle_sbi_call(vcpus, has_credit, &mut actions),
             Exit::Miss { page, access } => {
+                let retired = occupant.vcpu.hart.retired();
+                if access == Access::Write && occupant.write_missed_at.replace(retired) == Some(retired) {
+                    self.expect_second_half(page);
+                }
                 occupant.parked = true;
                 self.handle_miss(page, access, Waiter(seat as u16));
             }
