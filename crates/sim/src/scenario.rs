@@ -15,7 +15,6 @@ use spanvm_units::{GuestTime, NodeId, PAGE_BYTES, PageNumber};
 
 const GUEST_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/guest.bin"));
 const SLAB_PAGES: u32 = 4;
-/// Enough for placement to accept.
 const ROOMY_BUDGET_PAGES: u32 = 4096;
 
 /// What may go wrong in a run.
@@ -73,13 +72,13 @@ pub(crate) fn member(id: NodeId, server: u16, budget_pages: u32) -> Member {
 fn boot_spec(rng: &mut ChaCha8Rng, shape: Shape, nodes: u32) -> BootSpec {
     // The least that placement accepts gives the widest stripes, and plenty gives mirrors.
     let with_budget = |pages| (1..=nodes).map(|id| member(NodeId(id), id as u16, pages)).collect();
-    let least = if rng.random_ratio(1, 4) { 100 * ROOMY_BUDGET_PAGES } else { ROOMY_BUDGET_PAGES / 4 };
+    let least = if rng.random_ratio(1, 4) { ROOMY_BUDGET_PAGES } else { rng.random_range(1..60) };
     let mut view = (least..).step_by(4).find_map(|pages| first_view(shape, with_budget(pages)).ok()).unwrap();
     if rng.random() {
         // So little room that copies are evicted, and epochs fill up, all the time.
         for index in 0..view.members.len() {
             let spare = view.spare_pages(view.members[index].id);
-            view.members[index].budget_pages -= spare - rng.random_range(8..40);
+            view.members[index].budget_pages -= spare.saturating_sub(rng.random_range(8..40));
         }
     }
     let ram_bytes = u64::from(shape.ram_pages) * PAGE_BYTES as u64;
