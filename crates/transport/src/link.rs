@@ -1,8 +1,8 @@
 //! One lane to one peer: a numbered stream each way, and the connection that carries them for now.
 //!
-//! One thread at a time reads, and one writes. `state` is the only lock that a thread can wait for, and it is
-//! never held over a read, a write, a cipher or a handler. A thread does a bounded amount of work and leaves
-//! the rest to the next poll, so a long frame keeps no worker from an urgent one.
+//! One thread at a time reads, and one writes. A sender waits only for `state`, which is never held over a
+//! read, a write, a cipher or a handler. A thread does a bounded amount of work and leaves the rest to the next
+//! poll, so a long frame keeps no worker from an urgent one.
 
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
@@ -63,7 +63,7 @@ pub struct Link {
     /// Whether a write is to go on when the poller finds room in the socket.
     awaits_room: AtomicBool,
     reading: Turn,
-    /// Locked only by the holder of the reading turn.
+    /// Locked by the holder of the reading turn, and for a moment to trim it.
     receiver: Mutex<Receiver>,
     /// A copy of `receiver.received()`.
     received: AtomicU64,
@@ -260,6 +260,9 @@ impl Link {
     /// Gives back the memory that a burst took.
     pub fn trim(&self) {
         self.state.lock().sender.trim();
+        if let Some(mut receiver) = self.receiver.try_lock() {
+            receiver.trim();
+        }
     }
 
     pub fn received(&self) -> u64 {

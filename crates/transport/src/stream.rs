@@ -210,6 +210,13 @@ impl Receiver {
         self.received
     }
 
+    /// Gives back the memory that a long frame took, if it is over.
+    pub fn trim(&mut self) {
+        if self.partial.len() < KEPT_CAPACITY_BYTES / 2 {
+            self.partial.shrink_to(KEPT_CAPACITY_BYTES);
+        }
+    }
+
     /// Delivers each frame that the segment completes. One that lies within it is not copied.
     pub fn handle_segment(
         &mut self,
@@ -247,7 +254,6 @@ impl Receiver {
         if self.partial.len() == wanted {
             deliver_entry(&self.partial, deliver);
             self.partial.clear();
-            self.partial.shrink_to(KEPT_CAPACITY_BYTES);
         }
         Ok(taken)
     }

@@ -23,6 +23,8 @@ const MAX_DOUBLINGS: u32 = 3;
 const COURTESY_TICKS: u32 = ticks(60);
 /// How long a peer that was never added, or was removed, may make no progress before its frames are dropped.
 const VISITOR_TICKS: u32 = ticks(60_000);
+/// How often buffers shrink. Doing it after every long frame would fault the next one's pages in afresh.
+const TRIM_TICKS: u32 = ticks(1000);
 /// This much in a tick shows a busy connection, where our acknowledgment may be queued behind data.
 const BUSY_BYTES: u64 = 8 << 10;
 
@@ -56,6 +58,7 @@ pub struct Needs {
 #[derive(Default)]
 pub struct Watch {
     last: Sample,
+    age_ticks: u32,
     /// Without a connection.
     down_ticks: u32,
     /// With a backlog and no sign that the connection works.
@@ -81,6 +84,7 @@ impl Watch {
         } else if reconnected && last.connection.is_some() && self.is_stalled() {
             self.doublings = MAX_DOUBLINGS.min(self.doublings + 1);
         }
+        self.age_ticks = self.age_ticks.wrapping_add(1);
         count(&mut self.down_ticks, !connected);
         count(&mut self.stalled_ticks, waiting && !advanced && !busy && !reconnected);
         count(&mut self.owing_ticks, now.received > now.announced && now.announced == last.announced);
@@ -93,7 +97,7 @@ impl Watch {
             acknowledge: connected && self.owing_ticks >= ACKNOWLEDGE_TICKS,
             write: connected && now.has_unsent && last.has_unsent,
             probe: now.can_dial && !now.can_dial_back && !waiting && self.quiet_ticks >= PROBE_TICKS,
-            trim: self.quiet_ticks == PROBE_TICKS / 2,
+            trim: self.age_ticks.is_multiple_of(TRIM_TICKS),
             abandon: !now.can_dial && self.quiet_ticks >= VISITOR_TICKS,
         }
     }
