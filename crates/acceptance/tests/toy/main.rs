@@ -1,6 +1,7 @@
 //! The toy guest's programs, on QEMU and on spanvm. Both run the same `toy.elf`.
 
 mod qemu;
+mod spanvm;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
