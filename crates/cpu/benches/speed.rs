@@ -2,13 +2,14 @@
 
 use std::process::Command;
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use spanvm_cpu::{Bus, Exit, Hart, Lookup, Tlb, run};
 use spanvm_memory::Frame;
 use spanvm_units::{Access, GuestTime, PAGE_BYTES, PageNumber, VcpuId};
 
-const WORKLOADS: [&str; 6] = ["sort", "k-mers, 256 KiB", "k-mers, 32 MiB", "k-mers, 512 MiB", "locks", "floating point"];
+const WORKLOADS: [&str; 6] =
+    ["sort", "k-mers, 256 KiB", "k-mers, 32 MiB", "k-mers, 512 MiB", "locks", "floating point"];
 const RAM_PAGES: u32 = (528 << 20) / PAGE_BYTES as u32;
 
 struct Ram(Vec<Frame>);
@@ -31,15 +32,21 @@ fn main() {
         ram.0.iter().zip(program.chunks(PAGE_BYTES)).for_each(|(frame, bytes)| frame.write(0, bytes));
         let (mut hart, mut tlb) = (Hart::new(VcpuId(0)), Tlb::new());
         hart.start(PageNumber(0).address(), number);
-        let start = Instant::now();
+        let start = processor_time();
         assert_eq!(run(&mut hart, &mut tlb, &mut ram, 10_000_000_000, &AtomicBool::new(false)), Exit::Sbi);
-        let mips = hart.retired() as f64 / start.elapsed().as_secs_f64() / 1e6;
+        let mips = hart.retired() as f64 / (processor_time() - start).as_secs_f64() / 1e6;
 
         let start = Instant::now();
         (0..RAM_PAGES).for_each(|page| tlb.forget(PageNumber(page), None));
         let forget_ns = start.elapsed().as_nanos() as f64 / f64::from(RAM_PAGES);
         println!("{name:16} {mips:4.0} MIPS, then {forget_ns:.1} ns to forget a page");
     }
+}
+
+/// Unlike the wall clock, this leaves out the time when other work had the core.
+fn processor_time() -> Duration {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    Duration::from_nanos(statistics.split(' ').next().unwrap().parse().unwrap())
 }
 
 fn compile() -> Vec<u8> {

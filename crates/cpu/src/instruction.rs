@@ -7,22 +7,32 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The number of an integer or floating-point register.
+/// The number of an integer or floating-point register. As an enum, it indexes a register file unchecked.
+#[rustfmt::skip]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Register(u8);
+pub enum Register {
+    R0, R1, R2, R3, R4, R5, R6, R7, R8, R9, R10, R11, R12, R13, R14, R15,
+    R16, R17, R18, R19, R20, R21, R22, R23, R24, R25, R26, R27, R28, R29, R30, R31,
+}
 
 impl Register {
-    pub const ZERO: Self = Self(0);
-    pub const RA: Self = Self(1);
-    pub const SP: Self = Self(2);
+    pub const ZERO: Self = Self::R0;
+    pub const RA: Self = Self::R1;
+    pub const SP: Self = Self::R2;
 
     /// The register that the low five bits name.
     pub const fn new(bits: u32) -> Self {
-        Self(bits as u8 % 32)
+        use Register::*;
+        #[rustfmt::skip]
+        const ALL: [Register; 32] = [
+            R0, R1, R2, R3, R4, R5, R6, R7, R8, R9, R10, R11, R12, R13, R14, R15,
+            R16, R17, R18, R19, R20, R21, R22, R23, R24, R25, R26, R27, R28, R29, R30, R31,
+        ];
+        ALL[bits as usize % 32]
     }
 
     pub const fn index(self) -> usize {
-        self.0 as usize % 32
+        self as usize
     }
 }
 

@@ -18,13 +18,13 @@ impl Stretch<'_> {
         pc: u64,
         next: u64,
     ) -> Result<Flow, Stop> {
-        match *instruction {
+        match instruction {
             Illegal => return Err(Stop::Illegal),
-            System(instruction) => return Err(Stop::System(instruction)),
+            System(instruction) => return Err(Stop::System(*instruction)),
 
-            Lui { rd, imm } => self.hart.set(rd, imm as u64),
-            Auipc { rd, imm } => self.hart.set(rd, pc.wrapping_add(imm as u64)),
-            Jal { rd, offset } => return Ok(self.jump(pc.wrapping_add(offset as u64), rd, next)),
+            &Lui { rd, imm } => self.hart.set(rd, imm as u64),
+            &Auipc { rd, imm } => self.hart.set(rd, pc.wrapping_add(imm as u64)),
+            &Jal { rd, offset } => return Ok(self.jump(pc.wrapping_add(offset as u64), rd, next)),
             Jalr(i) => return Ok(self.jump(self.address(i.rs1, i.imm) & !1, i.rd, next)),
             Beq(s) => return Ok(self.branch(s, pc, |a, b| a == b)),
             Bne(s) => return Ok(self.branch(s, pc, |a, b| a != b)),
@@ -95,25 +95,25 @@ impl Stretch<'_> {
 
             Fence { store_to_load: true } => fence(Ordering::SeqCst),
             Fence { store_to_load: false } | FenceI => {}
-            CboZero { rs1 } => self.zero_block(rs1)?,
-            Atomic(ref atomic) => self.atomic(atomic, code, next)?,
-            Float(ref float) => super::float::execute(self.hart, float)?,
+            &CboZero { rs1 } => self.zero_block(rs1)?,
+            Atomic(atomic) => self.atomic(atomic, code, next)?,
+            Float(float) => super::float::execute(self.hart, float)?,
         }
         Ok(Flow::Next)
     }
 
     #[inline(always)]
-    fn registers(&mut self, r: RType, operation: impl FnOnce(u64, u64) -> u64) {
+    fn registers(&mut self, r: &RType, operation: impl FnOnce(u64, u64) -> u64) {
         self.hart.set(r.rd, operation(self.hart.get(r.rs1), self.hart.get(r.rs2)));
     }
 
     #[inline(always)]
-    fn immediate(&mut self, i: IType, operation: impl FnOnce(u64, u64) -> u64) {
+    fn immediate(&mut self, i: &IType, operation: impl FnOnce(u64, u64) -> u64) {
         self.hart.set(i.rd, operation(self.hart.get(i.rs1), i.imm as u64));
     }
 
     #[inline(always)]
-    fn branch(&self, s: SType, pc: u64, is_taken: impl FnOnce(u64, u64) -> bool) -> Flow {
+    fn branch(&self, s: &SType, pc: u64, is_taken: impl FnOnce(u64, u64) -> bool) -> Flow {
         if is_taken(self.hart.get(s.rs1), self.hart.get(s.rs2)) {
             Flow::Jump(pc.wrapping_add(s.offset as u64))
         } else {

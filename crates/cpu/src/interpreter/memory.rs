@@ -23,7 +23,7 @@ impl Stretch<'_> {
     #[inline(always)]
     pub(super) fn load<const BYTES: usize>(
         &mut self,
-        i: IType,
+        i: &IType,
         destination: Destination,
     ) -> Result<(), Stop> {
         let address = self.address(i.rs1, i.imm);
@@ -36,7 +36,7 @@ impl Stretch<'_> {
     }
 
     #[inline(always)]
-    pub(super) fn store<const BYTES: usize>(&mut self, s: SType, value: u64) -> Result<(), Stop> {
+    pub(super) fn store<const BYTES: usize>(&mut self, s: &SType, value: u64) -> Result<(), Stop> {
         let address = self.address(s.rs1, s.offset);
         match self.mmu.hit(address, BYTES, Purpose::Store) {
             Some(frame) => frame.store::<BYTES>(offset_of(address), value),
@@ -46,7 +46,7 @@ impl Stretch<'_> {
     }
 
     #[inline(always)]
-    pub(super) fn load_float<const BYTES: usize>(&mut self, i: IType) -> Result<(), Stop> {
+    pub(super) fn load_float<const BYTES: usize>(&mut self, i: &IType) -> Result<(), Stop> {
         if !self.hart.csrs.is_float_on() {
             return Err(Stop::Illegal);
         }
@@ -54,7 +54,7 @@ impl Stretch<'_> {
     }
 
     #[inline(always)]
-    pub(super) fn store_float<const BYTES: usize>(&mut self, s: SType) -> Result<(), Stop> {
+    pub(super) fn store_float<const BYTES: usize>(&mut self, s: &SType) -> Result<(), Stop> {
         if !self.hart.csrs.is_float_on() {
             return Err(Stop::Illegal);
         }

@@ -86,11 +86,13 @@ impl Tlb {
         };
         let last = if end > start { end - 1 } else { u64::MAX };
         let pages = start / PAGE_BYTES as u64..last / PAGE_BYTES as u64 + 1;
-        let addresses = pages.clone().map(|page| page * PAGE_BYTES as u64);
-        if pages.end - pages.start > MOST_PAGES_FENCED_SINGLY
-            || addresses.clone().any(|address| self.spaces.may_be_in_superpage(address))
-        {
+        if pages.end - pages.start > MOST_PAGES_FENCED_SINGLY {
             return self.spaces.retire(asid);
+        }
+        let addresses = pages.map(|page| page * PAGE_BYTES as u64);
+        if addresses.clone().any(|address| self.spaces.may_be_in_superpage(address)) {
+            // Retiring every space also empties the filter, which would otherwise fill up.
+            return self.spaces.retire(None);
         }
         addresses.for_each(|address| self.table.remove_any_space(address));
     }
