@@ -27,6 +27,11 @@ $(GUESTS)/kmers: guest/kmers/kmers.c | packages
 	@mkdir -p $(@D)
 	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
 
+# A debug build, in which the bugs of docs/planted-bugs.md can be switched on.
+planted: packages
+	cargo build --locked --workspace --bins
+	install -D target/debug/spanvm target/planted/spanvm
+
 lint: packages
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
@@ -40,5 +45,5 @@ demo: programs linux
 clean:
 	rm -rf build target
 
-.PHONY: all programs guests packages toy linux stock-linux lint test demo clean
+.PHONY: all programs guests packages toy linux stock-linux planted lint test demo clean
 .DELETE_ON_ERROR:

@@ -83,6 +83,8 @@ impl Engine {
                 } else if !gate.is_stale(stamp) {
                     drop(gate);
                     self.gate.write().admit(from, bytes)?;
+                } else if let Some(machine) = &gate.machine {
+                    machine.mishandle_stale(message);
                 }
             }
         }

@@ -10,6 +10,7 @@ use parking_lot::{Mutex, MutexGuard};
 use spanvm_board::sbi::Fence;
 use spanvm_cpu::Tlb;
 use spanvm_interrupts::{Action, Post, Vcpu};
+use spanvm_planted::strikes;
 use spanvm_units::{Access, GuestTime, PageNumber, VcpuId};
 
 pub(crate) struct Seat {
@@ -118,7 +119,9 @@ impl Occupant {
             }
             Note::Fence(sender, fence) => {
                 // Every fetch goes to coherent memory, so a fence of instructions has nothing to forget.
-                if let Fence::Translations { range, asid } = fence {
+                if let Fence::Translations { range, asid } = fence
+                    && !strikes("stale-tlb-entry", 20)
+                {
                     self.tlb.fence(range, asid);
                 }
                 self.fences_owed.push(sender);

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use spanvm_membership::Shape;
 use spanvm_memory::{Frame, Pool};
+use spanvm_planted::planted;
 use spanvm_units::{Epoch, PageNumber, SlabId};
 
 use crate::column::{Column, Shard};
@@ -92,7 +93,7 @@ impl Store {
     /// Undoes the open epochs, the later first. No TLB may have a frame.
     pub fn roll_back(&mut self, committed: Epoch) {
         let [earlier, later] = std::mem::take(&mut self.undo);
-        for (page, old) in later.into_iter().chain(earlier) {
+        for (page, old) in later.into_iter().chain(earlier).filter(|_| !planted("skipped-undo")) {
             if let Some(undone) = std::mem::replace(self.slot(page), old) {
                 self.pool.free(undone);
             }

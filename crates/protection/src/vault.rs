@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use spanvm_membership::{Inheritance, Shape, View};
 use spanvm_memory::{Frame, Pool};
+use spanvm_planted::strikes;
 use spanvm_units::{Epoch, Lane, NodeId, PageNumber, SlabId, StripeId};
 
 use crate::column::{Column, Shard};
@@ -152,7 +153,7 @@ impl Vault {
             let delta = Delta::between(old, self.store.staged_version(page));
             let (slab, row) = self.store.locate(page);
             let sinks = self.sinks.get(&slab).filter(|_| !delta.is_empty()).into_iter().flatten();
-            for sink in sinks.filter(|sink| row < sink.cursor) {
+            for sink in sinks.filter(|sink| row < sink.cursor && !strikes("dropped-delta", 10)) {
                 out.push(Action::Send(sink.holder, page, Message::Change(sink.stripe, delta.clone())));
             }
         }

@@ -7,9 +7,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, fence};
 
 use parking_lot::Mutex;
-use spanvm_board::{Board, Dma, Mark, Miss, Progress, StreamId};
+use spanvm_board::{Board, DiskOp, DiskRequest, Dma, Mark, Miss, Progress, StreamId};
 use spanvm_coherence::Waiter;
 use spanvm_memory::Frame;
+use spanvm_planted::strikes;
 use spanvm_units::{Access, GuestTime, PageNumber};
 
 use super::Machine;
@@ -106,7 +107,7 @@ impl Machine {
             self.post(event.into());
         }
         let mark = state.board.mark();
-        if !self.view.shape.protect && mark != state.released {
+        if (!self.view.shape.protect || self.releases_early()) && mark != state.released {
             state.released = mark;
             self.cx.host.wake_clients();
         } else if self.view.shape.protect && mark != state.at_cut && !devices.output_waits.swap(true, SeqCst)
@@ -114,7 +115,12 @@ impl Machine {
             self.cx.alarm.ring_now();
         }
         for request in state.board.disk_requests(state.next_disk_request, &state.released) {
-            self.cx.host.submit_to_disks(self.view.id, request);
+            match request.op {
+                DiskOp::Write { .. } if strikes("dropped-disk-write", 10) => {
+                    self.cx.host.submit_to_disks(self.view.id, &DiskRequest { op: DiskOp::Flush, ..*request })
+                }
+                _ => self.cx.host.submit_to_disks(self.view.id, request),
+            }
             state.next_disk_request = request.id + 1;
         }
     }

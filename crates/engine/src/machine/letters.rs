@@ -20,7 +20,9 @@ impl Machine {
     }
 
     pub(super) fn handle_letter(&self, sent_in: Epoch, letter: Letter) -> Result<(), Refused> {
-        self.deliver(letter)?;
+        if !self.mishandle(letter) {
+            self.deliver(letter)?;
+        }
         if sent_in < self.epoch {
             self.save_crossing_letter(letter)?;
         }

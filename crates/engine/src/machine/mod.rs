@@ -7,6 +7,7 @@ mod devices;
 mod epochs;
 mod letters;
 mod pages;
+mod planted;
 mod running;
 mod views;
 
@@ -19,6 +20,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use spanvm_interrupts::{Fences, Letter, Part};
 use spanvm_membership::View;
+use spanvm_planted::planted;
 use spanvm_units::{Epoch, GuestTime, NodeId};
 
 use self::devices::Devices;
@@ -35,6 +37,7 @@ use crate::{Worked, Worker};
 pub(crate) struct Machine {
     cx: Arc<Context>,
     pub view: Arc<View>,
+    entered_at: Duration,
     /// The epoch that the guest runs in.
     pub epoch: Epoch,
     clock: Clock,
@@ -89,7 +92,7 @@ impl Machine {
     /// Wakes what sleeps until now, and sets the engine's alarm for the rest. Says whether the gate must be
     /// shut for [`Machine::handle_time_exclusively`].
     pub fn handle_time(&self, now: Duration) -> bool {
-        if self.cx.frozen.load(Relaxed) || self.is_restoring() {
+        if self.is_frozen() || self.is_restoring() {
             return false;
         }
         if !self.clock.renew(now) {
@@ -126,7 +129,12 @@ impl Machine {
     }
 
     fn guest_may_run(&self) -> bool {
-        !(self.cx.frozen.load(Relaxed) || self.quiescing || self.is_restoring())
+        let frozen = self.is_frozen() && !planted("no-freeze");
+        !(frozen || self.quiescing || self.is_restoring() || self.dawdles())
+    }
+
+    fn is_frozen(&self) -> bool {
+        self.cx.frozen.load(Relaxed)
     }
 
     fn now(&self) -> GuestTime {

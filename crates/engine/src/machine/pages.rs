@@ -12,6 +12,7 @@ use parking_lot::MutexGuard;
 use rustc_hash::{FxHashMap, FxHashSet};
 use spanvm_coherence::{Directory, HolderAction, Holdings, HomeAction, Place, Users, Waiter};
 use spanvm_memory::Frame;
+use spanvm_planted::strikes;
 use spanvm_protection::{self as protection, Vault};
 use spanvm_units::{Access, Epoch, NodeId, PageNumber};
 
@@ -244,6 +245,9 @@ impl Machine {
     }
 
     fn unmap(&self, shard: &mut Shard, page: PageNumber, keep: Option<Access>, users: Users) {
+        let skipped =
+            keep.is_none() && self.view.home_of(page) != self.cx.me && strikes("skipped-invalidation", 200);
+        let users = if skipped { Users::default() } else { users };
         let is_running = |user: &Waiter| !self.seats[usize::from(user.0)].unmap(page, keep);
         match users.below(self.seats.len()).filter(is_running).count() {
             0 => shard.holdings.handle_unmapped(page, &mut shard.holder_actions),
@@ -272,6 +276,9 @@ impl Machine {
         match action {
             HomeAction::Recall { page, from, keep } if from == self.cx.me => {
                 shard.holdings.handle_recall(page, keep, &mut shard.holder_actions);
+            }
+            HomeAction::Recall { page, from, keep: None } if strikes("two-writers", 2000) => {
+                shard.directory.handle_release(page, from, None, &mut shard.home_actions).expect(OWN_MESSAGE);
             }
             HomeAction::Recall { page, from, keep } => {
                 self.send(from, Message::Coherence(page, Coherence::Recall(keep)))

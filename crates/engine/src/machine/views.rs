@@ -12,6 +12,7 @@ use spanvm_board::Board;
 use spanvm_board::boot::Segment;
 use spanvm_interrupts::Part;
 use spanvm_membership::{Shape, View};
+use spanvm_planted::planted;
 use spanvm_protection::{self as protection, Checkpoints, Epochs, Pace, Vault};
 use spanvm_units::{Epoch, GuestTime, NodeId, PAGE_BYTES, PageNumber, VcpuId};
 
@@ -127,6 +128,7 @@ impl Machine {
         let shard = |vault| Mutex::new(Shard::new(vault, (shares.copies_pages / shards).max(1)));
         cx.host.enter_view(&view);
         let machine = Self {
+            entered_at: now,
             epoch: epochs.running(),
             clock,
             schedule: Schedule::new(view.id),
@@ -163,7 +165,9 @@ impl Machine {
             _ => return Err(Refused::Misplaced("the checkpoint of another part")),
         }
         self.missing.remove(&part);
-        self.clock.observe(time, self.cx.host.now());
+        if !planted("rewound-clock") {
+            self.clock.observe(time, self.cx.host.now());
+        }
         self.undelivered.append(&mut crossing);
         Ok(())
     }
@@ -207,6 +211,11 @@ impl Machine {
         let vaults = vaults.collect();
         let mut checkpoints = self.staging.into_inner().checkpoints;
         checkpoints.roll_back();
-        Legacy { vaults, checkpoints, clock: self.clock }
+        let clock = if planted("rewound-clock") {
+            Clock::starting_at(GuestTime(0), self.cx.host.now())
+        } else {
+            self.clock
+        };
+        Legacy { vaults, checkpoints, clock }
     }
 }
