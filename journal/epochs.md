@@ -1,0 +1,28 @@
+# Epochs: give every page back at the cut
+
+**Problem.** A checkpoint needs each page as one epoch left it, at its home, while the guest runs on in the next.
+
+**Options.**
+
+1. A writer keeps its exclusive copies across the cut, and sends each to its home in the background or before it next writes it. Then
+   a write-back needs its own epoch number, a recall must sometimes send two versions, and a home cannot bound its undo, because
+   exclusive copies that it granted long ago come back changed in every epoch.
+2. At the cut a node gives up every right to write, with the message that it would use for a recall. A page's bytes then always belong
+   to the epoch stamped on the message that carries them, and the home decides on every first write of every epoch, so it can make one
+   wait.
+
+**Chosen: 2.** Option 1 was not built. The price is one more round trip, without data, for each remote page that is written in
+consecutive epochs, and a cut that takes as long as copying the node's written pages into its lanes.
+
+**One epoch is staged at a time.** So at most two are open, and a message from the next epoch proves that the one before has
+committed. The receiver commits and cuts on the spot, without waiting for the log.
+
+**Letters that cross a cut are saved with their recipient,** as in Chandy and Lamport's snapshot. The design had a number on each
+interrupt and an id on each device access, with results remembered so that a rollback would not repeat them. The snapshot covers both,
+and starting a hart and the PLIC's lines too, with a list and no numbers. It relies on vCPUs moving only between views; a vCPU that
+moves inside one will need its letters kept in order some other way.
+
+**Fences are not saved at all.** A rollback empties every TLB, which is a stronger fence than any that was in progress.
+
+**Time stops in a freeze.** The clock runs on a two-second lease that only a running node renews. Without it a node that was paused for
+a minute would drag every clock a minute forward when it woke, and Linux would see that as a lockup.
