@@ -18,6 +18,8 @@ use crate::workload::{Answer, Sample, Workload};
 const AMPLE_MIB: u64 = 4096;
 /// With a small peak, a quarter is no room for the kernel. Only `--short` gets this low.
 const LEAST_MIB: u64 = 256;
+/// How many QEMU runs may be taken to see how much right answers differ.
+const MAX_QEMU_SAMPLES: usize = 12;
 
 pub(super) struct Trial<'a> {
     options: &'a Options,
@@ -123,20 +125,40 @@ impl<'a> Trial<'a> {
     }
 
     /// Contigs from spanvm must be as close to a QEMU run's as QEMU's runs are to each other.
-    pub(super) fn check_against_qemu(&self, figures: &mut Figures) -> Result<()> {
-        let from_qemu = |contigs| self.qemu_contigs.iter().map(move |qemu| qemu.difference(contigs));
-        let Some(allowed) = self.qemu_contigs.iter().flat_map(from_qemu).max() else { return Ok(()) };
-        figures.set(format!("{}_qemu_kmer_difference", self.workload), allowed);
-        for (setup, contigs) in &self.contigs {
-            let difference = from_qemu(contigs).min().expect("QEMU has run");
-            ensure!(
-                difference <= allowed,
-                "WRONG contigs: {} {setup} differs from QEMU by {difference} 31-mers, and QEMU from itself by {allowed}",
-                self.workload
+    ///
+    /// A few QEMU runs can agree by chance and so understate that difference. QEMU is then sampled further,
+    /// untimed. A run on spanvm is never repeated.
+    pub(super) fn check_against_qemu(&mut self, figures: &mut Figures) -> Result<()> {
+        while let Some((setup, difference)) = self.farthest_from_qemu() {
+            let (job, allowed, runs) = (self.workload, self.qemu_difference(), self.qemu_contigs.len());
+            if difference <= allowed {
+                figures.set(format!("{job}_kmer_difference"), difference);
+                figures.set(format!("{job}_qemu_kmer_difference"), allowed);
+                break;
+            }
+            let finding = format!(
+                "{job} {setup} is {difference} 31-mers from QEMU, whose {runs} runs differ by {allowed}"
             );
-            figures.keep_worst(&format!("{}_kmer_difference", self.workload), difference as f64, f64::max);
+            ensure!(runs < MAX_QEMU_SAMPLES, "WRONG contigs: {finding}");
+            eprintln!("{finding}");
+            let (_, answer) = self.run_on_qemu()?;
+            self.qemu_contigs.extend(answer.contigs);
         }
         Ok(())
+    }
+
+    fn farthest_from_qemu(&self) -> Option<(Setup, usize)> {
+        let nearest = |(setup, contigs): &(Setup, KmerSet)| Some((*setup, self.differences(contigs).min()?));
+        self.contigs.iter().filter_map(nearest).max_by_key(|&(_, difference)| difference)
+    }
+
+    fn qemu_difference(&self) -> usize {
+        self.qemu_contigs.iter().flat_map(|contigs| self.differences(contigs)).max().unwrap_or(0)
+    }
+
+    /// How far some contigs are from those of each QEMU run.
+    fn differences(&self, contigs: &KmerSet) -> impl Iterator<Item = usize> {
+        self.qemu_contigs.iter().map(|qemu| qemu.difference(contigs))
     }
 
     pub(super) fn report(&self, figures: &mut Figures) {

@@ -1,0 +1,38 @@
+# Judging an assembly
+
+**The problem.** `spanvm-bench assemble` has to choose reads, size the guest from "the job's peak", and decide whether contigs match QEMU's
+"up to the difference between two QEMU runs". None of these is a number until it is measured.
+
+**The reads** have 0.5% substitutions, and a depth that wanders between half and one and a half times the mean every 2 kb. On the whole genome,
+on QEMU 7.2 with 20 vCPUs and seed 1. The machine was heavily loaded by other work, so the seconds are no yardstick.
+
+| Job | genome's 31-mers found | peak with 4 GiB | guest RAM | seconds with that RAM | 31-mers between QEMU runs |
+|---|---|---|---|---|---|
+| idba | 99.07% | 324 MiB | 448 MiB | 86 | 0 (2 runs) |
+| abyss | 99.93% | 690 MiB | 896 MiB | 49, 53, 51 | 0 (4 runs) |
+| minia | 99.75% | 819 MiB | 1,024 MiB | 174 | 92 (2 runs) |
+| k-mer counter | exact | 308 MiB | 448 MiB | 17 | |
+
+**The peak** is measured by a first, untimed QEMU run with 4 GiB, rather than kept in a table, so it follows `--short` and `--cpus`. A wrong
+guess: that a peak plus a quarter always fits. On 100 kb, idba peaked at 19 MiB and the counter at 21, and both were killed in a 64 MiB guest.
+There is now a floor of 256 MiB, which no job on the whole genome reaches. The peak also depends on the RAM: idba's was 208 MiB in the
+448 MiB guest, presumably for want of free huge pages.
+
+**The difference between QEMU runs.** We first took it from the runs that the benchmark makes anyway, after every job had given identical
+contigs on 100 kb. Then minia differed on the whole genome. Twelve native runs of minia on the same reads gave four different answers, 86, 92 or
+178 31-mers apart, and half of the runs gave the commonest. Taking some of those twelve as the reference and another as the candidate:
+
+| reference runs | 2 | 4 | 6 | 8 |
+|---|---|---|---|---|
+| right answers called wrong | 28% | 8% | 2% | 0.2% |
+
+The benchmark has four reference runs and judges twelve of spanvm's, so it would often have failed for nothing. A fixed allowance would have
+weakened the check for idba and abyss, which match exactly. So the rule stands, and when a result is outside the difference seen so far, QEMU is
+sampled further, up to twelve runs. spanvm's run is never repeated, and a result farther off than QEMU ever is from itself still fails.
+
+**The clock** runs in the client, from the runner's `Start` record to the synced results, by the same code on both sides. Under protection
+`Start` is held until its epoch commits, so spanvm's time is short by up to one commit.
+
+**A silent death** is SIGSTOP, and SIGKILL only after the node is dropped. A kill alone closes its sockets, which a dead server does not.
+
+**Not measured yet:** the runs with 50 µs added to every round trip.
