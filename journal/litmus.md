@@ -26,4 +26,11 @@ We expected random delays to be enough. But fresh code is translated on first us
 that noise away, and spending rounds on exact starts, narrowed the spread a little and made the relaxed outcomes appear. We kept
 both, since those are the outcomes that a missing fence in a translator would get wrong.
 
+**On spanvm** (interpreter, 4 vCPUs a node, a busy machine), 24,000 runs saw 799, 758 and 764 of the 921 on 1, 2 and 10 nodes, with all
+15 of IRIW's each time. Relaxed runs were 1, 0 and 1. They can only happen within a node, since a store to a missing page parks
+its vCPU. To look for them, ask for `shape=SB flavour=plain placement=near rounds=1000`, which gave 208 and 204 in 24,000.
+
+A wrong guess: that a TLB miss between the store and the load was hiding them, and that every thread should write every
+variable before a tight round. That gave 52 and 53, and was taken out.
+
 **That it can fail.** `reversed=1` runs each thread backwards, and is caught at once, in `MP`.
