@@ -101,6 +101,12 @@ impl Engine {
                 self.gate.write().machine.as_mut().map(Machine::handle_time_exclusively);
             }
         }
+        self.alarm()
+    }
+
+    /// The host time at which to call [`Engine::handle_time`]. Another thread that is calling it now may bring
+    /// this forward, from as late as never.
+    pub fn alarm(&self) -> Duration {
         self.cx.alarm.time()
     }
 

@@ -132,13 +132,13 @@ impl WorkerThread {
         let mut active_at = Instant::now();
         while !self.engine.has_work() {
             let had_message = self.poll(None);
-            let alarm = self.engine.handle_time();
+            self.engine.handle_time();
             self.crew.transport.flush();
             if had_message {
                 active_at = Instant::now();
             } else if active_at.elapsed() < PATIENCE {
                 thread::yield_now();
-            } else if self.rest(alarm) {
+            } else if self.rest() {
                 active_at = Instant::now();
             }
         }
@@ -146,10 +146,11 @@ impl WorkerThread {
     }
 
     /// Sleeps, and says whether it was woken for a reason other than the time.
-    fn rest(&self, alarm: Duration) -> bool {
+    fn rest(&self) -> bool {
         let crew = &self.crew;
         let is_last = crew.searching.fetch_sub(1, SeqCst) == 1;
-        let woken = self.engine.has_work() || self.sleep(is_last, alarm);
+        // Read only now, so that the last to rest sees every alarm that the others set before they did.
+        let woken = self.engine.has_work() || self.sleep(is_last, self.engine.alarm());
         crew.searching.fetch_add(1, SeqCst);
         woken
     }
