@@ -1,0 +1,156 @@
+//! Nodes come and go, and the user is told.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+use spanvm_acceptance::{Process, Sandbox, Signal, signal};
+
+use crate::{ENDLESS, LIMIT, assert_progress_is_whole, blank_disk, pid, protected_on, refused, succeed, toy};
+use crate::{wait_until, with_role};
+
+const ENDLESS_WRITES: &str = "test=disk seconds=100000 announce=1";
+
+fn start(sandbox: &Sandbox, nodes: usize) -> (Process, Vec<Value>) {
+    let mut run = sandbox.start(&mut toy(sandbox, &format!("--nodes {nodes}"), ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    (run, protected_on(sandbox, nodes))
+}
+
+/// Sees the guest make progress, stops it, and returns what the client told the user.
+fn stop(sandbox: &Sandbox, mut run: Process) -> String {
+    run.wait_for(&format!("progress {} ", run.stdout().lines().count() + 50), LIMIT);
+    signal(run.id(), Signal::TERM);
+    let finished = run.finish(LIMIT);
+    assert_progress_is_whole(&finished.stdout);
+    assert_eq!(sandbox.processes(), [0; 0]);
+    finished.stderr
+}
+
+/// Waits until a node has gone and the guest is protected on so many.
+fn protected_without(sandbox: &Sandbox, gone: &Value, count: usize) -> Vec<Value> {
+    let is_without = |nodes: &Vec<Value>| nodes.iter().all(|node| node["id"] != gone["id"]);
+    wait_until("the node has left", || Some(protected_on(sandbox, count)).filter(is_without))
+}
+
+fn wait_until_dead(sandbox: &Sandbox, node: &Value) {
+    wait_until("the process has gone", || (!sandbox.processes().contains(&pid(node))).then_some(()));
+}
+
+#[test]
+fn node_is_added_and_another_drained_with_no_rollback() {
+    let sandbox = Sandbox::new();
+    let (run, nodes) = start(&sandbox, 3);
+    let leaver = with_role(&nodes, "devices");
+    let mut drain = sandbox.spanvm("drain");
+    refused(&sandbox, drain.arg(leaver["id"].to_string()), "add a node first");
+    refused(&sandbox, sandbox.spanvm("drain").arg("127.0.0.1:1"), "not a member");
+    let added: u64 = succeed(&sandbox, &mut sandbox.spanvm("add-node")).last_line().parse().unwrap();
+    succeed(&sandbox, &mut drain);
+    assert!(protected_without(&sandbox, leaver, 3).iter().any(|node| node["id"] == added));
+    wait_until_dead(&sandbox, leaver);
+    let told = stop(&sandbox, run);
+    assert!(!told.contains("rolled back"), "{told}");
+}
+
+#[test]
+fn restarted_node_joins_by_itself_whatever_its_folder_holds() {
+    let sandbox = Sandbox::new();
+    let (run, mut nodes) = start(&sandbox, 3);
+    let mut restarted = Vec::new();
+    for keeps_folder in [true, false] {
+        let victim = with_role(&nodes, "devices").clone();
+        let line = fs::read_to_string(format!("/proc/{}/cmdline", pid(&victim))).unwrap();
+        let words: Vec<_> = line.trim_end_matches('\0').split('\0').collect();
+        signal(pid(&victim), Signal::KILL);
+        wait_until_dead(&sandbox, &victim);
+        if !keeps_folder {
+            fs::remove_dir_all(words.iter().skip_while(|&&word| word != "--state").nth(1).unwrap()).unwrap();
+        }
+        restarted.push(sandbox.start(Command::new(words[0]).args(&words[1..])));
+        nodes = protected_without(&sandbox, &victim, 3);
+    }
+    let told = stop(&sandbox, run);
+    assert_eq!(told.matches("rolled back").count(), 2, "{told}");
+}
+
+#[test]
+fn node_that_wakes_after_being_dropped_comes_back_as_a_new_member() {
+    let sandbox = Sandbox::new();
+    let (run, nodes) = start(&sandbox, 4);
+    let sleeper = with_role(&nodes, "devices");
+    signal(pid(sleeper), Signal::STOP);
+    protected_without(&sandbox, sleeper, 3);
+    signal(pid(sleeper), Signal::CONT);
+    assert!(protected_without(&sandbox, sleeper, 4).iter().any(|node| pid(node) == pid(sleeper)));
+    let told = stop(&sandbox, run);
+    assert!(told.contains(&sleeper["id"].to_string()), "{told}");
+}
+
+#[test]
+fn two_silent_nodes_freeze_the_guest_until_they_return() {
+    let sandbox = Sandbox::new();
+    let (run, nodes) = start(&sandbox, 4);
+    nodes[..2].iter().for_each(|node| signal(pid(node), Signal::STOP));
+    let status = wait_until("the guest froze", || Some(sandbox.status()).filter(|now| now["state"] == "frozen"));
+    assert!(status["protected"] == false && status["detail"].is_string(), "{status}");
+    wait_until("the user was told", || run.stderr().contains("frozen").then_some(()));
+    nodes[..2].iter().for_each(|node| signal(pid(node), Signal::CONT));
+    let told = stop(&sandbox, run);
+    assert!(told.contains("running again"), "{told}");
+}
+
+#[test]
+fn loss_of_a_node_ends_a_guest_without_protection() {
+    let sandbox = Sandbox::new();
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 3 --no-protect", ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    signal(pid(&sandbox.status()["nodes"][2]), Signal::KILL);
+    let finished = run.finish(LIMIT);
+    assert!(finished.code == Some(125) && finished.stderr.contains("without protection"), "{finished}");
+    assert_eq!(sandbox.processes(), [0; 0]);
+}
+
+/// Checks that every block of the toy's `disk` program is at least at the last version that it announced.
+fn assert_flushed_writes_saved(sandbox: &Sandbox, console: &str) {
+    let whole_lines = &console[..console.rfind('\n').unwrap()];
+    let flushed: u64 = whole_lines.rsplit_once("flushed version=").unwrap().1.trim().parse().unwrap();
+    for (number, block) in (0u64..64).zip(fs::read(sandbox.path("data.img")).unwrap().chunks(4096)) {
+        let word = |i: usize| u64::from_le_bytes(block[8 * i..][..8].try_into().unwrap());
+        assert!(word(0) == number && word(1) >= flushed, "block {number} has version {}, not {flushed}", word(1));
+    }
+}
+
+#[test]
+fn disk_is_recovered_after_every_node_is_lost() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 4 --disk data.img", ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    refused(&sandbox, &mut sandbox.spanvm("recover-disk"), "still lives");
+    // This leaves a stale copy in the first node's folder.
+    let first = with_role(&protected_on(&sandbox, 4), "devices").clone();
+    signal(pid(&first), Signal::KILL);
+    let nodes = protected_without(&sandbox, &first, 3);
+    run.wait_for(&format!("flushed version={}\n", run.stdout().lines().count() + 3), LIMIT);
+    signal(run.id(), Signal::KILL);
+    nodes.iter().for_each(|node| signal(pid(node), Signal::KILL));
+    let console = run.finish(LIMIT).stdout;
+    nodes.iter().for_each(|node| wait_until_dead(&sandbox, node));
+
+    refused(&sandbox, &mut toy(&sandbox, "", "test=hello"), "recover-disk");
+    succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
+    assert_flushed_writes_saved(&sandbox, &console);
+}
+
+#[test]
+fn giving_up_on_a_frozen_guest_saves_its_disk() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 4 --disk data.img", ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    protected_on(&sandbox, 4)[..2].iter().for_each(|node| signal(pid(node), Signal::KILL));
+    wait_until("the user was told", || run.stderr().contains("frozen").then_some(()));
+    signal(run.id(), Signal::INT);
+    assert_flushed_writes_saved(&sandbox, &run.finish(LIMIT).stdout);
+}

@@ -1,0 +1,90 @@
+//! Bad input gets one clear line and status 125, before the guest boots, and leaves no process.
+
+use std::fs;
+use std::net::TcpListener;
+
+use spanvm_acceptance::{Sandbox, guest};
+
+use crate::{linux, refused, script, succeed, toy};
+
+#[test]
+fn impossible_flags_are_refused() {
+    let sandbox = Sandbox::new();
+    let cases = [
+        ("--frobnicate", "--frobnicate"),
+        ("--memory lots", "such as 512M"),
+        ("--memory 0", "--memory from"),
+        ("--memory 4", "--memory from"),
+        ("--memory 999T", "--memory from"),
+        ("--memory 2M", "cannot boot"),
+        ("--cpus 0", "--cpus from"),
+        ("--cpus 5000", "--cpus from"),
+        ("--nodes 0", "--nodes"),
+        ("--forward 22", "HOST_PORT:GUEST_PORT"),
+        ("--pin-cores 60000", "pin fewer"),
+        ("--in reads.fa", "COMMAND"),
+        ("--cluster 127.0.0.1:1", "--keys"),
+        ("--summary /proc/summary", "/proc/summary"),
+    ];
+    for (flags, words) in cases {
+        refused(&sandbox, &mut linux(&sandbox, flags), words);
+    }
+    assert_eq!(sandbox.processes(), [0; 0]);
+}
+
+#[test]
+fn missing_and_damaged_files_are_refused() {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.path("junk"), "not a kernel").unwrap();
+    fs::write(sandbox.path("short.elf"), &fs::read(guest("toy.elf")).unwrap()[..5000]).unwrap();
+    for (flags, words) in [
+        ("--kernel absent", "cannot read absent"),
+        ("--kernel /dev/zero", "not a regular file"),
+        ("--kernel junk", "cannot boot junk"),
+        ("--kernel short.elf --nodes 3", "cannot boot short.elf"),
+        ("--kernel junk -- true", "--image"),
+        ("--image absent", "absent/Image"),
+    ] {
+        refused(&sandbox, sandbox.spanvm("run").args(flags.split(' ')), words);
+    }
+    for (flags, words) in [
+        ("--initrd absent", "cannot read absent"),
+        ("--disk absent", "cannot read absent"),
+        ("--disk junk", "multiple of 512"),
+        ("--in absent", "--in absent"),
+        ("--out /proc/result", "writable --out"),
+        ("--out junk", "writable --out"),
+    ] {
+        refused(&sandbox, &mut script(&sandbox, flags, "true"), words);
+    }
+    assert_eq!(sandbox.processes(), [0; 0]);
+    succeed(&sandbox, &mut toy(&sandbox, "", "test=hello"));
+}
+
+#[test]
+fn taken_port_is_refused() {
+    let sandbox = Sandbox::new();
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = taken.local_addr().unwrap().port();
+    refused(&sandbox, &mut linux(&sandbox, &format!("--forward {port}:22")), "another host port");
+}
+
+#[test]
+fn guest_that_does_not_fit_is_refused_with_the_arithmetic() {
+    let sandbox = Sandbox::new();
+    refused(&sandbox, &mut linux(&sandbox, "--nodes 4 --memory 1G --node-memory 300M"), "parity");
+    assert_eq!(sandbox.processes(), [0; 0]);
+}
+
+#[test]
+fn commands_need_a_guest() {
+    let sandbox = Sandbox::new();
+    for verb in ["status", "attach", "stop", "add-node", "recover-disk"] {
+        refused(&sandbox, &mut sandbox.spanvm(verb), "holds no run");
+    }
+    succeed(&sandbox, &mut toy(&sandbox, "", "test=hello"));
+    assert_eq!(sandbox.status()["state"], "stopped");
+    refused(&sandbox, &mut sandbox.spanvm("attach"), "already ended");
+    refused(&sandbox, &mut sandbox.spanvm("add-node"), "already ended");
+    refused(&sandbox, &mut sandbox.spanvm("recover-disk"), "no --disk");
+}
