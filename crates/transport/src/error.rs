@@ -2,6 +2,7 @@
 
 use std::io;
 
+use rustls::AlertDescription::BadCertificate;
 use spanvm_units::NodeId;
 
 use crate::stream::StreamError;
@@ -63,6 +64,7 @@ impl From<rustls::Error> for ConnectionError {
     fn from(error: rustls::Error) -> Self {
         match error {
             rustls::Error::InvalidCertificate(_) | rustls::Error::NoCertificatesPresented => Self::WrongKey,
+            rustls::Error::AlertReceived(BadCertificate) => Self::WrongKey,
             other => Self::Tls(other),
         }
     }

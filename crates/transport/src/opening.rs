@@ -19,6 +19,10 @@ use crate::{ConnectionError, Keys};
 /// Bounds what either side sends in a handshake. Ours take under 1 KiB.
 const MAX_HANDSHAKE_BYTES: usize = 8 << 10;
 
+/// A fatal `bad_certificate` alert (RFC 8446, section 6.2). The dialer sees a wrong key first, and with this the
+/// other side can log it as that. We send it ourselves, because rustls must not be driven on after an error.
+const BAD_CERTIFICATE: [u8; 7] = [21, 3, 3, 0, 2, 2, 42];
+
 /// The readiness that an opening waits for.
 pub const INTEREST: mio::Interest = mio::Interest::READABLE.add(mio::Interest::WRITABLE);
 
@@ -92,6 +96,10 @@ impl Opening {
     ) -> Result<Option<Hello>, ConnectionError> {
         match self.shake_hands(greeting).and_then(|()| self.exchange_hellos()) {
             Err(error) if error.would_block() => Ok(None),
+            Err(ConnectionError::WrongKey) if matches!(self.tls, Some(Tls::Client(_))) => {
+                self.socket.write_all(&BAD_CERTIFICATE).ok();
+                Err(ConnectionError::WrongKey)
+            }
             result => result.map(Some),
         }
     }
