@@ -61,6 +61,11 @@ impl Process {
         read(&self.stdout)
     }
 
+    /// Its standard error so far.
+    pub fn stderr(&self) -> String {
+        read(&self.stderr)
+    }
+
     /// Waits until its standard output contains `text`.
     pub fn wait_for(&mut self, text: &str, limit: Duration) {
         let deadline = Instant::now() + limit;

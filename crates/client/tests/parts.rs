@@ -9,7 +9,9 @@ use spanvm_client::{NotASize, Size};
 
 #[test]
 fn sizes_are_read_in_powers_of_1024() {
-    for (text, bytes) in [("512M", 512 << 20), ("4g", 4 << 30), ("1.5T", 3 << 39), ("2GiB", 2 << 30), ("77", 77)] {
+    for (text, bytes) in
+        [("512M", 512 << 20), ("4g", 4 << 30), ("1.5T", 3 << 39), ("2GiB", 2 << 30), ("77", 77)]
+    {
         assert_eq!(text.parse(), Ok(Size(bytes)));
         assert_eq!(Size(bytes).to_string().parse(), Ok(Size(bytes)));
     }

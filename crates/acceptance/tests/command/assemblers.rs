@@ -10,7 +10,10 @@ const GENOME: [&str; 2] = ["--length", "20000"];
 
 fn assembles(command: &str, contigs: &str) {
     let sandbox = Sandbox::new();
-    succeed(&sandbox, Command::new(program("spanvm-bench")).args(["reads", "reads.fa", "--seed", "1"]).args(GENOME));
+    succeed(
+        &sandbox,
+        Command::new(program("spanvm-bench")).args(["reads", "reads.fa", "--seed", "1"]).args(GENOME),
+    );
     succeed(&sandbox, &mut script(&sandbox, "--cpus 4 --memory 1G --in reads.fa --out result", command));
     succeed(&sandbox, Command::new(program("spanvm-bench")).args(["check", contigs]).args(GENOME));
 }

@@ -4,7 +4,9 @@ use std::fs;
 
 use spanvm_acceptance::{Sandbox, Signal, signal};
 
-use crate::{ENDLESS, LIMIT, assert_progress_is_whole, noise, pid, protected_on, refused, script, succeed, toy};
+use crate::{
+    ENDLESS, LIMIT, assert_progress_is_whole, noise, pid, protected_on, refused, script, succeed, toy,
+};
 use crate::{wait_until, with_role};
 
 #[test]
@@ -83,7 +85,8 @@ fn guest_has_one_client_and_its_folder_one_guest() {
 #[test]
 fn attach_collects_a_guest_that_halted_meanwhile() {
     let sandbox = Sandbox::new();
-    let mut run = sandbox.start(&mut toy(&sandbox, "", "test=timer seconds=3 progress=1 rounds=1 longest_us=50000"));
+    let mut run =
+        sandbox.start(&mut toy(&sandbox, "", "test=timer seconds=3 progress=1 rounds=1 longest_us=50000"));
     run.wait_for("progress 1 ", LIMIT);
     signal(run.id(), Signal::STOP);
     wait_until("the guest halted", || (sandbox.status()["state"] == "stopped").then_some(()));

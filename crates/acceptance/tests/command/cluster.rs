@@ -86,9 +86,12 @@ fn strangers_are_refused_and_logged_while_the_guest_runs_on() {
     run.wait_for("progress 1 ", LIMIT);
     let (target, members) = (&cluster.addresses[0], protected_on(&sandbox, 3));
     let log = sandbox.path("server0/node.log");
-    let logged = |words| wait_until(words, || fs::read_to_string(&log).unwrap().contains(words).then_some(()));
+    let logged =
+        |words| wait_until(words, || fs::read_to_string(&log).unwrap().contains(words).then_some(()));
 
-    for (junk, words) in [(&noise(9000)[1..], "not TLS"), (&[22, 3, 3, 255, 255], "oversized"), (&[22, 3], "closed")] {
+    for (junk, words) in
+        [(&noise(9000)[1..], "not TLS"), (&[22, 3, 3, 255, 255], "oversized"), (&[22, 3], "closed")]
+    {
         let _ = TcpStream::connect(target).unwrap().write_all(junk);
         logged(words);
     }
@@ -108,7 +111,9 @@ fn strangers_are_refused_and_logged_while_the_guest_runs_on() {
 
     let later = run.stdout().lines().count() + 20;
     run.wait_for(&format!("progress {later} "), LIMIT);
-    assert!(protected_on(&sandbox, 3).iter().map(|node| &node["id"]).eq(members.iter().map(|node| &node["id"])));
+    assert!(
+        protected_on(&sandbox, 3).iter().map(|node| &node["id"]).eq(members.iter().map(|node| &node["id"]))
+    );
     signal(run.id(), Signal::TERM);
     assert_progress_is_whole(&run.finish(LIMIT).stdout);
 }
@@ -121,7 +126,9 @@ fn route_leads_a_link_through_a_proxy() {
     let [via_0, via_1] = proxies.each_ref().map(|proxy| proxy.local_addr().unwrap());
     let [at_0, at_1] = names.map(|name| name.local_addr().unwrap());
     let mut cluster = Cluster::new(&sandbox);
-    for (folder, at, route) in [("a", at_0, format!("{at_1}={via_1}")), ("b", at_1, format!("{at_0}={via_0}"))] {
+    for (folder, at, route) in
+        [("a", at_0, format!("{at_1}={via_1}")), ("b", at_1, format!("{at_0}={via_0}"))]
+    {
         let flags = format!("node --listen {at} --route {route} --keys keys --state {folder}");
         cluster.nodes.push(sandbox.start(Command::new(program("spanvm")).args(flags.split(' '))));
         cluster.addresses.push(at.to_string());
@@ -158,12 +165,14 @@ const CLIENT_HELLO: &[u8] = &[1, 0, 1];
 
 /// Sends records over stock TLS with the cluster's key, and waits for the node to hang up.
 fn say_with_key(sandbox: &Sandbox, address: &str, records: &[&[u8]]) {
-    let pair = rcgen::KeyPair::from_pem(&fs::read_to_string(sandbox.path("keys/cluster.key")).unwrap()).unwrap();
+    let pair =
+        rcgen::KeyPair::from_pem(&fs::read_to_string(sandbox.path("keys/cluster.key")).unwrap()).unwrap();
     let certificate = rcgen::CertificateParams::new(["spanvm".into()]).unwrap().self_signed(&pair).unwrap();
     let mut roots = RootCertStore::empty();
     roots.add(certificate.der().clone()).unwrap();
     let key = PrivateKeyDer::Pkcs8(pair.serialize_der().into());
-    let config = ClientConfig::builder().with_root_certificates(roots);
+    let config = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
+    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
     let config = config.with_client_auth_cert(vec![certificate.der().clone()], key).unwrap();
     let connection = ClientConnection::new(Arc::new(config), "spanvm".try_into().unwrap()).unwrap();
     let mut stream = StreamOwned::new(connection, TcpStream::connect(address).unwrap());

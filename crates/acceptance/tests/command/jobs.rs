@@ -36,7 +36,8 @@ fn files_and_large_streams_cross_whole_on_a_protected_guest() {
     fs::write(sandbox.path("tree/deep/data"), &data).unwrap();
     fs::write(sandbox.path("tool"), "#!/bin/sh\ncp -r tree out; cat >out/stdin; seq 300000\n").unwrap();
     fs::set_permissions(sandbox.path("tool"), Permissions::from_mode(0o755)).unwrap();
-    let flags = "--nodes 3 --cpus 2 --memory 256M --in tree --in tool --out result --summary figures -- ./tool";
+    let flags =
+        "--nodes 3 --cpus 2 --memory 256M --in tree --in tool --out result --summary figures -- ./tool";
     let mut job = sandbox.start(&mut linux(&sandbox, flags));
     job.send(&data);
     let finished = job.finish(LIMIT);
@@ -45,7 +46,8 @@ fn files_and_large_streams_cross_whole_on_a_protected_guest() {
     assert!(fs::read(sandbox.path("result/tree/deep/data")).unwrap() == data);
     assert!(fs::read(sandbox.path("result/stdin")).unwrap() == data);
 
-    let figures: serde_json::Value = serde_json::from_slice(&fs::read(sandbox.path("figures")).unwrap()).unwrap();
+    let figures: serde_json::Value =
+        serde_json::from_slice(&fs::read(sandbox.path("figures")).unwrap()).unwrap();
     assert!(figures["job_seconds"].as_f64().unwrap() < figures["seconds"].as_f64().unwrap(), "{figures}");
     assert!(figures["instructions"].as_u64().unwrap() > figures["misses"].as_u64().unwrap(), "{figures}");
     assert!(figures["nodes"][2]["peak_resident_bytes"].as_u64().unwrap() > 0, "{figures}");
@@ -100,7 +102,8 @@ fn run_needs_no_root_and_leaves_no_folder_that_it_was_not_asked_for() {
     // Copied by another process, so that no thread of this one can fork while the program is open for writing.
     succeed(&sandbox, Command::new("cp").arg(program("spanvm")).arg("spanvm"));
     let mut run = Command::new(sandbox.path("spanvm"));
-    run.args("run --nodes 3 --memory 64M --kernel toy.elf".split(' ')).env("XDG_STATE_HOME", sandbox.path("home"));
+    run.args("run --nodes 3 --memory 64M --kernel toy.elf".split(' '))
+        .env("XDG_STATE_HOME", sandbox.path("home"));
     if rustix::process::getuid().is_root() {
         run.uid(NOBODY).gid(NOBODY);
     }

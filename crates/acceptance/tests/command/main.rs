@@ -60,7 +60,10 @@ fn refused(sandbox: &Sandbox, command: &mut Command, words: &str) {
     let finished = sandbox.start(command).finish(LIMIT);
     assert_eq!((finished.code, finished.stdout.as_str()), (Some(125), ""), "{finished}");
     assert_eq!(finished.stderr.lines().count(), 1, "{finished}");
-    assert!(finished.stderr.starts_with("spanvm: ") && finished.stderr.contains(words), "no {words:?}: {finished}");
+    assert!(
+        finished.stderr.starts_with("spanvm: ") && finished.stderr.contains(words),
+        "no {words:?}: {finished}"
+    );
 }
 
 #[track_caller]

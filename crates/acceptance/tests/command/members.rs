@@ -92,7 +92,8 @@ fn two_silent_nodes_freeze_the_guest_until_they_return() {
     let sandbox = Sandbox::new();
     let (run, nodes) = start(&sandbox, 4);
     nodes[..2].iter().for_each(|node| signal(pid(node), Signal::STOP));
-    let status = wait_until("the guest froze", || Some(sandbox.status()).filter(|now| now["state"] == "frozen"));
+    let status =
+        wait_until("the guest froze", || Some(sandbox.status()).filter(|now| now["state"] == "frozen"));
     assert!(status["protected"] == false && status["detail"].is_string(), "{status}");
     wait_until("the user was told", || run.stderr().contains("frozen").then_some(()));
     nodes[..2].iter().for_each(|node| signal(pid(node), Signal::CONT));
@@ -117,7 +118,11 @@ fn assert_flushed_writes_saved(sandbox: &Sandbox, console: &str) {
     let flushed: u64 = whole_lines.rsplit_once("flushed version=").unwrap().1.trim().parse().unwrap();
     for (number, block) in (0u64..64).zip(fs::read(sandbox.path("data.img")).unwrap().chunks(4096)) {
         let word = |i: usize| u64::from_le_bytes(block[8 * i..][..8].try_into().unwrap());
-        assert!(word(0) == number && word(1) >= flushed, "block {number} has version {}, not {flushed}", word(1));
+        assert!(
+            word(0) == number && word(1) >= flushed,
+            "block {number} has version {}, not {flushed}",
+            word(1)
+        );
     }
 }
 

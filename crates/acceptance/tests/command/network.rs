@@ -26,7 +26,9 @@ fn serve_ssh(sandbox: &Sandbox, flags: &str) -> (Process, Command) {
                   until grep -q ':0016 ' /proc/net/tcp*; do sleep 0.1; done";
     let run = serve(sandbox, &format!("{flags} --in key.pub --forward {port}:22"), server);
     let mut ssh = Command::new("ssh");
-    ssh.args("-F none -i key -o BatchMode=yes -o StrictHostKeyChecking=no -o UserKnownHostsFile=hosts".split(' '));
+    ssh.args(
+        "-F none -i key -o BatchMode=yes -o StrictHostKeyChecking=no -o UserKnownHostsFile=hosts".split(' '),
+    );
     ssh.args(["-p", &port.to_string(), "root@127.0.0.1"]);
     (run, ssh)
 }
