@@ -47,11 +47,16 @@ fn a_large_cluster_loses_its_leader_quickly_on_modest_traffic() {
         world.run(secs(10));
         let rate = (world.messages - before) / 10 / nodes as u64;
         let leader = world.members()[0];
+        assert_eq!(world.status(leader).leader, Some(leader));
         world.crash(leader);
         let pause = await_failover(&mut world, leader);
         println!("{nodes} nodes: {rate} messages per node and second, failover in {pause:?}");
         assert!(rate < 130 && pause <= ms(2500));
+        // Nobody sees the new work until it commits.
+        let has_committed = |world: &World| world.oracle.commits.last().unwrap().0 == world.view().id;
+        world.run_until(ms(2500) - pause, has_committed);
         world.settle();
+        assert_eq!((&world.oracle.evicted[..], world.members().len()), (&[leader][..], nodes - 1));
     }
 }
 

@@ -105,6 +105,9 @@ fn a_drain_is_refused_with_its_reason() {
 
 /// Crashes one of five members, or the node that is joining or leaving, at each step of the move.
 fn crash_during_moves(budget_pages: u32, three_have_room: bool) {
+    // Three nodes need half of the RAM each, for their slabs and the parity, and then some to work in.
+    assert_eq!(three_have_room, budget_pages > RAM_PAGES / 2);
+    let mut overtaken_drains = 0;
     for (step, is_drain) in (0..150).flat_map(|step| [(step, false), (step, true)]) {
         let mut world =
             World::start(Setup { budget_pages, seeding: ms(100)..ms(200), ..Setup::new(5, step) });
@@ -123,10 +126,22 @@ fn crash_during_moves(budget_pages: u32, three_have_room: bool) {
         let first_without_victim = world.oracle.views.iter().find(|view| view.member(victim).is_none());
         let was_overtaken = victim != mover && first_without_victim.unwrap().member(mover).is_some();
         let lost_its_room = is_drain && was_overtaken && !three_have_room;
-        let says_so = world.status(members[3]).history.iter().any(|news| news.contains("there is no room"));
-        assert_eq!(says_so, lost_its_room);
+        overtaken_drains += usize::from(is_drain && was_overtaken);
+        let tells_why =
+            |news: &String| news.contains("there is no room") && news.contains(&mover.to_string());
+        for member in world.members() {
+            assert_eq!(world.status(member).history.iter().any(tells_why), lost_its_room);
+        }
+        if is_drain && victim != mover {
+            assert_eq!(world.engine(mover).departure, (!lost_its_room).then_some(Departure::Drained));
+        }
         assert_eq!(world.view().member(mover).is_some(), (!is_drain && victim != mover) || lost_its_room);
     }
+    println!("a crash overtook {overtaken_drains} of 100 drains");
+    assert!(
+        (1..100).contains(&overtaken_drains),
+        "the crashes must fall both before and after a drain's end"
+    );
 }
 
 #[test]
