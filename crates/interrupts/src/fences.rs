@@ -19,7 +19,9 @@ impl Fences {
     /// Starts to count. Returns false if the sender has a fence in progress already.
     #[must_use]
     pub fn begin(&mut self, sender: VcpuId, acknowledgments: NonZeroUsize) -> bool {
-        self.due.insert(sender, acknowledgments.get()).is_none()
+        let is_first = !self.due.contains_key(&sender);
+        self.due.entry(sender).or_insert(acknowledgments.get());
+        is_first
     }
 
     /// Counts one acknowledgment, and says whether it was the last. `None` if there is no such fence.

@@ -5,7 +5,7 @@
 //! not fail, and a cut or a commit never waits for memory.
 
 use std::fs::File;
-use std::io;
+use std::{fmt, io};
 
 use crossbeam_queue::SegQueue;
 use parking_lot::Mutex;
@@ -119,5 +119,11 @@ impl Drop for Pool {
         if spill.file.is_none() {
             spill.regions.iter_mut().for_each(Region::retire);
         }
+    }
+}
+
+impl fmt::Debug for Pool {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Pool").finish_non_exhaustive()
     }
 }
