@@ -14,6 +14,7 @@ use crate::column::Column;
 use crate::delta::xor_frames;
 use crate::{Delta, Violation};
 
+#[derive(Debug)]
 pub(crate) struct Parities {
     pool: Arc<Pool>,
     pub stripes: FxHashMap<StripeId, Column>,

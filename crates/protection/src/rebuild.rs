@@ -20,6 +20,7 @@ use crate::column::Column;
 const MAX_ASKED: usize = 2;
 
 /// The heir's side: one column of a lost slab.
+#[derive(Debug)]
 pub(crate) struct Heritage {
     /// The rows that are still lost. A row without a frame was zero, or has been rebuilt.
     parity: Column,
@@ -84,6 +85,7 @@ impl Heritage {
 }
 
 /// A contributor's side: what one column of a surviving slab owes to an heir.
+#[derive(Debug)]
 pub(crate) struct Debt {
     pub lost: SlabId,
     pub heir: NodeId,

@@ -17,6 +17,7 @@ use crate::column::{Column, Shard};
 /// The old content of each page that an epoch changed. `None` is a page that was untouched.
 type Undo = FxHashMap<PageNumber, Option<Frame>>;
 
+#[derive(Debug)]
 pub(crate) struct Store {
     shape: Shape,
     shard: Shard,

@@ -48,6 +48,7 @@ pub enum Action {
 }
 
 /// One shard of a node's lasting memory.
+#[derive(Debug)]
 pub struct Vault {
     me: NodeId,
     protect: bool,
@@ -61,6 +62,7 @@ pub struct Vault {
     discarded: Vec<Column>,
 }
 
+#[derive(Debug)]
 struct Sink {
     stripe: StripeId,
     holder: NodeId,

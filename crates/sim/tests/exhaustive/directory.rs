@@ -1,0 +1,347 @@
+//! The directory protocol: one [`Directory`] and each node's [`Holdings`], for one page, with no bound on
+//! how often anything happens.
+//!
+//! The bytes are reduced to whether they are the latest. Every TLB takes all that it is allowed, and every
+//! writer writes all the time, which is the worst case for both rules. Node 0 is the home, and what it says to
+//! itself is delayed like any other message.
+
+use std::fmt::Debug;
+use std::hash::{Hash, Hasher};
+use std::rc::Rc;
+
+use spanvm_coherence::{Directory, HolderAction, Holdings, HomeAction, Place, Users, Waiter};
+use spanvm_units::{Access, NodeId, PageNumber};
+
+use crate::search::{Flaw, Model, hash_of, require, search};
+
+const PAGE: PageNumber = PageNumber(0);
+/// Passes through a cache of one copy, to push the page out.
+const INTRUDER: PageNumber = PageNumber(1);
+const HOME: usize = 0;
+
+type Keep = Option<Access>;
+/// Whether some bytes are the latest.
+type Latest = bool;
+
+/// A production state machine, which is hashed by how it prints, so that no field can be overlooked.
+#[derive(Clone)]
+struct Printed<T>(Rc<T>, u64);
+
+#[derive(Clone, Hash)]
+struct State {
+    directory: Printed<Directory>,
+    home_frame: Latest,
+    nodes: Vec<Node>,
+    /// By link, and oldest first within each.
+    in_flight: Vec<(Link, Message)>,
+}
+
+#[derive(Clone, Hash)]
+struct Node {
+    holdings: Printed<Holdings<()>>,
+    copy: Latest,
+    vcpus: [Option<Vcpu>; 2],
+    unmapping: Option<(Keep, Users)>,
+}
+
+#[derive(Clone, Copy, Default, Hash)]
+struct Vcpu {
+    tlb: Option<Access>,
+    awaits: Option<Access>,
+    has_pin: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Link {
+    From(usize),
+    To(usize),
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+enum Message {
+    Request(Access),
+    Release(Keep, Option<Latest>),
+    Grant(Access, Option<Latest>),
+    Recall(Keep),
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Miss { node: usize, vcpu: u16, access: Access },
+    Evict { node: usize },
+    GiveUpWriting { node: usize },
+    Unpin { node: usize, vcpu: u16 },
+    FinishUnmap { node: usize },
+    Deliver { link: Link, position: usize },
+}
+
+struct Protocol {
+    links_keep_order: bool,
+}
+
+impl Model for Protocol {
+    type State = State;
+    type Step = Step;
+
+    fn steps(&self, state: &State) -> Vec<Step> {
+        let mut steps = Vec::new();
+        for (node, Node { holdings, vcpus, unmapping, .. }) in state.nodes.iter().enumerate() {
+            for (vcpu, Vcpu { awaits, has_pin, .. }) in (0..).zip(vcpus.iter().flatten()) {
+                if *has_pin {
+                    steps.push(Step::Unpin { node, vcpu });
+                } else if awaits.is_none() {
+                    steps.extend([Access::Read, Access::Write].map(|access| Step::Miss {
+                        node,
+                        vcpu,
+                        access,
+                    }));
+                }
+            }
+            let holds = |access| holdings.0.lookup(PAGE, access).is_some();
+            steps.extend(unmapping.map(|_| Step::FinishUnmap { node }));
+            steps.extend(holds(Access::Write).then_some(Step::GiveUpWriting { node }));
+            steps.extend((node != HOME && holds(Access::Read)).then_some(Step::Evict { node }));
+        }
+        for (position, &(link, _)) in state.in_flight.iter().enumerate() {
+            let is_oldest = position == 0 || state.in_flight[position - 1].0 != link;
+            steps.extend((is_oldest || !self.links_keep_order).then_some(Step::Deliver { link, position }));
+        }
+        steps
+    }
+
+    fn take(&mut self, state: &mut State, step: Step) -> Result<(), Flaw> {
+        match step {
+            Step::Miss { node, vcpu, access } => {
+                state.nodes[node].vcpu(Waiter(vcpu)).awaits = Some(access);
+                state
+                    .as_holder(node, |holdings, out| holdings.handle_miss(PAGE, access, Waiter(vcpu), out))?;
+            }
+            Step::Evict { node } => state.as_holder(node, let_the_intruder_through)?,
+            Step::GiveUpWriting { node } => state.as_holder(node, Holdings::give_up_writing)?,
+            Step::Unpin { node, vcpu } => {
+                state.nodes[node].vcpu(Waiter(vcpu)).has_pin = false;
+                state.as_holder(node, |holdings, out| holdings.unpin(PAGE, out))?;
+            }
+            Step::FinishUnmap { node } => {
+                state.nodes[node].cut_down_tlbs();
+                state.as_holder(node, |holdings, out| holdings.handle_unmapped(PAGE, out))?;
+            }
+            Step::Deliver { link: Link::From(node) | Link::To(node), position } => {
+                let (_, message) = state.in_flight.remove(position);
+                state.deliver(node, message)?;
+            }
+        }
+        state.read_and_write()
+    }
+
+    /// The steps that only finish things cannot go on for ever. So a vCPU is served, unless they run out first.
+    fn check(&mut self, state: &State, steps: &[Step]) -> Result<(), Flaw> {
+        let finishes = |step: &Step| {
+            matches!(step, Step::Unpin { .. } | Step::FinishUnmap { .. } | Step::Deliver { .. })
+        };
+        if steps.iter().any(finishes) {
+            return Ok(());
+        }
+        state.nodes.iter().enumerate().try_for_each(|(number, node)| {
+            require(node.vcpus.iter().flatten().all(|vcpu| vcpu.awaits.is_none()), "a vCPU waits for ever")?;
+            require(state.directory.0.access_of(PAGE, id(number)) == node.access(), "the home is mistaken")
+        })
+    }
+}
+
+impl State {
+    fn new(vcpus_per_node: &[usize]) -> Self {
+        let node = |&vcpus: &usize| Node {
+            holdings: Printed::new(Holdings::new(1)),
+            copy: false,
+            vcpus: [0, 1].map(|vcpu| (vcpu < vcpus).then(Vcpu::default)),
+            unmapping: None,
+        };
+        let nodes = vcpus_per_node.iter().map(node).collect();
+        Self { directory: Printed::new(Directory::default()), home_frame: true, nodes, in_flight: Vec::new() }
+    }
+
+    fn frame(&mut self, node: usize) -> &mut Latest {
+        if node == HOME { &mut self.home_frame } else { &mut self.nodes[node].copy }
+    }
+
+    fn send(&mut self, link: Link, message: Message) {
+        self.in_flight.insert(self.in_flight.partition_point(|&(other, _)| other <= link), (link, message));
+    }
+
+    fn deliver(&mut self, node: usize, message: Message) -> Result<(), Flaw> {
+        let mut outcome = Ok(());
+        match message {
+            Message::Request(access) => {
+                self.as_home(|directory, out| directory.handle_request(PAGE, id(node), access, out));
+            }
+            Message::Release(keep, bytes) => {
+                self.home_frame = bytes.unwrap_or(self.home_frame);
+                self.as_home(|directory, out| outcome = directory.handle_release(PAGE, id(node), keep, out));
+            }
+            Message::Recall(keep) => {
+                self.as_holder(node, |holdings, out| holdings.handle_recall(PAGE, keep, out))?
+            }
+            Message::Grant(access, bytes) => {
+                let place = match bytes {
+                    None => Place::Unchanged,
+                    Some(_) if node == HOME => Place::Home(()),
+                    Some(latest) => {
+                        self.nodes[node].copy = latest;
+                        Place::Copy(())
+                    }
+                };
+                self.as_holder(node, |holdings, out| {
+                    outcome = holdings.handle_grant(PAGE, access, place, out)
+                })?;
+            }
+        }
+        outcome.map_err(|violation| violation.to_string())
+    }
+
+    fn as_home(&mut self, event: impl FnOnce(&mut Directory, &mut Vec<HomeAction>)) {
+        let mut actions = Vec::new();
+        self.directory.change(|directory| event(directory, &mut actions));
+        for action in actions {
+            match action {
+                HomeAction::Recall { from, keep, .. } => {
+                    self.send(Link::To(from.index()), Message::Recall(keep))
+                }
+                HomeAction::Grant { to, access, upgrade, .. } => {
+                    let bytes = (!upgrade).then_some(self.home_frame);
+                    self.send(Link::To(to.index()), Message::Grant(access, bytes));
+                }
+            }
+        }
+    }
+
+    fn as_holder(
+        &mut self,
+        number: usize,
+        event: impl FnOnce(&mut Holdings<()>, &mut Vec<HolderAction<()>>),
+    ) -> Result<(), Flaw> {
+        let (mut actions, Node { holdings, vcpus, .. }) = (Vec::new(), &mut self.nodes[number]);
+        holdings.change(|holdings| {
+            event(holdings, &mut actions);
+            for (user, vcpu) in (0..).zip(vcpus.iter_mut().flatten()) {
+                let mut accesses = [Access::Write, Access::Read].into_iter();
+                vcpu.tlb =
+                    vcpu.tlb.max(accesses.find(|&access| holdings.map(PAGE, access, Waiter(user)).is_some()));
+            }
+        });
+        actions.into_iter().try_for_each(|action| self.act_as_holder(number, action))
+    }
+
+    fn act_as_holder(&mut self, number: usize, action: HolderAction<()>) -> Result<(), Flaw> {
+        let node = &mut self.nodes[number];
+        match action {
+            HolderAction::Request { page: PAGE, access } => {
+                self.send(Link::From(number), Message::Request(access))
+            }
+            HolderAction::Unmap { page: PAGE, keep, users } => node.unmapping = Some((keep, users)),
+            HolderAction::Release { page: PAGE, had, keep, .. } => {
+                let bytes = (had == Access::Write && number != HOME).then_some(node.copy);
+                node.copy &= keep.is_some();
+                self.send(Link::From(number), Message::Release(keep, bytes));
+            }
+            HolderAction::Wake { page: PAGE, waiter } => {
+                let need = node.vcpu(waiter).awaits.take().ok_or("a vCPU is woken twice")?;
+                node.vcpu(waiter).has_pin = true;
+                require(node.holdings.0.lookup(PAGE, need).is_some(), "a vCPU is woken for nothing")?;
+            }
+            _about_the_intruder => {}
+        }
+        Ok(())
+    }
+
+    /// Every node reads if it can, and then writes if it can.
+    fn read_and_write(&mut self) -> Result<(), Flaw> {
+        let holders: Vec<usize> =
+            (0..self.nodes.len()).filter(|&node| self.nodes[node].access().is_some()).collect();
+        let writer = holders.iter().copied().find(|&node| self.nodes[node].access() == Some(Access::Write));
+        require(writer.is_none() || holders.len() == 1, "a writer is not alone")?;
+        require(holders.into_iter().all(|node| *self.frame(node)), "a node reads an old value")?;
+        require(self.nodes.iter().all(Node::keeps_what_is_pinned), "a pinned page is taken away")?;
+        let Some(writer) = writer else { return Ok(()) };
+        (0..self.nodes.len()).for_each(|node| *self.frame(node) = node == writer);
+        for (_, message) in &mut self.in_flight {
+            if let Message::Grant(_, Some(latest)) | Message::Release(_, Some(latest)) = message {
+                *latest = false;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Node {
+    fn vcpu(&mut self, waiter: Waiter) -> &mut Vcpu {
+        self.vcpus[usize::from(waiter.0)].as_mut().expect("a waiter is a vCPU")
+    }
+
+    fn access(&self) -> Option<Access> {
+        self.vcpus.iter().flatten().map(|vcpu| vcpu.tlb).max().flatten()
+    }
+
+    fn keeps_what_is_pinned(&self) -> bool {
+        self.vcpus.iter().flatten().all(|vcpu| !vcpu.has_pin)
+            || self.holdings.0.lookup(PAGE, Access::Read).is_some()
+    }
+
+    fn cut_down_tlbs(&mut self) {
+        let (keep, users) = self.unmapping.take().expect("an unmap is under way");
+        for user in users.below(self.vcpus.len()) {
+            self.vcpu(user).tlb = self.vcpu(user).tlb.min(keep);
+        }
+    }
+}
+
+impl<T: Clone + Debug> Printed<T> {
+    fn new(machine: T) -> Self {
+        let hash = hash_of(&format!("{machine:?}"));
+        Self(Rc::new(machine), hash)
+    }
+
+    fn change(&mut self, event: impl FnOnce(&mut T)) {
+        let mut machine = T::clone(&self.0);
+        event(&mut machine);
+        *self = Self::new(machine);
+    }
+}
+
+impl<T> Hash for Printed<T> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.1.hash(hasher);
+    }
+}
+
+fn id(node: usize) -> NodeId {
+    NodeId(node as u32)
+}
+
+fn let_the_intruder_through(holdings: &mut Holdings<()>, out: &mut Vec<HolderAction<()>>) {
+    holdings.handle_miss(INTRUDER, Access::Read, Waiter(0), out);
+    holdings.handle_grant(INTRUDER, Access::Read, Place::Copy(()), out).expect("it was requested");
+    holdings.unpin(INTRUDER, out);
+    holdings.handle_recall(INTRUDER, None, out);
+    holdings.handle_unmapped(INTRUDER, out);
+}
+
+fn explore(vcpus_per_node: &[usize]) {
+    let states = search(&mut Protocol { links_keep_order: true }, State::new(vcpus_per_node)).unwrap();
+    println!("directory, with {vcpus_per_node:?} vCPUs on the nodes: {states} states");
+}
+
+#[test]
+fn three_nodes_have_one_writer_and_the_latest_value_and_never_deadlock() {
+    explore(&[1, 1, 1]);
+}
+
+#[test]
+fn vcpus_that_share_a_node_are_all_served() {
+    explore(&[1, 2, 1]);
+}
+
+#[test]
+fn the_search_finds_that_links_must_keep_order() {
+    println!("{}", search(&mut Protocol { links_keep_order: false }, State::new(&[1, 1, 1])).unwrap_err());
+}

@@ -1,0 +1,78 @@
+//! The log of views: a stripe of two slabs on three nodes, then mirrors on two, then one node alone.
+
+use spanvm_membership::{Inheritance, Member, Resume, Shape, Stripe, View};
+use spanvm_units::{Epoch, NodeId, SlabId, StripeId, ViewId};
+
+pub const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+pub const SHAPE: Shape = Shape { vcpus: 0, ram_pages: 4, slab_pages: 2, protect: true };
+
+/// What a view follows from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct History {
+    /// The nodes that have been lost, in order.
+    lost: [Option<NodeId>; 2],
+    /// The last commit before the view.
+    pub start: Epoch,
+}
+
+impl History {
+    pub fn losses(self) -> usize {
+        self.lost.iter().flatten().count()
+    }
+
+    pub fn members(self) -> impl Iterator<Item = NodeId> {
+        NODES.into_iter().filter(move |&node| !self.lost.contains(&Some(node)))
+    }
+
+    pub fn after_losing(mut self, node: NodeId, committed: Epoch) -> Self {
+        self.lost[self.losses()] = Some(node);
+        Self { start: committed, ..self }
+    }
+
+    pub fn view(self) -> View {
+        let view = self.lost.into_iter().flatten().fold(first_view(), fail_over);
+        let resume = Resume { epoch: self.start, vcpu_sources: Vec::new(), devices_source: view.devices };
+        View { resume: (self.losses() > 0).then_some(resume), ..view }
+    }
+}
+
+fn first_view() -> View {
+    let member = |id| Member { id, address: ([127, 0, 0, 1], 0).into(), pid: 0, budget_pages: 0 };
+    let (inheritances, hosts, replicas, seconds, resume) = Default::default();
+    View {
+        id: ViewId(1),
+        shape: SHAPE,
+        members: NODES.map(member).into(),
+        homes: NODES[..2].into(),
+        stripes: vec![Stripe {
+            id: StripeId(0),
+            slabs: vec![SlabId(0), SlabId(1)],
+            holder: NODES[2],
+            seeded: true,
+        }],
+        devices: NODES[0],
+        inheritances,
+        hosts,
+        replicas,
+        seconds,
+        resume,
+    }
+}
+
+/// Each lost slab goes to the holder of its parity, and every slab gets a new mirror if there is a node for it.
+fn fail_over(mut view: View, lost: NodeId) -> View {
+    view.id = view.id.next();
+    view.members.retain(|member| member.id != lost);
+    view.inheritances.clear();
+    for from in std::mem::take(&mut view.stripes) {
+        for &slab in &from.slabs {
+            if view.homes[slab.index()] == lost {
+                view.homes[slab.index()] = from.holder;
+                view.inheritances.push(Inheritance { slab, from: Stripe { seeded: true, ..from.clone() } });
+            }
+            let (id, holder) = (StripeId(1 + slab.0), view.peers_of(view.homes[slab.index()]).next());
+            view.stripes.extend(holder.map(|holder| Stripe { id, slabs: vec![slab], holder, seeded: false }));
+        }
+    }
+    view
+}

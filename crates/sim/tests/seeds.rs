@@ -1,0 +1,43 @@
+//! The simulator, over a fixed range of seeds. `spanvm-sim --seed N` replays one that fails.
+
+use std::ops::Range;
+use std::thread;
+
+use spanvm_sim::{Coverage, Faults, run};
+
+fn run_all(seeds: Range<u64>, faults: Faults) -> Coverage {
+    let mut coverage = Coverage::default();
+    for seed in seeds {
+        let report = run(seed, faults);
+        assert!(report.violation.is_none(), "{report}");
+        coverage += report.coverage;
+    }
+    println!("{faults:?}: {coverage:?}");
+    coverage
+}
+
+#[test]
+fn memory_and_interrupts_are_right_on_any_network() {
+    assert!(run_all(0..300, Faults::Network).handovers > 100_000);
+}
+
+#[test]
+fn the_guest_outlives_crashes_pauses_cuts_joins_and_drains() {
+    let coverage = run_all(0..200, Faults::All);
+    assert!(coverage.faults > 200 && coverage.views > 200 && coverage.rebuilds > 20);
+    assert!(coverage.frozen_for_good < 20, "too many runs were excused from finishing");
+}
+
+#[test]
+fn a_seed_replays_exactly_even_on_another_thread() {
+    for faults in [Faults::Network, Faults::All] {
+        let mut fingerprints = Vec::new();
+        for seed in 1000..1020 {
+            let report = run(seed, faults);
+            assert_eq!(report, thread::spawn(move || run(seed, faults)).join().unwrap());
+            fingerprints.push(report.fingerprint);
+        }
+        fingerprints.dedup();
+        assert!(fingerprints.len() > 10, "the fingerprint does not tell runs apart");
+    }
+}
