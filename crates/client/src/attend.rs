@@ -16,6 +16,7 @@ use spanvm_job::Job;
 use crate::follower::{Follower, Gateway};
 use crate::launch::{Launch, Loaded};
 use crate::local::LocalNodes;
+use crate::machine::claim_disk;
 use crate::session::Outbound;
 use crate::state::{Run, Stage};
 use crate::streams::Streams;
@@ -64,6 +65,7 @@ pub fn attach(state: &StateFolder) -> Result<u8, Error> {
         Stage::Ending(status) => ending::end(state, &mut client.nodes, status).map(|()| status),
         Stage::Ended => Err(Error::Ended),
         Stage::Started => {
+            let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
             let job = run.has_job.then(|| Job::resume(&state.streams().join("job"))).transpose()?;
             let follower = client.prepare(&run, job)?;
             client.attend(&run, follower, None)
@@ -128,6 +130,16 @@ impl Client {
             Ok(Outcome::Detached(status)) => {
                 say(format_args!("the guest runs on: `spanvm attach --state {}`", state.path().display()));
                 Ok(status)
+            }
+            // A full disk here is no reason to throw away days of the guest's work.
+            Err(error)
+                if error.can_be_mended() && state.run().is_ok_and(|run| run.stage == Stage::Started) =>
+            {
+                say(format_args!(
+                    "the guest waits: mend this, and `spanvm attach --state {}`",
+                    state.path().display()
+                ));
+                Err(error)
             }
             Err(error) => ending::fail(state, nodes, error),
         }

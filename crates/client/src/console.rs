@@ -4,11 +4,13 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use parking_lot::{Condvar, Mutex};
 use rustix::fs::{FallocateFlags, fallocate};
+use spanvm_job::siphon;
 
 use crate::{Error, StateFolder};
 
@@ -55,6 +57,14 @@ impl Console {
         self.typed.write_all_at(bytes, offsets.typed).map_err(|error| self.failed(error))?;
         offsets.typed += bytes.len() as u64;
         Ok(())
+    }
+
+    /// Adds to the input straight from a pipe or a file, and says whether that may have more.
+    pub fn siphon(&self, source: BorrowedFd) -> Result<bool, Error> {
+        let offset = self.offsets.lock().typed;
+        let count = siphon(source, &self.typed, offset).map_err(|error| self.failed(error))?;
+        self.offsets.lock().typed += count as u64;
+        Ok(count > 0)
     }
 
     pub fn wait_for_room(&self) {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use serde_json::json;
 use spanvm_control::{CallError, Connection, Request};
 use spanvm_disk::RunId;
-use spanvm_transport::{ConnectionError, Keys};
+use spanvm_transport::Keys;
 
 use crate::fanout::fan_out;
 use crate::local::LocalNodes;
@@ -106,11 +106,7 @@ fn dismiss(address: SocketAddr, keys: &Keys, run: RunId) -> Result<(), CallError
         });
         match node {
             Ok(node) if node.activity.run() != Some(run) => return Ok(()),
-            Err(CallError::Connect(ConnectionError::Io(error)))
-                if error.kind() == std::io::ErrorKind::ConnectionRefused =>
-            {
-                return Ok(());
-            }
+            Err(error) if error.is_nobody_there() => return Ok(()),
             _ if deadline.is_some_and(|deadline| Instant::now() < deadline) => {}
             node => return node.and(Err(CallError::Unexpected)),
         }

@@ -24,6 +24,8 @@ pub enum Error {
     Boot { kernel: PathBuf, reason: spanvm_board::boot::BootError },
     #[error("{} has {bytes} bytes: a disk needs a multiple of 512, as `truncate -s 1G` makes", path.display())]
     DiskSize { path: PathBuf, bytes: u64 },
+    #[error("another guest has {} as its --disk: stop that one, or use a copy", .0.display())]
+    DiskInUse(PathBuf),
     #[error("a COMMAND needs an image to run in: give --image")]
     CommandWithoutImage,
     #[error(transparent)]
@@ -101,6 +103,14 @@ pub enum Error {
     Disk(#[from] spanvm_disk::Error),
     #[error(transparent)]
     Forward(#[from] spanvm_forward::ForwardError),
+}
+
+impl Error {
+    /// Whether the fault is with this machine's files, so that another client can go on once it is mended.
+    pub(crate) fn can_be_mended(&self) -> bool {
+        use spanvm_job::JobError::{Output, State};
+        matches!(self, Self::File { .. } | Self::Job(Output { .. } | State { .. }))
+    }
 }
 
 /// Each of these is for `map_err`.

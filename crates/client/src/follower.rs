@@ -35,6 +35,7 @@ pub(crate) struct Follower {
     keys: Keys,
     /// The newest view.
     roster: Roster,
+    patience: Duration,
     /// There while the guest is not known to be running.
     scout: Option<Scout>,
     /// Addresses of the newest view's members at which another node now answers.
@@ -56,6 +57,7 @@ impl Follower {
         Ok(Self {
             keys: load_keys(&run.keys)?,
             roster: Roster::default(),
+            patience: SILENCE,
             scout: None,
             replaced: HashSet::new(),
             narrator: Narrator::new(&state),
@@ -74,21 +76,22 @@ impl Follower {
     /// Carries the guest's traffic until it has halted and all its output has been passed on.
     pub fn follow(mut self) -> Result<Halt, Error> {
         self.roster = self.state.roster();
-        let mut patience = SILENCE;
         loop {
             let devices = self.roster.member(self.roster.devices).ok_or(Error::NeverStarted)?.address;
             let attach =
                 Request::Attach { run: self.run.id, view: self.roster.view, wanted: self.sinks.wanted() };
             let began = Instant::now();
-            match Session::open(devices, &self.keys, patience, &attach, &self.outbound) {
+            match Session::open(devices, &self.keys, self.patience, &attach, &self.outbound) {
                 Ok(session) => {
                     if let Some(halt) = self.attend(session)? {
                         self.sinks.drain();
                         return Ok(halt);
                     }
-                    patience = SILENCE;
+                    self.patience = SILENCE;
                 }
-                Err(_) if began.elapsed() >= patience => patience = MAX_SILENCE.min(patience * 2),
+                Err(_) if began.elapsed() >= self.patience => {
+                    self.patience = MAX_SILENCE.min(self.patience * 2)
+                }
                 Err(_) => {}
             }
             self.find_devices()?;
@@ -160,6 +163,7 @@ impl Follower {
     fn learn_view(&mut self, status: &GuestStatus) -> Result<(), Error> {
         if status.roster.view > self.roster.view {
             self.roster = status.roster.clone();
+            self.patience = SILENCE;
             self.replaced.clear();
             self.state.save_roster(&self.roster)?;
             self.scout.iter_mut().for_each(|scout| scout.learn(&self.roster));

@@ -127,8 +127,7 @@ impl Survey {
 
     fn handle_failure(&mut self, address: SocketAddr, error: CallError) {
         match &error {
-            CallError::Connect(ConnectionError::Io(error))
-                if error.kind() == std::io::ErrorKind::ConnectionRefused => {}
+            _ if error.is_nobody_there() => {}
             CallError::Connect(ConnectionError::WrongKey | ConnectionError::WrongVersion { .. }) => {
                 self.wrong_peer = Some((address, error));
             }

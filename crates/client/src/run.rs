@@ -14,7 +14,7 @@ use spanvm_job::Job;
 use crate::attend::Client;
 use crate::follower::Follower;
 use crate::launch::Launch;
-use crate::machine::Machine;
+use crate::machine::{Machine, claim_disk};
 use crate::state::{Nodes, Run, Stage};
 use crate::{Error, MachineOptions, Size, StateFolder, ending, keygen, load_keys, status};
 
@@ -54,6 +54,7 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     if let Some(summary) = &options.summary {
         drop(Export::begin(summary, 0)?);
     }
+    let _disk = options.machine.disk.as_deref().map(claim_disk).transpose()?;
     let id = RunId::random();
     let state = StateFolder::create(options.state.as_deref(), id)?;
     vacate(&state)?;

@@ -84,28 +84,33 @@ impl Streams {
     pub fn read_stdin(self: Arc<Self>) {
         thread::spawn(move || {
             let outcome = match &self.job {
-                Some(job) => job.forward_stdin(io::stdin(), || self.bell.ring()).map_err(Error::from),
-                None => self.read_keyboard(),
+                Some(job) => job.siphon_stdin(io::stdin().as_fd(), || self.bell.ring()).map_err(Error::from),
+                None if io::stdin().is_terminal() => self.read_keyboard(),
+                None => self.read_piped_console(),
             };
             outcome.unwrap_or_else(|error| self.events.send(Event::Failed(error)));
         });
     }
 
-    /// Only a terminal has escapes: from a pipe, every byte is for the guest.
+    /// It does not wait for room, so that an escape is seen even when the guest takes no input.
     fn read_keyboard(&self) -> Result<(), Error> {
-        let mut keyboard = io::stdin().is_terminal().then(Keyboard::default);
-        let mut buffer = vec![0; 64 << 10];
+        let (mut keyboard, mut buffer) = (Keyboard::default(), [0; 4096]);
         while let Ok(count @ 1..) = io::stdin().read(&mut buffer) {
-            let (keys, escape) = match &mut keyboard {
-                Some(keyboard) => keyboard.handle_keys(&buffer[..count]),
-                None => (buffer[..count].to_vec(), None),
-            };
+            let (keys, escape) = keyboard.handle_keys(&buffer[..count]);
             self.console.type_in(&keys)?;
             self.bell.ring();
             if let Some(escape) = escape {
                 self.events.send(Event::Escape(escape));
                 break;
             }
+        }
+        Ok(())
+    }
+
+    /// Only a terminal has escapes: from a pipe, every byte is for the guest.
+    fn read_piped_console(&self) -> Result<(), Error> {
+        while self.console.siphon(io::stdin().as_fd())? {
+            self.bell.ring();
             self.console.wait_for_room();
         }
         Ok(())

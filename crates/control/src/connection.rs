@@ -1,5 +1,6 @@
 //! The asking end of a connection to a node.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -27,6 +28,13 @@ pub enum CallError {
     /// The node's reply does not go with the request.
     #[error("it answered another question")]
     Unexpected,
+}
+
+impl CallError {
+    /// Whether nothing listens at the address, as opposed to a node's being silent.
+    pub fn is_nobody_there(&self) -> bool {
+        matches!(self, Self::Connect(ConnectionError::Io(error)) if error.kind() == ErrorKind::ConnectionRefused)
+    }
 }
 
 impl Connection {

@@ -8,6 +8,7 @@
 
 use std::fs;
 use std::io::{self, Read, Write};
+use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::time::Duration;
 
@@ -52,6 +53,8 @@ impl Job {
         fs::create_dir_all(folder).map_err(JobError::state(folder))?;
         let file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
         file.save(&Progress::default())?;
+        // A spool's length says how much input there has been, so an earlier job's must go.
+        let _ = fs::remove_file(folder.join(STDIN_FILE));
         let bytes = postcard::to_stdvec(&request).expect("plain data can be serialized");
         fs::write(folder.join(REQUEST_FILE), bytes).map_err(JobError::state(folder))?;
         Self::open(folder, request, file, Progress::default())
@@ -64,7 +67,10 @@ impl Job {
         let request = fs::read(folder.join(REQUEST_FILE))
             .and_then(|bytes| postcard::from_bytes(&bytes).map_err(io::Error::other))
             .map_err(JobError::state(folder))?;
-        Self::open(folder, request, file, progress)
+        let job = Self::open(folder, request, file, progress)?;
+        // The last client may have been killed between taking some input and counting it.
+        job.count_stdin(job.spool.len()?.saturating_sub(progress.stdin_bytes))?;
+        Ok(job)
     }
 
     /// Whether `folder` holds a job.
@@ -155,6 +161,18 @@ impl Job {
         Ok(())
     }
 
+    /// Like [`Job::forward_stdin`], and from a pipe or a file it loses nothing even if this process is killed.
+    pub fn siphon_stdin(&self, source: BorrowedFd, on_input: impl Fn()) -> Result<(), JobError> {
+        while self.wait_for_stdin_room() {
+            match self.spool.siphon(self.progress().stdin_bytes, source)? {
+                0 => self.close_stdin()?,
+                count => self.count_stdin(count as u64)?,
+            }
+            on_input();
+        }
+        Ok(())
+    }
+
     /// Ends the command's standard input after what has been read so far.
     pub fn close_stdin(&self) -> Result<(), JobError> {
         self.update(|progress| progress.stdin_closed = true)
@@ -170,9 +188,13 @@ impl Job {
 
     fn append_stdin(&self, bytes: &[u8]) -> Result<(), JobError> {
         self.spool.write(self.progress().stdin_bytes, bytes)?;
+        self.count_stdin(bytes.len() as u64)
+    }
+
+    fn count_stdin(&self, bytes: u64) -> Result<(), JobError> {
         self.update(|progress| {
             if !progress.stdin_closed {
-                progress.stdin_bytes += bytes.len() as u64;
+                progress.stdin_bytes += bytes;
             }
         })
     }

@@ -17,6 +17,7 @@ mod progress;
 pub mod record;
 mod request;
 mod results;
+mod siphon;
 mod stdin;
 mod stream;
 
@@ -24,6 +25,7 @@ pub use error::JobError;
 pub use job::Job;
 pub use progress::Phase;
 pub use request::Request;
+pub use siphon::siphon;
 pub use stream::Stream;
 
 /// The kernel command line that boots an image to a shell on the console.

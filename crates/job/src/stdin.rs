@@ -4,12 +4,13 @@
 //! outlives both a rollback and the client. The part that has been acknowledged becomes a hole.
 
 use std::fs::File;
+use std::os::fd::BorrowedFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::JobError;
+use crate::{JobError, siphon};
 
 /// The most input that is read ahead of the guest's acknowledgment.
 pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
@@ -27,6 +28,14 @@ impl Spool {
 
     pub(crate) fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), JobError> {
         self.file.write_all_at(bytes, offset).map_err(JobError::state(&self.path))
+    }
+
+    pub(crate) fn siphon(&self, offset: u64, source: BorrowedFd) -> Result<usize, JobError> {
+        siphon(source, &self.file, offset).map_err(JobError::state(&self.path))
+    }
+
+    pub(crate) fn len(&self) -> Result<u64, JobError> {
+        Ok(self.file.metadata().map_err(JobError::state(&self.path))?.len())
     }
 
     pub(crate) fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), JobError> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use spanvm_control::folder::{load_json, save_json};
-use spanvm_control::{Activity, Connection, Description, GuestState, GuestStatus};
+use spanvm_control::{Activity, CallError, Connection, Description, GuestState, GuestStatus};
 use spanvm_disk::RunId;
 use spanvm_membership::Departure;
 use spanvm_units::ViewId;
@@ -26,6 +26,9 @@ const PEERS_PER_ROUND: usize = 3;
 const ROUNDS_BEFORE_ASKING: u32 = 4;
 /// A joiner that hears nothing of its guest for so long starts over.
 const ROUNDS_BEFORE_GIVING_UP: u32 = 20;
+/// A node that is for one guest only exits when there has been no sign of one for so long: its client was killed
+/// before the start, or it was started after the end.
+const ROUNDS_BEFORE_EXITING: u32 = 300;
 
 struct Lookout<'a> {
     node: &'a Node,
@@ -34,11 +37,12 @@ struct Lookout<'a> {
     /// The view that they are the members of.
     view: Option<ViewId>,
     troubled_rounds: u32,
+    hopeless_rounds: u32,
 }
 
 pub(crate) fn run(node: &Node) {
     let remembered: Vec<SocketAddr> = load_json(&node.folder.peers()).unwrap_or_default();
-    let mut lookout = Lookout { node, peers: Vec::new(), view: None, troubled_rounds: 0 };
+    let mut lookout = Lookout { node, peers: Vec::new(), view: None, troubled_rounds: 0, hopeless_rounds: 0 };
     lookout.set_peers(node.options.peers.iter().copied().chain(remembered));
     loop {
         match node.guest() {
@@ -52,7 +56,15 @@ pub(crate) fn run(node: &Node) {
 
 impl Lookout<'_> {
     fn look_for_guest(&mut self) {
-        let guests = self.ask_some().into_iter().filter_map(|peer| match peer.activity {
+        let peers = self.ask_some();
+        let has_hope = peers.iter().any(|peer| {
+            peer.as_ref().map_or_else(|error| !error.is_nobody_there(), |peer| peer.activity.run().is_some())
+        });
+        self.hopeless_rounds = if has_hope { 0 } else { self.hopeless_rounds + 1 };
+        if self.node.options.once && self.hopeless_rounds > ROUNDS_BEFORE_EXITING {
+            return self.node.part(Parting::GuestEnded);
+        }
+        let guests = peers.into_iter().flatten().filter_map(|peer| match peer.activity {
             Activity::Member(status) if status.roster.protect && status.state != GuestState::Stopped => {
                 Some(status)
             }
@@ -81,7 +93,7 @@ impl Lookout<'_> {
         if self.troubled_rounds < ROUNDS_BEFORE_ASKING {
             return;
         }
-        let peers = self.ask_some();
+        let peers: Vec<_> = self.ask_some().into_iter().flatten().collect();
         let mut theirs = peers.iter().filter_map(|peer| peer.guest(run)).map(|status| &status.roster);
         if peers.iter().any(|peer| peer.ended == Some(run)) {
             self.node.handle_end_of(run);
@@ -115,14 +127,14 @@ impl Lookout<'_> {
         self.peers.shuffle(&mut rand::rng());
     }
 
-    fn ask_some(&mut self) -> Vec<Description> {
+    fn ask_some(&mut self) -> Vec<Result<Description, CallError>> {
         let (node, count) = (self.node, self.peers.len().min(PEERS_PER_ROUND));
         self.peers.rotate_left(count);
         let ask = |peer| Connection::open(node.route_to(peer), &node.keys, PATIENCE)?.describe();
         thread::scope(|scope| {
             let asking: Vec<_> =
                 self.peers[..count].iter().map(|&peer| scope.spawn(move || ask(peer))).collect();
-            asking.into_iter().filter_map(|thread| thread.join().ok()?.ok()).collect()
+            asking.into_iter().map(|thread| thread.join().expect("a panic ends the process")).collect()
         })
     }
 }

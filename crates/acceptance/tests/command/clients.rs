@@ -1,6 +1,7 @@
 //! The guest does not need its client, and the next one goes on from the very byte.
 
 use std::fs;
+use std::process::Command;
 
 use spanvm_acceptance::{Sandbox, Signal, signal};
 
@@ -30,6 +31,32 @@ fn killed_clients_lose_and_repeat_no_output() {
     assert_eq!(fs::read_to_string(sandbox.path("result/stdin")).unwrap(), "from the last client");
     assert!(fs::read(sandbox.path("result/data")).unwrap() == noise(2 << 20));
     assert_eq!(sandbox.processes(), [0; 0]);
+}
+
+#[test]
+fn killed_clients_lose_and_repeat_no_input() {
+    let sandbox = Sandbox::new();
+    // Every client has the same pipe as its stdin, and the same file as its stdout.
+    let clients = r#"seq 3000000 | { "$@" <&0 & for _ in 1 2 3 4 5 6 7 8; do
+        size=$(stat -c %s echoed); until [ $(stat -c %s echoed) -gt $size ]; do sleep 0.01; done
+        kill -9 $!; wait $!; "$1" attach --state state <&0 & done; wait $!; } >echoed
+        seq 3000000 | cmp - echoed"#;
+    let run = script(&sandbox, "", "cat");
+    succeed(
+        &sandbox,
+        Command::new("bash").args(["-c", clients, "clients"]).arg(run.get_program()).args(run.get_args()),
+    );
+}
+
+#[test]
+fn results_wait_in_the_guest_while_they_cannot_be_written() {
+    let sandbox = Sandbox::new();
+    fs::create_dir_all(sandbox.path("result/answer/in-the-way")).unwrap();
+    let finished = sandbox.start(&mut script(&sandbox, "--out result", "echo 42 >out/answer")).finish(LIMIT);
+    assert!(finished.code == Some(125) && finished.stderr.contains("spanvm attach"), "{finished}");
+    fs::remove_dir_all(sandbox.path("result/answer")).unwrap();
+    succeed(&sandbox, &mut sandbox.spanvm("attach"));
+    assert_eq!(fs::read_to_string(sandbox.path("result/answer")).unwrap(), "42\n");
 }
 
 #[test]
