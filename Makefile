@@ -9,7 +9,7 @@ all: programs guests
 programs: packages
 	cargo build --release --locked --workspace
 
-guests: toy linux stock-linux $(GUESTS)/kmers
+guests: toy linux stock-linux $(GUESTS)/kmers $(GUESTS)/witness
 
 packages:
 	@scripts/install-packages
@@ -31,6 +31,10 @@ $(GUESTS)/kmers: guest/kmers/kmers.c | packages
 planted: packages
 	cargo build --locked --workspace --bins
 	install -D target/debug/spanvm target/planted/spanvm
+
+$(GUESTS)/witness: guest/witness/witness.c | packages
+	@mkdir -p $(@D)
+	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
 
 lint: packages
 	cargo fmt --all --check

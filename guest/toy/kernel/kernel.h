@@ -66,6 +66,7 @@ struct cpu {
     u64 random;
     u64 timer_deadline;
     u64 steps;       // Calls of progress().
+    u64 next_pulse;  // When a witness reports progress again.
     void **recovery; // Where a fault goes during attempt().
     u64 fault;
     u64 shootdowns_done[SHOOTDOWN_SLOTS];
@@ -98,6 +99,8 @@ void options_refuse_unread(void);
 
 // console.c: whole lines, never interleaved.
 void console_init(void);
+bool console_setup(void); // Returns whether the guest is a witness.
+bool console_told_to_stop(void);
 void print(const char *format, ...) PRINTF(1);
 void print_numbered(const char *word, const char *format, ...) PRINTF(2);
 void print_last(const char *verdict, const char *name, const char *format, va_list arguments);

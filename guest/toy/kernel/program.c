@@ -6,11 +6,13 @@
 #include "kernel/sbi.h"
 
 enum { SHUTDOWN = 0, NO_REASON = 0, SYSTEM_FAILURE = 1 };
+enum { PULSE_US = 100000 };
 
 extern const struct program programs_start[], programs_end[];
 
 static const struct program *program;
 static u64 passes, least_ticks, progress_steps, reporters;
+static bool witness;
 
 static const struct program *choose(void)
 {
@@ -26,6 +28,7 @@ static const struct program *choose(void)
 
 void program_setup(void)
 {
+    witness = console_setup();
     program = choose();
     passes = option_in("passes", 1, 1, NEVER);
     least_ticks = option("seconds", 0) * machine.ticks_per_second;
@@ -47,7 +50,8 @@ _Noreturn void program_run(void)
         total += group_sum(EVERYONE, program->run(pass));
         // Only vCPU 0 reads the clock, so that all agree on the last pass.
         bool more_time = least_ticks && group_sum(EVERYONE, self->id == 0 && now() < end);
-        if (pass + 1 >= passes && !more_time)
+        bool wanted = witness && group_sum(EVERYONE, self->id == 0 && !console_told_to_stop());
+        if (pass + 1 >= passes && !more_time && !wanted)
             break;
     }
     if (self->id == 0)
@@ -60,8 +64,12 @@ _Noreturn void program_run(void)
 void progress(void)
 {
     self->steps++;
-    if (progress_steps && self->steps % progress_steps == 0 && self->id < reporters)
+    bool due = witness ? now() >= self->next_pulse
+                       : progress_steps && self->steps % progress_steps == 0;
+    if (due && self->id < reporters) {
         print_numbered("progress", "cpu=%u step=%lu", self->id, self->steps);
+        self->next_pulse = now() + microseconds(PULSE_US);
+    }
 }
 
 static _Noreturn void shut_down(u64 reason)

@@ -1,0 +1,156 @@
+//! The faults, and what the documents say must happen under each.
+
+use std::fmt;
+
+use serde::Serialize;
+
+/// What goes wrong. Unless it says otherwise, it strikes one node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Kind {
+    /// SIGKILL, and a restart on the old folder after the failover.
+    Kill,
+    /// SIGKILL, and a restart on an empty folder after the failover.
+    Wipe,
+    /// SIGKILL, and a restart on the old folder before anyone can have noticed.
+    Bounce,
+    /// It stops for good with its sockets open, and is replaced after the failover.
+    Silence,
+    /// SIGSTOP for up to two and a half seconds: either side of the timeout.
+    ShortPause,
+    /// SIGSTOP until it has been dropped, and then it wakes.
+    LongPause,
+    /// It runs on with all its links cut. Clients can still reach it.
+    Isolate,
+    /// Nothing that it sends arrives.
+    Mute,
+    /// Nothing that is sent to it arrives.
+    Deafen,
+    /// Two nodes are cut off from the rest.
+    Split,
+    /// The same, for a minute.
+    LongSplit,
+    /// One link is cut.
+    CutLink,
+    /// One link is cut in one direction.
+    CutOneWay,
+    /// Two nodes stop together, and wake together.
+    PauseTwo,
+    /// Its connections, or everyone's, are reset several times over.
+    Reset,
+    /// Every link has a 3 ms round trip and carries 65 MB/s.
+    SlowLinks,
+    /// It is killed or stopped while the links are slow.
+    SlowLoss,
+    /// It is killed, and connections are reset all through the failover.
+    ResetInRecovery,
+    /// It is killed, and a second node is stopped or cut off for a while during the recovery.
+    SecondFault,
+    /// `spanvm drain`, and a restart.
+    Drain,
+    /// The client is killed, and `spanvm attach` takes over.
+    KillClient,
+    /// Every write to a file fails for a while.
+    FullDisk,
+    /// Two nodes are killed together, and then all lose power. It ends a run.
+    KillTwo,
+    /// All nodes and the client are killed together. It ends a run.
+    PowerLoss,
+}
+
+/// What must become of the guest until a fault is lifted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Outcome {
+    /// Every vCPU works again within five seconds.
+    Survives,
+    /// Nothing new is released.
+    Freezes,
+    /// It depends on who notices what first. The guest may do either.
+    Either,
+}
+
+impl Kind {
+    /// Those that any workload can meet, in any order.
+    pub const MIXED: &[Self] = {
+        use Kind::*;
+        &[
+            Kill,
+            Wipe,
+            Bounce,
+            Silence,
+            ShortPause,
+            LongPause,
+            Isolate,
+            Mute,
+            Deafen,
+            Split,
+            CutLink,
+            CutOneWay,
+            PauseTwo,
+            Reset,
+            SlowLinks,
+            SlowLoss,
+            ResetInRecovery,
+            SecondFault,
+            Drain,
+            KillClient,
+        ]
+    };
+
+    /// From the design's table of how the promises are read.
+    pub fn outcome(self) -> Outcome {
+        use Kind::*;
+        match self {
+            Kill | Wipe | Bounce | Silence | ShortPause | LongPause | Isolate | Reset | SlowLinks
+            | SlowLoss | ResetInRecovery | Drain | KillClient => Outcome::Survives,
+            Split | LongSplit | CutLink | CutOneWay | PauseTwo | KillTwo => Outcome::Freezes,
+            // A node whose links all fail one way cannot keep a connection up, and then looks like one cut off.
+            Mute | Deafen | SecondFault | FullDisk | PowerLoss => Outcome::Either,
+        }
+    }
+
+    /// Whether a member is certain to be lost, and so work to be rolled back.
+    pub fn loses_a_node(self) -> bool {
+        use Kind::*;
+        matches!(self, Kill | Wipe | Bounce | Silence | LongPause | Isolate | SlowLoss | ResetInRecovery)
+    }
+
+    /// Whether the guest's memory is gone afterwards.
+    pub fn is_fatal(self) -> bool {
+        matches!(self, Self::KillTwo | Self::PowerLoss)
+    }
+}
+
+/// Whom a fault strikes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub enum Target {
+    /// A node that `status` gives this role.
+    Role(&'static str),
+    /// Whichever the seed picks.
+    Any,
+    /// The node in this folder.
+    Node(usize),
+}
+
+impl Target {
+    /// Every role, and chance.
+    pub const MIXED: &[Self] = &[Self::Role("leader"), Self::Role("devices"), Self::Role("disk"), Self::Any];
+}
+
+/// A fault and its victim.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct Fault {
+    /// What.
+    pub kind: Kind,
+    /// Whom.
+    pub target: Target,
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self.target {
+            Target::Role(role) => write!(out, "{:?} of the {role} node", self.kind),
+            Target::Any => write!(out, "{:?} of any node", self.kind),
+            Target::Node(node) => write!(out, "{:?} of node{node}", self.kind),
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Holds the nodes' own records of their rights to pages against each other.
+//!
+//! With `SPANVM_AUDIT=1` a node logs each gain before it uses the page and each loss after its last use, by a clock
+//! that all processes of a machine share. The end of a view ends its rights. Within a view:
+//! - while a node may write a page, no other has any right to it;
+//! - whoever gains a page finds what its last writer left;
+//! - only members gain pages, and no node goes back to an older view. So one that was dropped gains nothing newer.
+//!
+//! A node that is killed loses the end of its log, so its silence after its last line proves nothing.
+
+use std::path::Path;
+use std::{fs, io};
+
+use rustc_hash::FxHashMap;
+
+use super::{Evidence, Ruling};
+use crate::history::Event;
+
+/// What a node may do with a page.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Right {
+    None,
+    Read,
+    Write,
+}
+
+/// One line of a log.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Change {
+    at_ns: u64,
+    view: u64,
+    page: u64,
+    right: Right,
+    crc: u32,
+}
+
+impl Change {
+    fn parse(line: &str) -> Option<Self> {
+        let mut words = line.split(' ');
+        let mut number = || words.next()?.parse::<u64>().ok();
+        let (at_ns, view, _epoch, page) = (number()?, number()?, number()?, number()?);
+        let right = match words.next()? {
+            "none" => Right::None,
+            "read" => Right::Read,
+            "write" => Right::Write,
+            _ => return None,
+        };
+        Some(Self { at_ns, view, page, right, crc: u32::from_str_radix(words.next()?, 16).ok()? })
+    }
+}
+
+/// One member's `audit-ID.log`.
+#[derive(Debug, Clone)]
+pub struct Log {
+    node: u64,
+    pub(super) changes: Vec<Change>,
+}
+
+impl Log {
+    /// Reads up to the first line that is not whole.
+    pub fn parse(node: u64, text: &str) -> Self {
+        let lines = text.split_inclusive('\n').map_while(|line| line.strip_suffix('\n'));
+        let mut changes: Vec<_> = lines.map_while(Change::parse).collect();
+        changes.sort_by_key(|change| change.at_ns);
+        Self { node, changes }
+    }
+
+    fn end_ns(&self) -> u64 {
+        self.changes.last().map_or(0, |change| change.at_ns)
+    }
+}
+
+/// The logs in all folders of a run.
+pub fn read_all(run: &Path) -> io::Result<Vec<Log>> {
+    let mut logs = Vec::new();
+    for folder in fs::read_dir(run)?.flatten().filter_map(|entry| fs::read_dir(entry.path()).ok()) {
+        for file in folder.flatten() {
+            let name = file.file_name().into_string().unwrap_or_default();
+            if let Some(node) =
+                name.strip_prefix("audit-").and_then(|it| it.strip_suffix(".log")?.parse().ok())
+            {
+                logs.push(Log::parse(node, &String::from_utf8_lossy(&fs::read(file.path())?)));
+            }
+        }
+    }
+    Ok(logs)
+}
+
+pub(super) fn pages_have_one_writer(evidence: &Evidence) -> Ruling {
+    only_members_gain_pages(evidence)?;
+    let logs = evidence.audits;
+    let mut changes: Vec<_> =
+        logs.iter().flat_map(|log| log.changes.iter().map(move |it| (it, log))).collect();
+    changes.sort_by_key(|(change, _)| (change.view, change.page, change.at_ns));
+    for view in changes.chunk_by(|(a, _), (b, _)| a.view == b.view) {
+        let complete_until_ns = view.iter().map(|(_, log)| log.end_ns()).min().unwrap_or_default();
+        view.chunk_by(|(a, _), (b, _)| a.page == b.page)
+            .try_for_each(|page| check_page(page, complete_until_ns))?;
+    }
+    Ok(())
+}
+
+/// `changes` are those of one page in one view. Every log of that view is whole up to `complete_until_ns`.
+fn check_page(changes: &[(&Change, &Log)], complete_until_ns: u64) -> Ruling {
+    let mut holders = Vec::<(&Log, Right)>::new();
+    let mut content = None;
+    for &(change, log) in changes {
+        let Change { at_ns, view, page, right, crc } = *change;
+        let held = holders
+            .iter()
+            .position(|(holder, _)| holder.node == log.node)
+            .map(|at| holders.swap_remove(at).1);
+        let what =
+            || format!("in view {view} at {at_ns} ns, node {} logs {right:?} for page {page}", log.node);
+        let conflicts =
+            |(holder, theirs): &&(&Log, Right)| right.max(*theirs) == Right::Write && holder.end_ns() > at_ns;
+        if Some(right) > held.or(Some(Right::None))
+            && let Some((holder, theirs)) = holders.iter().find(conflicts)
+        {
+            return Err(format!("{} while node {} has {theirs:?}", what(), holder.node));
+        }
+        let is_stale =
+            held != Some(Right::Write) && right != Right::None && content.is_some_and(|it| it != crc);
+        if is_stale && at_ns <= complete_until_ns {
+            return Err(format!(
+                "{} with checksum {crc:x}, but its last writer left {:x}",
+                what(),
+                content.unwrap_or(0)
+            ));
+        }
+        if right != Right::None || held == Some(Right::Write) {
+            content = Some(crc);
+        }
+        if right != Right::None {
+            holders.push((log, right));
+        }
+    }
+    Ok(())
+}
+
+fn only_members_gain_pages(evidence: &Evidence) -> Ruling {
+    let mut views = FxHashMap::default();
+    for entry in evidence.entries {
+        if let Event::Status(status) = &entry.event
+            && !status.nodes.is_empty()
+        {
+            views.insert(status.view, &status.nodes);
+        }
+    }
+    for Log { node, changes } in evidence.audits {
+        let mut newest = 0;
+        for &Change { view, page, .. } in changes.iter().filter(|change| change.right != Right::None) {
+            if view < newest {
+                return Err(format!(
+                    "node {node} gained page {page} in view {view} after it had entered {newest}"
+                ));
+            }
+            if views.get(&view).is_some_and(|members| members.iter().all(|member| member.id != *node)) {
+                return Err(format!(
+                    "node {node} gained page {page} in view {view}, of which it is no member"
+                ));
+            }
+            newest = view;
+        }
+    }
+    Ok(())
+}

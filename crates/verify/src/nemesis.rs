@@ -1,0 +1,266 @@
+//! Injects each fault, lifts it, and waits until the cluster is whole again. It judges nothing.
+//!
+//! Every fault is followed at once by a beacon on the guest's input. The limits here only end a run that hangs, and
+//! are far longer than any promise.
+
+use std::ops::Range;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use crate::fault::{Fault, Kind, Outcome, Target};
+use crate::history::{Event, Member, Recorder, Status};
+use crate::rig::{Client, Cluster, Ledger, Process};
+
+const PATIENCE: Duration = Duration::from_secs(40);
+/// For a boot, a last pass or a rebuild, which take as long as the machine needs.
+const LONG_PATIENCE: Duration = Duration::from_secs(300);
+const POLL: Duration = Duration::from_millis(20);
+const STATUS_POLL: Duration = Duration::from_millis(200);
+/// Long enough for a failover that must not happen to show.
+const FREEZE_MS: Range<u64> = 6000..7000;
+const LONG_FREEZE_MS: Range<u64> = 60_000..61_000;
+
+pub(crate) struct Nemesis {
+    pub cluster: Cluster,
+    pub client: Client,
+    pub ledger: Option<Ledger>,
+    pub recorder: Recorder,
+    pub random: ChaCha8Rng,
+}
+
+impl Nemesis {
+    pub fn await_nodes(&mut self) -> Result<()> {
+        self.wait("the nodes to listen", PATIENCE, |it| Ok(it.cluster.is_listening()))
+    }
+
+    pub fn await_boot(&mut self) -> Result<()> {
+        self.wait("every vCPU to report", LONG_PATIENCE, |it| Ok(it.client.is_up_to_date()))
+    }
+
+    /// Strikes a whole, protected cluster at a random moment.
+    pub fn inflict(&mut self, fault: Fault) -> Result<()> {
+        let status = self.await_whole()?;
+        let victim = self.choose(fault.target, &status);
+        let other = (victim + self.random.random_range(1..self.cluster.size())) % self.cluster.size();
+        self.linger(0..1200)?;
+        self.recorder.record(Event::Fault(fault));
+        self.strike(fault.kind, victim, other)?;
+        self.client.send_beacon()?;
+        self.endure(fault.kind, victim, other)?;
+        if fault.kind.is_fatal() {
+            return self.cut_power();
+        }
+        self.recorder.record(Event::Healing);
+        self.cluster.heal()?;
+        if fault.kind.outcome() == Outcome::Survives {
+            self.await_work()?;
+        }
+        self.client.send_beacon()?;
+        self.await_work()
+    }
+
+    /// Lets the guest give its verdict, once the last fault has left no trace.
+    pub fn finish(&mut self) -> Result<()> {
+        self.await_whole()?;
+        self.ledger = None;
+        self.client.tell_guest_to_stop()?;
+        let deadline = Instant::now() + LONG_PATIENCE;
+        while self.client.reap().is_none() {
+            ensure!(Instant::now() < deadline, "waited {LONG_PATIENCE:?} for the guest to stop");
+            thread::sleep(POLL);
+        }
+        Ok(())
+    }
+
+    fn choose(&mut self, target: Target, status: &Status) -> usize {
+        let any = self.random.random_range(0..self.cluster.size());
+        let fits = |member: &&Member| matches!(target, Target::Role(role) if member.roles.iter().any(|it| it == role));
+        let fitting: Vec<_> =
+            status.nodes.iter().filter(fits).filter_map(|it| self.cluster.node_of(it)).collect();
+        match target {
+            Target::Node(node) => node,
+            _ => fitting.choose(&mut self.random).copied().unwrap_or(any),
+        }
+    }
+
+    fn strike(&mut self, kind: Kind, victim: usize, other: usize) -> Result<()> {
+        use Kind::*;
+        let cluster = &mut self.cluster;
+        let pair = [victim, other];
+        cluster.did(format!("choose node{victim}, and node{other} if a second is needed"));
+        match kind {
+            Kill | Wipe | Bounce | ResetInRecovery | SecondFault => cluster.kill(&[victim])?,
+            Silence | ShortPause | LongPause => cluster.pause(&[victim])?,
+            PauseTwo => cluster.pause(&pair)?,
+            KillTwo => cluster.kill(&pair)?,
+            Isolate => cluster.network.cut(touches(victim)),
+            Mute => cluster.network.cut(|from, _| from == victim),
+            Deafen => cluster.network.cut(|_, to| to == victim),
+            Split | LongSplit => cluster.network.cut(|from, to| pair.contains(&from) != pair.contains(&to)),
+            CutLink => cluster.network.cut(|from, to| pair.contains(&from) && pair.contains(&to)),
+            CutOneWay => cluster.network.cut(|from, to| [from, to] == pair),
+            Reset => cluster.network.reset(touches(victim)),
+            SlowLinks => cluster.network.slow_down(),
+            SlowLoss => {
+                cluster.network.slow_down();
+                if self.random.random() { cluster.kill(&[victim])? } else { cluster.pause(&[victim])? }
+            }
+            FullDisk => cluster.fill_disk(victim)?,
+            KillClient => self.client.kill(),
+            Drain | PowerLoss => {}
+        }
+        Ok(())
+    }
+
+    /// What happens between the fault and its healing.
+    fn endure(&mut self, kind: Kind, victim: usize, other: usize) -> Result<()> {
+        use Kind::*;
+        match kind {
+            Bounce | PowerLoss => Ok(()),
+            ShortPause => self.linger(20..2500),
+            Kill | LongPause | Isolate | SlowLoss => self.await_work_and_linger(),
+            Wipe | Silence => {
+                self.await_work_and_linger()?;
+                self.cluster.kill(&[victim])?;
+                self.cluster.wipe(victim)
+            }
+            Split | CutLink | CutOneWay | PauseTwo | KillTwo | Mute | Deafen | FullDisk => {
+                self.hold(FREEZE_MS)
+            }
+            LongSplit => self.hold(LONG_FREEZE_MS),
+            SlowLinks => self.await_work().and_then(|()| self.hold(2000..4000)),
+            Reset => self.reset_repeatedly(victim),
+            ResetInRecovery => self.reset_repeatedly(other).and_then(|()| self.await_work()),
+            SecondFault => self.strike_during_recovery(other),
+            Drain => self.drain(victim),
+            KillClient => {
+                self.linger(0..500)?;
+                Ok(self.client.start(self.cluster.client_command("attach"))?)
+            }
+        }
+    }
+
+    fn reset_repeatedly(&mut self, node: usize) -> Result<()> {
+        for _ in 0..5 {
+            self.linger(100..600)?;
+            let everyone: bool = self.random.random();
+            self.cluster.did(if everyone {
+                "reset all links".into()
+            } else {
+                format!("reset node{node}'s links")
+            });
+            self.cluster.network.reset(|from, to| everyone || touches(node)(from, to));
+        }
+        Ok(())
+    }
+
+    /// Either at a random moment of the failover, or as soon as the guest runs again and the rebuild has begun.
+    fn strike_during_recovery(&mut self, node: usize) -> Result<()> {
+        if self.random.random() {
+            self.linger(0..2500)?
+        } else {
+            self.await_work()?
+        }
+        if self.random.random() {
+            self.cluster.pause(&[node])?;
+        } else {
+            self.cluster.did(format!("cut node{node} off"));
+            self.cluster.network.cut(touches(node));
+        }
+        self.hold(2000..5000)
+    }
+
+    fn drain(&mut self, node: usize) -> Result<()> {
+        let mut command = self.cluster.client_command("drain");
+        command.arg(self.cluster.address(node).to_string());
+        let mut drain = Process(command.stdout(std::process::Stdio::null()).spawn()?);
+        let (deadline, mut has_left) = (Instant::now() + LONG_PATIENCE, false);
+        loop {
+            has_left |= self.cluster.reap(node).is_some();
+            match drain.0.try_wait()? {
+                Some(status) if !status.success() => bail!("`spanvm drain` failed with {status}"),
+                Some(_) if has_left => return Ok(()),
+                _ => ensure!(
+                    Instant::now() < deadline,
+                    "waited {LONG_PATIENCE:?} for node{node} to drain and exit"
+                ),
+            }
+            self.cluster.status()?;
+            thread::sleep(STATUS_POLL);
+        }
+    }
+
+    fn cut_power(&mut self) -> Result<()> {
+        self.ledger = None;
+        self.cluster.kill(&(0..self.cluster.size()).collect::<Vec<_>>())?;
+        self.client.kill();
+        self.cluster.recover_disk(crate::run::DISK_FILE).context("`spanvm recover-disk` failed")
+    }
+
+    /// Waits for work from every vCPU that has heard the last beacon.
+    fn await_work(&mut self) -> Result<()> {
+        self.wait("every vCPU to do new work", PATIENCE, |it| Ok(it.client.is_up_to_date()))
+    }
+
+    fn await_work_and_linger(&mut self) -> Result<()> {
+        self.await_work()?;
+        self.linger(0..1500)
+    }
+
+    fn await_whole(&mut self) -> Result<Status> {
+        let offered = self.ledger.as_ref().map_or(0, Ledger::offered);
+        self.wait("a record to be confirmed", LONG_PATIENCE, |it| {
+            Ok(it.ledger.as_ref().is_none_or(|ledger| ledger.has_confirmed_beyond(offered)))
+        })?;
+        let mut status = Status::default();
+        self.wait("every node to be a member of a protected guest", 3 * PATIENCE, |it| {
+            thread::sleep(STATUS_POLL);
+            status = it.cluster.status()?;
+            let members = status.nodes.iter().filter_map(|member| it.cluster.node_of(member)).count();
+            let size = it.cluster.size();
+            Ok(status.state == "running" && status.protected && members == size && status.nodes.len() == size)
+        })?;
+        Ok(status)
+    }
+
+    /// Lets a fault last, and then asks what the cluster makes of it.
+    fn hold(&mut self, milliseconds: Range<u64>) -> Result<()> {
+        self.linger(milliseconds)?;
+        self.cluster.status().map(drop)
+    }
+
+    fn linger(&mut self, milliseconds: Range<u64>) -> Result<()> {
+        let end = Instant::now() + Duration::from_millis(self.random.random_range(milliseconds));
+        self.wait("time to pass", Duration::MAX, |_| Ok(Instant::now() >= end))
+    }
+
+    fn wait(
+        &mut self,
+        what: &str,
+        limit: Duration,
+        mut is_done: impl FnMut(&Self) -> Result<bool>,
+    ) -> Result<()> {
+        let began = Instant::now();
+        while !is_done(self)? {
+            for node in 0..self.cluster.size() {
+                if let Some(status) = self.cluster.reap(node) {
+                    self.recorder.record(Event::NodeDied(format!("node{node} ended with {status}")));
+                    bail!("a node died while we waited for {what}");
+                }
+            }
+            ensure!(self.client.reap().is_none(), "the client ended while we waited for {what}");
+            ensure!(began.elapsed() < limit, "waited {limit:?} for {what}");
+            thread::sleep(POLL);
+        }
+        Ok(())
+    }
+}
+
+fn touches(node: usize) -> impl Fn(usize, usize) -> bool {
+    move |from, to| from == node || to == node
+}

@@ -1,0 +1,219 @@
+//! The node processes of a run, each with a folder and a loopback address of its own.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, kill_process, prlimit, waitid};
+
+use super::{Network, Process, Subject};
+use crate::history::{Event, Member, Recorder, Status};
+use crate::scenario::Shape;
+
+const NODE_PORT: u16 = 7100;
+/// Below the ports that the kernel hands out.
+const FIRST_FORWARDED_PORT: u16 = 24_000;
+const SUBNETS: u32 = 4096;
+
+pub(crate) struct Cluster {
+    processes: Vec<Option<Process>>,
+    pub network: Network,
+    /// A port of 127.0.0.1 that is this run's alone.
+    pub forwarded_port: u16,
+    addresses: Vec<SocketAddr>,
+    subject: Subject,
+    shape: Shape,
+    folder: PathBuf,
+    recorder: Recorder,
+    wipes: usize,
+    _subnet_claim: TcpListener,
+}
+
+impl Cluster {
+    pub fn start(subject: &Subject, shape: Shape, folder: &Path, recorder: &Recorder) -> Result<Self> {
+        let (subnet, claim) = claim_subnet()?;
+        let addresses: Vec<_> = (0..shape.nodes).map(|node| address(subnet, 10 + node as u8)).collect();
+        succeed(subject.command("keygen", folder).arg("keys"))?;
+        let mut cluster = Self {
+            processes: addresses.iter().map(|_| None).collect(),
+            network: Network::between(&addresses)?,
+            forwarded_port: FIRST_FORWARDED_PORT + subnet,
+            addresses,
+            subject: subject.clone(),
+            shape,
+            folder: folder.to_owned(),
+            recorder: recorder.clone(),
+            wipes: 0,
+            _subnet_claim: claim,
+        };
+        cluster.start_missing()?;
+        Ok(cluster)
+    }
+
+    pub fn size(&self) -> usize {
+        self.addresses.len()
+    }
+
+    pub fn is_listening(&self) -> bool {
+        self.addresses.iter().all(|address| TcpStream::connect(address).is_ok())
+    }
+
+    /// `spanvm VERB`, pointed at this cluster.
+    pub fn command(&self, verb: &str) -> Command {
+        let mut command = self.subject.command(verb, &self.folder);
+        command.args(["--cluster", &self.address_list(), "--keys", "keys"]);
+        command
+    }
+
+    /// `spanvm VERB`, pointed at the client's state folder.
+    pub fn client_command(&self, verb: &str) -> Command {
+        let mut command = self.subject.command(verb, &self.folder);
+        command.args(["--state", "client"]);
+        command
+    }
+
+    pub fn status(&self) -> Result<Status> {
+        let status: Status = serde_json::from_slice(&succeed(self.command("status").arg("--json"))?)?;
+        self.recorder.record(Event::Status(status.clone()));
+        Ok(status)
+    }
+
+    /// The node whose present process is this member.
+    pub fn node_of(&self, member: &Member) -> Option<usize> {
+        self.processes.iter().position(|process| process.as_ref().is_some_and(|it| it.0.id() == member.pid))
+    }
+
+    /// Starts every node that is not running, on whatever its folder holds.
+    pub fn start_missing(&mut self) -> Result<()> {
+        for node in 0..self.size() {
+            if self.processes[node].is_none() {
+                self.processes[node] =
+                    Some(Process(self.node_command(node)?.spawn().context("cannot run setpriv")?));
+                self.did(format!("start node{node} at {}", self.addresses[node]));
+            }
+        }
+        Ok(())
+    }
+
+    fn node_command(&self, node: usize) -> Result<Command> {
+        let log =
+            File::options().create(true).append(true).open(self.folder.join(format!("node{node}.stderr")))?;
+        let mut command = self.subject.command("node", &self.folder);
+        command.args(["--listen", &self.addresses[node].to_string(), "--peers", &self.address_list()]);
+        command.args([
+            "--keys",
+            "keys",
+            "--state",
+            &format!("node{node}"),
+            "--node-memory",
+            self.shape.node_memory,
+        ]);
+        for peer in (0..self.size()).filter(|&peer| peer != node) {
+            command
+                .args(["--route", &format!("{}={}", self.addresses[peer], self.network.proxy(node, peer))]);
+        }
+        command.env("SPANVM_AUDIT", "1").stdout(log.try_clone()?).stderr(log);
+        Ok(command)
+    }
+
+    /// All are dead or dying before any is waited for.
+    pub fn kill(&mut self, nodes: &[usize]) -> Result<()> {
+        self.did(format!("kill nodes {nodes:?}"));
+        nodes
+            .iter()
+            .filter_map(|&node| self.pid(node).ok())
+            .try_for_each(|pid| kill_process(pid, Signal::KILL))?;
+        nodes.iter().for_each(|&node| self.processes[node] = None);
+        Ok(())
+    }
+
+    /// Returns once they have stopped.
+    pub fn pause(&self, nodes: &[usize]) -> Result<()> {
+        self.did(format!("stop nodes {nodes:?}"));
+        let pids = nodes.iter().map(|&node| self.pid(node)).collect::<Result<Vec<_>>>()?;
+        pids.iter().try_for_each(|&pid| kill_process(pid, Signal::STOP))?;
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        Ok(pids.iter().try_for_each(|&pid| waitid(WaitId::Pid(pid), options).map(drop))?)
+    }
+
+    pub fn fill_disk(&self, node: usize) -> Result<()> {
+        self.did(format!("fail every write of node{node} to a file"));
+        self.limit_files(node, Some(0))
+    }
+
+    /// Wakes every node, gives it a working disk and working links, and starts those that are dead.
+    pub fn heal(&mut self) -> Result<()> {
+        self.network.heal();
+        for node in (0..self.size()).filter(|&node| self.processes[node].is_some()) {
+            self.limit_files(node, None)?;
+            kill_process(self.pid(node)?, Signal::CONT)?;
+        }
+        self.start_missing()
+    }
+
+    /// Takes a dead node's folder away. The audit still reads it.
+    pub fn wipe(&mut self, node: usize) -> Result<()> {
+        self.wipes += 1;
+        let lost = format!("lost{}-node{node}", self.wipes);
+        self.did(format!("move the folder of node{node} to {lost}"));
+        Ok(fs::rename(self.folder.join(format!("node{node}")), self.folder.join(lost))?)
+    }
+
+    /// How the node's process ended, the first time that it is found to have.
+    pub fn reap(&mut self, node: usize) -> Option<ExitStatus> {
+        let status = self.processes[node].as_mut()?.0.try_wait().ok()??;
+        self.processes[node] = None;
+        Some(status)
+    }
+
+    /// Writes the guest's disk to `file` from the folders of nodes that are all dead.
+    pub fn recover_disk(&self, file: &str) -> Result<()> {
+        let mut command = self.client_command("recover-disk");
+        command.args(["--to", file]).args((0..self.size()).map(|node| format!("--from=node{node}")));
+        succeed(&mut command).map(drop)
+    }
+
+    pub fn address(&self, node: usize) -> SocketAddr {
+        self.addresses[node]
+    }
+
+    pub fn did(&self, what: String) {
+        self.recorder.record(Event::Did(what));
+    }
+
+    fn limit_files(&self, node: usize, bytes: Option<u64>) -> Result<()> {
+        prlimit(Some(self.pid(node)?), Resource::Fsize, Rlimit { current: bytes, maximum: None })?;
+        Ok(())
+    }
+
+    fn pid(&self, node: usize) -> Result<Pid> {
+        let process = self.processes[node].as_ref().with_context(|| format!("node{node} is not running"))?;
+        Ok(Pid::from_child(&process.0))
+    }
+
+    fn address_list(&self) -> String {
+        self.addresses.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(",")
+    }
+}
+
+fn address(subnet: u16, host: u8) -> SocketAddr {
+    let [high, low] = subnet.to_be_bytes();
+    (Ipv4Addr::new(127, 64 + high, low, host), NODE_PORT).into()
+}
+
+/// Runs share a machine by each taking a /24 of loopback. Whoever listens on its last address has it.
+fn claim_subnet() -> Result<(u16, TcpListener)> {
+    let first = rand::random_range(0..SUBNETS);
+    let mut subnets = (first..first + SUBNETS).map(|subnet| (subnet % SUBNETS) as u16);
+    subnets
+        .find_map(|subnet| Some((subnet, TcpListener::bind(address(subnet, 254)).ok()?)))
+        .context("no free subnet")
+}
+
+fn succeed(command: &mut Command) -> Result<Vec<u8>> {
+    let output = command.output().context("cannot run setpriv")?;
+    ensure!(output.status.success(), "{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim());
+    Ok(output.stdout)
+}

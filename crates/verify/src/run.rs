@@ -1,0 +1,118 @@
+//! One run: a fresh cluster plays a scenario with a seed, and the judges read what happened.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::fault::Fault;
+use crate::history::{self, Event, Recorder};
+use crate::judge::{self, Evidence, Verdict, audit};
+use crate::nemesis::Nemesis;
+use crate::rig::{Client, Cluster, Ledger, Subject};
+use crate::scenario::Scenario;
+use crate::seal::digest;
+use crate::workload::{DISK_BYTES, Workload};
+
+pub(crate) const DISK_FILE: &str = "disk.img";
+
+/// Plays and judges. `folder` is removed afterwards unless a promise was broken. An error is our own failure.
+pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> Result<Verdict> {
+    fs::create_dir_all(folder)?;
+    let recorder = Recorder::start();
+    let _watching = watch_for_starvation(&recorder);
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    random.set_stream(digest(0, scenario.name.as_bytes()).into());
+    let plan = scenario.plan(&mut random);
+
+    let cluster = Cluster::start(subject, scenario.shape, folder, &recorder)?;
+    let client = Client::new(scenario.shape.cpus, &recorder)?;
+    let mut command = cluster.command("run");
+    command.args([
+        "--state",
+        "client",
+        "--memory",
+        scenario.shape.memory,
+        "--cpus",
+        &scenario.shape.cpus.to_string(),
+    ]);
+    if scenario.workload.has_disk() {
+        File::create(folder.join(DISK_FILE))?.set_len(DISK_BYTES)?;
+        command.args(["--disk", DISK_FILE]);
+    }
+    scenario.workload.add_arguments(&mut command, &subject.guests, seed, cluster.forwarded_port);
+
+    let mut nemesis = Nemesis { cluster, client, ledger: None, recorder: recorder.clone(), random };
+    let played = play(&mut nemesis, command, scenario.workload, &plan);
+    if let Err(error) = &played {
+        recorder.record(Event::GaveUp(format!("{error:#}")));
+        // For the timeline alone, so it may fail.
+        let _ = nemesis.cluster.status();
+    }
+    let Nemesis { cluster, client, ledger, .. } = nemesis;
+    drop(ledger);
+    client.close();
+    drop(cluster);
+
+    let entries = recorder.entries();
+    let disk = (played.is_ok() && scenario.workload.has_disk())
+        .then(|| fs::read(folder.join(DISK_FILE)))
+        .transpose()?;
+    let audits = audit::read_all(folder)?;
+    let verdict = judge::judge(&Evidence {
+        cpus: scenario.shape.cpus,
+        entries: &entries,
+        disk: disk.as_deref(),
+        audits: &audits,
+    });
+    if verdict.violations.is_empty() {
+        fs::remove_dir_all(folder)?;
+    } else {
+        history::save(&entries, folder)?;
+        let violations: String =
+            verdict.violations.iter().map(|violation| format!("{violation}\n")).collect();
+        fs::write(
+            folder.join("verdict.txt"),
+            format!("spanvm-verify {} --seed {seed}\n{violations}", scenario.name),
+        )?;
+    }
+    Ok(verdict)
+}
+
+fn play(
+    nemesis: &mut Nemesis,
+    command: std::process::Command,
+    workload: Workload,
+    plan: &[Fault],
+) -> Result<()> {
+    nemesis.await_nodes()?;
+    nemesis.client.start(command)?;
+    nemesis.await_boot()?;
+    if workload == Workload::Linux {
+        nemesis.ledger = Some(Ledger::start(nemesis.cluster.forwarded_port, &nemesis.recorder));
+    }
+    plan.iter().try_for_each(|&fault| nemesis.inflict(fault))?;
+    if plan.last().is_some_and(|fault| fault.kind.is_fatal()) { Ok(()) } else { nemesis.finish() }
+}
+
+/// Notes each time that a sleeping thread of ours wakes late, until the result is dropped. That excuses nothing, but
+/// tells whoever reads a late failover that the proxies and the nodes may have been starved too.
+fn watch_for_starvation(recorder: &Recorder) -> mpsc::Sender<()> {
+    const NAP: Duration = Duration::from_millis(20);
+    let ((watching, ended), recorder) = (mpsc::channel(), recorder.clone());
+    thread::spawn(move || {
+        let mut slept_at = Instant::now();
+        while ended.recv_timeout(NAP) == Err(RecvTimeoutError::Timeout) {
+            if slept_at.elapsed() > 10 * NAP {
+                recorder.record(Event::Starved(slept_at.elapsed()));
+            }
+            slept_at = Instant::now();
+        }
+    });
+    watching
+}
