@@ -34,7 +34,7 @@ static unsigned input_digest, output_digest;
 
 static u64 (*pages)[WORDS];
 static u64 sums[PAGES]; // A page and its sum belong to the thread that set `busy`.
-static atomic_bool busy[PAGES], stopping;
+static atomic_uint busy[PAGES], stopping;
 static _Atomic u64 all_steps;
 
 static struct record records[MAX_RECORDS];
