@@ -6,6 +6,7 @@ pub mod assemble;
 pub mod demo;
 pub mod figures;
 pub mod genome;
+pub mod kernel_log;
 pub mod kmers;
 mod process;
 pub mod qemu;

@@ -91,6 +91,11 @@ impl Spanvm {
         std::env::current_exe().unwrap_or_default().with_file_name("spanvm")
     }
 
+    /// Where a run in `folder` leaves what the guest printed on its console.
+    pub fn console_log(folder: &Path) -> PathBuf {
+        folder.join("state/console.log")
+    }
+
     /// Runs a job, which must succeed. `folder` gets its `stdout`, `stderr` and `state`.
     pub fn run(&self, request: &Request, folder: &Path) -> Result<Summary> {
         self.run_in(request, folder).with_context(|| format!("on spanvm (see {})", folder.display()))

@@ -2,7 +2,7 @@
 
 use spanvm_bench::genome::{self, reverse_complement};
 use spanvm_bench::kmers::{KmerSet, census};
-use spanvm_bench::reads;
+use spanvm_bench::{kernel_log, reads};
 
 const BASES: usize = 50_000;
 
@@ -47,4 +47,19 @@ fn census_notices_one_count_moved_to_another_kmer() {
     let genome = genome();
     let (a, b) = (&genome[..31], &genome[1..32]);
     assert_ne!(census(&[a, a, b]), census(&[a, b, b]));
+}
+
+#[test]
+fn a_kernel_log_fails_with_an_oops_a_lockup_a_stall_or_no_boot() {
+    let boot = "Linux version 6.1\nKernel command line: panic=-1\nrcu: Hierarchical RCU implementation.\n";
+    kernel_log::check(boot).unwrap();
+    kernel_log::check("").unwrap_err();
+    for line in [
+        "Oops [#1]",
+        "watchdog: BUG: soft lockup - CPU#3 stuck for 22s! [minia:212]",
+        "rcu: INFO: rcu_sched detected stalls on CPUs/tasks:",
+        "rcu: INFO: rcu_sched self-detected stall on CPU",
+    ] {
+        kernel_log::check(&format!("{boot}[   31.2] {line}\r\n")).unwrap_err();
+    }
 }

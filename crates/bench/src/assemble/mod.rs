@@ -25,10 +25,12 @@ pub fn run(options: &Options) -> Result<Figures> {
 fn measure(options: &Options, folder: &Path) -> Result<Figures> {
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     eprintln!("seed {seed}");
-    let sample = Sample::new(options.short.then_some(SHORT_BASES), seed, folder)?;
+    let bases = options.short.then_some(SHORT_BASES).or(options.length);
+    let sample = Sample::new(bases, seed, folder)?;
     let mut figures = Figures::default();
     figures.set("seed", seed);
     figures.set("short", options.short);
+    figures.set("length", bases);
     figures.set("nodes", options.nodes);
     figures.set("cpus", options.cpus);
     figures.set("runs", options.runs);

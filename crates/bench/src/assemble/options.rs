@@ -15,6 +15,9 @@ pub struct Options {
     /// Use the first 400 kb of the genome. The bars are for all of it
     #[arg(long)]
     pub short: bool,
+    /// Use this many bases from the start of the genome
+    #[arg(long, conflicts_with = "short")]
+    pub length: Option<usize>,
     /// Only these jobs
     #[arg(long = "job", value_delimiter = ',', default_value = "idba,abyss,minia,kmers")]
     pub jobs: Vec<Workload>,

@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 
 use super::options::{Options, Setup};
 use crate::figures::{Figures, median};
+use crate::kernel_log;
 use crate::kmers::KmerSet;
 use crate::qemu::Qemu;
 use crate::spanvm::{Crash, Spanvm, Summary};
@@ -96,6 +97,7 @@ impl<'a> Trial<'a> {
             summary.misses_per_million(),
             summary.resident_mib(),
         );
+        kernel_log::check_file(&Spanvm::console_log(&self.folder))?;
         self.summaries.entry(setup).or_default().push(summary);
         self.contigs.extend(answer.contigs.map(|contigs| (setup, contigs)));
         Ok(())
