@@ -42,6 +42,7 @@ lint: packages
 
 test: lint all
 	$(TEST) --locked --workspace
+	target/release/spanvm-verify
 
 demo: programs linux
 	target/release/spanvm-bench demo --nodes 1

@@ -9,6 +9,7 @@ pub mod fault;
 pub mod history;
 pub mod judge;
 mod nemesis;
+pub mod planted;
 pub mod rig;
 pub mod run;
 pub mod scenario;

@@ -7,7 +7,9 @@ use std::{env, path, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use clap::builder::PossibleValuesParser;
 use spanvm_verify::campaign::Campaign;
+use spanvm_verify::planted::{self, PLANTS};
 use spanvm_verify::rig::Subject;
 use spanvm_verify::scenario::{SCENARIOS, Scenario};
 
@@ -29,6 +31,10 @@ struct Arguments {
     /// Keep starting runs, with new seeds, until this many faults were injected
     #[arg(long, default_value_t = 0)]
     faults: usize,
+    /// Instead, show that these planted bugs are caught [default: all]. Run `make planted` first
+    #[arg(long, value_name = "BUG", num_args = 0.., conflicts_with_all = ["scenarios", "minutes", "faults"])]
+    #[arg(value_parser = PossibleValuesParser::new(PLANTS.iter().map(|plant| plant.0)))]
+    planted: Option<Vec<String>>,
     /// How many runs go on at once [default: one for every six cores]
     #[arg(long)]
     jobs: Option<std::num::NonZeroUsize>,
@@ -62,7 +68,11 @@ fn main() -> ExitCode {
 fn verify(arguments: Arguments) -> Result<bool> {
     let program = env::current_exe()?;
     let tree = program.ancestors().nth(3).context("this program is not in a build tree")?;
-    let spanvm = path::absolute(arguments.spanvm.unwrap_or_else(|| program.with_file_name("spanvm")))?;
+    let usual = match arguments.planted {
+        Some(_) => tree.join("target/planted/spanvm"),
+        None => program.with_file_name("spanvm"),
+    };
+    let spanvm = path::absolute(arguments.spanvm.unwrap_or(usual))?;
     let guests = path::absolute(arguments.guests.unwrap_or_else(|| tree.join("build/guest")))?;
     for needed in [&spanvm, &guests] {
         ensure!(needed.exists(), "{} is missing: run `make` first", needed.display());
@@ -75,6 +85,9 @@ fn verify(arguments: Arguments) -> Result<bool> {
         folder: path::absolute(arguments.keep.unwrap_or_else(|| env::temp_dir().join("spanvm-verify")))?,
     };
     println!("seed {}", campaign.seed);
+    if let Some(names) = &arguments.planted {
+        return Ok(planted::hunt(&campaign, names) == 0);
+    }
 
     let scenarios = if arguments.scenarios.is_empty() { SCENARIOS } else { &arguments.scenarios };
     let time = Duration::try_from_secs_f64(arguments.minutes * 60.0).context("--minutes")?;

@@ -76,6 +76,7 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("partitions", RACE, STRIPED, Listed(&[Isolate, Split, CutLink, CutOneWay, Mute, Deafen])),
         scenario("crashes", MEMORY, STRIPED, Listed(&[Kill, Wipe, Bounce, Silence, Kill, Wipe])),
         scenario("pauses", RACE, MIRRORED, Listed(&[ShortPause, LongPause, PauseTwo, ShortPause, LongPause])),
+        scenario("zombies", MEMORY, STRIPED, Listed(&[Isolate, LongPause, Isolate, LongPause])),
         scenario("links", INTERRUPTS, STRIPED, Listed(&[Reset, SlowLinks, SlowLoss, ResetInRecovery])),
         scenario("second-fault", MEMORY, STRIPED, Listed(&[SecondFault, SecondFault, SecondFault])),
         scenario("three-nodes", RACE, THREE, Listed(&[Kill, LongPause, CutLink, Isolate])),
