@@ -2,54 +2,76 @@
 //!
 //! Writing and then recording the offset are two steps, and a kill can fall between them. `sendfile` does both
 //! in one: it stores the new offset before it returns, and we have it store that in a shared mapping of a file
-//! in the state folder. Terminals and files opened for appending refuse `sendfile`, and get the two steps.
+//! in the state folder.
+//!
+//! Files opened for appending refuse `sendfile`. There each write is announced first, and the next client reads
+//! back how much of the last one arrived. A terminal allows neither, and may show one write twice.
 
+use std::collections::VecDeque;
 use std::fs::File;
-use std::io;
-use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::fs::FileExt;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::sync::atomic::{Ordering, compiler_fence};
 
+use bytemuck::{Pod, Zeroable};
 use memmap2::MmapMut;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{MemfdFlags, memfd_create, sendfile};
+use rustix::fs::{MemfdFlags, fstat, memfd_create, sendfile};
 use rustix::io::Errno;
 
 /// Where a stream ends up, and how much of it has.
 pub struct Outlet {
     target: File,
-    record: MmapMut,
+    mapping: MmapMut,
+    /// What the target holds where the last client was about to write.
+    found: VecDeque<u8>,
     takes_sendfile: bool,
     is_file: bool,
 }
 
+/// The file in the state folder.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Record {
+    /// How much of the stream has been passed on.
+    offset: u64,
+    /// The last announced write: its offset in the stream, where in which file it was to go, and its length.
+    announced_offset: u64,
+    inode: u64,
+    position: u64,
+    length: u64,
+}
+
 impl Outlet {
-    /// Goes on from the offset in the file `record`, or from zero if that is new.
+    /// Goes on from where the file `record` says, or from zero if that is new.
     pub fn open(target: OwnedFd, record: &Path) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(record)?;
-        if file.metadata()?.len() == 0 {
+        if file.metadata()?.len() < size_of::<Record>() as u64 {
             // Written and not merely sized, so that a full disk is an error now and not a fault later.
-            file.write_all_at(&0_u64.to_ne_bytes(), 0)?;
+            file.write_all_at(bytemuck::bytes_of(&Record::zeroed()), 0)?;
         }
         #[allow(unsafe_code)]
         // SAFETY: only the client that holds the state folder's lock touches this file, and never shortens it.
-        let record = unsafe { memmap2::MmapOptions::new().len(size_of::<u64>()).map_mut(&file)? };
+        let mapping = unsafe { memmap2::MmapOptions::new().len(size_of::<Record>()).map_mut(&file)? };
         let target = File::from(target);
-        Ok(Self { is_file: target.metadata()?.is_file(), target, record, takes_sendfile: true })
+        let found = read_back(&target, bytemuck::from_bytes(&mapping)).unwrap_or_default().into();
+        Ok(Self { is_file: target.metadata()?.is_file(), target, mapping, found, takes_sendfile: true })
     }
 
     /// The offset of the next byte that is wanted.
     pub fn offset(&self) -> u64 {
-        *bytemuck::from_bytes(&self.record)
+        bytemuck::from_bytes::<Record>(&self.mapping).offset
     }
 
     /// Passes on what is new of the bytes that begin at `offset`. A gap before them is passed over.
     pub fn pass(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         // `sendfile` does not lock a file's position, which stdout, stderr and our own messages may share.
         let _turn = self.is_file.then(|| io::stderr().lock());
-        *offset_in(&mut self.record) = self.offset().max(offset);
+        self.record().offset = self.offset().max(offset);
         while let Some(rest @ [_, ..]) = bytes.get((self.offset() - offset) as usize..) {
-            match if self.takes_sendfile { self.send(rest) } else { self.write(rest) } {
+            match self.pass_some(rest) {
                 Ok(()) | Err(Errno::INTR) => {}
                 Err(Errno::AGAIN) => drop(poll(&mut [PollFd::new(&self.target, PollFlags::OUT)], None)),
                 Err(Errno::INVAL | Errno::NOSYS) if self.takes_sendfile => self.takes_sendfile = false,
@@ -59,20 +81,54 @@ impl Outlet {
         Ok(())
     }
 
+    fn pass_some(&mut self, bytes: &[u8]) -> Result<(), Errno> {
+        let arrived = self.found.iter().zip(bytes).take_while(|(found, byte)| found == byte).count();
+        if arrived > 0 {
+            self.found.drain(..arrived);
+            self.record().offset += arrived as u64;
+            return Ok(());
+        }
+        self.found.clear();
+        if self.takes_sendfile { self.send(bytes) } else { self.write(bytes) }
+    }
+
     /// A pipe takes the source's very pages, so each piece has a source of its own that is never written again.
     fn send(&mut self, bytes: &[u8]) -> Result<(), Errno> {
         let source = memfd_create("spanvm-output", MemfdFlags::CLOEXEC)?;
         let count = rustix::io::pwrite(&source, bytes, self.offset())?;
-        sendfile(self.target.as_fd(), source, Some(offset_in(&mut self.record)), count).map(drop)
+        let record: &mut Record = bytemuck::from_bytes_mut(&mut self.mapping);
+        sendfile(&self.target, source, Some(&mut record.offset), count).map(drop)
     }
 
     fn write(&mut self, bytes: &[u8]) -> Result<(), Errno> {
+        if self.is_file {
+            let (file, record) = (fstat(&self.target)?, self.record());
+            (record.inode, record.position) = (file.st_ino, file.st_size as u64);
+            record.announced_offset = record.offset;
+            // The length comes last, since a length of zero announces nothing.
+            compiler_fence(Ordering::SeqCst);
+            record.length = bytes.len() as u64;
+        }
         let count = rustix::io::write(&self.target, bytes)?;
-        *offset_in(&mut self.record) += count as u64;
+        self.record().offset += count as u64;
+        compiler_fence(Ordering::SeqCst);
+        self.record().length = 0;
         Ok(())
+    }
+
+    fn record(&mut self) -> &mut Record {
+        bytemuck::from_bytes_mut(&mut self.mapping)
     }
 }
 
-fn offset_in(record: &mut MmapMut) -> &mut u64 {
-    bytemuck::from_bytes_mut(record)
+/// What the target holds of the announced write's place, beyond what is already counted.
+fn read_back(target: &File, record: &Record) -> io::Result<Vec<u8>> {
+    let counted = record.offset.saturating_sub(record.announced_offset);
+    let mut bytes = Vec::new();
+    if counted < record.length && target.metadata()?.ino() == record.inode {
+        let mut file = File::open(format!("/proc/self/fd/{}", target.as_raw_fd()))?;
+        file.seek(SeekFrom::Start(record.position + counted))?;
+        file.take(record.length - counted).read_to_end(&mut bytes)?;
+    }
+    Ok(bytes)
 }

@@ -88,7 +88,8 @@ impl Lookout<'_> {
         if let Some(status) = &ours {
             self.remember_members(status);
         }
-        let is_well = ours.as_ref().is_some_and(|status| status.state == GuestState::Running);
+        let is_well =
+            matches!(ours, Some(GuestStatus { state: GuestState::Running | GuestState::Booting, .. }));
         self.troubled_rounds = if is_well { 0 } else { self.troubled_rounds + 1 };
         if self.troubled_rounds < ROUNDS_BEFORE_ASKING {
             return;

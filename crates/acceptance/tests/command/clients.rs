@@ -34,12 +34,12 @@ fn killed_clients_lose_and_repeat_no_output() {
 }
 
 #[test]
-fn killed_clients_lose_and_repeat_no_input() {
+fn killed_clients_lose_and_repeat_nothing_between_a_pipe_and_a_file() {
     let sandbox = Sandbox::new();
-    // Every client has the same pipe as its stdin, and the same file as its stdout.
+    // Every client has the same pipe as its stdin, and appends to the same file.
     let clients = r#"seq 3000000 | { "$@" <&0 & for _ in 1 2 3 4 5 6 7 8; do
         size=$(stat -c %s echoed); until [ $(stat -c %s echoed) -gt $size ]; do sleep 0.01; done
-        kill -9 $!; wait $!; "$1" attach --state state <&0 & done; wait $!; } >echoed
+        kill -9 $!; wait $!; "$1" attach --state state <&0 & done; wait $!; } >>echoed
         seq 3000000 | cmp - echoed"#;
     let run = script(&sandbox, "", "cat");
     succeed(

@@ -2,18 +2,19 @@
 
 use std::fs;
 use std::io::{self, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use rustls::pki_types::PrivateKeyDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use spanvm_acceptance::{Process, Sandbox, Signal, program, signal};
 
+use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
 use crate::{ENDLESS, LIMIT, assert_progress_is_whole, blank_disk, noise, protected_on, refused, succeed};
-use crate::{toy, wait_until};
+use crate::{toy, wait_until, with_role};
 
 struct Cluster {
     nodes: Vec<Process>,
@@ -28,14 +29,15 @@ impl Cluster {
 
     fn of_three(sandbox: &Sandbox) -> Self {
         let mut cluster = Self::new(sandbox);
-        (0..3).for_each(|_| cluster.add(sandbox, "--node-memory 128M"));
+        (0..3).for_each(|_| cluster.add(sandbox, "127.0.0.1:0", "--node-memory 128M"));
         cluster
     }
 
-    fn add(&mut self, sandbox: &Sandbox, flags: &str) {
+    fn add(&mut self, sandbox: &Sandbox, listen: &str, flags: &str) {
         let folder = sandbox.path(&format!("server{}", self.nodes.len()));
         let mut command = Command::new(program("spanvm"));
-        command.args("node --listen 127.0.0.1:0 --keys keys --state".split(' ')).arg(&folder);
+        let _ = fs::remove_file(folder.join("node.json"));
+        command.args(["node", "--listen", listen, "--keys", "keys", "--state"]).arg(&folder);
         self.nodes.push(sandbox.start(command.args(flags.split_whitespace())));
         let note = wait_until("the node listens", || fs::read(folder.join("node.json")).ok());
         let note: serde_json::Value = serde_json::from_slice(&note).unwrap();
@@ -118,43 +120,93 @@ fn strangers_are_refused_and_logged_while_the_guest_runs_on() {
     assert_progress_is_whole(&run.finish(LIMIT).stdout);
 }
 
+/// Its peers cannot hear the node, and the client still can, so its silence is not what moves the client on.
 #[test]
-fn route_leads_a_link_through_a_proxy() {
+fn client_leaves_a_node_that_is_cut_off_from_its_peers() {
     let sandbox = Sandbox::new();
-    let proxies = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let names = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let [via_0, via_1] = proxies.each_ref().map(|proxy| proxy.local_addr().unwrap());
-    let [at_0, at_1] = names.map(|name| name.local_addr().unwrap());
     let mut cluster = Cluster::new(&sandbox);
-    for (folder, at, route) in
-        [("a", at_0, format!("{at_1}={via_1}")), ("b", at_1, format!("{at_0}={via_0}"))]
-    {
-        let flags = format!("node --listen {at} --route {route} --keys keys --state {folder}");
-        cluster.nodes.push(sandbox.start(Command::new(program("spanvm")).args(flags.split(' '))));
-        cluster.addresses.push(at.to_string());
-        wait_until("the node listens", || sandbox.path(folder).join("node.json").exists().then_some(()));
-    }
-    let carried = Arc::new(AtomicU64::new(0));
-    for (proxy, target) in proxies.into_iter().zip([at_0, at_1]) {
-        let carried = carried.clone();
-        thread::spawn(move || {
-            for caller in proxy.incoming().flatten() {
-                let Ok(callee) = TcpStream::connect(target) else { continue };
-                carry(caller.try_clone().unwrap(), callee.try_clone().unwrap(), carried.clone());
-                carry(callee, caller, carried.clone());
-            }
-        });
-    }
-    succeed(&sandbox, &mut toy(&sandbox, &cluster.flags(), "test=memory rounds=2 bytes=256K"));
-    wait_until("the pages went through", || (carried.load(Ordering::Relaxed) > 256 << 10).then_some(()));
+    let addresses = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let addresses = addresses.map(|listener| listener.local_addr().unwrap());
+    let is_cut = Arc::new(AtomicBool::new(false));
+    let route = |peer| format!("--route {peer}={}", proxy(peer, is_cut.clone()));
+    cluster.add(
+        &sandbox,
+        &addresses[0].to_string(),
+        &format!("{} {}", route(addresses[1]), route(addresses[2])),
+    );
+    addresses[1..]
+        .iter()
+        .for_each(|address| cluster.add(&sandbox, &address.to_string(), &route(addresses[0])));
+    let mut run = sandbox.start(&mut toy(&sandbox, &cluster.flags(), ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    assert_eq!(with_role(&protected_on(&sandbox, 3), "devices")["address"], cluster.addresses[0]);
+
+    is_cut.store(true, Ordering::Relaxed);
+    wait_until("the client saw the failover", || run.stderr().contains("rolled back").then_some(()));
+    run.wait_for(&format!("progress {} ", run.stdout().lines().count() + 50), LIMIT);
+    is_cut.store(false, Ordering::Relaxed);
+    protected_on(&sandbox, 3);
+    signal(run.id(), Signal::TERM);
+    assert_progress_is_whole(&run.finish(LIMIT).stdout);
 }
 
-fn carry(mut from: TcpStream, mut to: TcpStream, carried: Arc<AtomicU64>) {
+#[test]
+fn node_that_slept_through_the_end_of_its_guest_becomes_idle() {
+    let sandbox = Sandbox::new();
+    let cluster = Cluster::of_three(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, &cluster.flags(), ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    signal(cluster.nodes[2].id(), Signal::STOP);
+    signal(run.id(), Signal::TERM);
+    assert!(run.finish(LIMIT).stderr.contains("does not answer"));
+    signal(cluster.nodes[2].id(), Signal::CONT);
+    let mut status = Command::new(program("spanvm"));
+    status.arg("status").args(cluster.flags().split(' '));
+    wait_until("every node is idle", || (succeed(&sandbox, &mut status).stdout == "stopped\n").then_some(()));
+    succeed(&sandbox, &mut toy(&sandbox, &cluster.flags(), "test=hello"));
+}
+
+#[test]
+fn disk_is_recovered_through_nodes_that_were_started_again() {
+    let sandbox = Sandbox::new();
+    let mut cluster = Cluster::of_three(&sandbox);
+    blank_disk(&sandbox);
+    let mut run =
+        sandbox.start(&mut toy(&sandbox, &format!("{} --disk data.img", cluster.flags()), ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    signal(run.id(), Signal::KILL);
+    let console = run.finish(LIMIT).stdout;
+    cluster.nodes.clear();
+    refused(&sandbox, sandbox.spanvm("recover-disk").args(["--to", "early"]), "start the others");
+
+    std::mem::take(&mut cluster.addresses).iter().for_each(|address| cluster.add(&sandbox, address, ""));
+    let mut from_folders = Command::new(program("spanvm"));
+    succeed(&sandbox, from_folders.args("recover-disk --from server0 --from server1 --to copy".split(' ')));
+    succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
+    assert_flushed_writes_saved(&sandbox, &console);
+    assert!(fs::read(sandbox.path("copy")).unwrap() == fs::read(sandbox.path("data.img")).unwrap());
+}
+
+/// Returns an address that leads to `target`, and carries nothing while the link is cut.
+fn proxy(target: SocketAddr, is_cut: Arc<AtomicBool>) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.2:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for caller in listener.incoming().flatten() {
+            let Ok(callee) = TcpStream::connect(target) else { continue };
+            carry(caller.try_clone().unwrap(), callee.try_clone().unwrap(), is_cut.clone());
+            carry(callee, caller, is_cut.clone());
+        }
+    });
+    address
+}
+
+fn carry(mut from: TcpStream, mut to: TcpStream, is_cut: Arc<AtomicBool>) {
     to.set_nodelay(true).unwrap();
     thread::spawn(move || {
         let mut bytes = [0; 16 << 10];
         while let Ok(count @ 1..) = from.read(&mut bytes) {
-            carried.fetch_add(count as u64, Ordering::Relaxed);
+            wait_until("the link healed", || (!is_cut.load(Ordering::Relaxed)).then_some(()));
             let _ = to.write_all(&bytes[..count]);
         }
         let _ = to.shutdown(Shutdown::Both);

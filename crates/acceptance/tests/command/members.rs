@@ -9,7 +9,7 @@ use spanvm_acceptance::{Process, Sandbox, Signal, signal};
 use crate::{ENDLESS, LIMIT, assert_progress_is_whole, blank_disk, pid, protected_on, refused, succeed, toy};
 use crate::{wait_until, with_role};
 
-const ENDLESS_WRITES: &str = "test=disk seconds=100000 announce=1";
+pub const ENDLESS_WRITES: &str = "test=disk seconds=100000 announce=1";
 
 fn start(sandbox: &Sandbox, nodes: usize) -> (Process, Vec<Value>) {
     let mut run = sandbox.start(&mut toy(sandbox, &format!("--nodes {nodes}"), ENDLESS));
@@ -113,7 +113,7 @@ fn loss_of_a_node_ends_a_guest_without_protection() {
 }
 
 /// Checks that every block of the toy's `disk` program is at least at the last version that it announced.
-fn assert_flushed_writes_saved(sandbox: &Sandbox, console: &str) {
+pub fn assert_flushed_writes_saved(sandbox: &Sandbox, console: &str) {
     let whole_lines = &console[..console.rfind('\n').unwrap()];
     let flushed: u64 = whole_lines.rsplit_once("flushed version=").unwrap().1.trim().parse().unwrap();
     for (number, block) in (0u64..64).zip(fs::read(sandbox.path("data.img")).unwrap().chunks(4096)) {
