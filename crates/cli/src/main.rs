@@ -70,8 +70,9 @@ fn in_one_line(misuse: &clap::Error) -> String {
         return "name a command, such as `spanvm run`; see --help".into();
     }
     let text = misuse.to_string();
-    let is_news = |part: &&str| !part.starts_with("Usage:") && !part.starts_with("For more information");
-    let parts = text.trim_start_matches("error: ").split("\n\n").filter(is_news);
-    let parts: Vec<_> = parts.map(|part| part.split_whitespace().collect::<Vec<_>>().join(" ")).collect();
-    format!("{}; see --help", parts.join("; "))
+    let lines = text.trim_start_matches("error: ").lines().map(str::trim);
+    let lines =
+        lines.take_while(|line| !line.starts_with("Usage:") && !line.starts_with("For more information"));
+    let lines: Vec<_> = lines.filter(|line| !line.is_empty() && !line.starts_with("tip: to pass")).collect();
+    format!("{}; see --help", lines.join(" ").replace(" tip:", ";"))
 }

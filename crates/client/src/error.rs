@@ -28,8 +28,8 @@ pub enum Error {
     DiskInUse(PathBuf),
     #[error("a COMMAND needs an image to run in: give --image")]
     CommandWithoutImage,
-    #[error(transparent)]
-    DoesNotFit(#[from] DoesNotFit),
+    #[error("{0}; add nodes, raise --node-memory or lower --memory")]
+    DoesNotFit(DoesNotFit),
     #[error("--pin-cores needs {needed} cores, and only {available} can be used here: pin fewer")]
     TooFewCores { needed: usize, available: usize },
 

@@ -64,7 +64,7 @@ impl Launch {
         let board = &self.machine.board;
         let shape =
             Shape::new(board.vcpus as u16, Size(board.ram_bytes).pages(), members.len(), self.protect);
-        Ok(first_view(shape, members)?)
+        first_view(shape, members).map_err(Error::DoesNotFit)
     }
 
     fn plan(&self, run: RunId, view: View, boot: &Boot) -> Plan {
