@@ -45,7 +45,7 @@ test: lint all
 	target/release/spanvm-verify
 
 demo: programs linux
-	target/release/spanvm-bench demo --nodes 1
+	target/release/spanvm-bench demo
 
 clean:
 	rm -rf build target

@@ -8,7 +8,7 @@ use crate::spanvm::{Crash, Spanvm};
 use crate::workload::{Sample, Workload};
 use crate::{built_guest, in_scratch_folder};
 
-const BASES: usize = 100_000;
+const BASES: usize = 50_000;
 const CPUS: usize = 4;
 
 /// Runs the demonstration, and tells what it is doing.
@@ -32,11 +32,11 @@ pub fn run(nodes: usize) -> Result<()> {
         let sample = Sample::new(Some(BASES), seed.into(), folder)?;
         let plural = if nodes == 1 { "" } else { "s" };
         println!(
-            "Booting Linux with {CPUS} vCPUs on {nodes} node{plural}, and running Debian's idba_ud in it."
+            "Booting Linux with {CPUS} vCPUs on {nodes} node{plural}, and running Debian's minia in it."
         );
         let out = folder.join("out");
-        let summary = guest.run(&Workload::Idba.request(&sample, CPUS, &out), folder)?;
-        let answer = Workload::Idba.check(&sample, &out)?;
+        let summary = guest.run(&Workload::Minia.request(&sample, CPUS, &out), folder)?;
+        let answer = Workload::Minia.check(&sample, &out)?;
         println!("ok: after {:.1} s, the contigs hold {}.", summary.job_seconds, answer.verdict);
         Ok(())
     })

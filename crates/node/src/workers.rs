@@ -101,6 +101,8 @@ impl WorkerThread {
     /// Does tasks until there are none, and attends to the lanes between them.
     fn work(&mut self) {
         for round in 0u64.. {
+            // Before a slice as well as after it, since other nodes wait for what messages produced.
+            self.crew.transport.flush();
             let worked = self.engine.work(&mut self.worker);
             self.crew.transport.flush();
             match worked {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::Value;
 use spanvm_acceptance::{Process, Sandbox, Signal, signal};
 
@@ -158,4 +159,22 @@ fn giving_up_on_a_frozen_guest_saves_its_disk() {
     wait_until("the user was told", || run.stderr().contains("frozen").then_some(()));
     signal(run.id(), Signal::INT);
     assert_flushed_writes_saved(&sandbox, &run.finish(LIMIT).stdout);
+}
+
+#[test]
+fn full_disk_under_one_replica_is_explained_and_loses_nothing() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 4 --disk data.img", ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    let full = with_role(&protected_on(&sandbox, 4), "devices").clone();
+    let limit = Rlimit { current: Some(64 << 10), maximum: Some(64 << 10) };
+    prlimit(Pid::from_raw(pid(&full) as i32), Resource::Fsize, limit).unwrap();
+
+    protected_without(&sandbox, &full, 3);
+    run.wait_for(&format!("flushed version={}\n", run.stdout().lines().count() + 3), LIMIT);
+    signal(run.id(), Signal::INT);
+    let finished = run.finish(LIMIT);
+    assert!(finished.stderr.contains("File too large"), "{finished}");
+    assert_flushed_writes_saved(&sandbox, &finished.stdout);
 }
