@@ -170,7 +170,7 @@ impl Cluster {
 
     /// Writes the guest's disk to `file` from the folders of nodes that are all dead.
     pub fn recover_disk(&self, file: &str) -> Result<()> {
-        let mut command = self.client_command("recover-disk");
+        let mut command = self.subject.command("recover-disk", &self.folder);
         command.args(["--to", file]).args((0..self.size()).map(|node| format!("--from=node{node}")));
         succeed(&mut command).map(drop)
     }
