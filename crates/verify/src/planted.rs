@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crate::campaign::Campaign;
 use crate::judge::Check::{self, *};
-use crate::judge::Violation;
 use crate::rig::Subject;
 use crate::run::run;
 use crate::scenario::Scenario;
@@ -16,8 +15,8 @@ const SEEDS: u64 = 4;
 
 /// Each bug, the scenario that should bring it out, and the checks that may catch it.
 pub const PLANTS: &[(&str, &str, &[Check])] = &[
-    ("skipped-invalidation", "race", &[Tso, Guest]),
-    ("two-writers", "race", &[OneWriter]),
+    ("skipped-invalidation", "memory", &[Guest]),
+    ("two-writers", "race", &[OneWriter, Tso]),
     ("stale-tlb-entry", "shootdown", &[Guest]),
     ("repeated-interrupt", "interrupts", &[Guest]),
     ("lost-interrupt", "interrupts", &[Guest, Liveness]),
@@ -29,7 +28,7 @@ pub const PLANTS: &[(&str, &str, &[Check])] = &[
     ("accepted-old-view", "zombies", &[Guest, Output, Tso, OneWriter]),
     ("rewound-clock", "crashes", &[Time]),
     ("slow-failover", "crashes", &[Pause]),
-    ("no-freeze", "partitions", &[Freeze]),
+    ("no-freeze", "cut-links", &[Freeze]),
     ("dropped-disk-write", "disk", &[Guest, Durability]),
 ];
 
@@ -39,39 +38,30 @@ pub fn hunt(campaign: &Campaign, names: &[String]) -> usize {
     let chosen = PLANTS.iter().filter(|(name, ..)| names.is_empty() || names.iter().any(|it| it == name));
     campaign.side_by_side(chosen, |&(name, scenario, checks)| {
         let scenario = Scenario::named(scenario).expect("the table names scenarios");
-        let seeds = (0..SEEDS).map(|offset| campaign.seed.wrapping_add(offset));
-        match seeds.into_iter().find_map(|seed| Some((seed, catch(campaign, name, &scenario, seed, checks)?)))
-        {
-            Some((seed, violation)) => {
-                println!("caught  {name} by {} --seed {seed}\n  {violation}", scenario.name)
-            }
-            None => {
-                println!("ESCAPED {name} in {SEEDS} runs of {}", scenario.name);
-                escaped.fetch_add(1, Ordering::Relaxed);
-            }
+        let mut seeds = (0..SEEDS).map(|offset| campaign.seed.wrapping_add(offset));
+        if !seeds.any(|seed| is_caught(campaign, name, &scenario, seed, checks)) {
+            println!("ESCAPED {name} in {SEEDS} runs of {}", scenario.name);
+            escaped.fetch_add(1, Ordering::Relaxed);
         }
     });
     escaped.into_inner()
 }
 
-fn catch(
-    campaign: &Campaign,
-    name: &str,
-    scenario: &Scenario,
-    seed: u64,
-    checks: &[Check],
-) -> Option<Violation> {
+fn is_caught(campaign: &Campaign, name: &str, scenario: &Scenario, seed: u64, checks: &[Check]) -> bool {
     let subject = Subject { plant: Some(name.into()), ..campaign.subject.clone() };
     let folder = campaign.folder_for(name, seed);
-    let verdict =
-        run(&subject, scenario, seed, &folder).inspect_err(|error| println!("ERROR   {name}: {error:#}"));
-    let violations = verdict.ok()?.violations;
-    let caught = violations.iter().find(|violation| checks.contains(&violation.check)).cloned();
-    if caught.is_some() {
+    let Ok(verdict) =
+        run(&subject, scenario, seed, &folder).inspect_err(|error| println!("ERROR   {name}: {error:#}"))
+    else {
+        return false;
+    };
+    let is_caught = verdict.violations.iter().any(|violation| checks.contains(&violation.check));
+    let word = if is_caught { "caught" } else { "missed" };
+    let findings: String = verdict.violations.iter().map(|violation| format!("\n  {violation}")).collect();
+    println!("{word}  {name} in {} --seed {seed}{findings}", scenario.name);
+    if is_caught {
         // The failure was wanted, and a folder left behind does no harm.
         let _ = fs::remove_dir_all(&folder);
-    } else if let Some(other) = violations.first() {
-        println!("other   {name} --seed {seed}: see {}\n  {other}", folder.display());
     }
-    caught
+    is_caught
 }

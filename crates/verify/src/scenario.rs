@@ -51,6 +51,8 @@ const SMALL_LINUX: Shape = Shape { nodes: 5, cpus: 5, memory: "512M", node_memor
 const TEN_CAPPED: Shape = Shape { nodes: 10, cpus: 10, memory: "1G", node_memory: "180M" };
 
 const RACE: Workload = Toy("test=race");
+/// Its vCPUs seldom need each other, so it would run on across a cut unless it is frozen.
+const LONERS: Workload = Toy("test=timer rounds=3000");
 const MEMORY: Workload = Toy("test=memory rounds=1 bytes=128K");
 const INTERRUPTS: Workload = Toy("test=interrupts rounds=1 queued=1 burst=8");
 
@@ -74,6 +76,7 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("two-lost", Linux, SMALL_LINUX, Against("disk", &[Wipe, KillTwo])),
         scenario("full-disk", Linux, SMALL_LINUX, Against("disk", &[FullDisk, Wipe])),
         scenario("partitions", RACE, STRIPED, Listed(&[Isolate, Split, CutLink, CutOneWay, Mute, Deafen])),
+        scenario("cut-links", LONERS, STRIPED, Listed(&[CutLink, CutOneWay, CutLink])),
         scenario("crashes", MEMORY, STRIPED, Listed(&[Kill, Wipe, Bounce, Silence, Kill, Wipe])),
         scenario("pauses", RACE, MIRRORED, Listed(&[ShortPause, LongPause, PauseTwo, ShortPause, LongPause])),
         scenario("zombies", MEMORY, STRIPED, Listed(&[Isolate, LongPause, Isolate, LongPause])),
