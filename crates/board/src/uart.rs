@@ -37,9 +37,6 @@ const STATUS_TRANSMITTER_EMPTY: u8 = 0x60;
 /// Carrier detect, data set ready and clear to send.
 const MODEM_CONNECTED: u8 = 0xb0;
 
-/// This many reads of the line status by one vCPU, with only received bytes between them, are polling.
-const POLLING: u8 = 2;
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Uart {
     interrupt_enable: u8,
@@ -51,19 +48,19 @@ pub(crate) struct Uart {
     /// The transmitter has emptied, and the driver has not heard of it.
     transmitted: bool,
     looped_back: Option<u8>,
-    status_reads: u8,
-    last_reader: VcpuId,
+    /// The vCPUs, modulo 64, that have read the line status since any register but that and the receiver was used.
+    status_readers: u64,
+    /// Whether one of them has read it twice.
+    polled: bool,
 }
 
 impl Uart {
     pub fn load(&mut self, from: VcpuId, offset: u64, input: &mut Pipe) -> u8 {
-        if std::mem::replace(&mut self.last_reader, from) != from {
-            self.status_reads = 0;
-        }
-        self.status_reads = match offset {
-            LINE_STATUS => self.status_reads.saturating_add(1),
-            DATA => self.status_reads,
-            _ => 0,
+        let reader = 1 << (from.0 % 64);
+        (self.status_readers, self.polled) = match offset {
+            LINE_STATUS => (self.status_readers | reader, self.polled || self.status_readers & reader != 0),
+            DATA => (self.status_readers, self.polled),
+            _ => (0, false),
         };
         match offset {
             DATA | INTERRUPT_ENABLE if self.divisor_latched() => self.divisor[offset as usize],
@@ -82,7 +79,7 @@ impl Uart {
 
     /// Returns the byte that this store transmits, if it does.
     pub fn store(&mut self, offset: u64, value: u8) -> Option<u8> {
-        self.status_reads = 0;
+        (self.status_readers, self.polled) = (0, false);
         match offset {
             DATA | INTERRUPT_ENABLE if self.divisor_latched() => self.divisor[offset as usize] = value,
             DATA => return self.transmit(value),
@@ -137,7 +134,7 @@ impl Uart {
     }
 
     fn is_listening(&self) -> bool {
-        !self.in_loopback() && (self.interrupt_enable & ENABLE_RECEIVED != 0 || self.status_reads >= POLLING)
+        !self.in_loopback() && (self.interrupt_enable & ENABLE_RECEIVED != 0 || self.polled)
     }
 
     fn modem_status(&self) -> u8 {

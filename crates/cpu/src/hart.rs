@@ -32,6 +32,9 @@ pub struct Hart {
     pub(crate) reservation: Option<Reservation>,
     pub(crate) waiting: Option<Waiting>,
     pub(crate) retired: u64,
+    /// How many instructions are to run between two timer interrupts, and the count at which they will have.
+    pub(crate) timer_spacing: u64,
+    pub(crate) timer_held_until: u64,
     id: VcpuId,
 }
 
@@ -83,6 +86,8 @@ impl Hart {
             reservation: None,
             waiting: None,
             retired: 0,
+            timer_spacing: 0,
+            timer_held_until: 0,
             id,
         }
     }
@@ -167,6 +172,12 @@ impl Hart {
         self.csrs.timer_pending = false;
     }
 
+    /// Holds each timer interrupt back until so many instructions have run since the last, or the hart waits
+    /// for it, or it is a second late. A hart that misses a lot would otherwise do nothing but handle ticks.
+    pub fn space_timer_interrupts(&mut self, instructions: u64) {
+        self.timer_spacing = instructions;
+    }
+
     /// When the timer will end a `wfi`, if it ever will.
     pub fn timer_deadline(&self) -> Option<GuestTime> {
         let is_enabled = self.csrs.sie & Line::Timer.bit() != 0;
@@ -180,7 +191,9 @@ impl Hart {
     }
 
     pub(crate) fn observe_time(&mut self, now: GuestTime) {
-        self.csrs.timer_pending = self.csrs.stimecmp <= now;
+        let is_held = self.retired < self.timer_held_until && !self.csrs.timer_pending;
+        let delay = if is_held { GuestTime::TICKS_PER_SECOND } else { 0 };
+        self.csrs.timer_pending = self.csrs.stimecmp.0.saturating_add(delay) <= now.0;
     }
 
     #[inline(always)]

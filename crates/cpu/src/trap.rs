@@ -88,6 +88,9 @@ impl Hart {
         let is_open = self.privilege == Privilege::User || self.csrs.sstatus & status::SIE != 0;
         if is_open && let Some(line) = self.top_line() {
             self.enter_handler(INTERRUPT | line as u64, 0);
+            if matches!(line, Line::Timer) {
+                self.timer_held_until = self.retired + self.timer_spacing;
+            }
             let is_vectored = self.csrs.stvec & 1 != 0;
             if is_vectored {
                 self.pc = self.pc.wrapping_add(4 * line as u64);

@@ -18,6 +18,9 @@ use crate::{Letter, Post};
 const THROTTLE_AT_RUNS: usize = 4096;
 const RESUME_AT_RUNS: usize = THROTTLE_AT_RUNS / 2;
 
+/// About ten times what Linux spends on a tick.
+const TIMER_SPACING_INSTRUCTIONS: u64 = 50_000;
+
 /// What a vCPU needs done.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -53,7 +56,9 @@ impl Vcpu {
     /// A vCPU that waits to be started.
     pub fn new(id: VcpuId) -> Self {
         let (throttled_by, throttling) = Default::default();
-        Self { hart: Hart::new(id), id, activity: Activity::Stopped, throttled_by, throttling }
+        let mut hart = Hart::new(id);
+        hart.space_timer_interrupts(TIMER_SPACING_INSTRUCTIONS);
+        Self { hart, id, activity: Activity::Stopped, throttled_by, throttling }
     }
 
     /// Starts it, as firmware would.

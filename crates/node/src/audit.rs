@@ -34,6 +34,7 @@ impl Audit {
         };
         let line =
             format!("{nanos} {view} {epoch} {page} {right} {:08x}\n", crc32fast::hash(&frame.to_bytes()));
-        (&self.0).write_all(line.as_bytes()).expect("the audit log can be written");
+        // A full disk must not stop the node. The record then ends early.
+        let _ = (&self.0).write_all(line.as_bytes());
     }
 }
