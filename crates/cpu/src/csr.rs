@@ -183,8 +183,8 @@ impl Hart {
             STVAL => csrs.stval = value,
             SIP => self.interrupts.write_software(value & Line::Software.bit() != 0),
             STIMECMP => {
-                csrs.stimecmp = GuestTime(value);
-                self.observe_time(bus.now());
+                self.set_timer(GuestTime(value));
+ self.observe_time(bus.now());
             }
             SISELECT => csrs.siselect = value as u16 & 0x1ff,
             SIREG => self.interrupts.write_indirect(csrs.siselect, value),
