@@ -184,7 +184,7 @@ impl Hart {
             SIP => self.interrupts.write_software(value & Line::Software.bit() != 0),
             STIMECMP => {
                 self.set_timer(GuestTime(value));
- self.observe_time(bus.now());
+                self.observe_time(bus.now());
             }
             SISELECT => csrs.siselect = value as u16 & 0x1ff,
             SIREG => self.interrupts.write_indirect(csrs.siselect, value),

@@ -93,7 +93,7 @@ pub(crate) fn remove_copy(copy: &Path) -> io::Result<()> {
 }
 
 /// Makes a write beyond the process's file-size limit an error like any other. By default it kills the process.
-pub(crate) fn survive_file_size_limit() {
+pub fn survive_file_size_limit() {
     static CAUGHT: Once = Once::new();
     CAUGHT.call_once(|| {
         signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default()).expect("it can be caught");

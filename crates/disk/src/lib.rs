@@ -30,6 +30,7 @@ pub use catalog::{Catalog, DiskSpec, RunId};
 pub use disks::Disks;
 pub use error::Error;
 pub use folder::Folder;
+pub use layout::survive_file_size_limit;
 pub use message::Message;
 pub use recovery::{Holdings, Recovered, choose_copy, discard, read_copy, recover};
 pub use replication::{Health, Outside, Replication};

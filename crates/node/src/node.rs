@@ -51,6 +51,8 @@ pub(crate) enum Parting {
     Dropped(Departure),
     #[error("the guest that it asked to join is out of reach")]
     NobodyToJoin,
+    #[error("its disk has failed: {0}")]
+    DiskFailed(String),
     #[error("{0}")]
     Failed(NodeError),
 }

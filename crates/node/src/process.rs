@@ -5,11 +5,12 @@
 //! next, and a restart by hand, by a service manager or by the node itself are all the same thing.
 
 use std::collections::HashMap;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
@@ -30,6 +31,10 @@ use crate::{log, lookout};
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Long enough for a client to hear that this node's disk has failed.
 const NOTICE: Duration = Duration::from_secs(1);
+
+/// In the environment of a life whose last one ended because its disk failed.
+const DISK_FAILED: &str = "SPANVM_DISK_FAILED";
+const PROBE_BYTES: usize = 1 << 20;
 
 /// All that `spanvm node` is given.
 #[derive(Clone, Debug)]
@@ -72,13 +77,12 @@ pub enum NodeError {
     Keys(#[from] KeyError),
     #[error("cannot {0}: {1}")]
     Host(&'static str, io::Error),
-    #[error("this node's disk has failed, so it has left the guest: {0}; mend that, and start it again")]
-    DiskFailed(String),
 }
 
 /// Runs a node. It returns only if the node is to stay away.
 pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     pin(&options.cores)?;
+    spanvm_disk::survive_file_size_limit();
     if options.once && rustix::net::sockopt::socket_acceptconn(io::stdin()) == Ok(true) {
         // A client started this node, and its terminal's signals are not for us. In a later life this is refused.
         let _ = rustix::process::setsid();
@@ -89,6 +93,9 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     let listener = listen(options.listen)?;
     let me = introduce(&options, &listener)?;
     let _claim = folder.claim().map_err(unwritable)?.ok_or(NodeError::FolderTaken(options.state.clone()))?;
+    if env::var_os(DISK_FAILED).is_some() {
+        wait_for_disk(&options.state);
+    }
     log::start(&folder.log()).and_then(|()| folder.announce(&me)).map_err(unwritable)?;
     tracing::info!("node {} listens at {}", me.id, me.address);
 
@@ -105,7 +112,8 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
         Parting::Failed(error) => Err(error),
         Parting::Dropped(Departure::Drained) => Ok(()),
         Parting::GuestEnded if once => Ok(()),
-        Parting::GuestEnded | Parting::Dropped(_) | Parting::NobodyToJoin => Err(start_anew(listener)),
+        Parting::GuestEnded | Parting::Dropped(_) | Parting::NobodyToJoin => Err(start_anew(listener, false)),
+        Parting::DiskFailed(_) => Err(start_anew(listener, true)),
     }
 }
 
@@ -162,16 +170,35 @@ fn wait_for_parting(node: &Arc<Node>, partings: &Receiver<Parting>) -> Parting {
         if disk_failed_at.get_or_insert_with(Instant::now).elapsed() > NOTICE
             && guest.status().membership.protected
         {
-            return Parting::Failed(NodeError::DiskFailed(why));
+            return Parting::DiskFailed(why);
         }
     }
 }
 
+/// Stays away, and silent, until the folder takes a write again.
+fn wait_for_disk(folder: &Path) {
+    let probe = folder.join("probe");
+    let write = || {
+        File::create(&probe)
+            .and_then(|mut file| file.write_all(&[1; PROBE_BYTES]).and_then(|()| file.sync_all()))
+    };
+    while write().is_err() {
+        let _ = fs::remove_file(&probe);
+        thread::sleep(NOTICE);
+    }
+    let _ = fs::remove_file(&probe);
+}
+
 /// The socket stays open throughout, so callers wait and are not refused. Returns only if it fails.
-fn start_anew(listener: TcpListener) -> NodeError {
+fn start_anew(listener: TcpListener, disk_failed: bool) -> NodeError {
     let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
     let mut arguments = env::args_os();
     let mut command = Command::new(program);
     command.arg0(arguments.next().unwrap_or_default()).args(arguments).stdin(OwnedFd::from(listener));
+    if disk_failed {
+        command.env(DISK_FAILED, "1")
+    } else {
+        command.env_remove(DISK_FAILED)
+    };
     NodeError::Host("start anew", command.exec())
 }

@@ -176,5 +176,6 @@ fn full_disk_under_one_replica_is_explained_and_loses_nothing() {
     signal(run.id(), Signal::INT);
     let finished = run.finish(LIMIT);
     assert!(finished.stderr.contains("File too large"), "{finished}");
+    assert_eq!(sandbox.processes(), [0; 0]);
     assert_flushed_writes_saved(&sandbox, &finished.stdout);
 }
