@@ -66,7 +66,7 @@ struct cpu {
     u64 random;
     u64 timer_deadline;
     u64 steps;       // Calls of progress().
-    u64 next_pulse;  // When a witness reports progress again.
+    u64 last_pulse;  // When a witness last reported progress.
     void **recovery; // Where a fault goes during attempt().
     u64 fault;
     u64 shootdowns_done[SHOOTDOWN_SLOTS];

@@ -64,11 +64,12 @@ _Noreturn void program_run(void)
 void progress(void)
 {
     self->steps++;
-    bool due = witness ? now() >= self->next_pulse
+    // A clock that has stepped back makes a pulse due at once, so that the step is seen.
+    bool due = witness ? now() - self->last_pulse >= microseconds(PULSE_US)
                        : progress_steps && self->steps % progress_steps == 0;
     if (due && self->id < reporters) {
         print_numbered("progress", "cpu=%u step=%lu", self->id, self->steps);
-        self->next_pulse = now() + microseconds(PULSE_US);
+        self->last_pulse = now();
     }
 }
 
