@@ -7,6 +7,8 @@
 //!   in flight is never evicted, so the home always knows whether a grant needs the bytes.
 //! - Copies of other homes' pages are bounded in number, and evicted in turn.
 
+use std::cmp::Reverse;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use spanvm_units::{Access, PageNumber};
@@ -64,6 +66,8 @@ struct Held<F> {
     frame: F,
     access: Access,
     users: Users,
+    /// How often it has been put in a TLB.
+    uses: u8,
     /// Its position in `copies`.
     position: Option<u32>,
 }
@@ -108,13 +112,25 @@ impl<F: Copy> Holdings<F> {
     /// A page's frame, for a TLB to keep until [`HolderAction::Unmap`] names the user.
     pub fn map(&mut self, page: PageNumber, access: Access, user: Waiter) -> Option<F> {
         let frame = self.lookup(page, access)?;
-        self.held.get_mut(&page)?.users.0 |= 1 << (user.0 % 64);
+        let held = self.held.get_mut(&page)?;
+        held.users.0 |= 1 << (user.0 % 64);
+        held.uses = held.uses.saturating_add(1);
         Some(frame)
     }
 
     /// Every page, with the most that a TLB may still be doing with it.
     pub fn pages(&self) -> impl Iterator<Item = (PageNumber, Access, F)> {
         self.held.iter().map(|(&page, held)| (page, held.access, held.frame))
+    }
+
+    /// Up to `count` of the copies, the most used ones.
+    pub fn favourites(&self, count: usize) -> Vec<PageNumber> {
+        let mut copies = self.copies.clone();
+        if copies.len() > count {
+            copies.select_nth_unstable_by_key(count, |page| Reverse(self.held[page].uses));
+            copies.truncate(count);
+        }
+        copies
     }
 
     /// A waiter needs a page. It is woken when the page is here, which may be at once.
@@ -137,7 +153,7 @@ impl<F: Copy> Holdings<F> {
         let busy =
             self.busy.get_mut(&page).filter(|busy| busy.requested).ok_or(Violation::NotRequested(page))?;
         busy.requested = false;
-        let fresh = |frame, position| Held { frame, access, users: Users::default(), position };
+        let fresh = |frame, position| Held { frame, access, users: Users::default(), uses: 0, position };
         match (self.held.get_mut(&page), place) {
             (Some(held), Place::Unchanged) => held.access = access,
             (None, Place::Home(frame)) => drop(self.held.insert(page, fresh(frame, None))),

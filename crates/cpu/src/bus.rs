@@ -11,6 +11,9 @@ pub trait Bus {
     /// The hart uses the frame for `access` only, and until its TLB is told to forget the page.
     fn frame(&mut self, page: PageNumber, access: Access) -> Lookup;
 
+    /// The page that was just called missing is for an ordinary load, and not a fetch or a page walk.
+    fn note_missed_load(&mut self) {}
+
     /// The guest's clock, which never runs backwards.
     fn now(&self) -> GuestTime;
 }

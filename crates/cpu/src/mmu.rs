@@ -77,7 +77,11 @@ impl<'a> Mmu<'a> {
         let first = self.translate(address, purpose)?;
         if offset_of(address) + bytes <= PAGE_BYTES {
             let device = Place::Device(first.base + offset_of(address) as u64);
-            return Ok(self.frame(self.space, address, first, purpose.access())?.map_or(device, Place::Ram));
+            let frame = self.frame(self.space, address, first, purpose.access());
+            if frame.is_err() && purpose == Purpose::Load {
+                self.bus.note_missed_load();
+            }
+            return Ok(frame?.map_or(device, Place::Ram));
         }
         let next_page = (address | (PAGE_BYTES as u64 - 1)).wrapping_add(1);
         let second = self.translate(next_page, purpose)?;

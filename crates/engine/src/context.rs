@@ -10,6 +10,7 @@ use spanvm_membership::Staged;
 use spanvm_memory::Pool;
 use spanvm_units::{Epoch, NodeId, ViewId};
 
+use crate::foresight::Foresight;
 use crate::{Counters, Host};
 
 pub(crate) struct Context {
@@ -17,6 +18,7 @@ pub(crate) struct Context {
     pub host: Arc<dyn Host>,
     pub pool: Arc<Pool>,
     pub alarm: Alarm,
+    pub foresight: Foresight,
     /// Set while membership wants the guest stopped for lack of a node.
     pub frozen: AtomicBool,
     /// A staged epoch that membership has not heard of yet. Its lock comes before the gate, so it must wait.
@@ -34,8 +36,19 @@ pub(crate) struct Alarm {
 
 impl Context {
     pub fn new(me: NodeId, host: Arc<dyn Host>, pool: Pool) -> Self {
-        let (alarm, frozen, report, instructions, misses, epochs) = Default::default();
-        Self { me, host, pool: Arc::new(pool), alarm, frozen, report, instructions, misses, epochs }
+        let (alarm, foresight, frozen, report, instructions, misses, epochs) = Default::default();
+        Self {
+            me,
+            host,
+            pool: Arc::new(pool),
+            alarm,
+            foresight,
+            frozen,
+            report,
+            instructions,
+            misses,
+            epochs,
+        }
     }
 
     pub fn counters(&self) -> Counters {

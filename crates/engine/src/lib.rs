@@ -9,6 +9,7 @@
 mod clock;
 mod context;
 mod engine;
+mod foresight;
 mod gate;
 mod host;
 mod machine;

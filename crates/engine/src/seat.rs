@@ -13,6 +13,8 @@ use spanvm_interrupts::{Action, Post, Vcpu};
 use spanvm_planted::strikes;
 use spanvm_units::{Access, GuestTime, PageNumber, VcpuId};
 
+use crate::foresight::RecentLoads;
+
 pub(crate) struct Seat {
     pub id: VcpuId,
     /// Set while notes are waiting.
@@ -39,6 +41,7 @@ pub(crate) struct Occupant {
     pub pinned_at: u64,
     /// The same count when it last missed a page that it would write.
     pub write_missed_at: Option<u64>,
+    pub recent_loads: RecentLoads,
     pub alarm: Option<GuestTime>,
     /// Senders of fences that wait for its device access to end.
     fences_owed: Vec<VcpuId>,
@@ -71,6 +74,7 @@ impl Seat {
             pins: Vec::new(),
             pinned_at: 0,
             write_missed_at: None,
+            recent_loads: RecentLoads::default(),
             alarm: None,
             fences_owed: Vec::new(),
         };

@@ -6,8 +6,11 @@
 use std::time::Duration;
 
 const LONGEST_EPOCH: Duration = Duration::from_secs(1);
-/// A chatty guest would otherwise spend its time being cut.
-const SHORTEST_EPOCH: Duration = Duration::from_millis(4);
+/// After a cut, each page that a vCPU writes costs it a round trip. So even an epoch that is awaited lasts
+/// several times as long as the last took to commit, within these bounds.
+const AWAITED_EPOCH_COMMITS: u32 = 6;
+const SHORTEST_AWAITED_EPOCH: Duration = Duration::from_millis(4);
+const LONGEST_AWAITED_EPOCH: Duration = Duration::from_millis(150);
 const SLOW_STAGING: Duration = Duration::from_millis(500);
 const FIRST_LIMIT_PAGES: usize = 2048;
 const LEAST_LIMIT_PAGES: usize = 128;
@@ -18,6 +21,7 @@ pub struct Pace {
     room_pages: usize,
     limit_pages: usize,
     cut_at: Duration,
+    awaited_epoch: Duration,
     /// Whether the epoch that is being staged came near the limit.
     was_large: bool,
 }
@@ -25,7 +29,13 @@ pub struct Pace {
 impl Pace {
     /// Limits for a node that has room for the undo of `room_pages` in each epoch.
     pub fn new(room_pages: usize, now: Duration) -> Self {
-        Self { room_pages, limit_pages: room_pages.min(FIRST_LIMIT_PAGES), cut_at: now, was_large: false }
+        Self {
+            room_pages,
+            limit_pages: room_pages.min(FIRST_LIMIT_PAGES),
+            cut_at: now,
+            awaited_epoch: SHORTEST_AWAITED_EPOCH,
+            was_large: false,
+        }
     }
 
     /// How many of its pages a home lets an epoch change. Further first writes wait for the next.
@@ -39,7 +49,7 @@ impl Pace {
         self.cut_at
             + match (written_pages * 2 >= self.limit_pages, awaited) {
                 (true, _) => Duration::ZERO,
-                (false, true) => SHORTEST_EPOCH,
+                (false, true) => self.awaited_epoch,
                 (false, false) => LONGEST_EPOCH,
             }
     }
@@ -53,6 +63,8 @@ impl Pace {
     /// That epoch has committed.
     pub fn handle_commit(&mut self, now: Duration) {
         let took = now.saturating_sub(self.cut_at);
+        self.awaited_epoch =
+            (took * AWAITED_EPOCH_COMMITS).clamp(SHORTEST_AWAITED_EPOCH, LONGEST_AWAITED_EPOCH);
         if took > SLOW_STAGING {
             self.limit_pages = (self.limit_pages / 2).max(LEAST_LIMIT_PAGES);
         } else if took < SLOW_STAGING / 3 && self.was_large {

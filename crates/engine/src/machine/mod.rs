@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use spanvm_interrupts::{Fences, Letter, Part};
 use spanvm_membership::View;
 use spanvm_planted::planted;
-use spanvm_units::{Epoch, GuestTime, NodeId};
+use spanvm_units::{Epoch, GuestTime, NodeId, PageNumber};
 
 use self::devices::Devices;
 use self::epochs::Staging;
@@ -56,6 +56,8 @@ pub(crate) struct Machine {
     /// The parts that have yet to be restored in this view, and the letters saved with those that have.
     missing: BTreeSet<Part>,
     undelivered: Vec<Letter>,
+    /// Pages to fetch when the view starts.
+    favourites: Vec<PageNumber>,
 }
 
 impl Machine {

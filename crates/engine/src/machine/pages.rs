@@ -23,6 +23,9 @@ use crate::wire::{Coherence, Content, Message, Refused, Request};
 
 const OWN_MESSAGE: &str = "a node keeps the rules when it talks to itself";
 
+/// Waits for a page that is fetched ahead of need.
+const NOBODY: Waiter = Waiter(u16::MAX);
+
 pub(super) struct Shard {
     pub vault: Vault,
     pub holdings: Holdings<Frame>,
@@ -88,6 +91,10 @@ impl Machine {
         if shard.holdings.lookup(page, access).is_none() {
             self.cx.misses.fetch_add(1, Relaxed);
         }
+    }
+
+    pub(super) fn prefetch(&self, page: PageNumber) {
+        self.handle_miss(page, Access::Read, NOBODY);
     }
 
     pub(super) fn unpin(&self, page: PageNumber) {
@@ -208,6 +215,9 @@ impl Machine {
                 HolderAction::Unmap { page, keep, users } => self.unmap(shard, page, keep, users),
                 HolderAction::Release { page, had, keep, frame } => {
                     self.release(shard, page, had, keep, frame)
+                }
+                HolderAction::Wake { page, waiter: NOBODY } => {
+                    shard.holdings.unpin(page, &mut shard.holder_actions)
                 }
                 HolderAction::Wake { page, waiter } if waiter == self.devices_waiter() => {
                     self.wake_devices(page)

@@ -13,6 +13,7 @@ use spanvm_interrupts::Action;
 use spanvm_units::{Access, GuestTime, Lane, PageNumber};
 
 use super::Machine;
+use crate::foresight::RecentLoads;
 use crate::schedule::Task;
 use crate::seat::{Note, Occupant, SeatState, Sequel};
 use crate::{Worked, Worker};
@@ -26,6 +27,8 @@ const HOLD_INSTRUCTIONS: u64 = 1_000;
 struct SeatBus<'a> {
     machine: &'a Machine,
     user: Waiter,
+    recent_loads: &'a mut RecentLoads,
+    missed_load: bool,
 }
 
 impl Bus for SeatBus<'_> {
@@ -33,7 +36,14 @@ impl Bus for SeatBus<'_> {
         if page.0 >= self.machine.view.shape.ram_pages {
             return Lookup::NotRam;
         }
+        if access == Access::Write {
+            self.machine.cx.foresight.handle_store(self.recent_loads, page);
+        }
         self.machine.map(page, access, self.user).map_or(Lookup::Missing, Lookup::Present)
+    }
+
+    fn note_missed_load(&mut self) {
+        self.missed_load = true;
     }
 
     fn now(&self) -> GuestTime {
@@ -45,12 +55,16 @@ impl Machine {
     pub(super) fn run_vcpu(&self, seat: usize, worker: &mut Worker) -> Worked {
         let mut occupant =
             self.seats[seat].lock().occupant.take().expect("a seat is scheduled once at a time");
-        let Occupant { vcpu, tlb, pins, .. } = &mut *occupant;
+        let Occupant { vcpu, tlb, pins, recent_loads, .. } = &mut *occupant;
         let limit = if pins.is_empty() { SLICE_INSTRUCTIONS } else { HOLD_INSTRUCTIONS };
-        let mut bus = SeatBus { machine: self, user: Waiter(seat as u16) };
+        let mut bus = SeatBus { machine: self, user: Waiter(seat as u16), recent_loads, missed_load: false };
         let before = vcpu.hart.retired();
-        let exit = spanvm_cpu::run(&mut vcpu.hart, tlb, &mut bus, limit, &self.seats[seat].attention);
+        let mut exit = spanvm_cpu::run(&mut vcpu.hart, tlb, &mut bus, limit, &self.seats[seat].attention);
         self.cx.instructions.fetch_add(vcpu.hart.retired().wrapping_sub(before), Relaxed);
+
+        if let (Exit::Miss { page, access }, true) = (&mut exit, bus.missed_load) {
+            *access = self.cx.foresight.handle_load_miss(recent_loads, *page, vcpu.hart.pc);
+        }
 
         self.drop_pins(&mut occupant, &exit, self.seats[seat].attention.load(Relaxed));
         let worked = if matches!(exit, Exit::Spin) { Worked::Spun } else { Worked::Yes };

@@ -28,12 +28,16 @@ use crate::seat::Seat;
 use crate::wire::{Message, Refused};
 
 const MOST_SHARDS: u32 = 64;
+/// A new view asks for this many of its old copies all at once, which on a slow link saves seconds of faults.
+const FAVOURITES_PER_SHARD: usize = 24;
 
 /// What outlives a view.
 pub(crate) struct Legacy {
     vaults: Vec<Vault>,
     checkpoints: Checkpoints<Part>,
     clock: Clock,
+    /// The copies that were used most.
+    favourites: Vec<PageNumber>,
 }
 
 /// How a node shares out the memory that its homes and parity leave.
@@ -62,7 +66,12 @@ impl Legacy {
         let count = MOST_SHARDS.min(shape.slab_pages);
         let vault = |number| Vault::new(cx.me, shape, protection::Shard { number, count }, cx.pool.clone());
         let clock = Clock::starting_at(GuestTime(0), cx.host.now());
-        Self { vaults: (0..count).map(vault).collect(), checkpoints: Checkpoints::default(), clock }
+        Self {
+            vaults: (0..count).map(vault).collect(),
+            checkpoints: Checkpoints::default(),
+            clock,
+            favourites: Vec::new(),
+        }
     }
 }
 
@@ -120,7 +129,11 @@ impl Machine {
         machine
     }
 
-    fn new(cx: Arc<Context>, view: Arc<View>, Legacy { vaults, checkpoints, clock }: Legacy) -> Self {
+    fn new(
+        cx: Arc<Context>,
+        view: Arc<View>,
+        Legacy { vaults, checkpoints, clock, favourites }: Legacy,
+    ) -> Self {
         let (now, shares, shards) = (cx.host.now(), Shares::of(&view, cx.me), vaults.len());
         let committed = view.resume.as_ref().map_or(Epoch(0), |resume| resume.epoch);
         let epochs = Epochs::new(committed, view.members.len() - 1, shards);
@@ -142,6 +155,7 @@ impl Machine {
             quiescing: false,
             missing: Default::default(),
             undelivered: Vec::new(),
+            favourites,
             view,
             cx,
         };
@@ -177,6 +191,7 @@ impl Machine {
         for letter in std::mem::take(&mut self.undelivered) {
             self.post(letter);
         }
+        std::mem::take(&mut self.favourites).into_iter().for_each(|page| self.prefetch(page));
         for (number, seat) in self.seats.iter().enumerate() {
             self.schedule_if_runnable(number, &mut seat.lock());
         }
@@ -200,8 +215,10 @@ impl Machine {
     /// Ends the view, and drops every copy.
     pub fn leave(self) -> Legacy {
         let is_copy = |page| self.view.home_of(page) != self.cx.me;
+        let mut favourites = Vec::new();
         let vaults =
             self.shards.into_iter().map(Mutex::into_inner).map(|Shard { vault, holdings, .. }| {
+                favourites.extend(holdings.favourites(FAVOURITES_PER_SHARD));
                 holdings
                     .pages()
                     .filter(|&(page, ..)| is_copy(page))
@@ -216,6 +233,6 @@ impl Machine {
         } else {
             self.clock
         };
-        Legacy { vaults, checkpoints, clock }
+        Legacy { vaults, checkpoints, clock, favourites }
     }
 }
