@@ -110,8 +110,8 @@ impl Client {
         let (streams, sinks) = Streams::open(&self.state, job, self.events.clone())?;
         let outbound = Outbound::new(streams, self.events.clone());
         let to_guest = outbound.clone();
-        let forward = || Forwarder::start(&run.forwards, move |frame| to_guest.send_frame(frame.to_vec()));
-        *self.gateway.lock() = (!run.forwards.is_empty()).then(forward).transpose()?;
+        let forwarder = Forwarder::start(&run.forwards, move |frame| to_guest.send_frame(frame.to_vec()))?;
+        *self.gateway.lock() = Some(forwarder);
         Follower::new(self.state.clone(), run.clone(), outbound, sinks, self.gateway.clone())
     }
 
