@@ -13,6 +13,7 @@ mod foresight;
 mod gate;
 mod host;
 mod machine;
+mod pins;
 mod schedule;
 mod seat;
 mod status;

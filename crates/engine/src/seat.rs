@@ -14,6 +14,7 @@ use spanvm_planted::strikes;
 use spanvm_units::{Access, GuestTime, PageNumber, VcpuId};
 
 use crate::foresight::RecentLoads;
+use crate::pins::Pins;
 
 pub(crate) struct Seat {
     pub id: VcpuId,
@@ -35,11 +36,8 @@ pub(crate) struct Occupant {
     pub tlb: Tlb,
     /// It waits for a page or for its fence.
     pub parked: bool,
-    /// The pages that were granted for its next instruction.
-    pub pins: Vec<PageNumber>,
-    /// The count of retired instructions when the last of them came.
-    pub pinned_at: u64,
-    /// The same count when it last missed a page that it would write.
+    pub pins: Pins,
+    /// The count of retired instructions when it last missed a page that it would write.
     pub write_missed_at: Option<u64>,
     pub recent_loads: RecentLoads,
     pub alarm: Option<GuestTime>,
@@ -50,7 +48,8 @@ pub(crate) struct Occupant {
 #[derive(Clone, Debug)]
 pub(crate) enum Note {
     Post(Post),
-    Granted(PageNumber),
+    /// The page that it missed is here, and pinned.
+    Granted(GuestTime),
     Unmap(PageNumber, Option<Access>),
     Fence(VcpuId, Fence),
     FenceDone,
@@ -62,6 +61,7 @@ pub(crate) enum Note {
 pub(crate) struct Sequel {
     pub actions: Vec<Action>,
     pub unmapped: Vec<PageNumber>,
+    pub unpinned: Vec<PageNumber>,
     pub fenced: Vec<VcpuId>,
 }
 
@@ -71,8 +71,7 @@ impl Seat {
             vcpu: Vcpu::new(id),
             tlb: Tlb::new(),
             parked: false,
-            pins: Vec::new(),
-            pinned_at: 0,
+            pins: Pins::default(),
             write_missed_at: None,
             recent_loads: RecentLoads::default(),
             alarm: None,
@@ -112,10 +111,9 @@ impl Occupant {
     pub fn apply(&mut self, note: Note, sequel: &mut Sequel) {
         match note {
             Note::Post(post) => self.vcpu.handle_post(post, &mut sequel.actions),
-            Note::Granted(page) => {
+            Note::Granted(now) => {
                 self.parked = false;
-                self.pins.push(page);
-                self.pinned_at = self.vcpu.hart.retired();
+                self.pins.handle_grant(self.vcpu.hart.retired(), now);
             }
             Note::Unmap(page, keep) => {
                 self.tlb.forget(page, keep);
@@ -131,7 +129,10 @@ impl Occupant {
                 self.fences_owed.push(sender);
             }
             Note::FenceDone => self.parked = false,
-            Note::Alarm => self.alarm = None,
+            Note::Alarm => {
+                self.alarm = None;
+                self.pins.lose_patience(|page| sequel.unpinned.push(page));
+            }
         }
         if !self.vcpu.is_accessing_device() {
             sequel.fenced.append(&mut self.fences_owed);

@@ -1,9 +1,6 @@
 //! Running a vCPU for one slice.
 //!
-//! An access that needs a missing page parks the vCPU, with the instruction not begun. The page comes
-//! pinned, and stays so for a short hold. An instruction can need several pages, so a vCPU that misses again
-//! without having made progress keeps the pins below the page that it now waits for. Pinning in rising order
-//! cannot deadlock, and the instruction gets all of its pages in the end.
+//! An access that needs a missing page parks the vCPU, with the instruction not begun.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -20,8 +17,6 @@ use crate::{Worked, Worker};
 
 /// The longest that a worker stays away from the network and the other vCPUs.
 const SLICE_INSTRUCTIONS: u64 = 20_000;
-/// How long a vCPU keeps a page that it has waited for, unless it waits again sooner.
-const HOLD_INSTRUCTIONS: u64 = 1_000;
 
 /// Guest memory, as the vCPU in one seat sees it.
 struct SeatBus<'a> {
@@ -56,7 +51,7 @@ impl Machine {
         let mut occupant =
             self.seats[seat].lock().occupant.take().expect("a seat is scheduled once at a time");
         let Occupant { vcpu, tlb, pins, recent_loads, .. } = &mut *occupant;
-        let limit = if pins.is_empty() { SLICE_INSTRUCTIONS } else { HOLD_INSTRUCTIONS };
+        let limit = pins.instructions_left(vcpu.hart.retired()).unwrap_or(SLICE_INSTRUCTIONS);
         let mut bus = SeatBus { machine: self, user: Waiter(seat as u16), recent_loads, missed_load: false };
         let before = vcpu.hart.retired();
         let mut exit = spanvm_cpu::run(&mut vcpu.hart, tlb, &mut bus, limit, &self.seats[seat].attention);
@@ -66,21 +61,21 @@ impl Machine {
             *access = self.cx.foresight.handle_load_miss(recent_loads, *page, vcpu.hart.pc);
         }
 
-        self.drop_pins(&mut occupant, &exit, self.seats[seat].attention.load(Relaxed));
+        let unpin = |page| self.unpin(page);
+        match exit {
+            Exit::Miss { page, access } => {
+                let impatient_at = pins.handle_miss(page, access, vcpu.hart.retired(), self.now(), unpin);
+                self.set_alarm(Task::Seat(seat), &mut occupant.alarm, impatient_at);
+            }
+            Exit::Limit if self.seats[seat].attention.load(Relaxed) => {
+                pins.handle_pause(vcpu.hart.retired(), unpin)
+            }
+            _ => pins.clear(unpin),
+        }
         let worked = if matches!(exit, Exit::Spin) { Worked::Spun } else { Worked::Yes };
         self.handle_exit(seat, &mut occupant, exit);
         self.put_down(seat, occupant, worker);
         worked
-    }
-
-    fn drop_pins(&self, occupant: &mut Occupant, exit: &Exit, called_back: bool) {
-        let used_for = occupant.vcpu.hart.retired().wrapping_sub(occupant.pinned_at);
-        let keep_below = match *exit {
-            Exit::Miss { page, .. } if used_for == 0 => page,
-            Exit::Limit if used_for == 0 && called_back => PageNumber(u32::MAX),
-            _ => PageNumber(0),
-        };
-        occupant.pins.extract_if(.., |page| *page >= keep_below).for_each(|page| self.unpin(page));
     }
 
     fn handle_exit(&self, seat: usize, occupant: &mut Occupant, exit: Exit) {
@@ -157,7 +152,8 @@ impl Machine {
         runnable
     }
 
-    fn carry_out(&self, seat: usize, Sequel { actions, unmapped, fenced }: Sequel) {
+    fn carry_out(&self, seat: usize, Sequel { actions, unmapped, unpinned, fenced }: Sequel) {
+        unpinned.into_iter().for_each(|page| self.unpin(page));
         unmapped.into_iter().for_each(|page| self.handle_unmapped(page));
         for sender in fenced {
             self.acknowledge_fence(sender).expect("a fence is counted before its targets hear of it");
