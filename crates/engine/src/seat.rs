@@ -49,7 +49,7 @@ pub(crate) struct Occupant {
 pub(crate) enum Note {
     Post(Post),
     /// The page that it missed is here, and pinned.
-    Granted(GuestTime),
+    Granted,
     Unmap(PageNumber, Option<Access>),
     Fence(VcpuId, Fence),
     FenceDone,
@@ -61,7 +61,6 @@ pub(crate) enum Note {
 pub(crate) struct Sequel {
     pub actions: Vec<Action>,
     pub unmapped: Vec<PageNumber>,
-    pub unpinned: Vec<PageNumber>,
     pub fenced: Vec<VcpuId>,
 }
 
@@ -111,9 +110,9 @@ impl Occupant {
     pub fn apply(&mut self, note: Note, sequel: &mut Sequel) {
         match note {
             Note::Post(post) => self.vcpu.handle_post(post, &mut sequel.actions),
-            Note::Granted(now) => {
+            Note::Granted => {
                 self.parked = false;
-                self.pins.handle_grant(self.vcpu.hart.retired(), now);
+                self.pins.handle_grant();
             }
             Note::Unmap(page, keep) => {
                 self.tlb.forget(page, keep);
@@ -129,10 +128,7 @@ impl Occupant {
                 self.fences_owed.push(sender);
             }
             Note::FenceDone => self.parked = false,
-            Note::Alarm => {
-                self.alarm = None;
-                self.pins.lose_patience(|page| sequel.unpinned.push(page));
-            }
+            Note::Alarm => self.alarm = None,
         }
         if !self.vcpu.is_accessing_device() {
             sequel.fenced.append(&mut self.fences_owed);

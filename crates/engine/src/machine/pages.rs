@@ -222,7 +222,7 @@ impl Machine {
                 HolderAction::Wake { page, waiter } if waiter == self.devices_waiter() => {
                     self.wake_devices(page)
                 }
-                HolderAction::Wake { waiter, .. } => self.notify(waiter.0.into(), Note::Granted(self.now())),
+                HolderAction::Wake { waiter, .. } => self.notify(waiter.0.into(), Note::Granted),
             },
         );
     }

@@ -63,10 +63,7 @@ impl Machine {
 
         let unpin = |page| self.unpin(page);
         match exit {
-            Exit::Miss { page, access } => {
-                let impatient_at = pins.handle_miss(page, access, vcpu.hart.retired(), self.now(), unpin);
-                self.set_alarm(Task::Seat(seat), &mut occupant.alarm, impatient_at);
-            }
+            Exit::Miss { page, access } => pins.handle_miss(page, access, vcpu.hart.retired(), unpin),
             Exit::Limit if self.seats[seat].attention.load(Relaxed) => {
                 pins.handle_pause(vcpu.hart.retired(), unpin)
             }
@@ -152,8 +149,7 @@ impl Machine {
         runnable
     }
 
-    fn carry_out(&self, seat: usize, Sequel { actions, unmapped, unpinned, fenced }: Sequel) {
-        unpinned.into_iter().for_each(|page| self.unpin(page));
+    fn carry_out(&self, seat: usize, Sequel { actions, unmapped, fenced }: Sequel) {
         unmapped.into_iter().for_each(|page| self.handle_unmapped(page));
         for sender in fenced {
             self.acknowledge_fence(sender).expect("a fence is counted before its targets hear of it");
