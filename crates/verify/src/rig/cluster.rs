@@ -13,8 +13,8 @@ use crate::history::{Event, Member, Recorder, Status};
 use crate::scenario::Shape;
 
 const NODE_PORT: u16 = 7100;
-/// Below the ports that the kernel hands out.
-const FIRST_FORWARDED_PORT: u16 = 24_000;
+/// Below the ports that the kernel hands out, which on some hosts start at 16,384.
+const FIRST_FORWARDED_PORT: u16 = 12_000;
 const SUBNETS: u32 = 4096;
 
 pub(crate) struct Cluster {
