@@ -24,3 +24,5 @@ want the same two pages in opposite orders, and keeping none can livelock.
 
 **Known costs.** A touched page has an entry in the directory and one in its holder's table, about 100 bytes with the hash tables'
 slack by arithmetic, which is above the 1% allowed for metadata. Eviction goes round the cache in turn, with no notion of use.
+
+**Later.** `slow-links.md` adds a longer hold for written pages, and asks to write on loads that lead to stores.

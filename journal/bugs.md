@@ -1,0 +1,15 @@
+# Bugs that the fault tests found
+
+No check has yet found a wrong answer or a lost write. These are the hangs, stalls and deaths.
+
+| Found by | What was seen | Cause | Fix |
+|---|---|---|---|
+| The simulator | A guest never finished. | A store across two pages got one page in each epoch. | `undo-room.md` |
+| Reading the code | (never seen) | A worker could read the alarm as "never" while another was answering it, and then be the last to sleep. | The alarm is read after the worker has stopped searching. |
+| The disks' simulator | Writes waited for ever. | The only seeded replica had failed, and waited to be replaced. | `disk-replication.md` |
+| The transport's proxy test | A lane never advanced. | Connections were cut before one whole segment had crossed. | `transport.md` |
+| `spanvm-verify` | Console input never arrived. | The UART hides input from a driver that is only starting up, and took "two reads in a row by one vCPU" for polling. vCPUs that polled in turn never made a pair. | It remembers every vCPU that has read. |
+| `spanvm-verify` | A node aborted on a full disk. | A failed write to the audit log was a panic. | The log ends early instead. |
+| `spanvm-verify` | A node exited on a full disk. | It was meant to, so that the guest could fail over, but then needed an operator. | It leaves, waits until its folder takes writes, and joins again. |
+| `spanvm-verify` | The toy's `net` hung. | The gateway existed only with `--forward`. | It always exists. |
+| `spanvm-verify` | Linux all but stopped on 3 ms links, and took 8 to 12 s to answer after a loss. | A tick took longer than the time between ticks, and a new view started with cold caches. | `slow-links.md` |
