@@ -3,6 +3,7 @@
 //! spanvm is driven only through its command line, and every time is taken outside the guest.
 
 pub mod assemble;
+pub mod cpu;
 pub mod demo;
 pub mod figures;
 pub mod genome;

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Args, Parser};
 use spanvm_bench::kmers::KmerSet;
-use spanvm_bench::{assemble, demo, genome, reads};
+use spanvm_bench::{assemble, cpu, demo, genome, reads};
 
 /// Measures spanvm, and checks every answer.
 #[derive(Parser)]
@@ -14,6 +14,8 @@ use spanvm_bench::{assemble, demo, genome, reads};
 enum Command {
     /// Assemble a genome on many nodes, and on QEMU
     Assemble(assemble::Options),
+    /// Time one node against QEMU, and against native programs
+    Cpu(cpu::Options),
     /// Assemble a small genome, and check it
     Demo {
         /// The number of nodes. With three or more, one dies on the way
@@ -58,6 +60,7 @@ impl Part {
 fn run(command: Command) -> Result<()> {
     match command {
         Command::Assemble(options) => assemble::run(&options)?.print(options.json),
+        Command::Cpu(options) => cpu::run(&options)?.print(options.json),
         Command::Demo { nodes } => demo::run(nodes)?,
         Command::Reads { file, seed, part } => {
             let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());

@@ -48,7 +48,7 @@ impl Workload {
     }
 
     /// The shell command, and the file in which it leaves its answer.
-    fn command(self, threads: usize) -> (String, &'static str) {
+    pub(crate) fn command(self, threads: usize) -> (String, &'static str) {
         match self {
             Self::Idba => (
                 format!("idba_ud -r reads.fa -o out --mink 31 --maxk 31 --num_threads {threads}"),
