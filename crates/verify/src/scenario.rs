@@ -65,6 +65,7 @@ pub const SCENARIOS: &[Scenario] = {
     use Faults::*;
     &[
         scenario("each-node", Linux, TEN_CAPPED, EachNode),
+        scenario("cut-links", LONERS, STRIPED, Listed(&[CutLink, CutOneWay, CutLink])),
         scenario("long-freeze", Linux, SMALL_LINUX, Listed(&[LongSplit])),
         scenario("linux", Linux, SMALL_LINUX, Mixed(8)),
         scenario(
@@ -76,7 +77,6 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("two-lost", Linux, SMALL_LINUX, Against("disk", &[Wipe, KillTwo])),
         scenario("full-disk", Linux, SMALL_LINUX, Against("disk", &[FullDisk, Wipe])),
         scenario("partitions", RACE, STRIPED, Listed(&[Isolate, Split, CutLink, CutOneWay, Mute, Deafen])),
-        scenario("cut-links", LONERS, STRIPED, Listed(&[CutLink, CutOneWay, CutLink])),
         scenario("crashes", MEMORY, STRIPED, Listed(&[Kill, Wipe, Bounce, Silence, Kill, Wipe])),
         scenario("pauses", RACE, MIRRORED, Listed(&[ShortPause, LongPause, PauseTwo, ShortPause, LongPause])),
         scenario("zombies", MEMORY, STRIPED, Listed(&[Isolate, LongPause, Isolate, LongPause])),
