@@ -34,5 +34,3 @@ sampled further, up to twelve runs. spanvm's run is never repeated, and a result
 `Start` is held until its epoch commits, so spanvm's time is short by up to one commit.
 
 **A silent death** is SIGSTOP, and SIGKILL only after the node is dropped. A kill alone closes its sockets, which a dead server does not.
-
-**Not measured yet:** the runs with 50 µs added to every round trip.

@@ -79,6 +79,25 @@ table. 64 processes connected all 6,048 lanes in 0.9 s. Each then held under 7 M
 keeper looking at every link 50 times a second. That work grows with the square of the cluster: the same arithmetic gives 300 nodes
 on one machine up to 14 cores. We have not run that many. It is the first thing to change for them.
 
+## Adding 50 µs to a round trip
+
+The benchmarks want a slower network without root, so `--add-round-trip` has each node hold what it reads for half of the time. When it is
+off, a poll pays one branch. A sleep is too coarse for 25 µs, so a poll does not sleep in the last 200 µs of a frame's time.
+
+Counting from the read would charge twice for a frame that waited while every worker was busy. So we first counted from the kernel's stamp on
+the packet. That flattered us: the rest of the kernel's work, and a sleeper's waking, then passed inside the delay. Now the time runs from the
+read, less what the stamp shows was spent while no thread looked. Medians of five runs, at a load average of about 35:
+
+| threads that | counted from | nothing added | 50 µs added |
+|---|---|---|---|
+| poll | the stamp | 18 to 22 µs | 59 to 63 µs |
+| poll | the read | 20 to 23 µs | 66 to 77 µs |
+| sleep | the stamp | 82 to 115 µs | 112 to 130 µs |
+| sleep | the read | 95 to 106 µs | 156 to 178 µs |
+
+So it adds 46 to 54 µs between threads that poll, and 50 to 83 between threads that sleep. It also costs a copy of each frame and the polling,
+which a real wire would not.
+
 ## A wrong guess
 
 The receiver first gave back its reassembly buffer after every long frame, which looked free. Frames of 1 MiB ran at 0.7 to

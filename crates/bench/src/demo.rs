@@ -23,6 +23,7 @@ pub fn run(nodes: usize) -> Result<()> {
         memory_mib: 512,
         node_memory_mib: None,
         pin_cores: None,
+        added_round_trip_us: 0,
         protect: true,
         crash: (nodes >= 3).then_some(crash),
         timeout: Duration::from_secs(3600),

@@ -30,6 +30,8 @@ pub struct Spanvm {
     pub node_memory_mib: Option<u64>,
     /// How many cores each node has to itself.
     pub pin_cores: Option<usize>,
+    /// How much longer every round trip between nodes is made.
+    pub added_round_trip_us: u32,
     /// Whether protection is left on.
     pub protect: bool,
     /// A node's death on the way.
@@ -123,6 +125,8 @@ impl Spanvm {
         command.arg(format!("--memory={}M", self.memory_mib));
         command.args(self.node_memory_mib.map(|mib| format!("--node-memory={mib}M")));
         command.args(self.pin_cores.map(|cores| format!("--pin-cores={cores}")));
+        let added = Some(self.added_round_trip_us).filter(|&added| added > 0);
+        command.args(added.map(|added| format!("--add-round-trip={added}")));
         command.args((!self.protect).then_some("--no-protect"));
         for input in &request.inputs {
             command.arg("--in").arg(input);

@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clap::{Args, Parser, Subcommand, value_parser};
 use spanvm_client::{MachineOptions, NodeName, NodeOptions, RunOptions, Size};
@@ -108,6 +109,9 @@ pub struct Run {
     /// Give each node this many cores of its own
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..), conflicts_with = "cluster")]
     pin_cores: Option<u16>,
+    /// Make every round trip between nodes this much longer, to see what a slower network would cost
+    #[arg(long, value_name = "MICROSECONDS", value_parser = microseconds, conflicts_with = "cluster")]
+    add_round_trip: Option<Duration>,
     #[command(flatten)]
     cluster: Cluster,
     #[command(flatten)]
@@ -170,6 +174,9 @@ pub struct Node {
     /// The only cores to run on
     #[arg(long, value_name = "CORE,…", value_delimiter = ',')]
     cores: Vec<usize>,
+    /// Make round trips this much longer, if every node is told so: each holds what it gets for half of it
+    #[arg(long, value_name = "MICROSECONDS", value_parser = microseconds, default_value = "0")]
+    add_round_trip: Duration,
     /// Exit when the guest ends, rather than wait for another
     #[arg(long)]
     once: bool,
@@ -180,7 +187,12 @@ impl From<Run> for RunOptions {
         let pin_cores = run.pin_cores.map(usize::from);
         let nodes = match run.cluster.keys {
             Some(keys) => NodeOptions::Cluster { addresses: run.cluster.cluster, keys },
-            None => NodeOptions::Local { count: run.nodes.into(), memory: run.node_memory, pin_cores },
+            None => NodeOptions::Local {
+                count: run.nodes.into(),
+                memory: run.node_memory,
+                pin_cores,
+                added_round_trip: run.add_round_trip.unwrap_or_default(),
+            },
         };
         let Run { memory, image, kernel, initrd, append, disk, command, inputs, out, .. } = run;
         let vcpus = run.cpus.unwrap_or(nodes.count());
@@ -197,15 +209,22 @@ impl From<Run> for RunOptions {
 }
 
 impl From<Node> for spanvm_node::NodeOptions {
-    fn from(Node { listen, advertise, peers, route, keys, state, node_memory, cores, once }: Node) -> Self {
+    fn from(node: Node) -> Self {
+        let Node { listen, advertise, peers, route, keys, state, node_memory, cores, once, .. } = node;
+        let added_round_trip = node.add_round_trip;
         let (routes, budget_pages) = (route.into_iter().collect(), node_memory.map(Size::pages));
-        Self { listen, advertise, peers, routes, keys, state, budget_pages, cores, once }
+        Self { listen, advertise, peers, routes, keys, state, budget_pages, cores, added_round_trip, once }
     }
 }
 
 fn address(text: &str) -> Result<SocketAddr, &'static str> {
     let found = text.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
     found.ok_or("write HOST:PORT, with a host that this machine can find")
+}
+
+fn microseconds(text: &str) -> Result<Duration, &'static str> {
+    let count = text.parse().ok().filter(|&count| count <= 100_000);
+    count.map(Duration::from_micros).ok_or("write a whole number of microseconds, up to 100000")
 }
 
 fn route(text: &str) -> Result<(SocketAddr, SocketAddr), &'static str> {

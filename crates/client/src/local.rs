@@ -15,7 +15,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity};
 use spanvm_control::folder::{self, NodeFolder};
 
-use crate::{Error, Size, StateFolder};
+use crate::state::LocalSettings;
+use crate::{Error, StateFolder};
 
 /// A process that holds terabytes takes a while to die.
 const DEATH_PATIENCE: Duration = Duration::from_secs(60);
@@ -32,14 +33,9 @@ impl LocalNodes {
     }
 
     /// Starts a guest's first nodes, and returns their addresses.
-    pub fn start(
-        &mut self,
-        count: usize,
-        memory: Size,
-        pin: Option<usize>,
-    ) -> Result<Vec<SocketAddr>, Error> {
+    pub fn start(&mut self, count: usize, settings: LocalSettings) -> Result<Vec<SocketAddr>, Error> {
         let cores = usable_cores(None);
-        let each = pin.unwrap_or(0);
+        let each = settings.pin_cores.unwrap_or(0);
         if count * each > cores.len() {
             return Err(Error::TooFewCores { needed: count * each, available: cores.len() });
         }
@@ -50,7 +46,7 @@ impl LocalNodes {
                 &self.state.node(index),
                 listener,
                 &addresses,
-                memory,
+                settings,
                 &cores[index * each..][..each],
             )?;
         }
@@ -61,15 +57,14 @@ impl LocalNodes {
     pub fn add(
         &mut self,
         peers: &[SocketAddr],
-        memory: Size,
-        pin: Option<usize>,
+        settings: LocalSettings,
     ) -> Result<(NodeFolder, SocketAddr), Error> {
         let pids = self.state.live_nodes().into_iter().map(|member| Pid::from_raw(member.pid as i32));
         let taken: Vec<_> = pids.flat_map(usable_cores).collect();
         let free: Vec<_> = usable_cores(None).into_iter().filter(|core| !taken.contains(core)).collect();
         let (folder, (listener, address)) = (self.new_folder()?, listen()?);
-        let cores = free.get(..pin.unwrap_or(0)).unwrap_or_default();
-        self.spawn(&folder, (listener, address), peers, memory, cores)?;
+        let cores = free.get(..settings.pin_cores.unwrap_or(0)).unwrap_or_default();
+        self.spawn(&folder, (listener, address), peers, settings, cores)?;
         Ok((folder, address))
     }
 
@@ -90,7 +85,7 @@ impl LocalNodes {
         folder: &NodeFolder,
         (listener, address): (TcpListener, SocketAddr),
         peers: &[SocketAddr],
-        memory: Size,
+        settings: LocalSettings,
         cores: &[usize],
     ) -> Result<(), Error> {
         folder::create_private(&folder.0).map_err(Error::file("make", &folder.0))?;
@@ -104,7 +99,10 @@ impl LocalNodes {
             "--peers",
             &comma_separated(peers),
         ]);
-        command.args(["--node-memory", &memory.to_string()]);
+        command.args(["--node-memory", &settings.memory.to_string()]);
+        if !settings.added_round_trip.is_zero() {
+            command.args(["--add-round-trip", &settings.added_round_trip.as_micros().to_string()]);
+        }
         command.arg("--keys").arg(self.state.keys()).arg("--state").arg(&folder.0);
         if !cores.is_empty() {
             command.args(["--cores", &comma_separated(cores)]);

@@ -33,10 +33,11 @@ pub enum NodeName {
 /// Starts a local node, and waits until it is a member.
 pub fn add_node(state: &StateFolder, memory: Option<Size>) -> Result<NodeId, Error> {
     let mut watch = Watch::new(state)?;
-    let Nodes::Local { memory: usual, pin_cores } = watch.run.nodes else { return Err(Error::NotLocal) };
+    let Nodes::Local(mut settings) = watch.run.nodes else { return Err(Error::NotLocal) };
+    settings.memory = memory.unwrap_or(settings.memory);
     let peers: Vec<_> = watch.status()?.roster.members().map(|member| member.address).collect();
     let mut nodes = LocalNodes::of(state);
-    let (folder, address) = nodes.add(&peers, memory.unwrap_or(usual), pin_cores)?;
+    let (folder, address) = nodes.add(&peers, settings)?;
     loop {
         let status = watch.status().inspect_err(|_| nodes.kill_children())?;
         if let Some(member) = status.roster.members().find(|member| member.address == address) {

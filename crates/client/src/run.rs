@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{self, Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use spanvm_control::{GuestState, folder};
@@ -15,7 +15,7 @@ use crate::attend::Client;
 use crate::follower::Follower;
 use crate::launch::Launch;
 use crate::machine::{Machine, claim_disk};
-use crate::state::{Nodes, Run, Stage};
+use crate::state::{LocalSettings, Nodes, Run, Stage};
 use crate::{Error, MachineOptions, Size, StateFolder, ending, keygen, load_keys, status};
 
 /// All that `spanvm run` is given.
@@ -42,7 +42,8 @@ pub struct RunOptions {
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum NodeOptions {
     /// On `count` new processes, each holding at most `memory` and with `pin_cores` cores of its own.
-    Local { count: usize, memory: Option<Size>, pin_cores: Option<usize> },
+    /// Round trips between them are longer by `added_round_trip`.
+    Local { count: usize, memory: Option<Size>, pin_cores: Option<usize>, added_round_trip: Duration },
     /// On idle nodes at these addresses, whose keys are in this folder.
     Cluster { addresses: Vec<SocketAddr>, keys: PathBuf },
 }
@@ -80,7 +81,7 @@ fn vacate(state: &StateFolder) -> Result<(), Error> {
         earlier => earlier?,
     };
     let lives = match earlier.nodes {
-        Nodes::Local { .. } => !state.live_nodes().is_empty(),
+        Nodes::Local(_) => !state.live_nodes().is_empty(),
         Nodes::Cluster(_) => status(state).is_ok_and(|report| report.state != GuestState::Stopped),
     };
     if lives {
@@ -108,9 +109,7 @@ fn set_up(
     let job = options.job.as_ref().map(|request| Job::create(&streams.join("job"), request)).transpose()?;
     let follower = client.prepare(run, job)?;
     let addresses = match &run.nodes {
-        Nodes::Local { memory, pin_cores } => {
-            client.nodes.start(options.nodes.count(), *memory, *pin_cores)?
-        }
+        Nodes::Local(settings) => client.nodes.start(options.nodes.count(), *settings)?,
         Nodes::Cluster(addresses) => addresses.clone(),
     };
     Ok((follower, addresses))
@@ -120,10 +119,10 @@ impl RunOptions {
     fn record(&self, id: RunId, state: &StateFolder) -> Result<Run, Error> {
         let absolute = |path: &Path| path::absolute(path).map_err(Error::file("use", path));
         let (nodes, keys) = match &self.nodes {
-            &NodeOptions::Local { memory, pin_cores, .. } => (
-                Nodes::Local { memory: memory.unwrap_or(generous(self.machine.memory)), pin_cores },
-                state.keys(),
-            ),
+            &NodeOptions::Local { memory, pin_cores, added_round_trip, .. } => {
+                let memory = memory.unwrap_or(generous(self.machine.memory));
+                (Nodes::Local(LocalSettings { memory, pin_cores, added_round_trip }), state.keys())
+            }
             NodeOptions::Cluster { addresses, keys } => (Nodes::Cluster(addresses.clone()), absolute(keys)?),
         };
         Ok(Run {

@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 use std::{env, io};
 
 use serde::{Deserialize, Serialize};
@@ -52,13 +52,22 @@ pub(crate) enum Stage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Nodes {
-    Local { memory: Size, pin_cores: Option<usize> },
+    Local(LocalSettings),
     Cluster(Vec<SocketAddr>),
+}
+
+/// What each local node is started with.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LocalSettings {
+    pub memory: Size,
+    pub pin_cores: Option<usize>,
+    #[serde(default)]
+    pub added_round_trip: Duration,
 }
 
 impl Run {
     pub fn is_local(&self) -> bool {
-        matches!(self.nodes, Nodes::Local { .. })
+        matches!(self.nodes, Nodes::Local(_))
     }
 
     /// Whether the replicas may hold writes that the user's file does not.

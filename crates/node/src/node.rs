@@ -69,7 +69,8 @@ impl Node {
         let slot = Arc::new(OnceLock::<Arc<Self>>::new());
         let server = slot.clone();
         let transport =
-            Transport::new(me.id, listener, &keys, move |client| requests::serve(server.wait(), client))?;
+            Transport::new(me.id, listener, &keys, move |client| requests::serve(server.wait(), client))?
+                .with_added_round_trip(options.added_round_trip);
         let folder = NodeFolder(options.state.clone());
         let state = Mutex::new(State { phase: Phase::Idle, ended: load_json(&folder.ended()).ok() });
         let (transport, sessions) = (Arc::new(transport), AtomicU64::new(0));

@@ -55,6 +55,8 @@ pub struct NodeOptions {
     pub budget_pages: Option<u32>,
     /// The only cores that it runs on, unless this is empty.
     pub cores: Vec<usize>,
+    /// How much longer a round trip is made, to measure with.
+    pub added_round_trip: Duration,
     /// Whether it exits when its guest ends, and does not wait for another.
     pub once: bool,
 }

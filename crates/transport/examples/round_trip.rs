@@ -87,13 +87,20 @@ fn lane([near, far]: &[Transport; 2], batch: usize, reply: &[u8], wait: Option<D
 fn main() {
     let keys = Keys::generate();
     let start = |id| Transport::new(NodeId(id), TcpListener::bind("127.0.0.1:0").unwrap(), &keys, drop);
-    let pair = [start(1).unwrap(), start(2).unwrap()];
-    pair[0].add_peer(pair[1].me(), pair[1].local_address());
+    let connect = |added| {
+        let pair = [1, 2].map(|id| start(id).unwrap().with_added_round_trip(added));
+        pair[0].add_peer(pair[1].me(), pair[1].local_address());
+        pair
+    };
+    let (pair, delayed) = (connect(Duration::ZERO), connect(Duration::from_micros(50)));
     for batch in [1, 16] {
         let (bare, lane) = (bare(batch), lane(&pair, batch, &REPLY, None));
         println!("{batch:2} x (64 B, then 4 KiB back): bare TCP {bare:.1?}, lane {lane:.1?}");
     }
     println!("one, between threads that sleep: {:.1?}", lane(&pair, 1, &REPLY, Some(SPELL / 10)));
+    for (wait, threads) in [(None, "poll"), (Some(SPELL / 10), "sleep")] {
+        println!("50 µs added, between threads that {threads}: {:.1?}", lane(&delayed, 1, &REPLY, wait));
+    }
     let bulk = vec![3; 1 << 20];
     let rate = (8 * bulk.len()) as f64 / lane(&pair, 8, &bulk, None).as_secs_f64();
     println!("frames of 1 MiB: {:.0} MB/s", rate / 1e6);

@@ -8,6 +8,7 @@
 //! [`stream`] numbers the bytes, `link` joins a stream to its connection, and `watch` says when to replace it.
 
 mod client;
+mod delay;
 mod dialer;
 mod doorman;
 mod error;

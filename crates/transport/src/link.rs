@@ -4,6 +4,7 @@
 //! read, a write, a cipher or a handler. A thread does a bounded amount of work and leaves the rest to the next
 //! poll, so a long frame keeps no worker from an urgent one.
 
+use std::io::{self, Read};
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -67,6 +68,15 @@ pub struct Link {
     receiver: Mutex<Receiver>,
     /// A copy of `receiver.received()`.
     received: AtomicU64,
+}
+
+/// A socket, and the call that reads it.
+struct Source<'a, F>(&'a TcpStream, F);
+
+impl<F: Fn(&TcpStream, &mut [u8]) -> io::Result<usize>> Read for Source<'_, F> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.1(self.0, buffer)
+    }
 }
 
 impl State {
@@ -162,13 +172,20 @@ impl Link {
     }
 
     /// Delivers what has come, or leaves that to the thread that is reading now. True if anything had.
-    pub fn read(&self, ended: bool, mut deliver: impl FnMut(&[u8])) -> bool {
+    ///
+    /// `receive` makes the system call.
+    pub fn read(
+        &self,
+        ended: bool,
+        receive: impl Fn(&TcpStream, &mut [u8]) -> io::Result<usize>,
+        mut deliver: impl FnMut(&[u8]),
+    ) -> bool {
         if !self.reading.take() {
             return false;
         }
         let mut heard = false;
         let more = self.connection().is_some_and(|connection| {
-            self.read_batches(&connection, ended, &mut heard, &mut deliver).unwrap_or_else(|error| {
+            self.read_batches(&connection, ended, receive, &mut heard, &mut deliver).unwrap_or_else(|error| {
                 if !error.would_block() {
                     self.fail(&connection, &error);
                 }
@@ -189,12 +206,13 @@ impl Link {
         &self,
         connection: &Connection,
         ended: bool,
+        receive: impl Fn(&TcpStream, &mut [u8]) -> io::Result<usize>,
         heard: &mut bool,
         deliver: &mut impl FnMut(&[u8]),
     ) -> Result<bool, ConnectionError> {
         let (mut reader, mut receiver) = (connection.reader.lock(), self.receiver.lock());
         for _ in 0..BATCHES_PER_TURN {
-            let more = reader.read_from(&connection.socket)?;
+            let more = reader.read_from(Source(&connection.socket, &receive))?;
             while let Some(content) = reader.open()? {
                 let segment = Segment::parse(reader.content(content))?;
                 *heard = true;

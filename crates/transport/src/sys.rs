@@ -1,5 +1,5 @@
 //! The system calls that neither `std` nor `mio` offers: an epoll set that many threads wait on at once, for
-//! times finer than a millisecond.
+//! times finer than a millisecond, and the time at which a packet came.
 
 #![allow(unsafe_code)]
 
@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 pub use libc::epoll_event as Event;
 
@@ -67,6 +67,29 @@ pub fn semaphore() -> io::Result<File> {
     let flags = libc::EFD_CLOEXEC | libc::EFD_NONBLOCK | libc::EFD_SEMAPHORE;
     // SAFETY: the call takes no pointer, and nothing else owns the descriptor that it returns.
     Ok(unsafe { File::from_raw_fd(check(libc::eventfd(0, flags))?) })
+}
+
+/// Reads, and says when the last of those bytes reached this host. A socket's first reads do not know.
+pub fn read_stamped(socket: &impl AsRawFd, buffer: &mut [u8]) -> io::Result<(usize, Option<SystemTime>)> {
+    #[repr(C)]
+    struct Control(libc::cmsghdr, libc::timespec);
+
+    let mut piece = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
+    // SAFETY: both hold only numbers and pointers, for which zero is valid.
+    let (mut control, mut message): (Control, libc::msghdr) = unsafe { std::mem::zeroed() };
+    (message.msg_iov, message.msg_iovlen) = (&raw mut piece, 1);
+    (message.msg_control, message.msg_controllen) = ((&raw mut control).cast(), size_of::<Control>() as _);
+    // SAFETY: the kernel writes within the lengths in `message`, and all that it points to outlives the call.
+    let count = unsafe { libc::recvmsg(socket.as_raw_fd(), &mut message, 0) };
+    let count = usize::try_from(count).map_err(|_| io::Error::last_os_error())?;
+    let Control(header, time) = control;
+    if header.cmsg_type != libc::SCM_TIMESTAMPNS {
+        let on = std::ptr::from_ref(&1i32).cast();
+        // SAFETY: `on` points to four bytes that are never freed.
+        unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, on, 4) };
+        return Ok((count, None));
+    }
+    Ok((count, SystemTime::UNIX_EPOCH.checked_add(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))))
 }
 
 /// Lets as many connections wait to be accepted as the host allows, since a whole cluster dials at once.

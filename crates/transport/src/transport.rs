@@ -1,7 +1,7 @@
 //! A node's end of all its lanes.
 
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, Read};
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use spanvm_units::{Lane, NodeId};
 
+use crate::delay::DelayLine;
 use crate::keeper::Keeper;
+use crate::link::Link;
 use crate::peers::Peers;
 use crate::poller::{LinkId, Poller, Ready};
 use crate::{ClientStream, Keys, Refused};
@@ -35,6 +37,7 @@ pub struct Transport {
     listed: Mutex<VecDeque<LinkId>>,
     /// The length of `listed`, so that a flush with nothing to do takes no lock.
     listed_count: AtomicUsize,
+    delay: Option<DelayLine>,
     address: SocketAddr,
     started: Instant,
     keeper: Option<JoinHandle<()>>,
@@ -60,10 +63,18 @@ impl Transport {
             poller,
             listed: Mutex::default(),
             listed_count: AtomicUsize::new(0),
+            delay: None,
             address,
             started: Instant::now(),
             keeper: Some(thread::Builder::new().name("transport".into()).spawn(|| keeper.run())?),
         })
+    }
+
+    /// Makes a round trip between two such nodes this much longer, to measure with. Each holds frames for half.
+    #[must_use]
+    pub fn with_added_round_trip(mut self, added: Duration) -> Self {
+        self.delay = (!added.is_zero()).then(|| DelayLine::new(added / 2));
+        self
     }
 
     /// This node.
@@ -142,21 +153,53 @@ impl Transport {
             self.flush();
         }
         let mut delivered = false;
-        for ready in self.poller.poll(wait) {
-            let LinkId { peer, lane } = ready.link;
-            self.serve(ready, |frame| {
-                delivered = true;
-                if handler(peer, lane, frame).is_err() {
-                    tracing::warn!(%peer, ?lane, bytes = frame.len(), "refused a frame");
-                }
-            });
+        let mut deliver = |LinkId { peer, lane }, frame: &[u8]| {
+            delivered = true;
+            if handler(peer, lane, frame).is_err() {
+                tracing::warn!(%peer, ?lane, bytes = frame.len(), "refused a frame");
+            }
+        };
+        match &self.delay {
+            None => self.poll_directly(wait, &mut deliver),
+            Some(delay) => self.poll_through(delay, wait, &mut deliver),
         }
         delivered
     }
 
-    fn serve(&self, ready: Ready, deliver: impl FnMut(&[u8])) {
+    fn poll_directly(&self, wait: Duration, mut deliver: impl FnMut(LinkId, &[u8])) {
+        for ready in self.poller.poll(wait) {
+            self.serve(ready, |link| {
+                link.read(
+                    ready.ended,
+                    |mut socket, buffer| socket.read(buffer),
+                    |frame| deliver(link.id, frame),
+                )
+            });
+        }
+    }
+
+    fn poll_through(&self, delay: &DelayLine, wait: Duration, mut deliver: impl FnMut(LinkId, &[u8])) {
+        let began = Instant::now();
+        let events = self.poller.poll(delay.longest_sleep().map_or(wait, |longest| wait.min(longest)));
+        let unwatched = delay.end_look(began);
+        let mut changed = false;
+        for ready in events {
+            self.serve(ready, |link| delay.read(link, ready.ended, &unwatched));
+            changed = true;
+        }
+        delay.release(|link, frame| {
+            deliver(link, frame);
+            changed = true;
+        });
+        // This thread may not be back in time, and one that sleeps does not know of the frames that are left.
+        if changed && delay.longest_sleep().is_some() {
+            self.wake();
+        }
+    }
+
+    fn serve(&self, ready: Ready, read: impl FnOnce(&Link) -> bool) {
         let link = self.shared.peers.link(ready.link);
-        if (ready.readable || ready.ended) && link.read(ready.ended, deliver) {
+        if (ready.readable || ready.ended) && read(link) {
             link.contact.heard_ns.fetch_max(self.started.elapsed().as_nanos() as u64, Ordering::Relaxed);
         }
         if ready.writable {

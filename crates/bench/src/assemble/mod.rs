@@ -33,6 +33,7 @@ fn measure(options: &Options, folder: &Path) -> Result<Figures> {
     figures.set("length", bases);
     figures.set("nodes", options.nodes);
     figures.set("cpus", options.cpus);
+    figures.set("added_round_trip_us", options.add_round_trip);
     figures.set("runs", options.runs);
     figures.set("protected", options.main_setup() == options::Setup::Protected);
     for &workload in &options.jobs {

@@ -9,6 +9,9 @@ use crate::built_guest;
 use crate::spanvm::Spanvm;
 use crate::workload::Workload;
 
+/// What [`Setup::Delayed`] adds to every round trip.
+const DELAYED_US: u32 = 50;
+
 /// Which part of the benchmark to run, and in what shape.
 #[derive(Args, Debug)]
 pub struct Options {
@@ -22,7 +25,11 @@ pub struct Options {
     #[arg(long = "job", value_delimiter = ',', default_value = "idba,abyss,minia,kmers")]
     pub jobs: Vec<Workload>,
     /// Only these figures
-    #[arg(long = "figure", value_delimiter = ',', default_value = "vs-qemu,vs-one-node,protection,crash")]
+    #[arg(
+        long = "figure",
+        value_delimiter = ',',
+        default_value = "vs-qemu,vs-one-node,protection,crash,delayed"
+    )]
     pub figures: Vec<Figure>,
     /// How often each is measured
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
@@ -36,6 +43,9 @@ pub struct Options {
     /// The cores that each node has to itself; 0 pins nothing
     #[arg(long, default_value_t = 3)]
     pub pin_cores: usize,
+    /// Make every round trip between nodes this much longer, in every run
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
+    pub add_round_trip: u32,
     /// Leave protection off, and with it the figures that need it
     #[arg(long)]
     pub no_protect: bool,
@@ -71,6 +81,9 @@ pub enum Figure {
     /// `crash_cost_s`
     #[value(alias = "crash_cost_s")]
     Crash,
+    /// `worst_delayed_vs_qemu`: with 50 µs added to every round trip
+    #[value(alias = "worst_delayed_vs_qemu")]
+    Delayed,
 }
 
 /// One way to run a job on spanvm.
@@ -82,6 +95,8 @@ pub(super) enum Setup {
     OneNode,
     /// Protected, and a node dies halfway.
     Crash,
+    /// As the main setup, on a slower network.
+    Delayed,
 }
 
 impl fmt::Display for Setup {
@@ -91,6 +106,7 @@ impl fmt::Display for Setup {
             Self::Unprotected => "unprotected",
             Self::OneNode => "one_node",
             Self::Crash => "crash",
+            Self::Delayed => "delayed",
         })
     }
 }
@@ -108,10 +124,23 @@ impl Options {
             (Figure::Protection, Setup::Unprotected, protected),
             (Figure::VsOneNode, Setup::OneNode, self.nodes > 1),
             (Figure::Crash, Setup::Crash, protected),
+            (Figure::Delayed, Setup::Delayed, self.nodes > 1),
         ];
         let wanted =
             others.into_iter().filter(|(figure, _, possible)| *possible && self.figures.contains(figure));
         [self.main_setup()].into_iter().chain(wanted.map(|(_, setup, _)| setup)).collect()
+    }
+
+    pub(super) fn protects(&self, setup: Setup) -> bool {
+        match setup {
+            Setup::Protected | Setup::Crash => true,
+            Setup::Unprotected | Setup::OneNode => false,
+            Setup::Delayed => self.protects(self.main_setup()),
+        }
+    }
+
+    pub(super) fn added_round_trip_us(&self, setup: Setup) -> u32 {
+        self.add_round_trip.saturating_add(if setup == Setup::Delayed { DELAYED_US } else { 0 })
     }
 
     /// An eighth of the RAM plus 32 MiB on ten nodes. Other counts get the same margin over a share with parity.

@@ -115,7 +115,8 @@ impl<'a> Trial<'a> {
             memory_mib: self.guest_mib,
             node_memory_mib: options.node_memory_mib(self.guest_mib).filter(|_| setup != Setup::OneNode),
             pin_cores: Some(options.pin_cores).filter(|&cores| cores > 0),
-            protect: matches!(setup, Setup::Protected | Setup::Crash),
+            added_round_trip_us: options.added_round_trip_us(setup),
+            protect: options.protects(setup),
             crash: (setup == Setup::Crash).then(|| Crash { after: halfway(), victim: seed as usize }),
             timeout: Duration::from_secs(options.timeout),
         }
@@ -136,6 +137,7 @@ impl<'a> Trial<'a> {
             if difference <= allowed {
                 figures.set(format!("{job}_kmer_difference"), difference);
                 figures.set(format!("{job}_qemu_kmer_difference"), allowed);
+                figures.set(format!("{job}_qemu_samples"), runs);
                 break;
             }
             let finding = format!(
@@ -177,7 +179,7 @@ impl<'a> Trial<'a> {
                 .set(format!("{name}_peak_resident_mib"), runs.iter().flat_map(Summary::resident_mib).max());
         }
         let main = self.seconds(self.options.main_setup()).expect("the main setup has run");
-        let vs_qemu = main / median(self.qemu_seconds.iter().copied());
+        let vs_qemu = self.over_qemu(main);
         figures.measure(format!("{job}_vs_qemu"), vs_qemu);
         // The counter is there to be right. The worst of the three assemblers is what counts.
         if job != Workload::Kmers {
@@ -198,6 +200,13 @@ impl<'a> Trial<'a> {
         if let Some(crashed) = self.seconds(Setup::Crash) {
             figures.keep_worst("crash_cost_s", crashed - main, f64::max);
         }
+        if let Some(delayed) = self.seconds(Setup::Delayed) {
+            figures.keep_worst("worst_delayed_vs_qemu", self.over_qemu(delayed), f64::max);
+        }
+    }
+
+    fn over_qemu(&self, seconds: f64) -> f64 {
+        seconds / median(self.qemu_seconds.iter().copied())
     }
 
     fn seconds(&self, setup: Setup) -> Option<f64> {

@@ -134,6 +134,7 @@ impl<'a> Case<'a> {
             memory_mib: GUEST_MIB,
             node_memory_mib: None,
             pin_cores: None,
+            added_round_trip_us: 0,
             protect: false,
             crash: None,
             timeout: self.timeout(),
