@@ -142,6 +142,11 @@ impl<F: Copy> Holdings<F> {
         self.advance(page, out);
     }
 
+    /// Some waiters no longer wait. What was requested for them still comes.
+    pub fn forget_waiters(&mut self, is_gone: impl Fn(Waiter) -> bool) {
+        self.busy.values_mut().for_each(|busy| busy.waiters.retain(|(waiter, _)| !is_gone(*waiter)));
+    }
+
     /// The home grants the page that was asked for. Returns its frame.
     pub fn handle_grant(
         &mut self,

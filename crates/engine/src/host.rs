@@ -38,6 +38,8 @@ pub trait Host: Send + Sync {
     /// Closes the lanes to a node for good.
     fn disconnect(&self, node: NodeId);
 
+    /// This node is about to run so many vCPUs.
+    fn expect_vcpus(&self, count: usize);
     /// [`Engine::work`](crate::Engine::work) has something new to do.
     fn wake_worker(&self);
     /// Something that a client may be waiting for has changed: output, room for input, the view or the state.

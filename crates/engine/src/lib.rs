@@ -17,6 +17,7 @@ mod pins;
 mod schedule;
 mod seat;
 mod status;
+mod thrashing;
 pub mod wire;
 
 pub use engine::{BootSpec, Engine};

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use crossbeam_queue::SegQueue;
 use parking_lot::Mutex;
-use spanvm_units::{GuestTime, ViewId};
+use spanvm_units::{Epoch, GuestTime, ViewId};
 
 /// One turn in this many goes to the ordinary queue first.
 const FAIR_TURN: u32 = 8;
@@ -32,7 +32,7 @@ pub struct Worker {
 
 #[derive(Debug)]
 struct Kept {
-    view: ViewId,
+    seating: (ViewId, Epoch),
     task: Task,
     urgent: bool,
 }
@@ -49,7 +49,8 @@ pub enum Worked {
 }
 
 pub(crate) struct Schedule {
-    view: ViewId,
+    /// When the seats were made, which a task's seat number is good for.
+    seating: (ViewId, Epoch),
     staging: SegQueue<Task>,
     urgent: SegQueue<Task>,
     ordinary: SegQueue<Task>,
@@ -58,9 +59,9 @@ pub(crate) struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(view: ViewId) -> Self {
+    pub fn new(view: ViewId, since: Epoch) -> Self {
         let (staging, urgent, ordinary, alarms) = Default::default();
-        Self { view, staging, urgent, ordinary, alarms }
+        Self { seating: (view, since), staging, urgent, ordinary, alarms }
     }
 
     pub fn push(&self, task: Task, urgent: bool) {
@@ -73,7 +74,7 @@ impl Schedule {
 
     /// Offers a task that has just run to the same worker again.
     pub fn keep(&self, worker: &mut Worker, task: Task, urgent: bool) {
-        worker.kept = Some(Kept { view: self.view, task, urgent });
+        worker.kept = Some(Kept { seating: self.seating, task, urgent });
     }
 
     pub fn has_work(&self, guest_may_run: bool) -> bool {
@@ -81,7 +82,9 @@ impl Schedule {
     }
 
     pub fn pop(&self, worker: &mut Worker, guest_may_run: bool) -> Option<Task> {
-        if let Some(Kept { task, urgent, .. }) = worker.kept.take().filter(|kept| kept.view == self.view) {
+        if let Some(Kept { task, urgent, .. }) =
+            worker.kept.take().filter(|kept| kept.seating == self.seating)
+        {
             if guest_may_run && !self.has_work(true) {
                 return Some(task);
             }

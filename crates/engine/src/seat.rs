@@ -40,6 +40,8 @@ pub(crate) struct Occupant {
     /// The count of retired instructions when it last missed a page that it would write.
     pub write_missed_at: Option<u64>,
     pub recent_loads: RecentLoads,
+    /// When it parked, if that was for a page that its node had missed not long before.
+    pub wasting_since: Option<GuestTime>,
     pub alarm: Option<GuestTime>,
     /// Senders of fences that wait for its device access to end.
     fences_owed: Vec<VcpuId>,
@@ -72,6 +74,7 @@ impl Seat {
             parked: false,
             pins: Pins::default(),
             write_missed_at: None,
+            wasting_since: None,
             recent_loads: RecentLoads::default(),
             alarm: None,
             fences_owed: Vec::new(),
@@ -87,6 +90,17 @@ impl Seat {
     /// The vCPU, while the node is stopped.
     pub fn vcpu_mut(&mut self) -> &mut Vcpu {
         &mut self.state.get_mut().occupant.as_mut().expect("no vCPU runs while the gate is shut").vcpu
+    }
+
+    /// The pages that the vCPU has pinned, while the node is stopped.
+    pub fn take_pins(&mut self, unpin: impl FnMut(PageNumber)) {
+        self.state
+            .get_mut()
+            .occupant
+            .as_mut()
+            .expect("no vCPU runs while the gate is shut")
+            .pins
+            .clear(unpin);
     }
 
     /// Leaves a note for a vCPU that is out.

@@ -52,7 +52,13 @@ pub(crate) enum Message<'a> {
     /// The sender's vCPUs have all done this vCPU's fence.
     Fenced(VcpuId),
     /// The sender has nothing more on this lane for the epoch that is being staged.
-    Marker(Lane),
+    Marker {
+        lane: Lane,
+        /// Whether the sender would have the vCPUs gathered, or sent back if they are.
+        wish: bool,
+    },
+    /// For the receiver to run, since the vCPUs moved at the last cut.
+    Arrival(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
     /// For the sender's second to keep.
     Checkpoint(Part, #[serde(with = "serde_bytes")] &'a [u8]),
     /// For the receiver to run, at the start of a view.
@@ -88,9 +94,9 @@ impl Message<'_> {
         match self {
             Self::Letter(_) | Self::Fence(..) | Self::Fenced(_) => Lane::Urgent,
             Self::Coherence(..) => Lane::Pages,
-            Self::Checkpoint(..) | Self::Restore(..) => Lane::Bulk,
+            Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) => Lane::Bulk,
             Self::Vault(_, message) => message.lane(),
-            Self::Marker(lane) => *lane,
+            Self::Marker { lane, .. } => *lane,
         }
     }
 }

@@ -190,7 +190,10 @@ impl Host for NodeHost {
 
     fn enter_view(&self, view: &View) {
         self.disks.enter_view(view);
-        self.crew.size_for(view.vcpus_on(self.setup.me.id).count());
+    }
+
+    fn expect_vcpus(&self, count: usize) {
+        self.crew.size_for(count);
     }
 
     fn submit_to_disks(&self, view: ViewId, request: &DiskRequest) {

@@ -48,6 +48,8 @@ pub struct Coverage {
     pub views: u64,
     /// Of those, the ones that rebuilt lost slabs from a stripe of several.
     pub rebuilds: u64,
+    /// Times that all vCPUs moved to one node.
+    pub gatherings: u64,
     /// Runs that lost two nodes at once, and rightly never finished.
     pub frozen_for_good: u64,
 }
@@ -75,6 +77,7 @@ impl std::ops::AddAssign for Coverage {
         self.faults += other.faults;
         self.views += other.views;
         self.rebuilds += other.rebuilds;
+        self.gatherings += other.gatherings;
         self.frozen_for_good += other.frozen_for_good;
     }
 }

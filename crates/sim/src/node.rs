@@ -45,6 +45,7 @@ pub(crate) enum Effect {
     /// With the hash of the page at that moment.
     Handover(Handover, u64),
     Enter(View),
+    Seats(usize),
     WakeClients,
 }
 
@@ -89,6 +90,10 @@ impl Host for SimulatedHost {
     fn connect(&self, _: &Member) {}
 
     fn disconnect(&self, _: NodeId) {}
+
+    fn expect_vcpus(&self, count: usize) {
+        self.effects.lock().push(Effect::Seats(count));
+    }
 
     fn wake_worker(&self) {}
 

@@ -183,6 +183,11 @@ impl World {
                     self.ledger.check(id, &handover, content)?;
                 }
                 Effect::Enter(view) => self.enter(view)?,
+                Effect::Seats(count) => {
+                    let is_gathering =
+                        count == self.view.hosts.len() && self.view.vcpus_on(id).count() < count;
+                    self.coverage.gatherings += u64::from(is_gathering);
+                }
                 Effect::WakeClients => {
                     let engine = &self.nodes[&id].engine;
                     let read =

@@ -8,12 +8,13 @@ use std::sync::atomic::{AtomicBool, fence};
 
 use parking_lot::Mutex;
 use spanvm_board::{Board, DiskOp, DiskRequest, Dma, Mark, Miss, Progress, StreamId};
-use spanvm_coherence::Waiter;
+
 use spanvm_memory::Frame;
 use spanvm_planted::strikes;
 use spanvm_units::{Access, GuestTime, PageNumber};
 
 use super::Machine;
+use super::pages::DEVICES;
 use crate::schedule::Task;
 
 pub(super) struct Devices {
@@ -79,7 +80,7 @@ impl Machine {
         match progress {
             Ok(Progress::Idle) => {}
             Ok(Progress::More) => self.schedule_devices(),
-            Err(Miss { page, access }) => self.handle_miss(page, access, self.devices_waiter()),
+            Err(Miss { page, access }) => self.handle_miss(page, access, DEVICES),
         }
         self.follow_board(devices, state);
         // The alarm may have gone off, and the deadline be the same.
@@ -136,8 +137,12 @@ impl Machine {
         self.schedule_devices();
     }
 
-    pub(super) fn devices_waiter(&self) -> Waiter {
-        Waiter(self.seats.len() as u16)
+    /// Puts the devices into a new schedule.
+    pub(super) fn reschedule_devices(&mut self) {
+        if let Some(devices) = &mut self.devices {
+            *devices.scheduled.get_mut() = false;
+            self.schedule_devices();
+        }
     }
 
     fn devices(&self) -> &Devices {

@@ -10,7 +10,7 @@ use spanvm_board::Board;
 use spanvm_interrupts::{Letter, Part, Vcpu};
 use spanvm_membership::Staged;
 use spanvm_protection::{Checkpoints, Epochs, Pace, Step};
-use spanvm_units::{Epoch, GuestTime, Lane, PageNumber};
+use spanvm_units::{Epoch, GuestTime, Lane, PageNumber, VcpuId};
 
 use super::Machine;
 use crate::schedule::Task;
@@ -63,7 +63,12 @@ impl Machine {
         let output_waits = self.devices.as_ref().is_some_and(|devices| devices.output_waits());
         let awaited = output_waits || self.quiescing || !staging.whole;
         let can_cut = self.view.shape.protect && staging.epochs.staging().is_none() && !self.is_restoring();
-        can_cut.then(|| staging.pace.cut_due_at(self.written_pages.load(Relaxed), awaited))
+        let pace = &staging.pace;
+        // A wish is made at the pace of output, since it may stay a lone one. A move cannot come too soon.
+        can_cut.then(|| match self.gathering.is_decided() {
+            true => Duration::ZERO,
+            false => pace.cut_due_at(self.written_pages.load(Relaxed), awaited || self.wishes_to_move()),
+        })
     }
 
     /// Makes sure that the epoch has room for a page's undo, unless it is full.
@@ -110,8 +115,9 @@ impl Machine {
         self.write_limit_pages = staging.pace.limit_pages();
         self.cx.epochs.fetch_add(1, Relaxed);
 
-        self.send_markers(Lane::Urgent);
-        self.send_markers(Lane::Pages);
+        let wish = self.move_if_decided();
+        self.send_markers(Lane::Urgent, wish);
+        self.send_markers(Lane::Pages, false);
         self.shards.iter().for_each(|shard| self.resume_writing(&mut shard.lock()));
         self.take_steps(&mut self.staging.lock());
     }
@@ -142,9 +148,10 @@ impl Machine {
         Ok(())
     }
 
-    pub(super) fn handle_marker(&self, lane: Lane) -> Result<(), Refused> {
+    pub(super) fn handle_marker(&self, lane: Lane, wish: bool) -> Result<(), Refused> {
         let staging = &mut *self.staging.lock();
         staging.epochs.handle_marker(lane)?;
+        self.gathering.count_wish(wish);
         self.take_steps(staging);
         Ok(())
     }
@@ -176,7 +183,7 @@ impl Machine {
                     (0..self.shards.len()).for_each(|shard| self.enqueue(Task::Stage(shard), true))
                 }
                 Step::SendCheckpoint => self.send_checkpoint(staging),
-                Step::SendBulkMarkers => self.send_markers(Lane::Bulk),
+                Step::SendBulkMarkers => self.send_markers(Lane::Bulk, false),
                 Step::Report { epoch, whole } => {
                     staging.whole = whole && self.cx.host.are_disks_whole(self.view.id);
                     let staged = Staged { whole: staging.whole, quiesced: staging.quiesced };
@@ -190,13 +197,35 @@ impl Machine {
     fn send_checkpoint(&self, staging: &mut Staging) {
         for (part, saved) in std::mem::take(&mut staging.saving) {
             let bytes = postcard::to_stdvec(&saved).expect("a checkpoint can be encoded");
-            self.send(self.view.seconds[&self.cx.me], Message::Checkpoint(part, &bytes));
-            staging.checkpoints.stage(part, bytes);
+            let host = if let Part::Vcpu(vcpu) = part { self.view.host_of(vcpu) } else { self.view.devices };
+            for keeper in [host, self.view.seconds[&host]] {
+                match keeper == self.cx.me {
+                    true => staging.checkpoints.stage(part, bytes.clone()),
+                    false => self.send(keeper, Message::Checkpoint(part, &bytes)),
+                }
+            }
+            if let (Part::Vcpu(vcpu), true) =
+                (part, self.gathering.moved_after(staging.epochs.committed().next()))
+            {
+                match self.host_of(vcpu) {
+                    node if node == self.cx.me => {
+                        self.handle_saved_arrival(vcpu, &bytes).expect("it has a seat")
+                    }
+                    node => self.send(node, Message::Arrival(vcpu, &bytes)),
+                }
+            }
         }
     }
 
-    fn send_markers(&self, lane: Lane) {
-        self.view.peers_of(self.cx.me).for_each(|peer| self.send(peer, Message::Marker(lane)));
+    pub(super) fn handle_saved_arrival(&self, id: VcpuId, saved: &[u8]) -> Result<(), Refused> {
+        match postcard::from_bytes(saved)? {
+            Saved { state: SavedState::Vcpu(vcpu), crossing, .. } => self.handle_arrival(id, *vcpu, crossing),
+            _ => Err(Refused::Misplaced("the checkpoint of another part")),
+        }
+    }
+
+    fn send_markers(&self, lane: Lane, wish: bool) {
+        self.view.peers_of(self.cx.me).for_each(|peer| self.send(peer, Message::Marker { lane, wish }));
     }
 
     /// An epoch has committed. A peer's message may have said so already.

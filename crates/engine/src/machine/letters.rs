@@ -20,7 +20,8 @@ impl Machine {
     }
 
     pub(super) fn handle_letter(&self, sent_in: Epoch, letter: Letter) -> Result<(), Refused> {
-        if !self.mishandle(letter) {
+        let has_left = matches!(letter, Letter::ToVcpu(..)) && self.gathering.moved_after(sent_in);
+        if !has_left && !self.mishandle(letter) {
             self.deliver(letter)?;
         }
         if sent_in < self.epoch {
@@ -30,6 +31,13 @@ impl Machine {
     }
 
     fn deliver(&self, letter: Letter) -> Result<(), Refused> {
+        if matches!(letter, Letter::ToVcpu(..)) && self.gathering.holds_back(letter) {
+            return Ok(());
+        }
+        self.deliver_now(letter)
+    }
+
+    pub(super) fn deliver_now(&self, letter: Letter) -> Result<(), Refused> {
         match letter {
             Letter::ToVcpu(vcpu, post) => self.notify(self.seat_of(vcpu)?, Note::Post(post)),
             Letter::ToDevices(from, request) => {
@@ -45,7 +53,7 @@ impl Machine {
     }
 
     pub(super) fn start_fence(&self, sender: VcpuId, harts: HartSet, fence: &Fence) {
-        let hosts = harts.iter().map(|hart| self.view.host_of(hart));
+        let hosts = harts.iter().map(|hart| self.host_of(hart));
         let others: BTreeSet<NodeId> = hosts.filter(|&node| node != self.cx.me).collect();
         self.fence_here(sender, harts, fence, &others).expect("a vCPU waits for its fence");
     }
@@ -81,7 +89,7 @@ impl Machine {
         match self.seat_of(sender) {
             _ if !last => {}
             Ok(seat) => self.notify(seat, Note::FenceDone),
-            Err(_) => self.send(self.view.host_of(sender), Message::Fenced(sender)),
+            Err(_) => self.send(self.host_of(sender), Message::Fenced(sender)),
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 
 mod devices;
 mod epochs;
+mod gathering;
 mod letters;
 mod pages;
 mod planted;
@@ -25,12 +26,14 @@ use spanvm_units::{Epoch, GuestTime, NodeId, PageNumber};
 
 use self::devices::Devices;
 use self::epochs::Staging;
+use self::gathering::Gathering;
 use self::pages::Shard;
 pub(crate) use self::views::Legacy;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::schedule::{Schedule, Task};
 use crate::seat::{Note, Seat};
+use crate::thrashing::Thrashing;
 use crate::wire::{Envelope, Message, Refused, Stamp};
 use crate::{Worked, Worker};
 
@@ -47,6 +50,8 @@ pub(crate) struct Machine {
     seats: Box<[Seat]>,
     devices: Option<Devices>,
     fences: Mutex<Fences>,
+    thrashing: Thrashing,
+    gathering: Gathering,
     staging: Mutex<Staging>,
     /// How many of this home's pages the epoch has been allowed to change, and the most that it may.
     written_pages: AtomicUsize,
@@ -83,9 +88,11 @@ impl Machine {
             Message::Coherence(page, message) => self.handle_coherence(from, stamp.epoch, page, message),
             Message::Vault(page, message) => self.handle_vault_message(page, message),
             Message::Letter(letter) => self.handle_letter(stamp.epoch, letter),
+            Message::Fence(..) | Message::Fenced(_) if self.gathering.moved_after(stamp.epoch) => Ok(()),
             Message::Fence(sender, harts, fence) => self.handle_fence(sender, harts, &fence),
             Message::Fenced(sender) => self.acknowledge_fence(sender),
-            Message::Marker(lane) => self.handle_marker(lane),
+            Message::Marker { lane, wish } => self.handle_marker(lane, wish),
+            Message::Arrival(vcpu, saved) => self.handle_saved_arrival(vcpu, saved),
             Message::Checkpoint(part, saved) => self.handle_checkpoint(part, saved),
             Message::Restore(..) => Err(Refused::Misplaced("a part that is running already")),
         }
@@ -108,6 +115,7 @@ impl Machine {
             }
         };
         let cut_due_at = self.cut_due_at();
+        self.thrashing.age(self.clock.now(now));
         next.map(|time| self.clock.host_time_of(time))
             .into_iter()
             .chain(cut_due_at)
@@ -132,7 +140,7 @@ impl Machine {
 
     fn guest_may_run(&self) -> bool {
         let frozen = self.is_frozen() && !planted("no-freeze");
-        !(frozen || self.quiescing || self.is_restoring() || self.dawdles())
+        !(frozen || self.quiescing || self.is_restoring() || self.gathering.is_arriving() || self.dawdles())
     }
 
     fn is_frozen(&self) -> bool {
@@ -145,7 +153,7 @@ impl Machine {
 
     fn node_of(&self, part: Part) -> NodeId {
         match part {
-            Part::Vcpu(vcpu) => self.view.host_of(vcpu),
+            Part::Vcpu(vcpu) => self.host_of(vcpu),
             Part::Devices => self.view.devices,
         }
     }

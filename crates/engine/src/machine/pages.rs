@@ -25,6 +25,7 @@ const OWN_MESSAGE: &str = "a node keeps the rules when it talks to itself";
 
 /// Waits for a page that is fetched ahead of need.
 const NOBODY: Waiter = Waiter(u16::MAX);
+pub(super) const DEVICES: Waiter = Waiter(u16::MAX - 1);
 
 pub(super) struct Shard {
     pub vault: Vault,
@@ -90,6 +91,16 @@ impl Machine {
         self.settle(shard);
         if shard.holdings.lookup(page, access).is_none() {
             self.cx.misses.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Ends the seats, with their waits and their pins.
+    pub(super) fn forget_seats(&mut self) {
+        for shard in &mut self.shards {
+            shard.get_mut().holdings.forget_waiters(|waiter| waiter != DEVICES);
+        }
+        for mut seat in std::mem::take(&mut self.seats) {
+            seat.take_pins(|page| self.unpin(page));
         }
     }
 
@@ -159,6 +170,7 @@ impl Machine {
                 content.store(|| shard.vault.frame_to_write(page, sent_in));
             }
             Coherence::Grant(access, content) => {
+                self.thrashing.handle_grant(page, || self.now());
                 let place = content.store(|| self.cx.pool.allocate()).map_or(Place::Unchanged, Place::Copy);
                 self.take_grant(shard, page, access, place)?;
             }
@@ -219,9 +231,7 @@ impl Machine {
                 HolderAction::Wake { page, waiter: NOBODY } => {
                     shard.holdings.unpin(page, &mut shard.holder_actions)
                 }
-                HolderAction::Wake { page, waiter } if waiter == self.devices_waiter() => {
-                    self.wake_devices(page)
-                }
+                HolderAction::Wake { page, waiter: DEVICES } => self.wake_devices(page),
                 HolderAction::Wake { waiter, .. } => self.notify(waiter.0.into(), Note::Granted),
             },
         );
@@ -231,7 +241,10 @@ impl Machine {
         let request = Request { access, overdraft: shard.second_halves.contains(&page) };
         match self.view.home_of(page) {
             home if home == self.cx.me => self.admit(shard, page, home, request),
-            home => self.send(home, Message::Coherence(page, Coherence::Request(request))),
+            home => {
+                self.thrashing.handle_request(page, || self.now());
+                self.send(home, Message::Coherence(page, Coherence::Request(request)));
+            }
         }
     }
 

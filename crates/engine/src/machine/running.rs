@@ -50,6 +50,9 @@ impl Machine {
     pub(super) fn run_vcpu(&self, seat: usize, worker: &mut Worker) -> Worked {
         let mut occupant =
             self.seats[seat].lock().occupant.take().expect("a seat is scheduled once at a time");
+        if let Some(since) = occupant.wasting_since.take() {
+            self.thrashing.handle_waste(self.now().0 - since.0);
+        }
         let Occupant { vcpu, tlb, pins, recent_loads, .. } = &mut *occupant;
         let limit = pins.instructions_left(vcpu.hart.retired()).unwrap_or(SLICE_INSTRUCTIONS);
         let mut bus = SeatBus { machine: self, user: Waiter(seat as u16), recent_loads, missed_load: false };
@@ -78,7 +81,7 @@ impl Machine {
     fn handle_exit(&self, seat: usize, occupant: &mut Occupant, exit: Exit) {
         let vcpus = self.view.hosts.len();
         let has_credit = |target| {
-            let node = self.view.host_of(target);
+            let node = self.host_of(target);
             node == self.cx.me || self.cx.host.has_credit(node, Lane::Urgent)
         };
         let mut actions = Vec::new();
@@ -95,6 +98,7 @@ impl Machine {
                     self.expect_second_half(page);
                 }
                 occupant.parked = true;
+                occupant.wasting_since = self.thrashing.handle_miss(page).then(|| self.now());
                 self.handle_miss(page, access, Waiter(seat as u16));
             }
         }

@@ -19,12 +19,14 @@ use spanvm_units::{Epoch, GuestTime, NodeId, PAGE_BYTES, PageNumber, VcpuId};
 use super::Machine;
 use super::devices::Devices;
 use super::epochs::{Saved, SavedState, Staging};
+use super::gathering::Gathering;
 use super::pages::Shard;
 use crate::BootSpec;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::schedule::Schedule;
 use crate::seat::Seat;
+use crate::thrashing::Thrashing;
 use crate::wire::{Message, Refused};
 
 const MOST_SHARDS: u32 = 64;
@@ -140,11 +142,14 @@ impl Machine {
         let pace = Pace::new(shares.undo_pages, now);
         let shard = |vault| Mutex::new(Shard::new(vault, (shares.copies_pages / shards).max(1)));
         cx.host.enter_view(&view);
+        cx.host.expect_vcpus(view.vcpus_on(cx.me).count());
         let machine = Self {
             entered_at: now,
             epoch: epochs.running(),
+            thrashing: Thrashing::new(clock.now(now)),
             clock,
-            schedule: Schedule::new(view.id),
+            schedule: Schedule::new(view.id, epochs.running()),
+            gathering: Gathering::new(&view),
             shards: vaults.into_iter().map(shard).collect(),
             seats: view.vcpus_on(cx.me).map(Seat::new).collect(),
             devices: None,
