@@ -68,6 +68,8 @@ struct Held<F> {
     users: Users,
     /// How often it has been put in a TLB.
     uses: u8,
+    /// Whether it has been put in one to be written, since that was last granted.
+    written: bool,
     /// Its position in `copies`.
     position: Option<u32>,
 }
@@ -115,6 +117,7 @@ impl<F: Copy> Holdings<F> {
         let held = self.held.get_mut(&page)?;
         held.users.0 |= 1 << (user.0 % 64);
         held.uses = held.uses.saturating_add(1);
+        held.written |= access == Access::Write;
         Some(frame)
     }
 
@@ -158,7 +161,14 @@ impl<F: Copy> Holdings<F> {
         let busy =
             self.busy.get_mut(&page).filter(|busy| busy.requested).ok_or(Violation::NotRequested(page))?;
         busy.requested = false;
-        let fresh = |frame, position| Held { frame, access, users: Users::default(), uses: 0, position };
+        let fresh = |frame, position| Held {
+            frame,
+            access,
+            users: Users::default(),
+            uses: 0,
+            written: false,
+            position,
+        };
         match (self.held.get_mut(&page), place) {
             (Some(held), Place::Unchanged) => held.access = access,
             (None, Place::Home(frame)) => drop(self.held.insert(page, fresh(frame, None))),
@@ -197,10 +207,18 @@ impl<F: Copy> Holdings<F> {
         out.push(HolderAction::Release { page, had: held.access, keep, frame: held.frame });
         self.writable.remove(&page);
         match keep {
-            Some(access) => held.access = access,
+            Some(access) => (held.access, held.written) = (access, false),
             None => drop(self.held.remove(&page)),
         }
         self.advance(page, out);
+    }
+
+    /// The copies that a vCPU may be writing.
+    pub fn written_copies(&self) -> impl Iterator<Item = PageNumber> {
+        self.writable
+            .iter()
+            .copied()
+            .filter(|page| self.held[page].written && self.held[page].position.is_some())
     }
 
     /// Gives up every right to write, pinned or not, to end an epoch. No unmap may be under way.

@@ -17,8 +17,10 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use spanvm_engine::{Engine, Worked, Worker};
 use spanvm_transport::{Refused, Transport};
 
-/// How long a worker polls after it last ran something or had a message.
-const PATIENCE: Duration = Duration::from_micros(200);
+/// How long a worker polls after it last ran something or had a message. It grows while short sleeps show that
+/// it gave up just too soon, since peers that all do so keep each other slow, and it shrinks after long ones.
+const LEAST_PATIENCE: Duration = Duration::from_micros(50);
+const MOST_PATIENCE: Duration = Duration::from_micros(1600);
 
 thread_local! {
     /// Whether this thread is handling messages, and so will look for work next.
@@ -76,8 +78,13 @@ impl Crew {
 pub(crate) fn start(crew: &Arc<Crew>, engine: &Arc<Engine>, origin: Instant) {
     let one_more = |started| (started < crew.wanted.load(Relaxed)).then_some(started + 1);
     while let Ok(number) = crew.started.fetch_update(Relaxed, Relaxed, one_more) {
-        let thread =
-            WorkerThread { crew: crew.clone(), engine: engine.clone(), origin, worker: Worker::default() };
+        let thread = WorkerThread {
+            crew: crew.clone(),
+            engine: engine.clone(),
+            origin,
+            worker: Worker::default(),
+            patience: LEAST_PATIENCE,
+        };
         let builder = thread::Builder::new().name(format!("worker {number}"));
         builder.spawn(move || thread.run()).expect("the host can start a thread");
     }
@@ -88,6 +95,7 @@ struct WorkerThread {
     engine: Arc<Engine>,
     origin: Instant,
     worker: Worker,
+    patience: Duration,
 }
 
 impl WorkerThread {
@@ -129,7 +137,7 @@ impl WorkerThread {
     }
 
     /// Handles messages and time until there is a task.
-    fn search(&self) {
+    fn search(&mut self) {
         self.crew.searching.fetch_add(1, SeqCst);
         let mut active_at = Instant::now();
         while !self.engine.has_work() {
@@ -138,9 +146,12 @@ impl WorkerThread {
             self.crew.transport.flush();
             if had_message {
                 active_at = Instant::now();
-            } else if active_at.elapsed() < PATIENCE {
+            } else if active_at.elapsed() < self.patience {
                 thread::yield_now();
             } else if self.rest() {
+                let was_short = active_at.elapsed() < MOST_PATIENCE;
+                let patience = if was_short { self.patience * 2 } else { self.patience / 2 };
+                self.patience = patience.clamp(LEAST_PATIENCE, MOST_PATIENCE);
                 active_at = Instant::now();
             }
         }

@@ -55,9 +55,13 @@ impl Gathering {
         *self.wishes.lock() += usize::from(wish);
     }
 
+    pub fn is_gathered(&self) -> bool {
+        self.since.is_some()
+    }
+
     /// Whether the next cut moves the vCPUs.
     pub fn is_decided(&self) -> bool {
-        *self.wishes.lock() >= if self.since.is_some() { 1 } else { self.quorum }
+        *self.wishes.lock() >= if self.is_gathered() { 1 } else { self.quorum }
     }
 
     /// Whether the vCPUs have moved since an epoch.
@@ -81,7 +85,7 @@ impl Gathering {
 impl Machine {
     /// The node that runs a vCPU in this epoch.
     pub(super) fn host_of(&self, vcpu: VcpuId) -> NodeId {
-        if self.gathering.since.is_some() { self.view.devices } else { self.view.host_of(vcpu) }
+        if self.gathering.is_gathered() { self.view.devices } else { self.view.host_of(vcpu) }
     }
 
     pub(super) fn wishes_to_move(&self) -> bool {
@@ -106,7 +110,7 @@ impl Machine {
     fn move_vcpus(&mut self) {
         self.gathering.since = self.gathering.since.xor(Some(self.cx.host.now()));
         self.gathering.moved_in = self.epoch;
-        tracing::info!(gathered = self.gathering.since.is_some(), "the vCPUs move in epoch {}", self.epoch);
+        tracing::info!(gathered = self.gathering.is_gathered(), "the vCPUs move in epoch {}", self.epoch);
         self.forget_seats();
         let here = (0..self.view.shape.vcpus).map(VcpuId).filter(|&vcpu| self.host_of(vcpu) == self.cx.me);
         self.seats = here.map(Seat::new).collect();

@@ -41,6 +41,8 @@ pub(super) struct Shard {
     second_halves: FxHashSet<PageNumber>,
     /// Requests to write for which this epoch has no room.
     awaiting_cut: Vec<(PageNumber, NodeId)>,
+    /// Copies that a cut has taken from gathered vCPUs. They have no rival, so all are asked back at once.
+    to_write_again: Vec<PageNumber>,
     /// What the state machines have asked for. Empty whenever the lock is free.
     holder_actions: Vec<HolderAction<Frame>>,
     home_actions: Vec<HomeAction>,
@@ -51,7 +53,7 @@ impl Shard {
     pub fn new(vault: Vault, copies: usize) -> Self {
         let (directory, unmapping, awaiting_rebuild, reserved, second_halves, awaiting_cut) =
             Default::default();
-        let (holder_actions, home_actions, vault_actions) = Default::default();
+        let (to_write_again, holder_actions, home_actions, vault_actions) = Default::default();
         let holdings = Holdings::new(copies);
         Self {
             vault,
@@ -62,6 +64,7 @@ impl Shard {
             reserved,
             second_halves,
             awaiting_cut,
+            to_write_again,
             holder_actions,
             home_actions,
             vault_actions,
@@ -129,6 +132,9 @@ impl Machine {
     /// Returns every page that this epoch may have written. What that sets free is for the next epoch, and
     /// waits for [`Machine::resume_writing`].
     pub(super) fn stop_writing(&self, shard: &mut Shard) {
+        if self.gathering.is_gathered() {
+            shard.to_write_again.extend(shard.holdings.written_copies());
+        }
         shard.holdings.give_up_writing(&mut shard.holder_actions);
         while !shard.holder_actions.is_empty() {
             self.act_as_holder(shard);
@@ -136,6 +142,9 @@ impl Machine {
     }
 
     pub(super) fn resume_writing(&self, shard: &mut Shard) {
+        for page in shard.to_write_again.drain(..) {
+            shard.holdings.handle_miss(page, Access::Write, NOBODY, &mut shard.holder_actions);
+        }
         shard.reserved.clear();
         for (page, from) in shard.awaiting_cut.drain(..) {
             self.written_pages.fetch_add(shard.reserved.insert(page).into(), Relaxed);
