@@ -12,4 +12,4 @@ No check has yet found a wrong answer or a lost write. These are the hangs, stal
 | `spanvm-verify` | A node aborted on a full disk. | A failed write to the audit log was a panic. | The log ends early instead. |
 | `spanvm-verify` | A node exited on a full disk. | It was meant to, so that the guest could fail over, but then needed an operator. | It leaves, waits until its folder takes writes, and joins again. |
 | `spanvm-verify` | The toy's `net` hung. | The gateway existed only with `--forward`. | It always exists. |
-| `spanvm-verify` | Linux all but stopped on 3 ms links, and took 8 to 12 s to answer after a loss. | A tick took longer than the time between ticks, and a new view started with cold caches. | `slow-links.md` |
+| `spanvm-verify` | Linux all but stopped on 3 ms links, and took 8 to 12 s to answer after a loss. | A tick took longer than the time between ticks, and a new view started with cold caches. | `slow-links.md`, `gathering.md` |

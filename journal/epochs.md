@@ -19,8 +19,8 @@ committed. The receiver commits and cuts on the spot, without waiting for the lo
 
 **Letters that cross a cut are saved with their recipient,** as in Chandy and Lamport's snapshot. The design had a number on each
 interrupt and an id on each device access, with results remembered so that a rollback would not repeat them. The snapshot covers both,
-and starting a hart and the PLIC's lines too, with a list and no numbers. It relies on vCPUs moving only between views; a vCPU that
-moves inside one will need its letters kept in order some other way.
+and starting a hart and the PLIC's lines too, with a list and no numbers. It relies on vCPUs moving only at a cut; a vCPU that
+moves inside an epoch will need its letters kept in order some other way.
 
 **Fences are not saved at all.** A rollback empties every TLB, which is a stronger fence than any that was in progress.
 

@@ -52,4 +52,4 @@ by hours a day. It was a local experiment, and was not committed.
 ## What is left
 
 One `write` to a virtio port under a contended mutex is about 100 dependent misses, or 0.4 s on this link. Only fewer misses can shorten that:
-lines in place of pages, or vCPUs that move to each other.
+lines in place of pages, or vCPUs that move to each other. `gathering.md` does the second.
