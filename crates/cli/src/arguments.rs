@@ -106,6 +106,9 @@ pub struct Run {
     /// Do without protection, which is on with three nodes or more
     #[arg(long)]
     no_protect: bool,
+    /// Interpret the guest's code instead of translating it, which is several times slower
+    #[arg(long)]
+    interpret: bool,
     /// Give each node this many cores of its own
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..), conflicts_with = "cluster")]
     pin_cores: Option<u16>,
@@ -200,6 +203,7 @@ impl From<Run> for RunOptions {
             machine: MachineOptions { vcpus, memory, image, kernel, initrd, append, disk },
             nodes,
             protect: !run.no_protect,
+            interpret: run.interpret,
             job: (!command.is_empty()).then_some(spanvm_job::Request { command, inputs, out }),
             forwards: run.forward,
             state: run.state.state,

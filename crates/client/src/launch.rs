@@ -33,6 +33,7 @@ pub(crate) struct Launch {
     pub machine: Machine,
     pub addresses: Vec<SocketAddr>,
     pub protect: bool,
+    pub interpret: bool,
 }
 
 struct Recruit {
@@ -64,7 +65,7 @@ impl Launch {
         let board = &self.machine.board;
         let shape =
             Shape::new(board.vcpus as u16, Size(board.ram_bytes).pages(), members.len(), self.protect);
-        first_view(shape, members).map_err(Error::DoesNotFit)
+        first_view(Shape { interpret: self.interpret, ..shape }, members).map_err(Error::DoesNotFit)
     }
 
     fn plan(&self, run: RunId, view: View, boot: &Boot) -> Plan {

@@ -27,6 +27,8 @@ pub struct RunOptions {
     pub nodes: NodeOptions,
     /// Whether it is protected, if it has nodes enough.
     pub protect: bool,
+    /// Whether its code is only interpreted.
+    pub interpret: bool,
     /// The command to run in it. Without one, stdin and stdout are its console.
     pub job: Option<spanvm_job::Request>,
     /// Ports of this machine that lead into it.
@@ -66,9 +68,11 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     let run = options.record(id, &state)?;
     state.save_run(&run)?;
     match set_up(&mut client, &run, options) {
-        Ok((follower, addresses)) => {
-            client.attend(&run, follower, Some(Launch { machine, addresses, protect: options.protect }))
-        }
+        Ok((follower, addresses)) => client.attend(
+            &run,
+            follower,
+            Some(Launch { machine, addresses, protect: options.protect, interpret: options.interpret }),
+        ),
         Err(error) => ending::fail(&state, &mut client.nodes, error),
     }
 }

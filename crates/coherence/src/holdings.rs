@@ -5,6 +5,7 @@
 //!   grant serves the access that asked for it.
 //! - A page leaves the TLBs before it is released. No request is sent meanwhile, and a page with a request
 //!   in flight is never evicted, so the home always knows whether a grant needs the bytes.
+//! - A page that code is translated from is *sealed*: it is only read, and leaves every TLB before it is written.
 //! - Copies of other homes' pages are bounded in number, and evicted in turn.
 
 use std::cmp::Reverse;
@@ -70,6 +71,7 @@ struct Held<F> {
     uses: u8,
     /// Whether it has been put in one to be written, since that was last granted.
     written: bool,
+    is_sealed: bool,
     /// Its position in `copies`.
     position: Option<u32>,
 }
@@ -121,6 +123,19 @@ impl<F: Copy> Holdings<F> {
         Some(frame)
     }
 
+    /// As [`Holdings::map`] for reading, but the page will not change until the user has been told to unmap it.
+    /// A page that may be written is refused, and is cut down to reading for the next time.
+    pub fn seal(&mut self, page: PageNumber, user: Waiter, out: &mut Out<F>) -> Option<F> {
+        if self.held.get(&page)?.access == Access::Write {
+            self.handle_recall(page, Some(Access::Read), out);
+            return None;
+        }
+        let is_changing = self.busy.get(&page).is_some_and(|busy| busy.requested);
+        let frame = self.map(page, Access::Read, user).filter(|_| !is_changing)?;
+        self.held.get_mut(&page)?.is_sealed = true;
+        Some(frame)
+    }
+
     /// Every page, with the most that a TLB may still be doing with it.
     pub fn pages(&self) -> impl Iterator<Item = (PageNumber, Access, F)> {
         self.held.iter().map(|(&page, held)| (page, held.access, held.frame))
@@ -166,6 +181,7 @@ impl<F: Copy> Holdings<F> {
             access,
             users: Users::default(),
             uses: 0,
+            is_sealed: false,
             written: false,
             position,
         };
@@ -230,10 +246,14 @@ impl<F: Copy> Holdings<F> {
 
     /// Takes whatever step a busy page is ready for.
     fn advance(&mut self, page: PageNumber, out: &mut Out<F>) {
-        let access = self.held.get(&page).map(|held| held.access);
+        let held = self.held.get(&page);
+        let (access, is_sealed) = (held.map(|held| held.access), held.is_some_and(|held| held.is_sealed));
         let busy = self.busy.get_mut(&page).expect("only a busy page advances");
         if busy.unmapping.is_some() {
             return;
+        }
+        if is_sealed && busy.waiters.iter().any(|&(_, need)| need == Access::Write) {
+            busy.recalled = Some(None);
         }
         busy.recalled = busy.recalled.filter(|&keep| keep < access);
         match busy.recalled {

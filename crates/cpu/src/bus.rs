@@ -11,6 +11,13 @@ pub trait Bus {
     /// The hart uses the frame for `access` only, and until its TLB is told to forget the page.
     fn frame(&mut self, page: PageNumber, access: Access) -> Lookup;
 
+    /// Asks to run translated code from a page that the hart may read. Nothing may write the page from then
+    /// on, until the hart's TLB has been told to forget it wholly. A bus that cannot promise that yet says
+    /// no, and the page is interpreted.
+    fn seal(&mut self, _page: PageNumber) -> Option<Frame> {
+        None
+    }
+
     /// The page that was just called missing is for an ordinary load, and not a fetch or a page walk.
     fn note_missed_load(&mut self) {}
 

@@ -3,6 +3,8 @@
 //! A stored register only ever holds a legal value: writes are filtered on the way in. Reading has no effect
 //! that the guest can see, so every access starts with a read, which also decides whether it is allowed.
 
+use std::mem::offset_of;
+
 use serde::{Deserialize, Serialize};
 use spanvm_units::GuestTime;
 
@@ -112,7 +114,7 @@ impl Csrs {
         self.senvcfg & SENVCFG_CBZE != 0
     }
 
-    fn read_status(&self) -> u64 {
+    pub fn read_status(&self) -> u64 {
         let is_dirty = self.sstatus & status::FS == status::FS;
         self.sstatus | status::UXL_64 | if is_dirty { status::SD } else { 0 }
     }
@@ -120,6 +122,30 @@ impl Csrs {
     fn write_float(&mut self, frm: u64, fflags: u64) {
         (self.frm, self.fflags) = (frm as u8 & 0b111, fflags as u8 & 0b1_1111);
         self.sstatus |= status::FS;
+    }
+}
+
+/// A supervisor's register that is only a word in the hart. For `sstatus`, see [`Hart::status_guard`] too.
+#[derive(Clone, Copy, Debug)]
+pub struct PlainCsr {
+    /// Where in a [`Hart`] it is.
+    pub offset: usize,
+    /// The bits that a write keeps, once its sign is extended.
+    pub writable: i32,
+}
+
+impl PlainCsr {
+    /// The register with this number, if it is plain.
+    pub fn numbered(number: u16) -> Option<Self> {
+        let (offset, writable) = match number {
+            SSTATUS => (offset_of!(Hart, csrs.sstatus), status::WRITABLE as i32),
+            SSCRATCH => (offset_of!(Hart, csrs.sscratch), !0),
+            SEPC => (offset_of!(Hart, csrs.sepc), !1),
+            SCAUSE => (offset_of!(Hart, csrs.scause), !0),
+            STVAL => (offset_of!(Hart, csrs.stval), !0),
+            _ => return None,
+        };
+        Some(Self { offset, writable })
     }
 }
 

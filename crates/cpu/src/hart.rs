@@ -18,6 +18,7 @@ const A1: usize = 11;
 
 /// A virtual CPU.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(C)]
 pub struct Hart {
     /// The integer registers. The first is always zero.
     pub x: [u64; 32],
@@ -29,7 +30,7 @@ pub struct Hart {
     pub interrupts: InterruptController,
     pub(crate) privilege: Privilege,
     pub(crate) csrs: Csrs,
-    pub(crate) reservation: Option<Reservation>,
+    pub(crate) reservation: Reservation,
     pub(crate) waiting: Option<Waiting>,
     pub(crate) retired: u64,
     /// How many instructions are to run between two timer interrupts, and the count at which they will have.
@@ -58,6 +59,10 @@ pub struct Reservation {
     pub value: u64,
 }
 
+impl Reservation {
+    pub(crate) const NONE: Self = Self { address: 0, bytes: 0, value: 0 };
+}
+
 /// An instruction that awaits an answer from outside.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Waiting {
@@ -83,7 +88,7 @@ impl Hart {
             interrupts: InterruptController::default(),
             privilege: Privilege::Supervisor,
             csrs: Csrs::default(),
-            reservation: None,
+            reservation: Reservation::NONE,
             waiting: None,
             retired: 0,
             timer_spacing: 0,
@@ -100,7 +105,7 @@ impl Hart {
         self.privilege = Privilege::Supervisor;
         self.csrs.satp = 0;
         self.csrs.sstatus &= !status::SIE;
-        self.reservation = None;
+        self.reservation = Reservation::NONE;
         self.waiting = None;
     }
 
@@ -121,7 +126,7 @@ impl Hart {
 
     /// The word that an SC would write, or a `wrs` waits on.
     pub fn reservation(&self) -> Option<Reservation> {
-        self.reservation
+        Some(self.reservation).filter(|reservation| *reservation != Reservation::NONE)
     }
 
     /// The exit that has not been answered yet, if any.

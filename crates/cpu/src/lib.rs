@@ -7,6 +7,7 @@
 //! hart needs something from outside, and says what in an [`Exit`]. Memory comes from a [`Bus`], page by page.
 //! An instruction that needs a missing page is not begun, so a hart can be parked, saved or moved at any exit.
 
+pub mod assist;
 mod bus;
 mod csr;
 pub mod decode;

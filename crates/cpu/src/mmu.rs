@@ -9,7 +9,7 @@ use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 use crate::bus::{Bus, Lookup};
 use crate::csr::status;
 use crate::hart::{Hart, Privilege};
-use crate::tlb::{Probe, Space, Tlb};
+use crate::tlb::{Reach, Space, Tlb};
 use crate::trap::{Exception, Purpose};
 use crate::walk::{Regime, Satp, Translation};
 
@@ -47,12 +47,12 @@ pub(crate) struct Mmu<'a> {
     pub bus: &'a mut dyn Bus,
     pub regime: Regime,
     space: Space,
-    code: Probe,
-    data: Probe,
+    pub reach: Reach,
 }
 
 impl<'a> Mmu<'a> {
     /// The view lasts until the hart traps or executes a system instruction.
+    #[inline]
     pub fn new(hart: &Hart, tlb: &'a mut Tlb, bus: &'a mut dyn Bus) -> Self {
         let regime = Regime {
             satp: Satp(hart.csrs.satp),
@@ -60,16 +60,15 @@ impl<'a> Mmu<'a> {
             reaches_user_pages: hart.csrs.sstatus & status::SUM != 0,
             reads_executable_pages: hart.csrs.sstatus & status::MXR != 0,
         };
-        let space = tlb.space(&regime);
-        let [code, data] = [Purpose::Fetch, Purpose::Load].map(|purpose| Probe::new(space, &regime, purpose));
-        Self { tlb, bus, regime, space, code, data }
+        let space = tlb.enter(&regime);
+        Self { tlb, bus, regime, space, reach: Reach::of(&regime) }
     }
 
-    /// The fast path: the frame, if the TLB has it and the access stays within it.
+    /// The fast path: the frame of a load or store, if the TLB shows it and the access stays within it.
     #[inline(always)]
     pub fn hit(&self, address: u64, bytes: usize, purpose: Purpose) -> Option<Frame> {
-        let probe = if purpose == Purpose::Fetch { self.code } else { self.data };
-        self.tlb.hit(probe, address, purpose).filter(|_| offset_of(address) <= PAGE_BYTES - bytes)
+        let window = self.tlb.data_window(self.reach);
+        window.hit(address, bytes, purpose == Purpose::Store).filter(|_| purpose != Purpose::Fetch)
     }
 
     /// Finds the bytes of any load or store.
@@ -81,6 +80,7 @@ impl<'a> Mmu<'a> {
             if frame.is_err() && purpose == Purpose::Load {
                 self.bus.note_missed_load();
             }
+            self.tlb.show_data(address, self.reach);
             return Ok(frame?.map_or(device, Place::Ram));
         }
         let next_page = (address | (PAGE_BYTES as u64 - 1)).wrapping_add(1);
@@ -132,6 +132,9 @@ impl<'a> Mmu<'a> {
         access: Access,
     ) -> Result<Frame, Obstacle> {
         let frame = self.frame(self.space, address, translation, access)?;
+        if purpose != Purpose::Fetch {
+            self.tlb.show_data(address, self.reach);
+        }
         frame.ok_or(Exception::AccessFault(purpose, address).into())
     }
 

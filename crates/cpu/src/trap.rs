@@ -6,7 +6,7 @@
 use spanvm_units::Access;
 
 use crate::csr::status;
-use crate::hart::{Hart, Privilege};
+use crate::hart::{Hart, Privilege, Reservation};
 
 /// Why memory is accessed. An AMO, an SC and `cbo.zero` count as stores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,8 +17,6 @@ pub(crate) enum Purpose {
 }
 
 impl Purpose {
-    pub const ALL: [Self; 3] = [Self::Fetch, Self::Load, Self::Store];
-
     pub fn access(self) -> Access {
         if self == Self::Store { Access::Write } else { Access::Read }
     }
@@ -82,11 +80,17 @@ impl Hart {
         Line::BY_PRIORITY.into_iter().find(|line| ready & line.bit() != 0)
     }
 
+    /// The line whose interrupt must be taken before the next instruction.
+    #[inline]
+    pub(crate) fn due_line(&self) -> Option<Line> {
+        let is_open = self.privilege == Privilege::User || self.csrs.sstatus & status::SIE != 0;
+        is_open.then(|| self.top_line())?
+    }
+
     /// Enters the handler if an interrupt is due.
     pub(crate) fn take_interrupt(&mut self) {
         const INTERRUPT: u64 = 1 << 63;
-        let is_open = self.privilege == Privilege::User || self.csrs.sstatus & status::SIE != 0;
-        if is_open && let Some(line) = self.top_line() {
+        if let Some(line) = self.due_line() {
             self.enter_handler(INTERRUPT | line as u64, 0);
             if matches!(line, Line::Timer) {
                 self.timer_held_until = self.retired + self.timer_spacing;
@@ -111,7 +115,7 @@ impl Hart {
         csrs.set_status(status::SIE, false);
         self.pc = csrs.stvec & !0b11;
         self.privilege = Privilege::Supervisor;
-        self.reservation = None;
+        self.reservation = Reservation::NONE;
     }
 
     /// Does the work of `sret`.
@@ -120,7 +124,7 @@ impl Hart {
         self.pc = csrs.sepc;
         self.privilege =
             if csrs.sstatus & status::SPP != 0 { Privilege::Supervisor } else { Privilege::User };
-        self.reservation = None;
+        self.reservation = Reservation::NONE;
         csrs.set_status(status::SIE, csrs.sstatus & status::SPIE != 0);
         csrs.set_status(status::SPIE, true);
         csrs.set_status(status::SPP, false);

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use spanvm_jit::Translator;
 use spanvm_membership::Staged;
 use spanvm_memory::Pool;
 use spanvm_units::{Epoch, NodeId, ViewId};
@@ -19,6 +20,7 @@ pub(crate) struct Context {
     pub pool: Arc<Pool>,
     pub alarm: Alarm,
     pub foresight: Foresight,
+    pub translator: Option<Translator>,
     /// Set while membership wants the guest stopped for lack of a node.
     pub frozen: AtomicBool,
     /// A staged epoch that membership has not heard of yet. Its lock comes before the gate, so it must wait.
@@ -37,7 +39,11 @@ pub(crate) struct Alarm {
 impl Context {
     pub fn new(me: NodeId, host: Arc<dyn Host>, pool: Pool) -> Self {
         let (alarm, foresight, frozen, report, instructions, misses, epochs) = Default::default();
+        let translator = host.translation().and_then(|options| {
+            Translator::new(options).inspect_err(|why| tracing::warn!("only interpreting: {why}")).ok()
+        });
         Self {
+            translator,
             me,
             host,
             pool: Arc::new(pool),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use spanvm_board::DiskRequest;
+pub use spanvm_jit::Options as Translation;
 use spanvm_membership::{Member, View};
 use spanvm_memory::Frame;
 use spanvm_units::{Access, Epoch, Lane, NodeId, PageNumber, ViewId};
@@ -40,6 +41,9 @@ pub trait Host: Send + Sync {
 
     /// This node is about to run so many vCPUs.
     fn expect_vcpus(&self, count: usize);
+    /// How to translate guest code, unless this node only interprets.
+    fn translation(&self) -> Option<Translation>;
+
     /// [`Engine::work`](crate::Engine::work) has something new to do.
     fn wake_worker(&self);
     /// Something that a client may be waiting for has changed: output, room for input, the view or the state.

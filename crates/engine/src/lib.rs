@@ -21,6 +21,6 @@ mod thrashing;
 pub mod wire;
 
 pub use engine::{BootSpec, Engine};
-pub use host::{Handover, Host};
+pub use host::{Handover, Host, Translation};
 pub use schedule::{Worked, Worker};
 pub use status::{Counters, Rollback, Status};

@@ -10,11 +10,16 @@ use parking_lot::{Mutex, MutexGuard};
 use spanvm_board::sbi::Fence;
 use spanvm_cpu::Tlb;
 use spanvm_interrupts::{Action, Post, Vcpu};
+use spanvm_membership::Shape;
 use spanvm_planted::strikes;
-use spanvm_units::{Access, GuestTime, PageNumber, VcpuId};
+use spanvm_units::{Access, GuestTime, PAGE_BYTES, PageNumber, VcpuId};
 
 use crate::foresight::RecentLoads;
 use crate::pins::Pins;
+
+/// A TLB that thrashes may grow to so many entries, or until all of them take this part of the guest's RAM.
+const LEAST_TLB_ENTRIES: usize = 16_384;
+const RAM_PER_TLB_BYTE: usize = 8;
 
 pub(crate) struct Seat {
     pub id: VcpuId,
@@ -67,10 +72,11 @@ pub(crate) struct Sequel {
 }
 
 impl Seat {
-    pub fn new(id: VcpuId) -> Self {
+    pub fn new(id: VcpuId, shape: Shape) -> Self {
+        let tlb_bytes = shape.ram_pages as usize * PAGE_BYTES / RAM_PER_TLB_BYTE / usize::from(shape.vcpus);
         let occupant = Occupant {
             vcpu: Vcpu::new(id),
-            tlb: Tlb::new(),
+            tlb: Tlb::with_most_entries(LEAST_TLB_ENTRIES.max(tlb_bytes / Tlb::ENTRY_BYTES)),
             parked: false,
             pins: Pins::default(),
             write_missed_at: None,

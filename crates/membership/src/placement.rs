@@ -55,7 +55,7 @@ impl Shape {
     pub fn new(vcpus: u16, ram_pages: u32, nodes: usize, protect: bool) -> Self {
         let at_most = (ram_pages / nodes.max(1) as u32 / MIN_SLABS_PER_NODE).max(MIN_SLAB_PAGES);
         let protect = protect && nodes >= MIN_PROTECTED_MEMBERS;
-        Self { vcpus, ram_pages, slab_pages: 1 << at_most.ilog2(), protect }
+        Self { vcpus, ram_pages, slab_pages: 1 << at_most.ilog2(), protect, interpret: false }
     }
 
     /// How many pages a slab has. Only the last can be short.

@@ -20,6 +20,8 @@ pub struct Shape {
     pub slab_pages: u32,
     /// Whether the guest runs in epochs, with parity. If not, the first view is the only one.
     pub protect: bool,
+    /// Whether its vCPUs are only interpreted, even on nodes that can translate.
+    pub interpret: bool,
 }
 
 /// A node that belongs to a view.

@@ -15,6 +15,7 @@ use crate::PageBytes;
 
 /// A handle to one page of host memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[repr(transparent)]
 pub struct Frame(NonNull<u8>);
 
 // SAFETY: the memory lives for ever, and no Rust reference to it is ever made.

@@ -13,7 +13,7 @@ use parking_lot::{Condvar, Mutex};
 use spanvm_board::boot::Segment;
 use spanvm_board::{Board, DiskRequest, Mark};
 use spanvm_disk::Disks;
-use spanvm_engine::{BootSpec, Engine, Handover, Host, Status, wire};
+use spanvm_engine::{BootSpec, Engine, Handover, Host, Status, Translation, wire};
 use spanvm_membership::{Departure, DrainRefused, Member, View};
 use spanvm_memory::Pool;
 use spanvm_transport::Transport;
@@ -171,6 +171,11 @@ impl Host for NodeHost {
 
     fn disconnect(&self, node: NodeId) {
         self.setup.transport.remove_peer(node);
+    }
+
+    fn translation(&self) -> Option<Translation> {
+        let budget_bytes = self.setup.me.budget_pages as usize * spanvm_units::PAGE_BYTES;
+        Translation::is_asked_for().then(|| Translation::beside(budget_bytes))
     }
 
     fn wake_worker(&self) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use spanvm_board::DiskRequest;
-use spanvm_engine::{Engine, Handover, Host, Worker};
+use spanvm_engine::{Engine, Handover, Host, Translation, Worker};
 use spanvm_membership::{Member, View};
 use spanvm_memory::Pool;
 use spanvm_units::{Lane, NodeId, ViewId};
@@ -93,6 +93,11 @@ impl Host for SimulatedHost {
 
     fn expect_vcpus(&self, count: usize) {
         self.effects.lock().push(Effect::Seats(count));
+    }
+
+    fn translation(&self) -> Option<Translation> {
+        // Small and eager, so that it is used at once and fills up.
+        Translation::is_asked_for().then_some(Translation { arena_bytes: 512 << 10, hot_after: 2 })
     }
 
     fn wake_worker(&self) {}

@@ -45,7 +45,13 @@ impl Scenario {
         let vcpus = rng.random_range(2..=10);
         let shared_pages = rng.random_range(9..=100);
         let ram_pages = (2 + u32::from(vcpus) + shared_pages).max(nodes * SLAB_PAGES);
-        let shape = Shape { vcpus, ram_pages, slab_pages: SLAB_PAGES, protect: protect && nodes >= 3 };
+        let shape = Shape {
+            vcpus,
+            ram_pages,
+            slab_pages: SLAB_PAGES,
+            protect: protect && nodes >= 3,
+            interpret: false,
+        };
 
         let steps = rng.random_range(50..=300);
         // The guest sleeps after one step in four, for half of the longest sleep on average.

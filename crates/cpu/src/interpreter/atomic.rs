@@ -7,7 +7,6 @@ use std::sync::atomic::{Ordering, fence};
 
 use spanvm_units::Access;
 
-use super::fetch::CodePage;
 use super::{Stop, Stretch};
 use crate::decode::{decode, length};
 use crate::hart::{Destination, Reservation};
@@ -21,7 +20,12 @@ const CONSTRAINED_LOOP_INSTRUCTIONS: usize = 16;
 impl Stretch<'_> {
     /// Executes an atomic instruction, which ends at `next`.
     #[inline(never)]
-    pub(super) fn atomic(&mut self, atomic: &Atomic, code: CodePage, next: u64) -> Result<(), Stop> {
+    pub(super) fn atomic(
+        &mut self,
+        atomic: &Atomic,
+        code: impl Fn(u64) -> Option<u32>,
+        next: u64,
+    ) -> Result<(), Stop> {
         match atomic.width {
             Width::Word => self.atomic_of::<4>(atomic, code, next),
             Width::Double => self.atomic_of::<8>(atomic, code, next),
@@ -31,7 +35,7 @@ impl Stretch<'_> {
     fn atomic_of<const BYTES: usize>(
         &mut self,
         atomic: &Atomic,
-        code: CodePage,
+        code: impl Fn(u64) -> Option<u32>,
         next: u64,
     ) -> Result<(), Stop> {
         let (address, operand) = (self.hart.get(atomic.operands.rs1), self.hart.get(atomic.operands.rs2));
@@ -54,7 +58,8 @@ impl Stretch<'_> {
             AtomicOp::Max => update(i64::max),
             AtomicOp::Minu => update(|a, b| (a as u64).min(b as u64) as i64),
             AtomicOp::Maxu => update(|a, b| (a as u64).max(b as u64) as i64),
-            AtomicOp::Lr => self.load_reserved::<BYTES>(address, atomic.release, || sc_follows(code, next)),
+            AtomicOp::Lr => self
+                .load_reserved::<BYTES>(address, atomic.release, || leads_to_store_conditional(code, next)),
             AtomicOp::Sc => self.store_conditional::<BYTES>(address, operand).map(|stored| (!stored).into()),
         }?;
         self.hart.deliver(Destination::Signed(atomic.operands.rd), BYTES, result);
@@ -95,7 +100,7 @@ impl Stretch<'_> {
         }
         let value = frame.load::<BYTES>(offset_of(address));
         let address = translation.base + offset_of(address) as u64;
-        self.hart.reservation = Some(Reservation { address, bytes: BYTES as u8, value });
+        self.hart.reservation = Reservation { address, bytes: BYTES as u8, value };
         Ok(value)
     }
 
@@ -104,21 +109,21 @@ impl Stretch<'_> {
         let (translation, offset) = (self.mmu.translate(address, Purpose::Store)?, offset_of(address));
         let word = (translation.base + offset as u64, BYTES as u8);
         let stored = match self.hart.reservation {
-            Some(reserved) if (reserved.address, reserved.bytes) == word => {
+            reserved if (reserved.address, reserved.bytes) == word => {
                 let frame = self.mmu.ram_frame(address, translation, Purpose::Store, Access::Write)?;
                 frame.compare_and_swap::<BYTES>(offset, reserved.value, new) == reserved.value
             }
             _ => false,
         };
-        self.hart.reservation = None;
+        self.hart.reservation = Reservation::NONE;
         Ok(stored)
     }
 }
 
 /// Whether the code from `pc` on reaches an SC within a constrained loop. Beyond the page, it is assumed to.
-fn sc_follows(code: CodePage, mut pc: u64) -> bool {
+pub fn leads_to_store_conditional(code: impl Fn(u64) -> Option<u32>, mut pc: u64) -> bool {
     for _ in 1..CONSTRAINED_LOOP_INSTRUCTIONS {
-        let Some(bits) = code.read(pc) else {
+        let Some(bits) = code(pc) else {
             return true;
         };
         match decode(bits) {

@@ -2,19 +2,18 @@
 
 use std::sync::atomic::{Ordering, fence};
 
-use super::fetch::CodePage;
 use super::{Flow, Stop, Stretch};
 use crate::hart::Destination::{Signed, Unsigned};
 use crate::instruction::Instruction::{self, *};
 use crate::instruction::{IType, RType, Register, SType};
 
 impl Stretch<'_> {
-    /// Executes the instruction at `pc`, which ends at `next`.
+    /// Executes the instruction at `pc`, which ends at `next`. `code` reads others in its page.
     #[inline(always)]
     pub(super) fn execute(
         &mut self,
         instruction: &Instruction,
-        code: CodePage,
+        code: impl Fn(u64) -> Option<u32>,
         pc: u64,
         next: u64,
     ) -> Result<Flow, Stop> {

@@ -12,13 +12,17 @@ mod system;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use spanvm_memory::PageBytes;
+
+use crate::assist::instruction_bits;
 use crate::bus::{Bus, DeviceAccess, Exit};
 use crate::decode;
 use crate::hart::{Destination, Hart, Waiting};
 use crate::instruction::System;
-use crate::mmu::{Mmu, Obstacle};
+use crate::mmu::{Mmu, Obstacle, offset_of};
 use crate::tlb::Tlb;
 use crate::trap::Exception;
+pub use atomic::leads_to_store_conditional;
 use fetch::{CodePage, DecodeCache};
 
 /// Runs a hart until it needs something from outside.
@@ -50,21 +54,72 @@ fn run_stretches(
 ) -> Exit {
     assert!(hart.waiting.is_none(), "hart {} awaits an answer", hart.id());
     hart.observe_time(bus.now());
-    DecodeCache::with(|cache| {
-        while left > 0 {
-            hart.take_interrupt();
-            let mmu = Mmu::new(hart, tlb, bus);
-            let ending = Stretch { hart, mmu }.run(cache, left, attention);
-            left = (left - ending.retired).saturating_sub(1);
-            if let Some(exit) = settle(hart, tlb, bus, ending) {
-                return exit;
-            }
-            if attention.load(Ordering::Relaxed) {
-                break;
-            }
+    while left > 0 {
+        hart.take_interrupt();
+        let (tried, exit) = run_stretch(hart, tlb, bus, left, attention);
+        left -= tried;
+        if let Some(exit) = exit {
+            return exit;
         }
-        Exit::Limit
-    })
+        if attention.load(Ordering::Relaxed) {
+            break;
+        }
+    }
+    Exit::Limit
+}
+
+/// Runs one stretch and whatever ends it. Returns how many instructions it has tried, at most `limit`.
+pub(crate) fn run_stretch(
+    hart: &mut Hart,
+    tlb: &mut Tlb,
+    bus: &mut dyn Bus,
+    limit: u64,
+    attention: &AtomicBool,
+) -> (u64, Option<Exit>) {
+    let mmu = Mmu::new(hart, tlb, bus);
+    let Ending { retired, stop, bits } =
+        DecodeCache::with(|cache| Stretch { hart, mmu }.run(cache, limit, attention));
+    match stop {
+        Stop::Limit => (retired, None),
+        _ => (retired + 1, settle(hart, tlb, bus, stop, bits)),
+    }
+}
+
+/// See [`Assist::execute`](crate::assist::Assist::execute). Only the last may be a system instruction.
+pub(crate) fn run_from_copy(
+    hart: &mut Hart,
+    tlb: &mut Tlb,
+    bus: &mut dyn Bus,
+    source: &PageBytes,
+    count: u8,
+) -> Result<(), Option<Exit>> {
+    let page = hart.pc - offset_of(hart.pc) as u64;
+    let code = |pc: u64| instruction_bits(source, pc.wrapping_sub(page) as usize);
+    let mut stretch = Stretch { mmu: Mmu::new(hart, tlb, bus), hart };
+    for _ in 0..count {
+        let pc = stretch.hart.pc;
+        let bits = code(pc).expect("the instruction is within the page");
+        let length = decode::length(bits);
+        match stretch.execute(&decode::decode(bits), code, pc, pc.wrapping_add(length.into())) {
+            Ok(_) => stretch.hart.retire(length),
+            Err(stop) => return settle_in_place(hart, tlb, bus, stop, bits),
+        }
+    }
+    Ok(())
+}
+
+/// As [`settle`], but succeeds only if the hart can go on with the code that it had fetched.
+fn settle_in_place(
+    hart: &mut Hart,
+    tlb: &mut Tlb,
+    bus: &dyn Bus,
+    stop: Stop,
+    bits: u32,
+) -> Result<(), Option<Exit>> {
+    let (retired, satp) = (hart.retired, hart.csrs.satp);
+    let exit = settle(hart, tlb, bus, stop, bits);
+    let is_plain = matches!(stop, Stop::System(System::Csr(_))) && hart.retired != retired;
+    if is_plain && hart.csrs.satp == satp && hart.due_line().is_none() { Ok(()) } else { Err(exit) }
 }
 
 /// Why an instruction was not completed within its stretch. It has changed nothing.
@@ -127,7 +182,7 @@ impl Stretch<'_> {
         let stop = loop {
             let decoded = cache.decode(pc, bits);
             let next = pc.wrapping_add(decoded.length.into());
-            let flow = match self.execute(&decoded.instruction, code, pc, next) {
+            let flow = match self.execute(&decoded.instruction, move |pc| code.read(pc), pc, next) {
                 Ok(flow) => flow,
                 Err(stop) => break stop,
             };
@@ -149,7 +204,7 @@ impl Stretch<'_> {
 }
 
 /// Deals with the instruction that ended a stretch.
-fn settle(hart: &mut Hart, tlb: &mut Tlb, bus: &dyn Bus, Ending { stop, bits, .. }: Ending) -> Option<Exit> {
+fn settle(hart: &mut Hart, tlb: &mut Tlb, bus: &dyn Bus, stop: Stop, bits: u32) -> Option<Exit> {
     let length = decode::length(bits);
     let illegal = Exception::IllegalInstruction(if length == 2 { bits & 0xffff } else { bits });
     let outcome = match stop {

@@ -4,7 +4,7 @@ use std::sync::atomic::{Ordering, fence};
 
 use crate::bus::{Bus, Exit};
 use crate::csr::is_read_only;
-use crate::hart::{Hart, Privilege, Waiting};
+use crate::hart::{Hart, Privilege, Reservation, Waiting};
 use crate::instruction::{Csr, CsrOp, Register, System};
 use crate::tlb::Tlb;
 use crate::trap::Exception;
@@ -23,7 +23,7 @@ pub(super) fn execute(
         System::Ecall if is_user => return Err(Exception::UserCall),
         System::Sret | System::Wfi | System::SfenceVma { .. } if is_user => return Err(illegal),
         System::Ecall => {
-            hart.reservation = None;
+            hart.reservation = Reservation::NONE;
             hart.waiting = Some(Waiting::Sbi);
             return Ok(Some(Exit::Sbi));
         }

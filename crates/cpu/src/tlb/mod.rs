@@ -4,24 +4,28 @@
 //! The *frame* is on loan from the bus, and ends when the TLB is told to forget the physical page. So losing
 //! a page to another node costs no page walk, and a fence costs no message.
 //!
-//! The table is direct-mapped. It starts small, since there may be thousands, and doubles when it thrashes.
+//! The table is direct-mapped. It starts small, since there may be thousands, and grows when it thrashes.
+//! Accesses look only at its *windows*, which show the entries that the hart can use as it is now.
 
 mod spaces;
 mod table;
+mod window;
 
 use std::ops::Range;
 
 use spanvm_memory::Frame;
 use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
-use crate::trap::Purpose;
-use crate::walk::{Regime, Translation};
+use crate::assist::Code;
+use crate::walk::{Regime, Translation, span_bits};
 pub(crate) use spaces::Space;
 use spaces::Spaces;
 use table::{Key, Table};
+pub(crate) use window::{Line, Window};
 
 const FIRST_ENTRIES: usize = 128;
-const MOST_ENTRIES: usize = 16_384;
+const GROWTH: usize = 4;
+const USUAL_MOST_ENTRIES: usize = 16_384;
 /// A fence over more pages than this drops the whole address space.
 const MOST_PAGES_FENCED_SINGLY: u64 = 128;
 
@@ -29,25 +33,30 @@ const MOST_PAGES_FENCED_SINGLY: u64 = 128;
 pub struct Tlb {
     table: Table,
     spaces: Spaces,
+    /// The space that the windows show.
+    shown: Space,
+    most_entries: usize,
     /// How many useful translations have been pushed out since the table last grew.
     evictions: usize,
+    /// What all of its [`Code`] belongs to.
+    code_generation: u64,
 }
 
-/// What a hart compares entries with, until its regime changes or the TLB is fenced.
+/// Whose pages a hart's loads and stores reach.
 #[derive(Clone, Copy)]
-pub(crate) struct Probe {
-    /// The low bits of a matching tag: the space, and whether user pages match.
-    low_bits: u64,
-    /// Makes a supervisor page's tag look like a user page's, when both kinds match.
-    either: u64,
+pub(crate) enum Reach {
+    Supervisor,
+    User,
+    Both,
 }
 
-impl Probe {
-    pub fn new(space: Space, regime: &Regime, purpose: Purpose) -> Self {
-        let reaches_both = regime.satp.is_bare()
-            || (!regime.is_user && regime.reaches_user_pages && purpose != Purpose::Fetch);
-        let low_bits = Key::new(0, space).tag(regime.is_user || reaches_both);
-        Self { low_bits, either: reaches_both.into() }
+impl Reach {
+    pub fn of(regime: &Regime) -> Self {
+        match (regime.is_user, regime.reaches_user_pages) {
+            (true, _) => Self::User,
+            (false, true) => Self::Both,
+            (false, false) => Self::Supervisor,
+        }
     }
 }
 
@@ -58,9 +67,24 @@ impl Default for Tlb {
 }
 
 impl Tlb {
-    /// An empty TLB, of about 9 KiB. It can grow to about 1 MiB.
+    /// About what an entry costs, with its lines in the windows.
+    pub const ENTRY_BYTES: usize = 128;
+
+    /// An empty TLB, of about 14 KiB. It can grow to about 2 MiB.
     pub fn new() -> Self {
-        Self { table: Table::new(FIRST_ENTRIES), spaces: Spaces::new(), evictions: 0 }
+        Self::with_most_entries(USUAL_MOST_ENTRIES)
+    }
+
+    /// An empty TLB that can grow to so many entries, rounded down to a power of two.
+    pub fn with_most_entries(entries: usize) -> Self {
+        Self {
+            table: Table::new(FIRST_ENTRIES),
+            spaces: Spaces::new(),
+            shown: Space::NONE,
+            most_entries: 1 << entries.clamp(FIRST_ENTRIES, 1 << 19).ilog2(),
+            evictions: 0,
+            code_generation: 0,
+        }
     }
 
     /// Gives up all but `keep` of the access to a physical page, under every virtual address that it has.
@@ -77,6 +101,13 @@ impl Tlb {
         }
     }
 
+    /// Forgets all translated code, unless it is of this generation.
+    pub fn keep_code_of(&mut self, generation: u64) {
+        if std::mem::replace(&mut self.code_generation, generation) != generation {
+            self.table.forget_frames();
+        }
+    }
+
     /// Drops the translations of a range of virtual addresses, or of all, in one address space, or in all.
     ///
     /// A range whose end is not above its start has wrapped, and is taken to reach the top of the space.
@@ -89,28 +120,43 @@ impl Tlb {
         if pages.end - pages.start > MOST_PAGES_FENCED_SINGLY {
             return self.spaces.retire(asid);
         }
-        let addresses = pages.map(|page| page * PAGE_BYTES as u64);
-        if addresses.clone().any(|address| self.spaces.may_be_in_superpage(address)) {
-            // Retiring every space also empties the filter, which would otherwise fill up.
-            return self.spaces.retire(None);
+        for address in pages.map(|page| page * PAGE_BYTES as u64) {
+            let leaf_bytes = match self.spaces.take_level(address) {
+                level @ 0..=1 => 1 << span_bits(level.into()),
+                _ => return self.spaces.retire(None),
+            };
+            let leaf = address & !(leaf_bytes - 1);
+            (0..leaf_bytes).step_by(PAGE_BYTES).for_each(|offset| self.table.remove_any_space(leaf + offset));
         }
-        addresses.for_each(|address| self.table.remove_any_space(address));
     }
 
-    /// The space in which a regime's translations are kept, until the next fence or change of regime.
-    pub(crate) fn space(&mut self, regime: &Regime) -> Space {
-        self.spaces.of(regime.satp).unwrap_or_else(|| {
-            self.table = Table::new(self.table.len());
-            self.spaces = Spaces::new();
-            self.spaces.of(regime.satp).expect("no number is in use")
-        })
+    /// Turns the windows to a regime's space, until the next fence or change of regime.
+    #[inline]
+    pub(crate) fn enter(&mut self, regime: &Regime) -> Space {
+        let space = self.spaces.of(regime.satp);
+        if std::mem::replace(&mut self.shown, space) != space {
+            self.table.clear_windows();
+        }
+        space
     }
 
-    /// The fast path: the frame, if it and the guest's permission are both at hand.
     #[inline(always)]
-    pub(crate) fn hit(&self, probe: Probe, address: u64, purpose: Purpose) -> Option<Frame> {
-        let (tag, frame) = self.table.tag_and_frame(address, purpose);
-        frame.filter(|_| tag | probe.either == address & !(PAGE_BYTES as u64 - 1) | probe.low_bits)
+    pub(crate) fn data_window(&self, reach: Reach) -> &Window<Frame> {
+        &self.table.data[reach as usize]
+    }
+
+    pub(crate) fn code_window(&self, is_user: bool) -> &Window<Code> {
+        &self.table.code[usize::from(is_user)]
+    }
+
+    /// Lets later loads and stores skip the checks that one has just passed.
+    pub(crate) fn show_data(&mut self, address: u64, reach: Reach) {
+        self.table.show_data(Key::new(address, self.shown), reach, self.most_entries);
+    }
+
+    /// The same for a fetch, if the page has translated code or is now given some.
+    pub(crate) fn show_code(&mut self, address: u64, is_user: bool, new: Option<Code>) -> Option<Code> {
+        self.table.show_code(Key::new(address, self.shown), is_user, new)
     }
 
     pub(crate) fn translation(&self, space: Space, address: u64) -> Option<Translation> {
@@ -137,11 +183,10 @@ impl Tlb {
 
     fn note_eviction(&mut self) {
         let entries = self.table.len();
-        if entries < MOST_ENTRIES {
-            self.evictions += 1;
-            if self.evictions > 2 * entries {
-                (self.table, self.evictions) = (Table::new(2 * entries), 0);
-            }
+        self.evictions += 1;
+        if entries < self.most_entries && self.evictions > 2 * entries {
+            self.table.start_again(self.most_entries.min(GROWTH * entries));
+            self.evictions = 0;
         }
     }
 }

@@ -1,68 +1,53 @@
 //! The TLB's entries, reachable by virtual address and by physical page.
 //!
 //! Exactly the entries that hold a frame are on a chain, chosen by their physical page. There are as many
-//! chains as entries, so forgetting a page takes constant time for each entry that it ends.
+//! chains as entries, so forgetting a page takes constant time for each entry that it ends. An entry leaves
+//! every window before it changes.
 
 use spanvm_memory::Frame;
 use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
-use super::Space;
+use super::window::Window;
+use super::{Reach, Space};
+use crate::assist::Code;
 use crate::trap::Purpose;
 use crate::walk::Translation;
 
-const OFFSET_MASK: u64 = PAGE_BYTES as u64 - 1;
-
-/// A virtual page in a space: the page's address, with the space in bits 1 to 11.
+/// A virtual page in a space.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Key(u64);
+pub(super) struct Key {
+    page: u64,
+    space: Space,
+}
 
 impl Key {
     const NONE: Self = Self::new(0, Space::NONE);
 
     pub const fn new(address: u64, space: Space) -> Self {
-        Self(address & !OFFSET_MASK | (space.0 as u64) << 1)
-    }
-
-    /// The key, with bit 0 set for a user page.
-    pub const fn tag(self, is_user: bool) -> u64 {
-        self.0 | is_user as u64
-    }
-
-    fn space(self) -> Space {
-        Space((self.0 & OFFSET_MASK) as u16 >> 1)
+        Self { page: address & !(PAGE_BYTES as u64 - 1), space }
     }
 }
 
 /// A position in the table.
-type Slot = u16;
+type Slot = u32;
 const END: Slot = Slot::MAX;
 
-/// One host cache line.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
 struct Entry {
-    /// For each purpose, the key's tag if an access needs no further check, and otherwise one that never matches.
-    tags: [u64; 3],
-    frame: Option<Frame>,
-    /// What the frame may be used for. `None` exactly when there is no frame.
-    access: Option<Access>,
     key: Key,
     translation: Translation,
+    frame: Option<Frame>,
+    /// The frame's translated code, which is on loan with it.
+    code: Option<Code>,
+    /// What the frame may be used for. `None` exactly when there is no frame.
+    access: Option<Access>,
     previous: Slot,
     next: Slot,
+    /// A bit for each data window, and above them for each code window, that may show this entry.
+    shown_in: u8,
     /// Whether this slot is in [`Table::written`].
     is_listed: bool,
-}
-
-impl Entry {
-    fn set_access(&mut self, access: Option<Access>) {
-        let flags = self.translation.flags;
-        self.access = access;
-        self.tags = Purpose::ALL.map(|purpose| {
-            let is_ready = access >= Some(purpose.access()) && flags.allow(purpose) && flags.record(purpose);
-            if is_ready { self.key.tag(flags.is_user()) } else { Key::NONE.0 }
-        });
-    }
 }
 
 pub(super) struct Table {
@@ -72,22 +57,37 @@ pub(super) struct Table {
     chains: Box<[Slot]>,
     /// Every slot that has had write access since writes were last forgotten, once.
     written: Vec<Slot>,
+    /// For each [`Reach`].
+    pub data: [Window<Frame>; 3],
+    /// For the supervisor, and for the user.
+    pub code: [Window<Code>; 2],
 }
 
 impl Table {
     pub fn new(entries: usize) -> Self {
-        assert!(entries.is_power_of_two() && entries < END.into());
+        let (data, code) = (std::array::from_fn(|_| Window::new()), std::array::from_fn(|_| Window::new()));
+        let mut table = Self { entries: [].into(), chains: [].into(), written: Vec::new(), data, code };
+        table.start_again(entries);
+        table
+    }
+
+    /// Empties the table, and gives it a new size.
+    pub fn start_again(&mut self, entries: usize) {
+        assert!(entries.is_power_of_two() && entries < END as usize);
         let empty = Entry {
-            tags: [Key::NONE.0; 3],
-            frame: None,
-            access: None,
             key: Key::NONE,
             translation: Translation::default(),
+            frame: None,
+            code: None,
+            access: None,
             previous: END,
             next: END,
+            shown_in: 0,
             is_listed: false,
         };
-        Self { entries: vec![empty; entries].into(), chains: vec![END; entries].into(), written: Vec::new() }
+        (self.entries, self.chains) = (vec![empty; entries].into(), vec![END; entries].into());
+        self.written.clear();
+        self.clear_windows();
     }
 
     pub fn len(&self) -> usize {
@@ -104,60 +104,51 @@ impl Table {
         (physical_address / PAGE_BYTES as u64) as usize & (self.chains.len() - 1)
     }
 
-    fn find(&self, key: Key) -> Option<&Entry> {
-        Some(&self.entries[self.slot_of(key.0)]).filter(|entry| entry.key == key)
-    }
-
-    #[inline(always)]
-    pub fn tag_and_frame(&self, address: u64, purpose: Purpose) -> (u64, Option<Frame>) {
-        let entry = &self.entries[self.slot_of(address)];
-        (entry.tags[purpose as usize], entry.frame)
+    fn find(&self, key: Key) -> Option<usize> {
+        Some(self.slot_of(key.page)).filter(|&slot| self.entries[slot].key == key)
     }
 
     pub fn translation(&self, key: Key) -> Option<Translation> {
-        self.find(key).map(|entry| entry.translation)
+        self.find(key).map(|slot| self.entries[slot].translation)
     }
 
     pub fn frame(&self, key: Key, access: Access) -> Option<Frame> {
-        self.find(key).filter(|entry| entry.access >= Some(access))?.frame
+        Some(&self.entries[self.find(key)?]).filter(|entry| entry.access >= Some(access))?.frame
     }
 
     /// The space of the entry that inserting this key would push out.
     pub fn rival(&self, key: Key) -> Option<Space> {
-        let held = self.entries[self.slot_of(key.0)].key;
-        (held != key && held != Key::NONE).then(|| held.space())
+        let held = self.entries[self.slot_of(key.page)].key;
+        (held != key && held != Key::NONE).then_some(held.space)
     }
 
     /// Keeps a translation. If the slot has the same physical page's frame, it keeps that too.
     pub fn insert(&mut self, key: Key, translation: Translation) {
-        let slot = self.slot_of(key.0);
+        let slot = self.slot_of(key.page);
+        self.hide(slot);
         if self.entries[slot].translation.base != translation.base {
             self.detach(slot);
         }
-        let entry = &mut self.entries[slot];
-        (entry.key, entry.translation) = (key, translation);
-        entry.set_access(entry.access);
+        (self.entries[slot].key, self.entries[slot].translation) = (key, translation);
     }
 
+    /// Ends the translation of an address. The frame stays, since the next walk often leads to it again.
     pub fn remove_any_space(&mut self, address: u64) {
         let slot = self.slot_of(address);
-        let entry = &mut self.entries[slot];
-        if (entry.key.0 ^ address) & !OFFSET_MASK == 0 {
-            entry.key = Key::NONE;
-            self.detach(slot);
+        if (self.entries[slot].key.page ^ address) < PAGE_BYTES as u64 {
+            self.hide(slot);
+            self.entries[slot].key = Key::NONE;
         }
     }
 
     pub fn attach(&mut self, key: Key, frame: Frame, access: Access) {
-        let slot = self.slot_of(key.0);
-        if self.entries[slot].key != key {
-            return;
-        }
+        let Some(slot) = self.find(key) else { return };
+        self.hide(slot);
         if self.entries[slot].frame.replace(frame).is_none() {
             self.link(slot);
         }
         let entry = &mut self.entries[slot];
-        entry.set_access(Some(access));
+        entry.access = Some(access);
         if access == Access::Write && !entry.is_listed {
             entry.is_listed = true;
             self.written.push(slot as Slot);
@@ -167,28 +158,35 @@ impl Table {
     pub fn forget(&mut self, page: PageNumber, keep: Option<Access>) {
         let mut slot = self.chains[self.chain_of(page.address())];
         while slot != END {
-            let entry = &mut self.entries[usize::from(slot)];
-            let next = entry.next;
-            if entry.translation.base == page.address() && entry.access > keep {
-                if keep.is_some() { entry.set_access(keep) } else { self.detach(slot.into()) }
+            let Entry { next, translation, .. } = self.entries[slot as usize];
+            if translation.base == page.address() {
+                self.restrict(slot as usize, keep);
             }
             slot = next;
         }
     }
 
     pub fn forget_writes(&mut self) {
-        for slot in self.written.drain(..) {
-            let entry = &mut self.entries[usize::from(slot)];
-            entry.is_listed = false;
-            entry.set_access(entry.access.min(Some(Access::Read)));
+        while let Some(slot) = self.written.pop() {
+            self.entries[slot as usize].is_listed = false;
+            self.restrict(slot as usize, Some(Access::Read));
         }
     }
 
     pub fn forget_frames(&mut self) {
         for chain in 0..self.chains.len() {
             while self.chains[chain] != END {
-                self.detach(self.chains[chain].into());
+                self.detach(self.chains[chain] as usize);
             }
+        }
+    }
+
+    fn restrict(&mut self, slot: usize, keep: Option<Access>) {
+        if keep.is_none() {
+            self.detach(slot);
+        } else if self.entries[slot].access > keep {
+            self.hide(slot);
+            self.entries[slot].access = keep;
         }
     }
 
@@ -197,24 +195,74 @@ impl Table {
         let next = std::mem::replace(&mut self.chains[chain], slot as Slot);
         (self.entries[slot].previous, self.entries[slot].next) = (END, next);
         if next != END {
-            self.entries[usize::from(next)].previous = slot as Slot;
+            self.entries[next as usize].previous = slot as Slot;
         }
     }
 
     /// Takes away an entry's frame, if it has one.
     fn detach(&mut self, slot: usize) {
+        self.hide(slot);
         let entry = &mut self.entries[slot];
         if entry.frame.take().is_none() {
             return;
         }
-        entry.set_access(None);
+        (entry.access, entry.code) = (None, None);
         let Entry { previous, next, translation, .. } = *entry;
         match previous {
             END => self.chains[self.chain_of(translation.base)] = next,
-            _ => self.entries[usize::from(previous)].next = next,
+            _ => self.entries[previous as usize].next = next,
         }
         if next != END {
-            self.entries[usize::from(next)].previous = previous;
+            self.entries[next as usize].previous = previous;
+        }
+    }
+}
+
+/// The windows. Whoever shows an entry has checked that the page is the user's, or not, as it must be.
+impl Table {
+    pub fn show_data(&mut self, key: Key, reach: Reach, most_lines: usize) {
+        let Some(slot) = self.find(key) else { return };
+        let entry = &mut self.entries[slot];
+        let Translation { base, flags, .. } = entry.translation;
+        let passes = |purpose: Purpose| {
+            entry.access >= Some(purpose.access()) && flags.allow(purpose) && flags.record(purpose)
+        };
+        if let Some(frame) = entry.frame.filter(|_| passes(Purpose::Load)) {
+            self.data[reach as usize].show(key.page, base, frame, passes(Purpose::Store), most_lines);
+            entry.shown_in |= 1 << reach as usize;
+        }
+    }
+
+    /// Shows the code that an entry has, or is now given with its frame.
+    pub fn show_code(&mut self, key: Key, is_user: bool, new: Option<Code>) -> Option<Code> {
+        const MOST_LINES: usize = 4096;
+        let entry = &mut self.entries[self.find(key)?];
+        entry.code = entry.frame.and(new.or(entry.code));
+        self.code[usize::from(is_user)].show(
+            key.page,
+            entry.translation.base,
+            entry.code?,
+            false,
+            MOST_LINES,
+        );
+        entry.shown_in |= 1 << (self.data.len() + usize::from(is_user));
+        entry.code
+    }
+
+    pub fn clear_windows(&mut self) {
+        self.data.iter_mut().for_each(Window::clear);
+        self.code.iter_mut().for_each(Window::clear);
+    }
+
+    fn hide(&mut self, slot: usize) {
+        let entry = &mut self.entries[slot];
+        while entry.shown_in != 0 {
+            let window = entry.shown_in.trailing_zeros() as usize;
+            entry.shown_in &= entry.shown_in - 1;
+            match window.checked_sub(self.data.len()) {
+                None => self.data[window].hide(entry.key.page),
+                Some(window) => self.code[window].hide(entry.key.page),
+            }
         }
     }
 }

@@ -82,6 +82,13 @@ impl Machine {
         self.shard(page).holdings.map(page, access, user)
     }
 
+    pub(super) fn seal(&self, page: PageNumber, user: Waiter) -> Option<Frame> {
+        let shard = &mut *self.shard(page);
+        let frame = shard.holdings.seal(page, user, &mut shard.holder_actions);
+        self.settle(shard);
+        frame
+    }
+
     /// The page about to be missed completes a store across two pages. Its home must not make it wait for the
     /// next epoch, since the cut would take the other page away.
     pub(super) fn expect_second_half(&self, page: PageNumber) {

@@ -2,11 +2,13 @@
 //!
 //! An access that needs a missing page parks the vCPU, with the instruction not begun.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use spanvm_coherence::Waiter;
-use spanvm_cpu::{Bus, Exit, Lookup};
+use spanvm_cpu::{Bus, Exit, Hart, Lookup, Tlb};
 use spanvm_interrupts::Action;
+use spanvm_memory::Frame;
 use spanvm_units::{Access, GuestTime, Lane, PageNumber};
 
 use super::Machine;
@@ -16,7 +18,8 @@ use crate::seat::{Note, Occupant, SeatState, Sequel};
 use crate::{Worked, Worker};
 
 /// The longest that a worker stays away from the network and the other vCPUs.
-const SLICE_INSTRUCTIONS: u64 = 20_000;
+const INTERPRETED_SLICE_INSTRUCTIONS: u64 = 20_000;
+const TRANSLATED_SLICE_INSTRUCTIONS: u64 = 200_000;
 
 /// Guest memory, as the vCPU in one seat sees it.
 struct SeatBus<'a> {
@@ -37,6 +40,10 @@ impl Bus for SeatBus<'_> {
         self.machine.map(page, access, self.user).map_or(Lookup::Missing, Lookup::Present)
     }
 
+    fn seal(&mut self, page: PageNumber) -> Option<Frame> {
+        self.machine.seal(page, self.user)
+    }
+
     fn note_missed_load(&mut self) {
         self.missed_load = true;
     }
@@ -54,10 +61,10 @@ impl Machine {
             self.thrashing.handle_waste(self.now().0 - since.0);
         }
         let Occupant { vcpu, tlb, pins, recent_loads, .. } = &mut *occupant;
-        let limit = pins.instructions_left(vcpu.hart.retired()).unwrap_or(SLICE_INSTRUCTIONS);
+        let limit = pins.instructions_left(vcpu.hart.retired());
         let mut bus = SeatBus { machine: self, user: Waiter(seat as u16), recent_loads, missed_load: false };
         let before = vcpu.hart.retired();
-        let mut exit = spanvm_cpu::run(&mut vcpu.hart, tlb, &mut bus, limit, &self.seats[seat].attention);
+        let mut exit = self.execute(&mut vcpu.hart, tlb, &mut bus, limit, &self.seats[seat].attention);
         self.cx.instructions.fetch_add(vcpu.hart.retired().wrapping_sub(before), Relaxed);
 
         if let (Exit::Miss { page, access }, true) = (&mut exit, bus.missed_load) {
@@ -76,6 +83,24 @@ impl Machine {
         self.handle_exit(seat, &mut occupant, exit);
         self.put_down(seat, occupant, worker);
         worked
+    }
+
+    fn execute(
+        &self,
+        hart: &mut Hart,
+        tlb: &mut Tlb,
+        bus: &mut SeatBus,
+        limit: Option<u64>,
+        attention: &AtomicBool,
+    ) -> Exit {
+        match self.cx.translator.as_ref().filter(|_| !self.view.shape.interpret) {
+            Some(translator) => {
+                translator.run(hart, tlb, bus, limit.unwrap_or(TRANSLATED_SLICE_INSTRUCTIONS), attention)
+            }
+            None => {
+                spanvm_cpu::run(hart, tlb, bus, limit.unwrap_or(INTERPRETED_SLICE_INSTRUCTIONS), attention)
+            }
+        }
     }
 
     fn handle_exit(&self, seat: usize, occupant: &mut Occupant, exit: Exit) {

@@ -1,0 +1,179 @@
+//! What a translator needs of a hart: where its state lies, its TLB's windows, and the interpreter for
+//! everything that is rare. A translator adds speed and no behaviour: each rule is in this crate alone.
+
+use std::mem::offset_of;
+use std::num::NonZeroU64;
+use std::sync::atomic::AtomicBool;
+
+use spanvm_memory::{Frame, PageBytes};
+use spanvm_units::{PAGE_BYTES, PageNumber};
+
+use crate::bus::{Bus, Exit};
+use crate::csr::status;
+use crate::hart::{Hart, Privilege};
+use crate::interpreter;
+use crate::mmu::Mmu;
+use crate::tlb::{Line, Tlb, Window};
+use crate::trap::Purpose;
+
+pub use crate::csr::PlainCsr;
+pub use crate::interpreter::leads_to_store_conditional;
+
+/// Offsets within a [`Hart`], and within a line of a window.
+#[expect(missing_docs, reason = "each is named after its field")]
+pub mod layout {
+    use super::*;
+
+    pub const X: usize = offset_of!(Hart, x);
+    pub const F: usize = offset_of!(Hart, f);
+    pub const RESERVED_ADDRESS: usize = offset_of!(Hart, reservation.address);
+    pub const RESERVED_BYTES: usize = offset_of!(Hart, reservation.bytes);
+    pub const RESERVED_VALUE: usize = offset_of!(Hart, reservation.value);
+    /// It holds only the writable fields.
+    pub const SSTATUS: usize = offset_of!(Hart, csrs.sstatus);
+
+    /// A line shows one virtual page. An address is in it if, less the tag, it is an offset within a page.
+    pub const LINE_BYTES: usize = size_of::<Line<Frame>>();
+    pub const READ_TAG: usize = offset_of!(Line<Frame>, read_tag);
+    pub const WRITE_TAG: usize = offset_of!(Line<Frame>, write_tag);
+    /// The frame's host address, or the page's [`Code`].
+    pub const TARGET: usize = offset_of!(Line<Frame>, target);
+    pub const PHYSICAL: usize = offset_of!(Line<Frame>, physical);
+}
+
+/// A translator's handle to its code for one page. A TLB keeps it for as long as it keeps the frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(transparent)]
+pub struct Code(pub NonZeroU64);
+
+/// The lines of a window, indexed by the low bits of the virtual page's number.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
+pub struct Lines {
+    /// The host address of the first.
+    pub address: usize,
+    /// The offset of the last.
+    pub mask: usize,
+}
+
+impl Lines {
+    fn of<T: Copy>(window: &Window<T>) -> Self {
+        let lines = window.lines();
+        Self { address: lines.as_ptr().expose_provenance(), mask: size_of_val(lines) - layout::LINE_BYTES }
+    }
+}
+
+/// What is known about the page that a hart is about to fetch from.
+#[derive(Clone, Copy, Debug)]
+pub struct Fetch {
+    /// The physical page.
+    pub page: PageNumber,
+    /// What [`Assist::keep_code`] was last given for it, unless the page has been forgotten since.
+    pub code: Option<Code>,
+}
+
+/// A hart with its TLB and its bus.
+pub struct Assist<'a> {
+    /// The hart.
+    pub hart: &'a mut Hart,
+    /// Its TLB.
+    pub tlb: &'a mut Tlb,
+    /// Its bus.
+    pub bus: &'a mut dyn Bus,
+}
+
+impl Assist<'_> {
+    /// Begins a run, as [`run`](crate::run) does.
+    pub fn begin(&mut self) {
+        assert!(self.hart.waiting.is_none(), "hart {} awaits an answer", self.hart.id());
+        self.hart.observe_time(self.bus.now());
+    }
+
+    /// Enters the handler if an interrupt is due.
+    #[inline]
+    pub fn take_interrupt(&mut self) {
+        self.hart.take_interrupt();
+    }
+
+    /// Interprets up to `limit` instructions, which is not zero. It stops after a trap or a system
+    /// instruction, and after a jump if `stop` is set. Returns how many it has tried.
+    pub fn interpret(&mut self, limit: u64, stop: &AtomicBool) -> (u64, Option<Exit>) {
+        interpreter::run_stretch(self.hart, self.tlb, self.bus, limit, stop)
+    }
+
+    /// Executes `count` instructions that do not jump, from a copy of the page that `pc` is in.
+    ///
+    /// Fails if the hart cannot simply go on with the next one: it has trapped, has changed its privilege,
+    /// its address space or its translations, has an interrupt due, or has an exit.
+    pub fn execute(&mut self, source: &PageBytes, count: u8) -> Result<(), Option<Exit>> {
+        interpreter::run_from_copy(self.hart, self.tlb, self.bus, source, count)
+    }
+
+    /// The windows for data and for code. They last until the TLB or the hart's regime next changes.
+    #[inline]
+    pub fn windows(&mut self) -> [Lines; 2] {
+        let mmu = Mmu::new(self.hart, self.tlb, self.bus);
+        [Lines::of(mmu.tlb.data_window(mmu.reach)), Lines::of(mmu.tlb.code_window(mmu.regime.is_user))]
+    }
+
+    /// The code that the window shows for `pc`.
+    #[inline]
+    pub fn shown_code(&mut self) -> Option<Code> {
+        let mmu = Mmu::new(self.hart, self.tlb, self.bus);
+        mmu.tlb.code_window(mmu.regime.is_user).hit(self.hart.pc, 1, false)
+    }
+
+    /// Prepares to fetch from `pc`. If that fails, the interpreter will find out why.
+    pub fn fetch(&mut self) -> Option<Fetch> {
+        let (pc, mut mmu) = (self.hart.pc, Mmu::new(self.hart, self.tlb, self.bus));
+        let translation = mmu.translate(pc, Purpose::Fetch).ok()?;
+        mmu.ram_frame(pc, translation, Purpose::Fetch, Purpose::Fetch.access()).ok()?;
+        let code = mmu.tlb.show_code(pc, mmu.regime.is_user, None);
+        Some(Fetch { page: PageNumber::containing(translation.base)?, code })
+    }
+
+    /// Keeps code with the page that has just been [fetched](Self::fetch).
+    pub fn keep_code(&mut self, code: Code) {
+        self.tlb.show_code(self.hart.pc, self.hart.privilege == Privilege::User, Some(code));
+    }
+}
+
+/// The four bytes at an offset, with zeros beyond the page. `None` unless a whole instruction starts there.
+#[inline]
+pub fn instruction_bits(source: &PageBytes, offset: usize) -> Option<u32> {
+    if let Some(bytes) = source.get(offset..)?.first_chunk() {
+        return Some(u32::from_le_bytes(*bytes));
+    }
+    let bits = u16::from_le_bytes(*source.last_chunk()?).into();
+    (offset == PAGE_BYTES - 2 && crate::decode::length(bits) == 2).then_some(bits)
+}
+
+/// For translated code, which does not keep these up as it goes.
+impl Hart {
+    /// Sets the count of retired instructions.
+    pub fn set_retired(&mut self, retired: u64) {
+        self.retired = retired;
+    }
+
+    /// What reading `sstatus` adds to its writable fields.
+    #[inline]
+    pub fn status_extras(&self) -> u64 {
+        self.csrs.read_status() & !status::WRITABLE
+    }
+
+    /// The fields of `sstatus` whose change would have an effect at once.
+    #[inline]
+    pub fn status_guard(&self) -> u64 {
+        status::FS | status::SUM | status::MXR | if self.top_line().is_some() { status::SIE } else { 0 }
+    }
+
+    /// Whether the floating-point state is dirty already, and rounds to nearest even.
+    pub fn is_float_ordinary(&self) -> bool {
+        self.csrs.sstatus & status::FS == status::FS && self.csrs.frm == 0
+    }
+
+    /// Adds to `fflags`, while the floating-point state is dirty.
+    pub fn accrue_float_flags(&mut self, flags: u8) {
+        self.csrs.fflags |= flags;
+    }
+}

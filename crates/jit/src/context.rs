@@ -1,0 +1,221 @@
+//! What translated code has at hand: the hart, and a few facts about it that are dear to work out.
+//!
+//! The facts are refreshed whenever the interpreter has run, since nothing else can change them. Translated
+//! code keeps neither `pc` nor the count of retired instructions. It keeps the address of its page and a
+//! *budget*, and each way out knows how far into the page, and into the budget, it is.
+
+use std::arch::asm;
+use std::mem::{self, offset_of};
+use std::sync::atomic::AtomicBool;
+
+use spanvm_cpu::assist::{Assist, Lines};
+use spanvm_cpu::{Bus, Exit, Hart, Privilege, Tlb};
+use spanvm_units::PAGE_BYTES;
+
+use crate::page::Page;
+use crate::region::LONGEST_RUN;
+use crate::stubs::Stubs;
+
+/// The budget is given out this much at a time, and `attention` is looked at in between.
+pub(crate) const QUANTUM_INSTRUCTIONS: u64 = 2048;
+
+/// The most used fields come last, next to the registers, where a one-byte displacement reaches them.
+#[repr(C)]
+pub(crate) struct Context<'a> {
+    tlb: &'a mut Tlb,
+    bus: &'a mut dyn Bus,
+    arena_start: usize,
+    /// Set when the interpreter has ended the translated code's run, and left the hart exact.
+    stopped: Option<Option<Exit>>,
+    attention: &'a AtomicBool,
+    /// The host's stack pointer at entry.
+    stack: usize,
+    /// The counts of retired instructions at which the budget is zero, and beyond which it is not renewed.
+    horizon: u64,
+    end: u64,
+    /// What reading `sstatus` adds to its writable fields.
+    status_extras: u64,
+    /// The fields of `sstatus` that only the interpreter may change.
+    status_guard: u64,
+    is_user: bool,
+    /// Whether the host's floating point may stand in for the hart's. If so, its flags are the hart's too.
+    is_float_lent: bool,
+    code: Lines,
+    data: Lines,
+    /// The virtual address of the page that is being executed.
+    page: u64,
+    hart: Hart,
+}
+
+/// Displacements from the host register that points into the context.
+pub(crate) mod at {
+    use super::*;
+
+    /// Where in the context it points.
+    pub const ORIGIN: i32 = offset_of!(Context, data) as i32 + 128;
+
+    const fn field(offset: usize) -> i32 {
+        offset as i32 - ORIGIN
+    }
+
+    pub const fn hart(offset: usize) -> i32 {
+        field(offset_of!(Context, hart) + offset)
+    }
+
+    pub const ATTENTION: i32 = field(offset_of!(Context, attention));
+    pub const STACK: i32 = field(offset_of!(Context, stack));
+    pub const HORIZON: i32 = field(offset_of!(Context, horizon));
+    pub const END: i32 = field(offset_of!(Context, end));
+    pub const STATUS_EXTRAS: i32 = field(offset_of!(Context, status_extras));
+    pub const STATUS_GUARD: i32 = field(offset_of!(Context, status_guard));
+    pub const IS_USER: i32 = field(offset_of!(Context, is_user));
+    pub const IS_FLOAT_LENT: i32 = field(offset_of!(Context, is_float_lent));
+    pub const CODE_LINES: i32 = field(offset_of!(Context, code.address));
+    pub const CODE_MASK: i32 = field(offset_of!(Context, code.mask));
+    pub const DATA_LINES: i8 = field(offset_of!(Context, data.address)) as i8;
+    pub const DATA_MASK: i8 = field(offset_of!(Context, data.mask)) as i8;
+    pub const PAGE: i8 = field(offset_of!(Context, page)) as i8;
+}
+
+/// Instructions that translated code hands to the interpreter. It fits a register.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub(crate) struct Errand {
+    /// Their page's record, from the start of the arena.
+    pub record: u32,
+    /// Where in the page they start. The lowest bit says that they want floating point.
+    pub offset: u16,
+    pub count: u8,
+    /// How many instructions, from the first of them on, have been taken from the budget already.
+    pub prepaid: u8,
+}
+
+impl Errand {
+    pub fn to_bits(self) -> i64 {
+        i64::from(self.record)
+            | i64::from(self.offset) << 32
+            | i64::from(self.count) << 48
+            | i64::from(self.prepaid) << 56
+    }
+}
+
+/// Where translated code has left off.
+#[repr(C)]
+struct Departure {
+    budget: i64,
+    /// From the start of [`Context::page`], which it may be far beyond.
+    offset: u64,
+}
+
+impl Context<'_> {
+    /// Moves a hart into a context for a while.
+    pub fn lend<T>(
+        hart: &mut Hart,
+        tlb: &mut Tlb,
+        bus: &mut dyn Bus,
+        attention: &AtomicBool,
+        arena_start: usize,
+        work: impl FnOnce(&mut Context) -> T,
+    ) -> T {
+        let mut cx = Context {
+            tlb,
+            bus,
+            arena_start,
+            stopped: None,
+            attention,
+            stack: 0,
+            horizon: 0,
+            end: 0,
+            status_extras: 0,
+            status_guard: 0,
+            is_user: false,
+            is_float_lent: false,
+            code: Lines::default(),
+            data: Lines::default(),
+            page: 0,
+            hart: mem::replace(hart, Hart::new(hart.id())),
+        };
+        let result = work(&mut cx);
+        *hart = cx.hart;
+        result
+    }
+
+    pub fn assist(&mut self) -> Assist<'_> {
+        Assist { hart: &mut self.hart, tlb: self.tlb, bus: self.bus }
+    }
+
+    /// Runs translated code, for about `limit` instructions at most. Returns how many it has tried.
+    ///
+    /// # Safety
+    /// `code` must be the entry for the hart's `pc`, and its generation must be held.
+    pub unsafe fn enter(&mut self, stubs: &Stubs, code: usize, limit: u64) -> (u64, Option<Exit>) {
+        let retired = self.hart.retired();
+        // A block runs only if all of it is paid for, so the limit is reached only with some to spare.
+        let allowance = limit.saturating_add(LONGEST_RUN as u64);
+        let budget = allowance.min(QUANTUM_INSTRUCTIONS);
+        (self.horizon, self.end) = (retired + budget, retired.saturating_add(allowance));
+        self.page = self.hart.pc & !(PAGE_BYTES as u64 - 1);
+        self.refresh();
+        type Enter = unsafe extern "sysv64" fn(*mut Context, usize, u64) -> Departure;
+        // SAFETY: the stub has this signature, and translated code touches only the context, its own stack,
+        // the arena, and the frames that the TLB shows.
+        let Departure { budget, offset } =
+            unsafe { mem::transmute::<usize, Enter>(stubs.enter)(self, code, budget) };
+        let stopped = self.stopped.take();
+        if stopped.is_none() {
+            self.catch_up(budget, offset);
+        }
+        (self.hart.retired() - retired + u64::from(stopped.is_some()), stopped.flatten())
+    }
+
+    /// Called by translated code, with the registers stored. Says whether it may go on.
+    pub extern "sysv64" fn run_errand(&mut self, errand: Errand, budget: i64) -> bool {
+        let wants_float = self.is_float_lent || errand.offset & 1 != 0;
+        self.catch_up(budget + i64::from(errand.prepaid), (errand.offset & !1).into());
+        // SAFETY: the record is that of the running code.
+        let page = unsafe { Page::at(self.arena_start + errand.record as usize) };
+        self.stopped = self.assist().execute(&page.source, errand.count).err();
+        if self.stopped.is_some() {
+            return false;
+        }
+        self.refresh();
+        if wants_float && self.hart.is_float_ordinary() {
+            self.is_float_lent = true;
+            clear_host_flags();
+        }
+        true
+    }
+
+    /// Makes the hart exact.
+    fn catch_up(&mut self, budget: i64, offset: u64) {
+        self.hart.pc = self.page.wrapping_add(offset);
+        self.hart.set_retired(self.horizon.wrapping_sub(budget as u64));
+        if mem::take(&mut self.is_float_lent) {
+            self.hart.accrue_float_flags(host_flags());
+        }
+    }
+
+    fn refresh(&mut self) {
+        [self.data, self.code] = self.assist().windows();
+        self.is_user = self.hart.privilege() == Privilege::User;
+        if !self.is_user {
+            (self.status_extras, self.status_guard) = (self.hart.status_extras(), self.hart.status_guard());
+        }
+    }
+}
+
+/// Also selects rounding to nearest, and masks every exception, as Rust requires anyway.
+fn clear_host_flags() {
+    const DEFAULT_MXCSR: u32 = 0x1f80;
+    // SAFETY: only the sticky flags change.
+    unsafe { asm!("ldmxcsr [{}]", in(reg) &DEFAULT_MXCSR, options(nostack, readonly)) };
+}
+
+/// The host's sticky flags, laid out as in `fflags`.
+fn host_flags() -> u8 {
+    let mut mxcsr = 0u32;
+    // SAFETY: it stores four bytes in a local.
+    unsafe { asm!("stmxcsr [{}]", in(reg) &raw mut mxcsr, options(nostack, preserves_flags)) };
+    // Inexact, underflow, overflow, division by zero and invalid.
+    [5, 4, 3, 2, 0].iter().enumerate().map(|(flag, bit)| ((mxcsr >> bit & 1) << flag) as u8).sum()
+}

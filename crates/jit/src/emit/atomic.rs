@@ -1,0 +1,114 @@
+//! Atomic instructions and fences, with the same host instructions behind them as in the interpreter.
+
+use dynasmrt::{DynasmApi, DynasmLabelApi};
+use spanvm_cpu::assist::{instruction_bits, layout, leads_to_store_conditional};
+use spanvm_cpu::instruction::{Atomic, AtomicOp, RType, Width};
+use spanvm_units::PAGE_BYTES;
+
+use super::Emitter;
+use crate::assembler::{Place, RAX, RCX, RDX};
+use crate::context::at;
+use crate::region::Op;
+
+const RESERVED_ADDRESS: i32 = at::hart(layout::RESERVED_ADDRESS);
+const RESERVED_BYTES: i32 = at::hart(layout::RESERVED_BYTES);
+const RESERVED_VALUE: i32 = at::hart(layout::RESERVED_VALUE);
+
+/// Instructions on the word that `rdx` points to, with `rax` and `rcx` at its width.
+macro_rules! at_width {
+    ($ops:expr, $width:expr; $($line:tt)*) => {
+        match $width {
+            Width::Word => x64!($ops; .alias old, eax; .alias new, ecx; $($line)*),
+            Width::Double => x64!($ops; .alias old, rax; .alias new, rcx; $($line)*),
+        }
+    };
+}
+
+impl Emitter<'_> {
+    /// A locked instruction is a full fence, and cheaper than `mfence`.
+    pub(super) fn fence(&mut self) {
+        x64!(self.ops; lock or DWORD [rsp - 8], 0);
+    }
+
+    pub(super) fn atomic(&mut self, op: &Op, Atomic { op: kind, width, release, operands }: Atomic) {
+        let RType { rd, rs1, rs2 } = operands;
+        let bytes: i8 = if width == Width::Word { 4 } else { 8 };
+        let code = |offset| instruction_bits(&self.page.source, offset as usize);
+        let writes = kind != AtomicOp::Lr || leads_to_store_conditional(code, op.next as u64);
+        let slow = self.slow(op);
+        self.copy(RDX, rs1);
+        x64!(self.ops; test dl, bytes - 1; jnz =>slow);
+        self.look_up(RDX, bytes.into(), writes, slow);
+        match kind {
+            AtomicOp::Lr => self.load_reserved(width, bytes, release),
+            AtomicOp::Sc => {
+                self.physical_address();
+                x64!(self.ops
+                    ; cmp rax, [rbp + RESERVED_ADDRESS]
+                    ; jne =>slow
+                    ; cmp BYTE [rbp + RESERVED_BYTES], bytes
+                    ; jne =>slow
+                );
+                self.copy(RCX, rs2);
+                self.store_conditional(width);
+            }
+            AtomicOp::Swap | AtomicOp::Add => {
+                self.copy(RAX, rs2);
+                if kind == AtomicOp::Swap {
+                    at_width!(self.ops, width; xchg [rdx], old);
+                } else {
+                    at_width!(self.ops, width; lock xadd [rdx], old);
+                }
+            }
+            _ => self.update(kind, width, Place::of(rs2)),
+        }
+        if width == Width::Word {
+            x64!(self.ops; cdqe);
+        }
+        self.write(rd, RAX);
+    }
+
+    /// Sets `rax` to the guest-physical address of what has just been looked up.
+    fn physical_address(&mut self) {
+        x64!(self.ops; mov eax, edx; and eax, PAGE_BYTES as i32 - 1; add rax, [BYTE rcx + layout::PHYSICAL as i8]);
+    }
+
+    fn load_reserved(&mut self, width: Width, bytes: i8, release: bool) {
+        self.physical_address();
+        x64!(self.ops; mov [rbp + RESERVED_ADDRESS], rax; mov BYTE [rbp + RESERVED_BYTES], bytes);
+        if release {
+            self.fence();
+        }
+        at_width!(self.ops, width; mov old, [rdx]);
+        x64!(self.ops; mov [rbp + RESERVED_VALUE], rax);
+    }
+
+    fn store_conditional(&mut self, width: Width) {
+        x64!(self.ops; mov rax, [rbp + RESERVED_VALUE]);
+        at_width!(self.ops, width; lock cmpxchg [rdx], new);
+        x64!(self.ops
+            ; mov eax, 0
+            ; mov [rbp + RESERVED_ADDRESS], rax
+            ; mov [rbp + RESERVED_BYTES], al
+            ; mov [rbp + RESERVED_VALUE], rax
+            ; setne al
+        );
+    }
+
+    /// An operation that the host can do only in a loop.
+    fn update(&mut self, kind: AtomicOp, width: Width, operand: Place) {
+        let again = self.ops.new_dynamic_label();
+        at_width!(self.ops, width; mov old, [rdx]; =>again);
+        with_place!(self.ops; [mov rcx,] q(operand) []);
+        match kind {
+            AtomicOp::Xor => x64!(self.ops; xor rcx, rax),
+            AtomicOp::And => x64!(self.ops; and rcx, rax),
+            AtomicOp::Or => x64!(self.ops; or rcx, rax),
+            AtomicOp::Min => at_width!(self.ops, width; cmp old, new; cmovl new, old),
+            AtomicOp::Max => at_width!(self.ops, width; cmp old, new; cmovg new, old),
+            AtomicOp::Minu => at_width!(self.ops, width; cmp old, new; cmovb new, old),
+            _ => at_width!(self.ops, width; cmp old, new; cmova new, old),
+        }
+        at_width!(self.ops, width; lock cmpxchg [rdx], new; jne =>again);
+    }
+}
