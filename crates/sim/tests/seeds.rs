@@ -25,6 +25,7 @@ fn memory_and_interrupts_are_right_on_any_network() {
 fn the_guest_outlives_crashes_pauses_cuts_joins_and_drains() {
     let coverage = run_all(0..200, Faults::All);
     assert!(coverage.faults > 200 && coverage.views > 200 && coverage.rebuilds > 20);
+    assert!(coverage.gatherings > 20);
     assert!(coverage.frozen_for_good < 20, "too many runs were excused from finishing");
 }
 
