@@ -16,8 +16,8 @@ One line of output is about 100 dependent misses. No cheaper miss closes that ga
 - *Move all of them at a cut.* A cut already saves every vCPU with the letters that crossed it. Sending that checkpoint to one more node is a move.
 
 **Chosen: all of them, at a cut,** to the node with the devices. Nodes vote in their markers, so all reach the same decision with no more
-messages. A node votes when its quickest round trip is over a millisecond, and its vCPUs spend a quarter of their time waiting for pages that it
-has had before. They go back when a round trip takes under half a millisecond, or after 30 s. Membership is not told, so `spanvm status` still
+messages. A node votes when most of its round trips take over half a millisecond, and its vCPUs spend a quarter of their time waiting
+for pages that it has had before. They go back after 2 s if round trips are quick again, and otherwise after 30 s. Membership is not told, so `spanvm status` still
 shows where the view puts them.
 
 **A wrong guess.** That gathering would be enough. One seed still took 5.06 s. The audit log showed the gathered node asking for the same 130
@@ -32,9 +32,13 @@ pages in every epoch, one round trip at a time: a cut takes away every right to 
 
 One run each, on several machines. Of a pause, 1.6 s is detection.
 
+**A starved host is a slow link too.** The first rule looked at the quickest round trip, so that load would not set it off. But ten nodes on two cores
+thrash in just the same way, with a few quick round trips among the slow ones: `each-node --seed 6` paused for 6.05 s. With the rule above it is 3.59 s.
+The table was measured with the first rule.
+
 **What it costs.** A gathered guest has one node's cores and one node's cache. That is far more than it was getting, but a guest that stops sharing
-stays gathered for up to 30 s. A host so overloaded that no round trip takes under a millisecond looks like a slow link, so tests there may run with
-their vCPUs on one node. An unprotected guest has no cuts, and is never gathered.
+stays gathered for up to 30 s. On an overloaded host, a test of sharing between nodes may run with its vCPUs on one. `SPANVM_NO_GATHER=1`
+prevents that, and the toy guest's end-to-end tests set it; `spanvm-verify` checks the defaults. An unprotected guest has no cuts, and is never gathered.
 
 **Workers' patience** changed at the same time. Behind the checker's proxies, a boot took either 5 s or 30 to 55 s. A round trip just longer than the
 200 µs for which a worker polled probably put every node to sleep between messages, which made round trips longer still. Patience now doubles after a short sleep

@@ -46,8 +46,8 @@ Each bug has four seeds, so `--planted` can fail by bad luck. Three exposed weak
 | A node aborted when its audit log could not be written. | `full-disk --seed 3` | Fixed. |
 | On 3 ms links Linux all but stopped: 9 lines in 40 s. | `linux --seed 4246607523` | Much better since timer interrupts are spaced. |
 | The toy's `net` hung: a guest had no gateway without `--forward`. | `net` | Fixed. |
-| Linux pauses over 5 s after a loss on slow links. | `linux --seed 6`: 7.2 s | **Open.** |
-| Linux on ten nodes pauses over 5 s when the host is short of cores. | `each-node --seed 6` on two cores: 5.5 s; 5.8 s on a busy host | **Open.** The new view comes after 1.6 s, and the rest is the guest being slow. |
+| Linux pauses over 5 s after a loss on slow links. | `linux --seed 6`: 7.2 s | Fixed by `gathering.md`, with the check unchanged: 2.97 s. |
+| Linux on ten nodes pauses over 5 s when the host is short of cores. | `each-node --seed 6` on two cores: 5.5 s; 5.8 s on a busy host | The new view came after 1.6 s, and the rest was the guest being slow. Fixed in the same way: 3.59 s on two cores. |
 
 With the toy guest, the worst pause in a pass of its scenarios on two cores was 2.2 s.
 

@@ -39,6 +39,10 @@ pub trait Host: Send + Sync {
     /// Closes the lanes to a node for good.
     fn disconnect(&self, node: NodeId);
 
+    /// Whether this node may ask for the vCPUs to be gathered. A test of sharing between nodes says no.
+    fn may_gather(&self) -> bool {
+        true
+    }
     /// This node is about to run so many vCPUs.
     fn expect_vcpus(&self, count: usize);
     /// How to translate guest code, unless this node only interprets.

@@ -1,6 +1,6 @@
 //! Noticing that this node's vCPUs would be better off beside the others.
 //!
-//! On a slow link a vCPU gets a few hundred pages a second. If most of its time goes on pages that it had a
+//! On a slow link, or a starved host, a vCPU gets few pages a second. If most of its time goes on pages that it had a
 //! moment ago, it is fighting over them, and a kernel needs seconds for what one node does in a millisecond.
 //! A vCPU that waits for new pages is not thrashing, however slow it is, and neither is one on a fast link.
 
@@ -13,8 +13,7 @@ const MILLISECOND: u64 = GuestTime::TICKS_PER_SECOND / 1000;
 /// The least that is judged, and the most before it is forgotten.
 const SHORTEST_WINDOW: u64 = 150 * MILLISECOND;
 const LONGEST_WINDOW: u64 = 600 * MILLISECOND;
-const SLOW_ROUND_TRIP: u64 = MILLISECOND;
-const FAST_ROUND_TRIP: u64 = MILLISECOND / 2;
+const SLOW_ROUND_TRIP: u64 = MILLISECOND / 2;
 /// A stall of the host is not a slow link, so it takes this many round trips to tell.
 const ENOUGH_ROUND_TRIPS: u32 = 6;
 const REMEMBERED_PAGES: usize = 256;
@@ -29,12 +28,12 @@ pub(crate) struct Thrashing {
     /// One request is timed at once: its page, and the low half of the time at which it left.
     timing: AtomicU64,
     round_trips: AtomicU32,
-    quickest_ticks: AtomicU64,
+    slow_round_trips: AtomicU32,
 }
 
 impl Thrashing {
     pub fn new(now: GuestTime) -> Self {
-        let (wasted_ticks, round_trips) = Default::default();
+        let (wasted_ticks, round_trips, slow_round_trips) = Default::default();
         let missed = std::array::from_fn(|_| u32::MAX.into());
         Self {
             since: now.0.into(),
@@ -42,7 +41,7 @@ impl Thrashing {
             wasted_ticks,
             timing: NOT_TIMING.into(),
             round_trips,
-            quickest_ticks: u64::MAX.into(),
+            slow_round_trips,
         }
     }
 
@@ -67,22 +66,23 @@ impl Thrashing {
         let timing = self.timing.load(Relaxed);
         if timing >> 32 == page.0.into() {
             self.timing.store(NOT_TIMING, Relaxed);
-            self.quickest_ticks.fetch_min((now().0 as u32).wrapping_sub(timing as u32).into(), Relaxed);
+            let ticks = (now().0 as u32).wrapping_sub(timing as u32);
+            self.slow_round_trips.fetch_add((u64::from(ticks) >= SLOW_ROUND_TRIP).into(), Relaxed);
             self.round_trips.fetch_add(1, Relaxed);
         }
     }
 
-    /// Whether every link that was tried is slow, and the node's `vcpus` have wasted a quarter of their time.
+    /// Whether most round trips are slow, and the node's `vcpus` have wasted a quarter of their time.
     pub fn is_thrashing(&self, vcpus: usize, now: GuestTime) -> bool {
         let window = now.0.saturating_sub(self.since.load(Relaxed));
         window >= SHORTEST_WINDOW
             && self.round_trips.load(Relaxed) >= ENOUGH_ROUND_TRIPS
-            && self.quickest_ticks.load(Relaxed) >= SLOW_ROUND_TRIP
+            && !self.is_link_fast()
             && self.wasted_ticks.load(Relaxed) * 4 >= window * vcpus as u64
     }
 
     pub fn is_link_fast(&self) -> bool {
-        self.quickest_ticks.load(Relaxed) < FAST_ROUND_TRIP
+        self.slow_round_trips.load(Relaxed) * 2 < self.round_trips.load(Relaxed)
     }
 
     /// Starts to judge afresh, if the window is old or already says no.
@@ -92,7 +92,7 @@ impl Thrashing {
             self.since.store(now.0, Relaxed);
             self.wasted_ticks.store(0, Relaxed);
             self.round_trips.store(0, Relaxed);
-            self.quickest_ticks.store(u64::MAX, Relaxed);
+            self.slow_round_trips.store(0, Relaxed);
         }
     }
 }

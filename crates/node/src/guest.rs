@@ -57,6 +57,7 @@ struct NodeHost {
     disks: Disks,
     crew: Arc<Crew>,
     audit: Option<Audit>,
+    may_gather: bool,
     /// Counts the changes that a client may be waiting for.
     changes: Mutex<u64>,
     changed: Condvar,
@@ -73,6 +74,7 @@ impl Guest {
             disks: start_disks(&setup, engine_for_disks.clone()),
             crew: Arc::new(Crew::new(transport)),
             audit: Audit::if_asked_for(&setup.folder, me.id)?,
+            may_gather: std::env::var_os("SPANVM_NO_GATHER").is_none(),
             changes: Mutex::new(0),
             changed: Condvar::new(),
             setup,
@@ -195,6 +197,10 @@ impl Host for NodeHost {
 
     fn enter_view(&self, view: &View) {
         self.disks.enter_view(view);
+    }
+
+    fn may_gather(&self) -> bool {
+        self.may_gather
     }
 
     fn expect_vcpus(&self, count: usize) {

@@ -10,6 +10,8 @@ const CPUS_PER_NODE: u64 = 4;
 
 fn command(sandbox: &Sandbox, nodes: u64, cpus: u64, program: &str) -> Command {
     let mut run = sandbox.spanvm("run");
+    // However starved the host is, these programs must race across nodes.
+    run.env("SPANVM_NO_GATHER", "1");
     run.args(["--nodes", &nodes.to_string(), "--cpus", &cpus.to_string(), "--memory", "1G"]);
     run.args(["--append", &format!("test={program}"), "--kernel"]).arg(guest("toy.elf"));
     run

@@ -22,6 +22,8 @@ use crate::seat::{Note, Seat};
 use crate::thrashing::Thrashing;
 use crate::wire::Refused;
 
+/// A link that was slow for want of cores looks fast as soon as the vCPUs have gathered.
+const SHORTEST_GATHERING: Duration = Duration::from_secs(2);
 /// After this long the vCPUs go back, in case they have stopped sharing.
 const LONGEST_GATHERING: Duration = Duration::from_secs(30);
 
@@ -90,9 +92,12 @@ impl Machine {
 
     pub(super) fn wishes_to_move(&self) -> bool {
         match self.gathering.since {
-            _ if self.seats.is_empty() => false,
+            _ if self.seats.is_empty() || !self.cx.host.may_gather() => false,
             None => self.thrashing.is_thrashing(self.seats.len(), self.now()),
-            Some(since) => self.thrashing.is_link_fast() || self.cx.host.now() > since + LONGEST_GATHERING,
+            Some(since) => {
+                let stay = if self.thrashing.is_link_fast() { SHORTEST_GATHERING } else { LONGEST_GATHERING };
+                self.cx.host.now() > since + stay
+            }
         }
     }
 
