@@ -3,6 +3,7 @@
 mod assemblers;
 mod clients;
 mod cluster;
+mod code;
 mod console;
 mod jobs;
 mod members;

@@ -14,8 +14,8 @@ use spanvm_acceptance::{Finished, Sandbox};
 const LIMIT: Duration = Duration::from_secs(600);
 
 /// The programs that need no device.
-const PROGRAMS: [&str; 9] =
-    ["hello", "user", "preempt", "timer", "clock", "counter", "memory", "interrupts", "shootdown"];
+const PROGRAMS: [&str; 10] =
+    ["hello", "user", "preempt", "timer", "clock", "counter", "memory", "code", "interrupts", "shootdown"];
 
 /// Checks that the program's verdict was `ok`, and returns the figures that came with it.
 #[track_caller]

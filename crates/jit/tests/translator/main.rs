@@ -1,0 +1,14 @@
+//! The translator against the interpreter, which has been checked against QEMU.
+
+mod hostile;
+mod lockstep;
+#[allow(dead_code, reason = "the interpreter's tests use the rest")]
+#[path = "../../../cpu/tests/hart/machine.rs"]
+mod machine;
+mod program;
+mod ram;
+#[allow(dead_code, unused_imports, reason = "the interpreter's tests use the rest")]
+#[path = "../../../cpu/tests/hart/random/mod.rs"]
+mod random;
+mod same_state;
+mod trial;

@@ -1,0 +1,152 @@
+//! RAM that keeps a node's side of the bargain, and no more: it checks nothing for the hart.
+//!
+//! A page that is taken away also changes frames, and the old one is filled with junk, so any later use shows.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use spanvm_cpu::{Bus, Lookup, Tlb};
+use spanvm_memory::{Frame, PageBytes};
+use spanvm_units::{Access, GuestTime, PAGE_BYTES, PageNumber};
+
+thread_local! {
+    /// Frames are never freed, so they are used again.
+    static SPARE: RefCell<Vec<Frame>> = const { RefCell::new(Vec::new()) };
+}
+
+struct Page {
+    frame: Frame,
+    /// The most that the hart may do with it.
+    limit: Option<Access>,
+    /// The TLB may have code for it, so it must not be written.
+    is_sealed: bool,
+}
+
+pub struct Ram {
+    /// Only those that have been touched.
+    pages: BTreeMap<PageNumber, Page>,
+    end: PageNumber,
+    /// Pages that could not be sealed, since the hart could write them.
+    to_seal: Vec<PageNumber>,
+    /// How many more lookups succeed before one misses for no reason.
+    pub luck: u64,
+}
+
+impl Ram {
+    pub fn new(end: u64) -> Self {
+        Self { pages: BTreeMap::new(), end: page_of(end), to_seal: Vec::new(), luck: u64::MAX }
+    }
+
+    fn page(&mut self, page: PageNumber) -> &mut Page {
+        self.pages.entry(page).or_insert_with(|| {
+            let frame = spare_frame();
+            frame.write(0, &[0; PAGE_BYTES]);
+            Page { frame, limit: Some(Access::Write), is_sealed: false }
+        })
+    }
+
+    pub fn touched(&self) -> impl Iterator<Item = PageNumber> {
+        self.pages.keys().copied()
+    }
+
+    pub fn contents(&mut self, page: PageNumber) -> PageBytes {
+        let mut bytes = [0; PAGE_BYTES];
+        self.page(page).frame.read(0, &mut bytes);
+        bytes
+    }
+
+    /// Writes as a device or another node would. The frame stays the same.
+    pub fn write(&mut self, tlb: &mut Tlb, mut address: u64, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let offset = address as usize % PAGE_BYTES;
+            let (head, tail) = bytes.split_at(bytes.len().min(PAGE_BYTES - offset));
+            self.forget(tlb, page_of(address), None);
+            self.page(page_of(address)).frame.write(offset, head);
+            (address, bytes) = (address + head.len() as u64, tail);
+        }
+    }
+
+    /// Takes a page away, or the right to write it.
+    pub fn take(&mut self, tlb: &mut Tlb, number: PageNumber, keep: Option<Access>) {
+        self.forget(tlb, number, keep);
+        let contents = self.contents(number);
+        let page = self.page(number);
+        page.limit = page.limit.min(keep);
+        if keep.is_none() {
+            let old = std::mem::replace(&mut page.frame, spare_frame());
+            page.frame.write(0, &contents);
+            old.write(0, &[0xa5; PAGE_BYTES]);
+            SPARE.with_borrow_mut(|spare| spare.push(old));
+        }
+    }
+
+    pub fn write_protect(&mut self, tlb: &mut Tlb) {
+        let pages: Vec<_> = self.touched().collect();
+        pages.into_iter().for_each(|page| self.take(tlb, page, Some(Access::Read)));
+    }
+
+    /// Answers a miss.
+    pub fn grant(&mut self, tlb: &mut Tlb, number: PageNumber, access: Access) {
+        if access == Access::Write && self.page(number).is_sealed {
+            self.forget(tlb, number, None);
+        }
+        let page = self.page(number);
+        page.limit = page.limit.max(Some(access));
+    }
+
+    /// Makes ready the pages that the hart would have liked to seal.
+    pub fn prepare_seals(&mut self, tlb: &mut Tlb) {
+        while let Some(page) = self.to_seal.pop() {
+            self.take(tlb, page, Some(Access::Read));
+        }
+    }
+
+    fn forget(&mut self, tlb: &mut Tlb, page: PageNumber, keep: Option<Access>) {
+        tlb.forget(page, keep);
+        self.page(page).is_sealed &= keep.is_some();
+    }
+}
+
+impl Bus for Ram {
+    fn frame(&mut self, page: PageNumber, access: Access) -> Lookup {
+        if page >= self.end {
+            return Lookup::NotRam;
+        }
+        self.luck = self.luck.wrapping_sub(1);
+        let (is_unlucky, page) = (self.luck == 0, self.page(page));
+        if is_unlucky || page.limit < Some(access) {
+            return Lookup::Missing;
+        }
+        Lookup::Present(page.frame)
+    }
+
+    fn seal(&mut self, number: PageNumber) -> Option<Frame> {
+        if self.page(number).limit == Some(Access::Write) {
+            self.to_seal.retain(|&page| page != number);
+            self.to_seal.push(number);
+            return None;
+        }
+        let page = self.page(number);
+        assert!(page.limit.is_some(), "page {number} cannot be sealed, since the hart may not read it");
+        page.is_sealed = true;
+        Some(page.frame)
+    }
+
+    fn now(&self) -> GuestTime {
+        GuestTime(1)
+    }
+}
+
+impl Drop for Ram {
+    fn drop(&mut self) {
+        SPARE.with_borrow_mut(|spare| spare.extend(self.pages.values().map(|page| page.frame)));
+    }
+}
+
+fn spare_frame() -> Frame {
+    SPARE.with_borrow_mut(Vec::pop).unwrap_or_else(Frame::leak)
+}
+
+pub fn page_of(address: u64) -> PageNumber {
+    PageNumber::containing(address).expect("the address is in RAM")
+}
