@@ -132,6 +132,13 @@ impl Assist<'_> {
         Some(Fetch { page: PageNumber::containing(translation.base)?, code })
     }
 
+    /// The two bytes after the page that `pc` is in, if the hart can fetch them.
+    pub fn fetch_overhang(&mut self) -> Option<u16> {
+        let next_page = (self.hart.pc | (PAGE_BYTES as u64 - 1)).wrapping_add(1);
+        let frame = Mmu::new(self.hart, self.tlb, self.bus).ram(next_page, Purpose::Fetch).ok()?;
+        Some(frame.load::<2>(0) as u16)
+    }
+
     /// Keeps code with the page that has just been [fetched](Self::fetch).
     pub fn keep_code(&mut self, code: Code) {
         self.tlb.show_code(self.hart.pc, self.hart.privilege == Privilege::User, Some(code));

@@ -20,6 +20,9 @@ pub(crate) struct Page {
 }
 
 impl Page {
+    /// Where in a record its bytes are.
+    pub const SOURCE: i32 = std::mem::offset_of!(Self, source) as i32;
+
     /// A page whose every entry leads to `untranslated`.
     pub fn create(arena: &mut Arena, source: &PageBytes, untranslated: usize) -> Result<Code, Full> {
         let page = arena.allocate::<Self>()?;

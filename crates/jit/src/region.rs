@@ -27,7 +27,11 @@ impl Op {
     /// The instruction at an offset, unless it is not wholly in the page.
     pub fn at(source: &PageBytes, offset: i32) -> Option<Self> {
         let bits = instruction_bits(source, offset.try_into().ok()?)?;
-        Some(Self { instruction: decode(bits), offset, next: offset + i32::from(length(bits)) })
+        Some(Self::new(bits, offset))
+    }
+
+    pub fn new(bits: u32, offset: i32) -> Self {
+        Self { instruction: decode(bits), offset, next: offset + i32::from(length(bits)) }
     }
 
     pub fn branch(&self) -> Option<SType> {

@@ -15,7 +15,7 @@ use spanvm_units::{PAGE_BYTES, PageNumber};
 
 use crate::arena::{Arena, Full};
 use crate::context::Context;
-use crate::emit;
+use crate::emit::{self, STRADDLE};
 use crate::heat::Heat;
 use crate::page::Page;
 use crate::stubs::Stubs;
@@ -167,17 +167,18 @@ impl Translator {
     #[inline]
     fn plan(&self, assist: &mut Assist) -> Plan {
         let offset = assist.hart.pc as usize % PAGE_BYTES;
-        let entry = assist.shown_code().and_then(|code| self.entry(code, offset));
+        let entry =
+            assist.shown_code().filter(|_| offset != STRADDLE).and_then(|code| self.entry(code, offset));
         entry.map_or_else(|| self.plan_slowly(assist, offset), Plan::Enter)
     }
 
     fn plan_slowly(&self, assist: &mut Assist, offset: usize) -> Plan {
         let Some(fetch) = assist.fetch() else { return Plan::Block };
         if let Some(code) = fetch.code {
-            if let Some(entry) = self.entry(code, offset) {
+            if instruction_bits(&self.page(code).source, offset).is_none() {
+                return self.plan_straddle(assist, fetch.page, code);
+            } else if let Some(entry) = self.entry(code, offset) {
                 return Plan::Enter(entry);
-            } else if instruction_bits(&self.page(code).source, offset).is_none() {
-                return Plan::Stretch(1);
             }
         }
         if !self.heat.visit(fetch.page, offset) {
@@ -193,6 +194,19 @@ impl Translator {
         })
     }
 
+    /// The code for an instruction that straddles two pages leaves if it cannot go on, so it is never entered.
+    fn plan_straddle(&self, assist: &mut Assist, page: PageNumber, code: Code) -> Plan {
+        if self.entry(code, STRADDLE).is_none()
+            && self.heat.visit(page, STRADDLE)
+            && let Some(overhang) = assist.fetch_overhang()
+            && let Some(mut store) = self.store.try_lock()
+            && emit::translate_straddle(&mut store.arena, &self.stubs, self.page(code), overhang).is_err()
+        {
+            self.is_full.store(true, Relaxed);
+        }
+        Plan::Stretch(1)
+    }
+
     /// Seals a page, and gives the TLB the record that matches its bytes.
     fn admit(&self, assist: &mut Assist, page: PageNumber, offset: usize) -> Result<Plan, Full> {
         if self.heat.is_waiting(page) {
@@ -204,6 +218,9 @@ impl Translator {
         };
         let Some(code) = self.record_of(page, &frame.to_bytes())? else { return Ok(Plan::Block) };
         assist.keep_code(code);
+        if offset == STRADDLE {
+            return Ok(Plan::Stretch(1));
+        }
         self.entry(code, offset).map_or_else(|| self.translate(code, offset), |entry| Ok(Plan::Enter(entry)))
     }
 

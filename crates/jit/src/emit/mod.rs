@@ -10,6 +10,7 @@ mod flow;
 mod fusion;
 mod integer;
 mod memory;
+mod straddle;
 mod system;
 
 use dynasmrt::{DynamicLabel, DynasmApi, DynasmLabelApi};
@@ -25,27 +26,15 @@ use crate::region::{self, Op};
 use crate::stubs::Stubs;
 pub(crate) use flow::find_entry;
 use memory::Group;
+pub(crate) use straddle::{STRADDLE, translate_straddle};
 
 /// Translates the region that starts at an offset, unless it is translated already, and enters its heads.
 pub(crate) fn translate(arena: &mut Arena, stubs: &Stubs, page: &Page, offset: usize) -> Result<(), Full> {
-    let origin = arena.next_code();
-    let mut emitter = Emitter {
-        ops: Ops::new(origin),
-        origin,
-        stubs,
-        page,
-        record: (page.address() - arena.start()) as u32,
-        heads: Vec::new(),
-        detours: Vec::new(),
-        prepaid: 0,
-        pending: None,
-        group: None,
-    };
+    let mut emitter = Emitter::new(arena, stubs, page);
     let heads = region::heads(&page.source, offset as i32, |offset| emitter.old_entry(offset).is_some());
     emitter.heads = heads.iter().map(|&head| (head, emitter.ops.new_dynamic_label())).collect();
-    let entries: Vec<usize> = (0..heads.len()).map(|number| emitter.run(number)).collect();
-    emitter.detours();
-    arena.push_code(&emitter.ops.finalize().expect("every label is defined"))?;
+    let entries: Vec<usize> = (0..heads.len()).map(|number| emitter.head(number)).collect();
+    emitter.finish(arena)?;
     heads.into_iter().zip(entries).for_each(|(head, entry)| page.set_entry(head as usize, entry));
     Ok(())
 }
@@ -74,9 +63,20 @@ enum Detour {
     Jump(i32),
 }
 
-impl Emitter<'_> {
+impl<'a> Emitter<'a> {
+    fn new(arena: &Arena, stubs: &'a Stubs, page: &'a Page) -> Self {
+        let (origin, record) = (arena.next_code(), (page.address() - arena.start()) as u32);
+        let (heads, detours, prepaid, pending, group) = Default::default();
+        Self { ops: Ops::new(origin), origin, stubs, page, record, heads, detours, prepaid, pending, group }
+    }
+
+    fn finish(mut self, arena: &mut Arena) -> Result<(), Full> {
+        self.detours();
+        arena.push_code(&self.ops.finalize().expect("every label is defined"))
+    }
+
     /// Writes the run of a head, and returns its address.
-    fn run(&mut self, number: usize) -> usize {
+    fn head(&mut self, number: usize) -> usize {
         let (head, label) = self.heads[number];
         let address = self.origin + self.ops.offset().0;
         x64!(self.ops; =>label);
@@ -86,17 +86,21 @@ impl Emitter<'_> {
             goes_on.then(|| Op::at(&self.page.source, op.next))?
         };
         let run: Vec<Op> = std::iter::successors(Op::at(&self.page.source, head), follow).collect();
+        self.run(&run, self.heads.get(number + 1).map(|&(next, _)| next));
+        address
+    }
+
+    /// Writes a run, which the code for `next_head` will follow.
+    fn run(&mut self, run: &[Op], next_head: Option<i32>) {
         for block in run.split_inclusive(|op| op.branch().is_some()) {
-            self.pay(block, block[0].offset == head);
+            self.pay(block, block[0].offset == run[0].offset);
             self.block(block);
         }
         let last = run.last().expect("a head has an instruction");
         let onward = if last.ends_run() { self.end_run(last) } else { Some(last.next) };
-        if let Some(target) = onward.filter(|&to| self.heads.get(number + 1).is_none_or(|next| next.0 != to))
-        {
+        if let Some(target) = onward.filter(|_| onward != next_head) {
             self.transfer(Transfer::Jump, target);
         }
-        address
     }
 
     fn pay(&mut self, block: &[Op], is_head: bool) {
@@ -187,6 +191,9 @@ impl Emitter<'_> {
     }
 
     fn call_errand(&mut self, errand: Errand) {
+        if Op::at(&self.page.source, (errand.offset & !1).into()).is_none() {
+            return self.leave_straddle();
+        }
         x64!(self.ops; mov rax, QWORD errand.to_bits());
         Transfer::Call.emit(&mut self.ops, self.origin, self.stubs.errand);
     }

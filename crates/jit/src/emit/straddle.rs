@@ -1,0 +1,66 @@
+//! The instruction that starts in one page and ends in the next.
+//!
+//! It is translated alone, with the second half that it had then. Each time, its code first checks that the hart
+//! may run translated code from the next page, and that this starts with that half. If not, or if it would
+//! need an errand, it leaves with the instruction not begun.
+
+use dynasmrt::DynasmApi;
+use spanvm_cpu::assist::layout;
+use spanvm_units::PAGE_BYTES;
+
+use super::Emitter;
+use super::memory::LINE_SHIFT;
+use crate::arena::{Arena, Full};
+use crate::assembler::{Condition, RAX, Transfer};
+use crate::context::at;
+use crate::page::Page;
+use crate::region::Op;
+use crate::stubs::Stubs;
+
+/// Where it starts.
+pub(crate) const STRADDLE: usize = PAGE_BYTES - 2;
+
+/// Translates it, unless it is translated already.
+pub(crate) fn translate_straddle(
+    arena: &mut Arena,
+    stubs: &Stubs,
+    page: &Page,
+    overhang: u16,
+) -> Result<(), Full> {
+    if page.entry(STRADDLE) == stubs.leave {
+        let [low, high] = [page.source[STRADDLE], page.source[STRADDLE + 1]].map(u32::from);
+        let mut emitter = Emitter::new(arena, stubs, page);
+        let entry = emitter.origin;
+        emitter.check_overhang(overhang);
+        emitter.run(&[Op::new(u32::from(overhang) << 16 | high << 8 | low, STRADDLE as i32)], None);
+        emitter.finish(arena)?;
+        page.set_entry(STRADDLE, entry);
+    }
+    Ok(())
+}
+
+impl Emitter<'_> {
+    fn check_overhang(&mut self, overhang: u16) {
+        self.address_in_page(RAX, PAGE_BYTES as i64);
+        x64!(self.ops
+            ; mov edx, STRADDLE as i32
+            ; rorx ecx, eax, LINE_SHIFT
+            ; and ecx, [rbp + at::CODE_MASK]
+            ; add rcx, [rbp + at::CODE_LINES]
+            ; cmp rax, [BYTE rcx + layout::READ_TAG as i8]
+        );
+        Transfer::If(Condition::NotEqual).emit(&mut self.ops, self.origin, self.stubs.leave);
+        x64!(self.ops
+            ; mov rcx, [BYTE rcx + layout::TARGET as i8]
+            ; movzx eax, WORD [rcx + Page::SOURCE]
+            ; cmp eax, overhang.into()
+        );
+        Transfer::If(Condition::NotEqual).emit(&mut self.ops, self.origin, self.stubs.leave);
+    }
+
+    /// Gives the instruction back to the budget, and leaves.
+    pub(super) fn leave_straddle(&mut self) {
+        x64!(self.ops; inc r15; mov edx, STRADDLE as i32);
+        Transfer::Jump.emit(&mut self.ops, self.origin, self.stubs.leave);
+    }
+}
