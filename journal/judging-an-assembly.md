@@ -30,6 +30,20 @@ The benchmark has four reference runs and judges twelve of spanvm's, so it would
 weakened the check for idba and abyss, which match exactly. So the rule stands, and when a result is outside the difference seen so far, QEMU is
 sampled further, up to twelve runs. spanvm's run is never repeated, and a result farther off than QEMU ever is from itself still fails.
 
+**A second opinion on that rule.** Sampling only after a miss is not a retry: more samples can only turn a failure into a pass, so the verdict
+is that of twelve runs taken at the start. Where QEMU agrees with itself, as for idba and abyss, the match must be exact. But for minia the rule
+is the most lenient reading: the distance to the nearest run, against that of the farthest pair, and as counts only. Thirty native runs on the whole
+genome gave four answers (16, 7, 5 and 2 times), which differ in the same 178 31-mers. Drawing a candidate and twelve references 5,000 times:
+
+| Rule | right answers called wrong | one wrong base (62 31-mers) passes |
+|---|---|---|
+| one run against the difference of one pair | 33% | not computed |
+| nearest run against the farthest pair, as now | 0.6% | 99% |
+| every 31-mer that all runs have, and none that no run has | 0.7% | only where the runs differ, by its definition |
+
+So today a minia run can have a wrong base and pass. The last rule would close that at almost no cost. It is not adopted yet, and has not been
+tried on QEMU's answers, which may vary in more places than native ones.
+
 **The clock** runs in the client, from the runner's `Start` record to the synced results, by the same code on both sides. Under protection
 `Start` is held until its epoch commits, so spanvm's time is short by up to one commit.
 
