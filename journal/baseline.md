@@ -43,3 +43,21 @@ stopped runs. Each of those three had one `hrtimer: interrupt took …` line, of
 
 **Not measured:** the whole genome, any finished assembly with protection on, one node, a crash, and 50 µs added to every round trip, which this
 commit could not do.
+
+## The jobs do finish
+
+Given longer, all three assemblers finished on the short input with right contigs (99.65%, 99.92% and 99.93% of the genome's 31-mers, and no others), and
+with no oops, lockup or stall in the kernel's log. These are single runs of commits from just before the baseline, each on a virtual machine with only
+8 cores, so they show that the answer is right and are no yardstick. Every job is larger than a node's cap.
+
+| Seconds (millions of misses) | idba | abyss | minia | k-mer counter |
+|---|---|---|---|---|
+| 1 node, 4 vCPUs | 29 | 44 | 28 | |
+| 4 nodes, 4 vCPUs, unprotected | 924 (79) | 694 (68) | 126 (9) | |
+| 10 nodes, 10 vCPUs, unprotected | 1,571 (134) | 1,117 (94) | 231 (17) | |
+| 10 nodes, 10 vCPUs, protected, and each node in turn killed or stopped | 1,956 (157) | 1,915 (150) | 558 (31) | 144 (11), exact |
+
+In the last row the 40 pauses, until every vCPU had printed again, were 1.76 to 2.78 s, and none of 214,000 numbered lines was lost or repeated.
+
+A miss took about 45 µs with 4 nodes. With 20 vCPUs on 10 nodes the k-mer counter's took 220 µs. In idba's first seconds one page had 22% of all handovers, and
+changed its writer about every 100 µs, with most nodes fetching it in between.

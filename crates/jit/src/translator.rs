@@ -44,11 +44,6 @@ impl Options {
         let most = Self::default();
         Self { arena_bytes: (guest_bytes / 8).clamp(24 << 20, most.arena_bytes), ..most }
     }
-
-    /// Whether this process is to translate, which `SPANVM_TRANSLATOR=1` asks for.
-    pub fn is_asked_for() -> bool {
-        std::env::var_os("SPANVM_TRANSLATOR").is_some_and(|value| value == "1")
-    }
 }
 
 /// Why this host cannot translate.

@@ -177,7 +177,7 @@ impl Host for NodeHost {
 
     fn translation(&self) -> Option<Translation> {
         let budget_bytes = self.setup.me.budget_pages as usize * spanvm_units::PAGE_BYTES;
-        Translation::is_asked_for().then(|| Translation::beside(budget_bytes))
+        Some(Translation::beside(budget_bytes))
     }
 
     fn wake_worker(&self) {

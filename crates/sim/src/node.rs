@@ -35,6 +35,8 @@ pub(crate) struct Skew {
 
 #[derive(Default)]
 pub(crate) struct SimulatedHost {
+    /// Every other node does, so that vCPUs move between the translator and the interpreter.
+    translates: bool,
     pub now: Mutex<Duration>,
     pub effects: Mutex<Vec<Effect>>,
 }
@@ -56,8 +58,11 @@ impl Node {
         now: Duration,
         start: impl FnOnce(Arc<dyn Host>, Pool) -> Engine,
     ) -> Self {
-        let host =
-            Arc::new(SimulatedHost { now: Mutex::new(clock.host_time(now)), ..SimulatedHost::default() });
+        let host = Arc::new(SimulatedHost {
+            translates: member.id.0 % 2 == 1,
+            now: Mutex::new(clock.host_time(now)),
+            ..SimulatedHost::default()
+        });
         let engine = start(host.clone(), Pool::new(POOL_PAGES, None).expect("the host has a few megabytes"));
         Self { member, engine, host, workers: Default::default(), clock, paused: false, turn_at: None }
     }
@@ -97,7 +102,7 @@ impl Host for SimulatedHost {
 
     fn translation(&self) -> Option<Translation> {
         // Small and eager, so that it is used at once and fills up.
-        Translation::is_asked_for().then_some(Translation { arena_bytes: 512 << 10, hot_after: 2 })
+        self.translates.then_some(Translation { arena_bytes: 512 << 10, hot_after: 2 })
     }
 
     fn wake_worker(&self) {}
