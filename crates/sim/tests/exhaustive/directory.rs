@@ -3,7 +3,8 @@
 //!
 //! The bytes are reduced to whether they are the latest. Every TLB takes all that it is allowed, and every
 //! writer writes all the time, which is the worst case for both rules. Node 0 is the home, and what it says to
-//! itself is delayed like any other message.
+//! itself is delayed like any other message. One node may also translate code from the page, and lose its
+//! vCPUs to a move.
 
 use std::fmt::Debug;
 use std::hash::{Hash, Hasher};
@@ -49,6 +50,8 @@ struct Vcpu {
     tlb: Option<Access>,
     awaits: Option<Access>,
     has_pin: bool,
+    /// Whether its TLB has code that was translated from the page.
+    has_code: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -70,6 +73,8 @@ enum Step {
     Miss { node: usize, vcpu: u16, access: Access },
     Evict { node: usize },
     GiveUpWriting { node: usize },
+    Seal { node: usize, vcpu: u16 },
+    Move { node: usize },
     Unpin { node: usize, vcpu: u16 },
     FinishUnmap { node: usize },
     Deliver { link: Link, position: usize },
@@ -77,6 +82,8 @@ enum Step {
 
 struct Protocol {
     links_keep_order: bool,
+    /// The node that seals the page, and whose vCPUs move.
+    versatile: Option<usize>,
 }
 
 impl Model for Protocol {
@@ -102,6 +109,12 @@ impl Model for Protocol {
             steps.extend(holds(Access::Write).then_some(Step::GiveUpWriting { node }));
             steps.extend((node != HOME && holds(Access::Read)).then_some(Step::Evict { node }));
         }
+        if let Some(node) = self.versatile {
+            let Node { vcpus, unmapping, .. } = &state.nodes[node];
+            let running = (0..).zip(vcpus.iter().flatten()).filter(|(_, vcpu)| vcpu.awaits.is_none());
+            steps.extend(running.map(|(vcpu, _)| Step::Seal { node, vcpu }));
+            steps.extend(unmapping.is_none().then_some(Step::Move { node }));
+        }
         for (position, &(link, _)) in state.in_flight.iter().enumerate() {
             let is_oldest = position == 0 || state.in_flight[position - 1].0 != link;
             steps.extend((is_oldest || !self.links_keep_order).then_some(Step::Deliver { link, position }));
@@ -118,6 +131,19 @@ impl Model for Protocol {
             }
             Step::Evict { node } => state.as_holder(node, let_the_intruder_through)?,
             Step::GiveUpWriting { node } => state.as_holder(node, Holdings::give_up_writing)?,
+            Step::Seal { node, vcpu } => {
+                let mut frame = None;
+                state.as_holder(node, |holdings, out| frame = holdings.seal(PAGE, Waiter(vcpu), out))?;
+                state.nodes[node].vcpu(Waiter(vcpu)).has_code |= frame.is_some();
+            }
+            Step::Move { node } => {
+                let vcpus = state.nodes[node].vcpus.iter_mut().flatten();
+                let pins = vcpus.map(std::mem::take).filter(|vcpu| vcpu.has_pin).count();
+                state.as_holder(node, |holdings, out| {
+                    holdings.forget_waiters(|_| true);
+                    (0..pins).for_each(|_| holdings.unpin(PAGE, out));
+                })?;
+            }
             Step::Unpin { node, vcpu } => {
                 state.nodes[node].vcpu(Waiter(vcpu)).has_pin = false;
                 state.as_holder(node, |holdings, out| holdings.unpin(PAGE, out))?;
@@ -263,6 +289,7 @@ impl State {
         require(holders.into_iter().all(|node| *self.frame(node)), "a node reads an old value")?;
         require(self.nodes.iter().all(Node::keeps_what_is_pinned), "a pinned page is taken away")?;
         let Some(writer) = writer else { return Ok(()) };
+        require(!self.nodes.iter().any(Node::has_code), "a page is written under its translated code")?;
         (0..self.nodes.len()).for_each(|node| *self.frame(node) = node == writer);
         for (_, message) in &mut self.in_flight {
             if let Message::Grant(_, Some(latest)) | Message::Release(_, Some(latest)) = message {
@@ -282,6 +309,10 @@ impl Node {
         self.vcpus.iter().flatten().map(|vcpu| vcpu.tlb).max().flatten()
     }
 
+    fn has_code(&self) -> bool {
+        self.vcpus.iter().flatten().any(|vcpu| vcpu.has_code)
+    }
+
     fn keeps_what_is_pinned(&self) -> bool {
         self.vcpus.iter().flatten().all(|vcpu| !vcpu.has_pin)
             || self.holdings.0.lookup(PAGE, Access::Read).is_some()
@@ -291,13 +322,14 @@ impl Node {
         let (keep, users) = self.unmapping.take().expect("an unmap is under way");
         for user in users.below(self.vcpus.len()) {
             self.vcpu(user).tlb = self.vcpu(user).tlb.min(keep);
+            self.vcpu(user).has_code &= keep.is_some();
         }
     }
 }
 
 impl<T: Clone + Debug> Printed<T> {
     fn new(machine: T) -> Self {
-        let hash = hash_of(&format!("{machine:?}"));
+        let hash = hash_of(&without_use_counts(&format!("{machine:?}")));
         Self(Rc::new(machine), hash)
     }
 
@@ -314,6 +346,11 @@ impl<T> Hash for Printed<T> {
     }
 }
 
+/// They only choose what a new view fetches first, and would multiply the states by 256 for each node.
+fn without_use_counts(printed: &str) -> Vec<&str> {
+    printed.split(" uses: ").map(|part| part.trim_start_matches(|c: char| c.is_ascii_digit())).collect()
+}
+
 fn id(node: usize) -> NodeId {
     NodeId(node as u32)
 }
@@ -326,22 +363,38 @@ fn let_the_intruder_through(holdings: &mut Holdings<()>, out: &mut Vec<HolderAct
     holdings.handle_unmapped(INTRUDER, out);
 }
 
-fn explore(vcpus_per_node: &[usize]) {
-    let states = search(&mut Protocol { links_keep_order: true }, State::new(vcpus_per_node)).unwrap();
-    println!("directory, with {vcpus_per_node:?} vCPUs on the nodes: {states} states");
+fn explore(vcpus_per_node: &[usize], versatile: Option<usize>) {
+    let states =
+        search(&mut Protocol { links_keep_order: true, versatile }, State::new(vcpus_per_node)).unwrap();
+    println!(
+        "directory, with {vcpus_per_node:?} vCPUs, sealing and moving on {versatile:?}: {states} states"
+    );
 }
 
 #[test]
 fn three_nodes_have_one_writer_and_the_latest_value_and_never_deadlock() {
-    explore(&[1, 1, 1]);
+    explore(&[1, 1, 1], None);
 }
 
 #[test]
 fn vcpus_that_share_a_node_are_all_served() {
-    explore(&[1, 2, 1]);
+    explore(&[1, 2, 1], None);
+}
+
+#[test]
+fn a_sealed_copy_is_never_written_and_a_move_strands_nobody() {
+    explore(&[1, 2], Some(1));
+    explore(&[1, 1, 1], Some(1));
+}
+
+#[test]
+fn a_sealed_page_at_home_is_never_written_and_a_move_strands_nobody() {
+    explore(&[2, 1], Some(HOME));
+    explore(&[1, 1, 1], Some(HOME));
 }
 
 #[test]
 fn the_search_finds_that_links_must_keep_order() {
-    println!("{}", search(&mut Protocol { links_keep_order: false }, State::new(&[1, 1, 1])).unwrap_err());
+    let mut protocol = Protocol { links_keep_order: false, versatile: None };
+    println!("{}", search(&mut protocol, State::new(&[1, 1, 1])).unwrap_err());
 }
