@@ -9,6 +9,8 @@ The simulator samples whole clusters. A flaw that needs one exact order of a doz
 | Directory | 3 nodes, 1 vCPU each | 51,556 | 0.8 |
 | | 3 nodes, with 1, 2 and 1 vCPUs | 295,860 | 6 |
 | | 3 nodes, with 2, 2 and 1 (run once, left out for its time) | 1,577,717 | 33 |
+| Directory, with one node that seals and moves | a copy: 1 and 2 vCPUs; 3 nodes | 12,777; 149,076 | |
+| | the home: 2 and 1 vCPUs; 3 nodes | 27,860; 252,336 | 5 elapsed, for both rows |
 | Commit and rebuild | 3 writes and 2 epochs, a loss, 2 epochs | 802,022 | 6 |
 | | 2 writes and 2 epochs, a loss, 1 write and 2 epochs; writers on any node | 1,275,298 | 14 |
 | | 2 writes and 1 epoch, a loss, 2 writes and 3 epochs | 1,271,639 | 24 |
@@ -24,6 +26,9 @@ owns frames.
   state and an input runs once. A cluster's state is then three numbers and its messages.
 - **States are hashed by their `Debug` text**, so a field that is added later is part of the state without anyone's care. The
   order of a hash map can make one state count twice, which costs only time.
+- **That has a price.** A count of each copy's uses, which only chooses what a new view fetches first, became part of the state too,
+  and the search was stopped at 2 GB with no end in sight. That one field is now cut from the text, and the numbers of states are
+  exactly what they were before it came.
 - **The second loss is the judge of reseeding.** Once the survivors have a whole commit, either may be lost, and the last
   node must have every page.
 
@@ -57,6 +62,9 @@ the steps are the fewest possible, within the bounds of the test that found it.
 The one that was not caught seems to change nothing. A home sends a second recall only after a release, so two can be pending
 only while the page is on its way out altogether.
 
+Three more were made when sealing and moves were added, and all were caught: sealing a page whose upgrade is in flight (7 steps),
+upgrading a sealed page in place (7), and waking a waiter that has moved away (4).
+
 ## What they do not cover
 
 One page at a time in the directory, so not the rule that pins rise with the address. No stripe wider than 2+1, no planned
@@ -75,6 +83,14 @@ limit. A peer's heartbeat would end that, but a guest on one node would hang. Th
 stopped counting as awake. The hang was never observed, and no test provokes it.
 
 **A refused fence changed the count of the one in progress.** Only a faulty peer could cause it. It has a test now.
+
+**A move could end a fence too soon.** A fence waits for its targets' device accesses, and a move ends all fences. If the node with the
+devices had no vCPU of its own, nothing made it wait for the letters that crossed the cut, so the fence's sender could have reached a
+device before the access that it had waited for. Every node now counts those letters as one more arrival. This was never observed either, and
+no test provokes it.
+
+**TLBs were bounded for the guest, and not for the node.** They are outside `--node-memory`, and with 384 vCPUs gathered on one node they could
+have grown to 36 GB. A node's now stop at a nominal 2 GiB, which is 2.8 GiB if every window grows too.
 
 ## The two tests of membership that were changed
 

@@ -20,6 +20,8 @@ use crate::pins::Pins;
 /// A TLB that thrashes may grow to so many entries, or until all of them take this part of the guest's RAM.
 const LEAST_TLB_ENTRIES: usize = 16_384;
 const RAM_PER_TLB_BYTE: usize = 8;
+/// TLBs are not in the pool, and one node may have to run every vCPU, so a node's own are bounded too.
+const MOST_TLB_BYTES_PER_NODE: usize = 2 << 30;
 
 pub(crate) struct Seat {
     pub id: VcpuId,
@@ -72,8 +74,14 @@ pub(crate) struct Sequel {
 }
 
 impl Seat {
-    pub fn new(id: VcpuId, shape: Shape) -> Self {
-        let tlb_bytes = shape.ram_pages as usize * PAGE_BYTES / RAM_PER_TLB_BYTE / usize::from(shape.vcpus);
+    /// The seats for all of a node's vCPUs.
+    pub fn for_all(vcpus: impl Iterator<Item = VcpuId>, shape: Shape) -> Box<[Self]> {
+        let vcpus: Vec<VcpuId> = vcpus.collect();
+        let share = shape.ram_pages as usize * PAGE_BYTES / RAM_PER_TLB_BYTE / usize::from(shape.vcpus);
+        vcpus.iter().map(|&id| Self::new(id, share.min(MOST_TLB_BYTES_PER_NODE / vcpus.len()))).collect()
+    }
+
+    fn new(id: VcpuId, tlb_bytes: usize) -> Self {
         let occupant = Occupant {
             vcpu: Vcpu::new(id),
             tlb: Tlb::with_most_entries(LEAST_TLB_ENTRIES.max(tlb_bytes / Tlb::ENTRY_BYTES)),

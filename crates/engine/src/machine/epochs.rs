@@ -195,6 +195,7 @@ impl Machine {
     }
 
     fn send_checkpoint(&self, staging: &mut Staging) {
+        let have_moved = self.gathering.moved_after(staging.epochs.committed().next());
         for (part, saved) in std::mem::take(&mut staging.saving) {
             let bytes = postcard::to_stdvec(&saved).expect("a checkpoint can be encoded");
             let host = if let Part::Vcpu(vcpu) = part { self.view.host_of(vcpu) } else { self.view.devices };
@@ -204,9 +205,7 @@ impl Machine {
                     false => self.send(keeper, Message::Checkpoint(part, &bytes)),
                 }
             }
-            if let (Part::Vcpu(vcpu), true) =
-                (part, self.gathering.moved_after(staging.epochs.committed().next()))
-            {
+            if let (Part::Vcpu(vcpu), true) = (part, have_moved) {
                 match self.host_of(vcpu) {
                     node if node == self.cx.me => {
                         self.handle_saved_arrival(vcpu, &bytes).expect("it has a seat")
@@ -214,6 +213,9 @@ impl Machine {
                     node => self.send(node, Message::Arrival(vcpu, &bytes)),
                 }
             }
+        }
+        if have_moved {
+            self.count_arrival().expect("the letters are for vCPUs that are here");
         }
     }
 

@@ -41,6 +41,7 @@ pub(super) struct Gathering {
 
 #[derive(Default)]
 struct Arrivals {
+    /// The vCPUs that have yet to come, and one more until this node has every letter that crossed the cut.
     missing: usize,
     /// For the vCPUs, in order, once all of them are here.
     letters: Vec<Letter>,
@@ -111,21 +112,22 @@ impl Machine {
         wish
     }
 
-    /// Every TLB goes with its seat, which ends all fences.
+    /// Every TLB goes with its seat, which ends all fences. The device accesses that they waited for have crossed
+    /// the cut, and so reach the board before anything runs.
     fn move_vcpus(&mut self) {
         self.gathering.since = self.gathering.since.xor(Some(self.cx.host.now()));
         self.gathering.moved_in = self.epoch;
         tracing::info!(gathered = self.gathering.is_gathered(), "the vCPUs move in epoch {}", self.epoch);
         self.forget_seats();
         let here = (0..self.view.shape.vcpus).map(VcpuId).filter(|&vcpu| self.host_of(vcpu) == self.cx.me);
-        self.seats = here.map(|vcpu| Seat::new(vcpu, self.view.shape)).collect();
+        self.seats = Seat::for_all(here, self.view.shape);
         self.cx.host.expect_vcpus(self.seats.len());
         self.fences = Mutex::new(Fences::default());
         self.thrashing = Thrashing::new(self.now());
         self.schedule = Schedule::new(self.view.id, self.epoch);
         self.reschedule_devices();
-        self.gathering.arrivals.get_mut().missing = self.seats.len();
-        *self.gathering.arriving.get_mut() = !self.seats.is_empty();
+        self.gathering.arrivals.get_mut().missing = self.seats.len() + 1;
+        *self.gathering.arriving.get_mut() = true;
     }
 
     /// A vCPU has come. Its crossing letters are older than any that were sent to this node.
@@ -140,7 +142,14 @@ impl Machine {
             self.seat_of(id).ok().filter(|_| arrivals.missing > 0).ok_or(Refused::Misplaced("an arrival"))?;
         self.seats[seat].lock().occupant.as_mut().expect("nothing runs until all have come").vcpu = vcpu;
         arrivals.letters.splice(..0, crossing);
-        arrivals.missing -= 1;
+        drop(arrivals);
+        self.count_arrival()
+    }
+
+    /// A vCPU has come, or the last letter that crossed the cut. After all of them, the guest runs.
+    pub(super) fn count_arrival(&self) -> Result<(), Refused> {
+        let mut arrivals = self.gathering.arrivals.lock();
+        arrivals.missing = arrivals.missing.checked_sub(1).ok_or(Refused::Misplaced("an arrival"))?;
         if arrivals.missing > 0 {
             return Ok(());
         }

@@ -151,7 +151,7 @@ impl Machine {
             schedule: Schedule::new(view.id, epochs.running()),
             gathering: Gathering::new(&view),
             shards: vaults.into_iter().map(shard).collect(),
-            seats: view.vcpus_on(cx.me).map(|vcpu| Seat::new(vcpu, view.shape)).collect(),
+            seats: Seat::for_all(view.vcpus_on(cx.me), view.shape),
             devices: None,
             fences: Mutex::default(),
             written_pages: 0.into(),
