@@ -43,3 +43,6 @@ prevents that, and the toy guest's end-to-end tests set it; `spanvm-verify` chec
 **Workers' patience** changed at the same time. Behind the checker's proxies, a boot took either 5 s or 30 to 55 s. A round trip just longer than the
 200 µs for which a worker polled probably put every node to sleep between messages, which made round trips longer still. Patience now doubles after a short sleep
 and halves after a long one, between 50 µs and 1.6 ms. The same scenarios went from 96 to 104 s to 38 to 47 s, though not on the same machine.
+
+**On separate machines.** Four nodes on four machines about 3 ms apart ran minia with 4 vCPUs, and gathered by themselves. The machine with the devices
+was then destroyed. The longest gap in a line printed five times a second was 3.9 s, in one run, and no line was lost or repeated.
