@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Seek};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -34,6 +35,8 @@ pub struct Extents {
     file: File,
     bytes: u64,
     offset: u64,
+    /// Kept, since fresh memory costs more than reading into it.
+    chunk: Vec<u8>,
     ready: VecDeque<Extent>,
 }
 
@@ -42,7 +45,7 @@ impl Extents {
     pub fn open(path: &Path) -> Result<Self, Error> {
         let mut file = File::open(path).map_err(Error::on("open", path))?;
         let bytes = file.seek(io::SeekFrom::End(0)).map_err(Error::on("measure", path))?;
-        Ok(Self { path: path.to_owned(), file, bytes, offset: 0, ready: VecDeque::new() })
+        Ok(Self { path: path.to_owned(), file, bytes, offset: 0, chunk: Vec::new(), ready: VecDeque::new() })
     }
 
     /// The size of the whole file.
@@ -52,10 +55,10 @@ impl Extents {
 
     fn read_chunk(&mut self) -> io::Result<()> {
         let start = next_data(&self.file, self.offset)?.map_or(self.bytes, |start| start.min(self.bytes));
-        let mut chunk = vec![0; CHUNK_BYTES.min(self.bytes - start) as usize];
-        self.file.read_exact_at(&mut chunk, start)?;
-        self.offset = start + chunk.len() as u64;
-        self.ready = non_zero_extents(start, &chunk).into();
+        self.chunk.resize(CHUNK_BYTES.min(self.bytes - start) as usize, 0);
+        self.file.read_exact_at(&mut self.chunk, start)?;
+        self.offset = start + self.chunk.len() as u64;
+        self.ready = non_zero_extents(start, &self.chunk).into();
         Ok(())
     }
 }
@@ -86,17 +89,17 @@ pub(crate) fn next_data(file: &File, from: u64) -> io::Result<Option<u64>> {
 
 /// The runs of blocks that are not zero, in a chunk that was read at `start`.
 pub(crate) fn non_zero_extents(start: u64, chunk: &[u8]) -> Vec<Extent> {
-    let mut extents: Vec<Extent> = Vec::new();
-    for (offset, block) in (start..).step_by(BLOCK_BYTES).zip(chunk.chunks(BLOCK_BYTES)) {
+    let mut runs: Vec<Range<usize>> = Vec::new();
+    for (at, block) in (0..).step_by(BLOCK_BYTES).zip(chunk.chunks(BLOCK_BYTES)) {
         if block == &[0; BLOCK_BYTES][..block.len()] {
             continue;
         }
-        match extents.last_mut() {
-            Some(last) if last.offset + last.data.len() as u64 == offset => {
-                last.data.extend_from_slice(block)
-            }
-            _ => extents.push(Extent { offset, data: block.to_vec() }),
+        match runs.last_mut() {
+            Some(last) if last.end == at => last.end += block.len(),
+            _ => runs.push(at..at + block.len()),
         }
     }
-    extents
+    runs.into_iter()
+        .map(|run| Extent { offset: start + run.start as u64, data: chunk[run].to_vec() })
+        .collect()
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::net::Shutdown;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use spanvm_board::{Board, Mark, StreamId};
@@ -25,6 +25,9 @@ use crate::requests::refusal;
 
 /// The most of one stream that is copied while the board is held.
 const PIECE_BYTES: usize = 128 << 10;
+/// A console prints a byte at a time. After so few, the next are left to gather for a moment.
+const TRICKLE_BYTES: usize = 256;
+const GATHERING_TIME: Duration = Duration::from_micros(500);
 
 struct Session<'a> {
     guest: &'a Guest,
@@ -120,6 +123,8 @@ impl Session<'_> {
                 changes = self
                     .guest
                     .wait_for_change(changes, next_heartbeat.saturating_duration_since(Instant::now()));
+            } else if is_trickle(&news) {
+                thread::sleep(GATHERING_TIME);
             }
         }
         Ok(())
@@ -133,6 +138,10 @@ impl Session<'_> {
             sent.take_news(board, released)
         })
     }
+}
+
+fn is_trickle(news: &[Downstream]) -> bool {
+    matches!(news, [Downstream::Output { stream: StreamId::Console, bytes, .. }] if bytes.len() < TRICKLE_BYTES)
 }
 
 impl WaitingInput {
