@@ -5,9 +5,11 @@
 mod frame;
 mod pool;
 mod region;
+mod table;
 
 pub use frame::Frame;
 pub use pool::{Pool, Usage};
+pub use table::huge_table;
 
 /// The content of a page.
 pub type PageBytes = [u8; spanvm_units::PAGE_BYTES];

@@ -13,6 +13,10 @@ use spanvm_units::PAGE_BYTES;
 
 use crate::Frame;
 
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A region asks the host for a quarter more than it has handed out, up to this many huge pages.
+const MOST_HUGE_PAGES_AHEAD: usize = 32;
+
 /// Smaller regions stay in small pages, so that the host's rounding is a small part of them.
 const HUGE_FROM_BYTES: usize = 16 << 20;
 
@@ -69,8 +73,28 @@ impl Region {
     pub fn take(&self) -> Option<Frame> {
         let bump = |taken| (taken < self.pages).then_some(taken + 1);
         let index = self.taken.fetch_update(Ordering::Relaxed, Ordering::Relaxed, bump).ok()?;
+        if (index * PAGE_BYTES).is_multiple_of(HUGE_PAGE_BYTES) {
+            self.populate_ahead(index * PAGE_BYTES / HUGE_PAGE_BYTES);
+        }
         // SAFETY: the page is inside the mapping.
         Some(unsafe { Frame::at(NonNull::new_unchecked(self.first.as_ptr().add(index * PAGE_BYTES))) })
+    }
+
+    /// The first touch of a huge page can take the host milliseconds, and whoever takes a frame holds a lock
+    /// that every vCPU soon needs. So other threads touch them first, several at a time.
+    fn populate_ahead(&self, current: usize) {
+        let reach = |current: usize| current + (current / 4).min(MOST_HUGE_PAGES_AHEAD);
+        let end = reach(current + 1).min(self.pages * PAGE_BYTES / HUGE_PAGE_BYTES);
+        for ahead in reach(current).max(current + 1)..end {
+            let first = self.first;
+            // SAFETY: the range is inside a mapping that is never unmapped, and its content does not change.
+            let populate = move || unsafe {
+                let start = first.as_ptr().add(ahead * HUGE_PAGE_BYTES);
+                libc::madvise(start.cast(), HUGE_PAGE_BYTES, libc::MADV_POPULATE_WRITE)
+            };
+            // If there is no thread to be had, the page is merely touched later.
+            let _ = std::thread::Builder::new().stack_size(64 << 10).spawn(populate);
+        }
     }
 
     /// How many frames have ever been taken.

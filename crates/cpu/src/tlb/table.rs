@@ -4,7 +4,7 @@
 //! chains as entries, so forgetting a page takes constant time for each entry that it ends. An entry leaves
 //! every window before it changes.
 
-use spanvm_memory::Frame;
+use spanvm_memory::{Frame, huge_table};
 use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
 use super::window::Window;
@@ -85,7 +85,7 @@ impl Table {
             shown_in: 0,
             is_listed: false,
         };
-        (self.entries, self.chains) = (vec![empty; entries].into(), vec![END; entries].into());
+        (self.entries, self.chains) = (huge_table(entries, |_| empty), vec![END; entries].into());
         self.written.clear();
         self.clear_windows();
     }

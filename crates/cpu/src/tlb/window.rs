@@ -4,6 +4,7 @@
 //! subtraction and a comparison. Translated code does that inline. Every line repeats an entry of the table,
 //! and ends no later than that entry does.
 
+use spanvm_memory::huge_table;
 use spanvm_units::PAGE_BYTES;
 
 use super::{FIRST_ENTRIES, GROWTH};
@@ -42,7 +43,7 @@ impl<T: Copy> Window<T> {
     }
 
     fn with_lines(count: usize) -> Self {
-        Self { lines: (0..count).map(Line::empty).collect(), filled: Vec::new(), evictions: 0 }
+        Self { lines: huge_table(count, Line::empty), filled: Vec::new(), evictions: 0 }
     }
 
     pub fn lines(&self) -> &[Line<T>] {

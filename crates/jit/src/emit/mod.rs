@@ -10,6 +10,7 @@ mod flow;
 mod fusion;
 mod integer;
 mod memory;
+mod select;
 mod straddle;
 mod system;
 
@@ -26,6 +27,7 @@ use crate::region::{self, Op};
 use crate::stubs::Stubs;
 pub(crate) use flow::find_entry;
 use memory::Group;
+use select::Skipped;
 pub(crate) use straddle::{STRADDLE, translate_straddle};
 
 /// Translates the region that starts at an offset, unless it is translated already, and enters its heads.
@@ -92,9 +94,11 @@ impl<'a> Emitter<'a> {
 
     /// Writes a run, which the code for `next_head` will follow.
     fn run(&mut self, run: &[Op], next_head: Option<i32>) {
-        for block in run.split_inclusive(|op| op.branch().is_some()) {
+        let skipped = Skipped::ending(run);
+        let paid = &run[..run.len() - skipped.as_ref().map_or(0, |skipped| skipped.ops.len())];
+        for block in paid.split_inclusive(|op| op.branch().is_some()) {
             self.pay(block, block[0].offset == run[0].offset);
-            self.block(block);
+            self.block(block, skipped.as_ref());
         }
         let last = run.last().expect("a head has an instruction");
         let onward = if last.ends_run() { self.end_run(last) } else { Some(last.next) };
@@ -113,12 +117,15 @@ impl<'a> Emitter<'a> {
         }
     }
 
-    fn block(&mut self, mut rest: &[Op]) {
+    fn block(&mut self, mut rest: &[Op], skipped: Option<&Skipped>) {
         while let [op, ..] = rest {
             self.prepaid = rest.len();
             self.open_group(rest);
             let count = self.fuse(rest).unwrap_or_else(|| {
-                self.instruction(op);
+                match skipped.filter(|skipped| skipped.ops[0].offset == op.next) {
+                    Some(skipped) => self.select(op, skipped),
+                    None => self.instruction(op),
+                }
                 1
             });
             if let Some([_, resume]) = self.pending.take() {

@@ -1,0 +1,57 @@
+//! A branch over a few computations of one register, as a conditional move.
+//!
+//! RV64GC has none, so every minimum is a branch that depends on data. The host mispredicts it, and then cannot
+//! overlap the cache misses on either side.
+
+use dynasmrt::DynasmApi;
+use spanvm_cpu::instruction::Register;
+
+use super::Emitter;
+use super::integer::destination;
+use crate::assembler::{Condition, RAX};
+use crate::region::Op;
+
+const MOST_SKIPPED: usize = 3;
+
+/// Instructions that a branch may skip, and the one register that they write.
+pub(super) struct Skipped<'a> {
+    pub ops: &'a [Op],
+    rd: Register,
+}
+
+impl<'a> Skipped<'a> {
+    /// The end of a run, if that is what its last branch skips.
+    pub fn ending(run: &'a [Op]) -> Option<Self> {
+        let position = run.iter().rposition(|op| op.branch().is_some())?;
+        let (branch, ops) = (&run[position], &run[position + 1..]);
+        let rd = destination(&ops.first()?.instruction).filter(|&rd| rd != Register::ZERO)?;
+        let is_skipped = branch.offset + i32::from(branch.branch()?.offset) == ops.last()?.next;
+        let is_simple =
+            ops.len() <= MOST_SKIPPED && ops.iter().all(|op| destination(&op.instruction) == Some(rd));
+        (is_skipped && is_simple).then_some(Self { ops, rd })
+    }
+}
+
+impl Emitter<'_> {
+    /// Does the work whichever way the branch goes. If it is taken, the old value and the budget are put back.
+    pub(super) fn select(&mut self, branch: &Op, Skipped { ops, rd }: &Skipped) {
+        x64!(self.ops; xor edx, edx);
+        match self.compare(branch) {
+            Condition::Below => x64!(self.ops; setae dl),
+            Condition::AboveOrEqual => x64!(self.ops; setb dl),
+            Condition::Equal => x64!(self.ops; setne dl),
+            Condition::NotEqual => x64!(self.ops; sete dl),
+            Condition::Less => x64!(self.ops; setge dl),
+            Condition::GreaterOrEqual => x64!(self.ops; setl dl),
+        }
+        let old = self.read(*rd, RAX);
+        x64!(self.ops; mov [rsp - 8], Rq(old));
+        for op in *ops {
+            self.integer(op);
+            x64!(self.ops; sub r15, rdx);
+        }
+        let new = self.read(*rd, RAX);
+        x64!(self.ops; test edx, edx; cmovz Rq(new), [rsp - 8]);
+        self.write(*rd, new);
+    }
+}
