@@ -10,14 +10,14 @@ use parking_lot::{Mutex, MutexGuard};
 use spanvm_board::sbi::Fence;
 use spanvm_cpu::Tlb;
 use spanvm_interrupts::{Action, Post, Vcpu};
-use spanvm_membership::Shape;
+use spanvm_membership::View;
 use spanvm_planted::strikes;
-use spanvm_units::{Access, GuestTime, PAGE_BYTES, PageNumber, VcpuId};
+use spanvm_units::{Access, GuestTime, NodeId, PAGE_BYTES, PageNumber, VcpuId};
 
 use crate::foresight::RecentLoads;
 use crate::pins::Pins;
 
-/// A TLB that thrashes may grow to so many entries, or until all of them take this part of the guest's RAM.
+/// A TLB that thrashes may grow to so many entries, or until all of them take this part of the node's RAM.
 const LEAST_TLB_ENTRIES: usize = 16_384;
 const RAM_PER_TLB_BYTE: usize = 8;
 /// TLBs are not in the pool, and one node may have to run every vCPU, so a node's own are bounded too.
@@ -75,10 +75,11 @@ pub(crate) struct Sequel {
 
 impl Seat {
     /// The seats for all of a node's vCPUs.
-    pub fn for_all(vcpus: impl Iterator<Item = VcpuId>, shape: Shape) -> Box<[Self]> {
+    pub fn for_all(vcpus: impl Iterator<Item = VcpuId>, view: &View, me: NodeId) -> Box<[Self]> {
         let vcpus: Vec<VcpuId> = vcpus.collect();
-        let share = shape.ram_pages as usize * PAGE_BYTES / RAM_PER_TLB_BYTE / usize::from(shape.vcpus);
-        vcpus.iter().map(|&id| Self::new(id, share.min(MOST_TLB_BYTES_PER_NODE / vcpus.len()))).collect()
+        let budget_pages = view.members.iter().find(|member| member.id == me).map_or(0, |me| me.budget_pages);
+        let bytes = MOST_TLB_BYTES_PER_NODE.min(budget_pages as usize * PAGE_BYTES / RAM_PER_TLB_BYTE);
+        vcpus.iter().map(|&id| Self::new(id, bytes / vcpus.len())).collect()
     }
 
     fn new(id: VcpuId, tlb_bytes: usize) -> Self {

@@ -120,7 +120,7 @@ impl Machine {
         tracing::info!(gathered = self.gathering.is_gathered(), "the vCPUs move in epoch {}", self.epoch);
         self.forget_seats();
         let here = (0..self.view.shape.vcpus).map(VcpuId).filter(|&vcpu| self.host_of(vcpu) == self.cx.me);
-        self.seats = Seat::for_all(here, self.view.shape);
+        self.seats = Seat::for_all(here, &self.view, self.cx.me);
         self.cx.host.expect_vcpus(self.seats.len());
         self.fences = Mutex::new(Fences::default());
         self.thrashing = Thrashing::new(self.now());

@@ -151,7 +151,7 @@ impl Machine {
             schedule: Schedule::new(view.id, epochs.running()),
             gathering: Gathering::new(&view),
             shards: vaults.into_iter().map(shard).collect(),
-            seats: Seat::for_all(view.vcpus_on(cx.me), view.shape),
+            seats: Seat::for_all(view.vcpus_on(cx.me), &view, cx.me),
             devices: None,
             fences: Mutex::default(),
             written_pages: 0.into(),
