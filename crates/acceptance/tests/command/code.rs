@@ -40,6 +40,7 @@ fn code_is_fresh_after_a_rollback() {
 }
 
 /// Neighbours share a node's frames, so only the host's fences stand between their stores and their loads.
+/// The racing code is written afresh and seldom gets hot, so `crates/jit` has a sharper test of its own fences.
 #[test]
 fn fences_hold_between_vcpus_of_one_node() {
     let sandbox = Sandbox::new();

@@ -1,5 +1,6 @@
 //! The translator against the interpreter, which has been checked against QEMU.
 
+mod fences;
 mod hostile;
 mod lockstep;
 #[allow(dead_code, reason = "the interpreter's tests use the rest")]
