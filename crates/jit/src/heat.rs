@@ -12,11 +12,15 @@ use spanvm_units::PageNumber;
 const BLOCKS: usize = 1 << 18;
 const PAGES: usize = 1 << 14;
 const LONGEST_WAIT: u16 = 1 << 12;
+/// A page starts afresh when so many others have been put off since it was: it has only been reused.
+const FORGIVEN_AFTER: u16 = 512;
 
 pub(crate) struct Heat {
     hot_after: u8,
     visits: Box<[AtomicU8]>,
     waits: Box<[Wait]>,
+    /// How often any page has been put off.
+    put_offs: AtomicU16,
 }
 
 /// Counted in visits to hot blocks.
@@ -24,12 +28,14 @@ pub(crate) struct Heat {
 struct Wait {
     last: AtomicU16,
     left: AtomicU16,
+    /// The count of put-offs when it began.
+    since: AtomicU16,
 }
 
 impl Heat {
     pub fn new(hot_after: u8) -> Self {
         let visits = (0..BLOCKS).map(|_| AtomicU8::new(0)).collect();
-        Self { hot_after, visits, waits: (0..PAGES).map(|_| Wait::default()).collect() }
+        Self { hot_after, visits, waits: (0..PAGES).map(|_| Wait::default()).collect(), put_offs: 0.into() }
     }
 
     /// Counts a visit to a block, and says whether it is hot.
@@ -51,7 +57,9 @@ impl Heat {
     /// A page has turned out to have been written.
     pub fn put_off(&self, page: PageNumber) {
         let wait = &self.waits[scatter(page) % PAGES];
-        let visits = (2 * wait.last.load(Relaxed)).clamp(1, LONGEST_WAIT);
+        let now = self.put_offs.fetch_add(1, Relaxed);
+        let is_recent = now.wrapping_sub(wait.since.swap(now, Relaxed)) < FORGIVEN_AFTER;
+        let visits = if is_recent { (2 * wait.last.load(Relaxed)).clamp(1, LONGEST_WAIT) } else { 1 };
         wait.last.store(visits, Relaxed);
         wait.left.store(visits, Relaxed);
     }

@@ -67,10 +67,12 @@ impl Default for Tlb {
 }
 
 impl Tlb {
-    /// About what an entry costs, with its lines in the windows.
-    pub const ENTRY_BYTES: usize = 128;
+    /// The most that an entry costs, with its lines in the windows.
+    pub const ENTRY_BYTES: usize = 180;
+    /// No table or window is ever larger.
+    pub const MOST_ENTRIES: usize = 1 << 19;
 
-    /// An empty TLB, of about 14 KiB. It can grow to about 2 MiB.
+    /// An empty TLB, of about 14 KiB. It can grow to about 3 MiB.
     pub fn new() -> Self {
         Self::with_most_entries(USUAL_MOST_ENTRIES)
     }
@@ -81,7 +83,7 @@ impl Tlb {
             table: Table::new(FIRST_ENTRIES),
             spaces: Spaces::new(),
             shown: Space::NONE,
-            most_entries: 1 << entries.clamp(FIRST_ENTRIES, 1 << 19).ilog2(),
+            most_entries: 1 << entries.clamp(FIRST_ENTRIES, Self::MOST_ENTRIES).ilog2(),
             evictions: 0,
             code_generation: 0,
         }

@@ -23,6 +23,9 @@ use crate::region::Op;
 /// Turns an address into the offset of its line, but for a mask.
 pub(super) const LINE_SHIFT: i8 = (PAGE_BYTES / layout::LINE_BYTES).ilog2() as i8;
 
+// A line is chosen by the low half of an address.
+const _: () = assert!(spanvm_cpu::Tlb::MOST_ENTRIES * PAGE_BYTES <= 1 << 32);
+
 /// A wider group would too often cross a page.
 const WIDEST_GROUP_BYTES: usize = 128;
 const LONGEST_GROUP: usize = 24;
