@@ -13,3 +13,5 @@ No check has yet found a wrong answer or a lost write. These are the hangs, stal
 | `spanvm-verify` | A node exited on a full disk. | It was meant to, so that the guest could fail over, but then needed an operator. | It leaves, waits until its folder takes writes, and joins again. |
 | `spanvm-verify` | The toy's `net` hung. | The gateway existed only with `--forward`. | It always exists. |
 | `spanvm-verify` | Linux all but stopped on 3 ms links, and took 8 to 12 s to answer after a loss. | A tick took longer than the time between ticks, and a new view started with cold caches. | `slow-links.md`, `gathering.md` |
+| An end-to-end test | A failover was reported without its rollback. | The node was lost while the others had stopped for a join, and they took the new view for the planned one. | A view that is entered frozen is a rollback. |
+| Reading the code | (never seen) | When vCPUs moved, a fence could end before a device access that it waited for. | Nothing runs until the letters that crossed the cut have come. |

@@ -81,7 +81,7 @@ impl Gate {
         let legacy = match self.machine.take() {
             Some(machine) => {
                 machine.commit(epoch);
-                if let Some(work_lost) = machine.uncommitted_work(self.frozen_at.unwrap_or(cx.host.now())) {
+                if let Some(work_lost) = machine.uncommitted_work(self.frozen_at) {
                     tracing::warn!("view {} undoes the {work_lost:.2?} of work since epoch {epoch}", view.id);
                     self.rollback = Some(Rollback { view: view.id, epoch, work_lost });
                 }

@@ -211,10 +211,12 @@ impl Machine {
         self.staging.get_mut().quiesced &= quiescing;
     }
 
-    /// How long the guest had run since the last commit's cut when it stopped, unless it did no work since.
-    pub fn uncommitted_work(&self, stopped_at: Duration) -> Option<Duration> {
+    /// How long the guest had run since the last commit's cut when it stopped, unless it stopped for a planned
+    /// view. A node can be lost while the others are stopped for one, and then they are frozen too.
+    pub fn uncommitted_work(&self, frozen_at: Option<Duration>) -> Option<Duration> {
         let staging = self.staging.lock();
-        (!staging.quiesced).then(|| stopped_at.saturating_sub(staging.committed_at))
+        let is_planned = staging.quiesced && frozen_at.is_none();
+        (!is_planned).then(|| frozen_at.unwrap_or(self.cx.host.now()).saturating_sub(staging.committed_at))
     }
 
     /// Ends the view, and drops every copy.
