@@ -34,7 +34,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { arena_bytes: 256 << 20, hot_after: 24 }
+        Self { arena_bytes: 256 << 20, hot_after: 6 }
     }
 }
 

@@ -15,6 +15,7 @@ mod straddle;
 mod system;
 
 use dynasmrt::{DynamicLabel, DynasmApi, DynasmLabelApi};
+use spanvm_cpu::assist::instruction_bits;
 use spanvm_cpu::instruction::Instruction::*;
 use spanvm_cpu::instruction::{Register, System};
 use spanvm_units::PAGE_BYTES;
@@ -198,7 +199,7 @@ impl Emitter<'_> {
     }
 
     fn call_errand(&mut self, errand: Errand) {
-        if Op::at(&self.page.source, (errand.offset & !1).into()).is_none() {
+        if instruction_bits(&self.page.source, (errand.offset & !1).into()).is_none() {
             return self.leave_straddle();
         }
         x64!(self.ops; mov rax, QWORD errand.to_bits());
