@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 use spanvm_board::boot::Segment;
 use spanvm_board::{Board, Config, DiskError, Mark};
@@ -82,7 +82,7 @@ impl Engine {
                     machine.handle_message(from, stamp, message)?;
                 } else if !gate.is_stale(stamp) {
                     drop(gate);
-                    self.gate.write().admit(from, bytes)?;
+                    self.shut_gate().admit(from, bytes)?;
                 } else if let Some(machine) = &gate.machine {
                     machine.mishandle_stale(message);
                 }
@@ -98,7 +98,7 @@ impl Engine {
         if self.cx.alarm.answer(now) {
             self.report_and_tick(now);
             if self.with_machine(|machine| machine.handle_time(now)) == Some(true) {
-                self.gate.write().machine.as_mut().map(Machine::handle_time_exclusively);
+                self.shut_gate().machine.as_mut().map(Machine::handle_time_exclusively);
             }
         }
         self.alarm()
@@ -151,6 +151,14 @@ impl Engine {
         Status { membership, rollback: self.gate.read().rollback, counters: self.cx.counters() }
     }
 
+    /// Running vCPUs are called back, so that this does not wait for their slices to end.
+    fn shut_gate(&self) -> RwLockWriteGuard<'_, Gate> {
+        self.gate.try_write().unwrap_or_else(|| {
+            self.with_machine(Machine::call_back_vcpus);
+            self.gate.write()
+        })
+    }
+
     fn with_machine<R>(&self, use_machine: impl FnOnce(&Machine) -> R) -> Option<R> {
         self.gate.read().machine.as_ref().map(use_machine)
     }
@@ -201,7 +209,7 @@ impl Engine {
             Event::Disconnect(node) => return host.disconnect(node),
             Event::Enter(view) => {
                 tracing::info!("entering view {}, of {} nodes", view.id, view.members.len());
-                self.gate.write().enter(&self.cx, view);
+                self.shut_gate().enter(&self.cx, view);
             }
             Event::Quiesce => self.set_quiescing(true),
             Event::Freeze(reason) => {
@@ -224,13 +232,13 @@ impl Engine {
     }
 
     fn set_frozen(&self, frozen: bool) {
-        let mut gate = self.gate.write();
+        let mut gate = self.shut_gate();
         self.cx.frozen.store(frozen, Relaxed);
         gate.frozen_at = frozen.then(|| gate.frozen_at.unwrap_or(self.cx.host.now()));
     }
 
     fn set_quiescing(&self, quiescing: bool) {
-        if let Some(machine) = &mut self.gate.write().machine {
+        if let Some(machine) = &mut self.shut_gate().machine {
             machine.set_quiescing(quiescing);
         }
     }

@@ -25,7 +25,7 @@ const MOST_TLB_BYTES_PER_NODE: usize = 2 << 30;
 
 pub(crate) struct Seat {
     pub id: VcpuId,
-    /// Set while notes are waiting.
+    /// Set while notes are waiting, or the gate is about to shut.
     pub attention: AtomicBool,
     state: Mutex<SeatState>,
 }

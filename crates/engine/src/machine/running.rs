@@ -85,6 +85,11 @@ impl Machine {
         worked
     }
 
+    /// Ends every slice early. For a vCPU that is not running, that is its next.
+    pub fn call_back_vcpus(&self) {
+        self.seats.iter().for_each(|seat| seat.attention.store(true, Relaxed));
+    }
+
     fn execute(
         &self,
         hart: &mut Hart,
