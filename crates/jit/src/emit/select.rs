@@ -9,6 +9,7 @@ use spanvm_cpu::instruction::Register;
 use super::Emitter;
 use super::integer::destination;
 use crate::assembler::{Condition, RAX};
+use crate::context::at;
 use crate::region::Op;
 
 const MOST_SKIPPED: usize = 3;
@@ -33,25 +34,30 @@ impl<'a> Skipped<'a> {
 }
 
 impl Emitter<'_> {
-    /// Does the work whichever way the branch goes. If it is taken, the old value and the budget are put back.
+    /// Does the work whichever way the branch goes. If it is taken, the old value is put back.
+    ///
+    /// Skipped instructions are refunded through the horizon. The budget must not depend on data, or every later
+    /// block's check would wait for a cache miss.
     pub(super) fn select(&mut self, branch: &Op, Skipped { ops, rd }: &Skipped) {
         x64!(self.ops; xor edx, edx);
         match self.compare(branch) {
-            Condition::Below => x64!(self.ops; setae dl),
-            Condition::AboveOrEqual => x64!(self.ops; setb dl),
-            Condition::Equal => x64!(self.ops; setne dl),
-            Condition::NotEqual => x64!(self.ops; sete dl),
-            Condition::Less => x64!(self.ops; setge dl),
-            Condition::GreaterOrEqual => x64!(self.ops; setl dl),
+            Condition::Below => x64!(self.ops; setb dl),
+            Condition::AboveOrEqual => x64!(self.ops; setae dl),
+            Condition::Equal => x64!(self.ops; sete dl),
+            Condition::NotEqual => x64!(self.ops; setne dl),
+            Condition::Less => x64!(self.ops; setl dl),
+            Condition::GreaterOrEqual => x64!(self.ops; setge dl),
         }
         let old = self.read(*rd, RAX);
         x64!(self.ops; mov [rsp - 8], Rq(old));
-        for op in *ops {
-            self.integer(op);
-            x64!(self.ops; sub r15, rdx);
-        }
+        ops.iter().for_each(|op| self.integer(op));
         let new = self.read(*rd, RAX);
-        x64!(self.ops; test edx, edx; cmovz Rq(new), [rsp - 8]);
+        x64!(self.ops; test edx, edx; cmovnz Rq(new), [rsp - 8]);
         self.write(*rd, new);
+        let count = ops.len() as i8;
+        if count > 1 {
+            x64!(self.ops; imul edx, edx, BYTE count);
+        }
+        x64!(self.ops; sub r15, BYTE count; sub [rbp + at::HORIZON], rdx);
     }
 }
