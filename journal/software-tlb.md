@@ -48,3 +48,17 @@ caches twice, for the entry and for the data, but that has not been confirmed wi
   around one code page, which then evicted itself.
 - Beyond 64 MiB every random access walks, from the root. Entries for whole superpages would extend the reach, but frames
   are still lent 4 KiB at a time.
+
+## What the translator changed
+
+The sections above describe the first TLB. Translated code needed a shorter lookup and a longer reach.
+
+- **Windows.** A tag that names the space and the privilege takes two more host instructions to compare. Now the table is looked at
+  only on a miss, and accesses go through a window for each kind of privilege, which is emptied when the space changes. Spaces
+  have 64-bit numbers, which never run out.
+- **Superpages** are in an exact set. By calculation, the Bloom filter would have turned about one fence in seven into a full flush with
+  200 superpages in use, and Linux fences after every page fault. A fence in a 2 MiB page now ends only its 512 entries.
+- **Size.** Tables and windows grow fourfold, up to 524,288 entries, and a node's TLBs together up to an eighth of its memory or 2 GiB,
+  though each may always have 16,384.
+
+None of these was timed alone. [translator.md](translator.md) has what was.
