@@ -25,6 +25,7 @@ worst run in brackets. "Native" is Debian 12's x86-64 build of each assembler; t
 - Our time limit ended abyss and minia on 20 vCPUs during QEMU's third run. Their contigs were checked against the genome, but the comparison with
   QEMU's contigs comes after the last round, and was not reached. Every other assembly passed both checks.
 - The two figures were worked out by hand from the parts.
+- The translator has changed since: that commit had a flaw in its conditional moves that slowed abyss.
 
 **The clock.** QEMU and spanvm each had a `job_seconds`, but they ended at different events. Here the same script runs on every machine and prints a
 line before and after the assembler, and one watcher on the host notes when each line reaches a file. A boot lasts from the launch to the first line,
