@@ -57,3 +57,20 @@ is mostly on one or two vCPUs. The shared count of instructions never showed in 
 - Every UART access schedules the devices as a task. The boot log still costs about a tenth of a boot.
 - Finding a page's frame after a TLB miss, under its shard's lock, is about 3% of abyss on 20 vCPUs.
 - Each target of a remote fence takes the node's one lock of fences to acknowledge it, which shows in minia's threaded phase.
+
+## Again, at commit 5476ad1
+
+On a shared machine of the same kind, three rounds each, with the jobs on one vCPU side by side. Medians, with spanvm's worst run in brackets.
+
+| Job | 1 vCPU: QEMU | spanvm | speedup | 20 vCPUs: QEMU | spanvm | speedup |
+|---|---|---|---|---|---|---|
+| boot | 2.44 | 0.63 (0.79) | 3.88 | 2.38 | 0.91 (1.00) | 2.62 |
+| idba | 52.2 | 32.7 (43.3) | **1.60** | 63.0 | 26.7 (26.9) | 2.36 |
+| abyss | 85.4 | 36.4 (37.4) | 2.35 | 46.9 | 15.2 (15.4) | 3.09 |
+| minia | 56.8 | 19.9 (20.2) | 2.86 | 109.4 | 30.1 (32.7) | 3.64 |
+
+The geometric mean is 2.7. idba's worst round on one vCPU was 1.18, under the bar. Other work overlapped some rounds.
+
+**One answer is not settled.** On 20 vCPUs (`--job minia --cpus 20 --seed 103979679`), a minia run was 62 31-mers from the nearest of seven QEMU runs, which
+differed among themselves by 49 at most. The benchmark would have sampled up to twelve before a verdict, and was stopped. minia is not deterministic, and two QEMU
+runs on other reads have differed by 92, so this is probably its own variation. That is not shown. Run the seed to its end, and with `--interpret` and natively if it fails.
