@@ -41,3 +41,49 @@ pub fn median(values: impl IntoIterator<Item = f64>) -> f64 {
     values.sort_by(f64::total_cmp);
     (values[(values.len() - 1) / 2] + values[values.len() / 2]) / 2.0
 }
+
+/// Which way a figure is worse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Worse {
+    /// As with a time.
+    Higher,
+    /// As with a speed.
+    Lower,
+}
+
+/// Figures that are measured once in each of several runs.
+#[derive(Debug, Default)]
+pub struct Runs(BTreeMap<String, (Worse, Vec<f64>)>);
+
+impl Worse {
+    /// What picks the worse of two values.
+    fn picker(self) -> fn(f64, f64) -> f64 {
+        match self {
+            Self::Higher => f64::max,
+            Self::Lower => f64::min,
+        }
+    }
+}
+
+impl Runs {
+    /// Records one run's value of a figure, and shows it to whoever is watching.
+    pub fn record(&mut self, name: impl Into<String>, worse: Worse, value: f64) {
+        let name = name.into();
+        eprintln!("  {name:<42} {value:.3}");
+        self.0.entry(name).or_insert((worse, Vec::new())).1.push(value);
+    }
+
+    /// Reports each figure's median as `NAME`, and its worst as `NAME_worst_run`. A figure called `NAME.CASE`
+    /// appears as `NAME_CASE`, and the worst case also as `NAME`.
+    pub fn report(&self, figures: &mut Figures) {
+        for (name, (worse, values)) in &self.0 {
+            let pick = worse.picker();
+            let worst = values.iter().copied().fold(values[0], pick);
+            let overall = name.split_once('.').map(|(overall, _)| overall.to_owned());
+            for name in overall.into_iter().chain([name.replace('.', "_")]) {
+                figures.keep_worst(&name, median(values.iter().copied()), pick);
+                figures.keep_worst(&format!("{name}_worst_run"), worst, pick);
+            }
+        }
+    }
+}

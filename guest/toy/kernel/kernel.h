@@ -216,6 +216,16 @@ u32 next_child(u32 rank, u32 previous);
 u64 group_sum(struct group group, u64 value);
 void barrier(void);
 
+// histogram.c
+#define HISTOGRAM_STEPS 64
+struct histogram {
+    u64 count, most;
+    u32 buckets[28 * HISTOGRAM_STEPS];
+};
+void histogram_add(struct histogram *histogram, u64 value);
+u64 histogram_percentile(const struct histogram *histogram, u32 percent);
+void histogram_print(const struct histogram *histogram);
+
 // library.c
 void *memset(void *to, int byte, size_t count);
 void *memcpy(void *to, const void *from, size_t count);
