@@ -13,6 +13,7 @@ mod process;
 pub mod qemu;
 pub mod reads;
 pub mod spanvm;
+pub mod storm;
 pub mod toy;
 pub mod workload;
 

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Args, Parser};
 use spanvm_bench::kmers::KmerSet;
-use spanvm_bench::{assemble, cpu, demo, genome, reads};
+use spanvm_bench::{assemble, cpu, demo, genome, reads, storm};
 
 /// Measures spanvm, and checks every answer.
 #[derive(Parser)]
@@ -16,6 +16,8 @@ enum Command {
     Assemble(assemble::Options),
     /// Time one node against QEMU, and against native programs
     Cpu(cpu::Options),
+    /// Silence a node that holds 20 GB, and have 2,048 vCPUs read them
+    Storm(storm::Options),
     /// Assemble a small genome, and check it
     Demo {
         /// The number of nodes. With three or more, one dies on the way
@@ -61,6 +63,7 @@ fn run(command: Command) -> Result<()> {
     match command {
         Command::Assemble(options) => assemble::run(&options)?.print(options.json),
         Command::Cpu(options) => cpu::run(&options)?.print(options.json),
+        Command::Storm(options) => storm::run(&options)?.print(options.flags.json),
         Command::Demo { nodes } => demo::run(nodes)?,
         Command::Reads { file, seed, part } => {
             let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());

@@ -1,6 +1,6 @@
 //! A child process that cannot outlive its use, or run for ever.
 
-use std::process::{Child, Command, ExitStatus};
+use std::process::{Child, ChildStdin, Command, ExitStatus};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -22,6 +22,11 @@ impl Process {
         let name = command.get_program().display().to_string();
         let child = command.spawn().with_context(|| format!("cannot start {name}: run `make`"))?;
         Ok(Self { name, child, deadline: Instant::now() + timeout })
+    }
+
+    /// The command must have asked for a pipe.
+    pub(crate) fn take_stdin(&mut self) -> ChildStdin {
+        self.child.stdin.take().expect("stdin is a pipe")
     }
 
     /// Asks `probe` until it has something. It is an error if the process ends first.

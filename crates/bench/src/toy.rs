@@ -3,10 +3,10 @@
 //! A run counts only if the program's verdict is `ok`.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{ChildStdin, Command, Stdio};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -73,6 +73,7 @@ pub struct Toy {
 /// A guest that is running. Dropping it stops its nodes.
 pub struct Guest {
     client: Process,
+    keyboard: ChildStdin,
     lines: Receiver<Line>,
     last_line: Option<Line>,
     deadline: Instant,
@@ -144,14 +145,16 @@ impl Toy {
         command.args([format!("--memory={}M", self.memory_mib), format!("--append={append}")]);
         command.args((self.pin_cores > 0).then(|| format!("--pin-cores={}", self.pin_cores)));
         let (console, writer) = std::io::pipe()?;
-        command.args(&self.arguments).stdin(Stdio::null()).stdout(writer);
-        let client = Process::spawn(command.stderr(File::create(folder.join("stderr"))?), self.timeout)?;
+        command.args(&self.arguments).stdin(Stdio::piped()).stdout(writer);
+        let mut client = Process::spawn(command.stderr(File::create(folder.join("stderr"))?), self.timeout)?;
 
         let (sender, lines) = mpsc::channel();
         let texts = BufReader::new(console).lines().map_while(Result::ok);
-        thread::spawn(move || texts.map(Line::new).try_for_each(|line| sender.send(line)));
+        let (mut log, started) = (File::create(folder.join("stdout"))?, Instant::now());
+        let note = move |line: &Line| drop(writeln!(log, "{:.3?} {}", line.at - started, line.text));
+        thread::spawn(move || texts.map(Line::new).inspect(note).try_for_each(|line| sender.send(line)));
         let (deadline, program) = (Instant::now() + self.timeout, self.program.clone());
-        Ok(Guest { client, lines, last_line: None, deadline, program, folder })
+        Ok(Guest { keyboard: client.take_stdin(), client, lines, last_line: None, deadline, program, folder })
     }
 }
 
@@ -173,6 +176,31 @@ impl Guest {
             }
         }
         bail!("the guest ended before it said `{prefix}`: {}", self.last_words())
+    }
+
+    /// Types on the console.
+    pub fn type_in(&mut self, text: &str) -> Result<()> {
+        self.keyboard.write_all(text.as_bytes()).with_context(|| self.last_words())
+    }
+
+    /// Waits until the guest is protected and `gone` is no member, and says when that was known.
+    pub fn wait_for_protection(&self, gone: Option<Member>) -> Result<Instant> {
+        let is_there = |node: &Value| gone.is_some_and(|gone| node["id"] == gone.id);
+        while Instant::now() < self.deadline {
+            let status = self.status()?;
+            let nodes = status["nodes"].as_array().filter(|nodes| !nodes.is_empty());
+            if !nodes.with_context(|| self.last_words())?.iter().any(is_there) && status["protected"] == true
+            {
+                return Ok(Instant::now());
+            }
+            thread::sleep(Duration::from_millis(200));
+        }
+        bail!("the guest ran out of time, unprotected: {}", self.last_words())
+    }
+
+    /// What spanvm itself has told the user.
+    pub fn narration(&self) -> Result<String> {
+        Ok(fs::read_to_string(self.folder.join("stderr"))?)
     }
 
     /// Waits for the end, and checks the verdict.
@@ -206,7 +234,7 @@ impl Guest {
     }
 
     fn last_words(&self) -> String {
-        let stderr = fs::read_to_string(self.folder.join("stderr")).unwrap_or_default();
+        let stderr = self.narration().unwrap_or_default();
         let console = self.last_line.as_ref().map_or("", |line| &line.text);
         format!("its last line was `{console}`, and spanvm's `{}`", stderr.lines().last().unwrap_or(""))
     }
