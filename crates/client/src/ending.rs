@@ -8,8 +8,9 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant, SystemTime};
 
 use serde_json::json;
-use spanvm_control::{CallError, Connection, Request};
+use spanvm_control::{CallError, Connection, Description, Request};
 use spanvm_disk::RunId;
+use spanvm_profile::{Count, Tally};
 use spanvm_transport::Keys;
 
 use crate::fanout::fan_out;
@@ -123,15 +124,22 @@ pub(crate) fn write_summary(state: &StateFolder, run: &Run) -> Result<(), Error>
     let answers =
         fan_out(roster.members(), |member| Connection::open(member.address, &keys, PATIENCE)?.describe());
     let nodes: Vec<_> = answers.into_iter().flatten().filter(|node| node.guest(run.id).is_some()).collect();
-    let sizes = nodes
-        .iter()
-        .map(|node| json!({"id": node.member.id, "peak_resident_bytes": node.usage.peak_resident_bytes}));
+    let (mut counts, mut vcpu_nanos) = (Tally::default(), Tally::default());
+    for Description { usage, .. } in &nodes {
+        counts += &usage.readings.counts;
+        vcpu_nanos += &usage.readings.vcpu_nanos;
+    }
+    let each = nodes.iter().map(|Description { member, usage, .. }| {
+        json!({"id": member.id, "peak_resident_bytes": usage.peak_resident_bytes, "counts": usage.readings.counts})
+    });
     let summary = json!({
         "seconds": seconds_since(run.began),
         "job_seconds": job_began(state).map(seconds_since),
-        "instructions": nodes.iter().map(|node| node.usage.instructions).sum::<u64>(),
-        "misses": nodes.iter().map(|node| node.usage.misses).sum::<u64>(),
-        "nodes": sizes.collect::<Vec<_>>(),
+        "instructions": counts.get(Count::Instructions),
+        "misses": counts.get(Count::Misses),
+        "counts": counts,
+        "vcpu_nanos": vcpu_nanos,
+        "nodes": each.collect::<Vec<_>>(),
     });
     fs::write(path, format!("{summary}\n")).map_err(Error::file("write", path))
 }

@@ -11,6 +11,6 @@ mod status;
 pub mod wire;
 
 pub use connection::{CallError, Connection, key_file};
-pub use request::{Plan, Reply, Request};
+pub use request::{LONGEST_PROFILE, Plan, Reply, Request};
 pub use session::{Downstream, HEARTBEAT, INPUT_WINDOW_BYTES, InputProgress, Offsets, Upstream};
 pub use status::{Activity, Description, GuestState, GuestStatus, Rollback, Roster, Seat, Usage};

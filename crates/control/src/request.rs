@@ -3,14 +3,19 @@
 //! Every request about a guest names its run, so that a client left over from one guest cannot touch the next.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::Config;
 use spanvm_disk::{Extent, Holdings, RunId, Seal};
 use spanvm_membership::View;
+use spanvm_profile::Profile;
 use spanvm_units::{NodeId, ViewId};
 
 use crate::{Description, Offsets};
+
+/// A longer profile is taken in pieces, so a node soon stops working for a client that has gone.
+pub const LONGEST_PROFILE: Duration = Duration::from_secs(5);
 
 /// What a client asks of a node. Unless it says otherwise, the reply is [`Reply::Done`] or [`Reply::Refused`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +49,8 @@ pub enum Request {
     ReadCopy { seal: Seal, serial: String },
     /// Frees the room that an ended run's disks take.
     Discard(RunId),
+    /// Watch your vCPUs for this long, up to [`LONGEST_PROFILE`]. The reply is [`Reply::Profile`].
+    Profile { run: RunId, duration: Duration },
 }
 
 /// What a node answers.
@@ -59,6 +66,8 @@ pub enum Reply {
     Holdings(Holdings),
     /// See [`Request::ReadCopy`].
     Extent(Extent),
+    /// See [`Request::Profile`].
+    Profile(Box<Profile>),
 }
 
 /// A guest that is about to boot, less the contents of its memory and its disks.

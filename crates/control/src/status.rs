@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spanvm_disk::RunId;
 use spanvm_membership::{Member, Replica, View};
+use spanvm_profile::Readings;
 use spanvm_units::{Epoch, NodeId, ViewId};
 
 /// A node's account of itself.
@@ -38,12 +39,10 @@ pub enum Activity {
 }
 
 /// What one node has used so far.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
-    /// The instructions that vCPUs have retired there.
-    pub instructions: u64,
-    /// How often one of them had to wait for a page.
-    pub misses: u64,
+    /// Its dials, which are all at zero while it has no guest.
+    pub readings: Readings,
     /// The peak resident size of the process.
     pub peak_resident_bytes: u64,
 }

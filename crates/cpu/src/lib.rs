@@ -12,6 +12,7 @@ mod bus;
 mod csr;
 pub mod decode;
 mod hart;
+mod inspect;
 pub mod instruction;
 mod interpreter;
 mod interrupts;

@@ -9,9 +9,11 @@ use parking_lot::Mutex;
 use spanvm_jit::Translator;
 use spanvm_membership::Staged;
 use spanvm_memory::Pool;
+use spanvm_profile::{Count, Meter, Readings};
 use spanvm_units::{Epoch, NodeId, ViewId};
 
 use crate::foresight::Foresight;
+use crate::probe::Recordings;
 use crate::{Counters, Host};
 
 pub(crate) struct Context {
@@ -28,6 +30,8 @@ pub(crate) struct Context {
     pub instructions: AtomicU64,
     pub misses: AtomicU64,
     pub epochs: AtomicU64,
+    pub meter: Meter,
+    pub recordings: Recordings,
 }
 
 /// The host time at which the engine next has something to do. Too early is harmless.
@@ -54,6 +58,23 @@ impl Context {
             instructions,
             misses,
             epochs,
+            meter: Meter::default(),
+            recordings: Recordings::default(),
+        }
+    }
+
+    pub fn readings(&self) -> Readings {
+        let (mut counts, usage) = (self.meter.read(), self.pool.usage());
+        counts.add(Count::Instructions, self.instructions.load(Relaxed));
+        counts.add(Count::Misses, self.misses.load(Relaxed));
+        counts.add(Count::Epochs, self.epochs.load(Relaxed));
+        Readings {
+            uptime: self.host.now(),
+            counts,
+            ram_pages: usage.ram_pages as u64,
+            peak_ram_pages: usage.peak_ram_pages as u64,
+            spilled_pages: usage.spilled_pages as u64,
+            ..Readings::default()
         }
     }
 

@@ -12,11 +12,13 @@ use spanvm_board::boot::Segment;
 use spanvm_board::{Board, Config, DiskError, Mark};
 use spanvm_membership::{Departure, DrainRefused, Event, Member, Membership, View};
 use spanvm_memory::Pool;
+use spanvm_profile::{Profile, Readings};
 use spanvm_units::{Lane, NodeId, ViewId};
 
 use crate::context::Context;
 use crate::gate::Gate;
 use crate::machine::Machine;
+use crate::probe::Recording;
 use crate::wire::{Envelope, Refused};
 use crate::{Host, Status, Worked, Worker};
 
@@ -161,6 +163,33 @@ impl Engine {
 
     fn with_machine<R>(&self, use_machine: impl FnOnce(&Machine) -> R) -> Option<R> {
         self.gate.read().machine.as_ref().map(use_machine)
+    }
+}
+
+/// Being watched.
+impl Engine {
+    /// The dials, less those that only the host can read: traffic and the vCPUs' time.
+    pub fn readings(&self) -> Readings {
+        let mut readings = self.cx.readings();
+        self.with_machine(|machine| machine.read_dials(&mut readings));
+        readings
+    }
+
+    /// Records misses while `sample` runs, together with the samples that it takes.
+    pub fn record(&self, sample: impl FnOnce(&Arc<Recording>)) -> Profile {
+        let recording = self.cx.recordings.begin();
+        sample(&recording);
+        self.cx.recordings.end(&recording);
+        recording.take()
+    }
+
+    /// Looks at every vCPU once. That may wait for the gate, after which `weigh` says what time it stands for.
+    pub fn sample(&self, recording: &Arc<Recording>, weigh: impl FnOnce() -> Duration) {
+        let open = self.gate.try_read();
+        let was_shut = open.is_none();
+        let gate = open.unwrap_or_else(|| self.gate.read());
+        let weight = weigh();
+        gate.machine.iter().for_each(|machine| machine.sample(recording, weight, was_shut));
     }
 }
 

@@ -14,6 +14,7 @@ mod gate;
 mod host;
 mod machine;
 mod pins;
+mod probe;
 mod schedule;
 mod seat;
 mod status;
@@ -22,5 +23,6 @@ pub mod wire;
 
 pub use engine::{BootSpec, Engine};
 pub use host::{Handover, Host, Translation};
+pub use probe::Recording;
 pub use schedule::{Worked, Worker};
 pub use status::{Counters, Rollback, Status};

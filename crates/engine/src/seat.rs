@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 use spanvm_board::sbi::Fence;
-use spanvm_cpu::Tlb;
+use spanvm_cpu::{Exit, Tlb};
 use spanvm_interrupts::{Action, Post, Vcpu};
 use spanvm_membership::View;
 use spanvm_planted::strikes;
@@ -16,6 +16,7 @@ use spanvm_units::{Access, GuestTime, NodeId, PAGE_BYTES, PageNumber, VcpuId};
 
 use crate::foresight::RecentLoads;
 use crate::pins::Pins;
+use crate::probe::Probe;
 
 /// A TLB that thrashes may grow to so many entries, or until all of them take this part of the node's RAM.
 const LEAST_TLB_ENTRIES: usize = 16_384;
@@ -43,6 +44,8 @@ pub(crate) struct Occupant {
     pub tlb: Tlb,
     /// It waits for a page or for its fence.
     pub parked: bool,
+    /// Why its last slice ended.
+    pub last_exit: Exit,
     pub pins: Pins,
     /// The count of retired instructions when it last missed a page that it would write.
     pub write_missed_at: Option<u64>,
@@ -63,6 +66,7 @@ pub(crate) enum Note {
     Fence(VcpuId, Fence),
     FenceDone,
     Alarm,
+    Probe(Probe),
 }
 
 /// What applying notes leaves to be done, once the seat is unlocked.
@@ -87,6 +91,7 @@ impl Seat {
             vcpu: Vcpu::new(id),
             tlb: Tlb::with_most_entries(LEAST_TLB_ENTRIES.max(tlb_bytes / Tlb::ENTRY_BYTES)),
             parked: false,
+            last_exit: Exit::Limit,
             pins: Pins::default(),
             write_missed_at: None,
             wasting_since: None,
@@ -158,6 +163,7 @@ impl Occupant {
             }
             Note::FenceDone => self.parked = false,
             Note::Alarm => self.alarm = None,
+            Note::Probe(probe) => probe.look_at(self),
         }
         if !self.vcpu.is_accessing_device() {
             sequel.fenced.append(&mut self.fences_owed);

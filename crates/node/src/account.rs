@@ -46,9 +46,8 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
 }
 
 pub(crate) fn usage(guest: Option<&Guest>) -> Usage {
-    let counters = guest.map(|guest| guest.status().counters).unwrap_or_default();
-    let peak_resident_bytes = peak_resident_bytes().unwrap_or(0);
-    Usage { instructions: counters.instructions, misses: counters.misses, peak_resident_bytes }
+    let readings = guest.map(Guest::readings).unwrap_or_default();
+    Usage { readings, peak_resident_bytes: peak_resident_bytes().unwrap_or(0) }
 }
 
 fn peak_resident_bytes() -> Option<u64> {

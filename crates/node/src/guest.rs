@@ -16,10 +16,12 @@ use spanvm_disk::Disks;
 use spanvm_engine::{BootSpec, Engine, Handover, Host, Status, Translation, wire};
 use spanvm_membership::{Departure, DrainRefused, Member, View};
 use spanvm_memory::Pool;
+use spanvm_profile::{Meter, Profile, Readings};
 use spanvm_transport::Transport;
 use spanvm_units::{Lane, NodeId, ViewId};
 
 use crate::audit::Audit;
+use crate::sampler::{self, Timesheet};
 use crate::workers::{self, Crew};
 
 /// How much unacknowledged traffic a lane may have before vCPUs must wait to add interrupts to it.
@@ -49,12 +51,14 @@ pub enum Origin {
 pub struct Guest {
     engine: Arc<Engine>,
     host: Arc<NodeHost>,
+    timesheet: Timesheet,
 }
 
 struct NodeHost {
     setup: Setup,
     started: Instant,
     disks: Disks,
+    traffic: Arc<Meter>,
     crew: Arc<Crew>,
     audit: Option<Audit>,
     may_gather: bool,
@@ -69,9 +73,11 @@ impl Guest {
         let (me, transport) = (setup.me, setup.transport.clone());
         let pool = Pool::new(me.budget_pages as usize, Some(spill_file(&setup.folder)?))?;
         let engine_for_disks = Arc::new(OnceLock::new());
+        let traffic = Arc::new(Meter::default());
         let host = Arc::new(NodeHost {
             started: Instant::now(),
-            disks: start_disks(&setup, engine_for_disks.clone()),
+            disks: start_disks(&setup, engine_for_disks.clone(), traffic.clone()),
+            traffic,
             crew: Arc::new(Crew::new(transport)),
             audit: Audit::if_asked_for(&setup.folder, me.id)?,
             may_gather: std::env::var_os("SPANVM_NO_GATHER").is_none(),
@@ -85,7 +91,7 @@ impl Guest {
         });
         engine_for_disks.get_or_init(|| engine.clone());
         workers::start(&host.crew, &engine, host.started);
-        Ok(Arc::new(Self { engine, host }))
+        Ok(Arc::new(Self { timesheet: Timesheet::start(engine.clone()), engine, host }))
     }
 
     /// Lends the board, with the mark up to which its output may leave, if this node runs it in `view`.
@@ -118,6 +124,18 @@ impl Guest {
         self.engine.status()
     }
 
+    /// This node's dials.
+    pub fn readings(&self) -> Readings {
+        let mut readings = Readings { vcpu_nanos: self.timesheet.read(), ..self.engine.readings() };
+        readings.counts += &self.host.traffic.read();
+        readings
+    }
+
+    /// Watches this node's vCPUs closely for a while.
+    pub fn profile(&self, duration: Duration) -> Profile {
+        sampler::profile(&self.engine, duration)
+    }
+
     /// Asks for a node to be emptied and let go.
     pub fn drain(&self, node: NodeId) -> Result<(), DrainRefused> {
         self.engine.drain(node)
@@ -142,9 +160,10 @@ fn spill_file(folder: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-fn start_disks(setup: &Setup, engine: Arc<OnceLock<Arc<Engine>>>) -> Disks {
+fn start_disks(setup: &Setup, engine: Arc<OnceLock<Arc<Engine>>>, traffic: Arc<Meter>) -> Disks {
     let transport = setup.transport.clone();
     let send = move |to, message: &[u8]| {
+        traffic.add_message(Lane::Bulk, message);
         wire::for_disks(message, |bytes| transport.send(to, Lane::Bulk, bytes));
         transport.flush();
     };
@@ -159,6 +178,7 @@ impl Host for NodeHost {
     }
 
     fn send(&self, to: NodeId, lane: Lane, message: &[u8]) {
+        self.traffic.add_message(lane, message);
         self.setup.transport.send(to, lane, message);
     }
 

@@ -13,6 +13,7 @@ mod lookout;
 mod node;
 mod process;
 mod requests;
+mod sampler;
 mod session;
 mod workers;
 

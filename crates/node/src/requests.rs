@@ -7,7 +7,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use spanvm_control::wire::{self, WireError};
-use spanvm_control::{Reply, Request};
+use spanvm_control::{LONGEST_PROFILE, Reply, Request};
 use spanvm_disk::{Holdings, RunId, Seal};
 use spanvm_transport::ClientStream;
 
@@ -48,6 +48,9 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
             Request::ReadCopy { seal, serial } => send_copy(node, &mut client, &seal, &serial)?,
             Request::Discard(run) if guest_of(node, run).is_ok() => refusal("the guest has not ended"),
             Request::Discard(run) => reply(spanvm_disk::discard(&node.folder.0, run)),
+            Request::Profile { run, duration } => guest_of(node, run).map_or_else(Reply::Refused, |guest| {
+                Reply::Profile(Box::new(guest.profile(duration.min(LONGEST_PROFILE))))
+            }),
             Request::DiskExtent { .. } | Request::Segment { .. } | Request::Prepare | Request::Start => {
                 refusal("no guest is being loaded")
             }

@@ -142,6 +142,10 @@ impl Tlb {
         space
     }
 
+    pub(crate) fn shown(&self) -> Space {
+        self.shown
+    }
+
     #[inline(always)]
     pub(crate) fn data_window(&self, reach: Reach) -> &Window<Frame> {
         &self.table.data[reach as usize]

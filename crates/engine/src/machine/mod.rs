@@ -10,6 +10,7 @@ mod letters;
 mod pages;
 mod planted;
 mod running;
+mod sampling;
 mod views;
 
 use std::collections::BTreeSet;
@@ -159,6 +160,7 @@ impl Machine {
     }
 
     fn send(&self, to: NodeId, message: Message) {
+        self.count_message(&message);
         let lane = message.lane();
         let stamp = Stamp { view: self.view.id, epoch: self.epoch, time: self.now() };
         Envelope::Guest(stamp, message).encode(|bytes| self.cx.host.send(to, lane, bytes));

@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use spanvm_coherence::{Directory, HolderAction, Holdings, HomeAction, Place, Users, Waiter};
 use spanvm_memory::Frame;
 use spanvm_planted::strikes;
+use spanvm_profile::Count;
 use spanvm_protection::{self as protection, Vault};
 use spanvm_units::{Access, Epoch, NodeId, PageNumber};
 
@@ -180,7 +181,7 @@ impl Machine {
         let shard = &mut *self.shard(page);
         match message {
             Coherence::Request(request) => self.admit(shard, page, from, request),
-            Coherence::Recall(keep) => shard.holdings.handle_recall(page, keep, &mut shard.holder_actions),
+            Coherence::Recall(keep) => self.take_recall(shard, page, keep),
             Coherence::Release(keep, content) => {
                 shard.directory.handle_release(page, from, keep, &mut shard.home_actions)?;
                 content.store(|| shard.vault.frame_to_write(page, sent_in));
@@ -279,6 +280,11 @@ impl Machine {
         Ok(())
     }
 
+    fn take_recall(&self, shard: &mut Shard, page: PageNumber, keep: Option<Access>) {
+        self.cx.meter.add(Count::OwnerChanges, shard.holdings.lookup(page, Access::Write).is_some().into());
+        shard.holdings.handle_recall(page, keep, &mut shard.holder_actions);
+    }
+
     fn record(&self, page: PageNumber, access: Option<Access>, frame: Frame) {
         self.cx.host.record_handover(Handover { view: self.view.id, epoch: self.epoch, page, access, frame });
     }
@@ -314,7 +320,7 @@ impl Machine {
     fn act_as_home(&self, shard: &mut Shard, action: HomeAction) {
         match action {
             HomeAction::Recall { page, from, keep } if from == self.cx.me => {
-                shard.holdings.handle_recall(page, keep, &mut shard.holder_actions);
+                self.take_recall(shard, page, keep);
             }
             HomeAction::Recall { page, from, keep: None } if strikes("two-writers", 2000) => {
                 shard.directory.handle_release(page, from, None, &mut shard.home_actions).expect(OWN_MESSAGE);

@@ -132,6 +132,7 @@ impl Machine {
                 self.handle_miss(page, access, Waiter(seat as u16));
             }
         }
+        self.note_exit(seat, occupant, exit);
         occupant.vcpu.handle_progress(&mut actions);
         occupant.parked |= actions.iter().any(|action| matches!(action, Action::Fence(..)));
         // Before the vCPU can run again, so that what it sends stays in order.

@@ -1,0 +1,36 @@
+//! Looking at a hart that is not running, from what its TLB already holds.
+//!
+//! Nothing here walks a page table, asks the bus or changes anything, so the guest cannot tell.
+
+use spanvm_memory::Frame;
+use spanvm_units::{Access, PAGE_BYTES, PageNumber};
+
+use crate::decode::decode;
+use crate::instruction::Instruction::{self, *};
+use crate::mmu::offset_of;
+use crate::{Hart, Tlb};
+
+impl Tlb {
+    /// The frame that the hart's next instruction starts in.
+    pub fn code_frame(&self, hart: &Hart) -> Option<Frame> {
+        self.frame(self.shown(), hart.pc, Access::Read)
+    }
+
+    /// The virtual address that the hart's next instruction loads or stores, if that is in `page`.
+    pub fn address_in(&self, hart: &Hart, page: PageNumber) -> Option<u64> {
+        let offset = Some(offset_of(hart.pc)).filter(|&offset| offset <= PAGE_BYTES - 4)?;
+        let address = accessed_by(decode(self.code_frame(hart)?.load::<4>(offset) as u32), hart)?;
+        (self.translation(self.shown(), address)?.base == page.address()).then_some(address)
+    }
+}
+
+fn accessed_by(instruction: Instruction, hart: &Hart) -> Option<u64> {
+    let (base, offset) = match instruction {
+        Lb(i) | Lh(i) | Lw(i) | Ld(i) | Lbu(i) | Lhu(i) | Lwu(i) | Flw(i) | Fld(i) => (i.rs1, i.imm),
+        Sb(s) | Sh(s) | Sw(s) | Sd(s) | Fsw(s) | Fsd(s) => (s.rs1, s.offset),
+        Atomic(atomic) => (atomic.operands.rs1, 0),
+        CboZero { rs1 } => (rs1, 0),
+        _ => return None,
+    };
+    Some(hart.get(base).wrapping_add_signed(offset.into()))
+}

@@ -1,0 +1,100 @@
+//! The events that a node always counts.
+//!
+//! A line in the list below is all that a new one needs, to appear in `status`, `--summary` and the metrics.
+//! Threads count on cache lines of their own, so counting makes no traffic between cores.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::Lane;
+
+use crate::Tally;
+
+const STRIPES: usize = 64;
+
+macro_rules! counts {
+    ($($kind:ident $name:literal $meaning:literal,)*) => {
+        /// A kind of event.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        pub enum Count {
+            $(#[doc = $meaning] #[serde(rename = $name)] $kind,)*
+        }
+
+        impl Count {
+            /// Every kind.
+            pub const ALL: &[Self] = &[$(Self::$kind),*];
+
+            /// What it is called in JSON and in the metrics.
+            pub const fn name(self) -> &'static str {
+                match self { $(Self::$kind => $name,)* }
+            }
+
+            /// What it counts.
+            pub const fn meaning(self) -> &'static str {
+                match self { $(Self::$kind => $meaning,)* }
+            }
+        }
+    };
+}
+
+counts! {
+    Instructions "instructions" "Guest instructions, including any that were undone",
+    Misses "misses" "Requests for a page that had to wait",
+    OwnerChanges "owner_changes" "Pages that a recall took from their writer, for another node",
+    Epochs "epochs" "Epochs that were cut",
+    FenceMessages "fence_messages" "Remote fences and their acknowledgments that were sent to other nodes",
+    Letters "letters" "Interrupts, device accesses and replies that were sent to other nodes",
+    UrgentMessages "urgent_messages" "Messages sent on the urgent lane",
+    UrgentBytes "urgent_bytes" "Bytes sent on the urgent lane, before framing",
+    PagesMessages "pages_messages" "Messages sent on the pages lane",
+    PagesBytes "pages_bytes" "Bytes sent on the pages lane, before framing",
+    BulkMessages "bulk_messages" "Messages sent on the bulk lane",
+    BulkBytes "bulk_bytes" "Bytes sent on the bulk lane, before framing",
+}
+
+impl Count {
+    /// The counts of a lane's messages and of its bytes.
+    pub const fn of_lane(lane: Lane) -> (Self, Self) {
+        match lane {
+            Lane::Urgent => (Self::UrgentMessages, Self::UrgentBytes),
+            Lane::Pages => (Self::PagesMessages, Self::PagesBytes),
+            Lane::Bulk => (Self::BulkMessages, Self::BulkBytes),
+        }
+    }
+}
+
+/// Counts that any thread may add to.
+pub struct Meter(Box<[Stripe]>);
+
+#[repr(align(128))]
+struct Stripe([AtomicU64; Count::ALL.len()]);
+
+impl Meter {
+    /// Counts some events.
+    #[inline]
+    pub fn add(&self, count: Count, amount: u64) {
+        static THREADS: AtomicUsize = AtomicUsize::new(0);
+        thread_local!(static STRIPE: usize = THREADS.fetch_add(1, Relaxed) % STRIPES);
+        self.0[STRIPE.with(|&stripe| stripe)].0[count as usize].fetch_add(amount, Relaxed);
+    }
+
+    /// Counts a message that is sent.
+    pub fn add_message(&self, lane: Lane, message: &[u8]) {
+        let (messages, bytes) = Count::of_lane(lane);
+        self.add(messages, 1);
+        self.add(bytes, message.len() as u64);
+    }
+
+    /// The totals so far.
+    pub fn read(&self) -> Tally<Count> {
+        let total = |count| self.0.iter().map(|stripe| stripe.0[count as usize].load(Relaxed)).sum();
+        Count::ALL.iter().map(|&count| (count, total(count))).collect()
+    }
+}
+
+impl Default for Meter {
+    fn default() -> Self {
+        Self((0..STRIPES).map(|_| Stripe(std::array::from_fn(|_| AtomicU64::new(0)))).collect())
+    }
+}

@@ -1,0 +1,28 @@
+//! What a node can say at any moment, without being profiled.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Count, Doing, Tally};
+
+/// One node's dials. Totals are since it took up its guest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Readings {
+    /// How long it has had the guest.
+    pub uptime: Duration,
+    /// Events.
+    pub counts: Tally<Count>,
+    /// The time of its vCPUs, in nanoseconds, from a few samples a second.
+    pub vcpu_nanos: Tally<Doing>,
+    /// How many vCPUs it runs now. Gathering makes this differ from what the view says.
+    pub vcpus: usize,
+    /// The guest's pages that it holds in RAM: frames, parity, copies and undo.
+    pub ram_pages: u64,
+    /// The most that it has held so.
+    pub peak_ram_pages: u64,
+    /// The pages that it holds on disk, for want of RAM.
+    pub spilled_pages: u64,
+    /// How long ago the last commit was cut, which is the work that a failure would undo.
+    pub checkpoint_age: Option<Duration>,
+}
