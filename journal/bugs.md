@@ -15,3 +15,5 @@ No check has yet found a wrong answer or a lost write. These are the hangs, stal
 | `spanvm-verify` | Linux all but stopped on 3 ms links, and took 8 to 12 s to answer after a loss. | A tick took longer than the time between ticks, and a new view started with cold caches. | `slow-links.md`, `gathering.md` |
 | An end-to-end test | A failover was reported without its rollback. | The node was lost while the others had stopped for a join, and they took the new view for the planned one. | A view that is entered frozen is a rollback. |
 | Reading the code | (never seen) | When vCPUs moved, a fence could end before a device access that it waited for. | Nothing runs until the letters that crossed the cut have come. |
+| An end-to-end test, on a loaded machine | After a freeze the client said "Failing over", and never that the guest ran again. Nobody had been dropped. With the two nodes resumed 0.1 to 1 s apart: 5 runs of 5, and none after the fix. | A node that wakes reads old reports of its silent peer, and took them for a new crash. The client let that word replace its memory of the freeze. | Trouble that has been wider is a freeze to its end. The client owes "running again" until it has said it, and is sent the status before any new output. |
+| A membership test, written for the line above | Of two paused nodes, the second to return was dropped inside its 4 s of grace. | Only the leader kept the grace, and one old message from the node, read late, ended it there. | No member confirms a roll call within the grace that it has itself seen begin. |

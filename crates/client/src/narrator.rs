@@ -1,7 +1,8 @@
 //! Telling the user what befalls the guest.
 //!
 //! Each thing is told once, whichever nodes report it, and a run in which nothing goes wrong is silent. Trouble
-//! is told only once it has lasted, since a failover passes through it and is told for itself.
+//! is told only once it has lasted, since a failover passes through it and is told for itself. Once a freeze
+//! has been told, the next word on the guest's state is that it runs again, whatever it passes through meanwhile.
 
 use std::collections::HashSet;
 use std::fmt::Display;
@@ -59,16 +60,15 @@ impl Narrator {
             say(rollback);
             self.rollback_told = rollback.view;
         }
-        let is_frozen = status.state == GuestState::Frozen;
-        if is_frozen || status.detail.is_some() {
+        if status.state == GuestState::Running && self.trouble_told.take_if(is_freeze).is_some() {
+            say("the guest is running again");
+        }
+        if status.state == GuestState::Frozen || status.detail.is_some() {
             if self.troubled_since.get_or_insert_with(Instant::now).elapsed() >= LASTING {
                 self.tell_trouble(status.state, status.detail.as_deref().unwrap_or("The guest is frozen."));
             }
         } else {
             self.troubled_since = None;
-        }
-        if status.state == GuestState::Running && self.trouble_told.take_if(is_freeze).is_some() {
-            say("the guest is running again");
         }
     }
 
@@ -85,6 +85,7 @@ impl Narrator {
     /// Nodes word the same trouble differently, so it is told again only when the state changes.
     fn tell_trouble(&mut self, state: GuestState, detail: &str) {
         match &self.trouble_told {
+            Some((GuestState::Frozen, _)) => return,
             Some((before, _)) if *before == state && state != GuestState::Running => return,
             Some((_, told)) if told == detail => return,
             _ if state == GuestState::Frozen => {

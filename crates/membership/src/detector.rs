@@ -84,7 +84,8 @@ pub(crate) struct Detector {
     /// Every member that is silent to anyone, as far as this node knows, and since when there has been one.
     troubled: BTreeSet<NodeId>,
     troubled_since: Duration,
-    /// When the trouble was last more than one silent member.
+    /// When several members were last silent; and when that was so, or this node itself had no lease.
+    several_silent_at: Option<Duration>,
     wider_trouble_at: Option<Duration>,
     pub roll: RollCall,
 }
@@ -114,6 +115,7 @@ impl Detector {
             report: Report::default(),
             troubled: BTreeSet::new(),
             troubled_since: Duration::ZERO,
+            several_silent_at: None,
             wider_trouble_at: None,
             roll: RollCall::default(),
         }
@@ -217,10 +219,19 @@ impl Detector {
     /// The one member that may have crashed: nothing else is wrong, and no wider cut may still be healing.
     pub fn suspect(&self) -> Option<NodeId> {
         let &[suspect] = self.report.silent.as_slice() else { return None };
-        let heard_at = self.links.get(&suspect)?.heard_at;
-        let may_heal =
-            self.wider_trouble_at.is_some_and(|at| heard_at <= at && self.awake < at + HEALING_GRACE);
+        let may_heal = self.is_in_grace(suspect, self.wider_trouble_at);
         (self.is_silent(suspect) && self.troubled.len() == 1 && !may_heal).then_some(suspect)
+    }
+
+    /// Whether the present trouble has been wider, and so is the tail of a freeze and not a crash.
+    pub fn is_healing(&self) -> bool {
+        self.wider_trouble_at.is_some_and(|at| at >= self.troubled_since && self.awake < at + HEALING_GRACE)
+    }
+
+    /// Whether a member has been unheard since some trouble, and its grace has not run out.
+    fn is_in_grace(&self, node: NodeId, trouble_at: Option<Duration>) -> bool {
+        let unheard_since = self.awake - self.unheard_for(node);
+        trouble_at.is_some_and(|at| unheard_since <= at && self.awake < at + HEALING_GRACE)
     }
 
     pub fn is_silent(&self, node: NodeId) -> bool {
@@ -259,6 +270,9 @@ impl Detector {
         if self.troubled.is_empty() {
             self.troubled_since = self.awake;
         }
+        if troubled.len() > 1 {
+            self.several_silent_at = Some(self.awake);
+        }
         if troubled.len() > 1 || !self.has_lease() {
             self.wider_trouble_at = Some(self.awake);
         }
@@ -274,7 +288,8 @@ impl Detector {
         self.report = report;
     }
 
-    /// Whether the suspect is silent here, and everyone else has been heard since the call.
+    /// Whether the suspect is silent here, and everyone else has been heard since the call. Every member
+    /// keeps the grace, since an old message that reaches the leader late ends it there.
     fn can_confirm(&self, call: Call) -> bool {
         let Some(suspect) = self.links.get(&call.suspect).filter(|_| call.view == self.view) else {
             return false;
@@ -288,6 +303,7 @@ impl Detector {
         let mut others = self.members().filter(|&(node, _)| node != call.suspect);
         had_its_chance
             && suspect.heard_at < called_at
+            && !self.is_in_grace(call.suspect, self.several_silent_at)
             && others.all(|(node, link)| self.roll.is_present(node) && !link.is_silent(self.awake))
     }
 

@@ -92,7 +92,8 @@ impl Membership {
 
     fn state(&self, is_frozen: bool, silent: &[NodeId]) -> State {
         let is_failing_over = matches!(silent, &[node] if self.ledger().is_some_and(|l| l.can_spare(node)))
-            && self.detector.troubled_for() < FAILOVER_EXPECTED_WITHIN;
+            && self.detector.troubled_for() < FAILOVER_EXPECTED_WITHIN
+            && !self.detector.is_healing();
         match self.ledger() {
             _ if self.departure.is_some() => State::Stopped,
             _ if self.view.is_none() => State::Booting,

@@ -13,7 +13,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use spanvm_board::{Board, Mark, StreamId};
 use spanvm_control::wire::{self, WireError};
-use spanvm_control::{Downstream, HEARTBEAT, INPUT_WINDOW_BYTES, InputProgress, Offsets, Reply, Upstream};
+use spanvm_control::{
+    Downstream, GuestState, HEARTBEAT, INPUT_WINDOW_BYTES, InputProgress, Offsets, Reply, Upstream,
+};
 use spanvm_disk::RunId;
 use spanvm_transport::{ClientReader, ClientStream, ClientWriter};
 use spanvm_units::ViewId;
@@ -110,11 +112,13 @@ impl Session<'_> {
         is_superseded: impl Fn() -> bool,
     ) -> Result<(), WireError> {
         let mut sent = Sent { output: wanted, progress: None, halt: false };
-        let (mut changes, mut next_heartbeat) = (0, Instant::now());
+        let (mut changes, mut next_heartbeat, mut was_stalled) = (0, Instant::now(), false);
         while !self.closed.load(Ordering::Relaxed) && !is_superseded() {
             let Some(mut news) = self.visit_board(&mut sent) else { break };
-            if Instant::now() >= next_heartbeat {
+            // The client learns that the guest runs again before it sees any new work.
+            if Instant::now() >= next_heartbeat || (was_stalled && !news.is_empty()) {
                 let Some(status) = account::status(run, self.guest) else { break };
+                was_stalled = matches!(status.state, GuestState::Frozen | GuestState::Recovering);
                 news.insert(0, Downstream::Status(Box::new(status)));
                 next_heartbeat = Instant::now() + HEARTBEAT;
             }

@@ -134,3 +134,46 @@ fn a_guest_without_protection_can_only_freeze() {
     assert_eq!(world.engine(joiner).departure, Some(Departure::Refused));
     assert_eq!(world.status(asker).leader, None);
 }
+
+/// Pauses the two oldest of four members, the leader among them, until the others have long been frozen.
+fn pause_two_voters(world: &mut World) -> (NodeId, NodeId) {
+    let (first, last) = (world.members()[0], world.members()[1]);
+    world.pause(first);
+    world.pause(last);
+    assert_stays_frozen(world);
+    (first, last)
+}
+
+#[test]
+fn nobody_speaks_of_a_failover_while_a_freeze_ends() {
+    for (seed, gap_ticks) in (0..).zip([0, 1, 2, 5, 10, 50, 100, 150]) {
+        let mut world = World::start(Setup::new(4, seed));
+        let (first, last) = pause_two_voters(&mut world);
+        world.resume(first);
+        for tick in 0..200 {
+            if tick == gap_ticks {
+                world.resume(last);
+            }
+            world.run(ms(20));
+            assert!(world.members().iter().all(|&node| world.status(node).state != State::Recovering));
+        }
+        assert_goes_on_unharmed(&mut world);
+    }
+}
+
+#[test]
+fn old_message_from_the_last_node_back_does_not_cost_it_its_grace() {
+    for seed in 0..12 {
+        let mut world = World::start(Setup::new(4, seed));
+        let late_link = (world.members()[1], world.members()[[0, 2, 3][seed as usize % 3]]);
+        world.cut(|from, to| (from, to) == late_link);
+        world.run(ms(250));
+        let (first, last) = pause_two_voters(&mut world);
+        world.resume(first);
+        world.run(ms(500));
+        world.heal(|_, _| true);
+        world.run(ms(2500));
+        world.resume(last);
+        assert_goes_on_unharmed(&mut world);
+    }
+}
