@@ -9,21 +9,29 @@ use clap::{Args, Parser, Subcommand, value_parser};
 use spanvm_client::{MachineOptions, NodeName, NodeOptions, RunOptions, Size};
 use spanvm_forward::Forward;
 
+use crate::examples;
+
 /// Runs one unmodified RISC-V guest across many servers.
 #[derive(Parser)]
-#[command(name = "spanvm", version)]
+#[command(name = "spanvm", version, after_help = examples::PROGRAM)]
 pub struct Arguments {
     #[command(subcommand)]
     pub command: Command,
+    /// A cluster file, which gives the flags that the command line does not
+    #[arg(long, value_name = "FILE", global = true)]
+    config: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Start a guest, and run a command in it or become its console
+    #[command(after_help = examples::RUN)]
     Run(Box<Run>),
     /// Pick up a guest whose client was killed or detached
+    #[command(after_help = examples::ATTACH)]
     Attach(State),
     /// Say what the guest is doing, and on which nodes
+    #[command(after_help = examples::STATUS)]
     Status {
         #[command(flatten)]
         state: State,
@@ -34,8 +42,10 @@ pub enum Command {
         json: bool,
     },
     /// Stop a guest that has no client, and write its disk back
+    #[command(after_help = examples::STOP)]
     Stop(State),
     /// Start one more node on this machine, which joins the guest
+    #[command(after_help = examples::ADD_NODE)]
     AddNode {
         #[command(flatten)]
         state: State,
@@ -44,6 +54,7 @@ pub enum Command {
         node_memory: Option<Size>,
     },
     /// Take a node out, with no rollback
+    #[command(after_help = examples::DRAIN)]
     Drain {
         #[command(flatten)]
         state: State,
@@ -51,6 +62,7 @@ pub enum Command {
         node: NodeName,
     },
     /// Write the guest's --disk to a file from its replicas
+    #[command(after_help = examples::RECOVER_DISK)]
     RecoverDisk {
         #[command(flatten)]
         state: State,
@@ -61,14 +73,35 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         to: Option<PathBuf>,
     },
-    /// Make the keys of a new cluster
+    /// Make a new cluster's file and keys
+    #[command(after_help = examples::INIT)]
+    Init {
+        /// The folder to put them in
+        #[arg(value_name = "DIR")]
+        folder: PathBuf,
+        /// Where each node will listen
+        #[arg(long, value_name = "ADDR,…", value_delimiter = ',', value_parser = address, required = true)]
+        cluster: Vec<SocketAddr>,
+        /// The most that each holds for a guest [default: its server's RAM]
+        #[arg(long, value_name = "SIZE")]
+        node_memory: Option<Size>,
+    },
+    /// Make only the keys of a new cluster
+    #[command(after_help = examples::KEYGEN)]
     Keygen {
         /// The folder to make
         #[arg(value_name = "DIR")]
         folder: PathBuf,
     },
     /// Run one node, on a server of its own
+    #[command(after_help = examples::NODE)]
     Node(Node),
+    /// Print a script with which a shell completes these commands
+    #[command(after_help = examples::COMPLETIONS)]
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
 }
 
 #[derive(Args)]
@@ -153,14 +186,14 @@ pub struct Run {
 
 #[derive(Args)]
 pub struct Node {
-    /// Where to listen, for peers and for clients
-    #[arg(long, value_name = "ADDR", value_parser = address)]
-    listen: SocketAddr,
+    /// Where to listen, for peers and for clients [default: the first of --peers that is free on this server]
+    #[arg(long, value_name = "ADDR", value_parser = address, required_unless_present = "peers")]
+    listen: Option<SocketAddr>,
     /// The address that others know this node by [default: --listen]
     #[arg(long, value_name = "ADDR", value_parser = address)]
     advertise: Option<SocketAddr>,
     /// The nodes whose guest this one joins when it is idle
-    #[arg(long, value_name = "ADDR,…", value_delimiter = ',', value_parser = address)]
+    #[arg(long, visible_alias = "cluster", value_name = "ADDR,…", value_delimiter = ',', value_parser = address)]
     peers: Vec<SocketAddr>,
     /// Dial the peer at ADDR through another address
     #[arg(long, value_name = "ADDR=VIA", value_parser = route)]

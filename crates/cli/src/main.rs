@@ -1,25 +1,26 @@
 //! The `spanvm` command. Each error of its own is one line on stderr, and exit status 125.
 
 mod arguments;
+mod cluster_file;
+mod command_line;
+mod examples;
+mod init;
+mod qemu;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::Parser;
-use clap::error::ErrorKind;
+use clap::CommandFactory;
 use spanvm_client::{self as client, OWN_ERROR, StateFolder, say};
 
 use crate::arguments::{Arguments, Cluster, Command, State};
 
 fn main() -> ExitCode {
-    let outcome = match Arguments::try_parse() {
-        Ok(arguments) => execute(arguments.command).map_err(|error| format!("{error:#}")),
-        Err(help) if !help.use_stderr() => help.print().map(|()| 0).map_err(|error| error.to_string()),
-        Err(misuse) => Err(in_one_line(&misuse)),
-    };
+    let arguments = command_line::parse(std::env::args_os());
+    let outcome = arguments.and_then(|parsed| parsed.map_or(Ok(0), |arguments| execute(arguments.command)));
     ExitCode::from(outcome.unwrap_or_else(|error| {
-        say(error.replace('\n', " "));
+        say(format!("{error:#}").replace('\n', " "));
         OWN_ERROR
     }))
 }
@@ -42,8 +43,17 @@ fn execute(command: Command) -> Result<u8> {
             let file = client::recover_disk(&find(state)?, to.as_deref())?;
             writeln!(io::stdout(), "the disk is in {}", file.display())?;
         }
+        Command::Init { folder, cluster, node_memory } => {
+            let file = init::init(&folder, &cluster, node_memory)?;
+            writeln!(io::stdout(), "the cluster is in {}; its folder holds the key too", file.display())?;
+        }
         Command::Keygen { folder } => client::keygen(&folder)?,
         Command::Node(node) => spanvm_node::run_node(node.into())?,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "spanvm", &mut script);
+            io::stdout().write_all(&script)?;
+        }
     }
     Ok(0)
 }
@@ -62,17 +72,4 @@ fn status(state: State, cluster: Cluster, json: bool) -> Result<()> {
 
 fn find(State { state }: State) -> Result<StateFolder> {
     Ok(StateFolder::find(state.as_deref())?)
-}
-
-/// What clap has to say, less the usage that it adds.
-fn in_one_line(misuse: &clap::Error) -> String {
-    if misuse.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
-        return "name a command, such as `spanvm run`; see --help".into();
-    }
-    let text = misuse.to_string();
-    let lines = text.trim_start_matches("error: ").lines().map(str::trim);
-    let lines =
-        lines.take_while(|line| !line.starts_with("Usage:") && !line.starts_with("For more information"));
-    let lines: Vec<_> = lines.filter(|line| !line.is_empty() && !line.starts_with("tip: to pass")).collect();
-    format!("{}; see --help", lines.join(" ").replace(" tip:", ";"))
 }

@@ -123,6 +123,7 @@ impl Client {
         let Self { state, nodes, .. } = &mut self;
         match outcome {
             Ok(Outcome::Finished(status)) => {
+                ending::tell_if_out_of_memory(state, status);
                 let summary = ending::write_summary(state, run);
                 ending::end(state, nodes, status).and(summary).map(|()| status)
             }

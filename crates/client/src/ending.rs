@@ -115,6 +115,16 @@ fn dismiss(address: SocketAddr, keys: &Keys, run: RunId) -> Result<(), CallError
     }
 }
 
+/// Linux kills with SIGKILL for memory, and only its console tells that from any other kill.
+pub(crate) fn tell_if_out_of_memory(state: &StateFolder, status: u8) {
+    const KILLED: u8 = 137;
+    const SIGN: &[u8] = b"invoked oom-killer";
+    let has_sign = |log: Vec<u8>| log.windows(SIGN.len()).any(|window| window == SIGN);
+    if status == KILLED && fs::read(state.console_log()).is_ok_and(has_sign) {
+        say("the guest ran out of memory, and the command was killed: raise --memory");
+    }
+}
+
 /// Asks the members for their figures, so it must come before they are stopped.
 pub(crate) fn write_summary(state: &StateFolder, run: &Run) -> Result<(), Error> {
     let Some(path) = &run.summary else { return Ok(()) };

@@ -39,6 +39,8 @@ pub enum Error {
     Host { action: &'static str, reason: io::Error },
     #[error("{} holds no run: give the --state folder of a `spanvm run`", .0.display())]
     NoRun(PathBuf),
+    #[error("there is no folder of this user's to keep the run's state in: name one with --state")]
+    NoHome,
     #[error("found {0} runs that were started without --state: name a state folder with --state")]
     WhichRun(usize),
     #[error("another client is attached to the guest in {}: end that one first", .0.display())]

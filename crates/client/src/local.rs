@@ -4,10 +4,11 @@
 //! client binds every port first, so that each node can be told of all the others, and hands a node its socket
 //! as stdin, as inetd would.
 
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -73,7 +74,7 @@ impl LocalNodes {
         let mut index = self.state.nodes().len();
         loop {
             let folder = self.state.node(index);
-            match fs::create_dir(&folder.0) {
+            match DirBuilder::new().mode(0o700).create(&folder.0) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => index += 1,
                 made => return made.map_err(Error::file("make", &folder.0)).map(|()| folder.clone()),
             }
@@ -89,7 +90,7 @@ impl LocalNodes {
         cores: &[usize],
     ) -> Result<(), Error> {
         folder::create_private(&folder.0).map_err(Error::file("make", &folder.0))?;
-        let log = File::options().create(true).append(true).open(folder.log());
+        let log = File::options().create(true).append(true).mode(0o600).open(folder.log());
         let mut command = Command::new(std::env::current_exe().map_err(Error::host("find this program"))?);
         command.args([
             "node",

@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use std::{env, io};
@@ -98,7 +99,7 @@ impl StateFolder {
             return create(path);
         }
         let mut attempts = temporary_homes().map(|home| create(&home.join(run.to_string())));
-        let first = attempts.next().expect("there is always the host's temporary folder");
+        let first = attempts.next().ok_or(Error::NoHome)?;
         first.or_else(|error| attempts.next().unwrap_or(Err(error)))
     }
 
@@ -213,8 +214,11 @@ impl StateFolder {
 fn temporary_homes() -> impl Iterator<Item = PathBuf> {
     let state_home = env::var_os("XDG_STATE_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
     let state_home = state_home.or_else(|| Some(env::home_dir()?.join(".local/state")));
-    let fallback = env::temp_dir().join(format!("spanvm-{}", rustix::process::getuid().as_raw()));
-    state_home.map(|home| home.join("spanvm")).into_iter().chain([fallback])
+    let user = rustix::process::getuid().as_raw();
+    // Whoever made that folder first could put a run of their own in it.
+    let is_anothers = |path: &PathBuf| fs::symlink_metadata(path).is_ok_and(|folder| folder.uid() != user);
+    let fallback = Some(env::temp_dir().join(format!("spanvm-{user}"))).filter(|path| !is_anothers(path));
+    state_home.map(|home| home.join("spanvm")).into_iter().chain(fallback)
 }
 
 /// Makes the keys of a new cluster, in a folder that only its owner can read.

@@ -5,7 +5,7 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -69,7 +69,7 @@ pub fn create_private(path: &Path) -> io::Result<()> {
 
 /// Locks a file until it is closed. `None` if another process holds it.
 pub fn lock(path: &Path) -> io::Result<Option<File>> {
-    let file = File::options().create(true).append(true).open(path)?;
+    let file = File::options().create(true).append(true).mode(0o600).open(path)?;
     let deadline = Instant::now() + LOCK_PATIENCE;
     loop {
         match file.try_lock() {
@@ -102,7 +102,7 @@ pub fn save_json_durably<T: Serialize>(path: &Path, value: &T) -> io::Result<()>
 
 fn write_draft(path: &Path, value: &impl Serialize) -> io::Result<(PathBuf, File)> {
     let draft = path.with_extension("draft");
-    let mut file = File::create(&draft)?;
+    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
     file.write_all(&serde_json::to_vec_pretty(value)?)?;
     Ok((draft, file))
 }

@@ -9,6 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -17,6 +18,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
+use rustix::fs::Mode;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use spanvm_control::folder::NodeFolder;
 use spanvm_control::key_file;
@@ -39,8 +41,8 @@ const PROBE_BYTES: usize = 1 << 20;
 /// All that `spanvm node` is given.
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
-    /// Where it listens.
-    pub listen: SocketAddr,
+    /// Where it listens. Without this, at the first of `peers` that is this server's and is free.
+    pub listen: Option<SocketAddr>,
     /// The address that others know it by, if that is another.
     pub advertise: Option<SocketAddr>,
     /// Nodes whose guest it joins.
@@ -67,6 +69,8 @@ pub struct NodeOptions {
 pub enum NodeError {
     #[error("cannot listen on {0}: {1}; give --listen another address")]
     Listen(SocketAddr, io::Error),
+    #[error("none of the cluster's addresses is this server's and free: say with --listen where to listen")]
+    NoAddress,
     #[error("other nodes cannot dial {0}: say with --advertise what they should")]
     Unspecified(SocketAddr),
     #[error("cannot write in {path}: {1}; give --state another folder", path = .0.display())]
@@ -84,6 +88,8 @@ pub enum NodeError {
 /// Runs a node. It returns only if the node is to stay away.
 pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     pin(&options.cores)?;
+    // All that a node writes is about the guest, and its folder may be one that others can enter.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
     spanvm_disk::survive_file_size_limit();
     if options.once && rustix::net::sockopt::socket_acceptconn(io::stdin()) == Ok(true) {
         // A client started this node, and its terminal's signals are not for us. In a later life this is refused.
@@ -92,7 +98,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     let keys = Keys::load(&key_file(&options.keys))?;
     let folder = NodeFolder(options.state.clone());
     let unwritable = |error| NodeError::Folder(options.state.clone(), error);
-    let listener = listen(options.listen)?;
+    let listener = listen(&options)?;
     let me = introduce(&options, &listener)?;
     let _claim = folder.claim().map_err(unwritable)?.ok_or(NodeError::FolderTaken(options.state.clone()))?;
     if env::var_os(DISK_FAILED).is_some() {
@@ -100,6 +106,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     }
     log::start(&folder.log()).and_then(|()| folder.announce(&me)).map_err(unwritable)?;
     tracing::info!("node {} listens at {}", me.id, me.address);
+    warn_if_exposed(&options.keys);
 
     let (sender, partings) = mpsc::channel();
     let once = options.once;
@@ -128,18 +135,30 @@ fn pin(cores: &[usize]) -> Result<(), NodeError> {
     sched_setaffinity(None, &set).map_err(|_| NodeError::Cores)
 }
 
-/// Takes the socket on stdin if it is bound to the address, as a client or this node's last life leaves it.
-fn listen(address: SocketAddr) -> Result<TcpListener, NodeError> {
-    let is_it = |bound: SocketAddr| bound.ip() == address.ip() && [0, bound.port()].contains(&address.port());
+/// Takes the socket on stdin if it has an address that will do, as a client or this node's last life leaves it.
+fn listen(options: &NodeOptions) -> Result<TcpListener, NodeError> {
+    let choices = if options.listen.is_some() { options.listen.as_slice() } else { &options.peers };
+    let will_do = |bound: SocketAddr| {
+        choices.iter().any(|choice| bound.ip() == choice.ip() && [0, bound.port()].contains(&choice.port()))
+    };
     let inherited = io::stdin().as_fd().try_clone_to_owned().map(TcpListener::from);
-    match inherited {
-        Ok(listener) if listener.local_addr().is_ok_and(is_it) => Ok(listener),
-        _ => TcpListener::bind(address).map_err(|error| NodeError::Listen(address, error)),
+    match (inherited, options.listen) {
+        (Ok(listener), _) if listener.local_addr().is_ok_and(will_do) => Ok(listener),
+        (_, Some(address)) => TcpListener::bind(address).map_err(|error| NodeError::Listen(address, error)),
+        (_, None) => TcpListener::bind(choices).map_err(|_| NodeError::NoAddress),
+    }
+}
+
+/// A copy of the key may have lost its mode on the way. Refusing it now would not take it back from anyone.
+fn warn_if_exposed(keys: &Path) {
+    let is_open = |path: &Path| fs::metadata(path).is_ok_and(|metadata| metadata.mode() & 0o055 != 0);
+    if is_open(keys) && is_open(&key_file(keys)) {
+        tracing::warn!("other users can read the cluster's key: `chmod -R go= {}`", keys.display());
     }
 }
 
 fn introduce(options: &NodeOptions, listener: &TcpListener) -> Result<Member, NodeError> {
-    let bound = listener.local_addr().map_err(|error| NodeError::Listen(options.listen, error))?;
+    let bound = listener.local_addr().map_err(|error| NodeError::Host("listen", error))?;
     let address = options.advertise.unwrap_or(bound);
     if address.ip().is_unspecified() {
         return Err(NodeError::Unspecified(address));

@@ -3,12 +3,15 @@
 mod assemblers;
 mod clients;
 mod cluster;
+mod cluster_file;
 mod code;
 mod console;
+mod habits;
 mod jobs;
 mod members;
 mod mistakes;
 mod network;
+mod privacy;
 
 use std::fs::File;
 use std::path::PathBuf;
@@ -17,13 +20,20 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use spanvm_acceptance::{Finished, Sandbox, guest};
+use spanvm_acceptance::{Finished, Sandbox, guest, program};
 
 /// Far beyond what any run needs. It is there to turn a hang into a failure.
 const LIMIT: Duration = Duration::from_secs(600);
 
 /// A toy program that goes on for ever, and prints numbered lines.
 const ENDLESS: &str = "test=timer rounds=20 longest_us=20000 seconds=100000 progress=1";
+
+/// `spanvm` with just these words, and so with no state folder.
+fn spanvm(words: &str) -> Command {
+    let mut command = Command::new(program("spanvm"));
+    command.args(words.split_whitespace());
+    command
+}
 
 /// `spanvm run` of the Linux image, with more flags.
 fn linux(sandbox: &Sandbox, flags: &str) -> Command {

@@ -1,0 +1,59 @@
+//! Keys and state are their owner's alone, even in a folder that others can enter.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use spanvm_acceptance::{Sandbox, guest, program};
+
+use crate::{blank_disk, succeed, wait_until};
+
+/// `spanvm`, for a user whose files are open to all unless a program says otherwise.
+fn careless(words: &str) -> Command {
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"umask 0; exec "$@""#, "-"]).arg(program("spanvm")).args(words.split_whitespace());
+    command
+}
+
+fn open_folder(sandbox: &Sandbox, name: &str) -> PathBuf {
+    let path = sandbox.path(name);
+    fs::create_dir(&path).unwrap();
+    fs::set_permissions(&path, Permissions::from_mode(0o755)).unwrap();
+    path
+}
+
+/// What is inside a private folder is out of reach, so one level is enough.
+#[track_caller]
+fn assert_entries_are_private(folder: &Path) {
+    for entry in fs::read_dir(folder).unwrap().flatten() {
+        // A draft may be gone by now.
+        let mode = entry.metadata().map_or(0, |metadata| metadata.permissions().mode());
+        assert_eq!(mode & 0o077, 0, "{} is open to others", entry.path().display());
+    }
+}
+
+#[test]
+fn state_of_a_run_is_private() {
+    let sandbox = Sandbox::new();
+    let state = open_folder(&sandbox, "state");
+    blank_disk(&sandbox);
+    let mut run = careless("run --state state --memory 64M --disk data.img --append test=hello --kernel");
+    succeed(&sandbox, run.arg(guest("toy.elf")));
+    assert_entries_are_private(&state);
+}
+
+#[test]
+fn keys_and_a_nodes_folder_are_private_and_an_exposed_key_is_pointed_out() {
+    let sandbox = Sandbox::new();
+    succeed(&sandbox, &mut careless("init lab --cluster 127.0.0.1:0"));
+    let (keys, key) = (sandbox.path("lab/keys"), sandbox.path("lab/keys/cluster.key"));
+    for path in [&keys, &key] {
+        assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o077, 0);
+        fs::set_permissions(path, Permissions::from_mode(0o755)).unwrap();
+    }
+    let folder = open_folder(&sandbox, "server");
+    let node = sandbox.start(&mut careless("node --config lab/cluster.toml --state server"));
+    wait_until("the node warns", || node.stderr().contains("other users can read").then_some(()));
+    assert_entries_are_private(&folder);
+}

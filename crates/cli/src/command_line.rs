@@ -1,0 +1,61 @@
+//! From the program's words to its [`Arguments`]: QEMU's names become ours, and a cluster file fills the gaps.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use clap::error::ErrorKind;
+use clap::parser::ValueSource;
+use clap::{CommandFactory, Parser};
+
+use crate::arguments::Arguments;
+use crate::{cluster_file, qemu};
+
+/// `None` if the words only ask for help or the version, which has then been printed.
+pub fn parse(words: impl Iterator<Item = OsString>) -> Result<Option<Arguments>> {
+    let mut words = qemu::translate(words, &Arguments::command());
+    let from_file = flags_from_file(&words)?;
+    let hint = if from_file.is_empty() { "see --help" } else { "see --help, and the --config file" };
+    let end_of_flags = words.iter().position(|word| word == "--").unwrap_or(words.len());
+    words.splice(end_of_flags..end_of_flags, from_file);
+    match Arguments::try_parse_from(words) {
+        Ok(arguments) => Ok(Some(arguments)),
+        Err(help) if !help.use_stderr() => Ok(help.print().map(|()| None)?),
+        Err(misuse) => Err(anyhow!("{}; {hint}", in_one_line(&misuse))),
+    }
+}
+
+/// What the `--config` file says, less the flags that the words give themselves.
+fn flags_from_file(words: &[OsString]) -> Result<Vec<OsString>> {
+    // The words may be incomplete without the file. Their mistakes are told when they are parsed again with it.
+    let Ok(all) = Arguments::command().ignore_errors(true).try_get_matches_from(words) else {
+        return Ok(Vec::new());
+    };
+    let (Some(path), Some((verb, given))) = (all.get_one::<PathBuf>("config"), all.subcommand()) else {
+        return Ok(Vec::new());
+    };
+    let text = fs::read_to_string(path)
+        .with_context(|| format!("cannot read {}, which `spanvm init` makes", path.display()))?;
+    let flags =
+        cluster_file::flags(&text, path.parent().unwrap_or(Path::new("")), &Arguments::command(), verb)
+            .with_context(|| path.display().to_string())?;
+    let is_given = |id: &clap::Id| given.value_source(id.as_str()) == Some(ValueSource::CommandLine);
+    Ok(flags.into_iter().filter(|(id, _)| !is_given(id)).map(|(_, word)| word).collect())
+}
+
+/// What clap has to say, less the usage that it adds.
+fn in_one_line(misuse: &clap::Error) -> String {
+    if matches!(
+        misuse.kind(),
+        ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand | ErrorKind::MissingSubcommand
+    ) {
+        return "name a command, such as `spanvm run`".into();
+    }
+    let text = misuse.to_string();
+    let lines = text.trim_start_matches("error: ").lines().map(str::trim);
+    let lines =
+        lines.take_while(|line| !line.starts_with("Usage:") && !line.starts_with("For more information"));
+    let lines: Vec<_> = lines.filter(|line| !line.is_empty() && !line.starts_with("tip: to pass")).collect();
+    lines.join(" ").replace(" tip:", ";")
+}

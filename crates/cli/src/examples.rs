@@ -1,0 +1,66 @@
+//! What each command's `--help` ends with.
+
+pub const PROGRAM: &str = "\
+Examples:
+  spanvm run --nodes 4 --cpus 8 --memory 2G              a shell, on four nodes on this machine
+  spanvm run --in reads.fa -- grep -c '>' reads.fa       a command, as if it ran here
+  spanvm init lab --cluster 10.0.0.1:7100,10.0.0.2:7100,10.0.0.3:7100
+  spanvm help run                                        more about one command";
+
+pub const RUN: &str = "\
+Examples:
+  spanvm run --nodes 4 --cpus 8 --memory 2G
+  spanvm run --nodes 4 --in reads.fa --out result -- minia -in reads.fa -out out/genome
+  spanvm run --config lab/cluster.toml --state run1 --cpus 384 --memory 1.5T -- nproc
+
+Sizes are written 512M, 4G or 1.5T. QEMU's -m, -smp, -kernel, -initrd, -append, -hda and -nographic work too.
+
+Exit status:
+  COMMAND's own, which is 128+N if signal N ended it, and so 137 if the guest killed it for memory
+  125  spanvm's own error            130, 143  stopped by Ctrl-C or SIGTERM
+  126  COMMAND cannot be run         141       whatever read stdout went away
+  127  COMMAND was not found         129       a hangup; the guest runs on";
+
+pub const ATTACH: &str = "\
+Example:
+  spanvm attach --state run1 </dev/null >>job.out";
+
+pub const STATUS: &str = "\
+Examples:
+  spanvm status --state run1
+  spanvm status --config lab/cluster.toml --json";
+
+pub const STOP: &str = "\
+Example:
+  spanvm stop --state run1";
+
+pub const ADD_NODE: &str = "\
+Example:
+  spanvm add-node --state run1";
+
+pub const DRAIN: &str = "\
+Example:
+  spanvm drain --state run1 10.0.0.3:7100";
+
+pub const RECOVER_DISK: &str = "\
+Examples:
+  spanvm recover-disk --state run1
+  spanvm recover-disk --from copy-of-node1 --from copy-of-node2 --to data.img";
+
+pub const INIT: &str = "\
+Example:
+  spanvm init lab --cluster 10.0.0.1:7100,10.0.0.2:7100,10.0.0.3:7100 --node-memory 184G";
+
+pub const KEYGEN: &str = "\
+Example:
+  spanvm keygen keys";
+
+pub const NODE: &str = "\
+Examples:
+  spanvm node --config lab/cluster.toml --state /var/lib/spanvm
+  spanvm node --listen 10.0.0.4:7100 --peers 10.0.0.1:7100,10.0.0.2:7100 --keys keys --state /var/lib/spanvm";
+
+pub const COMPLETIONS: &str = "\
+Examples:
+  source <(spanvm completions bash)
+  spanvm completions zsh >~/.zfunc/_spanvm";
