@@ -16,6 +16,14 @@ void histogram_add(struct histogram *histogram, u64 value)
     histogram->most = MAX(histogram->most, value);
 }
 
+void histogram_merge(struct histogram *into, const struct histogram *from)
+{
+    for (u64 bucket = 0; bucket < COUNT(into->buckets); bucket++)
+        into->buckets[bucket] += from->buckets[bucket];
+    into->count += from->count;
+    into->most = MAX(into->most, from->most);
+}
+
 u64 histogram_percentile(const struct histogram *histogram, u32 percent)
 {
     u64 wanted = (histogram->count * percent + 99) / 100, seen = 0;

@@ -223,6 +223,7 @@ struct histogram {
     u32 buckets[28 * HISTOGRAM_STEPS];
 };
 void histogram_add(struct histogram *histogram, u64 value);
+void histogram_merge(struct histogram *into, const struct histogram *from);
 u64 histogram_percentile(const struct histogram *histogram, u32 percent);
 void histogram_print(const struct histogram *histogram);
 

@@ -9,18 +9,16 @@
 
 enum { WORDS_PER_PAGE = PAGE_BYTES / 8, UART_STATUS = 5, UART_HAS_INPUT = 1 };
 enum { PULSE_US = 100000, TIMED_US = 10000000 };
-// Waits are counted in buckets, eight for each doubling.
-enum { BUCKET_BITS = 3, BUCKETS = 32 << BUCKET_BITS };
 // A prime above any number of pages, so that multiplying by it permutes them.
 #define SCATTER 4294967311ul
 
 struct reader {
     u64 *own_page, unreported, next_pulse;
-    u32 waits[BUCKETS];
 };
 
-struct writer {
+struct results {
     u64 written; // Pages, counting each rewrite.
+    struct histogram *waits;
 };
 
 // What the vCPUs of one node share.
@@ -34,7 +32,7 @@ static u64 *homes[MAX_NODES];
 static struct team *teams[MAX_NODES];
 
 static struct {
-    u64 steps, filled, waits[BUCKETS];
+    u64 steps, filled, readers;
 } OWN_PAGE totals;
 static struct {
     u64 heard; // Bytes from the console.
@@ -101,6 +99,9 @@ static u64 *page_at(u64 number)
 static void join(void)
 {
     write_page(PRIVATE(struct reader)->own_page = pages_reserve(self->node, 1), 0);
+    u64 bytes = ROUND_UP(sizeof(struct histogram), PAGE_BYTES);
+    PUBLIC(struct results, self->id)->waits =
+        memset(pages_reserve(self->node, bytes / PAGE_BYTES), 0, bytes);
 }
 
 static u64 add(u64 *counter, u64 amount)
@@ -134,7 +135,7 @@ static bool is_writer(void)
 
 static void write_next_page(void)
 {
-    u64 *written = &PUBLIC(struct writer, self->id)->written;
+    u64 *written = &PUBLIC(struct results, self->id)->written;
     u64 number = (self->id - first_writer) * pages_per_writer + *written % pages_per_writer;
     write_page(page_at(number), *written / pages_per_writer);
     ++*written;
@@ -167,53 +168,34 @@ static void be_calm(u64 number)
     barrier();
 }
 
-static u32 bucket_of(u64 us)
-{
-    u32 shift = 0;
-    while (us >> shift >= 2 << BUCKET_BITS)
-        shift++;
-    return MIN((shift << BUCKET_BITS) + (us >> shift), BUCKETS - 1ul);
-}
-
-static u64 least_in(u32 bucket)
-{
-    u32 shift = MAX(bucket >> BUCKET_BITS, 1u) - 1;
-    return (u64)(bucket - (shift << BUCKET_BITS)) << shift;
-}
-
 static void read_page(u64 number, u64 timed_until)
 {
-    u64 written = PUBLIC(struct writer, first_writer + number / pages_per_writer)->written;
+    u64 written = PUBLIC(struct results, first_writer + number / pages_per_writer)->written;
     u64 *page = page_at(number), began = now();
     (void)ONCE(*page);
     if (began < timed_until)
-        PRIVATE(struct reader)->waits[bucket_of((now() - began) / microseconds(1))]++;
+        histogram_add(PUBLIC(struct results, self->id)->waits, now() - began);
     check_page(page, (written - 1 - number % pages_per_writer) / pages_per_writer);
 }
 
-// The last vCPU of each node to have checked a page says so.
+// The last vCPU to have checked its first page says so. The others do not wait for it.
+static void count_reader(void)
+{
+    u32 size = team_sizes[self->node];
+    if (add(&teams[self->node]->readers, 1) == size && add(&totals.readers, size) == machine.cpus)
+        print_numbered("reading", "cpus=%u", machine.cpus);
+}
+
 static u64 read_share(void)
 {
     u64 read = 0, timed_until = now() + microseconds(TIMED_US);
     for (u64 turn = self->id; turn < pages; turn += machine.cpus, count_steps(1)) {
         read_page(turn * SCATTER % pages, timed_until);
-        if (read++ == 0 && add(&teams[self->node]->readers, 1) == team_sizes[self->node])
-            print_numbered("reading", "node=%u", self->node);
+        if (read++ == 0)
+            count_reader();
     }
     barrier();
     return read;
-}
-
-static void print_waits(void)
-{
-    for (u32 bucket = 0; bucket < BUCKETS; bucket++)
-        if (PRIVATE(struct reader)->waits[bucket])
-            add(&totals.waits[bucket], PRIVATE(struct reader)->waits[bucket]);
-    barrier();
-    for (u32 bucket = 0; self->id == 0 && bucket < BUCKETS; bucket++)
-        if (totals.waits[bucket])
-            print_numbered("waits", "under_us=%lu count=%lu", least_in(bucket + 1),
-                           totals.waits[bucket]);
 }
 
 static u64 run(u64 pass)
@@ -223,13 +205,16 @@ static u64 run(u64 pass)
     be_calm(1);
     u64 read = read_share();
     be_calm(2);
-    print_waits();
     return read;
 }
 
 static void report(u64 total)
 {
     require(total == pages, "%lu of %lu pages were read", total, pages);
+    struct histogram *waits = PUBLIC(struct results, 0)->waits;
+    for (u32 id = 1; id < machine.cpus; id++)
+        histogram_merge(waits, PUBLIC(struct results, id)->waits);
+    histogram_print(waits);
     ok("cpus=%u bytes=%lu", machine.cpus, total * PAGE_BYTES);
 }
 

@@ -37,18 +37,16 @@ impl Record {
     pub fn figures(&self) -> Result<Vec<(&'static str, f64)>> {
         self.check_history()?;
         let since_fault = |time: Instant| (time - self.fault_at).as_secs_f64();
-        let reading: Vec<&Line> = self.lines.iter().filter(|line| line.text.starts_with("reading")).collect();
-        ensure!(reading.len() == self.nodes, "the vCPUs of {} nodes read, not {}", reading.len(), self.nodes);
-        let filled =
-            self.lines.iter().find(|line| line.text.starts_with("calm")).context("it was never calm")?;
+        let (filled, resumed) = (self.first("calm")?.at, self.first("reading")?.at);
         Ok(vec![
-            ("pause_s", since_fault(reading[reading.len() - 1].at)),
+            ("pause_s", since_fault(resumed)),
             ("work_lost_s", self.work_lost().context("no pulse came before the fault")?.as_secs_f64()),
             ("work_redone_s", self.work_redone_s().context("no rollback was reported")?),
-            ("fault_p50_ms", self.wait_ms(0.5).context("no fault was timed")?),
-            ("fault_p99_ms", self.wait_ms(0.99).context("no fault was timed")?),
+            ("fault_p50_ms", self.wait_ms("median_ns")?),
+            ("fault_p99_ms", self.wait_ms("p99_ns")?),
+            ("fault_most_ms", self.wait_ms("most_ns")?),
             ("false_evictions", (self.nodes - 1 - self.survivors) as f64),
-            ("fill_s", (filled.at - self.lines[0].at).as_secs_f64()),
+            ("fill_s", (filled - self.lines[0].at).as_secs_f64()),
             ("read_s", since_fault(self.read_at)),
             ("throughput_back_s", self.recovered_at().map_or(f64::INFINITY, since_fault)),
             ("protection_back_s", since_fault(self.protected_at)),
@@ -93,23 +91,20 @@ impl Record {
         self.narration.split_once(" s of work")?.0.rsplit(' ').next()?.parse().ok()
     }
 
-    /// The upper edge of the bucket that a quantile of the waits is in.
-    fn wait_ms(&self, quantile: f64) -> Option<f64> {
-        let bucket = |line: &Line| whole(line, "under_us").zip(whole(line, "count"));
-        let buckets: Vec<(u64, u64)> = self.lines.iter().filter_map(bucket).collect();
-        let mut left = (buckets.iter().map(|&(_, count)| count).sum::<u64>() as f64 * quantile).ceil() as u64;
-        let (under_us, _) = buckets.into_iter().find(|&(_, count)| {
-            left = left.saturating_sub(count);
-            left == 0
-        })?;
-        Some(under_us as f64 / 1000.0 * self.host_seconds_per_guest_second()?.max(1.0))
+    fn wait_ms(&self, key: &str) -> Result<f64> {
+        let resumed = self.first("reading")?.at;
+        let pulses = pulses(&self.lines);
+        let (first, last) =
+            pulses.iter().find(|pulse| pulse.at >= resumed).zip(pulses.last()).context("it had no pulse")?;
+        let stretch = (last.at - first.at).div_duration_f64(last.guest_time - first.guest_time);
+        Ok(self.first("latency")?.number(key)? / 1e6 * stretch.max(1.0))
     }
 
-    fn host_seconds_per_guest_second(&self) -> Option<f64> {
-        let resumed_at = self.lines.iter().find(|line| line.text.starts_with("reading"))?.at;
-        let pulses = pulses(&self.lines);
-        let (first, last) = (pulses.iter().find(|pulse| pulse.at >= resumed_at)?, pulses.last()?);
-        Some((last.at - first.at).div_duration_f64(last.guest_time - first.guest_time))
+    fn first(&self, word: &str) -> Result<&Line> {
+        self.lines
+            .iter()
+            .find(|line| line.text.starts_with(word))
+            .with_context(|| format!("no `{word}` came"))
     }
 }
 
