@@ -6,6 +6,7 @@ pub mod assemble;
 pub mod cpu;
 pub mod demo;
 pub mod figures;
+pub mod flags;
 pub mod genome;
 pub mod kernel_log;
 pub mod kmers;

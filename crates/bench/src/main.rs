@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Args, Parser};
+use clap::Parser;
+use spanvm_bench::flags::Part;
 use spanvm_bench::kmers::KmerSet;
 use spanvm_bench::{assemble, cpu, demo, genome, reads, storm};
 
@@ -43,36 +44,23 @@ enum Command {
     },
 }
 
-#[derive(Args)]
-struct Part {
-    /// Use the first 400 kb of the genome
-    #[arg(long, conflicts_with = "length")]
-    short: bool,
-    /// Use this many bases from the start of the genome
-    #[arg(long)]
-    length: Option<usize>,
-}
-
-impl Part {
-    fn load(&self) -> Result<Vec<u8>> {
-        genome::load(self.short.then_some(genome::SHORT_BASES).or(self.length))
-    }
-}
-
 fn run(command: Command) -> Result<()> {
     match command {
-        Command::Assemble(options) => assemble::run(&options)?.print(options.json),
-        Command::Cpu(options) => cpu::run(&options)?.print(options.json),
+        Command::Assemble(options) => assemble::run(&options)?.print(options.flags.json),
+        Command::Cpu(options) => cpu::run(&options)?.print(options.flags.json),
         Command::Storm(options) => storm::run(&options)?.print(options.flags.json),
         Command::Demo { nodes } => demo::run(nodes)?,
         Command::Reads { file, seed, part } => {
             let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());
-            reads::write_file(&part.load()?, seed, &file)?;
+            reads::write_file(&genome::load(part.bases())?, seed, &file)?;
             println!("seed {seed}");
         }
         Command::Check { contigs, part } => {
             let contigs = KmerSet::new(&genome::read_fasta(&contigs)?);
-            println!("ok: the contigs hold {}", contigs.check_covers(&KmerSet::new(&[part.load()?]))?);
+            println!(
+                "ok: the contigs hold {}",
+                contigs.check_covers(&KmerSet::new(&[genome::load(part.bases())?]))?
+            );
         }
     }
     Ok(())

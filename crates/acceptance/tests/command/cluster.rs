@@ -50,7 +50,7 @@ impl Cluster {
 }
 
 #[test]
-fn cluster_runs_one_guest_after_another_and_keeps_the_disk() {
+fn servers_run_one_guest_after_another_and_keep_the_disk() {
     let sandbox = Sandbox::new();
     let cluster = Cluster::of_three(&sandbox);
     blank_disk(&sandbox);
@@ -63,7 +63,7 @@ fn cluster_runs_one_guest_after_another_and_keeps_the_disk() {
 }
 
 #[test]
-fn cluster_refuses_what_it_cannot_run_and_stays_idle() {
+fn servers_refuse_what_they_cannot_run_and_stay_idle() {
     let sandbox = Sandbox::new();
     let cluster = Cluster::of_three(&sandbox);
     let first = &cluster.addresses[0];

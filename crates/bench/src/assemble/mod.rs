@@ -11,7 +11,6 @@ use std::path::Path;
 use anyhow::Result;
 
 use crate::figures::Figures;
-use crate::genome::SHORT_BASES;
 use crate::in_scratch_folder;
 use crate::workload::Sample;
 pub use options::{Figure, Options};
@@ -23,22 +22,22 @@ pub fn run(options: &Options) -> Result<Figures> {
 }
 
 fn measure(options: &Options, folder: &Path) -> Result<Figures> {
-    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let seed = options.flags.seed;
     eprintln!("seed {seed}");
-    let bases = options.short.then_some(SHORT_BASES).or(options.length);
+    let bases = options.flags.part.bases();
     let sample = Sample::new(bases, seed, folder)?;
     let mut figures = Figures::default();
     figures.set("seed", seed);
-    figures.set("short", options.short);
+    figures.set("short", options.flags.part.short);
     figures.set("length", bases);
     figures.set("nodes", options.nodes);
     figures.set("cpus", options.cpus);
     figures.set("added_round_trip_us", options.add_round_trip);
-    figures.set("runs", options.runs);
+    figures.set("runs", options.flags.runs);
     figures.set("protected", options.main_setup() == options::Setup::Protected);
     for &workload in &options.jobs {
         let mut trial = Trial::calibrate(options, workload, &sample, folder)?;
-        for round in 0..options.runs {
+        for round in 0..options.flags.runs {
             trial.run_round(seed.wrapping_add(round.into()))?;
         }
         trial.check_against_qemu(&mut figures)?;

@@ -1,12 +1,10 @@
 //! The flags of `spanvm-bench assemble`. With none, it is the benchmark as defined.
 
 use std::fmt;
-use std::path::PathBuf;
 
 use clap::{Args, ValueEnum};
 
-use crate::built_guest;
-use crate::spanvm::Spanvm;
+use crate::flags::Flags;
 use crate::workload::Workload;
 
 /// What [`Setup::Delayed`] adds to every round trip.
@@ -15,12 +13,6 @@ const DELAYED_US: u32 = 50;
 /// Which part of the benchmark to run, and in what shape.
 #[derive(Args, Debug)]
 pub struct Options {
-    /// Use the first 400 kb of the genome. The bars are for all of it
-    #[arg(long)]
-    pub short: bool,
-    /// Use this many bases from the start of the genome
-    #[arg(long, conflicts_with = "short")]
-    pub length: Option<usize>,
     /// Only these jobs
     #[arg(long = "job", value_delimiter = ',', default_value = "idba,abyss,minia,kmers")]
     pub jobs: Vec<Workload>,
@@ -31,9 +23,6 @@ pub struct Options {
         default_value = "vs-qemu,vs-one-node,protection,crash,delayed"
     )]
     pub figures: Vec<Figure>,
-    /// How often each is measured
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
-    pub runs: u32,
     /// The number of nodes
     #[arg(long, default_value_t = 10)]
     pub nodes: usize,
@@ -49,21 +38,9 @@ pub struct Options {
     /// Leave protection off, and with it the figures that need it
     #[arg(long)]
     pub no_protect: bool,
-    /// Draw the reads from this seed, not a fresh one
-    #[arg(long)]
-    pub seed: Option<u64>,
-    /// Give up on a run after this many seconds
-    #[arg(long, default_value_t = 3600)]
-    pub timeout: u64,
-    /// The guest's image
-    #[arg(long, default_value_os_t = built_guest("linux"))]
-    pub image: PathBuf,
-    /// The program to measure
-    #[arg(long, default_value_os_t = Spanvm::built_program())]
-    pub spanvm: PathBuf,
-    /// Print the figures as one line of JSON
-    #[arg(long)]
-    pub json: bool,
+    /// What all benchmarks of the Linux guest take
+    #[command(flatten)]
+    pub flags: Flags,
 }
 
 /// A figure that can be asked for.

@@ -74,10 +74,9 @@ impl<'a> Trial<'a> {
     }
 
     fn run_on_qemu(&self) -> Result<(f64, Answer)> {
-        let Options { image, cpus, timeout, .. } = self.options;
-        let timeout = Duration::from_secs(*timeout);
-        let qemu =
-            Qemu { image: image.clone(), cpus: *cpus, memory_mib: self.guest_mib, disk: None, timeout };
+        let Options { cpus, flags, .. } = self.options;
+        let (image, timeout) = (flags.image.clone(), flags.timeout());
+        let qemu = Qemu { image, cpus: *cpus, memory_mib: self.guest_mib, disk: None, timeout };
         let out = self.fresh_out_folder();
         let outcome = qemu.run(&self.workload.request(self.sample, *cpus, &out), &[], &self.folder)?;
         ensure!(outcome.status == 0, "{} exited with status {} on QEMU", self.workload, outcome.status);
@@ -108,8 +107,8 @@ impl<'a> Trial<'a> {
         let halfway =
             || Duration::from_secs_f64(self.seconds(Setup::Protected).expect("it runs first") / 2.0);
         Spanvm {
-            program: options.spanvm.clone(),
-            image: options.image.clone(),
+            program: options.flags.spanvm.clone(),
+            image: options.flags.image.clone(),
             nodes: if setup == Setup::OneNode { 1 } else { options.nodes },
             cpus: options.cpus,
             memory_mib: self.guest_mib,
@@ -118,7 +117,7 @@ impl<'a> Trial<'a> {
             added_round_trip_us: options.added_round_trip_us(setup),
             protect: options.protects(setup),
             crash: (setup == Setup::Crash).then(|| Crash { after: halfway(), victim: seed as usize }),
-            timeout: Duration::from_secs(options.timeout),
+            timeout: options.flags.timeout(),
         }
     }
 

@@ -5,7 +5,6 @@ use std::fs::{self, File};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use spanvm_job::Request;
@@ -113,12 +112,8 @@ impl<'a> Case<'a> {
         }
     }
 
-    fn timeout(&self) -> Duration {
-        Duration::from_secs(self.options.timeout)
-    }
-
     fn run_on_qemu(&self, request: &Request) -> Result<()> {
-        let (image, timeout) = (self.options.image.clone(), self.timeout());
+        let (image, timeout) = (self.options.flags.image.clone(), self.options.flags.timeout());
         let qemu = Qemu { image, cpus: self.cpus, memory_mib: GUEST_MIB, disk: None, timeout };
         let status = qemu.run(request, &[], &self.folder)?.status;
         ensure!(status == 0, "{} exited with status {status} on QEMU", self.job);
@@ -127,8 +122,8 @@ impl<'a> Case<'a> {
 
     fn run_on_spanvm(&self, request: &Request) -> Result<()> {
         let guest = Spanvm {
-            program: self.options.spanvm.clone(),
-            image: self.options.image.clone(),
+            program: self.options.flags.spanvm.clone(),
+            image: self.options.flags.image.clone(),
             nodes: 1,
             cpus: self.cpus,
             memory_mib: GUEST_MIB,
@@ -137,7 +132,7 @@ impl<'a> Case<'a> {
             added_round_trip_us: 0,
             protect: false,
             crash: None,
-            timeout: self.timeout(),
+            timeout: self.options.flags.timeout(),
         };
         guest.run(request, &self.folder)?;
         kernel_log::check_file(&Spanvm::console_log(&self.folder))
@@ -152,7 +147,7 @@ impl<'a> Case<'a> {
         command.args(&request.command[1..]).current_dir(&self.folder).stdin(Stdio::null());
         command.stdout(File::create(self.folder.join("stdout"))?);
         command.stderr(File::create(self.folder.join("stderr"))?);
-        let status = Process::spawn(&mut command, self.timeout())?.wait()?;
+        let status = Process::spawn(&mut command, self.options.flags.timeout())?.wait()?;
         ensure!(
             status.success(),
             "{} failed on the host ({status}): run `make`, or use --no-native",

@@ -24,21 +24,21 @@ pub fn run(options: &Options) -> Result<Figures> {
 }
 
 fn measure(options: &Options, folder: &Path) -> Result<Figures> {
-    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let seed = options.flags.seed;
     eprintln!("seed {seed}");
     let mut figures = Figures::default();
     figures.set("seed", seed);
-    figures.set("runs", options.runs);
+    figures.set("runs", options.flags.runs);
     let mut speedups = Vec::new();
     for &cpus in &options.cpus {
-        let bases = options.length.or((options.short || cpus == 1).then_some(SHORT_BASES));
+        let bases = options.flags.part.bases().or((cpus == 1).then_some(SHORT_BASES));
         figures.set(format!("length_{cpus}"), bases);
         let folder = folder.join(cpus.to_string());
         fs::create_dir_all(&folder)?;
         let sample = Sample::new(bases, seed, &folder)?;
         for &job in &options.jobs {
             let mut case = Case::new(options, job, cpus, &sample, &folder);
-            (0..options.runs).try_for_each(|_| case.run_round())?;
+            (0..options.flags.runs).try_for_each(|_| case.run_round())?;
             case.check_against_qemu()?;
             speedups.push(case.report(&mut figures));
         }

@@ -1,0 +1,60 @@
+//! The flags that the benchmarks of the Linux guest share.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Args;
+
+use crate::built_guest;
+use crate::genome::SHORT_BASES;
+use crate::spanvm::Spanvm;
+
+/// How much of the genome to use.
+#[derive(Args, Debug)]
+pub struct Part {
+    /// Use the first 400 kb of the genome. The bars are for all of it
+    #[arg(long, conflicts_with = "length")]
+    pub short: bool,
+    /// Use this many bases from the start of the genome
+    #[arg(long)]
+    pub length: Option<usize>,
+}
+
+/// What is measured, on which data, and how often.
+#[derive(Args, Debug)]
+pub struct Flags {
+    /// How much of the genome to use
+    #[command(flatten)]
+    pub part: Part,
+    /// How often each is measured
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    pub runs: u32,
+    /// Draw the reads from this seed, not a fresh one
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
+    pub seed: u64,
+    /// Give up on a run after this many seconds
+    #[arg(long, default_value_t = 3600)]
+    pub timeout: u64,
+    /// The guest's image
+    #[arg(long, default_value_os_t = built_guest("linux"))]
+    pub image: PathBuf,
+    /// The program to measure
+    #[arg(long, default_value_os_t = Spanvm::built_program())]
+    pub spanvm: PathBuf,
+    /// Print the figures as one line of JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Part {
+    /// How many bases were asked for, unless it is all of them.
+    pub fn bases(&self) -> Option<usize> {
+        self.short.then_some(SHORT_BASES).or(self.length)
+    }
+}
+
+impl Flags {
+    pub(crate) fn timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout)
+    }
+}
