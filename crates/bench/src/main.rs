@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::Parser;
 use spanvm_bench::flags::Part;
 use spanvm_bench::kmers::KmerSet;
-use spanvm_bench::{assemble, cpu, demo, genome, reads, storm};
+use spanvm_bench::{assemble, cpu, demo, fault, genome, hot_page, reads, shootdown, storm};
 
 /// Measures spanvm, and checks every answer.
 #[derive(Parser)]
@@ -19,6 +19,12 @@ enum Command {
     Cpu(cpu::Options),
     /// Silence a node that holds 20 GB, and have 2,048 vCPUs read them
     Storm(storm::Options),
+    /// Time a page read and an interrupt against bare TCP, and scale work that shares nothing
+    Fault(fault::Options),
+    /// Count on one page from many nodes, beside other work
+    HotPage(hot_page::Options),
+    /// Time TLB shootdowns behind page traffic, and with a node paused
+    Shootdown(shootdown::Options),
     /// Assemble a small genome, and check it
     Demo {
         /// The number of nodes. With three or more, one dies on the way
@@ -49,6 +55,9 @@ fn run(command: Command) -> Result<()> {
         Command::Assemble(options) => assemble::run(&options)?.print(options.flags.json),
         Command::Cpu(options) => cpu::run(&options)?.print(options.flags.json),
         Command::Storm(options) => storm::run(&options)?.print(options.flags.json),
+        Command::Fault(options) => fault::run(&options)?.print(options.flags.json),
+        Command::HotPage(options) => hot_page::run(&options)?.print(options.flags.json),
+        Command::Shootdown(options) => shootdown::run(&options)?.print(options.flags.json),
         Command::Demo { nodes } => demo::run(nodes)?,
         Command::Reads { file, seed, part } => {
             let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());

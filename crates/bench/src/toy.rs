@@ -17,6 +17,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::built_guest;
+use crate::figures::Figures;
 use crate::process::Process;
 use crate::spanvm::Spanvm;
 
@@ -75,7 +76,7 @@ pub struct Guest {
     client: Process,
     keyboard: ChildStdin,
     lines: Receiver<Line>,
-    last_line: Option<Line>,
+    seen: Vec<Line>,
     deadline: Instant,
     program: PathBuf,
     folder: PathBuf,
@@ -93,6 +94,8 @@ pub struct Line {
 /// What a program that ended well left.
 #[derive(Debug)]
 pub struct Outcome {
+    /// All that it printed.
+    pub lines: Vec<Line>,
     /// Its last line.
     pub verdict: Line,
     /// What `spanvm run --summary` wrote.
@@ -127,6 +130,15 @@ impl Flags {
         }
     }
 
+    /// Prints the seed, and begins the figures with it.
+    pub fn announce(&self) -> Figures {
+        eprintln!("seed {}", self.seed);
+        let mut figures = Figures::default();
+        figures.set("seed", self.seed);
+        figures.set("runs", self.runs);
+        figures
+    }
+
     /// A seed for each run.
     pub fn seeds(&self) -> impl Iterator<Item = u64> + use<> {
         (u64::from(self.seed)..).take(self.runs as usize)
@@ -154,7 +166,15 @@ impl Toy {
         let note = move |line: &Line| drop(writeln!(log, "{:.3?} {}", line.at - started, line.text));
         thread::spawn(move || texts.map(Line::new).inspect(note).try_for_each(|line| sender.send(line)));
         let (deadline, program) = (Instant::now() + self.timeout, self.program.clone());
-        Ok(Guest { keyboard: client.take_stdin(), client, lines, last_line: None, deadline, program, folder })
+        Ok(Guest {
+            keyboard: client.take_stdin(),
+            client,
+            lines,
+            seen: Vec::new(),
+            deadline,
+            program,
+            folder,
+        })
     }
 }
 
@@ -162,7 +182,10 @@ impl Guest {
     /// The next line, or `None` once the guest has ended.
     pub fn next_line(&mut self) -> Result<Option<Line>> {
         match self.lines.recv_timeout(self.deadline.saturating_duration_since(Instant::now())) {
-            Ok(line) => Ok(Some(self.last_line.insert(line).clone())),
+            Ok(line) => {
+                self.seen.push(line.clone());
+                Ok(Some(line))
+            }
             Err(RecvTimeoutError::Disconnected) => Ok(None),
             Err(RecvTimeoutError::Timeout) => bail!("the guest ran out of time: {}", self.last_words()),
         }
@@ -207,12 +230,11 @@ impl Guest {
     pub fn finish(mut self) -> Result<Outcome> {
         while self.next_line()?.is_some() {}
         let status = self.client.wait()?;
-        let verdict = self.last_line.clone().filter(|line| status.success() && line.text.starts_with("ok "));
+        let verdict =
+            self.seen.last().cloned().filter(|line| status.success() && line.text.starts_with("ok "));
         let verdict = verdict.with_context(|| format!("{status}: {}", self.last_words()))?;
-        Ok(Outcome {
-            verdict,
-            summary: serde_json::from_slice(&fs::read(self.folder.join("summary.json"))?)?,
-        })
+        let summary = serde_json::from_slice(&fs::read(self.folder.join("summary.json"))?)?;
+        Ok(Outcome { lines: self.seen, verdict, summary })
     }
 
     /// A `spanvm` command about this guest.
@@ -235,7 +257,7 @@ impl Guest {
 
     fn last_words(&self) -> String {
         let stderr = self.narration().unwrap_or_default();
-        let console = self.last_line.as_ref().map_or("", |line| &line.text);
+        let console = self.seen.last().map_or("", |line| &line.text);
         format!("its last line was `{console}`, and spanvm's `{}`", stderr.lines().last().unwrap_or(""))
     }
 }
@@ -253,9 +275,31 @@ impl Line {
 }
 
 impl Outcome {
+    /// The first line that begins with `prefix`.
+    pub fn line(&self, prefix: &str) -> Result<&Line> {
+        self.lines
+            .iter()
+            .find(|line| line.text.starts_with(prefix))
+            .with_context(|| format!("the guest never said `{prefix}`"))
+    }
+
+    /// How long the program worked, by the host's clock: from `begin` to `end`, less the lead that it announced.
+    pub fn seconds(&self) -> Result<f64> {
+        let (begin, end) = (self.line("begin")?, self.line("end")?);
+        Ok((end.at - begin.at).as_secs_f64() - begin.number("lead_us")? / 1e6)
+    }
+
+    /// A number in the verdict, for each of those seconds.
+    pub fn rate(&self, key: &str) -> Result<f64> {
+        Ok(self.verdict.number(key)? / self.seconds()?)
+    }
+
     /// One of the summary's totals.
     pub fn counter(&self, name: &str) -> Result<f64> {
-        self.summary[name].as_f64().with_context(|| format!("this spanvm does not count {name}"))
+        self.summary[name]
+            .as_f64()
+            .or(self.summary["counts"][name].as_f64())
+            .with_context(|| format!("this spanvm does not count {name}"))
     }
 }
 

@@ -149,6 +149,8 @@ pub(crate) fn write_summary(state: &StateFolder, run: &Run) -> Result<(), Error>
         "misses": counts.get(Count::Misses),
         "counts": counts,
         "vcpu_nanos": vcpu_nanos,
+        "busiest_page_transfers": nodes.iter().map(|node| node.usage.readings.busiest_page_transfers).max(),
+        "busiest_page_copies": nodes.iter().map(|node| node.usage.readings.busiest_page_copies).max(),
         "nodes": each.collect::<Vec<_>>(),
     });
     fs::write(path, format!("{summary}\n")).map_err(Error::file("write", path))

@@ -10,10 +10,11 @@ use spanvm_jit::Translator;
 use spanvm_membership::Staged;
 use spanvm_memory::Pool;
 use spanvm_profile::{Count, Meter, Readings};
-use spanvm_units::{Epoch, NodeId, ViewId};
+use spanvm_units::{Access, Epoch, NodeId, ViewId};
 
 use crate::foresight::Foresight;
 use crate::probe::Recordings;
+use crate::turnover::Turnover;
 use crate::{Counters, Host};
 
 pub(crate) struct Context {
@@ -31,6 +32,7 @@ pub(crate) struct Context {
     pub misses: AtomicU64,
     pub epochs: AtomicU64,
     pub meter: Meter,
+    pub turnover: Turnover,
     pub recordings: Recordings,
 }
 
@@ -59,6 +61,7 @@ impl Context {
             misses,
             epochs,
             meter: Meter::default(),
+            turnover: Turnover::default(),
             recordings: Recordings::default(),
         }
     }
@@ -74,6 +77,8 @@ impl Context {
             ram_pages: usage.ram_pages as u64,
             peak_ram_pages: usage.peak_ram_pages as u64,
             spilled_pages: usage.spilled_pages as u64,
+            busiest_page_transfers: self.turnover.most(Access::Write),
+            busiest_page_copies: self.turnover.most(Access::Read),
             ..Readings::default()
         }
     }

@@ -19,6 +19,7 @@ mod schedule;
 mod seat;
 mod status;
 mod thrashing;
+mod turnover;
 pub mod wire;
 
 pub use engine::{BootSpec, Engine};

@@ -23,6 +23,10 @@ pub struct Readings {
     pub peak_ram_pages: u64,
     /// The pages that it holds on disk, for want of RAM.
     pub spilled_pages: u64,
+    /// How often it has granted the busiest of its home pages for writing, at most.
+    pub busiest_page_transfers: u64,
+    /// The same for reading.
+    pub busiest_page_copies: u64,
     /// How long ago the last commit was cut, which is the work that a failure would undo.
     pub checkpoint_age: Option<Duration>,
 }

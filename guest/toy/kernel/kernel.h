@@ -178,12 +178,14 @@ u32 vector_claim(void);
 void shootdown_setup(void);
 void shootdown_by_sbi(u64 address);
 void shootdown_by_interrupt(u64 address);
+void call_everywhere(void (*action)(u64 argument), u64 argument);
 
 // wait.c: waiting without burning the host's time.
 extern bool ipis_reserved;
 void wake(u32 target);
 void doze(u32 *tries);
 void back_off(u32 *tries);
+void spin_on(u32 *word, u32 old);
 // Sleeps until the condition holds. Whoever makes it true must interrupt or wake() this vCPU.
 #define SLEEP_UNTIL(condition)                                                                     \
     do {                                                                                           \

@@ -9,8 +9,9 @@
 // Apart from the acknowledgments, so that a request stays cached while they come in.
 static struct {
     struct request {
-        u64 number; // Written last. A vCPU that has not yet done this number owes a flush.
-        u64 address;
+        u64 number; // Written last. A vCPU that has not yet done this number owes a call.
+        void (*action)(u64 argument);
+        u64 argument;
         u32 sender;
     } slots[SHOOTDOWN_SLOTS];
 } OWN_PAGE requests;
@@ -36,7 +37,7 @@ static void serve_requests(void)
             continue;
         self->shootdowns_done[slot] = number;
         u32 sender = request->sender;
-        tlb_flush_page(request->address);
+        request->action(request->argument);
         if (atomic_add(&slots[slot].unacknowledged, -1) == 1)
             wake(sender);
     }
@@ -65,12 +66,14 @@ static u32 take_slot(void)
     return slot;
 }
 
-void shootdown_by_interrupt(u64 address)
+// Returns when every vCPU has done the action, in an interrupt handler.
+void call_everywhere(void (*action)(u64 argument), u64 argument)
 {
     u32 slot = take_slot();
     struct request *request = &requests.slots[slot];
     slots[slot].unacknowledged = machine.cpus;
-    request->address = address;
+    request->action = action;
+    request->argument = argument;
     request->sender = self->id;
     store_release(&request->number, request->number + 1);
 
@@ -82,4 +85,9 @@ void shootdown_by_interrupt(u64 address)
     }
     SLEEP_UNTIL(load_acquire(&slots[slot].unacknowledged) == 0);
     store_release(&slots[slot].taken, 0);
+}
+
+void shootdown_by_interrupt(u64 address)
+{
+    call_everywhere(tlb_flush_page, address);
 }

@@ -27,19 +27,6 @@ static void setup(void)
     only_spin = option_in("spin", 0, 0, 1);
 }
 
-// Waits a moment for the word to change from `old`, the way Linux does.
-static void spin_on(u32 *word, u32 old)
-{
-    if (!machine.zawrs) {
-        pause();
-        return;
-    }
-    u32 value;
-    asm volatile("lr.w %0, %1" : "=r"(value) : "A"(*word) : "memory");
-    if (value == old)
-        asm volatile(".4byte 0x00d00073" ::: "memory"); // wrs.nto
-}
-
 static u64 add_atomically(u64 *count)
 {
     return atomic_add(count, 1);

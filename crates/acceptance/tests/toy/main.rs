@@ -17,6 +17,17 @@ const LIMIT: Duration = Duration::from_secs(600);
 const PROGRAMS: [&str; 10] =
     ["hello", "user", "preempt", "timer", "clock", "counter", "memory", "code", "interrupts", "shootdown"];
 
+/// The programs of the benchmarks that need no IMSIC.
+const BENCHMARKS: [&str; 7] = [
+    "contend method=atomic",
+    "contend method=tas sharing=node",
+    "contend method=ticket",
+    "chase",
+    "alone",
+    "unmap method=sbi loaders=2",
+    "unmap method=interrupt loaders=2",
+];
+
 /// Checks that the program's verdict was `ok`, and returns the figures that came with it.
 #[track_caller]
 fn passed<'a>(finished: &'a Finished, program: &str) -> BTreeMap<&'a str, u64> {

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use spanvm_acceptance::{Finished, Sandbox, guest};
 
-use crate::{LIMIT, PROGRAMS, assert_blocks_saved, blank_disk, figures, litmus_figures, passed};
+use crate::{BENCHMARKS, LIMIT, PROGRAMS, assert_blocks_saved, blank_disk, figures, litmus_figures, passed};
 
 const PLIC: &str = "-machine virt";
 
@@ -36,6 +36,15 @@ fn programs_pass_on_every_kind_of_board() {
             assert_eq!(passed(&run(&sandbox, board, cpus, program), program)["cpus"], cpus);
         }
     }
+}
+
+#[test]
+fn the_benchmarks_programs_pass() {
+    let sandbox = Sandbox::new();
+    for program in BENCHMARKS {
+        passed(&run(&sandbox, &[PLIC, TWO_NODES], 6, program), program);
+    }
+    passed(&run(&sandbox, &[IMSIC], 3, "echo"), "echo");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use spanvm_acceptance::{Finished, Sandbox, guest};
 
-use crate::{LIMIT, PROGRAMS, assert_blocks_saved, blank_disk, litmus_figures, passed};
+use crate::{BENCHMARKS, LIMIT, PROGRAMS, assert_blocks_saved, blank_disk, litmus_figures, passed};
 
 const CPUS_PER_NODE: u64 = 4;
 
@@ -59,6 +59,13 @@ fn the_verdict_wrong_is_exit_status_one() {
     let finished = run(1, 4, "shootdown method=none");
     assert!(finished.last_line().starts_with("WRONG shootdown cpu="), "{finished}");
     assert_eq!(finished.code, Some(1), "{finished}");
+}
+
+#[test]
+fn the_benchmarks_programs_pass_across_nodes_and_notice_a_skipped_shootdown() {
+    BENCHMARKS.iter().chain(&["echo"]).for_each(|program| passes(3, 15, program));
+    let finished = run(3, 15, "unmap method=none ms=10000");
+    assert!(finished.last_line().starts_with("WRONG unmap cpu="), "{finished}");
 }
 
 #[test]

@@ -318,6 +318,9 @@ impl Machine {
     }
 
     fn act_as_home(&self, shard: &mut Shard, action: HomeAction) {
+        if let HomeAction::Grant { page, access, .. } = action {
+            self.cx.turnover.handle_grant(page, access);
+        }
         match action {
             HomeAction::Recall { page, from, keep } if from == self.cx.me => {
                 self.take_recall(shard, page, keep);

@@ -1,0 +1,116 @@
+//! `spanvm-bench fault`: a page read and an interrupt against the wire, and work that shares nothing on ten nodes.
+//!
+//! A median of microseconds can be taken only by the guest's clock. The host times the whole of each series, and
+//! that mean is reported beside it.
+
+use std::path::Path;
+
+use anyhow::Result;
+use clap::{Args, ValueEnum};
+
+use crate::figures::Worse::{Higher, Lower};
+use crate::figures::{Figures, Runs};
+use crate::toy::{Flags, Toy};
+use crate::{floor, in_scratch_folder, name_of};
+
+/// The fewest that are protected.
+const LATENCY_NODES: usize = 3;
+const PAGE_BYTES: usize = 4096;
+/// As in `assemble`.
+const CPUS_PER_NODE: usize = 2;
+
+/// Which part of the benchmark to run. With no flags, it is the benchmark as defined.
+#[derive(Args, Debug)]
+pub struct Options {
+    /// Only these figures
+    #[arg(long = "figure", value_delimiter = ',', default_value = "read,interrupt,scaling")]
+    pub figures: Vec<Figure>,
+    /// How many pages are read, and how many interrupts answered
+    #[arg(long, default_value_t = 30_000, value_parser = clap::value_parser!(u32).range(1..=60_000))]
+    pub samples: u32,
+    /// The number of nodes to scale to
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..))]
+    pub nodes: u16,
+    /// How much memory of its own each of their vCPUs writes all over
+    #[arg(long, default_value_t = 16)]
+    pub own_mib: u64,
+    /// For how long
+    #[arg(long, default_value_t = 10.0)]
+    pub seconds: f64,
+    /// The rest.
+    #[command(flatten)]
+    pub flags: Flags,
+}
+
+/// One of the benchmark's figures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Figure {
+    /// `read_vs_floor`
+    Read,
+    /// `interrupt_vs_floor`
+    Interrupt,
+    /// `scaling_efficiency`
+    Scaling,
+}
+
+/// Runs the benchmark. A wrong answer is an error, and gives no figures.
+pub fn run(options: &Options) -> Result<Figures> {
+    let (mut figures, mut runs) = (options.flags.announce(), Runs::default());
+    in_scratch_folder(|folder| {
+        for seed in options.flags.seeds() {
+            for &figure in &options.figures {
+                match figure {
+                    Figure::Scaling => measure_scaling(options, seed, folder, &mut runs)?,
+                    _ => measure_latency(options, figure, seed, folder, &mut runs)?,
+                }
+            }
+        }
+        Ok(())
+    })?;
+    runs.report(&mut figures);
+    Ok(figures)
+}
+
+fn measure_latency(
+    options: &Options,
+    figure: Figure,
+    seed: u64,
+    folder: &Path,
+    runs: &mut Runs,
+) -> Result<()> {
+    let (machine, name) = (options.flags.machine(LATENCY_NODES, LATENCY_NODES), name_of(figure));
+    let (program, reply_bytes) = if figure == Figure::Read {
+        ("chase pages", PAGE_BYTES)
+    } else {
+        ("echo rounds", floor::SMALL_BYTES)
+    };
+    let floor_us = floor::round_trip_us(reply_bytes, machine.nodes, machine.pin_cores)?;
+    let outcome =
+        machine.start(&format!("test={program}={} seed={seed}", options.samples), folder)?.finish()?;
+    let latency = outcome.line("latency")?;
+    let median_us = latency.number("median_ns")? / 1e3;
+    runs.record(format!("{name}_floor_us"), Higher, floor_us);
+    runs.record(format!("{name}_us"), Higher, median_us);
+    runs.record(format!("{name}_p99_us"), Higher, latency.number("p99_ns")? / 1e3);
+    runs.record(
+        format!("{name}_mean_by_host_us"),
+        Higher,
+        outcome.seconds()? * 1e6 / f64::from(options.samples),
+    );
+    runs.record(format!("{name}_vs_floor"), Higher, median_us / floor_us);
+    Ok(())
+}
+
+fn measure_scaling(options: &Options, seed: u64, folder: &Path, runs: &mut Runs) -> Result<()> {
+    let (nodes, ms) = (usize::from(options.nodes), (options.seconds * 1e3) as u64);
+    let memory_mib = 1024.max(2 * options.own_mib * (nodes * CPUS_PER_NODE) as u64);
+    let many = Toy { memory_mib, ..options.flags.machine(nodes, nodes * CPUS_PER_NODE) };
+    let one = Toy { nodes: 1, cpus: CPUS_PER_NODE, ..many.clone() };
+    let append = format!("test=alone bytes={}M ms={ms} seed={seed}", options.own_mib);
+    let speed = |machine: &Toy| machine.start(&append, folder)?.finish()?.rate("steps");
+    let (on_one, on_many) = (speed(&one)?, speed(&many)?);
+    runs.record("scaling_cores_per_node", Lower, many.pin_cores as f64);
+    runs.record("scaling_one_node_steps_per_s", Lower, on_one);
+    runs.record("scaling_efficiency", Lower, on_many / (nodes as f64 * on_one));
+    Ok(())
+}
