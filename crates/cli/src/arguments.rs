@@ -41,6 +41,21 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Say where the vCPUs' time goes, and which instructions and pages make them wait
+    #[command(after_help = examples::PROFILE)]
+    Profile {
+        #[command(flatten)]
+        state: State,
+        /// How long to watch, unless the guest ends first
+        #[arg(long, value_name = "N", default_value_t = 10, value_parser = value_parser!(u32).range(1..))]
+        seconds: u32,
+        /// How many functions, instructions and pages to list
+        #[arg(long, value_name = "N", default_value_t = 20)]
+        rows: usize,
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
     /// Stop a guest that has no client, and write its disk back
     #[command(after_help = examples::STOP)]
     Stop(State),

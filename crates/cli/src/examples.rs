@@ -30,6 +30,10 @@ Examples:
   spanvm status --state run1
   spanvm status --config lab/cluster.toml --json";
 
+pub const PROFILE: &str = "\
+Example:
+  spanvm profile --state run1 --seconds 30";
+
 pub const STOP: &str = "\
 Example:
   spanvm stop --state run1";

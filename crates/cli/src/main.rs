@@ -7,11 +7,13 @@ mod examples;
 mod init;
 mod qemu;
 
+use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::CommandFactory;
+use serde::Serialize;
 use spanvm_client::{self as client, OWN_ERROR, StateFolder, say};
 
 use crate::arguments::{Arguments, Cluster, Command, State};
@@ -30,6 +32,9 @@ fn execute(command: Command) -> Result<u8> {
         Command::Run(run) => return Ok(client::run(&(*run).into())?),
         Command::Attach(state) => return Ok(client::attach(&find(state)?)?),
         Command::Status { state, cluster, json } => status(state, cluster, json)?,
+        Command::Profile { state, seconds, rows, json } => {
+            print(&client::profile(&find(state)?, seconds, rows)?, json)?;
+        }
         Command::Stop(state) => client::stop(&find(state)?)?,
         Command::AddNode { state, node_memory } => {
             writeln!(io::stdout(), "{}", client::add_node(&find(state)?, node_memory)?)?;
@@ -63,7 +68,11 @@ fn status(state: State, cluster: Cluster, json: bool) -> Result<()> {
         Some(keys) => client::status_of_cluster(cluster.cluster, &keys)?,
         None => client::status(&find(state)?)?,
     };
-    let text = if json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
+    print(&report, json)
+}
+
+fn print(report: &(impl Serialize + Display), json: bool) -> Result<()> {
+    let text = if json { serde_json::to_string(report)? + "\n" } else { report.to_string() };
     match io::stdout().write_all(text.as_bytes()) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),

@@ -14,6 +14,8 @@ use crate::{NodeName, Size};
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Error {
+    #[error("the guest is not running: see `spanvm status`")]
+    NotRunning,
     #[error("a guest cannot have {0} vCPUs: give --cpus from 1 to {MAX_VCPUS}")]
     Vcpus(usize),
     #[error("a guest cannot have {0} bytes of RAM: give --memory from 1M to {most}, in steps of 4K", most = Size(MAX_RAM_BYTES))]

@@ -10,6 +10,7 @@ use spanvm_board::{Config, DiskConfig};
 use spanvm_disk::{Export, Extents};
 use spanvm_job::{JOB_COMMAND_LINE, SHELL_COMMAND_LINE};
 use spanvm_membership::View;
+use spanvm_symbols::Sources;
 use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, PAGE_BYTES, PageNumber};
 
 use crate::{Error, Size};
@@ -46,6 +47,7 @@ pub(crate) struct Machine {
     /// The content of each of the board's disks.
     pub disk_files: Vec<PathBuf>,
     kernel_path: PathBuf,
+    image: Option<PathBuf>,
     kernel: Vec<u8>,
     initrd: Option<Vec<u8>>,
     command_line: String,
@@ -69,6 +71,7 @@ impl Machine {
             disk_files: Vec::new(),
             kernel: read(&kernel_path, advice)?,
             kernel_path,
+            image: image.clone(),
             initrd: options.initrd.as_deref().map(|path| read(path, "check --initrd")).transpose()?,
             command_line: Vec::from_iter(start_of_line.into_iter().chain(options.append.as_deref()))
                 .join(" "),
@@ -94,6 +97,16 @@ impl Machine {
         self.board.disks.push(DiskConfig { serial: serial.to_owned(), bytes });
         self.disk_files.push(path.to_owned());
         Ok(bytes)
+    }
+
+    /// The files that the guest's code comes from, given a job's inputs.
+    pub fn sources(&self, inputs: &[PathBuf]) -> Sources {
+        let absolute = |path: &PathBuf| std::path::absolute(path).unwrap_or_default();
+        Sources {
+            kernel: absolute(&self.kernel_path),
+            root_disk: self.image.as_ref().map(|image| absolute(&image.join("rootfs.ext4"))),
+            inputs: inputs.iter().map(absolute).collect(),
+        }
     }
 
     /// What RAM holds at power-on, with a device tree that shows the guest where the first view puts it.

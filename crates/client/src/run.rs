@@ -65,7 +65,7 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     if let Ok(earlier) = state.run() {
         state.clear(&earlier)?;
     }
-    let run = options.record(id, &state)?;
+    let run = options.record(id, &state, &machine)?;
     state.save_run(&run)?;
     match set_up(&mut client, &run, options) {
         Ok((follower, addresses)) => client.attend(
@@ -120,7 +120,7 @@ fn set_up(
 }
 
 impl RunOptions {
-    fn record(&self, id: RunId, state: &StateFolder) -> Result<Run, Error> {
+    fn record(&self, id: RunId, state: &StateFolder, machine: &Machine) -> Result<Run, Error> {
         let absolute = |path: &Path| path::absolute(path).map_err(Error::file("use", path));
         let (nodes, keys) = match &self.nodes {
             &NodeOptions::Local { memory, pin_cores, added_round_trip, .. } => {
@@ -139,6 +139,7 @@ impl RunOptions {
             disk: self.machine.disk.as_deref().map(absolute).transpose()?,
             forwards: self.forwards.clone(),
             summary: self.summary.as_deref().map(absolute).transpose()?,
+            sources: machine.sources(self.job.as_ref().map_or(&[], |job| &job.inputs)),
             temporary: self.state.is_none(),
         })
     }

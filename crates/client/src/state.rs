@@ -15,6 +15,7 @@ use spanvm_control::folder::{self, NodeFolder};
 use spanvm_control::{Roster, key_file};
 use spanvm_disk::RunId;
 use spanvm_forward::Forward;
+use spanvm_symbols::Sources;
 use spanvm_transport::Keys;
 
 use crate::{Error, Size};
@@ -37,6 +38,8 @@ pub(crate) struct Run {
     pub disk: Option<PathBuf>,
     pub forwards: Vec<Forward>,
     pub summary: Option<PathBuf>,
+    #[serde(default)]
+    pub sources: Sources,
     /// Whether the user did not name the folder, so that it goes when the run ends well.
     pub temporary: bool,
 }

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use spanvm_disk::RunId;
+use spanvm_profile::Profile;
 use spanvm_transport::{ClientReader, ClientStream, ClientWriter, ConnectionError, Keys, connect_client};
 
 use crate::wire::{self, WireError};
@@ -82,6 +84,14 @@ impl Connection {
     pub fn describe(&mut self) -> Result<Description, CallError> {
         match self.call(&Request::Describe)? {
             Reply::Description(description) => Ok(*description),
+            _ => Err(CallError::Unexpected),
+        }
+    }
+
+    /// Has the node watch its vCPUs for a while, which must be less than the connection's patience.
+    pub fn profile(&mut self, run: RunId, duration: Duration) -> Result<Profile, CallError> {
+        match self.call(&Request::Profile { run, duration })? {
+            Reply::Profile(profile) => Ok(*profile),
             _ => Err(CallError::Unexpected),
         }
     }

@@ -1,0 +1,63 @@
+//! `spanvm profile`: having every member watch its vCPUs at once.
+//!
+//! A profile is taken a second at a time, so a node that dies, or a guest that ends, loses only the last second.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use spanvm_control::{CallError, Connection, GuestStatus};
+use spanvm_disk::RunId;
+use spanvm_membership::Member;
+use spanvm_profile::Profile;
+use spanvm_symbols::Symbols;
+use spanvm_transport::Keys;
+use spanvm_watch::{Findings, NodeProfile};
+
+use crate::fanout::fan_out;
+use crate::report::Survey;
+use crate::{Error, StateFolder, load_keys, say};
+
+const PIECE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Watches the guest in a state folder, and lists at most `rows` of each kind of thing.
+pub fn profile(state: &StateFolder, seconds: u32, rows: usize) -> Result<Findings, Error> {
+    let run = state.run()?;
+    let keys = load_keys(&run.keys)?;
+    let survey = Survey::take(&keys, state.addresses(&run), Some(run.id));
+    let GuestStatus { roster, .. } = survey.best.ok_or(Error::NotRunning)?;
+    let sum = Mutex::default();
+    let nodes = fan_out(roster.members(), |member| {
+        let mut node = NodeProfile { id: member.id, ..NodeProfile::default() };
+        let outcome = watch(member, &keys, run.id, seconds, &mut node, &sum);
+        (node, outcome)
+    });
+    match nodes.iter().filter(|(_, outcome)| outcome.is_err()).count() {
+        0 => {}
+        lost if lost == nodes.len() => say("the guest ended, or fell silent, before the profile did"),
+        lost => say(format_args!("{lost} of the nodes did not answer to the end")),
+    }
+    let nodes = nodes.into_iter().map(|(node, _)| node).collect();
+    Ok(Findings::new(nodes, &sum.into_inner(), &mut Symbols::load(&run.sources), rows))
+}
+
+fn watch(
+    member: &Member,
+    keys: &Keys,
+    run: RunId,
+    seconds: u32,
+    node: &mut NodeProfile,
+    sum: &Mutex<Profile>,
+) -> Result<(), CallError> {
+    let mut connection = Connection::open(member.address, keys, PATIENCE)?;
+    for _ in 0..seconds {
+        let before = connection.describe()?.usage.readings;
+        let piece = connection.profile(run, PIECE)?;
+        let after = connection.describe()?.usage.readings;
+        node.seconds += after.uptime.saturating_sub(before.uptime).as_secs_f64();
+        node.counts += &after.counts.since(&before.counts);
+        node.cost += &piece.total();
+        *sum.lock() += &piece;
+    }
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! Finding every ELF file that the guest was given. No link is followed, and only ELF files are read whole.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::Path;
+
+use ext4_view::Ext4;
+use spanvm_units::PAGE_BYTES;
+
+use crate::Sources;
+use crate::elf::MAGIC;
+
+const MOST_FILE_BYTES: u64 = 1 << 30;
+/// A damaged file system may have folders that contain themselves.
+const MOST_DISK_ENTRIES: usize = 1 << 20;
+
+/// Takes a file's name and its bytes.
+type Visit<'a> = &'a mut dyn FnMut(&str, &[u8]);
+
+pub(crate) fn for_each_elf(sources: &Sources, visit: Visit) {
+    sources.inputs.iter().for_each(|path| _ = on_host(&fs::canonicalize(path).unwrap_or_default(), visit));
+    if let Some(disk) = sources.root_disk.as_ref().and_then(|path| Ext4::load_from_path(path).ok()) {
+        on_disk(&disk, visit);
+    }
+    // Linux carries the library that it maps into every process.
+    let kernel = fs::read(&sources.kernel).unwrap_or_default();
+    let pages = (PAGE_BYTES..kernel.len()).step_by(PAGE_BYTES).map(|start| &kernel[start..]);
+    pages.filter(|rest| rest.starts_with(&MAGIC)).for_each(|rest| visit("vdso", rest));
+}
+
+fn on_host(path: &Path, visit: Visit) -> Option<()> {
+    let metadata = fs::symlink_metadata(path).ok()?;
+    if metadata.is_dir() {
+        fs::read_dir(path).ok()?.flatten().for_each(|entry| _ = on_host(&entry.path(), visit));
+    } else if metadata.is_file() && metadata.len() <= MOST_FILE_BYTES && is_elf(File::open(path).ok()?) {
+        visit(&path.file_name()?.to_string_lossy(), &fs::read(path).ok()?);
+    }
+    Some(())
+}
+
+fn on_disk(disk: &Ext4, visit: Visit) {
+    let (mut folders, mut entries_left) = (vec![ext4_view::PathBuf::new("/")], 0..MOST_DISK_ENTRIES);
+    while let Some(folder) = folders.pop() {
+        for (entry, _) in
+            disk.read_dir(&folder).into_iter().flatten().map_while(Result::ok).zip(&mut entries_left)
+        {
+            let (name, path) = (entry.file_name().display().to_string(), entry.path());
+            let Ok(metadata) = entry.metadata() else { continue };
+            if metadata.is_dir() && name != "." && name != ".." {
+                folders.push(path);
+            } else if metadata.file_type().is_regular_file()
+                && metadata.len() <= MOST_FILE_BYTES
+                && disk.open(&path).is_ok_and(is_elf)
+            {
+                visit(&name, &disk.read(&path).unwrap_or_default());
+            }
+        }
+    }
+}
+
+fn is_elf(mut file: impl Read) -> bool {
+    let mut magic = [0; MAGIC.len()];
+    file.read_exact(&mut magic).is_ok() && magic == MAGIC
+}
