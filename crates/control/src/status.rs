@@ -62,6 +62,8 @@ pub struct GuestStatus {
     pub leader: Option<NodeId>,
     /// The members.
     pub roster: Roster,
+    /// How often it has lost a member and gone on.
+    pub failovers: u32,
     /// What has happened to it, oldest first, in sentences for the user.
     pub history: Vec<String>,
     /// The last time that this member had to undo work.

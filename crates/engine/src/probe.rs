@@ -9,14 +9,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use spanvm_cpu::{Exit, Privilege};
+use spanvm_cpu::{Exit, Hart, Privilege, Tlb};
 use spanvm_profile::{Code, CodePage, Doing, MissKind, Profile, Sample, Target, Weight};
 use spanvm_units::Access;
 
 use crate::seat::Occupant;
 
 /// One miss in this many is looked at, while anybody wants to know.
-pub(crate) const MISSES_PER_PROBE: u64 = 16;
+const MISSES_PER_PROBE: u64 = 16;
 
 /// A profile that is being taken.
 pub struct Recording {
@@ -31,6 +31,14 @@ pub struct Recording {
 pub(crate) struct Recordings {
     are_any: AtomicBool,
     all: Mutex<Vec<Arc<Recording>>>,
+}
+
+/// What a vCPU's TLB knew when its last slice ended, if anybody wanted to know then. Later it may be gone.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Clues {
+    code_page: Option<CodePage>,
+    /// The virtual address that it missed.
+    address: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -60,6 +68,10 @@ impl Recording {
 }
 
 impl Recordings {
+    pub fn are_any(&self) -> bool {
+        self.are_any.load(Relaxed)
+    }
+
     pub fn begin(&self) -> Arc<Recording> {
         let recording = Arc::new(Recording { is_detailed: true, profile: Mutex::default() });
         let mut all = self.all.lock();
@@ -78,7 +90,7 @@ impl Recordings {
     pub fn probes_for_miss(&self, retired: u64) -> Vec<Probe> {
         let hash = retired.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let hash = (hash ^ hash >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
-        if !self.are_any.load(Relaxed) || hash > u64::MAX / MISSES_PER_PROBE {
+        if hash > u64::MAX / MISSES_PER_PROBE {
             return Vec::new();
         }
         let all = self.all.lock();
@@ -111,15 +123,23 @@ fn kind_of_miss(occupant: &Occupant) -> MissKind {
     }
 }
 
-fn code_of(Occupant { vcpu, tlb, .. }: &Occupant) -> Code {
-    let is_user = vcpu.hart.privilege() == Privilege::User;
-    let frame = tlb.code_frame(&vcpu.hart).filter(|_| is_user);
-    Code { pc: vcpu.hart.pc, is_user, page: frame.map(|frame| CodePage::of(&frame.to_bytes())) }
+fn code_of(Occupant { vcpu, clues, .. }: &Occupant) -> Code {
+    Code { pc: vcpu.hart.pc, is_user: vcpu.hart.privilege() == Privilege::User, page: clues.code_page }
 }
 
-fn target_of(Occupant { vcpu, tlb, last_exit, .. }: &Occupant) -> Option<Target> {
+fn target_of(Occupant { last_exit, clues, .. }: &Occupant) -> Option<Target> {
     let &Exit::Miss { page, .. } = last_exit else { return None };
-    Some(Target { page, address: tlb.address_in(&vcpu.hart, page) })
+    Some(Target { page, address: clues.address })
+}
+
+impl Clues {
+    pub fn gather(hart: &Hart, tlb: &Tlb, exit: Exit) -> Self {
+        let frame = (hart.privilege() == Privilege::User).then(|| tlb.code_frame(hart)).flatten();
+        Self {
+            code_page: frame.map(|frame| CodePage::of(|offset| frame.load::<8>(offset))),
+            address: if let Exit::Miss { page, .. } = exit { tlb.address_in(hart, page) } else { None },
+        }
+    }
 }
 
 impl fmt::Debug for Probe {

@@ -16,7 +16,7 @@ use spanvm_units::{Access, GuestTime, NodeId, PAGE_BYTES, PageNumber, VcpuId};
 
 use crate::foresight::RecentLoads;
 use crate::pins::Pins;
-use crate::probe::Probe;
+use crate::probe::{Clues, Probe};
 
 /// A TLB that thrashes may grow to so many entries, or until all of them take this part of the node's RAM.
 const LEAST_TLB_ENTRIES: usize = 16_384;
@@ -46,6 +46,7 @@ pub(crate) struct Occupant {
     pub parked: bool,
     /// Why its last slice ended.
     pub last_exit: Exit,
+    pub clues: Clues,
     pub pins: Pins,
     /// The count of retired instructions when it last missed a page that it would write.
     pub write_missed_at: Option<u64>,
@@ -92,6 +93,7 @@ impl Seat {
             tlb: Tlb::with_most_entries(LEAST_TLB_ENTRIES.max(tlb_bytes / Tlb::ENTRY_BYTES)),
             parked: false,
             last_exit: Exit::Limit,
+            clues: Clues::default(),
             pins: Pins::default(),
             write_missed_at: None,
             wasting_since: None,

@@ -35,6 +35,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
         epoch: membership.epoch,
         leader: membership.leader,
         roster: Roster::from(&*view),
+        failovers: membership.failovers,
         history: membership.history,
         rollback: status.rollback.map(|last| Rollback {
             view: last.view,

@@ -3,8 +3,10 @@
 //! Every sample is in the sum of its vCPU, so those sums are whole. The other two tables are bounded.
 
 use std::collections::BTreeMap;
+use std::hash::Hasher;
 use std::ops::AddAssign;
 
+use rustc_hash::FxHasher;
 use serde::{Deserialize, Serialize};
 use spanvm_units::{PAGE_BYTES, PageNumber, VcpuId};
 
@@ -147,9 +149,11 @@ impl Doing {
 }
 
 impl CodePage {
-    /// For a page with these bytes.
-    pub fn of(bytes: &[u8; PAGE_BYTES]) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64(bytes))
+    /// For a page whose 64-bit word at each offset is this. The first of each line is enough to tell code apart.
+    pub fn of(word_at: impl Fn(usize) -> u64) -> Self {
+        let mut hasher = FxHasher::default();
+        (0..PAGE_BYTES).step_by(LINE_BYTES as usize).for_each(|offset| hasher.write_u64(word_at(offset)));
+        Self(hasher.finish())
     }
 }
 

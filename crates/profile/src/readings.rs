@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use spanvm_units::NodeId;
 
 use crate::{Count, Doing, Tally};
 
@@ -15,8 +16,8 @@ pub struct Readings {
     pub counts: Tally<Count>,
     /// The time of its vCPUs, in nanoseconds, from a few samples a second.
     pub vcpu_nanos: Tally<Doing>,
-    /// How many vCPUs it runs now. Gathering makes this differ from what the view says.
-    pub vcpus: usize,
+    /// How many vCPUs each member runs now. Gathering makes this differ from what the view says.
+    pub placement: Tally<NodeId>,
     /// The guest's pages that it holds in RAM: frames, parity, copies and undo.
     pub ram_pages: u64,
     /// The most that it has held so.
@@ -27,6 +28,8 @@ pub struct Readings {
     pub busiest_page_transfers: u64,
     /// The same for reading.
     pub busiest_page_copies: u64,
+    /// The most pages that it has yet to rebuild or to seed, before the guest is protected.
+    pub rebuild_pages: u64,
     /// How long ago the last commit was cut, which is the work that a failure would undo.
     pub checkpoint_age: Option<Duration>,
 }

@@ -52,6 +52,11 @@ impl Column {
         *self.slot(row).get_or_insert_with(|| pool.allocate_zeroed())
     }
 
+    /// How many rows there are from `row` on, up to the last that has had a frame.
+    pub fn rows_from(&self, row: usize) -> usize {
+        self.0.len().saturating_sub(row)
+    }
+
     /// The first row with a frame, from `row` on.
     pub fn next_from(&self, row: usize) -> Option<usize> {
         (row..self.0.len()).find(|&row| self.0[row].is_some())

@@ -44,6 +44,11 @@ impl Heritage {
         self.parity.get(row).is_some()
     }
 
+    /// The most rows that are still to be rebuilt, and that will then be seeded.
+    pub fn rows_left(&self) -> usize {
+        self.parity.rows_from(self.swept) + self.parity.rows_from(0)
+    }
+
     pub fn demand(&mut self, row: usize) {
         self.demanded.push_back(row);
     }

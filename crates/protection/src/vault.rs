@@ -206,6 +206,15 @@ impl Vault {
         self.continue_background_rebuild(out);
     }
 
+    /// The most rows that are still to be rebuilt or seeded, for showing progress.
+    pub fn rows_left(&self) -> usize {
+        let sinks = self.sinks.iter().filter(|(slab, _)| !self.heritages.contains_key(slab));
+        let columns = sinks.filter_map(|(slab, sinks)| Some((self.store.slabs.get(slab)?, sinks)));
+        let unseeded =
+            columns.flat_map(|(column, sinks)| sinks.iter().map(|sink| column.rows_from(sink.cursor)));
+        unseeded.chain(self.heritages.values().map(Heritage::rows_left)).sum()
+    }
+
     fn inherit(&mut self, view: &View, Inheritance { slab: lost, from }: &Inheritance) {
         let others =
             from.slabs.iter().filter(|&slab| slab != lost).map(|&slab| (slab, view.homes[slab.index()]));

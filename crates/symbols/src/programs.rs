@@ -59,5 +59,5 @@ impl Programs {
 fn as_mapped(bytes: &[u8]) -> CodePage {
     let (mut page, length) = ([0; PAGE_BYTES], bytes.len().min(PAGE_BYTES));
     page[..length].copy_from_slice(&bytes[..length]);
-    CodePage::of(&page)
+    CodePage::of(|offset| u64::from_le_bytes(page.as_chunks().0[offset / 8]))
 }

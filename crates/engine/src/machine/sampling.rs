@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use spanvm_cpu::Exit;
 use spanvm_profile::{Count, Doing, Readings};
+use spanvm_units::VcpuId;
 
 use super::Machine;
-use crate::probe::{Probe, Question, Recording};
+use crate::probe::{Clues, Probe, Question, Recording};
 use crate::seat::{Note, Occupant, SeatState};
 use crate::wire::Message;
 
@@ -32,7 +33,11 @@ impl Machine {
 
     /// A slice has ended, and its miss has been handled. A probe for that comes after any immediate grant.
     pub(super) fn note_exit(&self, seat: usize, occupant: &mut Occupant, exit: Exit) {
-        occupant.last_exit = exit;
+        (occupant.last_exit, occupant.clues) = (exit, Clues::default());
+        if !self.cx.recordings.are_any() {
+            return;
+        }
+        occupant.clues = Clues::gather(&occupant.vcpu.hart, &occupant.tlb, exit);
         if let Exit::Miss { .. } = exit {
             for probe in self.cx.recordings.probes_for_miss(occupant.vcpu.hart.retired()) {
                 self.notify(seat, Note::Probe(probe));
@@ -50,9 +55,13 @@ impl Machine {
 
     /// Fills in what only the machine knows.
     pub fn read_dials(&self, readings: &mut Readings) {
-        readings.vcpus = self.seats.len();
+        readings.placement = (0..self.view.shape.vcpus).map(|vcpu| (self.host_of(VcpuId(vcpu)), 1)).collect();
         let age = || self.cx.host.now().saturating_sub(self.staging.lock().committed_at);
         readings.checkpoint_age = self.view.shape.protect.then(age);
+        if self.view.stripes.iter().any(|stripe| !stripe.seeded) {
+            readings.rebuild_pages =
+                self.shards.iter().map(|shard| shard.lock().vault.rows_left() as u64).sum();
+        }
     }
 }
 
