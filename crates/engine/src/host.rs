@@ -32,6 +32,10 @@ pub trait Host: Send + Sync {
 
     /// Queues a message. A lane delivers each once, in order, for as long as both nodes live.
     fn send(&self, to: NodeId, lane: Lane, message: &[u8]);
+    /// As [`Host::send`], for a message that nobody waits for. It may linger a little, to leave with another.
+    fn send_unhurried(&self, to: NodeId, lane: Lane, message: &[u8]) {
+        self.send(to, lane, message);
+    }
     /// Whether a lane can take traffic that nothing else bounds.
     fn has_credit(&self, to: NodeId, lane: Lane) -> bool;
     /// Opens lanes to a node.

@@ -182,6 +182,10 @@ impl Host for NodeHost {
         self.setup.transport.send(to, lane, message);
     }
 
+    fn send_unhurried(&self, to: NodeId, lane: Lane, message: &[u8]) {
+        self.setup.transport.send_unhurried(to, lane, message);
+    }
+
     fn has_credit(&self, to: NodeId, lane: Lane) -> bool {
         self.setup.transport.backlog_bytes(to, lane) < CREDIT_BYTES
     }

@@ -11,6 +11,7 @@ mod loading;
 mod log;
 mod lookout;
 mod node;
+mod patience;
 mod process;
 mod requests;
 mod sampler;

@@ -1,26 +1,38 @@
 //! The threads that drive the engine.
 //!
 //! All workers are alike: each polls the lanes, does one task, and sends what that produced. So a fault never
-//! hops between threads. Waking a thread costs more than a message, so a worker that runs out of work goes on
-//! polling for a while. Then it rests: the last to do so sleeps on the sockets, until the engine's next
-//! alarm, and the others sleep where traffic does not wake them.
+//! hops between threads. A worker that runs out of work goes on polling for as long as its [`Patience`] lasts.
+//! Then it rests: the last to do so sleeps on the sockets, until the engine's next alarm, and the others sleep
+//! where traffic does not wake them.
+//!
+//! A write to a socket takes longer than most slices that end in a miss. So a node that is *crowded*, with more
+//! vCPUs than cores and no worker at rest, lets messages gather while its slices are short. It writes one lane
+//! whenever it has nothing to run, which makes batches as large as they can be without leaving a core idle.
 
 use std::cell::Cell;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicUsize, fence};
+use std::sync::atomic::{AtomicBool, AtomicUsize, fence};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use spanvm_engine::{Engine, Worked, Worker};
 use spanvm_transport::{Refused, Transport};
+use spanvm_units::Lane;
 
-/// How long a worker polls after it last ran something or had a message. It grows while short sleeps show that
-/// it gave up just too soon, since peers that all do so keep each other slow, and it shrinks after long ones.
-const LEAST_PATIENCE: Duration = Duration::from_micros(50);
-const MOST_PATIENCE: Duration = Duration::from_micros(1600);
+use crate::patience::{Patience, Vigil};
+
+/// After a slice this long, a write adds little. Nor does a worker stay from the lanes for longer between slices.
+const SHORT_SLICE: Duration = Duration::from_micros(50);
+/// How long a crowded node may hold a message that is waited for, and any node one that is not.
+const LONGEST_HOLD: Duration = Duration::from_micros(200);
+const LONGEST_UNHURRIED: Duration = Duration::from_micros(500);
+/// For so long after a task, a worker joins the vigil: its vCPU is probably waiting for a page.
+const VIGIL_AFTER_TASK: Duration = Duration::from_millis(5);
+/// Answers to so many peers at once are work for more than one thread.
+const BACKLOG_LANES: usize = 3;
 
 thread_local! {
     /// Whether this thread is handling messages, and so will look for work next.
@@ -35,6 +47,11 @@ pub(crate) struct Crew {
     started: AtomicUsize,
     /// How many are awake with nothing to run.
     searching: AtomicUsize,
+    resting: AtomicUsize,
+    vcpus: AtomicUsize,
+    vigil: Vigil,
+    /// Whether a searcher has undertaken to stay for the whole vigil.
+    has_sentry: AtomicBool,
     sleepers: Mutex<Sleepers>,
     roused: Condvar,
 }
@@ -50,20 +67,42 @@ struct Sleepers {
 impl Crew {
     pub fn new(transport: Arc<Transport>) -> Self {
         let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let (searching, sleepers, roused) = Default::default();
-        Self { transport, cores, wanted: 1.into(), started: 0.into(), searching, sleepers, roused }
+        let (started, searching, resting, vcpus, vigil, has_sentry, sleepers, roused) = Default::default();
+        Self {
+            transport,
+            cores,
+            wanted: 1.into(),
+            started,
+            searching,
+            resting,
+            vcpus,
+            vigil,
+            has_sentry,
+            sleepers,
+            roused,
+        }
     }
 
     /// One worker for each vCPU and one for the lanes, as far as there are cores.
     pub fn size_for(&self, vcpus: usize) {
         self.wanted.fetch_max((vcpus + 1).min(self.cores), Relaxed);
+        self.vcpus.store(vcpus, Relaxed);
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.vcpus.load(Relaxed) > self.cores
+            && self.resting.load(Relaxed) == 0
+            && self.started.load(Relaxed) == self.cores
     }
 
     /// Makes sure that some worker will look for work.
     pub fn wake(&self) {
+        if POLLING.get() {
+            return;
+        }
         // Against a searcher that gives up: either it sees the work, or we see that it has gone.
         fence(SeqCst);
-        if !POLLING.get() && self.searching.load(SeqCst) == 0 {
+        if self.searching.load(SeqCst) == 0 {
             let mut sleepers = self.sleepers.lock();
             if sleepers.listening_until.is_some() {
                 self.transport.wake();
@@ -83,7 +122,11 @@ pub(crate) fn start(crew: &Arc<Crew>, engine: &Arc<Engine>, origin: Instant) {
             engine: engine.clone(),
             origin,
             worker: Worker::default(),
-            patience: LEAST_PATIENCE,
+            patience: Patience::new(),
+            worked_at: Duration::ZERO,
+            polled_at: Duration::ZERO,
+            is_brisk: false,
+            is_sentry: false,
         };
         let builder = thread::Builder::new().name(format!("worker {number}"));
         builder.spawn(move || thread.run()).expect("the host can start a thread");
@@ -95,7 +138,12 @@ struct WorkerThread {
     engine: Arc<Engine>,
     origin: Instant,
     worker: Worker,
-    patience: Duration,
+    patience: Patience,
+    /// When its last task ended, and whether that was a short one that got somewhere.
+    worked_at: Duration,
+    is_brisk: bool,
+    polled_at: Duration,
+    is_sentry: bool,
 }
 
 impl WorkerThread {
@@ -108,22 +156,40 @@ impl WorkerThread {
 
     /// Does tasks until there are none, and attends to the lanes between them.
     fn work(&mut self) {
+        let mut began = self.origin.elapsed();
+        // Before a slice as well as after it, since other nodes wait for what messages produced.
+        self.flush();
         for round in 0u64.. {
-            // Before a slice as well as after it, since other nodes wait for what messages produced.
-            self.crew.transport.flush();
             let worked = self.engine.work(&mut self.worker);
-            self.crew.transport.flush();
-            match worked {
-                Worked::No => return,
-                Worked::Spun => thread::yield_now(),
-                Worked::Yes => {}
+            if worked == Worked::No {
+                return;
             }
-            if self.crew.searching.load(Relaxed) == 0 {
-                self.poll(None);
-                self.call_for_help(round > 0);
+            let now = self.origin.elapsed();
+            self.is_brisk = worked == Worked::Yes && now - began < SHORT_SLICE;
+            (self.worked_at, began) = (now, now);
+            self.flush();
+            if worked == Worked::Spun {
+                thread::yield_now();
             }
-            self.engine.handle_time();
+            if !self.is_holding() || now - self.polled_at >= SHORT_SLICE {
+                self.polled_at = now;
+                if self.crew.searching.load(Relaxed) == 0 {
+                    self.poll(None);
+                    self.call_for_help(round > 0);
+                }
+                self.engine.handle_time();
+                self.flush();
+            }
         }
+    }
+
+    fn is_holding(&self) -> bool {
+        self.is_brisk && self.crew.is_crowded()
+    }
+
+    fn flush(&self) {
+        let hold = if self.is_holding() { LONGEST_HOLD } else { Duration::ZERO };
+        self.crew.transport.flush_overdue(hold, LONGEST_UNHURRIED);
     }
 
     /// Wakes another worker if there is work for it, or if this one is `busy` and nobody minds the lanes.
@@ -131,7 +197,10 @@ impl WorkerThread {
         start(&self.crew, &self.engine, self.origin);
         if self.engine.has_work() {
             self.crew.wake();
-        } else if busy && self.crew.sleepers.lock().listening_until.is_none() {
+        } else if busy
+            && self.crew.resting.load(Relaxed) > 0
+            && self.crew.sleepers.lock().listening_until.is_none()
+        {
             self.crew.roused.notify_one();
         }
     }
@@ -139,32 +208,70 @@ impl WorkerThread {
     /// Handles messages and time until there is a task.
     fn search(&mut self) {
         self.crew.searching.fetch_add(1, SeqCst);
-        let mut active_at = Instant::now();
-        while !self.engine.has_work() {
+        self.patience.handle_activity(self.origin.elapsed());
+        loop {
             let had_message = self.poll(None);
             self.engine.handle_time();
-            self.crew.transport.flush();
-            if had_message {
-                active_at = Instant::now();
-            } else if active_at.elapsed() < self.patience {
-                thread::yield_now();
-            } else if self.rest() {
-                let was_short = active_at.elapsed() < MOST_PATIENCE;
-                let patience = if was_short { self.patience * 2 } else { self.patience / 2 };
-                self.patience = patience.clamp(LEAST_PATIENCE, MOST_PATIENCE);
-                active_at = Instant::now();
+            self.polled_at = self.origin.elapsed();
+            if self.engine.has_work() {
+                break;
+            }
+            if had_message && self.share_backlog() {
+                self.patience.handle_activity(self.polled_at);
+            }
+            if !self.crew.transport.flush_one() && !had_message {
+                self.idle(self.polled_at);
             }
         }
+        self.stand_down();
         self.crew.searching.fetch_sub(1, SeqCst);
+    }
+
+    /// Calls for help if many peers await answers. Says whether this worker is needed for the traffic.
+    fn share_backlog(&self) -> bool {
+        let has_backlog = self.crew.transport.awaited_lanes() >= BACKLOG_LANES;
+        if has_backlog && !self.patience.has_rival(self.polled_at) {
+            self.crew.roused.notify_one();
+        }
+        has_backlog || self.crew.searching.load(Relaxed) == 1
+    }
+
+    fn idle(&mut self, now: Duration) {
+        self.flush();
+        if !self.patience.is_spent(now) || self.keeps_vigil(now) {
+            return self.patience.offer_core(now);
+        }
+        self.stand_down();
+        if self.rest() {
+            self.patience.handle_waking(self.origin.elapsed());
+        }
+    }
+
+    fn keeps_vigil(&mut self, now: Duration) -> bool {
+        if now >= self.crew.vigil.until() || self.patience.has_rival(now) {
+            return false;
+        }
+        let has_sentry = &self.crew.has_sentry;
+        self.is_sentry = self.is_sentry || !has_sentry.load(Relaxed) && !has_sentry.swap(true, Relaxed);
+        self.is_sentry || now - self.worked_at < VIGIL_AFTER_TASK
+    }
+
+    fn stand_down(&mut self) {
+        if std::mem::take(&mut self.is_sentry) {
+            self.crew.has_sentry.store(false, Relaxed);
+        }
     }
 
     /// Sleeps, and says whether it was woken for a reason other than the time.
     fn rest(&self) -> bool {
         let crew = &self.crew;
+        crew.resting.fetch_add(1, Relaxed);
+        crew.transport.flush();
         let is_last = crew.searching.fetch_sub(1, SeqCst) == 1;
         // Read only now, so that the last to rest sees every alarm that the others set before they did.
         let woken = self.engine.has_work() || self.sleep(is_last, self.engine.alarm());
         crew.searching.fetch_add(1, SeqCst);
+        crew.resting.fetch_sub(1, Relaxed);
         woken
     }
 
@@ -191,13 +298,18 @@ impl WorkerThread {
 
     fn poll(&self, wait: Option<Duration>) -> bool {
         POLLING.set(true);
-        let had_message = self.crew.transport.poll(wait, |from, _, bytes| {
+        let mut about_pages = 0;
+        let had_message = self.crew.transport.poll(wait, |from, lane, bytes| {
+            about_pages += u32::from(lane == Lane::Pages);
             self.engine.handle_message(from, bytes).map_err(|refused| {
                 tracing::error!("refused from node {from}: {refused}");
                 Refused
             })
         });
         POLLING.set(false);
+        if about_pages > 0 {
+            self.crew.vigil.handle_messages(about_pages, self.origin.elapsed());
+        }
         had_message
     }
 }

@@ -17,6 +17,7 @@ mod keeper;
 mod keys;
 mod link;
 mod opening;
+mod outbox;
 mod peers;
 mod poller;
 mod record;

@@ -14,15 +14,16 @@ use spanvm_units::NodeId;
 
 use crate::ConnectionError;
 use crate::opening::Secured;
+use crate::outbox::Haste;
 use crate::peers::Contact;
 use crate::poller::{LinkId, Poller};
-use crate::record::{MAX_CONTENT_BYTES, RecordReader, RecordWriter};
+use crate::record::{BATCH_BYTES, MAX_CONTENT_BYTES, RecordReader, RecordWriter};
 use crate::stream::{Feedback, Receiver, Segment, Sender};
 use crate::turn::Turn;
 use crate::watch::Sample;
 
 /// This much is acknowledged at once. Less waits for a ride on a frame, or for the keeper.
-const ACKNOWLEDGE_BYTES: u64 = 32 << 10;
+const ACKNOWLEDGE_BYTES: u64 = 128 << 10;
 /// How many batches a thread reads, or writes, in one turn.
 const BATCHES_PER_TURN: usize = 4;
 
@@ -49,12 +50,14 @@ struct State {
     sender: Sender,
     connection: Option<Arc<Connection>>,
     last_attempt: u64,
-    /// Whether a flush is already due to write this link.
-    listed: bool,
+    /// At each [`Haste`], whether a flush is already due to write this link.
+    listed: [bool; 3],
     /// Whether the next write must acknowledge, even with no frame to send.
     must_acknowledge: bool,
 }
 
+/// Aligned, so that threads at work on different lanes share no cache line.
+#[repr(align(64))]
 pub struct Link {
     pub id: LinkId,
     pub contact: Arc<Contact>,
@@ -80,6 +83,10 @@ impl<F: Fn(&TcpStream, &mut [u8]) -> io::Result<usize>> Read for Source<'_, F> {
 }
 
 impl State {
+    fn is_prompt(&self) -> bool {
+        self.listed[Haste::Prompt as usize]
+    }
+
     fn uses(&self, connection: &Connection) -> bool {
         self.connection.as_deref().is_some_and(|current| std::ptr::eq(current, connection))
     }
@@ -107,17 +114,24 @@ impl Link {
         }
     }
 
-    /// Appends a frame. True if the caller must list the link for the next flush.
-    pub fn push(&self, frame: &[u8]) -> bool {
+    /// Appends a frame, and says at which haste the caller must list the link, if at any.
+    pub fn push(&self, frame: &[u8], mut haste: Haste) -> Option<Haste> {
         let mut state = self.state.lock();
         state.sender.push(frame);
-        !std::mem::replace(&mut state.listed, true)
+        if haste == Haste::Unhurried && (state.is_prompt() || state.sender.unsent_bytes() >= BATCH_BYTES) {
+            haste = Haste::Prompt;
+        }
+        (!std::mem::replace(&mut state.listed[haste as usize], true)).then_some(haste)
     }
 
-    /// Writes the link, which the caller has taken off the list.
-    pub fn flush(&self) {
-        self.state.lock().listed = false;
-        self.write();
+    /// Writes the link, which the caller has taken off a list, unless its frames have found a ride.
+    pub fn flush(&self, haste: Haste) {
+        let mut state = self.state.lock();
+        state.listed[haste as usize] = false;
+        if state.sender.has_unsent() && !state.is_prompt() {
+            drop(state);
+            self.write();
+        }
     }
 
     /// Goes on with a write that was left for the poller, if there is one.

@@ -180,9 +180,14 @@ impl Sender {
         self.kept.len()
     }
 
-    /// Whether some bytes have not been in a segment on the current connection.
+    /// How many bytes have not been in a segment on the current connection.
+    pub fn unsent_bytes(&self) -> usize {
+        self.kept.len() - (self.sent - self.acknowledged) as usize
+    }
+
+    /// Whether there are any such bytes.
     pub fn has_unsent(&self) -> bool {
-        self.sent - self.acknowledged < self.kept.len() as u64
+        self.unsent_bytes() > 0
     }
 
     /// How many bytes have been acknowledged, or given up.

@@ -1,19 +1,18 @@
 //! A node's end of all its lanes.
 
-use std::collections::VecDeque;
 use std::io::{self, Read};
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use spanvm_units::{Lane, NodeId};
 
 use crate::delay::DelayLine;
 use crate::keeper::Keeper;
 use crate::link::Link;
+use crate::outbox::{Haste, Queue};
 use crate::peers::Peers;
 use crate::poller::{LinkId, Poller, Ready};
 use crate::{ClientStream, Keys, Refused};
@@ -33,10 +32,8 @@ pub(crate) struct Shared {
 pub struct Transport {
     shared: Arc<Shared>,
     poller: Arc<Poller>,
-    /// The links that the next flush writes, urgent ones first.
-    listed: Mutex<VecDeque<LinkId>>,
-    /// The length of `listed`, so that a flush with nothing to do takes no lock.
-    listed_count: AtomicUsize,
+    /// One queue for each [`Haste`].
+    outbox: [Queue; 3],
     delay: Option<DelayLine>,
     address: SocketAddr,
     started: Instant,
@@ -61,8 +58,7 @@ impl Transport {
         Ok(Self {
             shared,
             poller,
-            listed: Mutex::default(),
-            listed_count: AtomicUsize::new(0),
+            outbox: Default::default(),
             delay: None,
             address,
             started: Instant::now(),
@@ -114,28 +110,54 @@ impl Transport {
     ///
     /// If the frame is longer than [`crate::MAX_FRAME_BYTES`], or `to` is this node.
     pub fn send(&self, to: NodeId, lane: Lane, frame: &[u8]) {
+        self.append(to, lane, frame, if lane == Lane::Urgent { Haste::Urgent } else { Haste::Prompt });
+    }
+
+    /// As [`Self::send`], for a frame that nobody waits for. It keeps its place in the lane, and leaves with the
+    /// next frame there, or with a flush that finds it overdue.
+    pub fn send_unhurried(&self, to: NodeId, lane: Lane, frame: &[u8]) {
+        self.append(to, lane, frame, if lane == Lane::Urgent { Haste::Urgent } else { Haste::Unhurried });
+    }
+
+    fn append(&self, to: NodeId, lane: Lane, frame: &[u8], haste: Haste) {
         assert_ne!(to, self.me(), "a node has no lane to itself");
         let id = LinkId { peer: to, lane };
-        if self.shared.peers.link(id).push(frame) {
-            let mut listed = self.listed.lock();
-            match lane {
-                Lane::Urgent => listed.push_front(id),
-                Lane::Pages | Lane::Bulk => listed.push_back(id),
-            }
-            self.listed_count.store(listed.len(), Ordering::Release);
+        if let Some(haste) = self.shared.peers.link(id).push(frame, haste) {
+            self.outbox[haste as usize].push(id, self.started.elapsed());
         }
     }
 
     /// Writes every lane that has something to send. Beyond 256 KiB, or a full socket, polls write the rest.
     pub fn flush(&self) {
-        // Bounded, since other threads may list links as fast as this one writes them. They flush too.
-        for _ in 0..self.listed_count.load(Ordering::Acquire) {
-            let mut listed = self.listed.lock();
-            let Some(id) = listed.pop_front() else { return };
-            self.listed_count.store(listed.len(), Ordering::Release);
-            drop(listed);
-            self.shared.peers.link(id).flush();
+        self.flush_overdue(Duration::ZERO, Duration::ZERO);
+    }
+
+    /// Writes the urgent lanes, and those whose frames have waited as long as their kind may.
+    pub fn flush_overdue(&self, prompt: Duration, unhurried: Duration) {
+        if self.outbox.iter().all(Queue::is_empty) {
+            return;
         }
+        // Read once, since other threads may list links as fast as this one writes them. They flush too.
+        let now = self.started.elapsed();
+        let waits = [(Haste::Urgent, Duration::ZERO), (Haste::Prompt, prompt), (Haste::Unhurried, unhurried)];
+        for (haste, wait) in waits {
+            while now.checked_sub(wait).is_some_and(|time| self.flush_first(haste, time)) {}
+        }
+    }
+
+    /// Writes the one lane that has been waited for the longest, an urgent one first. False if there is none.
+    pub fn flush_one(&self) -> bool {
+        self.flush_first(Haste::Urgent, Duration::MAX) || self.flush_first(Haste::Prompt, Duration::MAX)
+    }
+
+    /// How many times [`Self::flush_one`] would find a lane now.
+    pub fn awaited_lanes(&self) -> usize {
+        self.outbox[Haste::Urgent as usize].len() + self.outbox[Haste::Prompt as usize].len()
+    }
+
+    fn flush_first(&self, haste: Haste, listed_by: Duration) -> bool {
+        let first = self.outbox[haste as usize].pop(listed_by);
+        first.inspect(|&id| self.shared.peers.link(id).flush(haste)).is_some()
     }
 
     /// Hands the frames that have come to `handler`, and says whether there were any.
@@ -214,7 +236,7 @@ impl Transport {
 
     /// How much of a lane the peer has not yet taken: what a sender compares with its credit.
     ///
-    /// The last 32 KiB may be acknowledged 140 ms late, so a credit should be well above that.
+    /// The last 128 KiB may be acknowledged 140 ms late, so a credit should be well above that.
     pub fn backlog_bytes(&self, to: NodeId, lane: Lane) -> usize {
         self.shared.peers.find(to).map_or(0, |peer| peer.links[lane as usize].backlog_bytes())
     }

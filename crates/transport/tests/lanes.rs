@@ -41,6 +41,35 @@ fn frames_of_every_size_arrive_in_order() {
 }
 
 #[test]
+fn unhurried_frames_keep_their_place_and_leave_without_a_flush() {
+    let keys = Keys::generate();
+    let (a, b) = (transport(1, &keys), transport(2, &keys));
+    a.add_peer(b.me(), b.local_address());
+    a.send_unhurried(b.me(), Lane::Pages, b"first");
+    assert_eq!(a.awaited_lanes(), 0);
+    a.send(b.me(), Lane::Pages, b"second");
+    a.send_unhurried(b.me(), Lane::Pages, b"third");
+    assert_eq!(a.awaited_lanes(), 1);
+    assert!(a.flush_one() && !a.flush_one());
+    assert_eq!(take_frames(&b, 3), [&b"first"[..], b"second", b"third"]);
+    a.send_unhurried(b.me(), Lane::Pages, b"alone");
+    assert_eq!(take_frames(&b, 1), [b"alone"]);
+}
+
+#[test]
+fn urgent_frames_are_never_held() {
+    let keys = Keys::generate();
+    let (a, b) = (transport(1, &keys), transport(2, &keys));
+    a.send(b.me(), Lane::Pages, b"page");
+    a.send_unhurried(b.me(), Lane::Urgent, b"interrupt");
+    assert_eq!(a.awaited_lanes(), 2);
+    a.flush_overdue(DEADLINE, DEADLINE);
+    assert_eq!(a.awaited_lanes(), 1);
+    a.flush();
+    assert_eq!(a.awaited_lanes(), 0);
+}
+
+#[test]
 fn one_side_adding_the_other_is_enough() {
     let keys = Keys::generate();
     for (adder, other) in [(1, 2), (2, 1)] {
