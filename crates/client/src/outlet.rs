@@ -127,7 +127,7 @@ fn read_back(target: &File, record: &Record) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
     if counted < record.length && target.metadata()?.ino() == record.inode {
         let mut file = File::open(format!("/proc/self/fd/{}", target.as_raw_fd()))?;
-        file.seek(SeekFrom::Start(record.position + counted))?;
+        file.seek(SeekFrom::Start(record.position.saturating_add(counted)))?;
         file.take(record.length - counted).read_to_end(&mut bytes)?;
     }
     Ok(bytes)

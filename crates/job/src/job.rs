@@ -65,7 +65,10 @@ impl Job {
         let mut file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
         let progress = file.load()?;
         let request = fs::read(folder.join(REQUEST_FILE))
-            .and_then(|bytes| postcard::from_bytes(&bytes).map_err(io::Error::other))
+            .and_then(|bytes| {
+                let request = postcard::from_bytes::<SavedRequest>(&bytes).ok();
+                request.filter(|request| request.script.is_whole()).ok_or(io::ErrorKind::InvalidData.into())
+            })
             .map_err(JobError::state(folder))?;
         let job = Self::open(folder, request, file, progress)?;
         // The last client may have been killed between taking some input and counting it.

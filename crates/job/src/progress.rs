@@ -40,6 +40,13 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
+    /// No stream is so long that adding to its offset could overflow.
+    fn checked(self) -> io::Result<Self> {
+        let is_sound =
+            self.settled.iter().chain([&self.stdin_bytes]).all(|&offset| offset <= i64::MAX as u64);
+        if is_sound { Ok(self) } else { Err(io::ErrorKind::InvalidData.into()) }
+    }
+
     pub(crate) fn phase(&self) -> Phase {
         let lags = |stream: Stream| self.settled[stream.index()] < self.ends[stream.index()];
         match self.announced {
@@ -71,6 +78,7 @@ impl ProgressFile {
         self.file
             .read_to_end(&mut bytes)
             .and_then(|_| postcard::from_bytes(&bytes).map_err(io::Error::other))
+            .and_then(Progress::checked)
             .map_err(JobError::state(&self.path))
     }
 

@@ -73,6 +73,13 @@ impl Script {
         self.pieces.last().map_or(0, |&(end, _)| end)
     }
 
+    /// Whether each piece begins where the last one ends, which a damaged file's may not.
+    pub(crate) fn is_whole(&self) -> bool {
+        let follow =
+            |start: u64, (end, piece): &(u64, Piece)| start.checked_add(piece.len()).filter(|sum| sum == end);
+        self.pieces.iter().try_fold(0, follow).is_some()
+    }
+
     /// Fills as much of `buffer` as there is from `offset` on, and says how much that was.
     pub(crate) fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<usize, JobError> {
         let mut filled = 0;

@@ -151,3 +151,15 @@ fn bad_requests_are_refused_before_the_guest_boots() {
     let unwritable = Request { out: Some("/proc".into()), ..request(root.path()) };
     assert!(matches!(refusal(unwritable), JobError::Output { .. }));
 }
+
+#[test]
+fn damaged_request_is_an_error_for_the_next_client() {
+    let root = tempdir().unwrap();
+    let folder = root.path().join("job");
+    drop(Job::create(&folder, &request(root.path())).unwrap());
+    let mut bytes = fs::read(folder.join("request")).unwrap();
+    // Where the first piece ends.
+    bytes[1] += 1;
+    fs::write(folder.join("request"), bytes).unwrap();
+    assert!(Job::resume(&folder).is_err());
+}

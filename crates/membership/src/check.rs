@@ -25,6 +25,8 @@ impl View {
     pub fn check(&self) -> Result<(), Violation> {
         let members: BTreeSet<NodeId> = self.members.iter().map(|member| member.id).collect();
         require!(members.len() == self.members.len(), "a member is listed twice");
+        require!(self.shape.slab_pages.is_power_of_two(), "a slab's size is no power of two");
+        require!(self.shape.ram_pages > 0, "there is no RAM");
         require!(self.homes.len() == self.shape.slabs() as usize, "not every slab has one home");
         require!(self.hosts.len() == usize::from(self.shape.vcpus), "not every vCPU has one host");
         if let Some(stranger) = self.named_nodes().find(|node| !members.contains(node)) {

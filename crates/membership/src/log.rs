@@ -136,11 +136,24 @@ impl Log {
     pub fn handle_message(&mut self, from: NodeId, message: RaftMessage, awake: Duration) {
         let Some(message) = message.into_library(from, self.raft.raft.id) else { return };
         let kind = message.msg_type;
+        if self.is_beyond_the_end(&message) {
+            return;
+        }
         // The library refuses only answers from nodes that it has since removed.
         let _ = self.raft.step(message);
         if matches!(kind, MessageType::MsgAppend | MessageType::MsgHeartbeat) && self.leader() == Some(from) {
             (self.last_led, self.stood.0) = ((Some(from), awake), 0);
         }
+    }
+
+    /// Whether a message takes this log to have an entry that it has not, on which the library would panic.
+    fn is_beyond_the_end(&self, message: &eraftpb::Message) -> bool {
+        let index = match message.msg_type {
+            MessageType::MsgHeartbeat => message.commit,
+            MessageType::MsgAppendResponse if !message.reject => message.index,
+            _ => 0,
+        };
+        index > self.raft.raft.raft_log.last_index()
     }
 
     /// Sends the leader's heartbeats. To be called once per `HEARTBEAT`.

@@ -90,3 +90,10 @@ fn numa_ranges_tile_the_guest_and_match_the_homes() {
         assert_eq!((vcpu, page), (vcpus, ram_pages));
     }
 }
+
+#[test]
+fn view_with_slabs_of_no_size_fails_its_check() {
+    let mut view = place(3, GIB, 3, GIB, true).unwrap();
+    view.shape.slab_pages = 0;
+    assert!(view.check().is_err());
+}
