@@ -41,6 +41,28 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Show the nodes, the vCPUs' time and the hottest pages, live; q leaves
+    #[command(after_help = examples::TOP)]
+    Top {
+        #[command(flatten)]
+        state: State,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Serve the guest's metrics to Prometheus
+    #[command(after_help = examples::METRICS)]
+    Metrics {
+        #[command(flatten)]
+        state: State,
+        #[command(flatten)]
+        cluster: Cluster,
+        /// Where to listen. Callers need no key
+        #[arg(long, value_name = "ADDR", value_parser = address, default_value = "127.0.0.1:9464")]
+        address: SocketAddr,
+        /// Print them once, and do not listen
+        #[arg(long)]
+        print: bool,
+    },
     /// Say where the vCPUs' time goes, and which instructions and pages make them wait
     #[command(after_help = examples::PROFILE)]
     Profile {

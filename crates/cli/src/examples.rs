@@ -30,6 +30,16 @@ Examples:
   spanvm status --state run1
   spanvm status --config lab/cluster.toml --json";
 
+pub const TOP: &str = "\
+Examples:
+  spanvm top --state run1
+  spanvm top --state run1 >screen.txt      one screen, as plain text";
+
+pub const METRICS: &str = "\
+Examples:
+  spanvm metrics --state run1
+  spanvm metrics --config lab/cluster.toml --address 10.0.0.9:9464";
+
 pub const PROFILE: &str = "\
 Example:
   spanvm profile --state run1 --seconds 30";

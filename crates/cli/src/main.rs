@@ -14,7 +14,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::CommandFactory;
 use serde::Serialize;
-use spanvm_client::{self as client, OWN_ERROR, StateFolder, say};
+use spanvm_client::{self as client, OWN_ERROR, StateFolder, Subject, say};
 
 use crate::arguments::{Arguments, Cluster, Command, State};
 
@@ -31,7 +31,14 @@ fn execute(command: Command) -> Result<u8> {
     match command {
         Command::Run(run) => return Ok(client::run(&(*run).into())?),
         Command::Attach(state) => return Ok(client::attach(&find(state)?)?),
-        Command::Status { state, cluster, json } => status(state, cluster, json)?,
+        Command::Status { state, cluster, json } => print(&client::status(&subject(state, cluster)?)?, json)?,
+        Command::Top { state, cluster } => client::top(subject(state, cluster)?)?,
+        Command::Metrics { state, cluster, print: true, .. } => {
+            print(&client::metrics(subject(state, cluster)?)?, false)?;
+        }
+        Command::Metrics { state, cluster, address, .. } => {
+            client::serve_metrics(subject(state, cluster)?, address)?
+        }
         Command::Profile { state, seconds, rows, json } => {
             print(&client::profile(&find(state)?, seconds, rows)?, json)?;
         }
@@ -63,12 +70,11 @@ fn execute(command: Command) -> Result<u8> {
     Ok(0)
 }
 
-fn status(state: State, cluster: Cluster, json: bool) -> Result<()> {
-    let report = match cluster.keys {
-        Some(keys) => client::status_of_cluster(cluster.cluster, &keys)?,
-        None => client::status(&find(state)?)?,
-    };
-    print(&report, json)
+fn subject(state: State, cluster: Cluster) -> Result<Subject> {
+    Ok(match cluster.keys {
+        Some(keys) => Subject::Cluster { addresses: cluster.cluster, keys },
+        None => Subject::State(find(state)?),
+    })
 }
 
 fn print(report: &(impl Serialize + Display), json: bool) -> Result<()> {

@@ -21,6 +21,8 @@ use crate::session::Outbound;
 use crate::state::{Run, Stage};
 use crate::streams::Streams;
 use crate::terminal::{Escape, RawTerminal};
+use crate::watch::progress::Painter;
+use crate::watch::{events, summary};
 use crate::{Error, StateFolder, ending, say};
 
 /// How often the client looks whether its local nodes still exist.
@@ -68,6 +70,7 @@ pub fn attach(state: &StateFolder) -> Result<u8, Error> {
             let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
             let job = run.has_job.then(|| Job::resume(&state.streams().join("job"))).transpose()?;
             let follower = client.prepare(&run, job)?;
+            events::record(state, &events::Event::Attached);
             client.attend(&run, follower, None)
         }
     }
@@ -124,11 +127,12 @@ impl Client {
         match outcome {
             Ok(Outcome::Finished(status)) => {
                 ending::tell_if_out_of_memory(state, status);
-                let summary = ending::write_summary(state, run);
+                let summary = summary::give(state, run);
                 ending::end(state, nodes, status).and(summary).map(|()| status)
             }
             Ok(Outcome::Stopped(status)) => ending::end(state, nodes, status).map(|()| status),
             Ok(Outcome::Detached(status)) => {
+                events::record(state, &events::Event::Detached);
                 say(format_args!("the guest runs on: `spanvm attach --state {}`", state.path().display()));
                 Ok(status)
             }
@@ -136,6 +140,7 @@ impl Client {
             Err(error)
                 if error.can_be_mended() && state.run().is_ok_and(|run| run.stage == Stage::Started) =>
             {
+                events::record(state, &events::Event::Failed { error: error.to_string() });
                 say(format_args!(
                     "the guest waits: mend this, and `spanvm attach --state {}`",
                     state.path().display()
@@ -152,6 +157,7 @@ impl Client {
         follower: Follower,
         launch: Option<Launch>,
     ) -> Result<Outcome, Error> {
+        let painter = Painter::start(&self.state);
         if let Some(launch) = launch {
             let (state, run, events) = (self.state.clone(), run.clone(), self.events.clone());
             thread::spawn(move || {
@@ -163,6 +169,8 @@ impl Client {
                 event => return outcome_of(event),
             }
         }
+        // A console has the whole screen.
+        let _painter = run.has_job.then_some(painter);
         let _raw =
             if run.has_job { None } else { RawTerminal::enter().map_err(Error::host("set the terminal"))? };
         self.follow(follower);

@@ -5,18 +5,16 @@
 
 use std::fs;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use serde_json::json;
-use spanvm_control::{CallError, Connection, Description, Request};
+use spanvm_control::{CallError, Connection, Request};
 use spanvm_disk::RunId;
-use spanvm_profile::{Count, Tally};
 use spanvm_transport::Keys;
 
 use crate::fanout::fan_out;
 use crate::local::LocalNodes;
 use crate::state::{Run, Stage};
-use crate::streams::job_began;
+use crate::watch::events::{self, Event};
 use crate::{Error, StateFolder, load_keys, replicas, say};
 
 /// The exit status for spanvm's own errors.
@@ -29,6 +27,7 @@ const LEAVING_PATIENCE: Duration = Duration::from_secs(20);
 pub(crate) fn end(state: &StateFolder, nodes: &mut LocalNodes, status: u8) -> Result<(), Error> {
     let run = stop_nodes(state, nodes, status)?;
     conclude(state, &run)?;
+    events::record(state, &Event::Ended { status });
     if run.temporary {
         fs::remove_dir_all(state.path()).map_err(Error::file("remove", state.path()))?;
     }
@@ -38,6 +37,7 @@ pub(crate) fn end(state: &StateFolder, nodes: &mut LocalNodes, status: u8) -> Re
 /// Ends a run that has gone wrong, and gives back the error. If the guest had started, the logs stay, and the
 /// user's disk is left as it was until they ask for the replica.
 pub(crate) fn fail(state: &StateFolder, nodes: &mut LocalNodes, error: Error) -> Result<u8, Error> {
+    events::record(state, &Event::Failed { error: error.to_string() });
     if state.run().is_ok_and(|run| run.stage == Stage::Loading) {
         // The first error is the one that the user needs.
         let _ = end(state, nodes, OWN_ERROR);
@@ -123,35 +123,4 @@ pub(crate) fn tell_if_out_of_memory(state: &StateFolder, status: u8) {
     if status == KILLED && fs::read(state.console_log()).is_ok_and(has_sign) {
         say("the guest ran out of memory, and the command was killed: raise --memory");
     }
-}
-
-/// Asks the members for their figures, so it must come before they are stopped.
-pub(crate) fn write_summary(state: &StateFolder, run: &Run) -> Result<(), Error> {
-    let Some(path) = &run.summary else { return Ok(()) };
-    let now = SystemTime::now();
-    let seconds_since = |then| now.duration_since(then).unwrap_or_default().as_secs_f64();
-    let (keys, roster) = (load_keys(&run.keys)?, state.roster());
-    let answers =
-        fan_out(roster.members(), |member| Connection::open(member.address, &keys, PATIENCE)?.describe());
-    let nodes: Vec<_> = answers.into_iter().flatten().filter(|node| node.guest(run.id).is_some()).collect();
-    let (mut counts, mut vcpu_nanos) = (Tally::default(), Tally::default());
-    for Description { usage, .. } in &nodes {
-        counts += &usage.readings.counts;
-        vcpu_nanos += &usage.readings.vcpu_nanos;
-    }
-    let each = nodes.iter().map(|Description { member, usage, .. }| {
-        json!({"id": member.id, "peak_resident_bytes": usage.peak_resident_bytes, "counts": usage.readings.counts})
-    });
-    let summary = json!({
-        "seconds": seconds_since(run.began),
-        "job_seconds": job_began(state).map(seconds_since),
-        "instructions": counts.get(Count::Instructions),
-        "misses": counts.get(Count::Misses),
-        "counts": counts,
-        "vcpu_nanos": vcpu_nanos,
-        "busiest_page_transfers": nodes.iter().map(|node| node.usage.readings.busiest_page_transfers).max(),
-        "busiest_page_copies": nodes.iter().map(|node| node.usage.readings.busiest_page_copies).max(),
-        "nodes": each.collect::<Vec<_>>(),
-    });
-    fs::write(path, format!("{summary}\n")).map_err(Error::file("write", path))
 }

@@ -14,8 +14,6 @@ use crate::{NodeName, Size};
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Error {
-    #[error("the guest is not running: see `spanvm status`")]
-    NotRunning,
     #[error("a guest cannot have {0} vCPUs: give --cpus from 1 to {MAX_VCPUS}")]
     Vcpus(usize),
     #[error("a guest cannot have {0} bytes of RAM: give --memory from 1M to {most}, in steps of 4K", most = Size(MAX_RAM_BYTES))]
@@ -69,6 +67,10 @@ pub enum Error {
     #[error("the new node stopped: see {}", .0.display())]
     NodeStopped(PathBuf),
 
+    #[error("the guest is not running: see `spanvm status`")]
+    NotRunning,
+    #[error("cannot serve metrics at {address}: {reason}; give another --address")]
+    MetricsAddress { address: SocketAddr, reason: io::Error },
     #[error("the guest has already ended")]
     Ended,
     #[error("the guest never started, since its client was killed before that: run it again")]

@@ -20,6 +20,7 @@ use crate::scout::{Scout, Sighting};
 use crate::session::{Outbound, Session};
 use crate::state::Run;
 use crate::streams::{Sinks, Streams};
+use crate::watch::events::Chronicle;
 use crate::{Error, StateFolder, load_keys};
 
 const SILENCE: Duration = Duration::from_secs(1);
@@ -41,6 +42,7 @@ pub(crate) struct Follower {
     /// Addresses of the newest view's members at which another node now answers.
     replaced: HashSet<SocketAddr>,
     narrator: Narrator,
+    chronicle: Chronicle,
     outbound: Outbound,
     sinks: Sinks,
     gateway: Gateway,
@@ -61,6 +63,7 @@ impl Follower {
             scout: None,
             replaced: HashSet::new(),
             narrator: Narrator::new(&state),
+            chronicle: Chronicle::resume(&state),
             state,
             run,
             outbound,
@@ -121,6 +124,7 @@ impl Follower {
     fn handle_heartbeat(&mut self, status: &GuestStatus) -> Result<(), Error> {
         self.learn_view(status)?;
         self.narrator.handle_status(status);
+        self.chronicle.handle_status(&self.state, status);
         if matches!(status.state, GuestState::Running | GuestState::Booting) {
             self.scout = None;
             return Ok(());

@@ -18,6 +18,7 @@ use spanvm_units::{NodeId, PAGE_BYTES, PageNumber};
 use crate::fanout::try_fan_out;
 use crate::machine::Machine;
 use crate::state::{Run, Stage};
+use crate::watch::progress::{self, Step};
 use crate::{Error, Size, StateFolder, load_keys};
 
 /// A thousand local nodes that start at once are slow to answer.
@@ -48,12 +49,19 @@ impl Launch {
     pub fn load(self, state: &StateFolder, run: &Run) -> Result<Loaded, Error> {
         let keys = load_keys(&run.keys)?;
         let patience = if run.is_local() { LOCAL_PATIENCE } else { CLUSTER_PATIENCE };
-        let mut recruits = try_fan_out(&self.addresses, |&address| Recruit::meet(address, &keys, patience))?;
+        progress::begin(Step::Meeting, self.addresses.len() as u64);
+        let mut recruits = try_fan_out(&self.addresses, |&address| {
+            Recruit::meet(address, &keys, patience)
+                .inspect(|_| progress::advance(Step::Meeting, |met| met + 1))
+        })?;
         let view = self.place(recruits.iter().map(|recruit| recruit.member).collect())?;
         let boot = self.machine.boot(&view)?;
         state.save_roster(&Roster::from(&view))?;
+        progress::begin(Step::Loading, self.machine.stored_disk_bytes() * view.replicas.len() as u64);
+        progress::end(Step::Meeting);
         let plan = self.plan(run.id, view, &boot);
         try_fan_out(&mut recruits, |recruit| recruit.load(&plan, &self.machine, &boot))?;
+        progress::end(Step::Loading);
         Ok(Loaded(recruits))
     }
 
@@ -116,7 +124,9 @@ impl Recruit {
         if plan.view.replicas.iter().any(|replica| replica.node == member.id) {
             for (disk, path) in machine.disk_files.iter().enumerate() {
                 for extent in Extents::open(path)? {
-                    connection.send(&Request::DiskExtent { disk, extent: extent? }).map_err(&failed)?;
+                    let extent = extent?;
+                    progress::advance(Step::Loading, |sent| sent + extent.data.len() as u64);
+                    connection.send(&Request::DiskExtent { disk, extent }).map_err(&failed)?;
                 }
             }
         }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -97,6 +98,11 @@ impl Machine {
         self.board.disks.push(DiskConfig { serial: serial.to_owned(), bytes });
         self.disk_files.push(path.to_owned());
         Ok(bytes)
+    }
+
+    /// About how much of the disks is not holes.
+    pub fn stored_disk_bytes(&self) -> u64 {
+        self.disk_files.iter().flat_map(fs::metadata).map(|file| file.blocks() * SECTOR_BYTES).sum()
     }
 
     /// The files that the guest's code comes from, given a job's inputs.

@@ -6,18 +6,22 @@
 
 use std::collections::HashSet;
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::time::{Duration, Instant};
 
 use spanvm_control::{GuestState, GuestStatus};
+use spanvm_membership::MIN_PROTECTED_MEMBERS;
 use spanvm_units::ViewId;
 
 use crate::StateFolder;
+use crate::watch::events::{self, Event};
+use crate::watch::progress::{self, Step};
 
 const LASTING: Duration = Duration::from_secs(2);
 const LONG_SILENCE: Duration = Duration::from_secs(5);
 
 pub(crate) struct Narrator {
+    state: StateFolder,
     how_to_give_up: String,
     told: HashSet<String>,
     rollback_told: ViewId,
@@ -30,15 +34,17 @@ pub(crate) struct Narrator {
 /// Prints one line of spanvm's own on stderr.
 pub fn say(message: impl Display) {
     // One write, so that it is not torn by other output; and if stderr has gone, there is nobody to tell.
-    let _ = io::stderr().write_all(format!("spanvm: {message}\n").as_bytes());
+    let write = || drop(io::stderr().write_all(format!("spanvm: {message}\n").as_bytes()));
+    if io::stderr().is_terminal() { progress::make_way(b"\n", write) } else { write() }
 }
 
 impl Narrator {
     pub fn new(state: &StateFolder) -> Self {
-        let state = state.path().display();
+        let path = state.path().display();
         Self {
+            state: state.clone(),
             how_to_give_up: format!(
-                "to give up, send this client SIGTERM; any --disk is then saved (state folder {state})"
+                "to give up, send this client SIGTERM; any --disk is then saved (state folder {path})"
             ),
             told: HashSet::new(),
             rollback_told: ViewId::default(),
@@ -56,6 +62,9 @@ impl Narrator {
                 self.told.insert(line.clone());
             }
         }
+        let can_be_protected = status.roster.protect && status.roster.seats.len() >= MIN_PROTECTED_MEMBERS;
+        let is_rebuilding = can_be_protected && status.state == GuestState::Running && !status.protected;
+        progress::set(Step::Rebuilding, is_rebuilding.then_some(0));
         if let Some(rollback) = status.rollback.filter(|rollback| rollback.view > self.rollback_told) {
             say(rollback);
             self.rollback_told = rollback.view;
@@ -94,6 +103,7 @@ impl Narrator {
             }
             _ => say(detail),
         }
+        events::record(&self.state, &Event::Trouble { text: detail.to_owned() });
         self.trouble_told = Some((state, detail.to_owned()));
     }
 }

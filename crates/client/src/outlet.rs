@@ -9,7 +9,7 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, IsTerminal, Read, Seek, SeekFrom};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
@@ -21,6 +21,8 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, fstat, memfd_create, sendfile};
 use rustix::io::Errno;
 
+use crate::watch::progress;
+
 /// Where a stream ends up, and how much of it has.
 pub struct Outlet {
     target: File,
@@ -29,6 +31,7 @@ pub struct Outlet {
     found: VecDeque<u8>,
     takes_sendfile: bool,
     is_file: bool,
+    is_terminal: bool,
 }
 
 /// The file in the state folder.
@@ -57,7 +60,8 @@ impl Outlet {
         let mapping = unsafe { memmap2::MmapOptions::new().len(size_of::<Record>()).map_mut(&file)? };
         let target = File::from(target);
         let found = read_back(&target, bytemuck::from_bytes(&mapping)).unwrap_or_default().into();
-        Ok(Self { is_file: target.metadata()?.is_file(), target, mapping, found, takes_sendfile: true })
+        let (is_file, is_terminal) = (target.metadata()?.is_file(), target.is_terminal());
+        Ok(Self { is_file, is_terminal, target, mapping, found, takes_sendfile: true })
     }
 
     /// The offset of the next byte that is wanted.
@@ -67,6 +71,13 @@ impl Outlet {
 
     /// Passes on what is new of the bytes that begin at `offset`. A gap before them is passed over.
     pub fn pass(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        match self.is_terminal {
+            true => progress::make_way(bytes, || self.pass_all(offset, bytes)),
+            false => self.pass_all(offset, bytes),
+        }
+    }
+
+    fn pass_all(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         // `sendfile` does not lock a file's position, which stdout, stderr and our own messages may share.
         let _turn = self.is_file.then(|| io::stderr().lock());
         self.record().offset = self.offset().max(offset);

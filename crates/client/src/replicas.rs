@@ -16,7 +16,7 @@ use crate::fanout::fan_out;
 use crate::local::LocalNodes;
 use crate::machine::DATA_SERIAL;
 use crate::state::{Run, Stage};
-use crate::{Error, OWN_ERROR, StateFolder, ending, load_keys, say, status};
+use crate::{Error, OWN_ERROR, StateFolder, Subject, ending, load_keys, say, status};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 const READING_PATIENCE: Duration = Duration::from_secs(120);
@@ -28,7 +28,7 @@ pub fn recover_disk(state: &StateFolder, target: Option<&Path>) -> Result<PathBu
     use spanvm_control::GuestState::{Frozen, Stopped};
     let run = state.run()?;
     let disk = run.disk.clone().ok_or(Error::NoDisk)?;
-    if !matches!(status(state)?.state, Frozen | Stopped) {
+    if !matches!(status(&Subject::State(state.clone()))?.state, Frozen | Stopped) {
         return Err(Error::GuestLives { folder: state.path().to_owned() });
     }
     match (target, run.stage) {

@@ -2,16 +2,16 @@
 //!
 //! It is asked for most when nodes are silent, so it never waits for all of them.
 
-use std::fmt;
+use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use serde::Serialize;
-use spanvm_control::{Activity, CallError, GuestState, GuestStatus, Roster, Seat};
+use spanvm_control::{Activity, CallError, Description, GuestState, GuestStatus, Roster, Usage};
 use spanvm_disk::RunId;
 use spanvm_transport::{ConnectionError, Keys};
-use spanvm_units::{Epoch, NodeId, ViewId};
+use spanvm_units::NodeId;
+use spanvm_watch::Report;
 
 use crate::scout::Scout;
 use crate::state::Stage;
@@ -21,38 +21,14 @@ use crate::{Error, StateFolder, load_keys};
 const SECOND_OPINION: Duration = Duration::from_millis(300);
 const PATIENCE: Duration = Duration::from_secs(3);
 
-/// The state of a guest. Its JSON form is part of the interface.
-#[derive(Clone, Debug, Serialize)]
-pub struct Report {
-    /// What it is doing.
-    pub state: GuestState,
-    /// Whether it would survive the loss of any one node.
-    pub protected: bool,
-    /// The current view.
-    pub view: ViewId,
-    /// The last commit.
-    pub epoch: Epoch,
-    /// What is wrong, and what the operator can do.
-    pub detail: Option<String>,
-    /// What has happened to it, oldest first.
-    pub history: Vec<String>,
-    /// The members of the current view.
-    pub nodes: Vec<NodeReport>,
-}
-
-/// One member in a [`Report`].
-#[derive(Clone, Debug, Serialize)]
-pub struct NodeReport {
-    /// Its identity.
-    pub id: NodeId,
-    /// Its process id on its own server.
-    pub pid: u32,
-    /// Where it listens.
-    pub address: SocketAddr,
-    /// How many vCPUs it runs.
-    pub vcpus: usize,
-    /// Any of `leader`, `devices` and `disk`.
-    pub roles: Vec<&'static str>,
+/// The guest that is asked about.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Subject {
+    /// The one in a state folder.
+    State(StateFolder),
+    /// Whichever the nodes at these addresses run, whose keys are in this folder.
+    Cluster { addresses: Vec<SocketAddr>, keys: PathBuf },
 }
 
 /// What came of asking around.
@@ -60,34 +36,50 @@ pub struct NodeReport {
 pub(crate) struct Survey {
     /// The account of the member that knows best.
     pub best: Option<GuestStatus>,
+    /// Whose that is.
+    witness: NodeId,
+    usages: HashMap<NodeId, Usage>,
     is_loading: bool,
     /// Whether some node may be a member, but did not say.
-    has_silence: bool,
+    pub has_silence: bool,
     wrong_peer: Option<(SocketAddr, CallError)>,
 }
 
-/// The state of the guest in a state folder.
-pub fn status(state: &StateFolder) -> Result<Report, Error> {
-    let run = state.run()?;
-    let without_members = |state| Report::of(state, &Roster::default(), None);
-    match run.stage {
-        Stage::Loading if state.has_client() => Ok(Report::of(GuestState::Booting, &state.roster(), None)),
-        Stage::Started => {
-            let survey = Survey::take(&load_keys(&run.keys)?, state.addresses(&run), Some(run.id));
-            Ok(survey.report(&state.roster()))
-        }
-        _ => Ok(without_members(GuestState::Stopped)),
+/// The state of a guest.
+pub fn status(subject: &Subject) -> Result<Report, Error> {
+    subject.report(Survey::take)
+}
+
+impl Subject {
+    /// `survey` asks nodes about one guest, or about any.
+    pub(crate) fn report(
+        &self,
+        survey: impl FnOnce(&Keys, Vec<SocketAddr>, Option<RunId>) -> Survey,
+    ) -> Result<Report, Error> {
+        let state = match self {
+            Self::State(state) => state,
+            Self::Cluster { addresses, keys } => {
+                return match survey(&load_keys(keys)?, addresses.clone(), None) {
+                    Survey { best: None, wrong_peer: Some((address, reason)), .. } => {
+                        Err(Error::Unreachable { address, reason })
+                    }
+                    survey => Ok(survey.report(&Roster::default())),
+                };
+            }
+        };
+        let run = state.run()?;
+        Ok(match run.stage {
+            Stage::Loading if state.has_client() => Report::new(GuestState::Booting, &state.roster(), None),
+            Stage::Started => {
+                survey(&load_keys(&run.keys)?, state.addresses(&run), Some(run.id)).report(&state.roster())
+            }
+            _ => stopped(),
+        })
     }
 }
 
-/// The state of whatever guest some nodes run.
-pub fn status_of_cluster(addresses: Vec<SocketAddr>, keys: &Path) -> Result<Report, Error> {
-    match Survey::take(&load_keys(keys)?, addresses, None) {
-        Survey { best: None, wrong_peer: Some((address, reason)), .. } => {
-            Err(Error::Unreachable { address, reason })
-        }
-        survey => Ok(survey.report(&Roster::default())),
-    }
+pub(crate) fn stopped() -> Report {
+    Report::new(GuestState::Stopped, &Roster::default(), None)
 }
 
 impl Survey {
@@ -95,7 +87,6 @@ impl Survey {
     pub fn take(keys: &Keys, addresses: Vec<SocketAddr>, run: Option<RunId>) -> Self {
         let (mut survey, mut scout) = (Self::default(), Scout::new(keys, addresses));
         let mut deadline = Instant::now() + PATIENCE;
-        let mut best_rank = None;
         while !(if survey.best.is_some() { scout.has_heard_all_asked() } else { scout.has_heard_all() }) {
             let Some(left) = deadline.checked_duration_since(Instant::now()) else {
                 survey.has_silence = true;
@@ -103,19 +94,11 @@ impl Survey {
             };
             let Some(sighting) = scout.poll(left) else { continue };
             match sighting.answer {
-                Ok(node) if run.is_some() && node.activity.run() != run => {}
-                Ok(node) => match node.activity {
-                    Activity::Member(status) => {
-                        let rank = Some(authority(&status, node.member.id));
-                        if rank > best_rank {
-                            (best_rank, survey.best) = (rank, Some(status));
-                        }
-                        deadline = deadline.min(Instant::now() + SECOND_OPINION);
-                    }
-                    Activity::Loading(_) => survey.is_loading = true,
-                    Activity::Idle | Activity::Joining(_) => {}
-                },
+                Ok(node) => survey.handle_answer(node, run),
                 Err(error) => survey.handle_failure(sighting.address, error),
+            }
+            if survey.best.is_some() {
+                deadline = deadline.min(Instant::now() + SECOND_OPINION);
             }
         }
         survey
@@ -123,6 +106,21 @@ impl Survey {
 
     pub fn may_have_members(&self) -> bool {
         self.is_loading || self.has_silence
+    }
+
+    pub fn handle_answer(&mut self, node: Description, run: Option<RunId>) {
+        match node.activity {
+            activity if run.is_some() && activity.run() != run => {}
+            Activity::Member(status) => {
+                let best = self.best.as_ref().map(|best| authority(best, self.witness));
+                if Some(authority(&status, node.member.id)) > best {
+                    (self.best, self.witness) = (Some(status), node.member.id);
+                }
+                self.usages.insert(node.member.id, node.usage);
+            }
+            Activity::Loading(_) => self.is_loading = true,
+            Activity::Idle | Activity::Joining(_) => {}
+        }
     }
 
     fn handle_failure(&mut self, address: SocketAddr, error: CallError) {
@@ -135,82 +133,44 @@ impl Survey {
         }
     }
 
-    fn report(self, last_known: &Roster) -> Report {
+    fn report(mut self, last_known: &Roster) -> Report {
         let frozen = |detail: &str| Report {
             detail: Some(detail.into()),
-            ..Report::of(GuestState::Frozen, last_known, None)
+            ..Report::new(GuestState::Frozen, last_known, None)
         };
-        match self.best {
-            Some(status) if status.roster.view >= last_known.view => Report {
-                protected: status.protected,
-                epoch: status.epoch,
-                detail: status.detail,
-                history: status
-                    .history
-                    .into_iter()
-                    .chain(status.rollback.map(|last| last.to_string()))
-                    .collect(),
-                ..Report::of(status.state, &status.roster, status.leader)
-            },
+        match self.best.take() {
+            Some(status) if status.roster.view >= last_known.view => self.report_of(status),
             Some(_) => {
                 frozen("only nodes that are behind the times answer: check the members and the network")
             }
-            None if self.is_loading => Report::of(GuestState::Booting, last_known, None),
+            None if self.is_loading => Report::new(GuestState::Booting, last_known, None),
             None if self.has_silence => {
                 frozen("no node answers: check that they run, and the network to them")
             }
-            None => Report::of(GuestState::Stopped, &Roster::default(), None),
+            None => stopped(),
         }
+    }
+
+    fn report_of(&self, status: GuestStatus) -> Report {
+        let readings = &self.usages[&self.witness].readings;
+        let mut report = Report {
+            protected: status.protected,
+            epoch: status.epoch,
+            checkpoint_age_seconds: readings.checkpoint_age.map(|age| age.as_secs_f64()),
+            failovers: status.failovers,
+            detail: status.detail,
+            history: status.history.into_iter().chain(status.rollback.map(|last| last.to_string())).collect(),
+            ..Report::new(status.state, &status.roster, status.leader)
+        };
+        for node in &mut report.nodes {
+            node.vcpus_now = readings.placement.get(node.id) as usize;
+            node.dials = self.usages.get(&node.id).map(Into::into);
+        }
+        report
     }
 }
 
 /// Within a view, only the node with the devices knows of a halt, and the leader knows most of the rest.
 fn authority(status: &GuestStatus, witness: NodeId) -> impl Ord + use<> {
     (status.roster.view, status.state == GuestState::Stopped, status.epoch, status.leader == Some(witness))
-}
-
-impl Report {
-    fn of(state: GuestState, roster: &Roster, leader: Option<NodeId>) -> Self {
-        let node = |&Seat { member, vcpus }| {
-            let roles = [
-                ("leader", leader == Some(member.id)),
-                ("devices", roster.devices == member.id),
-                ("disk", roster.replicas.iter().any(|replica| replica.node == member.id)),
-            ];
-            let roles = roles.into_iter().filter_map(|(role, has)| has.then_some(role)).collect();
-            NodeReport { id: member.id, pid: member.pid, address: member.address, vcpus, roles }
-        };
-        let nodes = roster.seats.iter().map(node).collect();
-        Self {
-            state,
-            protected: false,
-            view: roster.view,
-            epoch: Epoch(0),
-            detail: None,
-            history: vec![],
-            nodes,
-        }
-    }
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.nodes.is_empty() {
-            writeln!(f, "{}", self.state)?;
-        } else {
-            let protection = if self.protected { "protected" } else { "not protected" };
-            writeln!(f, "{}, {protection}, view {}, epoch {}", self.state, self.view, self.epoch)?;
-        }
-        self.detail.iter().try_for_each(|detail| writeln!(f, "{detail}"))?;
-        if !self.nodes.is_empty() {
-            writeln!(f, "\n{:>10}  {:>8}  {:<21}  {:>5}  roles", "node", "pid", "address", "vCPUs")?;
-        }
-        for NodeReport { id, pid, address, vcpus, roles } in &self.nodes {
-            writeln!(f, "{id:>10}  {pid:>8}  {address:<21}  {vcpus:>5}  {}", roles.join(", "))?;
-        }
-        if !self.history.is_empty() {
-            writeln!(f, "\n{}", self.history.join("\n"))?;
-        }
-        Ok(())
-    }
 }

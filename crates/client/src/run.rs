@@ -16,7 +16,8 @@ use crate::follower::Follower;
 use crate::launch::Launch;
 use crate::machine::{Machine, claim_disk};
 use crate::state::{LocalSettings, Nodes, Run, Stage};
-use crate::{Error, MachineOptions, Size, StateFolder, ending, keygen, load_keys, status};
+use crate::watch::events::{self, Event};
+use crate::{Error, MachineOptions, Size, StateFolder, Subject, ending, keygen, load_keys, status};
 
 /// All that `spanvm run` is given.
 #[derive(Clone, Debug)]
@@ -86,7 +87,9 @@ fn vacate(state: &StateFolder) -> Result<(), Error> {
     };
     let lives = match earlier.nodes {
         Nodes::Local(_) => !state.live_nodes().is_empty(),
-        Nodes::Cluster(_) => status(state).is_ok_and(|report| report.state != GuestState::Stopped),
+        Nodes::Cluster(_) => {
+            status(&Subject::State(state.clone())).is_ok_and(|report| report.state != GuestState::Stopped)
+        }
     };
     if lives {
         Err(Error::GuestLives { folder })
@@ -102,6 +105,10 @@ fn set_up(
     run: &Run,
     options: &RunOptions,
 ) -> Result<(Follower, Vec<SocketAddr>), Error> {
+    let MachineOptions { vcpus, memory, .. } = options.machine;
+    let began =
+        Event::Began { run: run.id.to_string(), nodes: options.nodes.count(), vcpus, memory_bytes: memory.0 };
+    events::begin(&client.state, &began)?;
     let streams = client.state.streams();
     if streams.exists() {
         fs::remove_dir(&streams).map_err(Error::file("use", &streams))?;

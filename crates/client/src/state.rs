@@ -197,6 +197,10 @@ impl StateFolder {
         self.path.join("console.log")
     }
 
+    pub(crate) fn event_log(&self) -> PathBuf {
+        self.path.join("events.jsonl")
+    }
+
     /// Removes what an earlier run left, and nothing else: the folder may hold the user's own files too.
     pub(crate) fn clear(&self, earlier: &Run) -> Result<(), Error> {
         let nodes = if earlier.is_local() { self.nodes() } else { Vec::new() };

@@ -24,6 +24,8 @@ use crate::console::Console;
 use crate::doorbell::Doorbell;
 use crate::outlet::Outlet;
 use crate::terminal::Keyboard;
+use crate::watch::events;
+use crate::watch::progress::{self, Step};
 use crate::{Error, StateFolder, say};
 
 /// Some of a stream's output, with its offset.
@@ -34,8 +36,8 @@ pub(crate) struct Streams {
     pub bell: Doorbell,
     console: Console,
     job: Option<Job>,
-    /// Its date is the moment at which the job's command started.
-    start_marker: PathBuf,
+    /// Held while a job's phase is acted on, so that an earlier phase never follows a later one.
+    state: Mutex<StateFolder>,
     settled: Mutex<Offsets>,
     events: Events,
 }
@@ -67,8 +69,8 @@ impl Streams {
             wanted[StreamId::Console.index()] = stdout.offset();
             vec![(StreamId::Console, Some(stdout))]
         };
-        let (bell, start_marker) = (Doorbell::default(), start_marker(state));
-        let streams = Arc::new(Self { bell, console, job, start_marker, settled: wanted.into(), events });
+        let (bell, state) = (Doorbell::default(), Mutex::new(state.clone()));
+        let streams = Arc::new(Self { bell, console, job, state, settled: wanted.into(), events });
         let mut sinks =
             Sinks { streams: streams.clone(), wanted, queues: Default::default(), threads: vec![] };
         outlets.into_iter().for_each(|(stream, outlet)| sinks.add(stream, outlet));
@@ -128,6 +130,7 @@ impl Streams {
     pub fn forget_input_before(&self, committed: Offsets) {
         self.console.forget_input_before(committed[StreamId::Console.index()]);
         if let Some(job) = &self.job {
+            progress::advance(Step::Staging, |_| committed[StreamId::Job.index()]);
             job.acknowledge_input(Stream::Stdio, committed[StreamId::Stdio.index()]);
         }
     }
@@ -163,12 +166,17 @@ impl Streams {
     }
 
     fn follow_job(&self) -> Result<(), Error> {
-        let phase = self.job.as_ref().map(Job::phase);
-        if matches!(phase, Some(Phase::Running | Phase::Exited(_))) && !self.start_marker.exists() {
-            let mark = File::create(&self.start_marker).and_then(|file| file.set_modified(SystemTime::now()));
-            mark.map_err(Error::file("write", &self.start_marker))?;
+        let Some(job) = &self.job else { return Ok(()) };
+        let state = self.state.lock();
+        let (phase, start_marker) = (job.phase(), start_marker(&state));
+        progress::set(Step::Booting, (phase == Phase::Booting).then_some(0));
+        progress::set(Step::Staging, (phase == Phase::Loading).then(|| job.request_bytes()));
+        if matches!(phase, Phase::Running | Phase::Exited(_)) && !start_marker.exists() {
+            let mark = File::create(&start_marker).and_then(|file| file.set_modified(SystemTime::now()));
+            mark.map_err(Error::file("write", &start_marker))?;
+            events::record(&state, &events::Event::JobStarted);
         }
-        if let Some(Phase::Exited(status)) = phase {
+        if let Phase::Exited(status) = phase {
             self.events.send(Event::Finished(status));
         }
         Ok(())
@@ -229,6 +237,7 @@ pub(crate) fn job_began(state: &StateFolder) -> Option<SystemTime> {
     start_marker(state).metadata().and_then(|metadata| metadata.modified()).ok()
 }
 
+/// Its date is the moment at which the job's command started.
 fn start_marker(state: &StateFolder) -> PathBuf {
     state.streams().join("started")
 }

@@ -35,8 +35,8 @@ pub struct Findings {
     seconds: f64,
     counts: Tally<Count>,
     #[serde(flatten)]
-    total: Cost,
-    nodes: Vec<NodeProfile>,
+    pub(crate) total: Cost,
+    pub(crate) nodes: Vec<NodeProfile>,
     vcpus: BTreeMap<VcpuId, Cost>,
     files: Vec<Named>,
     pub(crate) functions: Vec<Named>,
@@ -220,7 +220,7 @@ impl Findings {
     }
 }
 
-fn mean_wait(cost: &Cost) -> String {
+pub(crate) fn mean_wait(cost: &Cost) -> String {
     let nanos = cost.nanos.get(Doing::Page).checked_div(cost.waits()).filter(|&nanos| nanos > 0);
     nanos.map_or("·".into(), |nanos| duration(Duration::from_nanos(nanos)))
 }

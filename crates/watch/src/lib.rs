@@ -1,6 +1,13 @@
 //! What a person or a monitor is shown of a running guest. Nothing here talks to a node.
 
 mod findings;
+pub mod metrics;
+mod report;
+mod summary;
+mod top;
 pub mod words;
 
 pub use findings::{Findings, NodeProfile};
+pub use report::{Dials, NodeReport, Report};
+pub use summary::Summary;
+pub use top::Top;

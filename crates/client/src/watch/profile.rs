@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use spanvm_control::{CallError, Connection, GuestStatus};
+use spanvm_control::{CallError, Connection, Description, GuestStatus};
 use spanvm_disk::RunId;
 use spanvm_membership::Member;
 use spanvm_profile::Profile;
@@ -17,8 +17,8 @@ use crate::fanout::fan_out;
 use crate::report::Survey;
 use crate::{Error, StateFolder, load_keys, say};
 
-const PIECE: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const PIECE: Duration = Duration::from_secs(1);
+pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Watches the guest in a state folder, and lists at most `rows` of each kind of thing.
 pub fn profile(state: &StateFolder, seconds: u32, rows: usize) -> Result<Findings, Error> {
@@ -51,13 +51,30 @@ fn watch(
 ) -> Result<(), CallError> {
     let mut connection = Connection::open(member.address, keys, PATIENCE)?;
     for _ in 0..seconds {
-        let before = connection.describe()?.usage.readings;
-        let piece = connection.profile(run, PIECE)?;
-        let after = connection.describe()?.usage.readings;
-        node.seconds += after.uptime.saturating_sub(before.uptime).as_secs_f64();
-        node.counts += &after.counts.since(&before.counts);
-        node.cost += &piece.total();
-        *sum.lock() += &piece;
+        let mut description = connection.describe()?;
+        let (piece, profile) = take_piece(&mut connection, run, &mut description)?;
+        node.seconds += piece.seconds;
+        node.counts += &piece.counts;
+        node.cost += &piece.cost;
+        *sum.lock() += &profile;
     }
     Ok(())
+}
+
+/// Profiles a node that has just described itself, and brings that description up to date.
+pub(super) fn take_piece(
+    connection: &mut Connection,
+    run: RunId,
+    node: &mut Description,
+) -> Result<(NodeProfile, Profile), CallError> {
+    let profile = connection.profile(run, PIECE)?;
+    let (before, after) =
+        (std::mem::replace(node, connection.describe()?).usage.readings, &node.usage.readings);
+    let piece = NodeProfile {
+        id: node.member.id,
+        seconds: after.uptime.saturating_sub(before.uptime).as_secs_f64(),
+        counts: after.counts.since(&before.counts),
+        cost: profile.total(),
+    };
+    Ok((piece, profile))
 }

@@ -1,0 +1,136 @@
+//! The event log: one line of JSON for each thing that befalls a run, in the state folder.
+//!
+//! The guest's client writes it. A client that attaches reads it first, so it adds what happened meanwhile, as far
+//! as the nodes remember, and repeats nothing. A line that cannot be written is lost, and the run goes on.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+use spanvm_control::{GuestState, GuestStatus};
+use spanvm_units::{Epoch, NodeId, ViewId};
+
+use crate::{Error, StateFolder};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub(crate) enum Event {
+    Began {
+        run: String,
+        nodes: usize,
+        vcpus: usize,
+        memory_bytes: u64,
+    },
+    JobStarted,
+    View {
+        view: ViewId,
+        members: Vec<Member>,
+    },
+    State {
+        state: GuestState,
+        protected: bool,
+    },
+    Rollback {
+        view: ViewId,
+        epoch: Epoch,
+        seconds_lost: f64,
+    },
+    /// A line of `status`'s history.
+    News {
+        text: String,
+    },
+    /// What the user was told is wrong.
+    Trouble {
+        text: String,
+    },
+    Detached,
+    Attached,
+    Failed {
+        error: String,
+    },
+    Ended {
+        status: u8,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Member {
+    id: NodeId,
+    address: SocketAddr,
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    time: String,
+    #[serde(flatten)]
+    event: &'a Event,
+}
+
+/// Makes events of the changes in a guest's status.
+#[derive(Default)]
+pub(crate) struct Chronicle {
+    view: ViewId,
+    rollback: ViewId,
+    state: Option<(GuestState, bool)>,
+    news: HashSet<String>,
+}
+
+/// Starts a run's log.
+pub(crate) fn begin(state: &StateFolder, first: &Event) -> Result<(), Error> {
+    let path = state.event_log();
+    let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
+    file.map(|_| record(state, first)).map_err(Error::file("write", &path))
+}
+
+/// It never makes the file, so a straggling thread leaves nothing in a folder that is being removed.
+pub(crate) fn record(state: &StateFolder, event: &Event) {
+    let line = Line { time: humantime::format_rfc3339_millis(SystemTime::now()).to_string(), event };
+    let line = serde_json::to_string(&line).expect("an event is plain data") + "\n";
+    let _ = File::options()
+        .append(true)
+        .open(state.event_log())
+        .and_then(|mut log| log.write_all(line.as_bytes()));
+}
+
+impl Chronicle {
+    /// Goes on from where the log ends.
+    pub fn resume(state: &StateFolder) -> Self {
+        let mut chronicle = Self::default();
+        for line in fs::read_to_string(state.event_log()).unwrap_or_default().lines() {
+            serde_json::from_str(line).into_iter().for_each(|event| _ = chronicle.is_new(&event));
+        }
+        chronicle
+    }
+
+    pub fn handle_status(&mut self, state: &StateFolder, status: &GuestStatus) {
+        let members = status.roster.members().map(|member| Member { id: member.id, address: member.address });
+        let view = Event::View { view: status.roster.view, members: members.collect() };
+        let rollback = status.rollback.map(|last| Event::Rollback {
+            view: last.view,
+            epoch: last.epoch,
+            seconds_lost: last.work_lost.as_secs_f64(),
+        });
+        let news = status.history.iter().map(|text| Event::News { text: text.clone() });
+        let now = Event::State { state: status.state, protected: status.protected };
+        let events = [view].into_iter().chain(rollback).chain(news).chain([now]);
+        events.filter(|event| self.is_new(event)).for_each(|event| record(state, &event));
+    }
+
+    /// Notes an event, and says whether it adds anything.
+    fn is_new(&mut self, event: &Event) -> bool {
+        let advance = |last: &mut ViewId, view: ViewId| std::mem::replace(last, view.max(*last)) < view;
+        match *event {
+            Event::View { view, .. } => advance(&mut self.view, view),
+            Event::Rollback { view, .. } => advance(&mut self.rollback, view),
+            Event::State { state, protected } => {
+                self.state.replace((state, protected)) != Some((state, protected))
+            }
+            Event::News { ref text } => self.news.insert(text.clone()),
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! Watching a guest. None of this is needed by the guest or its job, so none of it may hold them up.
+
+pub(crate) mod events;
+mod metrics;
+mod monitor;
+mod profile;
+pub(crate) mod progress;
+pub(crate) mod summary;
+mod top;
+
+pub use metrics::{metrics, serve_metrics};
+pub use profile::profile;
+pub use top::top;

@@ -1,0 +1,42 @@
+//! The figures of a run that has ended: for `--summary`, and for a user at a terminal.
+//!
+//! A job's stderr that goes to a file or a pipe is the job's alone.
+
+use std::fs;
+use std::io::{self, IsTerminal};
+use std::time::{Duration, SystemTime};
+
+use spanvm_control::Connection;
+use spanvm_watch::Summary;
+
+use crate::fanout::fan_out;
+use crate::state::Run;
+use crate::streams::job_began;
+use crate::{Error, StateFolder, load_keys, say};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Asks the members for their figures, so it must come before they are stopped.
+pub(crate) fn give(state: &StateFolder, run: &Run) -> Result<(), Error> {
+    let has_audience = run.has_job && io::stderr().is_terminal();
+    if !has_audience && run.summary.is_none() {
+        return Ok(());
+    }
+    let summary = gather(state, run)?;
+    if has_audience {
+        summary.to_string().lines().for_each(say);
+    }
+    let Some(path) = &run.summary else { return Ok(()) };
+    let json = serde_json::to_string(&summary).expect("a summary is plain data");
+    fs::write(path, json + "\n").map_err(Error::file("write", path))
+}
+
+fn gather(state: &StateFolder, run: &Run) -> Result<Summary, Error> {
+    let now = SystemTime::now();
+    let since = |then| now.duration_since(then).unwrap_or_default();
+    let (keys, roster) = (load_keys(&run.keys)?, state.roster());
+    let answers =
+        fan_out(roster.members(), |member| Connection::open(member.address, &keys, PATIENCE)?.describe());
+    let members: Vec<_> = answers.into_iter().flatten().filter(|node| node.guest(run.id).is_some()).collect();
+    Ok(Summary::new(since(run.began), job_began(state).map(since), &members))
+}

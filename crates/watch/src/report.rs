@@ -1,0 +1,227 @@
+//! `spanvm status`'s answer. Its JSON form is part of the interface: add to it, and rename nothing.
+
+use std::fmt::{self, Formatter};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::Serialize;
+use spanvm_control::{GuestState, Roster, Seat, Usage};
+use spanvm_profile::{Count, Doing, Tally};
+use spanvm_units::{Epoch, NodeId, PAGE_BYTES, ViewId};
+
+use crate::words::{bytes, duration, plural};
+
+/// The state of a guest.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// What it is doing.
+    pub state: GuestState,
+    /// Whether it would survive the loss of any one node.
+    pub protected: bool,
+    /// The current view.
+    pub view: ViewId,
+    /// The last commit.
+    pub epoch: Epoch,
+    /// How long ago that was cut, which is the work that a failure would undo.
+    pub checkpoint_age_seconds: Option<f64>,
+    /// How often it has lost a member and gone on.
+    pub failovers: u32,
+    /// What is wrong, and what the operator can do.
+    pub detail: Option<String>,
+    /// What has happened to it, oldest first.
+    pub history: Vec<String>,
+    /// The members of the current view.
+    pub nodes: Vec<NodeReport>,
+}
+
+/// One member in a [`Report`].
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeReport {
+    /// Its identity.
+    pub id: NodeId,
+    /// Its process id on its own server.
+    pub pid: u32,
+    /// Where it listens.
+    pub address: SocketAddr,
+    /// How many vCPUs belong to it.
+    pub vcpus: usize,
+    /// How many it runs at this moment.
+    pub vcpus_now: usize,
+    /// Any of `leader`, `devices` and `disk`.
+    pub roles: Vec<&'static str>,
+    /// The most RAM that it gives to the guest.
+    pub budget_bytes: u64,
+    /// What it says of itself, if it was asked and has answered.
+    pub dials: Option<Dials>,
+}
+
+/// What one node says of itself. Totals are since it took up the guest.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Dials {
+    /// What it holds for the guest in RAM.
+    pub ram_bytes: u64,
+    /// The most that it has held so.
+    pub peak_ram_bytes: u64,
+    /// What it holds on disk, for want of RAM.
+    pub spilled_bytes: u64,
+    /// The most that it has yet to rebuild or to seed.
+    pub rebuild_bytes: u64,
+    /// The peak resident size of its process.
+    pub peak_resident_bytes: u64,
+    /// Its events.
+    pub counts: Tally<Count>,
+    /// The time of its vCPUs.
+    pub vcpu_nanos: Tally<Doing>,
+}
+
+impl Report {
+    /// A report that knows only the members.
+    pub fn new(state: GuestState, roster: &Roster, leader: Option<NodeId>) -> Self {
+        Self {
+            state,
+            protected: false,
+            view: roster.view,
+            epoch: Epoch(0),
+            checkpoint_age_seconds: None,
+            failovers: 0,
+            detail: None,
+            history: Vec::new(),
+            nodes: roster.seats.iter().map(|seat| NodeReport::new(seat, roster, leader)).collect(),
+        }
+    }
+
+    /// What is left to do before the guest is protected, on the nodes that answered.
+    pub fn rebuild_bytes(&self) -> u64 {
+        self.nodes.iter().flat_map(|node| &node.dials).map(|dials| dials.rebuild_bytes).sum()
+    }
+
+    /// The state, and the protection.
+    pub(crate) fn headline(&self) -> String {
+        let protection = match self.rebuild_bytes() {
+            _ if self.nodes.is_empty() => return self.state.to_string(),
+            _ if self.protected => "protected".into(),
+            0 => "not protected".into(),
+            left => format!("not protected until {} more is rebuilt", bytes(left as f64)),
+        };
+        format!("{}, {protection}", self.state)
+    }
+
+    /// The size of the guest, and its last commit.
+    pub(crate) fn subline(&self) -> String {
+        let vcpus = plural(self.nodes.iter().map(|node| node.vcpus).sum(), "vCPU");
+        let mut line = format!("{vcpus} on {}, view {}", plural(self.nodes.len(), "node"), self.view);
+        if let Some(age) = self.checkpoint_age_seconds {
+            let age = duration(Duration::try_from_secs_f64(age).unwrap_or(Duration::MAX));
+            line += &format!(", epoch {}, checkpoint {age} old", self.epoch);
+        }
+        if self.failovers > 0 {
+            line += &format!(", {}", plural(self.failovers as usize, "failover"));
+        }
+        line
+    }
+}
+
+impl NodeReport {
+    fn new(&Seat { member, vcpus }: &Seat, roster: &Roster, leader: Option<NodeId>) -> Self {
+        let roles = [
+            ("leader", leader == Some(member.id)),
+            ("devices", roster.devices == member.id),
+            ("disk", roster.replicas.iter().any(|replica| replica.node == member.id)),
+        ];
+        Self {
+            id: member.id,
+            pid: member.pid,
+            address: member.address,
+            vcpus,
+            vcpus_now: vcpus,
+            roles: roles.into_iter().filter_map(|(role, has)| has.then_some(role)).collect(),
+            budget_bytes: in_bytes(member.budget_pages.into()),
+            dials: None,
+        }
+    }
+
+    /// How many vCPUs it runs, and how many belong to it if that differs.
+    pub(crate) fn placement(&self) -> String {
+        match self.vcpus_now {
+            now if now == self.vcpus => now.to_string(),
+            now => format!("{now} ({})", self.vcpus),
+        }
+    }
+
+    fn memory(&self) -> String {
+        let Some(dials) = &self.dials else { return "?".into() };
+        let held = format!("{} of {}", bytes(dials.ram_bytes as f64), bytes(self.budget_bytes as f64));
+        match dials.spilled_bytes {
+            0 => held,
+            spilled => format!("{held}, and {} on disk", bytes(spilled as f64)),
+        }
+    }
+}
+
+impl From<&Usage> for Dials {
+    fn from(Usage { readings, peak_resident_bytes, .. }: &Usage) -> Self {
+        Self {
+            ram_bytes: in_bytes(readings.ram_pages),
+            peak_ram_bytes: in_bytes(readings.peak_ram_pages),
+            spilled_bytes: in_bytes(readings.spilled_pages),
+            rebuild_bytes: in_bytes(readings.rebuild_pages),
+            peak_resident_bytes: *peak_resident_bytes,
+            counts: readings.counts.clone(),
+            vcpu_nanos: readings.vcpu_nanos.clone(),
+        }
+    }
+}
+
+fn in_bytes(pages: u64) -> u64 {
+    pages.saturating_mul(PAGE_BYTES as u64)
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if self.nodes.is_empty() {
+            writeln!(f, "{}", self.headline())?;
+        } else {
+            writeln!(f, "{}: {}", self.headline(), self.subline())?;
+        }
+        self.detail.iter().try_for_each(|detail| writeln!(f, "{detail}"))?;
+        if !self.nodes.is_empty() {
+            self.write_nodes(f)?;
+        }
+        if !self.history.is_empty() {
+            writeln!(f, "\n{}", self.history.join("\n"))?;
+        }
+        Ok(())
+    }
+}
+
+impl Report {
+    fn write_nodes(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let heads = ["node", "pid", "address", "vCPUs", "memory", "roles"].map(String::from);
+        let cells = |node @ NodeReport { id, pid, address, roles, .. }: &NodeReport| {
+            [
+                id.to_string(),
+                pid.to_string(),
+                address.to_string(),
+                node.placement(),
+                node.memory(),
+                roles.join(", "),
+            ]
+        };
+        let rows: Vec<_> = [heads].into_iter().chain(self.nodes.iter().map(cells)).collect();
+        let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+        let widths: [usize; 6] = std::array::from_fn(width);
+        writeln!(f)?;
+        for row in &rows {
+            let line: String =
+                row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+            writeln!(f, "{}", line.trim_end())?;
+        }
+        if self.nodes.iter().any(|node| node.vcpus_now != node.vcpus) {
+            writeln!(
+                f,
+                "\nvCPUs have moved, to share memory faster. In brackets are those that belong to a node."
+            )?;
+        }
+        Ok(())
+    }
+}
