@@ -21,6 +21,7 @@ mod outbox;
 mod peers;
 mod poller;
 mod record;
+mod socket;
 pub mod stream;
 mod sys;
 mod transport;

@@ -18,6 +18,7 @@ use crate::outbox::Haste;
 use crate::peers::Contact;
 use crate::poller::{LinkId, Poller};
 use crate::record::{BATCH_BYTES, MAX_CONTENT_BYTES, RecordReader, RecordWriter};
+use crate::socket::Socket;
 use crate::stream::{Feedback, Receiver, Segment, Sender};
 use crate::turn::Turn;
 use crate::watch::Sample;
@@ -37,7 +38,7 @@ pub struct Rank {
 }
 
 struct Connection {
-    socket: TcpStream,
+    socket: Socket,
     rank: Rank,
     /// Locked only by the holder of the reading turn.
     reader: Mutex<RecordReader>,
@@ -74,11 +75,11 @@ pub struct Link {
 }
 
 /// A socket, and the call that reads it.
-struct Source<'a, F>(&'a TcpStream, F);
+struct Source<'a, F>(&'a Socket, F);
 
 impl<F: Fn(&TcpStream, &mut [u8]) -> io::Result<usize>> Read for Source<'_, F> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.1(self.0, buffer)
+        self.0.enter(|stream| self.1(stream, buffer))
     }
 }
 
@@ -93,7 +94,7 @@ impl State {
 
     fn replace_connection(&mut self, new: Option<Arc<Connection>>) {
         if let Some(old) = std::mem::replace(&mut self.connection, new) {
-            old.socket.shutdown(Shutdown::Both).ok();
+            old.socket.stream.shutdown(Shutdown::Both).ok();
         }
         self.sender.handle_reconnect();
     }
@@ -271,7 +272,8 @@ impl Link {
         state.sender.handle_acknowledgment(received)?;
         self.poller.register(&secured.socket, self.id)?;
         let Secured { socket, reader, writer } = secured;
-        let connection = Connection { socket, rank, reader: reader.into(), writer: writer.into() };
+        let connection =
+            Connection { socket: Socket::new(socket), rank, reader: reader.into(), writer: writer.into() };
         state.replace_connection(Some(Arc::new(connection)));
         drop(state);
         tracing::debug!(peer = %self.id.peer, lane = ?self.id.lane, "connected");
@@ -325,7 +327,7 @@ impl Link {
 
     fn repeat_event(&self) {
         if let Some(connection) = self.connection() {
-            self.poller.repeat(&connection.socket, self.id);
+            self.poller.repeat(&connection.socket.stream, self.id);
         }
     }
 
