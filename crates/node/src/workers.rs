@@ -139,7 +139,7 @@ struct WorkerThread {
     origin: Instant,
     worker: Worker,
     patience: Patience,
-    /// When its last task ended, and whether that was a short one that got somewhere.
+    /// When its last task ended, and whether that was a short one.
     worked_at: Duration,
     is_brisk: bool,
     polled_at: Duration,
@@ -156,31 +156,40 @@ impl WorkerThread {
 
     /// Does tasks until there are none, and attends to the lanes between them.
     fn work(&mut self) {
-        let mut began = self.origin.elapsed();
-        // Before a slice as well as after it, since other nodes wait for what messages produced.
-        self.flush();
-        for round in 0u64.. {
+        let (mut began, mut last) = (self.polled_at, Worked::No);
+        loop {
+            // Before a slice as well as after it, since other nodes wait for what messages produced.
+            self.flush();
             let worked = self.engine.work(&mut self.worker);
             if worked == Worked::No {
                 return;
             }
             let now = self.origin.elapsed();
-            self.is_brisk = worked == Worked::Yes && now - began < SHORT_SLICE;
+            self.is_brisk = now - began < SHORT_SLICE;
             (self.worked_at, began) = (now, now);
-            self.flush();
-            if worked == Worked::Spun {
-                thread::yield_now();
-            }
-            if !self.is_holding() || now - self.polled_at >= SHORT_SLICE {
-                self.polled_at = now;
-                if self.crew.searching.load(Relaxed) == 0 {
-                    self.poll(None);
-                    self.call_for_help(round > 0);
-                }
-                self.engine.handle_time();
+            // A vCPU that spins gets two turns in a row only if nothing else can run.
+            let is_dry = (last, worked) == (Worked::Spun, Worked::Spun);
+            if is_dry || !self.is_holding() || now - self.polled_at >= SHORT_SLICE {
                 self.flush();
+                let had_message = self.attend(now, last != Worked::No);
+                if is_dry && !had_message && !self.crew.transport.flush_one() {
+                    self.patience.offer_core(now);
+                }
             }
+            last = worked;
         }
+    }
+
+    /// Handles time, and messages unless a searcher does. Says whether there were any.
+    fn attend(&mut self, now: Duration, busy: bool) -> bool {
+        self.polled_at = now;
+        let mut had_message = false;
+        if self.crew.searching.load(Relaxed) == 0 {
+            had_message = self.poll(None);
+            self.call_for_help(busy);
+        }
+        self.engine.handle_time();
+        had_message
     }
 
     fn is_holding(&self) -> bool {
