@@ -6,21 +6,26 @@
 //! - A page leaves the TLBs before it is released. No request is sent meanwhile, and a page with a request
 //!   in flight is never evicted, so the home always knows whether a grant needs the bytes.
 //! - A page that code is translated from is *sealed*: it is only read, and leaves every TLB before it is written.
-//! - Copies of other homes' pages are bounded in number, and evicted in turn.
-
-use std::cmp::Reverse;
+//! - Copies of other homes' pages are evicted when the node needs their room.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use spanvm_units::{Access, PageNumber};
 
 use crate::Violation;
+use crate::cache::{Cache, Verdict};
+
+const MOST_PASSES_PER_EVICTION: usize = 64;
 
 /// Something on this node that can wait for a page. The caller chooses the numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Waiter(pub u16);
 
-/// The waiters whose TLBs may have a page. Waiters that are equal modulo 64 share a bit.
+/// A TLB on this node. The caller chooses the numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct User(pub u16);
+
+/// The TLBs that may have a page. Those that are equal modulo 64 share a bit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Users(u64);
 
@@ -35,6 +40,17 @@ pub enum Place<F> {
     Unchanged,
 }
 
+/// Why a page is given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Reason {
+    /// Something waits for that.
+    Recall,
+    /// To make room, for which there is no hurry.
+    Eviction,
+    /// The epoch has ended, and no TLB can write any more.
+    Cut,
+}
+
 /// What a holder must do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[expect(missing_docs, reason = "the fields are those of the protocol's messages")]
@@ -42,9 +58,11 @@ pub enum HolderAction<F> {
     /// Ask the home for a page.
     Request { page: PageNumber, access: Access },
     /// Cut the users' TLB entries down to `keep`, then call [`Holdings::handle_unmapped`].
-    Unmap { page: PageNumber, keep: Option<Access>, users: Users },
-    /// Tell the home. A copy that `had` write access goes with the message; one that keeps none is freed.
-    Release { page: PageNumber, had: Access, keep: Option<Access>, frame: F },
+    Unmap { page: PageNumber, keep: Option<Access>, users: Users, reason: Reason },
+    /// Take a page out of the users' TLBs when that is convenient, to learn whether they still want it.
+    Try { page: PageNumber, users: Users },
+    /// Tell the home. A copy that `is_written` goes with the message; one that keeps no access is freed.
+    Release { page: PageNumber, is_written: bool, keep: Option<Access>, frame: F, reason: Reason },
     /// Let a waiter try again. It must call [`Holdings::unpin`] soon.
     Wake { page: PageNumber, waiter: Waiter },
 }
@@ -56,10 +74,8 @@ pub struct Holdings<F> {
     /// Only pages that something is happening to.
     busy: FxHashMap<PageNumber, Busy>,
     writable: FxHashSet<PageNumber>,
-    /// The copies that eviction may choose from, and where it looks next.
-    copies: Vec<PageNumber>,
-    hand: usize,
-    capacity: usize,
+    cache: Cache,
+    least_copies: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,12 +83,12 @@ struct Held<F> {
     frame: F,
     access: Access,
     users: Users,
-    /// How often it has been put in a TLB.
-    uses: u8,
-    /// Whether it has been put in one to be written, since that was last granted.
+    /// Whether it has been used since it was put on trial.
+    is_wanted: bool,
+    /// Whether it has been used for writing, since that was last granted.
     written: bool,
     is_sealed: bool,
-    /// Its position in `copies`.
+    /// Its position in the cache.
     position: Option<u32>,
 }
 
@@ -84,48 +100,63 @@ struct Busy {
     /// What the page is to be cut down to, once it can be.
     recalled: Option<Keep>,
     /// What it is being cut down to now.
-    unmapping: Option<Keep>,
+    unmapping: Option<(Keep, Reason)>,
 }
 
 type Keep = Option<Access>;
 type Out<F> = Vec<HolderAction<F>>;
 
 impl Users {
-    /// The users among the waiters numbered below `count`.
-    pub fn below(self, count: usize) -> impl Iterator<Item = Waiter> {
+    /// The users among the TLBs numbered below `count`.
+    pub fn below(self, count: usize) -> impl Iterator<Item = User> {
         let lowest_first = std::iter::successors(Some(self.0), |bits| Some(bits & bits.wrapping_sub(1)));
         let bits = lowest_first.take_while(|&bits| bits != 0).map(|bits| bits.trailing_zeros() as usize);
-        bits.flat_map(move |bit| (bit..count).step_by(64)).map(|number| Waiter(number as u16))
+        bits.flat_map(move |bit| (bit..count).step_by(64)).map(|number| User(number as u16))
     }
 }
 
 impl<F: Copy> Holdings<F> {
-    /// No pages, and room for `capacity` copies besides those that are pinned or on their way out.
-    pub fn new(capacity: usize) -> Self {
-        let (held, busy, writable) = Default::default();
-        Self { held, busy, writable, copies: Vec::new(), hand: 0, capacity }
+    /// No pages. Eviction will leave `least_copies`, however short of room the node is.
+    pub fn new(least_copies: usize) -> Self {
+        let (held, busy, writable, cache) = Default::default();
+        Self { held, busy, writable, cache, least_copies }
+    }
+
+    /// A page's frame, if it can be used now. Whoever writes to a copy must get it from [`Holdings::access`].
+    pub fn lookup(&self, page: PageNumber, access: Access) -> Option<F> {
+        self.held
+            .get(&page)
+            .filter(|held| held.access >= access && self.is_staying(page, access))
+            .map(|held| held.frame)
     }
 
     /// A page's frame, for use before any other call.
-    pub fn lookup(&self, page: PageNumber, access: Access) -> Option<F> {
-        let held = self.held.get(&page).filter(|held| held.access >= access)?;
-        let leaving = self.busy.get(&page).and_then(|busy| busy.unmapping);
-        leaving.is_none_or(|keep| keep >= Some(access)).then_some(held.frame)
+    pub fn access(&mut self, page: PageNumber, access: Access) -> Option<F> {
+        self.note_use(page, access).map(|held| held.frame)
     }
 
     /// A page's frame, for a TLB to keep until [`HolderAction::Unmap`] names the user.
-    pub fn map(&mut self, page: PageNumber, access: Access, user: Waiter) -> Option<F> {
-        let frame = self.lookup(page, access)?;
-        let held = self.held.get_mut(&page)?;
+    pub fn map(&mut self, page: PageNumber, access: Access, user: User) -> Option<F> {
+        let held = self.note_use(page, access)?;
         held.users.0 |= 1 << (user.0 % 64);
-        held.uses = held.uses.saturating_add(1);
+        Some(held.frame)
+    }
+
+    fn note_use(&mut self, page: PageNumber, access: Access) -> Option<&mut Held<F>> {
+        let is_staying = self.is_staying(page, access);
+        let held = self.held.get_mut(&page).filter(|held| held.access >= access && is_staying)?;
+        held.is_wanted = true;
         held.written |= access == Access::Write;
-        Some(frame)
+        Some(held)
+    }
+
+    fn is_staying(&self, page: PageNumber, access: Access) -> bool {
+        self.busy.get(&page).and_then(|busy| busy.unmapping).is_none_or(|(keep, _)| keep >= Some(access))
     }
 
     /// As [`Holdings::map`] for reading, but the page will not change until the user has been told to unmap it.
     /// A page that may be written is refused, and is cut down to reading for the next time.
-    pub fn seal(&mut self, page: PageNumber, user: Waiter, out: &mut Out<F>) -> Option<F> {
+    pub fn seal(&mut self, page: PageNumber, user: User, out: &mut Out<F>) -> Option<F> {
         if self.held.get(&page)?.access == Access::Write {
             self.handle_recall(page, Some(Access::Read), out);
             return None;
@@ -143,12 +174,32 @@ impl<F: Copy> Holdings<F> {
 
     /// Up to `count` of the copies, the most used ones.
     pub fn favourites(&self, count: usize) -> Vec<PageNumber> {
-        let mut copies = self.copies.clone();
-        if copies.len() > count {
-            copies.select_nth_unstable_by_key(count, |page| Reverse(self.held[page].uses));
-            copies.truncate(count);
+        self.cache.favourites(count)
+    }
+
+    /// How many copies there are, besides those on their way out.
+    pub fn copies(&self) -> usize {
+        self.cache.len()
+    }
+
+    /// Whether any copy could be evicted.
+    pub fn has_surplus(&self) -> bool {
+        self.cache.len() > self.least_copies
+    }
+
+    /// Starts to give up one copy, unless those that come up for judgment are all busy or wanted.
+    pub fn evict(&mut self, out: &mut Out<F>) {
+        for _ in 0..MOST_PASSES_PER_EVICTION {
+            match self.cache.pass(|page| self.held[&page].is_wanted || self.busy.contains_key(&page)) {
+                (_, Verdict::Keep) => {}
+                (page, Verdict::Try) => {
+                    let held = self.held.get_mut(&page).expect("a copy is held");
+                    held.is_wanted = false;
+                    out.push(HolderAction::Try { page, users: held.users });
+                }
+                (page, Verdict::Evict) => return self.start_unmapping(page, None, Reason::Eviction, out),
+            }
         }
-        copies
     }
 
     /// A waiter needs a page. It is woken when the page is here, which may be at once.
@@ -180,7 +231,7 @@ impl<F: Copy> Holdings<F> {
             frame,
             access,
             users: Users::default(),
-            uses: 0,
+            is_wanted: false,
             is_sealed: false,
             written: false,
             position,
@@ -189,8 +240,7 @@ impl<F: Copy> Holdings<F> {
             (Some(held), Place::Unchanged) => held.access = access,
             (None, Place::Home(frame)) => drop(self.held.insert(page, fresh(frame, None))),
             (None, Place::Copy(frame)) => {
-                self.held.insert(page, fresh(frame, Some(self.copies.len() as u32)));
-                self.copies.push(page);
+                drop(self.held.insert(page, fresh(frame, Some(self.cache.insert(page)))))
             }
             _ => return Err(Violation::NotRequested(page)),
         }
@@ -198,7 +248,6 @@ impl<F: Copy> Holdings<F> {
             self.writable.insert(page);
         }
         self.advance(page, out);
-        self.evict_surplus(out);
         Ok(self.held[&page].frame)
     }
 
@@ -217,10 +266,10 @@ impl<F: Copy> Holdings<F> {
 
     /// No TLB has more of a page than [`HolderAction::Unmap`] allowed.
     pub fn handle_unmapped(&mut self, page: PageNumber, out: &mut Out<F>) {
-        let keep =
+        let (keep, reason) =
             self.busy.get_mut(&page).and_then(|busy| busy.unmapping.take()).expect("an unmap was asked for");
         let held = self.held.get_mut(&page).expect("a page is held until it is released");
-        out.push(HolderAction::Release { page, had: held.access, keep, frame: held.frame });
+        out.push(HolderAction::Release { page, is_written: held.written, keep, frame: held.frame, reason });
         self.writable.remove(&page);
         match keep {
             Some(access) => (held.access, held.written) = (access, false),
@@ -229,18 +278,15 @@ impl<F: Copy> Holdings<F> {
         self.advance(page, out);
     }
 
-    /// The copies that a vCPU may be writing.
-    pub fn written_copies(&self) -> impl Iterator<Item = PageNumber> {
-        self.writable
-            .iter()
-            .copied()
-            .filter(|page| self.held[page].written && self.held[page].position.is_some())
+    /// How many pages may be written.
+    pub fn writable_pages(&self) -> usize {
+        self.writable.len()
     }
 
     /// Gives up every right to write, pinned or not, to end an epoch. No unmap may be under way.
     pub fn give_up_writing(&mut self, out: &mut Out<F>) {
         for page in std::mem::take(&mut self.writable) {
-            self.start_unmapping(page, Some(Access::Read), out);
+            self.start_unmapping(page, Some(Access::Read), Reason::Cut, out);
         }
     }
 
@@ -257,7 +303,7 @@ impl<F: Copy> Holdings<F> {
         }
         busy.recalled = busy.recalled.filter(|&keep| keep < access);
         match busy.recalled {
-            Some(keep) if busy.pins == 0 => self.start_unmapping(page, keep, out),
+            Some(keep) if busy.pins == 0 => self.start_unmapping(page, keep, Reason::Recall, out),
             // New pins would keep the recall waiting for ever.
             Some(_) => {}
             None => {
@@ -269,29 +315,15 @@ impl<F: Copy> Holdings<F> {
         }
     }
 
-    fn start_unmapping(&mut self, page: PageNumber, keep: Keep, out: &mut Out<F>) {
-        let earlier = self.busy.entry(page).or_default().unmapping.replace(keep);
+    fn start_unmapping(&mut self, page: PageNumber, keep: Keep, reason: Reason, out: &mut Out<F>) {
+        let earlier = self.busy.entry(page).or_default().unmapping.replace((keep, reason));
         assert!(earlier.is_none(), "page {page} is being unmapped already");
         let held = self.held.get_mut(&page).expect("only a held page is unmapped");
-        out.push(HolderAction::Unmap { page, keep, users: held.users });
-        if let Some(position) = held.position.take_if(|_| keep.is_none()) {
-            self.copies.swap_remove(position as usize);
-            if let Some(moved) = self.copies.get(position as usize) {
-                self.held.get_mut(moved).expect("a copy is held").position = Some(position);
-            }
-        }
-    }
-
-    fn evict_surplus(&mut self, out: &mut Out<F>) {
-        for _ in 0..self.copies.len() {
-            if self.copies.len() <= self.capacity {
-                return;
-            }
-            self.hand = (self.hand + 1) % self.copies.len();
-            let page = self.copies[self.hand];
-            if !self.busy.contains_key(&page) {
-                self.start_unmapping(page, None, out);
-            }
+        out.push(HolderAction::Unmap { page, keep, users: held.users, reason });
+        if let Some(position) = held.position.take_if(|_| keep.is_none())
+            && let Some(moved) = self.cache.remove(position)
+        {
+            self.held.get_mut(&moved).expect("a copy is held").position = Some(position);
         }
     }
 }

@@ -11,11 +11,12 @@
 //!
 //! Both rely on one thing: messages about a page between two nodes arrive in the order in which they were made.
 
+mod cache;
 mod directory;
 mod holdings;
 
 pub use directory::{Directory, HomeAction};
-pub use holdings::{HolderAction, Holdings, Place, Users, Waiter};
+pub use holdings::{HolderAction, Holdings, Place, Reason, User, Users, Waiter};
 
 /// A message that a correct peer cannot have sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,5 +1,7 @@
 //! The seam between a hart and the rest of the machine: what it asks for, and why it stops.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use spanvm_memory::Frame;
 use spanvm_units::{Access, GuestTime, PageNumber};
@@ -21,6 +23,9 @@ pub trait Bus {
     /// The page that was just called missing is for an ordinary load, and not a fetch or a page walk.
     fn note_missed_load(&mut self) {}
 
+    /// The hart has fenced these translations in the TLB that it runs with, which may not be its only one.
+    fn note_fence(&mut self, _range: Option<Range<u64>>, _asid: Option<u16>) {}
+
     /// The guest's clock, which never runs backwards.
     fn now(&self) -> GuestTime;
 }
@@ -39,7 +44,7 @@ pub enum Lookup {
 /// Why [`run`](crate::run) returned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Exit {
-    /// The instruction limit was reached, or attention was called for.
+    /// The instruction limit was reached, attention was called for, or `satp` has changed.
     Limit,
     /// The next instruction needs a page that the bus has just called missing. It has not been begun.
     Miss {
@@ -54,7 +59,7 @@ pub enum Exit {
     Sbi,
     /// A `wfi` has retired, with no wakeup pending.
     Idle,
-    /// A `pause`, `wrs.nto` or `wrs.sto` has retired.
+    /// A `pause`, `wrs.nto` or `wrs.sto` has retired, or the hart was seen to spin without one.
     Spin,
 }
 

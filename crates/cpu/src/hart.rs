@@ -12,6 +12,7 @@ use crate::csr::{Csrs, status};
 use crate::instruction::Register;
 use crate::interrupts::InterruptController;
 use crate::trap::{Exception, Line, Purpose};
+use crate::walk::Satp;
 
 const A0: usize = 10;
 const A1: usize = 11;
@@ -117,6 +118,11 @@ impl Hart {
     /// The mode that the hart is in.
     pub fn privilege(&self) -> Privilege {
         self.privilege
+    }
+
+    /// The address space that the hart is in. It changes only at the end of a run.
+    pub fn satp(&self) -> Satp {
+        Satp(self.csrs.satp)
     }
 
     /// How many instructions have completed. One that traps does not count.

@@ -18,13 +18,17 @@ impl Tlb {
 
     /// The virtual address that the hart's next instruction loads or stores, if that is in `page`.
     pub fn address_in(&self, hart: &Hart, page: PageNumber) -> Option<u64> {
-        let offset = Some(offset_of(hart.pc)).filter(|&offset| offset <= PAGE_BYTES - 4)?;
-        let address = accessed_by(decode(self.code_frame(hart)?.load::<4>(offset) as u32), hart)?;
+        let address = accessed_by(self.next_instruction(hart)?, hart)?;
         (self.translation(self.shown(), address)?.base == page.address()).then_some(address)
+    }
+
+    pub(crate) fn next_instruction(&self, hart: &Hart) -> Option<Instruction> {
+        let offset = Some(offset_of(hart.pc)).filter(|&offset| offset <= PAGE_BYTES - 4)?;
+        Some(decode(self.code_frame(hart)?.load::<4>(offset) as u32))
     }
 }
 
-fn accessed_by(instruction: Instruction, hart: &Hart) -> Option<u64> {
+pub(crate) fn accessed_by(instruction: Instruction, hart: &Hart) -> Option<u64> {
     let (base, offset) = match instruction {
         Lb(i) | Lh(i) | Lw(i) | Ld(i) | Lbu(i) | Lhu(i) | Lwu(i) | Flw(i) | Fld(i) => (i.rs1, i.imm),
         Sb(s) | Sh(s) | Sw(s) | Sd(s) | Fsw(s) | Fsd(s) => (s.rs1, s.offset),

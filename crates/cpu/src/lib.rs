@@ -18,6 +18,7 @@ mod interpreter;
 mod interrupts;
 mod mmu;
 mod softfloat;
+mod spin;
 mod tlb;
 mod trap;
 mod walk;
@@ -26,7 +27,9 @@ pub use bus::{AccessFault, Bus, DeviceAccess, Exit, Lookup};
 pub use hart::{Hart, Privilege, Reservation};
 pub use interpreter::run;
 pub use interrupts::{Interrupt, InterruptController};
+pub use spin::run_looking_for_spin;
 pub use tlb::Tlb;
+pub use walk::Satp;
 
 /// How much `cbo.zero` clears. The device tree must say the same.
 pub const CACHE_BLOCK_BYTES: usize = 64;

@@ -22,17 +22,18 @@ const DIRTY: u8 = 1 << 7;
 
 /// A value of `satp`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Satp(pub u64);
+pub struct Satp(pub u64);
 
 impl Satp {
-    pub fn is_supported(self) -> bool {
+    pub(crate) fn is_supported(self) -> bool {
         self.is_bare() || matches!(self.0 >> 60, 8 | 9)
     }
 
-    pub fn is_bare(self) -> bool {
+    pub(crate) fn is_bare(self) -> bool {
         self.0 >> 60 == 0
     }
 
+    /// The number of its address space.
     pub fn asid(self) -> u16 {
         (self.0 >> 44) as u16
     }

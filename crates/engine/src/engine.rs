@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use serde::{Deserialize, Serialize};
 use spanvm_board::boot::Segment;
 use spanvm_board::{Board, Config, DiskError, Mark};
@@ -18,6 +18,7 @@ use spanvm_units::{Lane, NodeId, ViewId};
 use crate::context::Context;
 use crate::gate::Gate;
 use crate::machine::Machine;
+use crate::patience::patiently;
 use crate::probe::Recording;
 use crate::wire::{Envelope, Refused};
 use crate::{Host, Status, Worked, Worker};
@@ -79,7 +80,7 @@ impl Engine {
             }
             Envelope::Disks(message) => self.cx.host.handle_disk_message(from, message),
             Envelope::Guest(stamp, message) => {
-                let gate = self.gate.read();
+                let gate = self.open_gate();
                 if let Some(machine) = gate.open_to(from, stamp) {
                     machine.handle_message(from, stamp, message)?;
                 } else if !gate.is_stale(stamp) {
@@ -161,8 +162,12 @@ impl Engine {
         })
     }
 
+    fn open_gate(&self) -> RwLockReadGuard<'_, Gate> {
+        patiently(|| self.gate.try_read(), || self.gate.read())
+    }
+
     fn with_machine<R>(&self, use_machine: impl FnOnce(&Machine) -> R) -> Option<R> {
-        self.gate.read().machine.as_ref().map(use_machine)
+        self.open_gate().machine.as_ref().map(use_machine)
     }
 }
 

@@ -47,6 +47,8 @@ pub trait Host: Send + Sync {
     fn may_gather(&self) -> bool {
         true
     }
+    /// How many vCPUs this node can run at once.
+    fn cores(&self) -> usize;
     /// This node is about to run so many vCPUs.
     fn expect_vcpus(&self, count: usize);
     /// How to translate guest code, unless this node only interprets.

@@ -4,7 +4,7 @@
 //! either a real node or the simulator, and does nothing except when it is called. Any number of threads
 //! may call it at once.
 //!
-//! Locks are taken in this order: membership, the gate, staging, the board, a shard, a seat.
+//! Locks are taken in this order: membership, the gate, staging, the board, a shard, a seat or a TLB.
 
 mod clock;
 mod context;
@@ -13,12 +13,15 @@ mod foresight;
 mod gate;
 mod host;
 mod machine;
+mod patience;
 mod pins;
 mod probe;
 mod schedule;
 mod seat;
 mod status;
-mod thrashing;
+mod steering;
+mod timesheet;
+mod tlbs;
 mod turnover;
 pub mod wire;
 

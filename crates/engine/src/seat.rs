@@ -6,23 +6,18 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use parking_lot::{Mutex, MutexGuard};
 use spanvm_board::sbi::Fence;
-use spanvm_cpu::{Exit, Tlb};
+use spanvm_cpu::Exit;
 use spanvm_interrupts::{Action, Post, Vcpu};
-use spanvm_membership::View;
 use spanvm_planted::strikes;
-use spanvm_units::{Access, GuestTime, NodeId, PAGE_BYTES, PageNumber, VcpuId};
+use spanvm_units::{GuestTime, VcpuId};
 
 use crate::foresight::RecentLoads;
+use crate::patience::{Mutex, MutexGuard};
 use crate::pins::Pins;
 use crate::probe::{Clues, Probe};
-
-/// A TLB that thrashes may grow to so many entries, or until all of them take this part of the node's RAM.
-const LEAST_TLB_ENTRIES: usize = 16_384;
-const RAM_PER_TLB_BYTE: usize = 8;
-/// TLBs are not in the pool, and one node may have to run every vCPU, so a node's own are bounded too.
-const MOST_TLB_BYTES_PER_NODE: usize = 2 << 30;
+use crate::timesheet::Timesheet;
+use crate::tlbs::Fenced;
 
 pub(crate) struct Seat {
     pub id: VcpuId,
@@ -41,7 +36,7 @@ pub(crate) struct SeatState {
 /// A vCPU, with all that a new view starts without.
 pub(crate) struct Occupant {
     pub vcpu: Vcpu,
-    pub tlb: Tlb,
+    pub fenced: Fenced,
     /// It waits for a page or for its fence.
     pub parked: bool,
     /// Why its last slice ended.
@@ -51,8 +46,7 @@ pub(crate) struct Occupant {
     /// The count of retired instructions when it last missed a page that it would write.
     pub write_missed_at: Option<u64>,
     pub recent_loads: RecentLoads,
-    /// When it parked, if that was for a page that its node had missed not long before.
-    pub wasting_since: Option<GuestTime>,
+    pub timesheet: Timesheet,
     pub alarm: Option<GuestTime>,
     /// Senders of fences that wait for its device access to end.
     fences_owed: Vec<VcpuId>,
@@ -63,7 +57,6 @@ pub(crate) enum Note {
     Post(Post),
     /// The page that it missed is here, and pinned.
     Granted,
-    Unmap(PageNumber, Option<Access>),
     Fence(VcpuId, Fence),
     FenceDone,
     Alarm,
@@ -74,29 +67,20 @@ pub(crate) enum Note {
 #[derive(Default)]
 pub(crate) struct Sequel {
     pub actions: Vec<Action>,
-    pub unmapped: Vec<PageNumber>,
     pub fenced: Vec<VcpuId>,
 }
 
 impl Seat {
-    /// The seats for all of a node's vCPUs.
-    pub fn for_all(vcpus: impl Iterator<Item = VcpuId>, view: &View, me: NodeId) -> Box<[Self]> {
-        let vcpus: Vec<VcpuId> = vcpus.collect();
-        let budget_pages = view.members.iter().find(|member| member.id == me).map_or(0, |me| me.budget_pages);
-        let bytes = MOST_TLB_BYTES_PER_NODE.min(budget_pages as usize * PAGE_BYTES / RAM_PER_TLB_BYTE);
-        vcpus.iter().map(|&id| Self::new(id, bytes / vcpus.len())).collect()
-    }
-
-    fn new(id: VcpuId, tlb_bytes: usize) -> Self {
+    pub fn new(id: VcpuId) -> Self {
         let occupant = Occupant {
             vcpu: Vcpu::new(id),
-            tlb: Tlb::with_most_entries(LEAST_TLB_ENTRIES.max(tlb_bytes / Tlb::ENTRY_BYTES)),
+            fenced: Fenced::default(),
             parked: false,
             last_exit: Exit::Limit,
             clues: Clues::default(),
             pins: Pins::default(),
             write_missed_at: None,
-            wasting_since: None,
+            timesheet: Timesheet::default(),
             recent_loads: RecentLoads::default(),
             alarm: None,
             fences_owed: Vec::new(),
@@ -109,36 +93,15 @@ impl Seat {
         self.state.lock()
     }
 
-    /// The vCPU, while the node is stopped.
-    pub fn vcpu_mut(&mut self) -> &mut Vcpu {
-        &mut self.state.get_mut().occupant.as_mut().expect("no vCPU runs while the gate is shut").vcpu
-    }
-
-    /// The pages that the vCPU has pinned, while the node is stopped.
-    pub fn take_pins(&mut self, unpin: impl FnMut(PageNumber)) {
-        self.state
-            .get_mut()
-            .occupant
-            .as_mut()
-            .expect("no vCPU runs while the gate is shut")
-            .pins
-            .clear(unpin);
+    /// The occupant, while the node is stopped.
+    pub fn occupant_mut(&mut self) -> &mut Occupant {
+        self.state.get_mut().occupant.as_mut().expect("no vCPU runs while the gate is shut")
     }
 
     /// Leaves a note for a vCPU that is out.
     pub fn leave(&self, state: &mut SeatState, note: Note) {
         state.notes.push(note);
         self.attention.store(true, Ordering::Relaxed);
-    }
-
-    /// Takes a page out of the TLB, and says whether that is done. If not, it will be in a [`Sequel`].
-    pub fn unmap(&self, page: PageNumber, keep: Option<Access>) -> bool {
-        let mut state = self.lock();
-        match &mut state.occupant {
-            Some(occupant) => occupant.tlb.forget(page, keep),
-            None => self.leave(&mut state, Note::Unmap(page, keep)),
-        }
-        state.occupant.is_some()
     }
 }
 
@@ -150,16 +113,12 @@ impl Occupant {
                 self.parked = false;
                 self.pins.handle_grant();
             }
-            Note::Unmap(page, keep) => {
-                self.tlb.forget(page, keep);
-                sequel.unmapped.push(page);
-            }
             Note::Fence(sender, fence) => {
                 // Every fetch goes to coherent memory, so a fence of instructions has nothing to forget.
                 if let Fence::Translations { range, asid } = fence
                     && !strikes("stale-tlb-entry", 20)
                 {
-                    self.tlb.fence(range, asid);
+                    self.fenced.add(range, asid);
                 }
                 self.fences_owed.push(sender);
             }

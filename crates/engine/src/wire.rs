@@ -11,6 +11,8 @@ use spanvm_interrupts::{Letter, Part};
 use spanvm_memory::{Frame, PageBytes};
 use spanvm_units::{Access, Epoch, GuestTime, Lane, PAGE_BYTES, PageNumber, VcpuId, ViewId};
 
+use crate::steering::Tally;
+
 /// Why a message was not taken. The guest is none the worse for it.
 #[derive(Debug, thiserror::Error)]
 pub enum Refused {
@@ -52,11 +54,13 @@ pub(crate) enum Message<'a> {
     /// The sender's vCPUs have all done this vCPU's fence.
     Fenced(VcpuId),
     /// The sender has nothing more on this lane for the epoch that is being staged.
-    Marker {
-        lane: Lane,
-        /// Whether the sender would have the vCPUs gathered, or sent back if they are.
-        wish: bool,
-    },
+    Marker(Lane),
+    /// The marker of the urgent lane, with what the sender's vCPUs did in the epoch.
+    Tally(Tally),
+    /// Without protection there is no log, so the node with the devices hears that the sender has staged.
+    Staged,
+    /// And says when all have.
+    Committed(Epoch),
     /// For the receiver to run, since the vCPUs moved at the last cut.
     Arrival(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
     /// For the sender's second to keep.
@@ -93,10 +97,11 @@ impl Message<'_> {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Letter(_) | Self::Fence(..) | Self::Fenced(_) => Lane::Urgent,
+            Self::Tally(_) | Self::Staged | Self::Committed(_) => Lane::Urgent,
             Self::Coherence(..) => Lane::Pages,
             Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) => Lane::Bulk,
             Self::Vault(_, message) => message.lane(),
-            Self::Marker { lane, .. } => *lane,
+            Self::Marker(lane) => *lane,
         }
     }
 }

@@ -134,6 +134,11 @@ impl Frame {
         unsafe { self.as_ptr().cast::<PageBytes>().read() }
     }
 
+    /// Whether the frame holds only zeros.
+    pub fn is_blank(self) -> bool {
+        (0..PAGE_BYTES).step_by(8).all(|offset| self.load::<8>(offset) == 0)
+    }
+
     /// Gives the frame the content of another.
     pub fn copy_from(self, other: Self) {
         // SAFETY: both are whole pages.

@@ -15,6 +15,9 @@ use crate::region::Region;
 
 /// The file grows by an eighth at a time, and by at least this much.
 const SPILL_STEP_PAGES: usize = 4096;
+/// The part of the budget that is kept free.
+const BUDGET_PER_SLACK_PAGE: usize = 32;
+const MOST_SLACK_PAGES: usize = 65_536;
 
 /// The source of every frame on a node.
 pub struct Pool {
@@ -79,6 +82,16 @@ impl Pool {
         } else {
             self.spill.lock().free.push(frame);
         }
+    }
+
+    /// How much of the budget is not in use.
+    pub fn free_pages(&self) -> usize {
+        self.ram.pages() - self.ram.taken() + self.free_in_ram.len()
+    }
+
+    /// Whether frames that are only kept in case should be given back, so that a burst need not spill.
+    pub fn is_short(&self) -> bool {
+        self.free_pages() < MOST_SLACK_PAGES.min(self.ram.pages() / BUDGET_PER_SLACK_PAGE)
     }
 
     /// How much is in use.

@@ -97,6 +97,10 @@ impl Region {
         }
     }
 
+    pub fn pages(&self) -> usize {
+        self.pages
+    }
+
     /// How many frames have ever been taken.
     pub fn taken(&self) -> usize {
         self.taken.load(Ordering::Relaxed)

@@ -227,6 +227,10 @@ impl Host for NodeHost {
         self.may_gather
     }
 
+    fn cores(&self) -> usize {
+        self.crew.cores()
+    }
+
     fn expect_vcpus(&self, count: usize) {
         self.crew.size_for(count);
     }

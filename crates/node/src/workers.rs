@@ -83,6 +83,10 @@ impl Crew {
         }
     }
 
+    pub fn cores(&self) -> usize {
+        self.cores
+    }
+
     /// One worker for each vCPU and one for the lanes, as far as there are cores.
     pub fn size_for(&self, vcpus: usize) {
         self.wanted.fetch_max((vcpus + 1).min(self.cores), Relaxed);

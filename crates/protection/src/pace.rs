@@ -11,6 +11,9 @@ const LONGEST_EPOCH: Duration = Duration::from_secs(1);
 const AWAITED_EPOCH_COMMITS: u32 = 6;
 const SHORTEST_AWAITED_EPOCH: Duration = Duration::from_millis(4);
 const LONGEST_AWAITED_EPOCH: Duration = Duration::from_millis(150);
+/// A cut also costs its busiest writer a few microseconds a page, which must stay a small part of an epoch.
+const EPOCH_PER_WRITTEN_PAGE: Duration = Duration::from_micros(50);
+const LONGEST_BUSY_EPOCH: Duration = Duration::from_millis(700);
 const SLOW_STAGING: Duration = Duration::from_millis(500);
 const FIRST_LIMIT_PAGES: usize = 2048;
 const LEAST_LIMIT_PAGES: usize = 128;
@@ -22,6 +25,7 @@ pub struct Pace {
     limit_pages: usize,
     cut_at: Duration,
     awaited_epoch: Duration,
+    busy_epoch: Duration,
     /// Whether the epoch that is being staged came near the limit.
     was_large: bool,
 }
@@ -34,6 +38,7 @@ impl Pace {
             limit_pages: room_pages.min(FIRST_LIMIT_PAGES),
             cut_at: now,
             awaited_epoch: SHORTEST_AWAITED_EPOCH,
+            busy_epoch: Duration::ZERO,
             was_large: false,
         }
     }
@@ -49,7 +54,7 @@ impl Pace {
         self.cut_at
             + match (written_pages * 2 >= self.limit_pages, awaited) {
                 (true, _) => Duration::ZERO,
-                (false, true) => self.awaited_epoch,
+                (false, true) => self.awaited_epoch.max(self.busy_epoch),
                 (false, false) => LONGEST_EPOCH,
             }
     }
@@ -58,6 +63,12 @@ impl Pace {
     pub fn handle_cut(&mut self, written_pages: usize, now: Duration) {
         self.cut_at = now;
         self.was_large = written_pages * 2 >= self.limit_pages;
+    }
+
+    /// In that epoch, no node's vCPUs wrote more pages than this.
+    pub fn handle_busiest_writer(&mut self, pages: u64) {
+        self.busy_epoch =
+            LONGEST_BUSY_EPOCH.min(EPOCH_PER_WRITTEN_PAGE * pages.try_into().unwrap_or(u32::MAX));
     }
 
     /// That epoch has committed.

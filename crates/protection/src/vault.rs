@@ -107,6 +107,13 @@ impl Vault {
         self.store.touch(page)
     }
 
+    /// Frees a page's frame if it holds only zeros. This node must not hold the page.
+    pub fn shed_if_blank(&mut self, page: PageNumber) {
+        if let Some(frame) = self.store.slot(page).take_if(|frame| frame.is_blank()) {
+            self.pool.free(frame);
+        }
+    }
+
     /// Whether a page must be rebuilt before it is used.
     pub fn is_lost(&self, page: PageNumber) -> bool {
         let (slab, row) = self.store.locate(page);

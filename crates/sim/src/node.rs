@@ -96,6 +96,11 @@ impl Host for SimulatedHost {
 
     fn disconnect(&self, _: NodeId) {}
 
+    /// Few, so that vCPUs share TLBs.
+    fn cores(&self) -> usize {
+        1
+    }
+
     fn expect_vcpus(&self, count: usize) {
         self.effects.lock().push(Effect::Seats(count));
     }

@@ -112,14 +112,14 @@ pub(crate) fn run_from_copy(
 fn settle_in_place(
     hart: &mut Hart,
     tlb: &mut Tlb,
-    bus: &dyn Bus,
+    bus: &mut dyn Bus,
     stop: Stop,
     bits: u32,
 ) -> Result<(), Option<Exit>> {
-    let (retired, satp) = (hart.retired, hart.csrs.satp);
+    let retired = hart.retired;
     let exit = settle(hart, tlb, bus, stop, bits);
     let is_plain = matches!(stop, Stop::System(System::Csr(_))) && hart.retired != retired;
-    if is_plain && hart.csrs.satp == satp && hart.due_line().is_none() { Ok(()) } else { Err(exit) }
+    if is_plain && exit.is_none() && hart.due_line().is_none() { Ok(()) } else { Err(exit) }
 }
 
 /// Why an instruction was not completed within its stretch. It has changed nothing.
@@ -204,7 +204,7 @@ impl Stretch<'_> {
 }
 
 /// Deals with the instruction that ended a stretch.
-fn settle(hart: &mut Hart, tlb: &mut Tlb, bus: &dyn Bus, stop: Stop, bits: u32) -> Option<Exit> {
+fn settle(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus, stop: Stop, bits: u32) -> Option<Exit> {
     let length = decode::length(bits);
     let illegal = Exception::IllegalInstruction(if length == 2 { bits & 0xffff } else { bits });
     let outcome = match stop {

@@ -13,7 +13,7 @@ use crate::trap::Exception;
 pub(super) fn execute(
     hart: &mut Hart,
     tlb: &mut Tlb,
-    bus: &dyn Bus,
+    bus: &mut dyn Bus,
     instruction: System,
     illegal: Exception,
 ) -> Result<Option<Exit>, Exception> {
@@ -39,23 +39,28 @@ pub(super) fn execute(
         }
         System::Pause | System::WrsNto | System::WrsSto => Some(Exit::Spin),
         System::SfenceVma { rs1, rs2 } => {
-            fence_translations(hart, tlb, rs1, rs2);
+            fence_translations(hart, tlb, bus, rs1, rs2);
             None
         }
         System::Csr(csr) => {
+            let satp = hart.satp();
             access_csr(hart, bus, csr).ok_or(illegal)?;
-            None
+            // The new address space may call for another TLB.
+            (hart.satp() != satp).then_some(Exit::Limit)
         }
     };
     hart.retire(4);
     Ok(exit)
 }
 
-fn fence_translations(hart: &Hart, tlb: &mut Tlb, rs1: Register, rs2: Register) {
+fn fence_translations(hart: &Hart, tlb: &mut Tlb, bus: &mut dyn Bus, rs1: Register, rs2: Register) {
     let [address, asid] = [rs1, rs2].map(|source| (source != Register::ZERO).then(|| hart.get(source)));
     // Later walks are loads, and must not pass the stores to page tables that came before.
     fence(Ordering::SeqCst);
-    tlb.fence(address.map(|address| address..address.wrapping_add(1)), asid.map(|asid| asid as u16));
+    let (range, asid) =
+        (address.map(|address| address..address.wrapping_add(1)), asid.map(|asid| asid as u16));
+    tlb.fence(range.clone(), asid);
+    bus.note_fence(range, asid);
 }
 
 /// `None` if the access is illegal.

@@ -113,8 +113,15 @@ impl Machine {
         run(&mut self.hart, &mut self.tlb, &mut self.ram, instructions, &AtomicBool::new(false))
     }
 
+    /// Runs to the next exit, other than that for a new address space.
     pub fn run(&mut self) -> Exit {
-        self.run_for(100_000_000)
+        loop {
+            let satp = self.hart.satp();
+            match self.run_for(100_000_000) {
+                Exit::Limit if self.hart.satp() != satp => {}
+                exit => return exit,
+            }
+        }
     }
 
     /// Runs to the next `ecall`, which no trap may precede, answers it, and returns `a0` to `a7`.

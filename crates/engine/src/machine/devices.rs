@@ -93,7 +93,7 @@ impl Machine {
 
     /// The epoch that was cut last has committed.
     pub(super) fn release_output(&self) {
-        let Some(devices) = &self.devices else { return };
+        let Some(devices) = self.devices.as_ref().filter(|_| self.view.shape.protect) else { return };
         let state = &mut *devices.state.lock();
         if state.released != state.at_cut {
             state.released = state.at_cut.clone();
@@ -155,8 +155,8 @@ struct DeviceBus<'a>(&'a Machine);
 
 impl DeviceBus<'_> {
     fn access<R>(&self, page: PageNumber, access: Access, touch: impl FnOnce(Frame) -> R) -> Result<R, Miss> {
-        let shard = self.0.shard(page);
-        shard.holdings.lookup(page, access).map(touch).ok_or(Miss { page, access })
+        let mut shard = self.0.shard(page);
+        shard.holdings.access(page, access).map(touch).ok_or(Miss { page, access })
     }
 
     fn fenced<R>(&self, page: PageNumber, access: Access, touch: impl FnOnce(Frame) -> R) -> Result<R, Miss> {

@@ -14,6 +14,7 @@ use spanvm_units::{Epoch, GuestTime, Lane, PageNumber, VcpuId};
 
 use super::Machine;
 use crate::schedule::Task;
+use crate::steering::{Tally, WINDOW_TICKS};
 use crate::wire::{Message, Refused};
 
 pub(super) struct Staging {
@@ -31,6 +32,8 @@ pub(super) struct Staging {
     whole: bool,
     /// Whether the guest has done nothing here since the cut.
     pub quiesced: bool,
+    /// How many nodes have staged, if this one counts them for an unprotected guest.
+    pub reports: usize,
 }
 
 /// A part's checkpoint.
@@ -51,8 +54,19 @@ pub(super) enum SavedState {
 
 impl Staging {
     pub fn new(epochs: Epochs, pace: Pace, checkpoints: Checkpoints<Part>, now: Duration) -> Self {
-        let (saving, seeds, whole, quiesced) = Default::default();
-        Self { epochs, pace, checkpoints, saving, cut_at: now, committed_at: now, seeds, whole, quiesced }
+        let (saving, seeds, whole, quiesced, reports) = Default::default();
+        Self {
+            epochs,
+            pace,
+            checkpoints,
+            saving,
+            cut_at: now,
+            committed_at: now,
+            seeds,
+            whole,
+            quiesced,
+            reports,
+        }
     }
 }
 
@@ -62,13 +76,21 @@ impl Machine {
         let staging = self.staging.lock();
         let output_waits = self.devices.as_ref().is_some_and(|devices| devices.output_waits());
         let awaited = output_waits || self.quiescing || !staging.whole;
-        let can_cut = self.view.shape.protect && staging.epochs.staging().is_none() && !self.is_restoring();
-        let pace = &staging.pace;
-        // A wish is made at the pace of output, since it may stay a lone one. A move cannot come too soon.
-        can_cut.then(|| match self.gathering.is_decided() {
-            true => Duration::ZERO,
-            false => pace.cut_due_at(self.written_pages.load(Relaxed), awaited || self.wishes_to_move()),
-        })
+        if staging.epochs.staging().is_some() || self.is_restoring() {
+            return None;
+        } else if self.gathering.is_decided() {
+            return Some(Duration::ZERO);
+        }
+        let paced = self
+            .view
+            .shape
+            .protect
+            .then(|| staging.pace.cut_due_at(self.written_pages.load(Relaxed), awaited));
+        let window = Duration::from_nanos(WINDOW_TICKS * GuestTime::NANOS_PER_TICK);
+        paced
+            .into_iter()
+            .chain(self.gathering.awaits_tally(self.now()).then_some(staging.cut_at + window))
+            .min()
     }
 
     /// Makes sure that the epoch has room for a page's undo, unless it is full.
@@ -101,8 +123,11 @@ impl Machine {
     }
 
     pub(super) fn cut(&mut self) {
-        self.shards.iter().for_each(|shard| self.stop_writing(&mut shard.lock()));
-        let (now, saving) = (self.cx.host.now(), self.save_parts());
+        let (now, saving, tally) = (self.cx.host.now(), self.save_parts(), self.close_tally());
+        let is_moving = self.gathering.is_decided();
+        if is_moving {
+            self.forget_seats();
+        }
         let staging = self.staging.get_mut();
         // The first commit of a view ends a failover's pause, so seeding does not hold it up.
         let is_first =
@@ -115,10 +140,11 @@ impl Machine {
         self.write_limit_pages = staging.pace.limit_pages();
         self.cx.epochs.fetch_add(1, Relaxed);
 
-        let wish = self.move_if_decided();
-        self.send_markers(Lane::Urgent, wish);
-        self.send_markers(Lane::Pages, false);
-        self.shards.iter().for_each(|shard| self.resume_writing(&mut shard.lock()));
+        if is_moving {
+            self.move_vcpus();
+        }
+        self.view.peers_of(self.cx.me).for_each(|peer| self.send(peer, Message::Tally(tally)));
+        self.start_crossing();
         self.take_steps(&mut self.staging.lock());
     }
 
@@ -127,7 +153,7 @@ impl Machine {
         let vcpus = self
             .seats
             .iter_mut()
-            .map(|seat| (Part::Vcpu(seat.id), SavedState::Vcpu(Box::new(seat.vcpu_mut().clone()))));
+            .map(|seat| (Part::Vcpu(seat.id), SavedState::Vcpu(Box::new(seat.occupant_mut().vcpu.clone()))));
         let devices = self
             .devices
             .as_mut()
@@ -148,10 +174,10 @@ impl Machine {
         Ok(())
     }
 
-    pub(super) fn handle_marker(&self, lane: Lane, wish: bool) -> Result<(), Refused> {
+    pub(super) fn handle_marker(&self, lane: Lane, tally: Tally) -> Result<(), Refused> {
         let staging = &mut *self.staging.lock();
         staging.epochs.handle_marker(lane)?;
-        self.gathering.count_wish(wish);
+        self.gathering.handle_tally(tally);
         self.take_steps(staging);
         Ok(())
     }
@@ -166,7 +192,7 @@ impl Machine {
     pub(super) fn stage_shard(&self, number: usize) {
         let seeds = self.staging.lock().seeds;
         let whole = {
-            let shard = &mut *self.shards[number].lock();
+            let shard = &mut *self.shard_numbered(number);
             let whole = shard.vault.stage(seeds, &mut shard.vault_actions);
             self.settle(shard);
             whole
@@ -182,8 +208,13 @@ impl Machine {
                 Step::StagePages => {
                     (0..self.shards.len()).for_each(|shard| self.enqueue(Task::Stage(shard), true))
                 }
-                Step::SendCheckpoint => self.send_checkpoint(staging),
-                Step::SendBulkMarkers => self.send_markers(Lane::Bulk, false),
+                Step::SendCheckpoint => {
+                    let tally = self.gathering.decide(staging.epochs.committed().next());
+                    staging.pace.handle_busiest_writer(tally.written_pages);
+                    self.send_checkpoint(staging);
+                }
+                Step::SendBulkMarkers => self.send_markers(Lane::Bulk),
+                Step::Report { .. } if !self.view.shape.protect => self.report_unprotected(staging),
                 Step::Report { epoch, whole } => {
                     staging.whole = whole && self.cx.host.are_disks_whole(self.view.id);
                     let staged = Staged { whole: staging.whole, quiesced: staging.quiesced };
@@ -199,7 +230,7 @@ impl Machine {
         for (part, saved) in std::mem::take(&mut staging.saving) {
             let bytes = postcard::to_stdvec(&saved).expect("a checkpoint can be encoded");
             let host = if let Part::Vcpu(vcpu) = part { self.view.host_of(vcpu) } else { self.view.devices };
-            for keeper in [host, self.view.seconds[&host]] {
+            for keeper in self.view.seconds.get(&host).into_iter().flat_map(|&second| [host, second]) {
                 match keeper == self.cx.me {
                     true => staging.checkpoints.stage(part, bytes.clone()),
                     false => self.send(keeper, Message::Checkpoint(part, &bytes)),
@@ -226,13 +257,16 @@ impl Machine {
         }
     }
 
-    fn send_markers(&self, lane: Lane, wish: bool) {
-        self.view.peers_of(self.cx.me).for_each(|peer| self.send(peer, Message::Marker { lane, wish }));
+    pub(super) fn send_markers(&self, lane: Lane) {
+        self.view.peers_of(self.cx.me).for_each(|peer| self.send(peer, Message::Marker(lane)));
     }
 
     /// An epoch has committed. A peer's message may have said so already.
     pub fn commit(&self, epoch: Epoch) {
-        let staging = &mut *self.staging.lock();
+        self.commit_in(&mut self.staging.lock(), epoch);
+    }
+
+    pub(super) fn commit_in(&self, staging: &mut Staging, epoch: Epoch) {
         if epoch <= staging.epochs.committed() {
             return;
         }

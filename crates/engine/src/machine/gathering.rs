@@ -1,7 +1,7 @@
-//! Gathering every vCPU on the node with the devices, and sending them back.
+//! Gathering every vCPU on one node, and sending them back.
 //!
-//! Where the vCPUs run is a property of the epoch. Each node's marker says whether it wishes for a change, so
-//! all count the same wishes, and all make the change at the following cut. There every node empties its seats,
+//! Where the vCPUs run is a property of the epoch. Each node's marker has its tally, so [`Steering`] decides
+//! alike on all of them, and all make the change at the following cut. There every node empties its seats,
 //! and each vCPU's checkpoint, with the letters that crossed the cut, goes to its new node too.
 //!
 //! Membership knows nothing of this. Checkpoints are kept where the view says, and a new view starts with
@@ -9,34 +9,40 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
-use parking_lot::Mutex;
 use spanvm_interrupts::{Fences, Letter, Vcpu};
-use spanvm_membership::View;
-use spanvm_units::{Epoch, NodeId, VcpuId};
+use spanvm_units::{Epoch, GuestTime, NodeId, VcpuId};
 
 use super::Machine;
+use crate::patience::{Mutex, MutexGuard};
 use crate::schedule::Schedule;
 use crate::seat::{Note, Seat};
-use crate::thrashing::Thrashing;
+use crate::steering::{Offer, Seating, Steering, Tally};
+use crate::tlbs::Tlbs;
 use crate::wire::Refused;
 
-/// A link that was slow for want of cores looks fast as soon as the vCPUs have gathered.
-const SHORTEST_GATHERING: Duration = Duration::from_secs(2);
-/// After this long the vCPUs go back, in case they have stopped sharing.
-const LONGEST_GATHERING: Duration = Duration::from_secs(30);
-
 pub(super) struct Gathering {
-    /// When the vCPUs were gathered, if they are.
-    since: Option<Duration>,
-    /// The first epoch in which they have been where they are.
+    seating: Seating,
+    /// The first epoch in which the vCPUs have been where they are.
     moved_in: Epoch,
-    /// How many nodes wished for a change at the last cut, and how many it takes to gather.
-    wishes: Mutex<usize>,
-    quorum: usize,
+    /// When the running epoch began.
+    since: GuestTime,
+    /// What this node offers, but for its room, which changes.
+    offer: Option<Offer>,
+    tallies: Mutex<Tallies>,
     arriving: AtomicBool,
     arrivals: Mutex<Arrivals>,
+}
+
+#[derive(Default)]
+struct Tallies {
+    /// This node's, of the running epoch.
+    running: Tally,
+    /// All nodes', as far as they have come, of the epoch that is being staged.
+    staging: Tally,
+    steering: Steering,
+    /// Where the vCPUs are to be after the next cut.
+    next: Seating,
 }
 
 #[derive(Default)]
@@ -48,23 +54,40 @@ struct Arrivals {
 }
 
 impl Gathering {
-    pub fn new(view: &View) -> Self {
-        let hosts = view.members.iter().filter(|member| view.hosts.contains(&member.id)).count();
-        let (since, moved_in, wishes, arriving, arrivals) = Default::default();
-        Self { since, moved_in, wishes, quorum: (hosts / 2).max(2), arriving, arrivals }
+    pub fn new(now: GuestTime, offer: Option<Offer>) -> Self {
+        let (seating, moved_in, tallies, arriving, arrivals) = Default::default();
+        Self { seating, moved_in, since: now, offer, tallies, arriving, arrivals }
     }
 
-    pub fn count_wish(&self, wish: bool) {
-        *self.wishes.lock() += usize::from(wish);
+    pub fn handle_timesheet(&self, sheet: Tally) {
+        self.tallies.lock().running.merge(sheet);
     }
 
-    pub fn is_gathered(&self) -> bool {
-        self.since.is_some()
+    pub fn handle_tally(&self, tally: Tally) {
+        self.tallies.lock().staging.merge(tally);
+    }
+
+    /// Every node's tally of an epoch has come. Returns their sum.
+    pub fn decide(&self, epoch: Epoch) -> Tally {
+        let tallies = &mut *self.tallies.lock();
+        let tally = std::mem::take(&mut tallies.staging);
+        // An epoch that ended with a move says nothing about where the vCPUs are now.
+        if !self.moved_after(epoch) {
+            tallies.next = tallies.steering.handle_tally(tally);
+        }
+        tally
     }
 
     /// Whether the next cut moves the vCPUs.
     pub fn is_decided(&self) -> bool {
-        *self.wishes.lock() >= if self.is_gathered() { 1 } else { self.quorum }
+        self.tallies.lock().next != self.seating
+    }
+
+    /// Whether the running epoch may lead to a move.
+    pub fn awaits_tally(&self, now: GuestTime) -> bool {
+        let tallies = self.tallies.lock();
+        let elapsed = now.0.saturating_sub(self.since.0);
+        tallies.steering.awaits_tally(&Tally { elapsed, offer: self.offer, ..tallies.running })
     }
 
     /// Whether the vCPUs have moved since an epoch.
@@ -88,42 +111,45 @@ impl Gathering {
 impl Machine {
     /// The node that runs a vCPU in this epoch.
     pub(super) fn host_of(&self, vcpu: VcpuId) -> NodeId {
-        if self.gathering.is_gathered() { self.view.devices } else { self.view.host_of(vcpu) }
+        self.gathering.seating.unwrap_or_else(|| self.view.host_of(vcpu))
     }
 
-    pub(super) fn wishes_to_move(&self) -> bool {
-        match self.gathering.since {
-            _ if self.seats.is_empty() || !self.cx.host.may_gather() => false,
-            None => self.thrashing.is_thrashing(self.seats.len(), self.now()),
-            Some(since) => {
-                let stay = if self.thrashing.is_link_fast() { SHORTEST_GATHERING } else { LONGEST_GATHERING };
-                self.cx.host.now() > since + stay
-            }
-        }
+    pub(super) fn is_gathered_here(&self) -> bool {
+        self.gathering.seating == Some(self.cx.me)
     }
 
-    /// Does this module's part of a cut, once the parts are saved. Returns the wish for this node's marker.
-    pub(super) fn move_if_decided(&mut self) -> bool {
-        if self.gathering.is_decided() {
-            self.move_vcpus();
-        }
-        let wish = self.wishes_to_move();
-        *self.gathering.wishes.get_mut() = wish.into();
-        wish
+    /// Ends this node's tally of an epoch, at its cut.
+    pub(super) fn close_tally(&mut self) -> Tally {
+        let now = self.now();
+        let mut tally = std::mem::take(&mut self.gathering.tallies.get_mut().running);
+        self.seats.iter_mut().for_each(|seat| tally.merge(seat.occupant_mut().timesheet.close(now)));
+        tally.elapsed = now.0.saturating_sub(std::mem::replace(&mut self.gathering.since, now).0);
+        tally.written_pages = self.writable_pages() as u64;
+        tally.offer = self.gathering.offer.map(|offer| Offer { room_pages: self.offered_pages(), ..offer });
+        self.gathering.handle_tally(tally);
+        tally
     }
 
-    /// Every TLB goes with its seat, which ends all fences. The device accesses that they waited for have crossed
-    /// the cut, and so reach the board before anything runs.
-    fn move_vcpus(&mut self) {
-        self.gathering.since = self.gathering.since.xor(Some(self.cx.host.now()));
+    /// A node that has the vCPUs already, or else the devices, is worth more than its room.
+    fn offered_pages(&mut self) -> u64 {
+        let eighths =
+            if self.is_gathered_here() { 10 } else { 8 + u64::from(self.view.devices == self.cx.me) };
+        self.room_pages() as u64 * eighths / 8
+    }
+
+    /// Moves the vCPUs, at a cut, once they are saved and their seats are gone.
+    ///
+    /// A move ends every TLB, and so all fences. The device accesses that they waited for have crossed the cut, and
+    /// so reach the board before anything runs.
+    pub(super) fn move_vcpus(&mut self) {
+        self.gathering.seating = self.gathering.tallies.get_mut().next;
         self.gathering.moved_in = self.epoch;
-        tracing::info!(gathered = self.gathering.is_gathered(), "the vCPUs move in epoch {}", self.epoch);
-        self.forget_seats();
+        tracing::debug!(gathered_on = ?self.gathering.seating, "the vCPUs move in epoch {}", self.epoch);
         let here = (0..self.view.shape.vcpus).map(VcpuId).filter(|&vcpu| self.host_of(vcpu) == self.cx.me);
-        self.seats = Seat::for_all(here, &self.view, self.cx.me);
+        self.seats = here.map(Seat::new).collect();
+        self.tlbs = Tlbs::new(self.seats.len(), &self.cx, &self.view);
         self.cx.host.expect_vcpus(self.seats.len());
         self.fences = Mutex::new(Fences::default());
-        self.thrashing = Thrashing::new(self.now());
         self.schedule = Schedule::new(self.view.id, self.epoch);
         self.reschedule_devices();
         self.gathering.arrivals.get_mut().missing = self.seats.len() + 1;
@@ -156,7 +182,7 @@ impl Machine {
         // Delivering a letter can post another, so the lock is not held meanwhile.
         while !arrivals.letters.is_empty() {
             let letters = std::mem::take(&mut arrivals.letters);
-            parking_lot::MutexGuard::unlocked(&mut arrivals, || {
+            MutexGuard::unlocked(&mut arrivals, || {
                 letters.into_iter().try_for_each(|letter| self.deliver_now(letter))
             })?;
         }

@@ -3,14 +3,17 @@
 //! Methods that take `&self` run on many threads at once. Those that take `&mut self` run with the gate
 //! shut: no vCPU is out of its seat, and no message is half handled.
 
+mod cut;
 mod devices;
 mod epochs;
 mod gathering;
 mod letters;
 mod pages;
 mod planted;
+mod residence;
 mod running;
 mod sampling;
+mod unprotected;
 mod views;
 
 use std::collections::BTreeSet;
@@ -19,11 +22,10 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use spanvm_interrupts::{Fences, Letter, Part};
 use spanvm_membership::View;
 use spanvm_planted::planted;
-use spanvm_units::{Epoch, GuestTime, NodeId, PageNumber};
+use spanvm_units::{Epoch, GuestTime, Lane, NodeId, PageNumber};
 
 use self::devices::Devices;
 use self::epochs::Staging;
@@ -32,9 +34,12 @@ use self::pages::Shard;
 pub(crate) use self::views::Legacy;
 use crate::clock::Clock;
 use crate::context::Context;
+use crate::patience::Mutex;
 use crate::schedule::{Schedule, Task};
 use crate::seat::{Note, Seat};
-use crate::thrashing::Thrashing;
+use crate::steering::Tally;
+use crate::timesheet::Contested;
+use crate::tlbs::Tlbs;
 use crate::wire::{Envelope, Message, Refused, Stamp};
 use crate::{Worked, Worker};
 
@@ -47,11 +52,15 @@ pub(crate) struct Machine {
     clock: Clock,
     schedule: Schedule,
     shards: Box<[Mutex<Shard>]>,
+    /// Those that are still in the epoch before.
+    shards_to_cross: AtomicUsize,
+    swept_at: Mutex<Duration>,
     /// In the order of their ids.
     seats: Box<[Seat]>,
     devices: Option<Devices>,
     fences: Mutex<Fences>,
-    thrashing: Thrashing,
+    tlbs: Tlbs,
+    contested: Contested,
     gathering: Gathering,
     staging: Mutex<Staging>,
     /// How many of this home's pages the epoch has been allowed to change, and the most that it may.
@@ -73,6 +82,7 @@ impl Machine {
             None => return Worked::No,
             Some(Task::Seat(seat)) => return self.run_vcpu(seat, worker),
             Some(Task::Devices) => self.run_devices(),
+            Some(Task::Cross(shard)) => drop(self.shard_numbered(shard)),
             Some(Task::Stage(shard)) => self.stage_shard(shard),
         }
         Worked::Yes
@@ -92,7 +102,10 @@ impl Machine {
             Message::Fence(..) | Message::Fenced(_) if self.gathering.moved_after(stamp.epoch) => Ok(()),
             Message::Fence(sender, harts, fence) => self.handle_fence(sender, harts, &fence),
             Message::Fenced(sender) => self.acknowledge_fence(sender),
-            Message::Marker { lane, wish } => self.handle_marker(lane, wish),
+            Message::Marker(lane) => self.handle_marker(lane, Tally::default()),
+            Message::Tally(tally) => self.handle_marker(Lane::Urgent, tally),
+            Message::Staged => self.handle_unprotected_report(&mut self.staging.lock()),
+            Message::Committed(epoch) => self.handle_unprotected_commit(epoch),
             Message::Arrival(vcpu, saved) => self.handle_saved_arrival(vcpu, saved),
             Message::Checkpoint(part, saved) => self.handle_checkpoint(part, saved),
             Message::Restore(..) => Err(Refused::Misplaced("a part that is running already")),
@@ -116,7 +129,7 @@ impl Machine {
             }
         };
         let cut_due_at = self.cut_due_at();
-        self.thrashing.age(self.clock.now(now));
+        self.sweep_if_due(now);
         next.map(|time| self.clock.host_time_of(time))
             .into_iter()
             .chain(cut_due_at)
@@ -160,10 +173,14 @@ impl Machine {
     }
 
     fn send(&self, to: NodeId, message: Message) {
+        self.encode(self.epoch, message, |lane, bytes| self.cx.host.send(to, lane, bytes));
+    }
+
+    fn encode(&self, epoch: Epoch, message: Message, send: impl FnOnce(Lane, &[u8])) {
         self.count_message(&message);
         let lane = message.lane();
-        let stamp = Stamp { view: self.view.id, epoch: self.epoch, time: self.now() };
-        Envelope::Guest(stamp, message).encode(|bytes| self.cx.host.send(to, lane, bytes));
+        let stamp = Stamp { view: self.view.id, epoch, time: self.now() };
+        Envelope::Guest(stamp, message).encode(|bytes| send(lane, bytes));
     }
 
     fn enqueue(&self, task: Task, urgent: bool) {

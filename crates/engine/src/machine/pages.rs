@@ -8,9 +8,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::MutexGuard;
 use rustc_hash::{FxHashMap, FxHashSet};
-use spanvm_coherence::{Directory, HolderAction, Holdings, HomeAction, Place, Users, Waiter};
+use spanvm_coherence::{Directory, HolderAction, Holdings, HomeAction, Place, Reason, User, Users, Waiter};
 use spanvm_memory::Frame;
 use spanvm_planted::strikes;
 use spanvm_profile::Count;
@@ -18,8 +17,11 @@ use spanvm_protection::{self as protection, Vault};
 use spanvm_units::{Access, Epoch, NodeId, PageNumber};
 
 use super::Machine;
+use super::residence::Newcomers;
 use crate::Handover;
+use crate::patience::MutexGuard;
 use crate::seat::Note;
+use crate::tlbs::Forget;
 use crate::wire::{Coherence, Content, Message, Refused, Request};
 
 const OWN_MESSAGE: &str = "a node keeps the rules when it talks to itself";
@@ -29,10 +31,13 @@ const NOBODY: Waiter = Waiter(u16::MAX);
 pub(super) const DEVICES: Waiter = Waiter(u16::MAX - 1);
 
 pub(super) struct Shard {
+    /// The machine's, unless the shard has yet to [cross](Machine::cross) the last cut.
+    pub epoch: Epoch,
     pub vault: Vault,
+    pub newcomers: Newcomers,
     pub holdings: Holdings<Frame>,
     directory: Directory,
-    /// How many running vCPUs still have a page in their TLBs.
+    /// How many TLBs that are lent out still have a page.
     unmapping: FxHashMap<PageNumber, usize>,
     /// Requests for pages that are being rebuilt.
     awaiting_rebuild: FxHashMap<PageNumber, Vec<(NodeId, Request)>>,
@@ -45,19 +50,21 @@ pub(super) struct Shard {
     /// Copies that a cut has taken from gathered vCPUs. They have no rival, so all are asked back at once.
     to_write_again: Vec<PageNumber>,
     /// What the state machines have asked for. Empty whenever the lock is free.
-    holder_actions: Vec<HolderAction<Frame>>,
+    pub holder_actions: Vec<HolderAction<Frame>>,
     home_actions: Vec<HomeAction>,
     pub vault_actions: Vec<protection::Action>,
 }
 
 impl Shard {
-    pub fn new(vault: Vault, copies: usize) -> Self {
+    pub fn new(vault: Vault, least_copies: usize, epoch: Epoch) -> Self {
         let (directory, unmapping, awaiting_rebuild, reserved, second_halves, awaiting_cut) =
             Default::default();
         let (to_write_again, holder_actions, home_actions, vault_actions) = Default::default();
-        let holdings = Holdings::new(copies);
+        let holdings = Holdings::new(least_copies);
         Self {
+            epoch,
             vault,
+            newcomers: Newcomers::default(),
             holdings,
             directory,
             unmapping,
@@ -76,14 +83,22 @@ impl Shard {
 /// For this node's vCPUs and devices.
 impl Machine {
     pub(super) fn shard(&self, page: PageNumber) -> MutexGuard<'_, Shard> {
-        self.shards[protection::Shard::number_of(page, self.shards.len() as u32)].lock()
+        self.shard_numbered(protection::Shard::number_of(page, self.shards.len() as u32))
     }
 
-    pub(super) fn map(&self, page: PageNumber, access: Access, user: Waiter) -> Option<Frame> {
+    pub(super) fn shard_numbered(&self, number: usize) -> MutexGuard<'_, Shard> {
+        let mut shard = self.shards[number].lock();
+        if shard.epoch != self.epoch {
+            self.cross(&mut shard);
+        }
+        shard
+    }
+
+    pub(super) fn map(&self, page: PageNumber, access: Access, user: User) -> Option<Frame> {
         self.shard(page).holdings.map(page, access, user)
     }
 
-    pub(super) fn seal(&self, page: PageNumber, user: Waiter) -> Option<Frame> {
+    pub(super) fn seal(&self, page: PageNumber, user: User) -> Option<Frame> {
         let shard = &mut *self.shard(page);
         let frame = shard.holdings.seal(page, user, &mut shard.holder_actions);
         self.settle(shard);
@@ -111,7 +126,7 @@ impl Machine {
             shard.get_mut().holdings.forget_waiters(|waiter| waiter != DEVICES);
         }
         for mut seat in std::mem::take(&mut self.seats) {
-            seat.take_pins(|page| self.unpin(page));
+            seat.occupant_mut().pins.clear(|page| self.unpin(page));
         }
     }
 
@@ -125,7 +140,7 @@ impl Machine {
         self.settle(shard);
     }
 
-    /// A vCPU that was running has taken a page out of its TLB.
+    /// A TLB that was lent out has forgotten a page.
     pub(super) fn handle_unmapped(&self, page: PageNumber) {
         let shard = &mut *self.shard(page);
         let remaining = shard.unmapping.get_mut(&page).expect("the page is being unmapped");
@@ -140,9 +155,6 @@ impl Machine {
     /// Returns every page that this epoch may have written. What that sets free is for the next epoch, and
     /// waits for [`Machine::resume_writing`].
     pub(super) fn stop_writing(&self, shard: &mut Shard) {
-        if self.gathering.is_gathered() {
-            shard.to_write_again.extend(shard.holdings.written_copies());
-        }
         shard.holdings.give_up_writing(&mut shard.holder_actions);
         while !shard.holder_actions.is_empty() {
             self.act_as_holder(shard);
@@ -184,10 +196,11 @@ impl Machine {
             Coherence::Recall(keep) => self.take_recall(shard, page, keep),
             Coherence::Release(keep, content) => {
                 shard.directory.handle_release(page, from, keep, &mut shard.home_actions)?;
-                content.store(|| shard.vault.frame_to_write(page, sent_in));
+                if !matches!(content, Content::Zero) || shard.vault.frame(page).is_some() {
+                    content.store(|| shard.vault.frame_to_write(page, sent_in));
+                }
             }
             Coherence::Grant(access, content) => {
-                self.thrashing.handle_grant(page, || self.now());
                 let place = content.store(|| self.cx.pool.allocate()).map_or(Place::Unchanged, Place::Copy);
                 self.take_grant(shard, page, access, place)?;
             }
@@ -225,6 +238,7 @@ impl Machine {
 /// Doing what the state machines ask.
 impl Machine {
     pub(super) fn settle(&self, shard: &mut Shard) {
+        self.make_room(shard);
         while !(shard.holder_actions.is_empty()
             && shard.home_actions.is_empty()
             && shard.vault_actions.is_empty())
@@ -241,9 +255,21 @@ impl Machine {
             |shard| &mut shard.holder_actions,
             |shard, action| match action {
                 HolderAction::Request { page, access } => self.request(shard, page, access),
-                HolderAction::Unmap { page, keep, users } => self.unmap(shard, page, keep, users),
-                HolderAction::Release { page, had, keep, frame } => {
-                    self.release(shard, page, had, keep, frame)
+                HolderAction::Unmap { page, reason: Reason::Cut, .. } => {
+                    shard.holdings.handle_unmapped(page, &mut shard.holder_actions)
+                }
+                HolderAction::Unmap { page, keep, users, reason } => {
+                    self.unmap(shard, page, keep, users, reason)
+                }
+                HolderAction::Try { page, users } => {
+                    let forget = Forget { page, keep: None, is_awaited: false };
+                    users.below(self.tlbs.len()).for_each(|user| _ = self.tlbs.forget(user, forget, drop));
+                }
+                HolderAction::Release { page, is_written, keep, frame, reason } => {
+                    if reason == Reason::Cut && is_written && self.is_gathered_here() {
+                        shard.to_write_again.push(page);
+                    }
+                    self.release(shard, page, is_written, keep, frame, reason)
                 }
                 HolderAction::Wake { page, waiter: NOBODY } => {
                     shard.holdings.unpin(page, &mut shard.holder_actions)
@@ -258,10 +284,7 @@ impl Machine {
         let request = Request { access, overdraft: shard.second_halves.contains(&page) };
         match self.view.home_of(page) {
             home if home == self.cx.me => self.admit(shard, page, home, request),
-            home => {
-                self.thrashing.handle_request(page, || self.now());
-                self.send(home, Message::Coherence(page, Coherence::Request(request)));
-            }
+            _ => self.tell_home(shard, page, Coherence::Request(request), true),
         }
     }
 
@@ -273,7 +296,7 @@ impl Machine {
         place: Place<Frame>,
     ) -> Result<(), Refused> {
         let frame = shard.holdings.handle_grant(page, access, place, &mut shard.holder_actions)?;
-        self.record(page, Some(access), frame);
+        self.record(shard.epoch, page, Some(access), frame);
         if access == Access::Write {
             shard.second_halves.remove(&page);
         }
@@ -282,39 +305,64 @@ impl Machine {
 
     fn take_recall(&self, shard: &mut Shard, page: PageNumber, keep: Option<Access>) {
         self.cx.meter.add(Count::OwnerChanges, shard.holdings.lookup(page, Access::Write).is_some().into());
+        self.contested.handle_recall(page);
         shard.holdings.handle_recall(page, keep, &mut shard.holder_actions);
     }
 
-    fn record(&self, page: PageNumber, access: Option<Access>, frame: Frame) {
-        self.cx.host.record_handover(Handover { view: self.view.id, epoch: self.epoch, page, access, frame });
+    fn record(&self, epoch: Epoch, page: PageNumber, access: Option<Access>, frame: Frame) {
+        self.cx.host.record_handover(Handover { view: self.view.id, epoch, page, access, frame });
     }
 
-    fn unmap(&self, shard: &mut Shard, page: PageNumber, keep: Option<Access>, users: Users) {
+    fn unmap(&self, shard: &mut Shard, page: PageNumber, keep: Option<Access>, users: Users, reason: Reason) {
         let skipped =
             keep.is_none() && self.view.home_of(page) != self.cx.me && strikes("skipped-invalidation", 200);
         let users = if skipped { Users::default() } else { users };
-        let is_running = |user: &Waiter| !self.seats[usize::from(user.0)].unmap(page, keep);
-        match users.below(self.seats.len()).filter(is_running).count() {
+        let call_back = |seat: usize| {
+            if reason == Reason::Recall {
+                self.seats[seat].attention.store(true, Relaxed)
+            }
+        };
+        let is_lent =
+            |&user: &User| !self.tlbs.forget(user, Forget { page, keep, is_awaited: true }, call_back);
+        match users.below(self.tlbs.len()).filter(is_lent).count() {
             0 => shard.holdings.handle_unmapped(page, &mut shard.holder_actions),
-            running => drop(shard.unmapping.insert(page, running)),
+            lent => drop(shard.unmapping.insert(page, lent)),
         }
     }
 
-    fn release(&self, shard: &mut Shard, page: PageNumber, had: Access, keep: Option<Access>, frame: Frame) {
-        self.record(page, keep, frame);
+    fn release(
+        &self,
+        shard: &mut Shard,
+        page: PageNumber,
+        is_written: bool,
+        keep: Option<Access>,
+        frame: Frame,
+        reason: Reason,
+    ) {
+        self.record(shard.epoch, page, keep, frame);
         let home = self.view.home_of(page);
         if home == self.cx.me {
+            if keep.is_none() {
+                shard.vault.shed_if_blank(page);
+            }
             return shard
                 .directory
                 .handle_release(page, home, keep, &mut shard.home_actions)
                 .expect(OWN_MESSAGE);
         }
-        let written = (had == Access::Write).then(|| frame.to_bytes());
+        let written = is_written.then(|| frame.to_bytes());
         let content = written.as_ref().map_or(Content::Unchanged, Content::of);
-        self.send(home, Message::Coherence(page, Coherence::Release(keep, content)));
+        self.tell_home(shard, page, Coherence::Release(keep, content), reason != Reason::Eviction);
         if keep.is_none() {
             self.cx.pool.free(frame);
         }
+    }
+
+    fn tell_home(&self, shard: &Shard, page: PageNumber, message: Coherence, is_awaited: bool) {
+        let (host, home) = (&self.cx.host, self.view.home_of(page));
+        self.encode(shard.epoch, Message::Coherence(page, message), |lane, bytes| {
+            if is_awaited { host.send(home, lane, bytes) } else { host.send_unhurried(home, lane, bytes) }
+        });
     }
 
     fn act_as_home(&self, shard: &mut Shard, action: HomeAction) {
@@ -332,6 +380,9 @@ impl Machine {
                 self.send(from, Message::Coherence(page, Coherence::Recall(keep)))
             }
             HomeAction::Grant { page, to, access, upgrade } if to == self.cx.me => {
+                if shard.vault.frame(page).is_none() {
+                    shard.newcomers.add(page);
+                }
                 let frame = match access {
                     Access::Read => shard.vault.frame_to_read(page),
                     Access::Write => shard.vault.frame_to_write(page, self.epoch),

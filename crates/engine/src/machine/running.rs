@@ -2,10 +2,11 @@
 //!
 //! An access that needs a missing page parks the vCPU, with the instruction not begun.
 
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use spanvm_coherence::Waiter;
+use spanvm_coherence::{User, Waiter};
 use spanvm_cpu::{Bus, Exit, Hart, Lookup, Tlb};
 use spanvm_interrupts::Action;
 use spanvm_memory::Frame;
@@ -15,16 +16,21 @@ use super::Machine;
 use crate::foresight::RecentLoads;
 use crate::schedule::Task;
 use crate::seat::{Note, Occupant, SeatState, Sequel};
+use crate::timesheet::Wait;
+use crate::tlbs::Fenced;
 use crate::{Worked, Worker};
 
 /// The longest that a worker stays away from the network and the other vCPUs.
 const INTERPRETED_SLICE_INSTRUCTIONS: u64 = 20_000;
 const TRANSLATED_SLICE_INSTRUCTIONS: u64 = 200_000;
+/// A vCPU that was spinning is likely to be so still.
+const SPINNERS_SLICE_INSTRUCTIONS: u64 = 200;
 
 /// Guest memory, as the vCPU in one seat sees it.
 struct SeatBus<'a> {
     machine: &'a Machine,
-    user: Waiter,
+    user: User,
+    fenced: &'a mut Fenced,
     recent_loads: &'a mut RecentLoads,
     missed_load: bool,
 }
@@ -48,6 +54,10 @@ impl Bus for SeatBus<'_> {
         self.missed_load = true;
     }
 
+    fn note_fence(&mut self, range: Option<Range<u64>>, asid: Option<u16>) {
+        self.fenced.add_done(self.user, range, asid);
+    }
+
     fn now(&self) -> GuestTime {
         self.machine.now()
     }
@@ -57,20 +67,8 @@ impl Machine {
     pub(super) fn run_vcpu(&self, seat: usize, worker: &mut Worker) -> Worked {
         let mut occupant =
             self.seats[seat].lock().occupant.take().expect("a seat is scheduled once at a time");
-        if let Some(since) = occupant.wasting_since.take() {
-            self.thrashing.handle_waste(self.now().0 - since.0);
-        }
-        let Occupant { vcpu, tlb, pins, recent_loads, .. } = &mut *occupant;
-        let limit = pins.instructions_left(vcpu.hart.retired());
-        let mut bus = SeatBus { machine: self, user: Waiter(seat as u16), recent_loads, missed_load: false };
-        let before = vcpu.hart.retired();
-        let mut exit = self.execute(&mut vcpu.hart, tlb, &mut bus, limit, &self.seats[seat].attention);
-        self.cx.instructions.fetch_add(vcpu.hart.retired().wrapping_sub(before), Relaxed);
-
-        if let (Exit::Miss { page, access }, true) = (&mut exit, bus.missed_load) {
-            *access = self.cx.foresight.handle_load_miss(recent_loads, *page, vcpu.hart.pc);
-        }
-
+        let exit = self.run_slice(seat, &mut occupant, worker);
+        let Occupant { vcpu, pins, .. } = &mut *occupant;
         let unpin = |page| self.unpin(page);
         match exit {
             Exit::Miss { page, access } => pins.handle_miss(page, access, vcpu.hart.retired(), unpin),
@@ -83,6 +81,44 @@ impl Machine {
         self.handle_exit(seat, &mut occupant, exit);
         self.put_down(seat, occupant, worker);
         worked
+    }
+
+    /// Runs a vCPU with a borrowed TLB, and accounts for its time.
+    fn run_slice(&self, seat: usize, occupant: &mut Occupant, worker: &mut Worker) -> Exit {
+        let Occupant { vcpu, fenced, pins, recent_loads, timesheet, last_exit, clues, .. } = occupant;
+        let (before, hart) = (vcpu.hart.retired(), &mut vcpu.hart);
+        timesheet.begin_slice(self.now());
+        let (user, mut tlb) = self.tlbs.lend(seat, hart, fenced, worker.tlb);
+        let mut bus = SeatBus { machine: self, user, fenced, recent_loads, missed_load: false };
+        let limit = if *last_exit == Exit::Spin {
+            Some(SPINNERS_SLICE_INSTRUCTIONS)
+        } else {
+            pins.instructions_left(before)
+        };
+        let (satp, attention) = (hart.satp(), &self.seats[seat].attention);
+        let mut exit = self.execute(hart, &mut tlb, &mut bus, limit, attention);
+        if exit == Exit::Limit && hart.satp() == satp {
+            exit = spanvm_cpu::run_looking_for_spin(hart, &mut tlb, &mut bus);
+        }
+        if let (Exit::Miss { page, access }, true) = (&mut exit, bus.missed_load) {
+            *access = self.cx.foresight.handle_load_miss(recent_loads, *page, hart.pc);
+        }
+        *clues = self.clues_to(hart, &tlb, exit);
+        self.tlbs.take_back(user, tlb, |page| self.handle_unmapped(page));
+        worker.tlb = user;
+
+        let instructions = hart.retired().wrapping_sub(before);
+        self.cx.instructions.fetch_add(instructions, Relaxed);
+        let wait = match exit {
+            Exit::Limit => Wait::Core,
+            Exit::Miss { page, .. } => self.contested.wait_for(page),
+            _ => Wait::Other,
+        };
+        timesheet.end_slice(self.now(), (exit != Exit::Spin).then_some(instructions), wait);
+        if let Some(sheet) = timesheet.poll_full() {
+            self.gathering.handle_timesheet(sheet);
+        }
+        exit
     }
 
     /// Ends every slice early. For a vCPU that is not running, that is its next.
@@ -128,7 +164,6 @@ impl Machine {
                     self.expect_second_half(page);
                 }
                 occupant.parked = true;
-                occupant.wasting_since = self.thrashing.handle_miss(page).then(|| self.now());
                 self.handle_miss(page, access, Waiter(seat as u16));
             }
         }
@@ -146,8 +181,10 @@ impl Machine {
         state.notes.drain(..).for_each(|note| occupant.apply(note, &mut sequel));
         self.seats[seat].attention.store(false, Relaxed);
         state.scheduled = self.poll_runnable(seat, &mut occupant);
-        if state.scheduled {
-            self.schedule.keep(worker, Task::Seat(seat), !occupant.pins.is_empty());
+        match occupant.last_exit {
+            _ if !state.scheduled => {}
+            Exit::Spin => self.schedule.push_spinner(Task::Seat(seat)),
+            _ => self.schedule.keep(worker, Task::Seat(seat), !occupant.pins.is_empty()),
         }
         state.occupant = Some(occupant);
         drop(state);
@@ -184,8 +221,7 @@ impl Machine {
         runnable
     }
 
-    fn carry_out(&self, seat: usize, Sequel { actions, unmapped, fenced }: Sequel) {
-        unmapped.into_iter().for_each(|page| self.handle_unmapped(page));
+    fn carry_out(&self, seat: usize, Sequel { actions, fenced }: Sequel) {
         for sender in fenced {
             self.acknowledge_fence(sender).expect("a fence is counted before its targets hear of it");
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use spanvm_cpu::Exit;
+use spanvm_cpu::{Exit, Hart, Tlb};
 use spanvm_profile::{Count, Doing, Readings};
 use spanvm_units::VcpuId;
 
@@ -31,13 +31,14 @@ impl Machine {
         }
     }
 
+    /// What a probe would want to know from the TLB, which the vCPU is about to give back.
+    pub(super) fn clues_to(&self, hart: &Hart, tlb: &Tlb, exit: Exit) -> Clues {
+        if self.cx.recordings.are_any() { Clues::gather(hart, tlb, exit) } else { Clues::default() }
+    }
+
     /// A slice has ended, and its miss has been handled. A probe for that comes after any immediate grant.
     pub(super) fn note_exit(&self, seat: usize, occupant: &mut Occupant, exit: Exit) {
-        (occupant.last_exit, occupant.clues) = (exit, Clues::default());
-        if !self.cx.recordings.are_any() {
-            return;
-        }
-        occupant.clues = Clues::gather(&occupant.vcpu.hart, &occupant.tlb, exit);
+        occupant.last_exit = exit;
         if let Exit::Miss { .. } = exit {
             for probe in self.cx.recordings.probes_for_miss(occupant.vcpu.hart.retired()) {
                 self.notify(seat, Note::Probe(probe));

@@ -7,7 +7,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use spanvm_board::Board;
 use spanvm_board::boot::Segment;
 use spanvm_interrupts::Part;
@@ -24,9 +23,12 @@ use super::pages::Shard;
 use crate::BootSpec;
 use crate::clock::Clock;
 use crate::context::Context;
+use crate::patience::Mutex;
 use crate::schedule::Schedule;
 use crate::seat::Seat;
-use crate::thrashing::Thrashing;
+use crate::steering::Offer;
+use crate::timesheet::Contested;
+use crate::tlbs::Tlbs;
 use crate::wire::{Message, Refused};
 
 const MOST_SHARDS: u32 = 64;
@@ -44,7 +46,8 @@ pub(crate) struct Legacy {
 
 /// How a node shares out the memory that its homes and parity leave.
 struct Shares {
-    copies_pages: usize,
+    /// Copies also have whatever the rest is not using.
+    least_copies_pages: usize,
     /// Three times this is needed: for the undo of two epochs, and for the deltas of one.
     undo_pages: usize,
 }
@@ -57,8 +60,7 @@ impl Shares {
             spare = spare
                 .max(view.member(me).expect("a node enters only its own views").budget_pages as usize / 8);
         }
-        let eighths = if view.shape.protect { 4 } else { 7 };
-        Self { copies_pages: spare * eighths / 8, undo_pages: (spare / 8).max(2) }
+        Self { least_copies_pages: spare / 4, undo_pages: (spare / 4).max(2) }
     }
 }
 
@@ -84,7 +86,7 @@ impl Machine {
         let mut machine = Self::new(cx, spec.view.clone(), legacy);
         segments.iter().for_each(|segment| machine.load(segment));
         if let Ok(seat) = machine.seat_of(VcpuId(0)) {
-            machine.seats[seat].vcpu_mut().start(spec.entry, spec.device_tree);
+            machine.seats[seat].occupant_mut().vcpu.start(spec.entry, spec.device_tree);
         }
         if machine.view.devices == machine.cx.me {
             machine.devices = Some(Devices::new(Board::new(&spec.board)));
@@ -140,18 +142,31 @@ impl Machine {
         let committed = view.resume.as_ref().map_or(Epoch(0), |resume| resume.epoch);
         let epochs = Epochs::new(committed, view.members.len() - 1, shards);
         let pace = Pace::new(shares.undo_pages, now);
-        let shard = |vault| Mutex::new(Shard::new(vault, (shares.copies_pages / shards).max(1)));
+        let shard = |vault| {
+            Mutex::new(Shard::new(vault, (shares.least_copies_pages / shards).max(1), epochs.running()))
+        };
         cx.host.enter_view(&view);
-        cx.host.expect_vcpus(view.vcpus_on(cx.me).count());
+        let seats: Box<[Seat]> = view.vcpus_on(cx.me).map(Seat::new).collect();
+        cx.host.expect_vcpus(seats.len());
         let machine = Self {
             entered_at: now,
             epoch: epochs.running(),
-            thrashing: Thrashing::new(clock.now(now)),
+            tlbs: Tlbs::new(seats.len(), &cx, &view),
+            contested: Contested::default(),
+            gathering: Gathering::new(
+                clock.now(now),
+                (cx.host.may_gather() && view.members.len() > 1).then(|| Offer {
+                    room_pages: 0,
+                    node: cx.me,
+                    cores: cx.host.cores() as u64,
+                }),
+            ),
             clock,
             schedule: Schedule::new(view.id, epochs.running()),
-            gathering: Gathering::new(&view),
             shards: vaults.into_iter().map(shard).collect(),
-            seats: Seat::for_all(view.vcpus_on(cx.me), &view, cx.me),
+            shards_to_cross: 0.into(),
+            swept_at: Mutex::new(now),
+            seats,
             devices: None,
             fences: Mutex::default(),
             written_pages: 0.into(),
@@ -179,7 +194,9 @@ impl Machine {
             _ if !self.missing.contains(&part) => {
                 return Err(Refused::Misplaced("a part that is not missing"));
             }
-            (Part::Vcpu(id), SavedState::Vcpu(vcpu)) => *self.seats[self.seat_of(id)?].vcpu_mut() = *vcpu,
+            (Part::Vcpu(id), SavedState::Vcpu(vcpu)) => {
+                self.seats[self.seat_of(id)?].occupant_mut().vcpu = *vcpu
+            }
             (Part::Devices, SavedState::Devices(board)) => self.devices = Some(Devices::new(*board)),
             _ => return Err(Refused::Misplaced("the checkpoint of another part")),
         }

@@ -10,7 +10,7 @@ use std::fmt::Debug;
 use std::hash::{Hash, Hasher};
 use std::rc::Rc;
 
-use spanvm_coherence::{Directory, HolderAction, Holdings, HomeAction, Place, Users, Waiter};
+use spanvm_coherence::{Directory, HolderAction, Holdings, HomeAction, Place, User, Users, Waiter};
 use spanvm_units::{Access, NodeId, PageNumber};
 
 use crate::search::{Flaw, Model, hash_of, require, search};
@@ -133,7 +133,7 @@ impl Model for Protocol {
             Step::GiveUpWriting { node } => state.as_holder(node, Holdings::give_up_writing)?,
             Step::Seal { node, vcpu } => {
                 let mut frame = None;
-                state.as_holder(node, |holdings, out| frame = holdings.seal(PAGE, Waiter(vcpu), out))?;
+                state.as_holder(node, |holdings, out| frame = holdings.seal(PAGE, User(vcpu), out))?;
                 state.nodes[node].vcpu(Waiter(vcpu)).has_code |= frame.is_some();
             }
             Step::Move { node } => {
@@ -252,7 +252,7 @@ impl State {
             for (user, vcpu) in (0..).zip(vcpus.iter_mut().flatten()) {
                 let mut accesses = [Access::Write, Access::Read].into_iter();
                 vcpu.tlb =
-                    vcpu.tlb.max(accesses.find(|&access| holdings.map(PAGE, access, Waiter(user)).is_some()));
+                    vcpu.tlb.max(accesses.find(|&access| holdings.map(PAGE, access, User(user)).is_some()));
             }
         });
         actions.into_iter().try_for_each(|action| self.act_as_holder(number, action))
@@ -264,9 +264,9 @@ impl State {
             HolderAction::Request { page: PAGE, access } => {
                 self.send(Link::From(number), Message::Request(access))
             }
-            HolderAction::Unmap { page: PAGE, keep, users } => node.unmapping = Some((keep, users)),
-            HolderAction::Release { page: PAGE, had, keep, .. } => {
-                let bytes = (had == Access::Write && number != HOME).then_some(node.copy);
+            HolderAction::Unmap { page: PAGE, keep, users, .. } => node.unmapping = Some((keep, users)),
+            HolderAction::Release { page: PAGE, is_written, keep, .. } => {
+                let bytes = (is_written && number != HOME).then_some(node.copy);
                 node.copy &= keep.is_some();
                 self.send(Link::From(number), Message::Release(keep, bytes));
             }
@@ -320,7 +320,7 @@ impl Node {
 
     fn cut_down_tlbs(&mut self) {
         let (keep, users) = self.unmapping.take().expect("an unmap is under way");
-        for user in users.below(self.vcpus.len()) {
+        for user in users.below(self.vcpus.len()).map(|User(number)| Waiter(number)) {
             self.vcpu(user).tlb = self.vcpu(user).tlb.min(keep);
             self.vcpu(user).has_code &= keep.is_some();
         }
@@ -346,9 +346,11 @@ impl<T> Hash for Printed<T> {
     }
 }
 
-/// They only choose what a new view fetches first, and would multiply the states by 256 for each node.
+/// They only choose among copies, and here there is one to choose.
 fn without_use_counts(printed: &str) -> Vec<&str> {
-    printed.split(" uses: ").map(|part| part.trim_start_matches(|c: char| c.is_ascii_digit())).collect()
+    let is_count =
+        |field: &&str| [" passes_left:", " reprieves:", " hand:"].iter().any(|name| field.starts_with(name));
+    printed.split([',', '{', '}']).filter(|field| !is_count(field)).collect()
 }
 
 fn id(node: usize) -> NodeId {
@@ -358,6 +360,9 @@ fn id(node: usize) -> NodeId {
 fn let_the_intruder_through(holdings: &mut Holdings<()>, out: &mut Vec<HolderAction<()>>) {
     holdings.handle_miss(INTRUDER, Access::Read, Waiter(0), out);
     holdings.handle_grant(INTRUDER, Access::Read, Place::Copy(()), out).expect("it was requested");
+    if holdings.has_surplus() {
+        holdings.evict(out);
+    }
     holdings.unpin(INTRUDER, out);
     holdings.handle_recall(INTRUDER, None, out);
     holdings.handle_unmapped(INTRUDER, out);

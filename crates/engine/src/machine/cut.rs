@@ -1,0 +1,41 @@
+//! Returning an epoch's written pages to their homes, after its cut.
+//!
+//! The cut itself only takes the right to write out of the TLBs. Each shard then *crosses* into the new epoch by
+//! itself, before anything else is done with it, so the workers share that work. The marker follows the last.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use spanvm_units::Lane;
+
+use super::Machine;
+use super::pages::Shard;
+use crate::schedule::Task;
+
+impl Machine {
+    /// Does this module's part of a cut, once the new epoch has begun.
+    pub(super) fn start_crossing(&mut self) {
+        if self.view.shape.protect {
+            self.tlbs.forget_writes();
+        }
+        *self.shards_to_cross.get_mut() = self.shards.len();
+        (0..self.shards.len()).for_each(|shard| self.enqueue(Task::Cross(shard), true));
+    }
+
+    /// What is returned belongs to the old epoch, and what that sets free to the new one.
+    #[cold]
+    pub(super) fn cross(&self, shard: &mut Shard) {
+        if self.view.shape.protect {
+            self.stop_writing(shard);
+        }
+        shard.epoch = self.epoch;
+        self.resume_writing(shard);
+        if self.shards_to_cross.fetch_sub(1, SeqCst) == 1 {
+            self.send_markers(Lane::Pages);
+        }
+    }
+
+    /// How many pages the running epoch would have to return.
+    pub(super) fn writable_pages(&mut self) -> usize {
+        self.shards.iter_mut().map(|shard| shard.get_mut().holdings.writable_pages()).sum()
+    }
+}

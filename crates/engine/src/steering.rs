@@ -1,0 +1,179 @@
+//! Deciding whether the vCPUs are spread over the nodes or gathered on one.
+//!
+//! Spread, they have every core, but a page that they fight over costs round trips. Gathered, they share for nothing,
+//! but have one node's cores and cache. Which is faster changes as a program goes along, so the other is *tried*
+//! whenever it looks promising, and kept if the guest then gets through more instructions.
+//!
+//! Every node is given the same tallies, and so makes the same decisions with no message of their own.
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{GuestTime, NodeId};
+
+const MILLISECOND: u64 = GuestTime::TICKS_PER_SECOND / 1000;
+/// The least that is judged.
+pub(crate) const WINDOW_TICKS: u64 = 100 * MILLISECOND;
+/// Caches are cold after a move, so a trial that shows no fault is given this long.
+const LONGEST_TRIAL: u64 = 1200 * MILLISECOND;
+/// The stay after a trial doubles each time that it ends the same way, and is always long beside the trial.
+const SHORTEST_STAY: u64 = 1000 * MILLISECOND;
+const LONGEST_DOUBLED_STAY: u64 = 8000 * MILLISECOND;
+const STAY_PER_TRIAL: u64 = 12;
+const LONGEST_STAY: u64 = 30_000 * MILLISECOND;
+
+/// What some nodes' vCPUs did in some epochs. Times are in ticks, summed over vCPUs. Spinning is in none of it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub elapsed: u64,
+    pub instructions: u64,
+    pub running: u64,
+    /// Running, or waiting for a core or a page.
+    pub active: u64,
+    /// Waiting for pages that another node had taken away.
+    pub fighting: u64,
+    /// The most pages that one node wrote.
+    pub written_pages: u64,
+    /// The best node to gather on, if any will have them.
+    pub offer: Option<Offer>,
+}
+
+/// What a node has for gathered vCPUs. More cores are better, and then more room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub cores: u64,
+    pub room_pages: u64,
+    pub node: NodeId,
+}
+
+/// The node that runs every vCPU, or `None` for the nodes that the view names.
+pub(crate) type Seating = Option<NodeId>;
+
+#[derive(Debug, Default)]
+pub(crate) struct Steering {
+    seating: Seating,
+    /// The sum of all that has been tallied, which is this module's clock.
+    now: u64,
+    window: Tally,
+    trial: Option<Trial>,
+    /// How the last trial ended.
+    winner: Option<Winner>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Trial {
+    began: u64,
+    /// The speed to beat, in instructions a millisecond.
+    rival_speed: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Winner {
+    is_gathered: bool,
+    loser_speed: u64,
+    doubled_stay: u64,
+    stays_until: u64,
+}
+
+impl Tally {
+    /// Adds another node's tally of the same epoch.
+    pub fn merge(&mut self, other: Self) {
+        self.elapsed = self.elapsed.max(other.elapsed);
+        self.instructions = self.instructions.saturating_add(other.instructions);
+        self.running = self.running.saturating_add(other.running);
+        self.active = self.active.saturating_add(other.active);
+        self.fighting = self.fighting.saturating_add(other.fighting);
+        self.written_pages = self.written_pages.max(other.written_pages);
+        self.offer = self.offer.max(other.offer);
+    }
+
+    /// Adds the next epoch.
+    fn extend(&mut self, next: Self) {
+        let elapsed = self.elapsed.saturating_add(next.elapsed);
+        self.merge(next);
+        (self.elapsed, self.offer) = (elapsed, next.offer);
+    }
+
+    fn speed(&self) -> u64 {
+        self.instructions.saturating_mul(MILLISECOND) / self.elapsed.max(1)
+    }
+
+    /// The time that the offered node's cores have.
+    fn one_node(&self) -> u64 {
+        self.offer.map_or(0, |offer| offer.cores.saturating_mul(self.elapsed))
+    }
+
+    /// Whether vCPUs lose much to each other, and one node could do most of what they get done.
+    fn is_thrashing(&self) -> bool {
+        self.fighting >= self.active / 3
+            && self.fighting > self.elapsed / 4
+            && self.running / 2 < self.one_node()
+    }
+
+    /// Whether more vCPUs have work than one node has cores.
+    fn is_crowded(&self) -> bool {
+        self.active - self.active / 5 > self.one_node()
+    }
+}
+
+impl Steering {
+    /// Whether the epoch should end soon, to be judged. `so_far` is this node's tally of it.
+    pub fn awaits_tally(&self, so_far: &Tally) -> bool {
+        let may_leave = self.winner.is_none_or(|winner| self.now + so_far.elapsed >= winner.stays_until);
+        self.trial.is_some()
+            || if self.seating.is_some() { may_leave && so_far.is_crowded() } else { so_far.is_thrashing() }
+    }
+
+    /// Takes all nodes' tally of an epoch, and says where the vCPUs are to run.
+    pub fn handle_tally(&mut self, tally: Tally) -> Seating {
+        self.now = self.now.saturating_add(tally.elapsed);
+        self.window.extend(tally);
+        if self.window.elapsed >= WINDOW_TICKS {
+            let window = std::mem::take(&mut self.window);
+            match self.trial {
+                Some(trial) => self.judge(trial, &window),
+                None => self.consider(&window),
+            }
+        }
+        self.seating
+    }
+
+    fn consider(&mut self, window: &Tally) {
+        let has_stayed = self.winner.is_none_or(|winner| self.now >= winner.stays_until);
+        // Thrashing can cost a hundred times the speed, and so does not wait for the end of a stay.
+        let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);
+        let is_promising = match self.seating {
+            Some(_) => has_stayed && window.is_crowded(),
+            None => (has_stayed || has_collapsed) && window.is_thrashing(),
+        };
+        if is_promising {
+            self.trial = Some(Trial { began: self.now, rival_speed: window.speed() });
+            self.switch(window);
+        } else if self.seating.is_some() {
+            self.seating = window.offer.map(|offer| offer.node);
+        }
+    }
+
+    fn judge(&mut self, Trial { began, rival_speed }: Trial, window: &Tally) {
+        let (took, is_gathered) = (self.now - began, self.seating.is_some());
+        let is_hopeless = !is_gathered && window.is_thrashing();
+        if window.speed() > rival_speed || is_gathered && !window.is_crowded() {
+            self.end_trial(took, rival_speed);
+        } else if is_hopeless || took >= LONGEST_TRIAL {
+            self.switch(window);
+            self.end_trial(took, window.speed());
+        }
+    }
+
+    fn switch(&mut self, window: &Tally) {
+        self.seating = window.offer.filter(|_| self.seating.is_none()).map(|offer| offer.node);
+    }
+
+    fn end_trial(&mut self, took: u64, loser_speed: u64) {
+        let is_gathered = self.seating.is_some();
+        let again = self.winner.filter(|winner| winner.is_gathered == is_gathered);
+        let doubled_stay =
+            again.map_or(SHORTEST_STAY, |winner| LONGEST_DOUBLED_STAY.min(2 * winner.doubled_stay));
+        let stays_until = self.now + took.saturating_mul(STAY_PER_TRIAL).clamp(doubled_stay, LONGEST_STAY);
+        (self.trial, self.winner) =
+            (None, Some(Winner { is_gathered, loser_speed, doubled_stay, stays_until }));
+    }
+}
