@@ -10,7 +10,7 @@ use std::path::Path;
 
 use damage::{Edit, damaged};
 use spanvm_client::outlet::Outlet;
-use spanvm_client::{StateFolder, status};
+use spanvm_client::{StateFolder, Subject, status};
 use spanvm_control::Roster;
 use spanvm_control::folder::{NodeFolder, load_json};
 use spanvm_job::record::{Kind, Record, VERSION};
@@ -75,5 +75,5 @@ fn notes(folder: &Path, edits: &[Edit]) {
     }
     let _ = (NodeFolder(folder.into()).last_member(), load_json::<Roster>(&folder.join("view.json")));
     // It finds no keys, and so calls none of the addresses.
-    let _ = status(&StateFolder::find(Some(folder)).unwrap());
+    let _ = status(&Subject::State(StateFolder::find(Some(folder)).unwrap()));
 }

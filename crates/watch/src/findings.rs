@@ -104,7 +104,12 @@ impl Findings {
         percent(nanos as f64 / (self.total.nanos.total() - self.total.nanos.get(Doing::Idle)).max(1) as f64)
     }
 
-    pub(crate) fn rate(&self, events: u64) -> f64 {
+    /// Misses are sampled, so seeing none does not make them zero.
+    pub(crate) fn miss_rate(&self, cost: &Cost) -> String {
+        if cost.waits() == 0 { "·".into() } else { count(self.rate(cost.waits())) }
+    }
+
+    fn rate(&self, events: u64) -> f64 {
         events as f64 / self.seconds.max(f64::MIN_POSITIVE)
     }
 }
@@ -174,7 +179,7 @@ impl Findings {
         let nodes = self.nodes.iter().map(|node| (node.id.to_string(), &node.cost));
         for (name, cost) in nodes.chain([("all".into(), &self.total)]) {
             let shares = Doing::ALL.map(|doing| format!("{:>9}", percent(cost.nanos.share(doing)))).concat();
-            writeln!(f, "{name:>10}{shares}{:>10}{:>11}", count(self.rate(cost.waits())), mean_wait(cost))?;
+            writeln!(f, "{name:>10}{shares}{:>10}{:>11}", self.miss_rate(cost), mean_wait(cost))?;
         }
         Ok(())
     }
@@ -216,7 +221,7 @@ impl Findings {
 
     fn misses(&self, cost: &Cost) -> String {
         let writes = percent(cost.misses.get(MissKind::Write) as f64 / cost.waits().max(1) as f64);
-        format!("{:>10}{writes:>8}{:>11}", count(self.rate(cost.waits())), mean_wait(cost))
+        format!("{:>10}{writes:>8}{:>11}", self.miss_rate(cost), mean_wait(cost))
     }
 }
 

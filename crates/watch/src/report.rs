@@ -101,7 +101,7 @@ impl Report {
             _ if self.nodes.is_empty() => return self.state.to_string(),
             _ if self.protected => "protected".into(),
             0 => "not protected".into(),
-            left => format!("not protected until {} more is rebuilt", bytes(left as f64)),
+            left => format!("not protected, {} to rebuild", bytes(left as f64)),
         };
         format!("{}, {protection}", self.state)
     }

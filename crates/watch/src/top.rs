@@ -58,8 +58,12 @@ impl Top {
             let share = findings.total.nanos.share(doing) * 100.0;
             [cells(doing, 1), format!(" {} {share:.0}%  ", doing.name()).into()]
         });
-        let news = report.detail.as_ref().or(report.history.last()).cloned().unwrap_or_default();
-        Paragraph::new(vec![first, Line::from_iter(key), news.yellow().into()]).wrap(Wrap { trim: true })
+        Paragraph::new(vec![first, Line::from_iter(key)])
+    }
+
+    /// What is wrong, or else the last thing that happened.
+    fn news(&self) -> &str {
+        self.report.detail.as_ref().or(self.report.history.last()).map_or("", String::as_str)
     }
 
     fn nodes(&self) -> Table<'_> {
@@ -85,8 +89,8 @@ impl Top {
     fn pages(&self) -> Table<'_> {
         let findings = &self.findings;
         let rows = findings.pages.iter().map(|page| {
-            let (share, misses) = (findings.share(page.cost.nanos.total()), findings.rate(page.cost.waits()));
-            vec![share.into(), count(misses).into(), page.address.clone().into(), page.description().into()]
+            let (share, misses) = (findings.share(page.cost.nanos.total()), findings.miss_rate(&page.cost));
+            vec![share.into(), misses.into(), page.address.clone().into(), page.description().into()]
         });
         let heads = ["waited", "misses/s", "hottest pages", "what, and who misses it"];
         table(heads, [Length(6), Length(8), Length(13), Fill(1)], &[2, 3], rows)
@@ -95,7 +99,7 @@ impl Top {
     fn functions(&self) -> Table<'_> {
         let findings = &self.findings;
         let rows = findings.functions.iter().map(|function| {
-            let (nanos, misses) = (&function.cost.nanos, count(findings.rate(function.cost.waits())));
+            let (nanos, misses) = (&function.cost.nanos, findings.miss_rate(&function.cost));
             let cells = [findings.share(nanos.total()), misses, findings.share(nanos.get(Doing::Page))];
             cells.into_iter().chain([function.name.clone()]).map(Line::from).collect()
         });
@@ -106,14 +110,14 @@ impl Top {
 
 impl Widget for &Top {
     fn render(self, area: Rect, screen: &mut Buffer) {
-        let heading_lines =
-            3 + self.report.detail.as_ref().map_or(0, |detail| detail.len() as u16 / area.width.max(1));
-        let room = area.height.saturating_sub(heading_lines + LEAST_LIST_LINES).max(4);
+        let news_lines = 1 + (self.news().len() / usize::from(area.width.max(1))).min(4) as u16;
+        let [heading, news, rest] = Layout::vertical([Length(2), Length(news_lines), Fill(1)]).areas(area);
+        let room = rest.height.saturating_sub(LEAST_LIST_LINES).max(4);
         let node_lines = (self.report.nodes.len() + 1).min(room.into()) as u16;
-        let [heading, rest] = Layout::vertical([Length(heading_lines), Fill(1)]).areas(area);
         let [nodes, pages, functions] =
             Layout::vertical([Length(node_lines), Fill(1), Fill(1)]).spacing(1).areas(rest);
         self.heading().render(heading, screen);
+        Paragraph::new(self.news().yellow()).wrap(Wrap { trim: true }).render(news, screen);
         if !self.report.nodes.is_empty() {
             self.nodes().render(nodes, screen);
             self.pages().render(pages, screen);

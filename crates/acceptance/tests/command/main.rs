@@ -12,6 +12,9 @@ mod members;
 mod mistakes;
 mod network;
 mod privacy;
+mod profile;
+mod terminal;
+mod watch;
 
 use std::fs::File;
 use std::path::PathBuf;

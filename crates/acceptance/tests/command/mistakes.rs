@@ -79,7 +79,7 @@ fn guest_that_does_not_fit_is_refused_with_the_arithmetic() {
 #[test]
 fn commands_need_a_guest() {
     let sandbox = Sandbox::new();
-    for verb in ["status", "attach", "stop", "add-node", "recover-disk"] {
+    for verb in ["status", "top", "metrics", "profile", "attach", "stop", "add-node", "recover-disk"] {
         refused(&sandbox, &mut sandbox.spanvm(verb), "holds no run");
     }
     succeed(&sandbox, &mut toy(&sandbox, "", "test=hello"));
