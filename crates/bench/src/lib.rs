@@ -16,6 +16,7 @@ pub mod kmers;
 mod process;
 pub mod qemu;
 pub mod reads;
+pub mod scale;
 pub mod shootdown;
 pub mod spanvm;
 pub mod storm;

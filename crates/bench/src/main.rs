@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::Parser;
 use spanvm_bench::flags::Part;
 use spanvm_bench::kmers::KmerSet;
-use spanvm_bench::{assemble, cpu, demo, fault, genome, hot_page, reads, shootdown, storm};
+use spanvm_bench::{assemble, cpu, demo, fault, genome, hot_page, reads, scale, shootdown, storm};
 
 /// Measures spanvm, and checks every answer.
 #[derive(Parser)]
@@ -25,6 +25,8 @@ enum Command {
     HotPage(hot_page::Options),
     /// Time TLB shootdowns behind page traffic, and with a node paused
     Shootdown(shootdown::Options),
+    /// Run hundreds of nodes, and boot Linux with 384 vCPUs and 1.5 TB
+    Scale(scale::Options),
     /// Assemble a small genome, and check it
     Demo {
         /// The number of nodes. With three or more, one dies on the way
@@ -58,6 +60,7 @@ fn run(command: Command) -> Result<()> {
         Command::Fault(options) => fault::run(&options)?.print(options.flags.json),
         Command::HotPage(options) => hot_page::run(&options)?.print(options.flags.json),
         Command::Shootdown(options) => shootdown::run(&options)?.print(options.flags.json),
+        Command::Scale(options) => scale::run(&options)?.print(options.flags.json),
         Command::Demo { nodes } => demo::run(nodes)?,
         Command::Reads { file, seed, part } => {
             let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());

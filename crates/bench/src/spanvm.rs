@@ -52,6 +52,8 @@ pub struct Crash {
 /// What `spanvm run --summary` writes.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Summary {
+    /// From the start of `spanvm run` until the results were synced.
+    pub seconds: f64,
     /// From the command's start until its results were synced, by the client's clock.
     pub job_seconds: f64,
     instructions: u64,

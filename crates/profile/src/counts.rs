@@ -43,6 +43,7 @@ counts! {
     Misses "misses" "Requests for a page that had to wait",
     OwnerChanges "owner_changes" "Pages that a recall took from their writer, for another node",
     Epochs "epochs" "Epochs that were cut",
+    CommitMicros "commit_micros" "Microseconds from the cuts of epochs to their commits",
     FenceMessages "fence_messages" "Remote fences and their acknowledgments that were sent to other nodes",
     Letters "letters" "Interrupts, device accesses and replies that were sent to other nodes",
     UrgentMessages "urgent_messages" "Messages sent on the urgent lane",

@@ -42,7 +42,7 @@ fn measure(options: &Options, folder: &Path) -> Result<Figures> {
             // The first node has the devices and leads the log, so its loss is the hardest.
             let victim = options.victim.unwrap_or(seed as usize * run % options.nodes);
             let folder = folder.join(format!("{home}-{run}"));
-            let measured = run_once(options, home, victim, seed, &folder)?.figures()?;
+            let measured = run_once(options, home, victim, seed, &folder)?;
             eprintln!("homed {home}, victim {victim}: {measured:.2?}");
             runs.push(measured);
         }
@@ -55,7 +55,13 @@ fn measure(options: &Options, folder: &Path) -> Result<Figures> {
     Ok(figures)
 }
 
-fn run_once(options: &Options, home: Home, victim: usize, seed: u64, folder: &Path) -> Result<Record> {
+pub(crate) fn run_once(
+    options: &Options,
+    home: Home,
+    victim: usize,
+    seed: u64,
+    folder: &Path,
+) -> Result<Vec<(&'static str, f64)>> {
     let mut guest = options.machine(home).start(&options.command_line(home, victim, seed), folder)?;
     let mut lines = Vec::new();
     read_until(&mut guest, "calm", &mut lines)?;
@@ -79,7 +85,8 @@ fn run_once(options: &Options, home: Home, victim: usize, seed: u64, folder: &Pa
     record.survivors = guest.members()?.len();
     guest.type_in("q")?;
     read_until(&mut guest, "ok", &mut record.lines)?;
-    guest.finish().map(|_| record)
+    guest.finish()?;
+    record.figures()
 }
 
 /// Keeps every line up to the next that begins with `word`, and says when that one came.

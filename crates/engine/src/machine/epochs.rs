@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use spanvm_board::Board;
 use spanvm_interrupts::{Letter, Part, Vcpu};
 use spanvm_membership::Staged;
+use spanvm_profile::Count;
 use spanvm_protection::{Checkpoints, Epochs, Pace, Step};
 use spanvm_units::{Epoch, GuestTime, Lane, PageNumber, VcpuId};
 
@@ -276,6 +277,7 @@ impl Machine {
         self.shards.iter().for_each(|shard| shard.lock().vault.commit());
         staging.checkpoints.commit();
         staging.pace.handle_commit(self.cx.host.now());
+        self.cx.meter.add(Count::CommitMicros, (self.cx.host.now() - staging.cut_at).as_micros() as u64);
         staging.committed_at = staging.cut_at;
         self.cx.alarm.ring_now();
     }

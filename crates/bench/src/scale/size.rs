@@ -1,0 +1,73 @@
+//! A guest with a great deal of memory: how long it takes to boot, and what it costs to keep track of.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use spanvm_job::Request;
+
+use super::{Measured, Options};
+use crate::spanvm::Spanvm;
+use crate::toy::Toy;
+
+const LINUX_NODES: usize = 10;
+/// The fewest that are protected, so that each holds as much as this machine allows.
+const WEIGHED_NODES: usize = 3;
+const GIB: f64 = (1u64 << 30) as f64;
+
+/// From the `spanvm` command until the job starts. The job must see every vCPU and all the RAM.
+pub fn boot_linux(options: &Options, folder: &Path) -> Result<Measured> {
+    let guest = Spanvm {
+        program: options.flags.spanvm.clone(),
+        image: options.image.clone(),
+        nodes: LINUX_NODES,
+        cpus: options.linux_cpus,
+        memory_mib: options.linux_gib << 10,
+        node_memory_mib: None,
+        pin_cores: Some(options.flags.machine(LINUX_NODES, 1).pin_cores).filter(|&cores| cores > 0),
+        added_round_trip_us: 0,
+        protect: true,
+        crash: None,
+        timeout: Duration::from_secs(options.flags.timeout),
+    };
+    let command = ["sh", "-c", "nproc; grep MemTotal /proc/meminfo"].map(Into::into).into();
+    let folder = folder.join("linux");
+    let summary = guest.run(&Request { command, ..Request::default() }, &folder)?;
+    let boot_s = summary.seconds - summary.job_seconds;
+
+    let answer = fs::read_to_string(folder.join("stdout"))?;
+    let numbers: Vec<u64> = answer.split_whitespace().filter_map(|word| word.parse().ok()).collect();
+    // Linux keeps a sixty-fourth for its own record of the pages.
+    let is_all = |kib| kib >= (options.linux_gib << 20) * 97 / 100;
+    ensure!(
+        matches!(numbers[..], [cpus, kib] if cpus == guest.cpus as u64 && is_all(kib)),
+        "it saw {answer}"
+    );
+    fs::remove_dir_all(folder)?;
+    let resident_gib = summary.resident_mib().iter().sum::<u64>() as f64 / 1024.0;
+    Ok(vec![("full_size_boot_s", boot_s), ("full_size_resident_gib", resident_gib)])
+}
+
+/// All that the nodes ever had resident, less the touched memory and its mirror. So it includes what a node
+/// costs however little it holds, and a second, small run tells that part from the rest.
+pub fn weigh_metadata(options: &Options, seed: u64, folder: &Path) -> Result<Measured> {
+    let weigh = |touched: u64| -> Result<f64> {
+        let cpus = 2 * WEIGHED_NODES;
+        let memory_mib = (touched >> 20) * 11 / 10 + 256;
+        let machine = Toy { memory_mib, ..options.flags.machine(WEIGHED_NODES, cpus) };
+        let append = format!("test=fill bytes={} seed={seed}", touched / cpus as u64);
+        let outcome = machine.start(&append, folder)?.finish()?;
+        let nodes = outcome.summary["nodes"].as_array().filter(|nodes| nodes.len() == WEIGHED_NODES);
+        let sizes =
+            nodes.and_then(|nodes| nodes.iter().map(|node| node["peak_resident_bytes"].as_f64()).sum());
+        sizes.map(|resident: f64| resident - 2.0 * touched as f64).context("a node did not give its size")
+    };
+    let (much, little) = (options.touched_gib << 30, options.touched_gib << 28);
+    let (own, own_with_little) = (weigh(much)?, weigh(little)?);
+    Ok(vec![
+        ("metadata_percent", 100.0 * own / much as f64),
+        ("metadata_gib", own / GIB),
+        ("marginal_metadata_percent", 100.0 * (own - own_with_little) / (much - little) as f64),
+    ])
+}
