@@ -111,13 +111,18 @@ impl<'a> Content<'a> {
         if *bytes == [0; PAGE_BYTES] { Self::Zero } else { Self::Bytes(bytes) }
     }
 
+    /// The bytes, unless the receiver has them.
+    pub fn bytes(self) -> Option<&'a PageBytes> {
+        match self {
+            Self::Unchanged => None,
+            Self::Zero => Some(&[0; PAGE_BYTES]),
+            Self::Bytes(bytes) => Some(bytes),
+        }
+    }
+
     /// Puts the bytes, if there are any, in the frame that `frame` provides.
     pub fn store(self, frame: impl FnOnce() -> Frame) -> Option<Frame> {
-        let bytes = match self {
-            Self::Unchanged => return None,
-            Self::Zero => &[0; PAGE_BYTES],
-            Self::Bytes(bytes) => bytes,
-        };
+        let bytes = self.bytes()?;
         let frame = frame();
         frame.write(0, bytes);
         Some(frame)

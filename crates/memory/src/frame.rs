@@ -115,6 +115,7 @@ impl Frame {
     }
 
     /// Copies bytes out, as DMA does: in no particular order, and not atomically.
+    #[inline]
     pub fn read(self, offset: usize, into: &mut [u8]) {
         assert!(offset <= PAGE_BYTES && into.len() <= PAGE_BYTES - offset);
         // SAFETY: the range is inside the frame, which no slice can overlap.
@@ -122,6 +123,7 @@ impl Frame {
     }
 
     /// Copies bytes in, as DMA does: in no particular order, and not atomically.
+    #[inline]
     pub fn write(self, offset: usize, from: &[u8]) {
         assert!(offset <= PAGE_BYTES && from.len() <= PAGE_BYTES - offset);
         // SAFETY: the range is inside the frame, which no slice can overlap.

@@ -1,4 +1,13 @@
-//! A delta: the XOR of two versions of a page, with only the 64-byte lines that differ.
+//! A delta: the XOR of two versions of a page, with only the bytes that differ.
+//!
+//! It is empty, or it is a mask of the 64-byte lines that differ, followed by each of them in one of two forms:
+//!
+//! ```text
+//! sparse   a mask of its words that differ, a mask of bytes for each of those, then those bytes
+//! dense    a zero, then all 64 bytes
+//! ```
+//!
+//! So one changed byte takes 11, and a whole page 4,168. Deltas of a page may be applied in any order.
 
 use serde::{Deserialize, Serialize};
 use spanvm_memory::{Frame, PageBytes};
@@ -7,73 +16,190 @@ use spanvm_units::PAGE_BYTES;
 use crate::Violation;
 
 const LINE_BYTES: usize = 64;
-type Line = [u8; LINE_BYTES];
+const PAGE_LINES: usize = PAGE_BYTES / LINE_BYTES;
+const DENSE: u8 = 0;
+/// Picking out more bytes than this would save little room, and take long.
+const MOST_SPARSE_BYTES: u8 = 24;
 
-/// The difference between two versions of a page.
+type Line = [u8; LINE_BYTES];
+const ZEROS: Line = [0; LINE_BYTES];
+
+/// The difference between two versions of a page. One that is made again and again keeps its memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Delta {
-    /// One bit for each line in `bytes`.
-    lines: u64,
-    #[serde(with = "serde_bytes")]
-    bytes: Vec<u8>,
-}
+pub struct Delta(#[serde(with = "serde_bytes")] pub(crate) Vec<u8>);
 
 impl Delta {
-    /// The difference between two frames that nothing is writing. A missing frame is zero.
-    pub fn between(old: Option<Frame>, new: Option<Frame>) -> Self {
-        let mut difference = content(old);
-        xor(&mut difference, &content(new));
-        let changed = |(_, line): &(usize, &Line)| line.iter().fold(0, |any, byte| any | byte) != 0;
-        let all = difference.as_chunks::<LINE_BYTES>().0;
-        let lines =
-            all.iter().enumerate().filter(changed).fold(0u64, |lines, (number, _)| lines | 1 << number);
-        let mut bytes = Vec::with_capacity(lines.count_ones() as usize * LINE_BYTES);
-        numbers(lines).for_each(|number| bytes.extend_from_slice(&all[number]));
-        Self { lines, bytes }
-    }
-
-    /// A frame's whole content: its difference from zero.
-    pub fn of(frame: Option<Frame>) -> Self {
-        Self::between(None, frame)
-    }
-
     /// Whether the versions are the same.
     pub fn is_empty(&self) -> bool {
-        self.lines == 0
+        self.0.is_empty()
     }
 
     /// Checks a delta that came from a peer.
     pub fn check(&self) -> Result<(), Violation> {
-        let sound = self.bytes.len() == self.lines.count_ones() as usize * LINE_BYTES;
-        sound.then_some(()).ok_or(Violation::MalformedDelta)
+        check(&self.0)
     }
 
     /// XORs the delta into a frame that nothing else is using.
     pub fn apply(&self, frame: Frame) {
-        for (number, change) in numbers(self.lines).zip(self.bytes.as_chunks::<LINE_BYTES>().0) {
-            let mut line = [0; LINE_BYTES];
-            frame.read(number * LINE_BYTES, &mut line);
-            xor(&mut line, change);
-            frame.write(number * LINE_BYTES, &line);
+        for (number, change) in Lines::of(&self.0) {
+            frame.write(number * LINE_BYTES, &xor(line_of(Some(frame), number), &change));
+        }
+    }
+
+    /// Becomes the difference between two frames that nothing is writing. A missing frame is zero.
+    pub(crate) fn compare(&mut self, old: Option<Frame>, new: Option<Frame>) {
+        self.0.clear();
+        (0..PAGE_LINES)
+            .for_each(|number| self.push(number, &xor(line_of(old, number), &line_of(new, number))));
+    }
+
+    /// Becomes the difference between a frame and what is to replace its content.
+    pub(crate) fn compare_with_bytes(&mut self, frame: Frame, new: &PageBytes) {
+        self.0.clear();
+        for (number, new) in new.as_chunks().0.iter().enumerate() {
+            self.push(number, &xor(line_of(Some(frame), number), new));
+        }
+    }
+
+    /// Becomes the XOR of two sound deltas.
+    pub(crate) fn combine(&mut self, first: &[u8], second: &[u8]) {
+        self.0.clear();
+        if first.is_empty() || second.is_empty() {
+            return self.0.extend_from_slice(if first.is_empty() { second } else { first });
+        }
+        let mut sources = [Lines::of(first), Lines::of(second)];
+        for number in ones(sources[0].numbers | sources[1].numbers) {
+            let having = sources.iter_mut().filter(|lines| lines.numbers >> number & 1 == 1);
+            let sum = having.filter_map(Lines::next).fold(ZEROS, |sum, (_, line)| xor(sum, &line));
+            self.push(number, &sum);
+        }
+    }
+
+    /// Adds a line, which must come after all the others.
+    #[inline(always)]
+    fn push(&mut self, number: usize, change: &Line) {
+        if change.as_chunks().0.iter().fold(0, |any, word| any | u64::from_le_bytes(*word)) == 0 {
+            return;
+        }
+        if self.0.is_empty() {
+            self.0.extend_from_slice(&0u64.to_le_bytes());
+        }
+        self.0[number / 8] |= 1 << (number % 8);
+        encode(change, &mut self.0);
+    }
+}
+
+/// Checks that bytes are exactly one delta.
+pub(crate) fn check(delta: &[u8]) -> Result<(), Violation> {
+    let Lines { numbers, rest } = Lines::of(delta);
+    let rest = ones(numbers).try_fold(rest, |rest, _| skip(rest));
+    rest.filter(|rest| rest.is_empty()).map(drop).ok_or(Violation::MalformedDelta)
+}
+
+/// What follows a line.
+fn skip(bytes: &[u8]) -> Option<&[u8]> {
+    let (&words, rest) = bytes.split_first()?;
+    let (masks, rest) = rest.split_at_checked(words.count_ones() as usize)?;
+    let length = masks.iter().map(|mask| mask.count_ones() as usize).sum();
+    rest.get(if words == DENSE { LINE_BYTES } else { length }..)
+}
+
+#[inline(always)]
+fn encode(change: &Line, out: &mut Vec<u8>) {
+    if change.iter().map(|&byte| u8::from(byte != 0)).sum::<u8>() > MOST_SPARSE_BYTES {
+        out.push(DENSE);
+        return out.extend_from_slice(change);
+    }
+    let masks: [u8; 8] = std::array::from_fn(|word| nonzero_bytes(change.as_chunks().0[word]));
+    let (mut sparse, mut length) = (ZEROS, 1);
+    sparse[0] = nonzero_bytes(masks);
+    // Without a branch, since which words differ cannot be predicted.
+    for mask in masks {
+        sparse[length] = mask;
+        length += usize::from(mask != 0);
+    }
+    for byte in ones(u64::from_le_bytes(masks)) {
+        sparse[length] = change[byte];
+        length += 1;
+    }
+    // A copy of a fixed size needs no call.
+    let end = out.len() + length;
+    out.extend_from_slice(&sparse);
+    out.truncate(end);
+}
+
+/// The lines of a delta, with their numbers. It ends early at one that is malformed.
+struct Lines<'a> {
+    numbers: u64,
+    rest: &'a [u8],
+}
+
+impl<'a> Lines<'a> {
+    fn of(delta: &'a [u8]) -> Self {
+        match delta.split_first_chunk() {
+            Some((numbers, rest)) => Self { numbers: u64::from_le_bytes(*numbers), rest },
+            None => Self { numbers: 0, rest: delta },
         }
     }
 }
 
-/// XORs one frame into another. Nothing else may be using them.
-pub(crate) fn xor_frames(into: Frame, from: Frame) {
-    let mut sum = into.to_bytes();
-    xor(&mut sum, &from.to_bytes());
-    into.write(0, &sum);
+impl Iterator for Lines<'_> {
+    type Item = (usize, Line);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        let number = ones(self.numbers).next()?;
+        let (line, rest) = decode(self.rest)?;
+        (self.numbers, self.rest) = (self.numbers & (self.numbers - 1), rest);
+        Some((number, line))
+    }
 }
 
-fn content(frame: Option<Frame>) -> PageBytes {
-    frame.map_or([0; PAGE_BYTES], Frame::to_bytes)
+#[inline(always)]
+fn decode(bytes: &[u8]) -> Option<(Line, &[u8])> {
+    let (&words, rest) = bytes.split_first()?;
+    if words == DENSE {
+        return rest.split_first_chunk().map(|(line, rest)| (*line, rest));
+    }
+    let (mut line, mut rest, mut mask) = (ZEROS, rest.iter(), 0);
+    for word in ones(words.into()) {
+        mask |= u64::from(*rest.next()?) << (8 * word);
+    }
+    for byte in ones(mask) {
+        line[byte] = *rest.next()?;
+    }
+    Some((line, rest.as_slice()))
 }
 
-fn xor<const N: usize>(into: &mut [u8; N], from: &[u8; N]) {
-    into.iter_mut().zip(from).for_each(|(into, from)| *into ^= from);
+#[inline(always)]
+fn line_of(frame: Option<Frame>, number: usize) -> Line {
+    let mut line = ZEROS;
+    frame.inspect(|frame| frame.read(number * LINE_BYTES, &mut line));
+    line
 }
 
-fn numbers(lines: u64) -> impl Iterator<Item = usize> {
-    (0..PAGE_BYTES / LINE_BYTES).filter(move |number| lines >> number & 1 == 1)
+#[inline(always)]
+fn xor(line: Line, other: &Line) -> Line {
+    std::array::from_fn(|byte| line[byte] ^ other[byte])
+}
+
+/// A bit for each byte that is not zero.
+#[inline(always)]
+fn nonzero_bytes(word: [u8; 8]) -> u8 {
+    const LOW_SEVEN: u64 = 0x7f7f_7f7f_7f7f_7f7f;
+    /// Moves the top bit of every byte into the top byte.
+    const GATHER: u64 = 0x0002_0408_1020_4081;
+    let word = u64::from_le_bytes(word);
+    let top_bits = (((word & LOW_SEVEN) + LOW_SEVEN) | word) & !LOW_SEVEN;
+    (top_bits.wrapping_mul(GATHER) >> 56) as u8
+}
+
+/// The positions of a mask's set bits, the lowest first.
+#[inline(always)]
+fn ones(mut mask: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lowest = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
+        mask &= mask - 1;
+        Some(lowest)
+    })
 }

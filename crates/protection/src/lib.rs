@@ -4,6 +4,7 @@
 //! hold. A [`Vault`] keeps one shard of the node's lasting memory: its home pages, their undo, and the
 //! parity that it holds for others. [`Checkpoints`] keeps the rest of the guest: vCPUs and devices.
 
+mod changes;
 mod checkpoints;
 mod column;
 mod delta;
@@ -11,9 +12,14 @@ mod epochs;
 mod pace;
 mod parity;
 mod rebuild;
+mod room;
+mod scratch;
+mod shelf;
 mod store;
+mod undo;
 mod vault;
 
+pub use changes::Changes;
 pub use checkpoints::Checkpoints;
 pub use column::Shard;
 pub use delta::Delta;
@@ -24,7 +30,7 @@ pub use vault::{Action, Message, Vault};
 /// A message that a correct peer cannot have sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
-    /// A delta's lines and bytes disagree.
+    /// A delta's masks and bytes disagree.
     #[error("a malformed delta")]
     MalformedDelta,
     /// A delta for a parity that is elsewhere.

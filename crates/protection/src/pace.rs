@@ -5,6 +5,10 @@
 
 use std::time::Duration;
 
+use spanvm_units::PAGE_BYTES;
+
+use crate::room::Room;
+
 const LONGEST_EPOCH: Duration = Duration::from_secs(1);
 /// After a cut, each page that a vCPU writes costs it a round trip. So even an epoch that is awaited lasts
 /// several times as long as the last took to commit, within these bounds.
@@ -21,25 +25,25 @@ const LEAST_LIMIT_PAGES: usize = 128;
 /// The limits on one node's epochs.
 #[derive(Clone, Debug)]
 pub struct Pace {
-    room_pages: usize,
+    room: Room,
     limit_pages: usize,
     cut_at: Duration,
     awaited_epoch: Duration,
     busy_epoch: Duration,
-    /// Whether the epoch that is being staged came near the limit.
-    was_large: bool,
+    /// How many pages the epoch that is being staged was allowed to change.
+    staged_pages: usize,
 }
 
 impl Pace {
     /// Limits for a node that has room for the undo of `room_pages` in each epoch.
     pub fn new(room_pages: usize, now: Duration) -> Self {
         Self {
-            room_pages,
+            room: Room::new(room_pages),
             limit_pages: room_pages.min(FIRST_LIMIT_PAGES),
             cut_at: now,
             awaited_epoch: SHORTEST_AWAITED_EPOCH,
             busy_epoch: Duration::ZERO,
-            was_large: false,
+            staged_pages: 0,
         }
     }
 
@@ -48,11 +52,25 @@ impl Pace {
         self.limit_pages
     }
 
-    /// When the running epoch should end. It ends at half of its limit, so that it can go on while the epoch
-    /// before is still being staged. It is `awaited` if output, a new view or protection waits for it.
+    /// How many whole pages an epoch may add to the parity that is being seeded.
+    pub fn seed_pages(&self) -> usize {
+        self.limit_pages.min(self.room.bytes / PAGE_BYTES)
+    }
+
+    /// The room for one epoch's undo.
+    pub fn room_bytes(&self) -> usize {
+        self.room.bytes
+    }
+
+    /// Whether an epoch should end for its size, so that it need not refuse a write before it has.
+    pub fn is_nearly_full(written_pages: usize, limit_pages: usize) -> bool {
+        written_pages * 4 >= limit_pages * 3
+    }
+
+    /// When the running epoch should end. It is `awaited` if output, a new view or protection waits for it.
     pub fn cut_due_at(&self, written_pages: usize, awaited: bool) -> Duration {
         self.cut_at
-            + match (written_pages * 2 >= self.limit_pages, awaited) {
+            + match (Self::is_nearly_full(written_pages, self.limit_pages), awaited) {
                 (true, _) => Duration::ZERO,
                 (false, true) => self.awaited_epoch.max(self.busy_epoch),
                 (false, false) => LONGEST_EPOCH,
@@ -62,7 +80,7 @@ impl Pace {
     /// An epoch was cut.
     pub fn handle_cut(&mut self, written_pages: usize, now: Duration) {
         self.cut_at = now;
-        self.was_large = written_pages * 2 >= self.limit_pages;
+        self.staged_pages = written_pages;
     }
 
     /// In that epoch, no node's vCPUs wrote more pages than this.
@@ -71,16 +89,17 @@ impl Pace {
             LONGEST_BUSY_EPOCH.min(EPOCH_PER_WRITTEN_PAGE * pages.try_into().unwrap_or(u32::MAX));
     }
 
-    /// That epoch has committed.
-    pub fn handle_commit(&mut self, now: Duration) {
+    /// That epoch has committed, and has needed so much undo.
+    pub fn handle_commit(&mut self, undo_bytes: usize, now: Duration) {
         let took = now.saturating_sub(self.cut_at);
         self.awaited_epoch =
             (took * AWAITED_EPOCH_COMMITS).clamp(SHORTEST_AWAITED_EPOCH, LONGEST_AWAITED_EPOCH);
         if took > SLOW_STAGING {
             self.limit_pages = (self.limit_pages / 2).max(LEAST_LIMIT_PAGES);
-        } else if took < SLOW_STAGING / 3 && self.was_large {
+        } else if took < SLOW_STAGING / 3 && self.staged_pages * 2 >= self.limit_pages {
             self.limit_pages *= 2;
         }
-        self.limit_pages = self.limit_pages.min(self.room_pages);
+        self.room.learn(self.staged_pages, undo_bytes);
+        self.limit_pages = self.limit_pages.min(self.room.limit_pages());
     }
 }

@@ -7,11 +7,12 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use spanvm_memory::{Frame, Pool};
+use spanvm_memory::Pool;
 use spanvm_units::StripeId;
 
 use crate::column::Column;
-use crate::delta::xor_frames;
+use crate::scratch::Scratch;
+use crate::shelf::Shelf;
 use crate::{Delta, Violation};
 
 #[derive(Debug)]
@@ -19,19 +20,24 @@ pub(crate) struct Parities {
     pool: Arc<Pool>,
     pub stripes: FxHashMap<StripeId, Column>,
     /// The XOR of the deltas of the epoch that is being staged, by stripe and row.
-    staged: FxHashMap<(StripeId, usize), Frame>,
+    staged: Shelf<(StripeId, usize)>,
 }
 
 impl Parities {
     pub fn new(pool: Arc<Pool>) -> Self {
-        Self { pool, stripes: FxHashMap::default(), staged: FxHashMap::default() }
+        Self { pool, stripes: FxHashMap::default(), staged: Shelf::default() }
     }
 
-    pub fn stage(&mut self, stripe: StripeId, row: usize, delta: &Delta) -> Result<(), Violation> {
+    /// Takes a delta that has been checked.
+    pub fn stage(&mut self, stripe: StripeId, row: usize, delta: &[u8]) -> Result<(), Violation> {
         if !self.stripes.contains_key(&stripe) {
             return Err(Violation::NotTheHolder(stripe));
         }
-        delta.apply(*self.staged.entry((stripe, row)).or_insert_with(|| self.pool.allocate_zeroed()));
+        Scratch::with(|Scratch { sum, term, .. }| {
+            self.staged.take((stripe, row), term);
+            sum.combine(&term.0, delta);
+            self.staged.put((stripe, row), &sum.0, &self.pool);
+        });
         Ok(())
     }
 
@@ -43,18 +49,17 @@ impl Parities {
     }
 
     pub fn commit(&mut self) {
-        for ((stripe, row), change) in self.staged.drain() {
-            match self.stripes.get_mut(&stripe).expect("only a stripe that is here is staged").slot(row) {
-                Some(parity) => {
-                    xor_frames(*parity, change);
-                    self.pool.free(change);
-                }
-                empty => *empty = Some(change),
+        Scratch::with(|Scratch { sum, .. }| {
+            for key @ (stripe, row) in self.staged.keys() {
+                let column = self.stripes.get_mut(&stripe).expect("only a stripe that is here is staged");
+                self.staged.read(key, sum);
+                sum.apply(column.touch(row, &self.pool));
             }
-        }
+        });
+        self.staged.clear(&self.pool);
     }
 
     pub fn roll_back(&mut self) {
-        self.staged.drain().for_each(|(_, change)| self.pool.free(change));
+        self.staged.clear(&self.pool);
     }
 }

@@ -1,21 +1,20 @@
 //! A home's frames, and their undo.
 //!
-//! At most two epochs are open: one being staged, and the one after it. Before a frame first changes in
-//! either, its old content is kept. Writes to a page reach its home in the order of their epochs, so the
-//! undo of one epoch is also the page as the epoch before left it.
+//! At most two epochs are open: one being staged, and the one after it. Each has its [`Undo`]. Writes to a page
+//! reach its home in the order of their epochs, so undoing one epoch gives the page as the epoch before left it.
 
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use spanvm_membership::Shape;
-use spanvm_memory::{Frame, Pool};
+use spanvm_memory::{Frame, PageBytes, Pool};
 use spanvm_planted::planted;
 use spanvm_units::{Epoch, PageNumber, SlabId};
 
+use crate::Delta;
 use crate::column::{Column, Shard};
-
-/// The old content of each page that an epoch changed. `None` is a page that was untouched.
-type Undo = FxHashMap<PageNumber, Option<Frame>>;
+use crate::scratch::Scratch;
+use crate::undo::Undo;
 
 #[derive(Debug)]
 pub(crate) struct Store {
@@ -57,49 +56,103 @@ impl Store {
         self.slabs.entry(slab).or_default().touch(row, &self.pool)
     }
 
-    /// Keeps a page's content, if this is its first change in the epoch.
-    pub fn keep_undo(&mut self, page: PageNumber, epoch: Epoch) {
-        assert!(epoch > self.oldest || !self.undo[1].contains_key(&page), "page {page} went back an epoch");
-        if !self.undo[self.age(epoch)].contains_key(&page) {
-            let old = self.frame(page).map(|frame| {
-                let old = self.pool.allocate();
-                old.copy_from(frame);
-                old
-            });
-            self.undo[self.age(epoch)].insert(page, old);
+    /// Lets a page be written in place, in an epoch.
+    pub fn keep_snapshot(&mut self, page: PageNumber, epoch: Epoch) {
+        let (frame, age) = (self.frame(page), self.age_of_write(page, epoch));
+        self.undo[age].snapshot(page, frame, &self.pool);
+    }
+
+    /// Gives a page new content, in an epoch.
+    pub fn overwrite(&mut self, page: PageNumber, epoch: Epoch, content: &PageBytes) {
+        let (frame, age) = (self.touch(page), self.age_of_write(page, epoch));
+        self.undo[age].overwrite(page, frame, content, &self.pool);
+    }
+
+    pub fn undo_bytes(&self, epoch: Epoch) -> usize {
+        self.undo[self.age(epoch)].bytes()
+    }
+
+    /// Whether a page that had a frame has been written since the oldest open epoch.
+    pub fn has_later_undo(&self, page: PageNumber) -> bool {
+        self.undo[1].deltas.contains(page) || matches!(self.undo[1].snapshots.get(&page), Some(Some(_)))
+    }
+
+    /// Each page that the oldest open epoch may have changed.
+    pub fn changed_pages(&self) -> impl Iterator<Item = PageNumber> {
+        self.undo[0].pages()
+    }
+
+    /// Sets the scratch's sum to that epoch's change to a page, once every writer has returned it.
+    pub fn find_change(&self, page: PageNumber, scratch: &mut Scratch) {
+        match self.undo[0].snapshots.get(&page) {
+            Some(&old) => self.compare(old, page, &self.undo[1..], scratch),
+            None => self.undo[0].deltas.read(page, &mut scratch.sum),
         }
     }
 
-    /// Each page that the oldest open epoch changed, with its content before.
-    pub fn changes(&self) -> impl Iterator<Item = (PageNumber, Option<Frame>)> {
-        self.undo[0].iter().map(|(&page, &old)| (page, old))
-    }
-
     /// A page as the oldest open epoch left it, once every writer has returned it.
-    pub fn staged_version(&self, page: PageNumber) -> Option<Frame> {
-        self.undo[1].get(&page).copied().unwrap_or_else(|| self.frame(page))
+    pub fn staged_version(&self, page: PageNumber) -> Delta {
+        self.version_before(page, &self.undo[1..])
     }
 
     /// A page as of the last commit.
-    pub fn committed_version(&self, page: PageNumber) -> Option<Frame> {
-        self.undo[0].get(&page).copied().unwrap_or_else(|| self.staged_version(page))
+    pub fn committed_version(&self, page: PageNumber) -> Delta {
+        self.version_before(page, &self.undo)
+    }
+
+    fn version_before(&self, page: PageNumber, epochs: &[Undo]) -> Delta {
+        Scratch::with(|scratch| {
+            self.compare(None, page, epochs, scratch);
+            scratch.sum.clone()
+        })
+    }
+
+    /// Sets the scratch's sum to the difference between `old` and a page as it was before the latest `epochs`.
+    /// The frame is read only if none of them has a snapshot, and then nothing is writing it.
+    fn compare(&self, old: Option<Frame>, page: PageNumber, epochs: &[Undo], scratch: &mut Scratch) {
+        let snapshot =
+            epochs.iter().enumerate().find_map(|(age, undo)| Some((age, *undo.snapshots.get(&page)?)));
+        let (age, new) = snapshot.unwrap_or_else(|| (epochs.len(), self.frame(page)));
+        scratch.sum.compare(old, new);
+        for undo in &epochs[..age] {
+            undo.deltas.read(page, &mut scratch.term);
+            scratch.add_term();
+        }
     }
 
     pub fn commit(&mut self) {
-        self.undo[0].drain().filter_map(|(_, old)| old).for_each(|old| self.pool.free(old));
+        self.undo[0].clear(&self.pool);
         self.undo.swap(0, 1);
         self.oldest = self.oldest.next();
     }
 
     /// Undoes the open epochs, the later first. No TLB may have a frame.
     pub fn roll_back(&mut self, committed: Epoch) {
-        let [earlier, later] = std::mem::take(&mut self.undo);
-        for (page, old) in later.into_iter().chain(earlier).filter(|_| !planted("skipped-undo")) {
+        for mut undo in std::mem::take(&mut self.undo).into_iter().rev() {
+            if !planted("skipped-undo") {
+                self.take_out(&mut undo);
+            }
+            undo.clear(&self.pool);
+        }
+        self.oldest = committed.next();
+    }
+
+    fn take_out(&mut self, undo: &mut Undo) {
+        for (page, old) in undo.snapshots.drain() {
             if let Some(undone) = std::mem::replace(self.slot(page), old) {
                 self.pool.free(undone);
             }
         }
-        self.oldest = committed.next();
+        let mut delta = Delta::default();
+        for page in undo.deltas.keys() {
+            undo.deltas.read(page, &mut delta);
+            delta.apply(self.touch(page));
+        }
+    }
+
+    fn age_of_write(&self, page: PageNumber, epoch: Epoch) -> usize {
+        assert!(epoch > self.oldest || !self.undo[1].contains(page), "page {page} went back an epoch");
+        self.age(epoch)
     }
 
     fn age(&self, epoch: Epoch) -> usize {

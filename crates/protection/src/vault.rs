@@ -9,15 +9,16 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use spanvm_membership::{Inheritance, Shape, View};
-use spanvm_memory::{Frame, Pool};
+use spanvm_memory::{Frame, PageBytes, Pool};
 use spanvm_planted::strikes;
 use spanvm_units::{Epoch, Lane, NodeId, PageNumber, SlabId, StripeId};
 
 use crate::column::{Column, Shard};
 use crate::parity::Parities;
 use crate::rebuild::{Debt, Heritage};
+use crate::scratch::Scratch;
 use crate::store::Store;
-use crate::{Delta, Violation};
+use crate::{Changes, Delta, Violation};
 
 /// How many rows of discarded columns are freed in an epoch, so that a view never waits for it.
 const FREED_ROWS_PER_EPOCH: usize = 8192;
@@ -26,8 +27,8 @@ const SEEDED: usize = usize::MAX;
 /// What one vault says to the same shard on another node, about a page.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
-    /// The sender's page changed like this in the epoch that is being staged.
-    Change(StripeId, Delta),
+    /// Pages of this page's shard changed like this in the epoch that is being staged.
+    Changes(Changes),
     /// The sender's page has this content, which the stripe's parity does not have yet.
     Seed(StripeId, Delta),
     /// The heir of a lost slab asks for the receiver's page.
@@ -74,7 +75,7 @@ impl Message {
     /// Rebuilding has vCPUs waiting for it; parity can take its time.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Change(..) | Self::Seed(..) => Lane::Bulk,
+            Self::Changes(_) | Self::Seed(..) => Lane::Bulk,
             Self::Contribute(_) | Self::Contribution(_) | Self::Rebuilt(_) => Lane::Pages,
         }
     }
@@ -99,19 +100,34 @@ impl Vault {
         self.store.touch(page)
     }
 
-    /// A page's frame, to take writes that belong to an open epoch.
+    /// A page's frame, to take writes in place that belong to an open epoch. Its undo is a whole page.
     pub fn frame_to_write(&mut self, page: PageNumber, epoch: Epoch) -> Frame {
         if self.protect {
-            self.store.keep_undo(page, epoch);
+            self.store.keep_snapshot(page, epoch);
         }
         self.store.touch(page)
     }
 
     /// Frees a page's frame if it holds only zeros. This node must not hold the page.
     pub fn shed_if_blank(&mut self, page: PageNumber) {
-        if let Some(frame) = self.store.slot(page).take_if(|frame| frame.is_blank()) {
+        // Seeding finds pages by their frames, and sends them as the epoch that is being staged left them.
+        let may_be_seeded = self.store.has_later_undo(page);
+        if let Some(frame) = self.store.slot(page).take_if(|frame| !may_be_seeded && frame.is_blank()) {
             self.pool.free(frame);
         }
+    }
+
+    /// Takes back a page that was written elsewhere in an open epoch. Its undo is only what has changed.
+    pub fn take_back(&mut self, page: PageNumber, epoch: Epoch, content: &PageBytes) {
+        match self.protect {
+            true => self.store.overwrite(page, epoch, content),
+            false => self.store.touch(page).write(0, content),
+        }
+    }
+
+    /// The room that an open epoch's undo takes here, which only grows.
+    pub fn undo_bytes(&self, epoch: Epoch) -> usize {
+        if self.protect { self.store.undo_bytes(epoch) } else { 0 }
     }
 
     /// Whether a page must be rebuilt before it is used.
@@ -136,9 +152,9 @@ impl Vault {
     ) -> Result<(), Violation> {
         let (slab, row) = self.store.locate(page);
         match message {
-            Message::Change(stripe, delta) => {
-                delta.check().and_then(|()| self.parities.stage(stripe, row, &delta))?
-            }
+            Message::Changes(changes) => changes.try_for_each(|(stripe, page, delta)| {
+                self.parities.stage(stripe, self.store.locate(page).1, delta)
+            })?,
             Message::Seed(stripe, content) => {
                 content.check().and_then(|()| self.parities.seed(stripe, row, &content))?
             }
@@ -157,18 +173,32 @@ impl Vault {
     /// Sends the changes of the oldest open epoch, which every writer has returned, and up to `seeds` seeds.
     /// Says whether this shard is *whole*: nothing is lost, and nothing is left to seed.
     pub fn stage(&mut self, seeds: usize, out: &mut Vec<Action>) -> bool {
-        for (page, old) in self.store.changes() {
+        for page in self.store.changed_pages() {
             contribute(&self.store, &mut self.debts, page, None, out);
-            let delta = Delta::between(old, self.store.staged_version(page));
-            let (slab, row) = self.store.locate(page);
-            let sinks = self.sinks.get(&slab).filter(|_| !delta.is_empty()).into_iter().flatten();
-            for sink in sinks.filter(|sink| row < sink.cursor && !strikes("dropped-delta", 10)) {
-                out.push(Action::Send(sink.holder, page, Message::Change(sink.stripe, delta.clone())));
-            }
         }
+        Scratch::with(|scratch| self.send_changes(scratch, out));
         self.discarded.pop_if(|column| !column.free_some(FREED_ROWS_PER_EPOCH, &self.pool));
         self.seed(seeds, out);
         self.heritages.is_empty() && self.sinks.values().flatten().all(|sink| sink.cursor == SEEDED)
+    }
+
+    fn send_changes(&self, scratch: &mut Scratch, out: &mut Vec<Action>) {
+        let mut batches = BTreeMap::<NodeId, (PageNumber, Changes)>::new();
+        let mut send =
+            |holder, (page, changes)| out.push(Action::Send(holder, page, Message::Changes(changes)));
+        for page in self.store.changed_pages() {
+            self.store.find_change(page, scratch);
+            let (slab, row) = self.store.locate(page);
+            let sinks = self.sinks.get(&slab).filter(|_| !scratch.sum.is_empty()).into_iter().flatten();
+            for sink in sinks.filter(|sink| row < sink.cursor && !strikes("dropped-delta", 10)) {
+                let (_, changes) = batches.entry(sink.holder).or_insert_with(|| (page, Changes::default()));
+                changes.push(sink.stripe, page, &scratch.sum);
+                if changes.is_full() {
+                    send(sink.holder, batches.remove(&sink.holder).expect("it has just been filled"));
+                }
+            }
+        }
+        batches.into_iter().for_each(|(holder, batch)| send(holder, batch));
     }
 
     fn seed(&mut self, mut quota: usize, out: &mut Vec<Action>) {
@@ -179,7 +209,7 @@ impl Vault {
                 {
                     let Some(left) = quota.checked_sub(1) else { return };
                     let page = self.store.page(slab, row);
-                    let content = Delta::of(self.store.staged_version(page));
+                    let content = self.store.staged_version(page);
                     if !content.is_empty() {
                         out.push(Action::Send(sink.holder, page, Message::Seed(sink.stripe, content)));
                     }
@@ -320,7 +350,7 @@ fn contribute(
     let (slab, row) = store.locate(page);
     for debt in debts.get_mut(&slab).into_iter().flatten() {
         if only.is_none_or(|lost| lost == debt.lost) && debt.pay(row) {
-            let content = Delta::of(store.committed_version(page));
+            let content = store.committed_version(page);
             out.push(Action::Send(debt.heir, store.page(debt.lost, row), Message::Contribution(content)));
         }
     }

@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use spanvm_board::Board;
 use spanvm_interrupts::{Letter, Part, Vcpu};
 use spanvm_membership::Staged;
 use spanvm_profile::Count;
 use spanvm_protection::{Checkpoints, Epochs, Pace, Step};
-use spanvm_units::{Epoch, GuestTime, Lane, PageNumber, VcpuId};
+use spanvm_units::{Epoch, GuestTime, Lane, VcpuId};
 
 use super::Machine;
 use crate::schedule::Task;
@@ -82,34 +81,12 @@ impl Machine {
         } else if self.gathering.is_decided() {
             return Some(Duration::ZERO);
         }
-        let paced = self
-            .view
-            .shape
-            .protect
-            .then(|| staging.pace.cut_due_at(self.written_pages.load(Relaxed), awaited));
+        let paced = self.view.shape.protect.then(|| staging.pace.cut_due_at(self.filled_pages(), awaited));
         let window = Duration::from_nanos(WINDOW_TICKS * GuestTime::NANOS_PER_TICK);
         paced
             .into_iter()
             .chain(self.gathering.awaits_tally(self.now()).then_some(staging.cut_at + window))
             .min()
-    }
-
-    /// Makes sure that the epoch has room for a page's undo, unless it is full.
-    pub(super) fn reserve_undo(
-        &self,
-        page: PageNumber,
-        overdraft: bool,
-        reserved: &mut FxHashSet<PageNumber>,
-    ) -> bool {
-        if !self.view.shape.protect || reserved.contains(&page) {
-            return true;
-        }
-        let take = |written| (overdraft || written < self.write_limit_pages).then_some(written + 1);
-        let written = self.written_pages.fetch_update(Relaxed, Relaxed, take);
-        if written.is_err() || written == Ok(self.write_limit_pages / 2) {
-            self.cx.alarm.ring_now();
-        }
-        written.is_ok() && reserved.insert(page)
     }
 
     /// Follows a peer that is running in the next epoch.
@@ -133,7 +110,7 @@ impl Machine {
         // The first commit of a view ends a failover's pause, so seeding does not hold it up.
         let is_first =
             self.view.resume.as_ref().is_some_and(|resume| resume.epoch == staging.epochs.committed());
-        staging.seeds = if is_first { 0 } else { staging.pace.limit_pages().div_ceil(self.shards.len()) };
+        staging.seeds = if is_first { 0 } else { staging.pace.seed_pages().div_ceil(self.shards.len()) };
         (staging.saving, staging.cut_at, staging.quiesced) = (saving, now, self.quiescing);
         staging.pace.handle_cut(std::mem::take(self.written_pages.get_mut()), now);
         staging.epochs.cut();
@@ -276,7 +253,7 @@ impl Machine {
         self.release_output();
         self.shards.iter().for_each(|shard| shard.lock().vault.commit());
         staging.checkpoints.commit();
-        staging.pace.handle_commit(self.cx.host.now());
+        staging.pace.handle_commit(self.undo.close(epoch), self.cx.host.now());
         self.cx.meter.add(Count::CommitMicros, (self.cx.host.now() - staging.cut_at).as_micros() as u64);
         staging.committed_at = staging.cut_at;
         self.cx.alarm.ring_now();

@@ -11,6 +11,7 @@ mod letters;
 mod pages;
 mod planted;
 mod residence;
+mod room;
 mod running;
 mod sampling;
 mod unprotected;
@@ -31,6 +32,7 @@ use self::devices::Devices;
 use self::epochs::Staging;
 use self::gathering::Gathering;
 use self::pages::Shard;
+use self::room::UndoMeter;
 pub(crate) use self::views::Legacy;
 use crate::clock::Clock;
 use crate::context::Context;
@@ -66,6 +68,7 @@ pub(crate) struct Machine {
     /// How many of this home's pages the epoch has been allowed to change, and the most that it may.
     written_pages: AtomicUsize,
     write_limit_pages: usize,
+    undo: UndoMeter,
     /// A planned view is coming, so the guest must not run.
     quiescing: bool,
     /// The parts that have yet to be restored in this view, and the letters saved with those that have.

@@ -196,8 +196,10 @@ impl Machine {
             Coherence::Recall(keep) => self.take_recall(shard, page, keep),
             Coherence::Release(keep, content) => {
                 shard.directory.handle_release(page, from, keep, &mut shard.home_actions)?;
-                if !matches!(content, Content::Zero) || shard.vault.frame(page).is_some() {
-                    content.store(|| shard.vault.frame_to_write(page, sent_in));
+                if let Some(bytes) = content.bytes()
+                    && (!matches!(content, Content::Zero) || shard.vault.frame(page).is_some())
+                {
+                    self.take_back(&mut shard.vault, page, sent_in, bytes);
                 }
             }
             Coherence::Grant(access, content) => {
@@ -385,7 +387,7 @@ impl Machine {
                 }
                 let frame = match access {
                     Access::Read => shard.vault.frame_to_read(page),
-                    Access::Write => shard.vault.frame_to_write(page, self.epoch),
+                    Access::Write => self.frame_to_write(&mut shard.vault, page),
                 };
                 let place = if upgrade { Place::Unchanged } else { Place::Home(frame) };
                 self.take_grant(shard, page, access, place).expect(OWN_MESSAGE);

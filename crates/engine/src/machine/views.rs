@@ -20,6 +20,7 @@ use super::devices::Devices;
 use super::epochs::{Saved, SavedState, Staging};
 use super::gathering::Gathering;
 use super::pages::Shard;
+use super::room::UndoMeter;
 use crate::BootSpec;
 use crate::clock::Clock;
 use crate::context::Context;
@@ -171,6 +172,7 @@ impl Machine {
             fences: Mutex::default(),
             written_pages: 0.into(),
             write_limit_pages: pace.limit_pages(),
+            undo: UndoMeter::new(&pace),
             staging: Mutex::new(Staging::new(epochs, pace, checkpoints, now)),
             quiescing: false,
             missing: Default::default(),

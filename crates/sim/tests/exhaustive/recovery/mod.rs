@@ -180,10 +180,11 @@ impl Recovery {
         let bit = state.bit_of(epoch);
         state.writes += 1;
         state.expected[page.index()] ^= bit;
-        let release = self.atlas.number(Input::Receive(epoch, Message::Release(page, bit)));
         if by == home {
-            return self.give(state, home, release);
+            let write = self.atlas.number(Input::Write(page, bit));
+            return self.give(state, home, write);
         }
+        let release = self.atlas.number(Input::Receive(epoch, Message::Release(page, bit)));
         state.send((by, home, Lane::Pages), release);
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use spanvm_memory::{Frame, Pool};
 use spanvm_protection::{self as protection, Action, Epochs, Shard, Step, Vault, Violation};
-use spanvm_units::{Epoch, Lane, NodeId, PageNumber};
+use spanvm_units::{Epoch, Lane, NodeId, PAGE_BYTES, PageNumber};
 
 use super::history::{History, SHAPE};
 
@@ -24,8 +24,10 @@ pub enum Message {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Input {
-    /// A message, and its sender's epoch. A home's own write is a release to itself.
+    /// A message, and its sender's epoch.
     Receive(Epoch, Message),
+    /// A home flips these bits of its own page's first word, in place.
+    Write(PageNumber, u64),
     Demand(PageNumber),
     Cut,
     Stage,
@@ -95,6 +97,10 @@ impl Node {
         self.sent.clear();
         match *input {
             Input::Receive(epoch, ref message) => self.receive(epoch, message, &mut actions)?,
+            Input::Write(page, bits) => {
+                let frame = self.vault.frame_to_write(page, self.facts.epochs.running());
+                frame.store::<8>(0, frame.load::<8>(0) ^ bits);
+            }
             Input::Demand(page) => {
                 self.facts.demanded.insert(page);
                 self.vault.demand(page, &mut actions);
@@ -131,8 +137,9 @@ impl Node {
         }
         match *message {
             Message::Release(page, bits) => {
-                let frame = self.vault.frame_to_write(page, epoch);
-                frame.store::<8>(0, frame.load::<8>(0) ^ bits);
+                let mut content = self.vault.frame(page).map_or([0; PAGE_BYTES], Frame::to_bytes);
+                content.iter_mut().zip(bits.to_le_bytes()).for_each(|(byte, flips)| *byte ^= flips);
+                self.vault.take_back(page, epoch, &content);
                 Ok(())
             }
             Message::Vault(page, ref message) => self.vault.handle_message(page, message.clone(), out),

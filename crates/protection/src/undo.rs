@@ -1,0 +1,81 @@
+//! How to take one epoch's changes out of one shard's pages.
+//!
+//! A page that the home writes in place needs a *snapshot*, since nobody sees those writes. A copy that comes back
+//! is compared with the frame, and only the *delta* is kept, which is also what the parity needs. A page has one
+//! or the other, and it has a delta only while that is the smaller.
+
+use rustc_hash::FxHashMap;
+use spanvm_memory::{Frame, PageBytes, Pool};
+use spanvm_units::{PAGE_BYTES, PageNumber};
+
+use crate::Delta;
+use crate::scratch::Scratch;
+use crate::shelf::Shelf;
+
+/// A longer one would take about a page of a shelf.
+const LONGEST_DELTA_BYTES: usize = PAGE_BYTES * 7 / 8;
+
+#[derive(Debug, Default)]
+pub(crate) struct Undo {
+    /// The content before the epoch. `None` is a page that was untouched.
+    pub snapshots: FxHashMap<PageNumber, Option<Frame>>,
+    pub deltas: Shelf<PageNumber>,
+}
+
+impl Undo {
+    /// The room that it is charged, which only grows. An untouched page counts, since its change will be staged.
+    pub fn bytes(&self) -> usize {
+        self.snapshots.len() * PAGE_BYTES + self.deltas.bytes()
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = PageNumber> {
+        self.snapshots.keys().copied().chain(self.deltas.keys())
+    }
+
+    pub fn contains(&self, page: PageNumber) -> bool {
+        self.snapshots.contains_key(&page) || self.deltas.contains(page)
+    }
+
+    /// Lets a page's frame, if it has one, be written in place for the rest of the epoch.
+    pub fn snapshot(&mut self, page: PageNumber, frame: Option<Frame>, pool: &Pool) {
+        if !self.snapshots.contains_key(&page) {
+            Scratch::with(|Scratch { term, .. }| {
+                self.deltas.take(page, term);
+                self.keep_snapshot(page, frame, term, pool);
+            });
+        }
+    }
+
+    /// Gives a page's frame new content.
+    pub fn overwrite(&mut self, page: PageNumber, frame: Frame, new: &PageBytes, pool: &Pool) {
+        if !self.snapshots.contains_key(&page) {
+            Scratch::with(|scratch| {
+                scratch.sum.compare_with_bytes(frame, new);
+                self.deltas.take(page, &mut scratch.term);
+                scratch.add_term();
+                match scratch.sum.0.len() {
+                    0 => {}
+                    1..=LONGEST_DELTA_BYTES => self.deltas.put(page, &scratch.sum.0, pool),
+                    _ => self.keep_snapshot(page, Some(frame), &scratch.term, pool),
+                }
+            });
+        }
+        frame.write(0, new);
+    }
+
+    /// Keeps a frame as it was before a change. A missing frame is zero.
+    fn keep_snapshot(&mut self, page: PageNumber, frame: Option<Frame>, change: &Delta, pool: &Pool) {
+        let old = (frame.is_some() || !change.is_empty()).then(|| {
+            let old = pool.allocate();
+            frame.map_or_else(|| old.zero(), |frame| old.copy_from(frame));
+            change.apply(old);
+            old
+        });
+        self.snapshots.insert(page, old);
+    }
+
+    pub fn clear(&mut self, pool: &Pool) {
+        self.snapshots.drain().filter_map(|(_, old)| old).for_each(|old| pool.free(old));
+        self.deltas.clear(pool);
+    }
+}

@@ -1,0 +1,164 @@
+//! Two homes and their parity, under writes of every density, against plain copies of the pages.
+
+use std::sync::Arc;
+
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use spanvm_membership::{Inheritance, Member, Resume, Shape, Stripe, View};
+use spanvm_memory::{Frame, PageBytes, Pool};
+use spanvm_protection::{Action, Changes, Delta, Message, Shard, Vault, Violation};
+use spanvm_units::{Epoch, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId, ViewId};
+
+const SHAPE: Shape = Shape { vcpus: 1, ram_pages: 64, slab_pages: 32, protect: true, interpret: false };
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const HOLDER: usize = 2;
+
+struct Cluster {
+    view: View,
+    pool: Arc<Pool>,
+    vaults: [Vault; 3],
+    pages: Vec<PageBytes>,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let member = |id| Member { id, address: ([127, 0, 0, 1], 0).into(), pid: 0, budget_pages: 1024 };
+        let mut view = spanvm_membership::first_view(SHAPE, NODES.map(member).into()).unwrap();
+        let slabs = vec![SlabId(0), SlabId(1)];
+        view.homes = NODES[..HOLDER].into();
+        view.stripes = vec![Stripe { id: StripeId(0), slabs, holder: NODES[HOLDER], seeded: true }];
+        let pool = Arc::new(Pool::new(1024, None).unwrap());
+        let mut vaults = NODES.map(|id| Vault::new(id, SHAPE, Shard { number: 0, count: 1 }, pool.clone()));
+        vaults.iter_mut().for_each(|vault| vault.enter_view(&view, &mut Vec::new()));
+        Self { view, pool, vaults, pages: vec![[0; PAGE_BYTES]; SHAPE.ram_pages as usize] }
+    }
+
+    fn home(&mut self, page: PageNumber) -> &mut Vault {
+        &mut self.vaults[self.view.home_of(page).index() - 1]
+    }
+
+    fn write(&mut self, page: PageNumber, epoch: u64, in_place: bool, change: impl FnOnce(&mut PageBytes)) {
+        change(&mut self.pages[page.index()]);
+        let content = self.pages[page.index()];
+        match in_place {
+            true => self.home(page).frame_to_write(page, Epoch(epoch)).write(0, &content),
+            false => self.home(page).take_back(page, Epoch(epoch), &content),
+        }
+    }
+
+    fn write_at_random(&mut self, epoch: u64, rng: &mut ChaCha8Rng) {
+        for _ in 0..rng.random_range(0..150) {
+            let (page, in_place) = (PageNumber(rng.random_range(0..SHAPE.ram_pages)), rng.random_ratio(1, 8));
+            let (stores, longest) = ((1 << rng.random_range(0..10)) - 1, 1 << rng.random_range(0..8));
+            self.write(page, epoch, in_place, |bytes| {
+                for _ in 0..stores {
+                    let start = rng.random_range(0..PAGE_BYTES);
+                    let run = &mut bytes[start..PAGE_BYTES.min(start + rng.random_range(1..=longest))];
+                    if rng.random() { rng.fill(run) } else { run.fill(0) }
+                }
+            });
+        }
+    }
+
+    /// Stages the oldest open epoch.
+    fn stage(&mut self) {
+        let mut actions = Vec::new();
+        self.vaults.iter_mut().for_each(|vault| assert!(vault.stage(0, &mut actions)));
+        self.deliver(actions);
+    }
+
+    fn deliver(&mut self, mut actions: Vec<Action>) {
+        while let Some(action) = actions.pop() {
+            if let Action::Send(to, page, message) = action {
+                self.vaults[to.index() - 1].handle_message(page, message, &mut actions).unwrap();
+            }
+        }
+    }
+
+    /// The first home is lost, and the others go back to a commit.
+    fn fail_over(&mut self, committed: u64) {
+        let from = self.view.stripes.remove(0);
+        let resume = Resume { epoch: Epoch(committed), vcpu_sources: Vec::new(), devices_source: NODES[1] };
+        (self.view.id, self.view.resume, self.view.homes[0]) = (ViewId(2), Some(resume), NODES[HOLDER]);
+        self.view.inheritances = vec![Inheritance { slab: SlabId(0), from }];
+        let mut actions = Vec::new();
+        self.vaults[1..].iter_mut().for_each(|vault| vault.enter_view(&self.view, &mut actions));
+        self.deliver(actions);
+    }
+}
+
+#[test]
+fn writes_of_every_density_are_undone_and_rebuilt_as_of_the_last_commit() {
+    for seed in 0..200 {
+        let (mut rng, mut cluster) = (ChaCha8Rng::seed_from_u64(seed), Cluster::new());
+        let (last_commit, mut committed) = (rng.random_range(0..5), cluster.pages.clone());
+        cluster.write_at_random(1, &mut rng);
+        for epoch in 1..=last_commit + 1 {
+            let staged = cluster.pages.clone();
+            cluster.write_at_random(epoch + 1, &mut rng);
+            cluster.stage();
+            if epoch <= last_commit {
+                cluster.vaults.iter_mut().for_each(Vault::commit);
+                committed = staged;
+            }
+        }
+        cluster.fail_over(last_commit);
+        for (page, wanted) in (0..).map(PageNumber).zip(committed) {
+            let found = cluster.home(page).frame(page).map_or([0; PAGE_BYTES], Frame::to_bytes);
+            assert!(!cluster.home(page).is_lost(page) && found == wanted, "seed {seed}, page {page}");
+        }
+    }
+}
+
+#[test]
+fn scattered_store_takes_one_cell_of_undo_and_a_commit_frees_it() {
+    let mut cluster = Cluster::new();
+    let pages = || (0..SHAPE.slab_pages).map(PageNumber);
+    pages().for_each(|page| cluster.write(page, 1, false, |bytes| bytes[808..816].fill(7)));
+    assert_eq!(cluster.vaults[0].undo_bytes(Epoch(1)), 64 * pages().count());
+    cluster.stage();
+    assert_eq!(cluster.pool.usage().ram_pages, pages().count() + 2);
+    cluster.vaults.iter_mut().for_each(Vault::commit);
+    assert_eq!(cluster.pool.usage().ram_pages, 2 * pages().count());
+}
+
+#[test]
+fn page_that_comes_back_again_and_again_takes_no_more_undo() {
+    let mut cluster = Cluster::new();
+    for count in 0..10_000u64 {
+        cluster.write(PageNumber(3), 1, false, |bytes| bytes[..8].copy_from_slice(&count.to_le_bytes()));
+    }
+    assert_eq!(cluster.vaults[0].undo_bytes(Epoch(1)), 64);
+}
+
+#[test]
+fn page_that_changes_wholly_takes_one_page_of_undo() {
+    let mut cluster = Cluster::new();
+    (1..10).for_each(|byte| cluster.write(PageNumber(3), 1, false, |bytes| bytes.fill(byte)));
+    assert_eq!(cluster.vaults[0].undo_bytes(Epoch(1)), PAGE_BYTES);
+}
+
+#[test]
+fn mangled_deltas_from_a_peer_are_refused_or_harmless() {
+    let (mut rng, mut cluster) = (ChaCha8Rng::seed_from_u64(1), Cluster::new());
+    cluster.write(PageNumber(0), 1, false, |bytes| bytes[40..200].fill(1));
+    let mut actions = Vec::new();
+    cluster.vaults[0].stage(0, &mut actions);
+    let [Action::Send(_, page, Message::Changes(changes))] = &actions[..] else { panic!("{actions:?}") };
+    let sound: Vec<u8> = postcard::from_bytes(&postcard::to_stdvec(changes).unwrap()).unwrap();
+    let mut receive = |bytes: &[u8]| {
+        let bytes = postcard::to_stdvec(bytes).unwrap();
+        let changes: Changes = postcard::from_bytes(&bytes).unwrap();
+        let _ = postcard::from_bytes::<Delta>(&bytes).unwrap().check();
+        cluster.vaults[HOLDER].handle_message(*page, Message::Changes(changes), &mut Vec::new())
+    };
+    (1..sound.len()).for_each(|cut| assert_eq!(receive(&sound[..cut]), Err(Violation::MalformedDelta)));
+    for _ in 0..20_000 {
+        let mut mangled = sound.clone();
+        mangled[rng.random_range(4..sound.len())] = rng.random();
+        mangled[rng.random_range(12..sound.len())..].shuffle(&mut rng);
+        let _ = receive(&mangled);
+    }
+    cluster.vaults[HOLDER].commit();
+}
