@@ -42,22 +42,29 @@ impl Delta {
     /// XORs the delta into a frame that nothing else is using.
     pub fn apply(&self, frame: Frame) {
         for (number, change) in Lines::of(&self.0) {
-            frame.write(number * LINE_BYTES, &xor(line_of(Some(frame), number), &change));
+            let start = number * LINE_BYTES;
+            match change {
+                Change::Dense(change) => frame.write(start, &difference(Some(frame), number, change)),
+                Change::Sparse(mask, bytes) => {
+                    for (at, &byte) in ones(mask).map(|at| start + at).zip(bytes) {
+                        frame.store::<1>(at, frame.load::<1>(at) ^ u64::from(byte));
+                    }
+                }
+            }
         }
     }
 
     /// Becomes the difference between two frames that nothing is writing. A missing frame is zero.
     pub(crate) fn compare(&mut self, old: Option<Frame>, new: Option<Frame>) {
         self.0.clear();
-        (0..PAGE_LINES)
-            .for_each(|number| self.push(number, &xor(line_of(old, number), &line_of(new, number))));
+        (0..PAGE_LINES).for_each(|number| self.push(number, &difference(old, number, &line_of(new, number))));
     }
 
     /// Becomes the difference between a frame and what is to replace its content.
     pub(crate) fn compare_with_bytes(&mut self, frame: Frame, new: &PageBytes) {
         self.0.clear();
         for (number, new) in new.as_chunks().0.iter().enumerate() {
-            self.push(number, &xor(line_of(Some(frame), number), new));
+            self.push(number, &difference(Some(frame), number, new));
         }
     }
 
@@ -70,7 +77,8 @@ impl Delta {
         let mut sources = [Lines::of(first), Lines::of(second)];
         for number in ones(sources[0].numbers | sources[1].numbers) {
             let having = sources.iter_mut().filter(|lines| lines.numbers >> number & 1 == 1);
-            let sum = having.filter_map(Lines::next).fold(ZEROS, |sum, (_, line)| xor(sum, &line));
+            let mut sum = ZEROS;
+            having.filter_map(Lines::next).for_each(|(_, change)| change.add_to(&mut sum));
             self.push(number, &sum);
         }
     }
@@ -91,17 +99,9 @@ impl Delta {
 
 /// Checks that bytes are exactly one delta.
 pub(crate) fn check(delta: &[u8]) -> Result<(), Violation> {
-    let Lines { numbers, rest } = Lines::of(delta);
-    let rest = ones(numbers).try_fold(rest, |rest, _| skip(rest));
-    rest.filter(|rest| rest.is_empty()).map(drop).ok_or(Violation::MalformedDelta)
-}
-
-/// What follows a line.
-fn skip(bytes: &[u8]) -> Option<&[u8]> {
-    let (&words, rest) = bytes.split_first()?;
-    let (masks, rest) = rest.split_at_checked(words.count_ones() as usize)?;
-    let length = masks.iter().map(|mask| mask.count_ones() as usize).sum();
-    rest.get(if words == DENSE { LINE_BYTES } else { length }..)
+    let mut lines = Lines::of(delta);
+    while lines.next().is_some() {}
+    (lines.numbers == 0 && lines.rest.is_empty()).then_some(()).ok_or(Violation::MalformedDelta)
 }
 
 #[inline(always)]
@@ -128,7 +128,23 @@ fn encode(change: &Line, out: &mut Vec<u8>) {
     out.truncate(end);
 }
 
-/// The lines of a delta, with their numbers. It ends early at one that is malformed.
+/// How one line differs.
+enum Change<'a> {
+    Dense(&'a Line),
+    /// A bit for each of the bytes.
+    Sparse(u64, &'a [u8]),
+}
+
+impl Change<'_> {
+    fn add_to(&self, line: &mut Line) {
+        match *self {
+            Self::Dense(change) => xor(line, change),
+            Self::Sparse(mask, bytes) => ones(mask).zip(bytes).for_each(|(at, byte)| line[at] ^= byte),
+        }
+    }
+}
+
+/// The lines of a delta, with their numbers. It ends early, and stays where it is, at one that is malformed.
 struct Lines<'a> {
     numbers: u64,
     rest: &'a [u8],
@@ -143,32 +159,30 @@ impl<'a> Lines<'a> {
     }
 }
 
-impl Iterator for Lines<'_> {
-    type Item = (usize, Line);
+impl<'a> Iterator for Lines<'a> {
+    type Item = (usize, Change<'a>);
 
     #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         let number = ones(self.numbers).next()?;
-        let (line, rest) = decode(self.rest)?;
+        let (change, rest) = decode(self.rest)?;
         (self.numbers, self.rest) = (self.numbers & (self.numbers - 1), rest);
-        Some((number, line))
+        Some((number, change))
     }
 }
 
 #[inline(always)]
-fn decode(bytes: &[u8]) -> Option<(Line, &[u8])> {
+fn decode(bytes: &[u8]) -> Option<(Change<'_>, &[u8])> {
     let (&words, rest) = bytes.split_first()?;
     if words == DENSE {
-        return rest.split_first_chunk().map(|(line, rest)| (*line, rest));
+        return rest.split_first_chunk().map(|(line, rest)| (Change::Dense(line), rest));
     }
-    let (mut line, mut rest, mut mask) = (ZEROS, rest.iter(), 0);
+    let (mut rest, mut mask) = (rest.iter(), 0);
     for word in ones(words.into()) {
         mask |= u64::from(*rest.next()?) << (8 * word);
     }
-    for byte in ones(mask) {
-        line[byte] = *rest.next()?;
-    }
-    Some((line, rest.as_slice()))
+    let (bytes, rest) = rest.as_slice().split_at_checked(mask.count_ones() as usize)?;
+    Some((Change::Sparse(mask, bytes), rest))
 }
 
 #[inline(always)]
@@ -179,8 +193,17 @@ fn line_of(frame: Option<Frame>, number: usize) -> Line {
 }
 
 #[inline(always)]
-fn xor(line: Line, other: &Line) -> Line {
-    std::array::from_fn(|byte| line[byte] ^ other[byte])
+fn difference(frame: Option<Frame>, number: usize, other: &Line) -> Line {
+    let mut line = line_of(frame, number);
+    xor(&mut line, other);
+    line
+}
+
+#[inline(always)]
+fn xor(line: &mut Line, other: &Line) {
+    for (word, other) in line.as_chunks_mut().0.iter_mut().zip(other.as_chunks().0) {
+        *word = (u64::from_ne_bytes(*word) ^ u64::from_ne_bytes(*other)).to_ne_bytes();
+    }
 }
 
 /// A bit for each byte that is not zero.
