@@ -59,10 +59,8 @@ impl Sandbox {
     /// The ids of all live processes that were started here, directly or not.
     pub fn processes(&self) -> Vec<u32> {
         let mark = format!("{MARK}={}", self.folder.path().display());
-        let is_marked = |id: &u32| {
-            let environment = fs::read(format!("/proc/{id}/environ")).unwrap_or_default();
-            environment.split(|&byte| byte == 0).any(|entry| entry == mark.as_bytes())
-        };
+        let is_marked =
+            |&id: &u32| environment(id).split(|&byte| byte == 0).any(|entry| entry == mark.as_bytes());
         let entries = fs::read_dir("/proc").expect("/proc").flatten();
         entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).filter(is_marked).collect()
     }
@@ -79,6 +77,20 @@ impl Drop for Sandbox {
             processes.into_iter().for_each(|id| signal(id, Signal::KILL));
             thread::sleep(POLL);
         }
+    }
+}
+
+/// A node that is executing itself anew has a program, but for a moment no environment.
+fn environment(id: u32) -> Vec<u8> {
+    let read = || fs::read(format!("/proc/{id}/environ")).unwrap_or_default();
+    let is_node = || fs::read_link(format!("/proc/{id}/exe")).is_ok_and(|path| path.ends_with("spanvm"));
+    let deadline = Instant::now() + Duration::from_secs(2);
+    loop {
+        let environment = read();
+        if !environment.is_empty() || !is_node() || Instant::now() > deadline {
+            return environment;
+        }
+        thread::sleep(POLL);
     }
 }
 

@@ -10,6 +10,7 @@ use spanvm_client::{MachineOptions, NodeName, NodeOptions, RunOptions, Size};
 use spanvm_forward::Forward;
 
 use crate::examples;
+use crate::plan::Plan;
 
 /// Runs one unmodified RISC-V guest across many servers.
 #[derive(Parser)]
@@ -78,6 +79,9 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Work out whether a guest fits some servers, and what the loss of one would do
+    #[command(after_help = examples::PLAN)]
+    Plan(Plan),
     /// Stop a guest that has no client, and write its disk back
     #[command(after_help = examples::STOP)]
     Stop(State),
@@ -173,6 +177,9 @@ pub struct Run {
     /// The most that a node holds for the guest: frames, parity, copies and undo
     #[arg(long, value_name = "SIZE", conflicts_with = "cluster")]
     node_memory: Option<Size>,
+    /// The most that a node may start with on its disk, if the guest does not fit in RAM [default: half of its memory]
+    #[arg(long, value_name = "SIZE")]
+    node_disk: Option<Size>,
     /// Do without protection, which is on with three nodes or more
     #[arg(long)]
     no_protect: bool,
@@ -272,6 +279,7 @@ impl From<Run> for RunOptions {
         Self {
             machine: MachineOptions { vcpus, memory, image, kernel, initrd, append, disk },
             nodes,
+            node_disk: run.node_disk,
             protect: !run.no_protect,
             interpret: run.interpret,
             job: (!command.is_empty()).then_some(spanvm_job::Request { command, inputs, out }),

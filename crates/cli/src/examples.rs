@@ -44,6 +44,14 @@ pub const PROFILE: &str = "\
 Example:
   spanvm profile --state run1 --seconds 30";
 
+pub const PLAN: &str = "\
+Examples:
+  spanvm plan --cpus 384 --memory 1536G --nodes 10 --node-memory 184G
+  spanvm plan --cpus 384 --memory 1536G --nodes 8 --node-memory 184G --link-gbit 100 --json
+
+Exit status:
+  0  the guest fits in RAM, protected      1  it needs disk, is not protected, or cannot run";
+
 pub const STOP: &str = "\
 Example:
   spanvm stop --state run1";

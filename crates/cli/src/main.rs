@@ -5,6 +5,7 @@ mod cluster_file;
 mod command_line;
 mod examples;
 mod init;
+mod plan;
 mod qemu;
 
 use std::fmt::Display;
@@ -42,6 +43,7 @@ fn execute(command: Command) -> Result<u8> {
         Command::Profile { state, seconds, rows, json } => {
             print(&client::profile(&find(state)?, seconds, rows)?, json)?;
         }
+        Command::Plan(plan) => return plan.execute(),
         Command::Stop(state) => client::stop(&find(state)?)?,
         Command::AddNode { state, node_memory } => {
             writeln!(io::stdout(), "{}", client::add_node(&find(state)?, node_memory)?)?;

@@ -28,8 +28,10 @@ pub enum Error {
     DiskInUse(PathBuf),
     #[error("a COMMAND needs an image to run in: give --image")]
     CommandWithoutImage,
-    #[error("{0}; add nodes, raise --node-memory or lower --memory")]
+    #[error("{0}; add nodes, raise --node-memory or --node-disk, or lower --memory")]
     DoesNotFit(DoesNotFit),
+    #[error("this machine has {0}")]
+    Shortage(spanvm_capacity::Shortage),
     #[error("--pin-cores needs {needed} cores, and only {available} can be used here: pin fewer")]
     TooFewCores { needed: usize, available: usize },
 

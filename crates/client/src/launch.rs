@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use spanvm_board::boot::Boot;
+use spanvm_capacity::Bytes;
 use spanvm_control::{Activity, CallError, Connection, Plan, Request, Roster};
 use spanvm_disk::{Extents, RunId};
-use spanvm_membership::{Member, Shape, View, first_view};
+use spanvm_membership::{Member, Shape, View, place};
 use spanvm_transport::{ConnectionError, Keys};
 use spanvm_units::{NodeId, PAGE_BYTES, PageNumber};
 
@@ -19,7 +20,7 @@ use crate::fanout::try_fan_out;
 use crate::machine::Machine;
 use crate::state::{Run, Stage};
 use crate::watch::progress::{self, Step};
-use crate::{Error, Size, StateFolder, load_keys};
+use crate::{Error, Size, StateFolder, load_keys, say};
 
 /// A thousand local nodes that start at once are slow to answer.
 const LOCAL_PATIENCE: Duration = Duration::from_secs(120);
@@ -35,6 +36,7 @@ pub(crate) struct Launch {
     pub addresses: Vec<SocketAddr>,
     pub protect: bool,
     pub interpret: bool,
+    pub node_disk: Option<Size>,
 }
 
 struct Recruit {
@@ -62,6 +64,12 @@ impl Launch {
         let plan = self.plan(run.id, view, &boot);
         try_fan_out(&mut recruits, |recruit| recruit.load(&plan, &self.machine, &boot))?;
         progress::end(Step::Loading);
+        if let pages @ 1.. = plan.view.layout().room.file_pages {
+            let most = Bytes(pages * PAGE_BYTES as u64);
+            say(format_args!(
+                "the guest does not fit in RAM, so a node keeps up to {most} of it on disk; see `spanvm plan`"
+            ));
+        }
         Ok(Loaded(recruits))
     }
 
@@ -73,7 +81,8 @@ impl Launch {
         let board = &self.machine.board;
         let shape =
             Shape::new(board.vcpus as u16, Size(board.ram_bytes).pages(), members.len(), self.protect);
-        first_view(Shape { interpret: self.interpret, ..shape }, members).map_err(Error::DoesNotFit)
+        let shape = Shape { interpret: self.interpret, ..shape };
+        place(shape, members, self.node_disk.map(Size::pages)).map_err(Error::DoesNotFit)
     }
 
     fn plan(&self, run: RunId, view: View, boot: &Boot) -> Plan {

@@ -136,13 +136,18 @@ pub(crate) fn claim_disk(path: &Path) -> Result<Option<File>, Error> {
     }
 }
 
-fn board(&MachineOptions { vcpus, memory, .. }: &MachineOptions) -> Result<Config, Error> {
+pub(crate) fn check_size(vcpus: usize, memory: Size) -> Result<(), Error> {
     if !(1..=MAX_VCPUS).contains(&vcpus) {
         return Err(Error::Vcpus(vcpus));
     }
     if !(MIN_RAM_BYTES..=MAX_RAM_BYTES).contains(&memory.0) || !memory.0.is_multiple_of(PAGE_BYTES as u64) {
         return Err(Error::Memory(memory));
     }
+    Ok(())
+}
+
+fn board(&MachineOptions { vcpus, memory, .. }: &MachineOptions) -> Result<Config, Error> {
+    check_size(vcpus, memory)?;
     Ok(Config {
         vcpus,
         ram_bytes: memory.0,

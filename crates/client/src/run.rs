@@ -5,11 +5,12 @@ use std::net::SocketAddr;
 use std::path::{self, Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use spanvm_capacity::{Limits, Needs, allow_many_files};
 use spanvm_control::{GuestState, folder};
 use spanvm_disk::{Export, RunId};
 use spanvm_forward::Forward;
 use spanvm_job::Job;
+use spanvm_membership::Shape;
 
 use crate::attend::Client;
 use crate::follower::Follower;
@@ -17,7 +18,9 @@ use crate::launch::Launch;
 use crate::machine::{Machine, claim_disk};
 use crate::state::{LocalSettings, Nodes, Run, Stage};
 use crate::watch::events::{self, Event};
-use crate::{Error, MachineOptions, Size, StateFolder, Subject, ending, keygen, load_keys, status};
+use crate::{
+    Error, MachineOptions, PlanOptions, Size, StateFolder, Subject, ending, keygen, load_keys, status,
+};
 
 /// All that `spanvm run` is given.
 #[derive(Clone, Debug)]
@@ -26,6 +29,8 @@ pub struct RunOptions {
     pub machine: MachineOptions,
     /// Where it runs.
     pub nodes: NodeOptions,
+    /// The most that a node may start with in a file, if not half of its memory.
+    pub node_disk: Option<Size>,
     /// Whether it is protected, if it has nodes enough.
     pub protect: bool,
     /// Whether its code is only interpreted.
@@ -69,11 +74,10 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     let run = options.record(id, &state, &machine)?;
     state.save_run(&run)?;
     match set_up(&mut client, &run, options) {
-        Ok((follower, addresses)) => client.attend(
-            &run,
-            follower,
-            Some(Launch { machine, addresses, protect: options.protect, interpret: options.interpret }),
-        ),
+        Ok((follower, addresses)) => {
+            let &RunOptions { protect, interpret, node_disk, .. } = options;
+            client.attend(&run, follower, Some(Launch { machine, addresses, protect, interpret, node_disk }))
+        }
         Err(error) => ending::fail(&state, &mut client.nodes, error),
     }
 }
@@ -109,6 +113,7 @@ fn set_up(
     let began =
         Event::Began { run: run.id.to_string(), nodes: options.nodes.count(), vcpus, memory_bytes: memory.0 };
     events::begin(&client.state, &began)?;
+    options.check_this_machine(client.state.path())?;
     let streams = client.state.streams();
     if streams.exists() {
         fs::remove_dir(&streams).map_err(Error::file("use", &streams))?;
@@ -127,6 +132,29 @@ fn set_up(
 }
 
 impl RunOptions {
+    /// Checks that local nodes would have what they need. A server checks for itself when it is loaded.
+    fn check_this_machine(&self, folder: &Path) -> Result<(), Error> {
+        let NodeOptions::Local { count: nodes, memory: cap, .. } = self.nodes else { return Ok(()) };
+        let (MachineOptions { vcpus, memory, .. }, &Self { node_disk, protect, .. }) = (&self.machine, self);
+        let node_memory = cap.unwrap_or(generous(*memory));
+        let plan = PlanOptions { vcpus: *vcpus, memory: *memory, nodes, node_memory, node_disk, protect };
+        let view = cap.map(|_| plan.first_view()).transpose()?;
+        let needs = Needs {
+            shape: Shape::new(*vcpus as u16, memory.pages(), nodes, protect),
+            boots_linux: self.machine.kernel.is_none(),
+            nodes,
+            nodes_here: nodes,
+            has_client: true,
+            budget_pages: node_memory.pages(),
+            file_pages: view
+                .iter()
+                .flat_map(|view| view.rooms())
+                .map(|(_, room)| room.most_file_pages())
+                .sum(),
+        };
+        needs.check(&Limits::of_this_process(folder)).map_err(Error::Shortage)
+    }
+
     fn record(&self, id: RunId, state: &StateFolder, machine: &Machine) -> Result<Run, Error> {
         let absolute = |path: &Path| path::absolute(path).map_err(Error::file("use", path));
         let (nodes, keys) = match &self.nodes {
@@ -165,11 +193,4 @@ impl NodeOptions {
 /// Room for one node to hold all of the guest, as frames or copies, and as much again of parity and undo.
 fn generous(guest: Size) -> Size {
     Size(2 * guest.0 + (256 << 20))
-}
-
-/// A client has a connection to every node while it loads them.
-fn allow_many_files() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    // If this is refused, a run that needs more will say so.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }

@@ -240,7 +240,8 @@ impl Ledger {
     /// Decides whether a planned view is due.
     fn review(&mut self) {
         if self.whole && self.unsettled {
-            self.quiescing = self.planner.clone().plan(self.successor(), &self.admitted()).is_some();
+            self.quiescing =
+                self.planner.clone().plan(self.view.successor(self.whole), &self.admitted()).is_some();
             self.unsettled = self.quiescing;
         }
     }
@@ -250,7 +251,8 @@ impl Ledger {
     }
 
     fn enter_planned_view(&mut self, changes: &mut Vec<Change>) {
-        let (successor, joiners, leaving) = (self.successor(), self.admitted(), self.planner.leaving);
+        let (successor, joiners, leaving) =
+            (self.view.successor(self.whole), self.admitted(), self.planner.leaving);
         let view = self.planner.plan(successor, &joiners).expect("every change to the plan is reviewed");
         self.applicants.retain(|applicant| view.member(applicant.member.id).is_none());
         self.enter(view, changes);
@@ -266,7 +268,7 @@ impl Ledger {
     }
 
     fn evict(&mut self, node: NodeId, changes: &mut Vec<Change>) {
-        let (mut rest, epoch) = (self.successor(), self.epoch);
+        let (mut rest, epoch) = (self.view.successor(self.whole), self.epoch);
         rest.members.retain(|member| member.id != node);
         // From here on the ledger speaks of the new view, so that a drain is judged by who is left.
         self.view = Arc::new(rest.clone());
@@ -278,14 +280,6 @@ impl Ledger {
         (self.exposed, self.failovers) = (true, self.failovers + 1);
         self.enter(view, changes);
         self.depart(node, Departure::Evicted, changes);
-    }
-
-    /// The current view, renumbered, as the next one finds it.
-    fn successor(&self) -> View {
-        let mut view = View { id: self.view.id.next(), inheritances: Vec::new(), ..View::clone(&self.view) };
-        view.stripes.iter_mut().for_each(|stripe| stripe.seeded |= self.whole);
-        view.replicas.iter_mut().for_each(|replica| replica.seeded |= self.whole);
-        view
     }
 
     fn enter(&mut self, mut view: View, changes: &mut Vec<Change>) {

@@ -1,7 +1,8 @@
 //! Where everything starts: the size of a slab, and the first view.
 //!
 //! Each node gets one contiguous range of slabs and one of vCPUs, which the guest is shown as a NUMA
-//! node. A guest is refused unless every node has room for its homes, its parity and a reserve.
+//! node. A guest is refused unless every node has room for its homes, its parity and a reserve, in RAM or within
+//! what it may keep on its disk.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,6 +11,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use spanvm_units::{NodeId, PAGE_BYTES, SlabId, StripeId, ViewId};
 
+use crate::room::Room;
 use crate::stripes::Striper;
 use crate::view::{Member, Replica, Shape, Stripe, View};
 
@@ -48,6 +50,8 @@ pub struct DoesNotFit {
     pub reserve_pages: u64,
     /// What it may hold.
     pub budget_pages: u64,
+    /// What it would have to keep in a file, and the most that it may. Both are zero if it may keep none.
+    pub file_pages: (u64, u64),
 }
 
 impl Shape {
@@ -55,7 +59,7 @@ impl Shape {
     pub fn new(vcpus: u16, ram_pages: u32, nodes: usize, protect: bool) -> Self {
         let at_most = (ram_pages / nodes.max(1) as u32 / MIN_SLABS_PER_NODE).max(MIN_SLAB_PAGES);
         let protect = protect && nodes >= MIN_PROTECTED_MEMBERS;
-        Self { vcpus, ram_pages, slab_pages: 1 << at_most.ilog2(), protect, interpret: false }
+        Self { vcpus, ram_pages, slab_pages: 1 << at_most.ilog2(), protect, interpret: false, disk_pages: 0 }
     }
 
     /// How many pages a slab has. Only the last can be short.
@@ -67,6 +71,15 @@ impl Shape {
     pub(crate) fn reserve_pages(&self) -> u32 {
         RESERVE_PAGES.min(self.ram_pages / 4)
     }
+}
+
+/// Makes the first view in RAM if it can, and otherwise with up to `disk_pages` of each node in a file.
+///
+/// The default is half of the smallest budget. A guest that needs more would crawl, and is more likely a mistake.
+pub fn place(shape: Shape, members: Vec<Member>, disk_pages: Option<u32>) -> Result<View, DoesNotFit> {
+    let half_a_budget = members.iter().map(|member| member.budget_pages / 2).min();
+    let disk_pages = disk_pages.or(half_a_budget).unwrap_or(0);
+    first_view(shape, members.clone()).or_else(|_| first_view(Shape { disk_pages, ..shape }, members))
 }
 
 /// Places a guest on the nodes that it boots on. The first of them runs vCPU 0 and the devices.
@@ -153,7 +166,7 @@ impl Load {
     }
 }
 
-/// Checks that no member of a layout would spill, or lack its reserve.
+/// Checks that no member of a layout would lack its reserve, or spill more than it may.
 pub(crate) fn check_fit(
     shape: Shape,
     members: &[Member],
@@ -162,7 +175,8 @@ pub(crate) fn check_fit(
 ) -> Result<(), DoesNotFit> {
     let reserve_pages = if members.len() > 1 { shape.reserve_pages() } else { 0 };
     let (member, load) = Load::tightest(shape, members, homes, stripes);
-    if load.spare_on(&member) >= reserve_pages.into() {
+    let file_pages = if shape.disk_pages > 0 { Room::of(shape, &member, load, false).file_pages } else { 0 };
+    if load.spare_on(&member) >= reserve_pages.into() || (1..=shape.disk_pages.into()).contains(&file_pages) {
         return Ok(());
     }
     Err(DoesNotFit {
@@ -173,6 +187,7 @@ pub(crate) fn check_fit(
         parity_pages: load.parity_pages,
         reserve_pages: reserve_pages.into(),
         budget_pages: member.budget_pages.into(),
+        file_pages: (file_pages, shape.disk_pages.into()),
     })
 }
 
@@ -209,7 +224,18 @@ impl fmt::Display for DoesNotFit {
             let needed = self.home_pages + self.parity_pages + self.reserve_pages;
             write!(f, " + {} for copies and undo = {}", Size(self.reserve_pages), Size(needed))?;
         }
-        write!(f, ", but may hold only {}", Size(self.budget_pages))
+        write!(f, ", but may hold only {}", Size(self.budget_pages))?;
+        match self.file_pages {
+            (0, _) => Ok(()),
+            (needed, allowed) => {
+                write!(
+                    f,
+                    ", and would keep {} on its disk, where it may keep {}",
+                    Size(needed),
+                    Size(allowed)
+                )
+            }
+        }
     }
 }
 

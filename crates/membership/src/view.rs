@@ -22,6 +22,8 @@ pub struct Shape {
     pub protect: bool,
     /// Whether its vCPUs are only interpreted, even on nodes that can translate.
     pub interpret: bool,
+    /// How much of its slabs and parity a node may be planned to keep in a file. Zero if the guest began in RAM.
+    pub disk_pages: u32,
 }
 
 /// A node that belongs to a view.
@@ -146,6 +148,14 @@ impl View {
     /// The member with an identity.
     pub fn member(&self, node: NodeId) -> Option<&Member> {
         self.members.iter().find(|member| member.id == node)
+    }
+
+    /// This view, renumbered, as the next one finds it. If it became `whole`, all that it was seeding is seeded.
+    pub(crate) fn successor(&self, whole: bool) -> Self {
+        let mut view = Self { id: self.id.next(), inheritances: Vec::new(), ..self.clone() };
+        view.stripes.iter_mut().for_each(|stripe| stripe.seeded |= whole);
+        view.replicas.iter_mut().for_each(|replica| replica.seeded |= whole);
+        view
     }
 
     /// Every member but one.

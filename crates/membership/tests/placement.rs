@@ -15,9 +15,13 @@ fn place(
     budget_pages: u32,
     protect: bool,
 ) -> Result<View, DoesNotFit> {
+    first_view(Shape::new(vcpus, ram_pages, nodes as usize, protect), members(nodes, budget_pages))
+}
+
+fn members(nodes: u32, budget_pages: u32) -> Vec<Member> {
     let member =
         |n| Member { id: NodeId(n), address: ([127, 0, 0, 1], n as u16).into(), pid: n, budget_pages };
-    first_view(Shape::new(vcpus, ram_pages, nodes as usize, protect), (1..=nodes).map(member).collect())
+    (1..=nodes).map(member).collect()
 }
 
 fn widest(view: &View) -> usize {
@@ -96,4 +100,21 @@ fn view_with_slabs_of_no_size_fails_its_check() {
     let mut view = place(3, GIB, 3, GIB, true).unwrap();
     view.shape.slab_pages = 0;
     assert!(view.check().is_err());
+}
+
+#[test]
+fn disk_is_used_only_if_ram_is_not_enough_and_only_so_much() {
+    let on = |nodes, disk_pages| {
+        let shape = Shape::new(384, 1536 * GIB, nodes as usize, true);
+        spanvm_membership::place(shape, members(nodes, 184 * GIB), disk_pages)
+    };
+    assert_eq!(on(10, None), place(384, 1536 * GIB, 10, 184 * GIB, true));
+    for view in [8, 9].map(|nodes| on(nodes, None).unwrap()) {
+        view.check().unwrap();
+        for (_, room) in view.rooms() {
+            assert!(room.ram_pages() + room.working_pages <= (184 * GIB).into());
+            assert!(room.file_pages > 0 && room.working_pages == (23 * GIB).into());
+        }
+    }
+    assert!(on(7, None).is_err() && on(7, Some(120 * GIB)).is_ok() && on(9, Some(0)).is_err());
 }

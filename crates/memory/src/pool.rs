@@ -3,8 +3,13 @@
 //! The pool never uses more RAM than its budget. Its users keep within their shares of that; when they
 //! cannot, as after the loss of a node, the frames beyond the budget live in a file. So allocation does
 //! not fail, and a cut or a commit never waits for memory.
+//!
+//! Frames stay where they were put. So a node whose slabs will not fit divides its RAM beforehand. Lasting frames,
+//! of slabs and parity, then go to the file when their part is full, and leave the other to copies and undo, which
+//! are written all the time.
 
 use std::fs::File;
+use std::sync::OnceLock;
 use std::{fmt, io};
 
 use crossbeam_queue::SegQueue;
@@ -21,9 +26,21 @@ const MOST_SLACK_PAGES: usize = 65_536;
 
 /// The source of every frame on a node.
 pub struct Pool {
-    ram: Region,
-    free_in_ram: SegQueue<Frame>,
+    whole: Bank,
+    /// Takes the place of `whole`.
+    division: OnceLock<Division>,
     spill: Mutex<Spill>,
+}
+
+struct Division {
+    lasting: Bank,
+    working: Bank,
+}
+
+/// Some RAM, and those of its frames that have come back.
+struct Bank {
+    region: Region,
+    free: SegQueue<Frame>,
 }
 
 struct Spill {
@@ -49,10 +66,21 @@ impl Pool {
     /// A pool with a budget of RAM and an empty file for the rest. Without a file, the rest is RAM too.
     pub fn new(budget_pages: usize, spill: Option<File>) -> io::Result<Self> {
         Ok(Self {
-            ram: Region::in_ram(budget_pages.max(1))?,
-            free_in_ram: SegQueue::new(),
+            whole: Bank::new(budget_pages)?,
+            division: OnceLock::new(),
             spill: Mutex::new(Spill { file: spill, regions: Vec::new(), free: Vec::new() }),
         })
+    }
+
+    /// Divides the budget, before any frame is taken. Later calls change nothing.
+    pub fn divide(&self, lasting_pages: usize, working_pages: usize) -> io::Result<()> {
+        if self.division.get().is_none() {
+            assert_eq!(self.whole.region.taken(), 0, "a pool in use cannot be divided");
+            let division =
+                Division { lasting: Bank::new(lasting_pages)?, working: Bank::new(working_pages)? };
+            self.division.get_or_init(|| division);
+        }
+        Ok(())
     }
 
     /// A frame with any content.
@@ -60,12 +88,7 @@ impl Pool {
     /// # Panics
     /// If the budget is used up and the disk is full: the node cannot go on.
     pub fn allocate(&self) -> Frame {
-        self.free_in_ram.pop().or_else(|| self.ram.take()).unwrap_or_else(|| {
-            let spilled = self.spill.lock().allocate();
-            spilled.unwrap_or_else(|error| {
-                panic!("--node-memory is used up, and spilling to disk failed: {error}")
-            })
-        })
+        self.allocate_from(self.working())
     }
 
     /// A frame of zeros.
@@ -75,34 +98,85 @@ impl Pool {
         frame
     }
 
+    /// A frame of zeros, for a slab or a parity.
+    pub fn allocate_lasting(&self) -> Frame {
+        let frame = self.allocate_from(self.lasting());
+        frame.zero();
+        frame
+    }
+
+    /// Takes a frame that no TLB has, and returns a lasting one with its content.
+    pub fn make_lasting(&self, frame: Frame) -> Frame {
+        if !self.division.get().is_some_and(|division| division.working.region.contains(frame)) {
+            return frame;
+        }
+        let lasting = self.allocate_from(self.lasting());
+        lasting.copy_from(frame);
+        self.free(frame);
+        lasting
+    }
+
     /// Takes a frame back. No TLB may still have it.
     pub fn free(&self, frame: Frame) {
-        if self.ram.contains(frame) {
-            self.free_in_ram.push(frame);
-        } else {
-            self.spill.lock().free.push(frame);
+        match self.banks().find(|bank| bank.region.contains(frame)) {
+            Some(bank) => bank.free.push(frame),
+            None => self.spill.lock().free.push(frame),
         }
     }
 
-    /// How much of the budget is not in use.
+    /// How much of the budget is there for more copies or undo.
     pub fn free_pages(&self) -> usize {
-        self.ram.pages() - self.ram.taken() + self.free_in_ram.len()
+        let bank = self.working();
+        bank.region.pages() - bank.region.taken() + bank.free.len()
     }
 
     /// Whether frames that are only kept in case should be given back, so that a burst need not spill.
     pub fn is_short(&self) -> bool {
-        self.free_pages() < MOST_SLACK_PAGES.min(self.ram.pages() / BUDGET_PER_SLACK_PAGE)
+        self.free_pages() < MOST_SLACK_PAGES.min(self.whole.region.pages() / BUDGET_PER_SLACK_PAGE)
     }
 
     /// How much is in use.
     pub fn usage(&self) -> Usage {
         let spill = self.spill.lock();
         Usage {
-            ram_pages: self.ram.taken().saturating_sub(self.free_in_ram.len()),
-            peak_ram_pages: self.ram.taken(),
+            ram_pages: self.banks().map(|bank| bank.region.taken().saturating_sub(bank.free.len())).sum(),
+            peak_ram_pages: self.banks().map(|bank| bank.region.taken()).sum(),
             spilled_pages: spill.taken() - spill.free.len(),
             peak_spilled_pages: spill.taken(),
         }
+    }
+
+    fn allocate_from(&self, bank: &Bank) -> Frame {
+        bank.free.pop().or_else(|| bank.region.take()).unwrap_or_else(|| {
+            let spilled = self.spill.lock().allocate();
+            spilled.unwrap_or_else(|error| {
+                panic!("--node-memory is used up, and spilling to disk failed: {error}")
+            })
+        })
+    }
+
+    fn working(&self) -> &Bank {
+        self.division.get().map_or(&self.whole, |division| &division.working)
+    }
+
+    fn lasting(&self) -> &Bank {
+        self.division.get().map_or(&self.whole, |division| &division.lasting)
+    }
+
+    fn banks(&self) -> impl Iterator<Item = &Bank> {
+        std::iter::once(self.working()).chain(self.division.get().map(|division| &division.lasting))
+    }
+}
+
+impl Bank {
+    fn new(pages: usize) -> io::Result<Self> {
+        Ok(Self { region: Region::in_ram(pages.max(1))?, free: SegQueue::new() })
+    }
+}
+
+impl Drop for Bank {
+    fn drop(&mut self) {
+        self.region.retire();
     }
 }
 
@@ -127,7 +201,6 @@ impl Spill {
 
 impl Drop for Pool {
     fn drop(&mut self) {
-        self.ram.retire();
         let spill = self.spill.get_mut();
         if spill.file.is_none() {
             spill.regions.iter_mut().for_each(Region::retire);

@@ -87,3 +87,17 @@ fn threads_never_get_the_same_frame() {
     let usage = pool.usage();
     assert!(usage.ram_pages == 0 && usage.spilled_pages == 0 && usage.peak_ram_pages <= 20);
 }
+
+#[test]
+fn lasting_frames_leave_their_part_of_the_ram_to_the_others() {
+    let (pool, _file) = pool_with_file(16);
+    pool.divide(10, 6).unwrap();
+    (0..20).for_each(|_| _ = pool.allocate_lasting());
+    assert_eq!((pool.usage().ram_pages, pool.usage().spilled_pages), (10, 10));
+
+    let delta = pool.allocate();
+    delta.store::<8>(0, 42);
+    assert_eq!(pool.make_lasting(delta).load::<8>(0), 42);
+    allocate(&pool, 6);
+    assert_eq!((pool.usage().ram_pages, pool.usage().spilled_pages), (16, 11));
+}

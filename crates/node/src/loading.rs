@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use spanvm_board::boot::Segment;
 use spanvm_board::layout::MAX_DISKS;
+use spanvm_capacity::{Limits, Needs, Shortage};
 use spanvm_control::wire::{self, WireError};
 use spanvm_control::{Plan, Reply, Request};
 use spanvm_disk::{Catalog, DiskSpec, Extent, Import};
 use spanvm_engine::BootSpec;
+use spanvm_membership::View;
 use spanvm_transport::ClientStream;
 use spanvm_units::{PAGE_BYTES, PageNumber};
 
@@ -27,6 +29,8 @@ enum LoadError {
     Plan,
     #[error("it was sent memory or disks that are not its own")]
     NotOurs,
+    #[error("it has {0}")]
+    Shortage(Shortage),
     #[error(transparent)]
     Disk(#[from] spanvm_disk::Error),
 }
@@ -83,6 +87,19 @@ fn receive(node: &Node, client: &mut ClientStream, plan: &Plan) -> Result<Option
     }
 }
 
+fn check_this_server(node: &Node, view: &View) -> Result<(), Shortage> {
+    let needs = Needs {
+        shape: view.shape,
+        boots_linux: false,
+        nodes: view.members.len(),
+        nodes_here: 1,
+        has_client: false,
+        budget_pages: node.me.budget_pages,
+        file_pages: view.room(node.me.id).map_or(0, |room| room.most_file_pages()),
+    };
+    needs.check(&Limits::of_this_process(&node.folder.0))
+}
+
 impl<'a> Cargo<'a> {
     fn new(node: &'a Node, plan: &'a Plan) -> Result<Self, LoadError> {
         let (view, board) = (&plan.view, &plan.board);
@@ -94,6 +111,7 @@ impl<'a> Cargo<'a> {
         if !is_sound {
             return Err(LoadError::Plan);
         }
+        check_this_server(node, view).map_err(LoadError::Shortage)?;
         let disks =
             board.disks.iter().map(|disk| DiskSpec { serial: disk.serial.clone(), bytes: disk.bytes });
         let catalog = Catalog { run: plan.run, disks: disks.collect() };

@@ -33,6 +33,8 @@ use crate::{log, lookout};
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Long enough for a client to hear that this node's disk has failed.
 const NOTICE: Duration = Duration::from_secs(1);
+/// How long the last process on this node's address may take to let go of it.
+const DYING_TIME: Duration = Duration::from_secs(10);
 
 /// In the environment of a life whose last one ended because its disk failed.
 const DISK_FAILED: &str = "SPANVM_DISK_FAILED";
@@ -90,6 +92,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     pin(&options.cores)?;
     // All that a node writes is about the guest, and its folder may be one that others can enter.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    spanvm_capacity::allow_many_files();
     spanvm_disk::survive_file_size_limit();
     if options.once && rustix::net::sockopt::socket_acceptconn(io::stdin()) == Ok(true) {
         // A client started this node, and its terminal's signals are not for us. In a later life this is refused.
@@ -144,9 +147,25 @@ fn listen(options: &NodeOptions) -> Result<TcpListener, NodeError> {
     let inherited = io::stdin().as_fd().try_clone_to_owned().map(TcpListener::from);
     match (inherited, options.listen) {
         (Ok(listener), _) if listener.local_addr().is_ok_and(will_do) => Ok(listener),
-        (_, Some(address)) => TcpListener::bind(address).map_err(|error| NodeError::Listen(address, error)),
-        (_, None) => TcpListener::bind(choices).map_err(|_| NodeError::NoAddress),
+        (_, Some(address)) => bind(choices).map_err(|error| NodeError::Listen(address, error)),
+        (_, None) => bind(choices).map_err(|_| NodeError::NoAddress),
     }
+}
+
+/// Binds the first address that it can, and waits a while if one is taken: a process that was killed gives back
+/// its memory before its sockets, and may be restarted in between.
+fn bind(choices: &[SocketAddr]) -> io::Result<TcpListener> {
+    let deadline = Instant::now() + DYING_TIME;
+    let is_taken =
+        |address| TcpListener::bind(address).is_err_and(|it| it.kind() == io::ErrorKind::AddrInUse);
+    while Instant::now() < deadline {
+        match TcpListener::bind(choices) {
+            Err(_) if choices.iter().any(is_taken) => thread::sleep(WATCH_INTERVAL),
+            Err(_) => break,
+            bound => return bound,
+        }
+    }
+    TcpListener::bind(choices)
 }
 
 /// A copy of the key may have lost its mode on the way. Refusing it now would not take it back from anyone.
@@ -163,8 +182,7 @@ fn introduce(options: &NodeOptions, listener: &TcpListener) -> Result<Member, No
     if address.ip().is_unspecified() {
         return Err(NodeError::Unspecified(address));
     }
-    let server = rustix::system::sysinfo();
-    let server_pages = server.totalram * u64::from(server.mem_unit) / PAGE_BYTES as u64;
+    let server_pages = spanvm_capacity::memory_bytes().unwrap_or(0) / PAGE_BYTES as u64;
     Ok(Member {
         id: NodeId(rand::random_range(1..=u32::MAX)),
         address,

@@ -49,7 +49,7 @@ impl Column {
 
     /// A row's frame, which is made if it is missing.
     pub fn touch(&mut self, row: usize, pool: &Pool) -> Frame {
-        *self.slot(row).get_or_insert_with(|| pool.allocate_zeroed())
+        *self.slot(row).get_or_insert_with(|| pool.allocate_lasting())
     }
 
     /// How many rows there are from `row` on, up to the last that has had a frame.

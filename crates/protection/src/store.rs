@@ -139,9 +139,10 @@ impl Store {
 
     fn take_out(&mut self, undo: &mut Undo) {
         for (page, old) in undo.snapshots.drain() {
-            if let Some(undone) = std::mem::replace(self.slot(page), old) {
+            if let Some(undone) = self.slot(page).take() {
                 self.pool.free(undone);
             }
+            *self.slot(page) = old.map(|old| self.pool.make_lasting(old));
         }
         let mut delta = Delta::default();
         for page in undo.deltas.keys() {

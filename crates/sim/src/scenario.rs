@@ -51,6 +51,7 @@ impl Scenario {
             slab_pages: SLAB_PAGES,
             protect: protect && nodes >= 3,
             interpret: false,
+            disk_pages: 0,
         };
 
         let steps = rng.random_range(50..=300);

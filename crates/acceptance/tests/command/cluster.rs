@@ -7,6 +7,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use rustls::pki_types::PrivateKeyDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
@@ -77,6 +78,20 @@ fn servers_refuse_what_they_cannot_run_and_stay_idle() {
     ] {
         refused(&sandbox, &mut toy(&sandbox, &flags, "test=hello"), words);
     }
+    succeed(&sandbox, &mut toy(&sandbox, &cluster.flags(), "test=hello"));
+}
+
+#[test]
+fn node_waits_for_an_address_that_its_last_process_has_not_let_go() {
+    let sandbox = Sandbox::new();
+    let mut cluster = Cluster::new(&sandbox);
+    let dying = TcpListener::bind("127.0.0.3:0").unwrap();
+    let address = dying.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        thread::sleep(Duration::from_secs(1));
+        drop(dying);
+    });
+    cluster.add(&sandbox, &address, "");
     succeed(&sandbox, &mut toy(&sandbox, &cluster.flags(), "test=hello"));
 }
 

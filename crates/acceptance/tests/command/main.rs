@@ -13,6 +13,7 @@ mod mistakes;
 mod network;
 mod privacy;
 mod profile;
+mod room;
 mod terminal;
 mod watch;
 

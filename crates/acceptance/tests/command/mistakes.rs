@@ -72,7 +72,9 @@ fn taken_port_is_refused() {
 #[test]
 fn guest_that_does_not_fit_is_refused_with_the_arithmetic() {
     let sandbox = Sandbox::new();
-    refused(&sandbox, &mut linux(&sandbox, "--nodes 4 --memory 1G --node-memory 300M"), "parity");
+    for budgets in ["--node-memory 300M --node-disk 0", "--node-memory 250M"] {
+        refused(&sandbox, &mut linux(&sandbox, &format!("--nodes 4 --memory 1G {budgets}")), "parity");
+    }
     assert_eq!(sandbox.processes(), [0; 0]);
 }
 

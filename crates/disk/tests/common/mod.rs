@@ -90,7 +90,14 @@ impl Cluster {
         let member = |&id| Member { id: NodeId(id), address, pid: 0, budget_pages: 0 };
         let view = View {
             id: self.view,
-            shape: Shape { vcpus: 0, ram_pages: 0, slab_pages: 1, protect: true, interpret: false },
+            shape: Shape {
+                vcpus: 0,
+                ram_pages: 0,
+                slab_pages: 1,
+                protect: true,
+                interpret: false,
+                disk_pages: 0,
+            },
             members: self.nodes.keys().map(member).collect(),
             homes: Vec::new(),
             stripes: Vec::new(),

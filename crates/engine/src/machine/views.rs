@@ -10,7 +10,7 @@ use std::time::Duration;
 use spanvm_board::Board;
 use spanvm_board::boot::Segment;
 use spanvm_interrupts::Part;
-use spanvm_membership::{Shape, View};
+use spanvm_membership::{Room, Shape, View};
 use spanvm_planted::planted;
 use spanvm_protection::{self as protection, Checkpoints, Epochs, Pace, Vault};
 use spanvm_units::{Epoch, GuestTime, NodeId, PAGE_BYTES, PageNumber, VcpuId};
@@ -54,13 +54,8 @@ struct Shares {
 }
 
 impl Shares {
-    fn of(view: &View, me: NodeId) -> Self {
-        let mut spare = view.spare_pages(me) as usize;
-        if view.resume.is_some() {
-            // After a loss there may be none, and it is better to spill than to crawl.
-            spare = spare
-                .max(view.member(me).expect("a node enters only its own views").budget_pages as usize / 8);
-        }
+    fn of(room: Room) -> Self {
+        let spare = room.working_pages as usize;
         Self { least_copies_pages: spare / 4, undo_pages: (spare / 4).max(2) }
     }
 }
@@ -139,7 +134,12 @@ impl Machine {
         view: Arc<View>,
         Legacy { vaults, checkpoints, clock, favourites }: Legacy,
     ) -> Self {
-        let (now, shares, shards) = (cx.host.now(), Shares::of(&view, cx.me), vaults.len());
+        let room = view.room(cx.me).expect("a node enters only its own views");
+        if let Some(lasting_pages) = room.lasting_pages {
+            let divided = cx.pool.divide(lasting_pages as usize, room.working_pages as usize);
+            divided.expect("the host has addresses for the budget");
+        }
+        let (now, shares, shards) = (cx.host.now(), Shares::of(room), vaults.len());
         let committed = view.resume.as_ref().map_or(Epoch(0), |resume| resume.epoch);
         let epochs = Epochs::new(committed, view.members.len() - 1, shards);
         let pace = Pace::new(shares.undo_pages, now);

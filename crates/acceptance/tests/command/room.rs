@@ -1,0 +1,89 @@
+//! What fits where: `spanvm plan`, guests that live partly on disk, and machines that are too small.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+use spanvm_acceptance::{Sandbox, Signal, program, signal};
+
+use crate::{LIMIT, linux, pid, protected_on, refused, succeed, toy};
+
+const GIB: u64 = 1 << 30;
+
+fn plan(sandbox: &Sandbox, flags: &str) -> (Option<i32>, Value) {
+    let mut command = Command::new(program("spanvm"));
+    let finished = sandbox.start(command.args(["plan", "--json"]).args(flags.split(' '))).finish(LIMIT);
+    (finished.code, serde_json::from_str(&finished.stdout).unwrap_or_else(|_| panic!("{finished}")))
+}
+
+#[test]
+fn the_full_size_guest_needs_ten_servers_to_stay_in_ram() {
+    let sandbox = Sandbox::new();
+    let on = |nodes: u32, more: &str| {
+        plan(&sandbox, &format!("--cpus 384 --memory 1536G --node-memory 184G --nodes {nodes}{more}"))
+    };
+    let (code, ten) = on(10, "");
+    assert!(code == Some(0) && ten["start"]["in_ram_bytes"] == 172 * GIB, "{ten}");
+    assert!(ten["after_loss"]["nodes"] == 9 && ten["after_loss"]["on_disk_bytes"] != 0, "{ten}");
+    for nodes in [8, 9] {
+        let (code, plan) = on(nodes, "");
+        assert!(code == Some(1) && plan["start"]["on_disk_bytes"] != 0, "{plan}");
+        assert!(plan["start"]["protected"] == true && plan["after_loss"]["protected"] == true, "{plan}");
+    }
+    let (code, seven) = on(7, "");
+    assert!(code == Some(1) && seven["refusal"].is_string(), "{seven}");
+    assert!(on(7, " --node-disk 200G").1["refusal"].is_null());
+    assert!(on(9, " --no-protect").1["after_loss"].is_null());
+    let seconds = |plan: &Value| plan["after_loss"]["rebuild_seconds"].as_f64().unwrap();
+    assert!((seconds(&ten) / seconds(&on(10, " --link-gbit 100").1) - 4.0).abs() < 1e-9);
+}
+
+#[test]
+fn run_refuses_what_plan_refuses_in_the_same_words() {
+    let sandbox = Sandbox::new();
+    let flags = "--nodes 4 --memory 1G --node-memory 200M";
+    let (_, plan) = plan(&sandbox, flags);
+    refused(&sandbox, &mut linux(&sandbox, flags), plan["refusal"].as_str().unwrap());
+}
+
+/// The size of the file in which a node keeps what is beyond its budget.
+fn file_bytes(node: &Value) -> u64 {
+    let open = fs::read_dir(format!("/proc/{}/fd", pid(node))).unwrap().map(|entry| entry.unwrap().path());
+    let mut spill = open.filter(|fd| fs::read_link(fd).is_ok_and(|file| file.ends_with("spill (deleted)")));
+    fs::metadata(spill.next().unwrap()).unwrap().len()
+}
+
+#[test]
+fn guest_that_lives_partly_on_disk_is_protected_and_survives_a_loss() {
+    let sandbox = Sandbox::new();
+    // The proportions of 1,536 GiB on eight nodes of 184 GiB. A round of 112 lines goes over most of RAM.
+    let program = "test=memory rounds=3 bytes=896K progress=224 seconds=100000";
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 8 --cpus 56 --node-memory 7850K", program));
+    run.wait_for("progress 112 ", LIMIT);
+    let nodes = protected_on(&sandbox, 8);
+    assert!(nodes[1..].iter().all(|node| file_bytes(node) > 0));
+    signal(pid(&nodes[0]), Signal::KILL);
+    protected_on(&sandbox, 7);
+    run.wait_for(&format!("progress {} ", run.stdout().lines().count() + 224), LIMIT);
+    signal(run.id(), Signal::TERM);
+    let finished = run.finish(LIMIT);
+    assert!(finished.code == Some(143) && finished.stderr.contains("on disk"), "{finished}");
+}
+
+/// A command that is run under a shell's `ulimit`.
+fn limited(limit: &str, command: &Command) -> Command {
+    let mut shell = Command::new("bash");
+    shell.args(["-c", &format!("ulimit {limit}; exec \"$@\""), "limited"]);
+    shell.arg(command.get_program()).args(command.get_args());
+    shell
+}
+
+#[test]
+fn machine_that_is_too_small_is_refused_before_the_guest_starts() {
+    let sandbox = Sandbox::new();
+    let hello = |flags| toy(&sandbox, flags, "test=hello");
+    refused(&sandbox, &mut limited("-n 64", &hello("--nodes 20")), "too few file descriptors");
+    refused(&sandbox, &mut limited("-v 2000000", &hello("--node-memory 4G")), "too little memory");
+    assert_eq!(sandbox.processes(), [0; 0]);
+    succeed(&sandbox, &mut limited("-n 64", &hello("--nodes 8")));
+}

@@ -1,0 +1,127 @@
+//! What nodes need before their guest has done anything. The figures were measured, and rounded up.
+
+use std::fmt;
+use std::num::NonZeroUsize;
+use std::thread;
+
+use spanvm_membership::Shape;
+use spanvm_units::{Lane, PAGE_BYTES};
+
+use crate::{Bytes, Limit, Limits};
+
+/// Logs, disks, the listener, and the connections of clients.
+const FILES_BESIDE_LANES: u64 = 32;
+/// Its own five, and those that serve clients and ask peers.
+const THREADS_BESIDE_WORKERS: u64 = 10;
+const CLIENT_THREADS: u64 = 12;
+const NODE_BYTES: u64 = 6 << 20;
+/// With the kernel's side of its sockets.
+const PEER_BYTES: u64 = 64 << 10;
+const VCPU_BYTES: u64 = 48 << 10;
+/// Translated code, stacks and the allocator's arenas.
+const ADDRESSES_BESIDE_BUDGET: u64 = 1 << 30;
+/// Linux writes a 64-byte record for each page of its RAM while it boots.
+const RAM_PER_BYTE_AT_BOOT: u64 = 64;
+
+/// What can run out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Resource {
+    Memory,
+    /// Of one process.
+    AddressSpace,
+    FilesOfOneProcess,
+    Files,
+    Threads,
+    Disk,
+}
+
+/// Those of a guest's nodes that are on one machine.
+#[derive(Clone, Copy, Debug)]
+pub struct Needs {
+    /// The guest.
+    pub shape: Shape,
+    /// Whether it is known to be Linux.
+    pub boots_linux: bool,
+    /// How many nodes it has in all.
+    pub nodes: usize,
+    /// How many of them are here.
+    pub nodes_here: usize,
+    /// Whether a client that starts them is here too.
+    pub has_client: bool,
+    /// What each may hold in RAM.
+    pub budget_pages: u32,
+    /// What they may keep in files, together.
+    pub file_pages: u64,
+}
+
+/// A limit that is too low.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub struct Shortage {
+    /// How much is needed.
+    pub needed: u64,
+    /// What stands in the way.
+    pub limit: Limit,
+}
+
+impl Needs {
+    /// Finds the first limit that is too low.
+    pub fn check(&self, limits: &Limits) -> Result<(), Shortage> {
+        let mut shortages = limits.0.iter().map(|&limit| Shortage { needed: self.of(limit.resource), limit });
+        shortages.find(|shortage| shortage.needed > shortage.limit.available).map_or(Ok(()), Err)
+    }
+
+    /// How much of a resource they need.
+    pub fn of(&self, resource: Resource) -> u64 {
+        let (nodes, here) = (self.nodes as u64, self.nodes_here as u64);
+        let vcpus = u64::from(self.shape.vcpus).div_ceil(nodes);
+        match resource {
+            Resource::Memory => {
+                here * (NODE_BYTES
+                    + (nodes - 1) * PEER_BYTES
+                    + vcpus * VCPU_BYTES
+                    + self.boot_bytes() / nodes)
+            }
+            Resource::AddressSpace => {
+                // A node with a file maps that, and its budget once more in two parts.
+                let budgets = if self.file_pages > 0 { 2 } else { 1 };
+                let pages = budgets * u64::from(self.budget_pages) + self.file_pages / here;
+                pages * PAGE_BYTES as u64 + ADDRESSES_BESIDE_BUDGET
+            }
+            Resource::FilesOfOneProcess => (nodes - 1) * Lane::ALL.len() as u64 + FILES_BESIDE_LANES,
+            Resource::Files => here * self.of(Resource::FilesOfOneProcess),
+            Resource::Threads => {
+                let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get) as u64;
+                // A client has a thread for each node while it loads them.
+                let client = if self.has_client { CLIENT_THREADS + nodes } else { 0 };
+                here * (THREADS_BESIDE_WORKERS + cores.min(vcpus + 1)) + client
+            }
+            Resource::Disk => self.file_pages * PAGE_BYTES as u64,
+        }
+    }
+
+    fn boot_bytes(&self) -> u64 {
+        let ram_bytes = u64::from(self.shape.ram_pages) * PAGE_BYTES as u64;
+        if self.boots_linux { ram_bytes / RAM_PER_BYTE_AT_BOOT } else { 0 }
+    }
+}
+
+impl fmt::Display for Shortage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { needed, limit: Limit { resource, available, source } } = *self;
+        let (lack, scope, remedy) = match resource {
+            Resource::Memory => ("little memory", "to start", "use fewer nodes or a smaller guest"),
+            Resource::AddressSpace => ("little memory", "of addresses in a node", "lower --node-memory"),
+            Resource::FilesOfOneProcess => ("few file descriptors", "in a node", "use fewer nodes"),
+            Resource::Files => ("few file descriptors", "in all", "use fewer nodes"),
+            Resource::Threads => ("few threads", "in all", "use fewer nodes"),
+            Resource::Disk => ("little disk", "for what is beyond --node-memory", "raise --node-memory"),
+        };
+        let [needed, available] = [needed, available].map(|amount| match resource {
+            Resource::Memory | Resource::AddressSpace | Resource::Disk => Bytes(amount).to_string(),
+            Resource::FilesOfOneProcess | Resource::Files | Resource::Threads => amount.to_string(),
+        });
+        write!(f, "too {lack}: this guest needs {needed} {scope}, and {source} allows {available}; ")?;
+        write!(f, "raise that, or {remedy}")
+    }
+}

@@ -1,0 +1,52 @@
+//! `spanvm plan`: its flags, and its exit status.
+
+use std::io::{self, Write};
+
+use anyhow::Result;
+use clap::{Args, value_parser};
+use spanvm_client::{PlanOptions, Size};
+
+#[derive(Args)]
+pub struct Plan {
+    /// How many servers there are
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=4096))]
+    nodes: u16,
+    /// The guest's vCPUs [default: one for each node]
+    #[arg(long, value_name = "C")]
+    cpus: Option<usize>,
+    /// The guest's RAM
+    #[arg(long, value_name = "SIZE")]
+    memory: Size,
+    /// The most RAM that a node holds for the guest: frames, parity, copies and undo
+    #[arg(long, value_name = "SIZE")]
+    node_memory: Size,
+    /// The most that a node may start with on its disk [default: half of --node-memory]
+    #[arg(long, value_name = "SIZE")]
+    node_disk: Option<Size>,
+    /// Do without protection, which is on with three nodes or more
+    #[arg(long)]
+    no_protect: bool,
+    /// The speed of each server's link, in Gbit/s
+    #[arg(long, value_name = "N", default_value_t = 25.0, value_parser = speed)]
+    link_gbit: f64,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+impl Plan {
+    pub fn execute(self) -> Result<u8> {
+        let Self { memory, node_memory, node_disk, .. } = self;
+        let (nodes, protect) = (usize::from(self.nodes), !self.no_protect);
+        let vcpus = self.cpus.unwrap_or(nodes);
+        let options = PlanOptions { vcpus, memory, nodes, node_memory, node_disk, protect };
+        let forecast = spanvm_client::plan(&options, self.link_gbit)?;
+        let text = if self.json { serde_json::to_string(&forecast)? + "\n" } else { forecast.to_string() };
+        io::stdout().write_all(text.as_bytes())?;
+        Ok(u8::from(!forecast.fits_protected_in_ram))
+    }
+}
+
+fn speed(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|gbit| (0.001..=1e6).contains(gbit)).ok_or("write a number such as 25 or 0.5")
+}

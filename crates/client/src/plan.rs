@@ -1,0 +1,204 @@
+//! `spanvm plan`: where a guest would be on some servers, and what the loss of one would do.
+//!
+//! It places the guest exactly as `spanvm run` does, on nodes that do not exist. Figures are for the fullest node
+//! and the worst loss, with every page of the guest in use.
+
+use std::fmt;
+use std::net::Ipv4Addr;
+
+use serde::Serialize;
+use spanvm_capacity::Bytes;
+use spanvm_membership::{Aftermath, Layout, Member, Shape, View, place};
+use spanvm_units::{NodeId, PAGE_BYTES};
+
+use crate::machine::check_size;
+use crate::{Error, Size};
+
+/// A guest, and servers that are all alike.
+#[derive(Clone, Copy, Debug)]
+pub struct PlanOptions {
+    /// The guest's vCPUs.
+    pub vcpus: usize,
+    /// The guest's RAM.
+    pub memory: Size,
+    /// How many nodes there are.
+    pub nodes: usize,
+    /// The most RAM that each holds for the guest.
+    pub node_memory: Size,
+    /// The most that each may start with in a file, if not half of its `node_memory`.
+    pub node_disk: Option<Size>,
+    /// Whether the guest is protected, if it has nodes enough.
+    pub protect: bool,
+}
+
+/// The answer, which is displayed for people and serialized for scripts.
+#[derive(Clone, Debug, Serialize)]
+pub struct Forecast {
+    /// Whether the guest runs protected with nothing on disk.
+    pub fits_protected_in_ram: bool,
+    /// Why `spanvm run` would refuse it, if it would.
+    refusal: Option<String>,
+    start: Option<Stage>,
+    after_loss: Option<Loss>,
+}
+
+/// The fullest node, at some time.
+#[derive(Clone, Copy, Debug, Serialize)]
+struct Stage {
+    nodes: usize,
+    protected: bool,
+    stripe_width: usize,
+    vcpus: usize,
+    guest_bytes: u64,
+    parity_bytes: u64,
+    in_ram_bytes: u64,
+    on_disk_bytes: u64,
+    working_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+struct Loss {
+    #[serde(flatten)]
+    stage: Stage,
+    traffic_bytes: u64,
+    link_gbit_s: f64,
+    /// If only the link sets the pace.
+    rebuild_seconds: f64,
+    /// What each node should have free, to get through a loss and a replacement.
+    free_disk_bytes: u64,
+}
+
+/// Does the arithmetic for servers with links of `link_gbit_s`. A guest that does not fit is an answer too.
+pub fn plan(options: &PlanOptions, link_gbit_s: f64) -> Result<Forecast, Error> {
+    check_size(options.vcpus, options.memory)?;
+    Ok(match options.first_view() {
+        Ok(view) => {
+            let start = Stage::from(view.layout());
+            Forecast {
+                fits_protected_in_ram: start.protected && start.on_disk_bytes == 0,
+                refusal: None,
+                start: Some(start),
+                after_loss: view.aftermath().map(|aftermath| Loss::new(aftermath, link_gbit_s)),
+            }
+        }
+        Err(refusal) => {
+            let refusal = Some(refusal.to_string());
+            Forecast { fits_protected_in_ram: false, refusal, start: None, after_loss: None }
+        }
+    })
+}
+
+impl PlanOptions {
+    pub(crate) fn first_view(&self) -> Result<View, Error> {
+        let (address, budget_pages) = ((Ipv4Addr::UNSPECIFIED, 0).into(), self.node_memory.pages());
+        let members =
+            (1..=self.nodes as u32).map(|id| Member { id: NodeId(id), address, pid: 0, budget_pages });
+        let shape = Shape::new(self.vcpus as u16, self.memory.pages(), self.nodes, self.protect);
+        place(shape, members.collect(), self.node_disk.map(Size::pages)).map_err(Error::DoesNotFit)
+    }
+}
+
+fn bytes(pages: u64) -> u64 {
+    pages * PAGE_BYTES as u64
+}
+
+impl From<Layout> for Stage {
+    fn from(Layout { nodes, vcpus, stripe_width, protected, room }: Layout) -> Self {
+        Self {
+            nodes,
+            protected,
+            stripe_width,
+            vcpus,
+            guest_bytes: bytes(room.home_pages),
+            parity_bytes: bytes(room.parity_pages),
+            in_ram_bytes: bytes(room.ram_pages()),
+            on_disk_bytes: bytes(room.file_pages),
+            working_bytes: bytes(room.working_pages),
+        }
+    }
+}
+
+impl Loss {
+    fn new(aftermath: Aftermath, link_gbit_s: f64) -> Self {
+        let traffic_bytes = bytes(aftermath.traffic_pages);
+        Self {
+            stage: aftermath.layout.into(),
+            traffic_bytes,
+            link_gbit_s,
+            rebuild_seconds: traffic_bytes as f64 * 8.0 / (link_gbit_s * 1e9),
+            free_disk_bytes: bytes(aftermath.most_file_pages),
+        }
+    }
+}
+
+impl Stage {
+    fn rows(&self) -> [(&'static str, String); 9] {
+        let stripes = match self.stripe_width {
+            0 => "none".into(),
+            1 => "mirrors".into(),
+            width => format!("{width}+1"),
+        };
+        [
+            ("nodes", self.nodes.to_string()),
+            ("protected", if self.protected { "yes" } else { "no" }.into()),
+            ("stripes", stripes),
+            ("most vCPUs on a node", self.vcpus.to_string()),
+            ("fullest node: guest memory", Bytes(self.guest_bytes).to_string()),
+            ("  parity", Bytes(self.parity_bytes).to_string()),
+            ("  of those two, in RAM", Bytes(self.in_ram_bytes).to_string()),
+            ("  and on local disk", Bytes(self.on_disk_bytes).to_string()),
+            ("  RAM for copies and undo", Bytes(self.working_bytes).to_string()),
+        ]
+    }
+
+    fn verdict(&self) -> &'static str {
+        match (self.protected, self.on_disk_bytes) {
+            (true, 0) => "The guest fits in RAM, protected.",
+            (true, _) => {
+                "The guest runs protected, but does not fit in RAM: part of it lives on local disks."
+            }
+            (false, 0) => "The guest fits in RAM, but is not protected.",
+            (false, _) => "The guest is not protected, and part of it lives on local disks.",
+        }
+    }
+}
+
+impl fmt::Display for Forecast {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(start) = self.start else {
+            return writeln!(f, "The guest cannot run: {}.", self.refusal.as_deref().unwrap_or_default());
+        };
+        writeln!(f, "{}\n", start.verdict())?;
+        let Some(loss) = self.after_loss else {
+            start.rows().iter().try_for_each(|(name, cell)| writeln!(f, "{name:<26}{cell:>14}"))?;
+            return writeln!(f, "\nThe loss of any node ends the guest.");
+        };
+        writeln!(f, "{:<26}{:>14}{:>16}", "", "at the start", "after one loss")?;
+        for ((name, before), (_, after)) in start.rows().into_iter().zip(loss.stage.rows()) {
+            writeln!(f, "{name:<26}{before:>14}{after:>16}")?;
+        }
+        write!(f, "\n{loss}")
+    }
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { link_gbit_s, rebuild_seconds, .. } = self;
+        writeln!(f, "After a loss the guest resumes within 5 s, and is rebuilt while it runs.")?;
+        writeln!(
+            f,
+            "That moves {} over the busiest link: at least {rebuild_seconds:.1} s at {link_gbit_s} Gbit/s.",
+            Bytes(self.traffic_bytes)
+        )?;
+        let until = if self.stage.protected { "then" } else { "a node is added" };
+        writeln!(f, "Until {until}, a second loss freezes the guest.")?;
+        if self.free_disk_bytes > 0 {
+            let free = Bytes(self.free_disk_bytes);
+            writeln!(
+                f,
+                "Keep {free} free in each node's folder, for a loss and for the node that replaces it."
+            )?;
+        }
+        Ok(())
+    }
+}

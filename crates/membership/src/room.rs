@@ -1,0 +1,71 @@
+//! How a node shares out its budget, and what goes to its local disk.
+//!
+//! Slabs and parity come first, and what they leave is working room, for copies and undo. After a loss a node keeps
+//! an eighth of its budget as working room all the same, since it is better to spill than to crawl. A guest that does
+//! not fit in RAM has just that eighth from the start. Nodes, `spanvm run` and `spanvm plan` all go by this.
+
+use spanvm_units::NodeId;
+
+use crate::placement::Load;
+use crate::view::{Member, Shape, View};
+
+const WORKING_SHARE: u64 = 8;
+/// The part of its budget that a node leaves to the host to cache the file in, if the guest began with one.
+const CACHE_SHARE: u64 = 16;
+
+/// One node's memory, once the guest has touched all of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Room {
+    /// The guest memory that it is home to.
+    pub home_pages: u64,
+    /// The parity that it holds.
+    pub parity_pages: u64,
+    /// How much of those two is in a file.
+    pub file_pages: u64,
+    /// What it has for copies and undo.
+    pub working_pages: u64,
+    /// The fixed part of its budget that slabs and parity have, if the guest began with some on disk.
+    pub lasting_pages: Option<u64>,
+}
+
+impl Room {
+    /// `has_resumed` says that the view is not the first, and so was never checked to fit.
+    pub(crate) fn of(shape: Shape, member: &Member, load: Load, has_resumed: bool) -> Self {
+        let (budget, spare) = (u64::from(member.budget_pages), load.spare_on(member).max(0) as u64);
+        let eighth = budget / WORKING_SHARE;
+        let (working_pages, lasting_pages) = match (shape.disk_pages, has_resumed) {
+            (0, false) => (spare, None),
+            (0, true) => (spare.max(eighth), None),
+            _ => (eighth, Some(budget - eighth - budget / CACHE_SHARE)),
+        };
+        let file_pages = load.pages().saturating_sub(lasting_pages.unwrap_or(budget - working_pages));
+        let Load { home_pages, parity_pages } = load;
+        Self { home_pages, parity_pages, file_pages, working_pages, lasting_pages }
+    }
+
+    /// How much of its slabs and parity is in RAM.
+    pub fn ram_pages(&self) -> u64 {
+        self.home_pages + self.parity_pages - self.file_pages
+    }
+
+    /// The most that its file grows to, since it grows by an eighth at a time.
+    pub fn most_file_pages(&self) -> u64 {
+        self.file_pages + self.file_pages / 8
+    }
+}
+
+impl View {
+    /// How each member shares out its budget, in order.
+    pub fn rooms(&self) -> impl Iterator<Item = (NodeId, Room)> {
+        let (loads, has_resumed) = (Load::of_all(self.shape, &self.homes, &self.stripes), self.id.0 > 1);
+        self.members.iter().map(move |member| {
+            let load = loads.get(&member.id).copied().unwrap_or_default();
+            (member.id, Room::of(self.shape, member, load, has_resumed))
+        })
+    }
+
+    /// How one member shares out its budget.
+    pub fn room(&self, node: NodeId) -> Option<Room> {
+        self.rooms().find_map(|(member, room)| (member == node).then_some(room))
+    }
+}
