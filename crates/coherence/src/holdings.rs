@@ -238,9 +238,9 @@ impl<F: Copy> Holdings<F> {
         };
         match (self.held.get_mut(&page), place) {
             (Some(held), Place::Unchanged) => held.access = access,
-            (None, Place::Home(frame)) => drop(self.held.insert(page, fresh(frame, None))),
+            (None, Place::Home(frame)) => _ = self.held.insert(page, fresh(frame, None)),
             (None, Place::Copy(frame)) => {
-                drop(self.held.insert(page, fresh(frame, Some(self.cache.insert(page)))))
+                _ = self.held.insert(page, fresh(frame, Some(self.cache.insert(page))));
             }
             _ => return Err(Violation::NotRequested(page)),
         }
