@@ -6,7 +6,8 @@ use spanvm_board::Config;
 use spanvm_membership::{Member, Shape, View, first_view};
 use spanvm_units::{NodeId, PAGE_BYTES};
 
-const SHAPE: Shape = Shape { vcpus: 3, ram_pages: 24, slab_pages: 4, protect: true, interpret: true };
+const SHAPE: Shape =
+    Shape { vcpus: 3, ram_pages: 24, slab_pages: 4, protect: true, interpret: true, disk_pages: 0 };
 
 pub fn view() -> View {
     let address = |id| SocketAddr::from(([127, 0, 0, 1], id as u16));
