@@ -167,6 +167,22 @@ impl<F: Copy> Holdings<F> {
         Some(frame)
     }
 
+    /// Seals a page that is only read and that nobody is waiting for, and pins it, as if the user had been woken.
+    pub fn seal_and_pin(&mut self, page: PageNumber, user: User) -> Option<F> {
+        let is_calm = |busy: &Busy| *busy == Busy { pins: busy.pins, ..Busy::default() };
+        if self.held.get(&page)?.access == Access::Write || !self.busy.get(&page).is_none_or(is_calm) {
+            return None;
+        }
+        let frame = self.seal(page, user, &mut Vec::new())?;
+        self.busy.entry(page).or_default().pins += 1;
+        Some(frame)
+    }
+
+    /// Whether a page will go as soon as it is unpinned.
+    pub fn is_recalled(&self, page: PageNumber) -> bool {
+        self.busy.get(&page).is_some_and(|busy| busy.recalled.is_some())
+    }
+
     /// Every page, with the most that a TLB may still be doing with it.
     pub fn pages(&self) -> impl Iterator<Item = (PageNumber, Access, F)> {
         self.held.iter().map(|(&page, held)| (page, held.access, held.frame))

@@ -6,9 +6,21 @@ use spanvm_memory::Frame;
 use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
 use crate::decode::decode;
+use crate::instruction::AtomicOp;
 use crate::instruction::Instruction::{self, *};
 use crate::mmu::offset_of;
 use crate::{Hart, Tlb};
+
+/// A kind of access.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Touch {
+    /// An ordinary load.
+    Load,
+    /// An ordinary store, or an SC.
+    Store,
+    /// An AMO or an LR.
+    Atomic,
+}
 
 impl Tlb {
     /// The frame that the hart's next instruction starts in.
@@ -22,9 +34,26 @@ impl Tlb {
         (self.translation(self.shown(), address)?.base == page.address()).then_some(address)
     }
 
+    /// What the hart's next instruction does to `page`, if anything.
+    pub fn next_touch(&self, hart: &Hart, page: PageNumber) -> Option<Touch> {
+        self.address_in(hart, page)?;
+        Some(match self.next_instruction(hart)? {
+            Atomic(atomic) if atomic.op != AtomicOp::Sc => Touch::Atomic,
+            instruction if stores(instruction) => Touch::Store,
+            _ => Touch::Load,
+        })
+    }
+
     pub(crate) fn next_instruction(&self, hart: &Hart) -> Option<Instruction> {
         let offset = Some(offset_of(hart.pc)).filter(|&offset| offset <= PAGE_BYTES - 4)?;
         Some(decode(self.code_frame(hart)?.load::<4>(offset) as u32))
+    }
+}
+
+pub(crate) fn stores(instruction: Instruction) -> bool {
+    match instruction {
+        Atomic(atomic) => atomic.op != AtomicOp::Lr,
+        _ => matches!(instruction, Sb(_) | Sh(_) | Sw(_) | Sd(_) | Fsw(_) | Fsd(_) | CboZero { .. }),
     }
 }
 

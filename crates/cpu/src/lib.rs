@@ -25,7 +25,8 @@ mod walk;
 
 pub use bus::{AccessFault, Bus, DeviceAccess, Exit, Lookup};
 pub use hart::{Hart, Privilege, Reservation};
-pub use interpreter::run;
+pub use inspect::Touch;
+pub use interpreter::{Progress, Standstill, Visit, Watch, run};
 pub use interrupts::{Interrupt, InterruptController};
 pub use spin::run_looking_for_spin;
 pub use tlb::Tlb;

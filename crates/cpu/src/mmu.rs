@@ -50,16 +50,23 @@ pub(crate) struct Mmu<'a> {
     pub reach: Reach,
 }
 
-impl<'a> Mmu<'a> {
-    /// The view lasts until the hart traps or executes a system instruction.
+impl Regime {
     #[inline]
-    pub fn new(hart: &Hart, tlb: &'a mut Tlb, bus: &'a mut dyn Bus) -> Self {
-        let regime = Regime {
+    pub fn of(hart: &Hart) -> Self {
+        Self {
             satp: Satp(hart.csrs.satp),
             is_user: hart.privilege == Privilege::User,
             reaches_user_pages: hart.csrs.sstatus & status::SUM != 0,
             reads_executable_pages: hart.csrs.sstatus & status::MXR != 0,
-        };
+        }
+    }
+}
+
+impl<'a> Mmu<'a> {
+    /// The view lasts until the hart traps or executes a system instruction.
+    #[inline]
+    pub fn new(hart: &Hart, tlb: &'a mut Tlb, bus: &'a mut dyn Bus) -> Self {
+        let regime = Regime::of(hart);
         let space = tlb.enter(&regime);
         Self { tlb, bus, regime, space, reach: Reach::of(&regime) }
     }

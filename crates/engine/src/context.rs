@@ -14,6 +14,7 @@ use spanvm_units::{Access, Epoch, NodeId, ViewId};
 
 use crate::foresight::Foresight;
 use crate::probe::Recordings;
+use crate::sharing::Sharing;
 use crate::turnover::Turnover;
 use crate::{Counters, Host};
 
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     pub misses: AtomicU64,
     pub epochs: AtomicU64,
     pub meter: Meter,
+    pub sharing: Sharing,
     pub turnover: Turnover,
     pub recordings: Recordings,
 }
@@ -61,6 +63,7 @@ impl Context {
             misses,
             epochs,
             meter: Meter::default(),
+            sharing: Sharing::default(),
             turnover: Turnover::default(),
             recordings: Recordings::default(),
         }

@@ -58,6 +58,12 @@ impl Pins {
         self.pins.push(self.awaited.take().expect("a grant answers a miss"));
     }
 
+    /// The vCPU goes on a visit, and holds nothing but its code page, which it has just pinned.
+    pub fn replace_with(&mut self, code: PageNumber, retired: u64, unpin: impl FnMut(PageNumber)) {
+        self.clear(unpin);
+        self.pins.push(Pin { page: code, access: Access::Read, retired, misses: self.misses });
+    }
+
     /// The vCPU was called back to its seat, and will run on.
     pub fn handle_pause(&mut self, retired: u64, unpin: impl FnMut(PageNumber)) {
         self.keep(|pin| retired - pin.retired < HOLD_INSTRUCTIONS, unpin);

@@ -10,9 +10,11 @@ use spanvm_board::sbi::Fence;
 use spanvm_cpu::Exit;
 use spanvm_interrupts::{Action, Post, Vcpu};
 use spanvm_planted::strikes;
-use spanvm_units::{GuestTime, VcpuId};
+use spanvm_units::{GuestTime, PageNumber, VcpuId};
 
 use crate::foresight::RecentLoads;
+use crate::habits::Habits;
+use crate::machine::Outcome;
 use crate::patience::{Mutex, MutexGuard};
 use crate::pins::Pins;
 use crate::probe::{Clues, Probe};
@@ -43,12 +45,13 @@ pub(crate) struct Occupant {
     pub last_exit: Exit,
     pub clues: Clues,
     pub pins: Pins,
+    pub habits: Habits,
     /// The count of retired instructions when it last missed a page that it would write.
     pub write_missed_at: Option<u64>,
     pub recent_loads: RecentLoads,
     pub timesheet: Timesheet,
     pub alarm: Option<GuestTime>,
-    /// Senders of fences that wait for its device access to end.
+    /// Senders of fences that wait for its device access or its visit to end.
     fences_owed: Vec<VcpuId>,
 }
 
@@ -57,6 +60,10 @@ pub(crate) enum Note {
     Post(Post),
     /// The page that it missed is here, and pinned.
     Granted,
+    /// Its visit has ended.
+    Returned(Box<Outcome>),
+    /// It may run on the crowded page that it has pinned.
+    Turn,
     Fence(VcpuId, Fence),
     FenceDone,
     Alarm,
@@ -68,6 +75,8 @@ pub(crate) enum Note {
 pub(crate) struct Sequel {
     pub actions: Vec<Action>,
     pub fenced: Vec<VcpuId>,
+    /// The page from which the vCPU is to be called back.
+    pub summons: Option<PageNumber>,
 }
 
 impl Seat {
@@ -79,6 +88,7 @@ impl Seat {
             last_exit: Exit::Limit,
             clues: Clues::default(),
             pins: Pins::default(),
+            habits: Habits::default(),
             write_missed_at: None,
             timesheet: Timesheet::default(),
             recent_loads: RecentLoads::default(),
@@ -107,6 +117,9 @@ impl Seat {
 
 impl Occupant {
     pub fn apply(&mut self, note: Note, sequel: &mut Sequel) {
+        if matches!(note, Note::Post(_) | Note::Fence(..)) {
+            sequel.summons = sequel.summons.or(self.habits.summon());
+        }
         match note {
             Note::Post(post) => self.vcpu.handle_post(post, &mut sequel.actions),
             Note::Granted => {
@@ -122,11 +135,21 @@ impl Occupant {
                 }
                 self.fences_owed.push(sender);
             }
-            Note::FenceDone => self.parked = false,
+            Note::Returned(outcome) if self.habits.visiting.is_some() => {
+                self.vcpu.hart.take_back(&outcome.progress);
+                self.habits.handle_return(
+                    self.vcpu.hart.retired(),
+                    outcome.progress.retired == 0,
+                    outcome.has_waited,
+                );
+                self.parked = false;
+            }
+            Note::Returned(_) => {}
+            Note::FenceDone | Note::Turn => self.parked = false,
             Note::Alarm => self.alarm = None,
             Note::Probe(probe) => probe.look_at(self),
         }
-        if !self.vcpu.is_accessing_device() {
+        if !self.vcpu.is_accessing_device() && self.habits.visiting.is_none() {
             sequel.fenced.append(&mut self.fences_owed);
         }
     }

@@ -11,6 +11,7 @@ use spanvm_interrupts::{Letter, Part};
 use spanvm_memory::{Frame, PageBytes};
 use spanvm_units::{Access, Epoch, GuestTime, Lane, PAGE_BYTES, PageNumber, VcpuId, ViewId};
 
+use crate::machine::Errand;
 use crate::steering::Tally;
 
 /// Why a message was not taken. The guest is none the worse for it.
@@ -49,6 +50,8 @@ pub(crate) enum Message<'a> {
     Coherence(PageNumber, #[serde(borrow)] Coherence<'a>),
     Vault(PageNumber, spanvm_protection::Message),
     Letter(Letter),
+    /// About this vCPU's visit to a page.
+    Errand(VcpuId, PageNumber, Errand),
     /// This vCPU fences those of the harts that the receiver runs.
     Fence(VcpuId, HartSet, Fence),
     /// The sender's vCPUs have all done this vCPU's fence.
@@ -98,7 +101,8 @@ impl Message<'_> {
         match self {
             Self::Letter(_) | Self::Fence(..) | Self::Fenced(_) => Lane::Urgent,
             Self::Tally(_) | Self::Staged | Self::Committed(_) => Lane::Urgent,
-            Self::Coherence(..) => Lane::Pages,
+            Self::Errand(_, _, Errand::Return(_)) => Lane::Urgent,
+            Self::Coherence(..) | Self::Errand(..) => Lane::Pages,
             Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) => Lane::Bulk,
             Self::Vault(_, message) => message.lane(),
             Self::Marker(lane) => *lane,

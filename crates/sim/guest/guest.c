@@ -16,7 +16,7 @@ enum { SBI_IPI = 0x735049, SBI_RFENCE = 0x52464e43, SBI_HSM = 0x48534d, SBI_SRST
 #define ADD(word, n) __atomic_fetch_add(&(word), n, __ATOMIC_SEQ_CST)
 
 struct plan {
-    uint64_t seed, vcpus, shared_pages, steps, longest_sleep;
+    uint64_t seed, vcpus, shared_pages, steps, longest_sleep, contends;
 };
 
 // Every shared page has all of these, though some are used on one page only.
@@ -27,6 +27,7 @@ struct shared {
     uint32_t own[MAX_VCPUS];
     uint32_t vectors_sent[MAX_VCPUS][MAX_VCPUS];
     uint32_t software_sent[MAX_VCPUS];
+    uint32_t next_ticket, serving, served;
 };
 
 struct vcpu {
@@ -150,6 +151,35 @@ static void step(struct vcpu *me) {
     }
 }
 
+// A ticket lock whose waiters spin. Its holder sometimes goes to other pages, so that they have to.
+static void under_ticket(struct vcpu *me, volatile struct shared *page) {
+    uint32_t ticket = ADD(page->next_ticket, 1);
+    while (page->serving != ticket) __asm__ volatile(".4byte 0x0100000f" : : : "memory"); // pause
+    CHECK(page->served++ == ticket);
+    if (below(me, 2)) step(me);
+    page->serving = ticket + 1;
+}
+
+// The loop needs two pages only, since some caches here hold no more.
+static void add_many(struct vcpu *me, volatile uint32_t *counter, uint64_t count) {
+    for (me->counted += count; count; count--) ADD(*counter, 1);
+}
+
+// Nearly everything is on two pages, a little at a time or in long bursts.
+static void contend(struct vcpu *me) {
+    volatile struct shared *page = shared(below(me, 2));
+    uint64_t count = below(me, 24) ? 1 : below(me, 4000);
+    // About once a second, all who are awake count without a break.
+    for (uint64_t burst = 0; burst < 40 && now() % (1 << 23) < plan->longest_sleep / 2; burst++)
+        add_many(me, &shared(2)->counter, 500);
+    switch (below(me, 5)) {
+    case 0: add_many(me, &page->counter, count); break;
+    case 1: for (me->counted += count; count; count--) count_with_compare_and_swap(&page->counter); break;
+    case 2: step(me); break;
+    default: under_ticket(me, page);
+    }
+}
+
 static void finish(struct vcpu *me) {
     ADD(shared(6)->total, me->counted);
     ADD(shared(7)->finished, 1);
@@ -178,7 +208,7 @@ void run(uint64_t id) {
     for (uint64_t eie = 0xc0; eie <= 0xc2; eie += 2) __asm__ volatile("csrw 0x150, %0; csrw 0x151, %1" : : "r"(eie), "r"(-1l));
 
     for (uint64_t steps = 0; steps < plan->steps; steps++) {
-        step(me);
+        plan->contends ? contend(me) : step(me);
         if (below(me, 4) == 0) sleep(me, below(me, plan->longest_sleep));
     }
     finish(me);

@@ -15,7 +15,7 @@ mod world;
 use std::fmt;
 use std::time::Duration;
 
-pub use scenario::Faults;
+pub use scenario::{Faults, Work};
 
 /// What went wrong in a run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -50,13 +50,26 @@ pub struct Coverage {
     pub rebuilds: u64,
     /// Times that all vCPUs moved to one node.
     pub gatherings: u64,
+    /// Visits to a page's home, by the nodes that lived to the end.
+    pub visits: u64,
+    /// Of those, the ones that waited for a word to change.
+    pub visit_waits: u64,
+    /// And the ones that came back across a cut.
+    pub crossing_visits: u64,
+    /// Turns on crowded pages.
+    pub turns: u64,
     /// Runs that lost two nodes at once, and rightly never finished.
     pub frozen_for_good: u64,
 }
 
 /// Runs one seed.
 pub fn run(seed: u64, faults: Faults) -> Report {
-    world::World::new(seed, faults).run()
+    run_with(seed, faults, Work::Mixed)
+}
+
+/// Runs one seed, with any of the guests.
+pub fn run_with(seed: u64, faults: Faults, work: Work) -> Report {
+    world::World::new(seed, faults, work).run()
 }
 
 impl fmt::Display for Report {
@@ -78,6 +91,10 @@ impl std::ops::AddAssign for Coverage {
         self.views += other.views;
         self.rebuilds += other.rebuilds;
         self.gatherings += other.gatherings;
+        self.visits += other.visits;
+        self.visit_waits += other.visit_waits;
+        self.crossing_visits += other.crossing_visits;
+        self.turns += other.turns;
         self.frozen_for_good += other.frozen_for_good;
     }
 }

@@ -26,6 +26,15 @@ pub enum Faults {
     All,
 }
 
+/// What the guest does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Work {
+    /// A little of everything, on many pages.
+    Mixed,
+    /// Mostly counts and ticket locks on two pages, which reaches visits and turns.
+    Contended,
+}
+
 pub(crate) struct Scenario {
     pub spec: BootSpec,
     pub segments: Vec<Segment>,
@@ -37,7 +46,7 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
-    pub fn choose(rng: &mut ChaCha8Rng, faults: Faults) -> Self {
+    pub fn choose(rng: &mut ChaCha8Rng, faults: Faults, work: Work) -> Self {
         let (nodes, protect, seconds) = match faults {
             Faults::Network => (rng.random_range(1..=6), rng.random(), 1),
             Faults::All => (rng.random_range(3..=6), true, rng.random_range(2..=8)),
@@ -57,7 +66,8 @@ impl Scenario {
         let steps = rng.random_range(50..=300);
         // The guest sleeps after one step in four, for half of the longest sleep on average.
         let longest_sleep = seconds * GuestTime::TICKS_PER_SECOND * 8 / steps;
-        let plan = [rng.random(), vcpus.into(), shared_pages.into(), steps, longest_sleep];
+        let contends = work == Work::Contended;
+        let plan = [rng.random(), vcpus.into(), shared_pages.into(), steps, longest_sleep, contends.into()];
         let segment = |page, bytes| Segment { address: PageNumber(page).address(), bytes };
         let micros =
             |choices: &[u64], rng: &mut ChaCha8Rng| Duration::from_micros(*choices.choose(rng).unwrap());
@@ -65,7 +75,8 @@ impl Scenario {
             spec: boot_spec(rng, shape, nodes),
             segments: vec![segment(0, GUEST_CODE.to_vec()), segment(1, plan.map(u64::to_le_bytes).concat())],
             latency: micros(&[10, 200, 1500, 4000], rng),
-            turn: micros(&[2, 50, 500], rng),
+            // Spinning in the shortest turns, while a node is paused, would take millions of them.
+            turn: micros(&[if contends { 20 } else { 2 }, 50, 500], rng),
             length: Duration::from_secs(seconds),
         }
     }

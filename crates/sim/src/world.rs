@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxBuildHasher;
 use spanvm_engine::{Engine, Worked};
 use spanvm_membership::{Departure, View};
+use spanvm_profile::Count;
 use spanvm_units::NodeId;
 
 use crate::client::Client;
@@ -16,7 +17,7 @@ use crate::faults::{Fault, Nemesis};
 use crate::ledger::Ledger;
 use crate::network::{Network, Packet};
 use crate::node::{Effect, Node, Skew};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Work};
 use crate::{Coverage, Faults, Report, Violation, ensure};
 
 /// How long after its last fault a guest may go without finishing. The slowest network needs most of it.
@@ -53,9 +54,9 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, faults: Faults) -> Self {
+    pub fn new(seed: u64, faults: Faults, work: Work) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let scenario = Scenario::choose(&mut rng, faults);
+        let scenario = Scenario::choose(&mut rng, faults, work);
         let view = View::clone(&scenario.spec.view);
         let (now, events, planned, nodes, held, client, fingerprint, timeline, coverage) = Default::default();
         let (network, ledger) = (Network::new(scenario.latency), Ledger::new(&view, &scenario.segments));
@@ -103,6 +104,12 @@ impl World {
                 .map(|(id, node)| format!("node {id}: {:?}", node.engine.status()))
                 .collect();
             accounts.into_iter().for_each(|account| self.note(account));
+        }
+        for counts in self.nodes.values().map(|node| node.engine.readings().counts) {
+            self.coverage.visits += counts.get(Count::Visits);
+            self.coverage.visit_waits += counts.get(Count::VisitWaits);
+            self.coverage.crossing_visits += counts.get(Count::CrossingVisits);
+            self.coverage.turns += counts.get(Count::Turns);
         }
         let Self { seed, fingerprint, timeline, coverage, .. } = self;
         Report { seed, violation, fingerprint, timeline, coverage }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::thread;
 
-use spanvm_sim::{Coverage, Faults, run};
+use spanvm_sim::{Coverage, Faults, Work, run, run_with};
 
 fn run_all(seeds: Range<u64>, faults: Faults) -> Coverage {
     let mut coverage = Coverage::default();
@@ -27,6 +27,18 @@ fn the_guest_outlives_crashes_pauses_cuts_joins_and_drains() {
     assert!(coverage.faults > 200 && coverage.views > 200 && coverage.rebuilds > 20);
     assert!(coverage.gatherings > 20);
     assert!(coverage.frozen_for_good < 20, "too many runs were excused from finishing");
+}
+
+#[test]
+fn visits_and_turns_lose_no_count_through_any_fault() {
+    let mut coverage = Coverage::default();
+    for (seed, faults) in (0..60).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
+        let report = run_with(seed, faults, Work::Contended);
+        assert!(report.violation.is_none(), "{report}");
+        coverage += report.coverage;
+    }
+    assert!(coverage.visits > 10_000 && coverage.visit_waits > 1_000, "{coverage:?}");
+    assert!(coverage.crossing_visits > 100 && coverage.turns > 10, "{coverage:?}");
 }
 
 #[test]

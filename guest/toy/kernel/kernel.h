@@ -185,7 +185,19 @@ extern bool ipis_reserved;
 void wake(u32 target);
 void doze(u32 *tries);
 void back_off(u32 *tries);
-void spin_on(u32 *word, u32 old);
+// Waits a moment for the word to change from `old`, the way Linux does: inline, and touching
+// no other memory. So the caller passes machine.zawrs.
+static inline void spin_on(u32 *word, u32 old, bool zawrs)
+{
+    if (!zawrs) {
+        pause();
+        return;
+    }
+    u32 value;
+    asm volatile("lr.w %0, %1" : "=r"(value) : "A"(*word) : "memory");
+    if (value == old)
+        asm volatile(".4byte 0x00d00073" ::: "memory"); // wrs.nto
+}
 // Sleeps until the condition holds. Whoever makes it true must interrupt or wake() this vCPU.
 #define SLEEP_UNTIL(condition)                                                                     \
     do {                                                                                           \

@@ -38,16 +38,3 @@ void back_off(u32 *tries)
     u64 nap_us = (u64)SHORTEST_NAP_US << MIN((*tries - SPINS) / 2, 16u);
     timer_nap(microseconds(MIN(nap_us, 1000ul + 50 * machine.cpus)));
 }
-
-// Waits a moment for the word to change from `old`, the way Linux does.
-void spin_on(u32 *word, u32 old)
-{
-    if (!machine.zawrs) {
-        pause();
-        return;
-    }
-    u32 value;
-    asm volatile("lr.w %0, %1" : "=r"(value) : "A"(*word) : "memory");
-    if (value == old)
-        asm volatile(".4byte 0x00d00073" ::: "memory"); // wrs.nto
-}

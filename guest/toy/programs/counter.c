@@ -55,7 +55,7 @@ static u64 add_under_test_and_set(u64 *count)
     for (u32 tries = 0; atomic_swap(&hot.held, 1);) {
         while (ONCE(hot.held)) {
             if (only_spin)
-                spin_on(&hot.held, 1);
+                spin_on(&hot.held, 1, machine.zawrs);
             else
                 back_off(&tries);
         }
@@ -71,7 +71,7 @@ static u64 add_under_ticket(u64 *count)
     u32 ticket = atomic_add(&hot.next_ticket, 1);
     for (u32 serving; (serving = load_acquire(&hot.serving)) != ticket;) {
         if (only_spin || ticket - serving == 1)
-            spin_on(&hot.serving, serving);
+            spin_on(&hot.serving, serving, machine.zawrs);
         else
             timer_nap(microseconds((ticket - serving) * NAP_US_PER_TICKET));
     }

@@ -9,6 +9,7 @@ mod float;
 mod integer;
 mod memory;
 mod system;
+mod visit;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -24,6 +25,7 @@ use crate::tlb::Tlb;
 use crate::trap::Exception;
 pub use atomic::leads_to_store_conditional;
 use fetch::{CodePage, DecodeCache};
+pub use visit::{Progress, Standstill, Visit, Watch};
 
 /// Runs a hart until it needs something from outside.
 ///

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::Board;
+use spanvm_cpu::Progress;
 use spanvm_interrupts::{Letter, Part, Vcpu};
 use spanvm_membership::Staged;
 use spanvm_profile::Count;
@@ -101,6 +102,7 @@ impl Machine {
     }
 
     pub(super) fn cut(&mut self) {
+        self.dismiss_visitors();
         let (now, saving, tally) = (self.cx.host.now(), self.save_parts(), self.close_tally());
         let is_moving = self.gathering.is_decided();
         if is_moving {
@@ -149,6 +151,15 @@ impl Machine {
             .get_mut(&letter.recipient())
             .ok_or(Refused::Misplaced("a letter after its marker"))?;
         saved.crossing.push(letter);
+        Ok(())
+    }
+
+    /// The vCPU was parked at the cut, so its checkpoint is the state in which it left.
+    pub(super) fn save_crossing_progress(&self, vcpu: VcpuId, progress: &Progress) -> Result<(), Refused> {
+        match self.staging.lock().saving.get_mut(&Part::Vcpu(vcpu)) {
+            Some(Saved { state: SavedState::Vcpu(vcpu), .. }) => vcpu.hart.take_back(progress),
+            _ => return Err(Refused::Misplaced("a visitor after its marker")),
+        }
         Ok(())
     }
 

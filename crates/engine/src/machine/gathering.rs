@@ -78,6 +78,10 @@ impl Gathering {
         tally
     }
 
+    pub fn is_gathered(&self) -> bool {
+        self.seating.is_some()
+    }
+
     /// Whether the next cut moves the vCPUs.
     pub fn is_decided(&self) -> bool {
         self.tallies.lock().next != self.seating

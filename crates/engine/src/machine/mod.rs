@@ -14,8 +14,10 @@ mod residence;
 mod room;
 mod running;
 mod sampling;
+mod turns;
 mod unprotected;
 mod views;
+mod visits;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -33,7 +35,10 @@ use self::epochs::Staging;
 use self::gathering::Gathering;
 use self::pages::Shard;
 use self::room::UndoMeter;
+use self::turns::Crowds;
 pub(crate) use self::views::Legacy;
+use self::visits::Lobbies;
+pub(crate) use self::visits::{Errand, Outcome};
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::patience::Mutex;
@@ -63,6 +68,8 @@ pub(crate) struct Machine {
     fences: Mutex<Fences>,
     tlbs: Tlbs,
     contested: Contested,
+    lobbies: Lobbies,
+    crowds: Crowds,
     gathering: Gathering,
     staging: Mutex<Staging>,
     /// How many of this home's pages the epoch has been allowed to change, and the most that it may.
@@ -102,6 +109,9 @@ impl Machine {
             Message::Coherence(page, message) => self.handle_coherence(from, stamp.epoch, page, message),
             Message::Vault(page, message) => self.handle_vault_message(page, message),
             Message::Letter(letter) => self.handle_letter(stamp.epoch, letter),
+            Message::Errand(vcpu, page, errand) => {
+                self.handle_errand((from, stamp.epoch), vcpu, page, errand)
+            }
             Message::Fence(..) | Message::Fenced(_) if self.gathering.moved_after(stamp.epoch) => Ok(()),
             Message::Fence(sender, harts, fence) => self.handle_fence(sender, harts, &fence),
             Message::Fenced(sender) => self.acknowledge_fence(sender),
@@ -124,6 +134,7 @@ impl Machine {
         if !self.clock.renew(now) {
             return true;
         }
+        self.attend_to_visitors();
         let next = loop {
             match self.schedule.pop_alarm(self.clock.now(now)) {
                 Ok(Task::Seat(seat)) => self.notify(seat, Note::Alarm),

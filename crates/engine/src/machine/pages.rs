@@ -18,6 +18,7 @@ use spanvm_units::{Access, Epoch, NodeId, PageNumber};
 
 use super::Machine;
 use super::residence::Newcomers;
+use super::visits::VISITORS;
 use crate::Handover;
 use crate::patience::MutexGuard;
 use crate::seat::Note;
@@ -122,6 +123,7 @@ impl Machine {
 
     /// Ends the seats, with their waits and their pins.
     pub(super) fn forget_seats(&mut self) {
+        self.crowds = Default::default();
         for shard in &mut self.shards {
             shard.get_mut().holdings.forget_waiters(|waiter| waiter != DEVICES);
         }
@@ -193,7 +195,10 @@ impl Machine {
         let shard = &mut *self.shard(page);
         match message {
             Coherence::Request(request) => self.admit(shard, page, from, request),
-            Coherence::Recall(keep) => self.take_recall(shard, page, keep),
+            Coherence::Recall(keep) => {
+                self.cx.sharing.handle_recall(page);
+                self.take_recall(shard, page, keep)
+            }
             Coherence::Release(keep, content) => {
                 shard.directory.handle_release(page, from, keep, &mut shard.home_actions)?;
                 if let Some(bytes) = content.bytes()
@@ -276,6 +281,7 @@ impl Machine {
                 HolderAction::Wake { page, waiter: NOBODY } => {
                     shard.holdings.unpin(page, &mut shard.holder_actions)
                 }
+                HolderAction::Wake { page, waiter: VISITORS } => self.wake_visitors(shard, page),
                 HolderAction::Wake { page, waiter: DEVICES } => self.wake_devices(page),
                 HolderAction::Wake { waiter, .. } => self.notify(waiter.0.into(), Note::Granted),
             },

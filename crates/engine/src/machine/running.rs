@@ -9,10 +9,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use spanvm_coherence::{User, Waiter};
 use spanvm_cpu::{Bus, Exit, Hart, Lookup, Tlb};
 use spanvm_interrupts::Action;
+use spanvm_jit::Translator;
 use spanvm_memory::Frame;
 use spanvm_units::{Access, GuestTime, Lane, PageNumber};
 
 use super::Machine;
+use super::turns::Turn;
 use crate::foresight::RecentLoads;
 use crate::schedule::Task;
 use crate::seat::{Note, Occupant, SeatState, Sequel};
@@ -27,7 +29,7 @@ const TRANSLATED_SLICE_INSTRUCTIONS: u64 = 200_000;
 const SPINNERS_SLICE_INSTRUCTIONS: u64 = 200;
 
 /// Guest memory, as the vCPU in one seat sees it.
-struct SeatBus<'a> {
+pub(super) struct SeatBus<'a> {
     machine: &'a Machine,
     user: User,
     fenced: &'a mut Fenced,
@@ -67,10 +69,16 @@ impl Machine {
     pub(super) fn run_vcpu(&self, seat: usize, worker: &mut Worker) -> Worked {
         let mut occupant =
             self.seats[seat].lock().occupant.take().expect("a seat is scheduled once at a time");
+        if occupant.habits.turn_on.is_some_and(|page| self.waits_for_turn(seat, page)) {
+            occupant.parked = true;
+            self.put_down(seat, occupant, worker);
+            return Worked::Yes;
+        }
         let exit = self.run_slice(seat, &mut occupant, worker);
-        let Occupant { vcpu, pins, .. } = &mut *occupant;
+        let Occupant { vcpu, pins, habits, .. } = &mut *occupant;
         let unpin = |page| self.unpin(page);
         match exit {
+            _ if habits.visiting.is_some() => {}
             Exit::Miss { page, access } => pins.handle_miss(page, access, vcpu.hart.retired(), unpin),
             Exit::Limit if self.seats[seat].attention.load(Relaxed) => {
                 pins.handle_pause(vcpu.hart.retired(), unpin)
@@ -80,12 +88,13 @@ impl Machine {
         let worked = if matches!(exit, Exit::Spin) { Worked::Spun } else { Worked::Yes };
         self.handle_exit(seat, &mut occupant, exit);
         self.put_down(seat, occupant, worker);
+        self.attend_to_visitors();
         worked
     }
 
     /// Runs a vCPU with a borrowed TLB, and accounts for its time.
     fn run_slice(&self, seat: usize, occupant: &mut Occupant, worker: &mut Worker) -> Exit {
-        let Occupant { vcpu, fenced, pins, recent_loads, timesheet, last_exit, clues, .. } = occupant;
+        let Occupant { vcpu, fenced, pins, habits, recent_loads, timesheet, last_exit, clues, .. } = occupant;
         let (before, hart) = (vcpu.hart.retired(), &mut vcpu.hart);
         timesheet.begin_slice(self.now());
         let (user, mut tlb) = self.tlbs.lend(seat, hart, fenced, worker.tlb);
@@ -96,12 +105,23 @@ impl Machine {
             pins.instructions_left(before)
         };
         let (satp, attention) = (hart.satp(), &self.seats[seat].attention);
-        let mut exit = self.execute(hart, &mut tlb, &mut bus, limit, attention);
+        let mut exit = match habits.turn_on.take() {
+            Some(page) => self.take_turn(Turn { page, hart, tlb: &mut tlb, bus: &mut bus, attention }),
+            None => self.execute(hart, &mut tlb, &mut bus, limit, attention),
+        };
         if exit == Exit::Limit && hart.satp() == satp {
             exit = spanvm_cpu::run_looking_for_spin(hart, &mut tlb, &mut bus);
         }
         if let (Exit::Miss { page, access }, true) = (&mut exit, bus.missed_load) {
             *access = self.cx.foresight.handle_load_miss(recent_loads, *page, hart.pc);
+        }
+        if let Exit::Miss { page, access } = &mut exit {
+            habits.handle_miss(*page, *access, hart.retired());
+            if self.joins_crowd(*page, habits) {
+                *access = Access::Write;
+            } else if self.should_visit(*page, habits) {
+                habits.visiting = self.send_visitor(hart, (user, &mut tlb), pins, *page).then_some(*page);
+            }
         }
         *clues = self.clues_to(hart, &tlb, exit);
         self.tlbs.take_back(user, tlb, |page| self.handle_unmapped(page));
@@ -126,7 +146,19 @@ impl Machine {
         self.seats.iter().for_each(|seat| seat.attention.store(true, Relaxed));
     }
 
-    fn execute(
+    fn translator(&self) -> Option<&Translator> {
+        self.cx.translator.as_ref().filter(|_| !self.view.shape.interpret)
+    }
+
+    pub(super) fn slice_instructions(&self) -> u64 {
+        if self.translator().is_some() {
+            TRANSLATED_SLICE_INSTRUCTIONS
+        } else {
+            INTERPRETED_SLICE_INSTRUCTIONS
+        }
+    }
+
+    pub(super) fn execute(
         &self,
         hart: &mut Hart,
         tlb: &mut Tlb,
@@ -134,13 +166,10 @@ impl Machine {
         limit: Option<u64>,
         attention: &AtomicBool,
     ) -> Exit {
-        match self.cx.translator.as_ref().filter(|_| !self.view.shape.interpret) {
-            Some(translator) => {
-                translator.run(hart, tlb, bus, limit.unwrap_or(TRANSLATED_SLICE_INSTRUCTIONS), attention)
-            }
-            None => {
-                spanvm_cpu::run(hart, tlb, bus, limit.unwrap_or(INTERPRETED_SLICE_INSTRUCTIONS), attention)
-            }
+        let limit = limit.unwrap_or(self.slice_instructions());
+        match self.translator() {
+            Some(translator) => translator.run(hart, tlb, bus, limit, attention),
+            None => spanvm_cpu::run(hart, tlb, bus, limit, attention),
         }
     }
 
@@ -164,7 +193,9 @@ impl Machine {
                     self.expect_second_half(page);
                 }
                 occupant.parked = true;
-                self.handle_miss(page, access, Waiter(seat as u16));
+                if occupant.habits.visiting.is_none() {
+                    self.handle_miss(page, access, Waiter(seat as u16));
+                }
             }
         }
         self.note_exit(seat, occupant, exit);
@@ -221,7 +252,8 @@ impl Machine {
         runnable
     }
 
-    fn carry_out(&self, seat: usize, Sequel { actions, fenced }: Sequel) {
+    fn carry_out(&self, seat: usize, Sequel { actions, fenced, summons }: Sequel) {
+        summons.into_iter().for_each(|page| self.summon(seat, page));
         for sender in fenced {
             self.acknowledge_fence(sender).expect("a fence is counted before its targets hear of it");
         }

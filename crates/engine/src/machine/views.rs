@@ -164,6 +164,8 @@ impl Machine {
             ),
             clock,
             schedule: Schedule::new(view.id, epochs.running()),
+            lobbies: Default::default(),
+            crowds: Default::default(),
             shards: vaults.into_iter().map(shard).collect(),
             shards_to_cross: 0.into(),
             swept_at: Mutex::new(now),

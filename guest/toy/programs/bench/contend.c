@@ -52,21 +52,21 @@ static u64 add_unprotected(struct hot *hot)
     return old;
 }
 
-static u64 add_under_test_and_set(struct hot *hot)
+static u64 add_under_test_and_set(struct hot *hot, bool zawrs)
 {
     while (atomic_swap(&hot->held, 1))
         while (ONCE(hot->held))
-            spin_on(&hot->held, 1);
+            spin_on(&hot->held, 1, zawrs);
     u64 old = add_unprotected(hot);
     store_release(&hot->held, 0);
     return old;
 }
 
-static u64 add_under_ticket(struct hot *hot)
+static u64 add_under_ticket(struct hot *hot, bool zawrs)
 {
     u32 ticket = atomic_add(&hot->next_ticket, 1);
     for (u32 serving; (serving = load_acquire(&hot->serving)) != ticket;)
-        spin_on(&hot->serving, serving);
+        spin_on(&hot->serving, serving, zawrs);
     u64 old = add_unprotected(hot);
     store_release(&hot->serving, ticket + 1);
     return old;
@@ -76,10 +76,11 @@ static void contend(struct tally *tally)
 {
     // The one page is on the last node, which has no other duty.
     struct hot *hot = hot_pages[sharing == BY_NODE ? self->node : machine.nodes - 1];
+    bool zawrs = machine.zawrs;
     for (u64 least = 0; window_is_open(); tally->increments++) {
         u64 old = method == ATOMIC ? atomic_add(&hot->count, 1)
-                  : method == TAS  ? add_under_test_and_set(hot)
-                                   : add_under_ticket(hot);
+                  : method == TAS  ? add_under_test_and_set(hot, zawrs)
+                                   : add_under_ticket(hot, zawrs);
         require(old >= least, "cpu=%u got %lu where %lu is the least possible", self->id, old,
                 least);
         least = old + 1;
