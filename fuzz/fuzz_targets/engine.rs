@@ -1,7 +1,7 @@
 //! Three engines run a guest, and one message between them is damaged. Its receiver takes it or refuses it.
 //!
 //! A peer that lies can lead others into breaking their invariants later. That is not a parser's affair, so the
-//! run ends with the receiver's own next steps.
+//! run ends with the receiver's own next steps, and the receiver may stop on [`DELIBERATE_STOP`].
 
 #![no_main]
 
@@ -9,6 +9,7 @@ mod damage;
 mod small_guest;
 
 use std::collections::VecDeque;
+use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ use spanvm_units::{Lane, NodeId, RAM_BASE, ViewId};
 const PROLOGUE: [u32; 2] = [0x0000_0297, 0x0000_4337];
 const STORE: [u32; 2] = [0x0062_82b3, 0x0052_b023];
 const IDLE: [u32; 2] = [0x1050_0073, 0xffdf_f06f];
+/// A reply out of turn means that a letter was lost or repeated, and so it is safer to stop than to refuse it.
+const DELIBERATE_STOP: &str = "a reply that it did not ask for";
 const TURN: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -35,7 +38,7 @@ struct Network {
 
 struct Node(NodeId, Arc<Mutex<Network>>);
 
-libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
+libfuzzer_sys::fuzz_target!(init: allow_deliberate_stop(), |input: (u8, Vec<Edit>)| {
     let (mut sound_messages, edits) = input;
     let network = Arc::<Mutex<Network>>::default();
     let mut engines = [1, 2, 3].map(|id| (boot(NodeId(id), &network), Worker::default()));
@@ -48,14 +51,26 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
         };
         let receiver = &mut engines[to.0 as usize - 1];
         let Some(left) = sound_messages.checked_sub(1) else {
-            let _ = receiver.0.handle_message(from, &damaged(&bytes, &edits));
-            return take_turn(receiver);
+            return drop(panic::catch_unwind(AssertUnwindSafe(|| {
+                let _ = receiver.0.handle_message(from, &damaged(&bytes, &edits));
+                take_turn(receiver);
+            })));
         };
         sound_messages = left;
         receiver.0.handle_message(from, &bytes).expect("it is sound");
         take_turn(receiver);
     }
 });
+
+/// Any other panic goes to the fuzzer's own hook, which ends the process.
+fn allow_deliberate_stop() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        if !panic.payload_as_str().is_some_and(|text| text.contains(DELIBERATE_STOP)) {
+            report(panic);
+        }
+    }));
+}
 
 fn boot(id: NodeId, network: &Arc<Mutex<Network>>) -> Engine {
     let (view, board) = (Arc::new(small_guest::view()), small_guest::board());
@@ -81,6 +96,10 @@ impl Host for Node {
 
     fn has_credit(&self, _: NodeId, _: Lane) -> bool {
         true
+    }
+
+    fn cores(&self) -> usize {
+        1
     }
 
     fn translation(&self) -> Option<Translation> {

@@ -136,7 +136,7 @@ impl Log {
     pub fn handle_message(&mut self, from: NodeId, message: RaftMessage, awake: Duration) {
         let Some(message) = message.into_library(from, self.raft.raft.id) else { return };
         let kind = message.msg_type;
-        if self.is_beyond_the_end(&message) {
+        if self.is_impossible(&message) {
             return;
         }
         // The library refuses only answers from nodes that it has since removed.
@@ -146,14 +146,18 @@ impl Log {
         }
     }
 
-    /// Whether a message takes this log to have an entry that it has not, on which the library would panic.
-    fn is_beyond_the_end(&self, message: &eraftpb::Message) -> bool {
+    /// Whether a message lacks a term, or counts on an entry that this log has not. The library would panic.
+    fn is_impossible(&self, message: &eraftpb::Message) -> bool {
         let index = match message.msg_type {
             MessageType::MsgHeartbeat => message.commit,
             MessageType::MsgAppendResponse if !message.reject => message.index,
             _ => 0,
         };
-        index > self.raft.raft.raft_log.last_index()
+        // To the library, an entry that is not there has term zero.
+        let follows_nothing =
+            message.msg_type == MessageType::MsgAppend && message.index > 0 && message.log_term == 0;
+        let lacks_term = message.term == 0 || message.entries.iter().any(|entry| entry.term == 0);
+        lacks_term || follows_nothing || index > self.raft.raft.raft_log.last_index()
     }
 
     /// Sends the leader's heartbeats. To be called once per `HEARTBEAT`.

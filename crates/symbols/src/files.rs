@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Read;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use ext4_view::Ext4;
@@ -19,7 +20,7 @@ type Visit<'a> = &'a mut dyn FnMut(&str, &[u8]);
 
 pub(crate) fn for_each_elf(sources: &Sources, visit: Visit) {
     sources.inputs.iter().for_each(|path| _ = on_host(&fs::canonicalize(path).unwrap_or_default(), visit));
-    if let Some(disk) = sources.root_disk.as_ref().and_then(|path| Ext4::load_from_path(path).ok()) {
+    if let Some(disk) = sources.root_disk.as_deref().and_then(open_disk) {
         on_disk(&disk, visit);
     }
     // Linux carries the library that it maps into every process.
@@ -36,6 +37,20 @@ fn on_host(path: &Path, visit: Visit) -> Option<()> {
         visit(&path.file_name()?.to_string_lossy(), &fs::read(path).ok()?);
     }
     Some(())
+}
+
+/// The library takes memory on the superblock's word, so that must first claim no more blocks than the file has.
+fn open_disk(path: &Path) -> Option<Ext4> {
+    const BLOCKS_LOW_AT: u64 = 0x404;
+    const BLOCKS_HIGH_AT: u64 = 0x550;
+    const LEAST_BLOCK_BYTES: u64 = 1024;
+    let file = File::open(path).ok()?;
+    let word = |offset| {
+        let mut bytes = [0; 4];
+        file.read_exact_at(&mut bytes, offset).ok().map(|()| u64::from(u32::from_le_bytes(bytes)))
+    };
+    let blocks = word(BLOCKS_HIGH_AT)? << 32 | word(BLOCKS_LOW_AT)?;
+    (blocks <= file.metadata().ok()?.len() / LEAST_BLOCK_BYTES).then(|| Ext4::load_from_path(path).ok())?
 }
 
 fn on_disk(disk: &Ext4, visit: Visit) {

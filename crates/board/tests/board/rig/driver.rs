@@ -75,6 +75,8 @@ pub fn start<const N: usize>(rig: &mut Rig, slot: u64, queues: [u64; N]) -> [Rin
 impl Ring {
     fn new(rig: &mut Rig, slot: u64, index: u64) -> Self {
         let [descriptors, available, used] = [488, 6, 16].map(|skew| rig.memory.allocate(1024, skew));
+        // As any driver must (virtio 1.2, section 4.2.3.2), since an earlier buffer may have been here.
+        [descriptors, available, used].into_iter().for_each(|part| rig.memory.put(part, &[0; 1024]));
         rig.store(register(slot, 0x30), 4, index);
         rig.store(register(slot, 0x38), 4, QUEUE_SIZE.into());
         for (offset, address) in [(0x80, descriptors), (0x90, available), (0xa0, used)] {
