@@ -90,13 +90,11 @@ impl Events {
 }
 
 impl Client {
-    /// Takes the folder's lock. From now on, a signal does not end the process before the guest is seen to.
-    pub fn new(state: &StateFolder) -> Result<Self, Error> {
+    /// Takes the folder's lock.
+    pub fn new(state: &StateFolder, mut signals: Signals) -> Result<Self, Error> {
         let lock = state.lock()?;
         let (sender, inbox) = mpsc::channel();
         let events = Events(sender);
-        let heeded = [SIGINT, SIGTERM].into_iter().chain((!is_ignored(SIGHUP)).then_some(SIGHUP));
-        let mut signals = Signals::new(heeded).map_err(Error::host("listen for signals"))?;
         let listener = events.clone();
         thread::spawn(move || signals.forever().for_each(|signal| listener.send(Event::Signal(signal))));
         let (nodes, gateway) = (LocalNodes::of(state), Gateway::default());
@@ -105,7 +103,7 @@ impl Client {
 
     fn take_over(state: &StateFolder) -> Result<(Self, Run), Error> {
         state.run()?;
-        Ok((Self::new(state)?, state.run()?))
+        Ok((Self::new(state, heed_signals()?)?, state.run()?))
     }
 
     /// Opens the streams and the forwarded ports. If this fails, the guest is as it was.
@@ -221,6 +219,12 @@ fn outcome_of(event: Event) -> Result<Outcome, Error> {
         Event::Failed(error) => return Err(error),
         Event::Loaded(_) => unreachable!("a guest is loaded once"),
     })
+}
+
+/// From now on, a signal waits for a [`Client`], and does not end the process before the guest is seen to.
+pub(crate) fn heed_signals() -> Result<Signals, Error> {
+    let heeded = [SIGINT, SIGTERM].into_iter().chain((!is_ignored(SIGHUP)).then_some(SIGHUP));
+    Signals::new(heeded).map_err(Error::host("listen for signals"))
 }
 
 /// What a shell reports for a command that a signal ended.

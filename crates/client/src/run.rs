@@ -12,7 +12,7 @@ use spanvm_forward::Forward;
 use spanvm_job::Job;
 use spanvm_membership::Shape;
 
-use crate::attend::Client;
+use crate::attend::{Client, heed_signals};
 use crate::follower::Follower;
 use crate::launch::Launch;
 use crate::machine::{Machine, claim_disk};
@@ -59,6 +59,8 @@ pub enum NodeOptions {
 /// Runs a guest to its end, and returns the exit status.
 pub fn run(options: &RunOptions) -> Result<u8, Error> {
     allow_many_files();
+    // Even the checks make files, which must not be left behind.
+    let signals = heed_signals()?;
     let machine = Machine::check(&options.machine, options.job.is_some())?;
     if let Some(summary) = &options.summary {
         drop(Export::begin(summary, 0)?);
@@ -67,7 +69,7 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     let id = RunId::random();
     let state = StateFolder::create(options.state.as_deref(), id)?;
     vacate(&state)?;
-    let mut client = Client::new(&state)?;
+    let mut client = Client::new(&state, signals)?;
     if let Ok(earlier) = state.run() {
         state.clear(&earlier)?;
     }
