@@ -71,6 +71,29 @@ On a shared machine of the same kind, three rounds each, with the jobs on one vC
 
 The geometric mean is 2.7. idba's worst round on one vCPU was 1.18, under the bar. Other work overlapped some rounds.
 
-**One answer is not settled.** On 20 vCPUs (`--job minia --cpus 20 --seed 103979679`), a minia run was 62 31-mers from the nearest of seven QEMU runs, which
-differed among themselves by 49 at most. The benchmark would have sampled up to twelve before a verdict, and was stopped. minia is not deterministic, and two QEMU
-runs on other reads have differed by 92, so this is probably its own variation. That is not shown. Run the seed to its end, and with `--interpret` and natively if it fails.
+**One answer was left open.** On 20 vCPUs (`--job minia --cpus 20 --seed 103979679`), a minia run was 62 31-mers from the nearest of seven QEMU runs, which
+differed among themselves by 49 at most. The benchmark was stopped before its verdict.
+
+## That answer: minia's own variation
+
+We ran minia with 20 threads on those reads 71 times, and compared *which* 31-mers each run had. All 71 share 1,621,001. The other 341 form four forks, and
+every run has exactly one arm of each fork, whole. Both arms are in the genome, and each of their 31-mers is in 11 to 30 reads. They look like copies of a repeat, of which
+minia keeps whichever a thread reaches first; we did not read its source to confirm that.
+
+| Fork, in 31-mers | native x86-64, 40 runs on 1 to 14 cores | QEMU, 13 | translated, 14 | `--interpret`, 4 |
+|---|---|---|---|---|
+| 59 or 59 | 29 : 11 | 8 : 5 | 11 : 3 | 2 : 2 |
+| 59 or 53 | 24 : 16 | 13 : 0 | 13 : 1 | 3 : 1 |
+| **31 or 31** | 13 : 27 | 13 : 0 | 13 : 1 | 4 : 0 |
+| **24 or 25** | 31 : 9 | 13 : 0 | 13 : 1 | 3 : 1 |
+
+The native runs took all eight arms, in 14 of the 16 combinations. No run on spanvm had a 31-mer that no native run had, or lacked one that all had. All 31 emulated
+runs counted the same 1,626,533 solid 31-mers. The 49 between the QEMU runs is the size of the last fork, and the 62 is that of the third, whose rare arm on the emulators is the
+*usual* one natively. One of our translated runs was again 62 from QEMU, by just that fork. So it was not the translator. The first run's contigs were not kept, so for that
+very run this is an inference from the two sizes.
+
+spanvm had 20 vCPUs on an 8-core machine. So had QEMU once, which took 798 s on the loaded machine; its other twelve runs had 7 vCPUs for the 20 threads.
+
+**What this says of the rule.** The rule is unchanged, and it can call a right answer wrong more often than `judging-an-assembly.md` estimated, since that drew both sides from
+the same machine. These 13 QEMU runs varied in one fork only, so they allow 118. One translated run of the 14 took two rare arms, is 161 away, and would fail. So would
+12 of the 40 native runs. If minia fails the benchmark, compare the 31-mers with those of native runs before blaming or excusing the machine.

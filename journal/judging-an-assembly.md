@@ -42,7 +42,7 @@ genome gave four answers (16, 7, 5 and 2 times), which differ in the same 178 31
 | every 31-mer that all runs have, and none that no run has | 0.7% | only where the runs differ, by its definition |
 
 So today a minia run can have a wrong base and pass. The last rule would close that at almost no cost. It is not adopted yet, and has not been
-tried on QEMU's answers, which may vary in more places than native ones.
+tried on QEMU's answers. On one set of reads they turned out to vary in fewer places than native ones (`cpu-benchmark.md`), so with QEMU as its only reference it would fail right answers too.
 
 **The clock** runs in the client, from the runner's `Start` record to the synced results, by the same code on both sides. Under protection
 `Start` is held until its epoch commits, so spanvm's time is short by up to one commit.
