@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use spanvm_board::boot::Segment;
 use spanvm_board::{Board, Config, DiskError, Mark};
@@ -17,8 +17,8 @@ use spanvm_units::{Lane, NodeId, ViewId};
 
 use crate::context::Context;
 use crate::gate::Gate;
+use crate::hinge::{Hinge, Shut};
 use crate::machine::Machine;
-use crate::patience::patiently;
 use crate::probe::Recording;
 use crate::wire::{Envelope, Refused};
 use crate::{Host, Status, Worked, Worker};
@@ -42,7 +42,7 @@ pub struct BootSpec {
 pub struct Engine {
     cx: Arc<Context>,
     council: Mutex<Council>,
-    gate: RwLock<Gate>,
+    gate: Hinge<Gate>,
 }
 
 struct Council {
@@ -69,7 +69,7 @@ impl Engine {
 
     fn new(membership: Membership, machine: Option<Machine>, cx: Arc<Context>) -> Self {
         let council = Council { membership, next_tick: Duration::ZERO, departure: None };
-        Self { cx, council: Mutex::new(council), gate: RwLock::new(Gate::new(machine)) }
+        Self { cx, council: Mutex::new(council), gate: Hinge::new(Gate::new(machine)) }
     }
 
     /// Takes a message from a peer. Those of one lane must be given in order, one at a time.
@@ -80,7 +80,7 @@ impl Engine {
             }
             Envelope::Disks(message) => self.cx.host.handle_disk_message(from, message),
             Envelope::Guest(stamp, message) => {
-                let gate = self.open_gate();
+                let gate = self.gate.read();
                 if let Some(machine) = gate.open_to(from, stamp) {
                     machine.handle_message(from, stamp, message)?;
                 } else if !gate.is_stale(stamp) {
@@ -155,19 +155,12 @@ impl Engine {
     }
 
     /// Running vCPUs are called back, so that this does not wait for their slices to end.
-    fn shut_gate(&self) -> RwLockWriteGuard<'_, Gate> {
-        self.gate.try_write().unwrap_or_else(|| {
-            self.with_machine(Machine::call_back_vcpus);
-            self.gate.write()
-        })
-    }
-
-    fn open_gate(&self) -> RwLockReadGuard<'_, Gate> {
-        patiently(|| self.gate.try_read(), || self.gate.read())
+    fn shut_gate(&self) -> Shut<'_, Gate> {
+        self.gate.write(|gate| gate.machine.iter().for_each(Machine::call_back_vcpus))
     }
 
     fn with_machine<R>(&self, use_machine: impl FnOnce(&Machine) -> R) -> Option<R> {
-        self.open_gate().machine.as_ref().map(use_machine)
+        self.gate.read().machine.as_ref().map(use_machine)
     }
 }
 

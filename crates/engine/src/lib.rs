@@ -12,6 +12,7 @@ mod engine;
 mod foresight;
 mod gate;
 mod habits;
+mod hinge;
 mod host;
 mod machine;
 mod patience;
