@@ -29,8 +29,6 @@ pub(crate) struct Context {
     pub frozen: AtomicBool,
     /// A staged epoch that membership has not heard of yet. Its lock comes before the gate, so it must wait.
     pub report: Mutex<Option<(ViewId, Epoch, Staged)>>,
-    pub instructions: AtomicU64,
-    pub misses: AtomicU64,
     pub epochs: AtomicU64,
     pub meter: Meter,
     pub sharing: Sharing,
@@ -46,7 +44,7 @@ pub(crate) struct Alarm {
 
 impl Context {
     pub fn new(me: NodeId, host: Arc<dyn Host>, pool: Pool) -> Self {
-        let (alarm, foresight, frozen, report, instructions, misses, epochs) = Default::default();
+        let (alarm, foresight, frozen, report, epochs) = Default::default();
         let translator = host.translation().and_then(|options| {
             Translator::new(options).inspect_err(|why| tracing::warn!("only interpreting: {why}")).ok()
         });
@@ -59,8 +57,6 @@ impl Context {
             foresight,
             frozen,
             report,
-            instructions,
-            misses,
             epochs,
             meter: Meter::default(),
             sharing: Sharing::default(),
@@ -71,8 +67,6 @@ impl Context {
 
     pub fn readings(&self) -> Readings {
         let (mut counts, usage) = (self.meter.read(), self.pool.usage());
-        counts.add(Count::Instructions, self.instructions.load(Relaxed));
-        counts.add(Count::Misses, self.misses.load(Relaxed));
         counts.add(Count::Epochs, self.epochs.load(Relaxed));
         Readings {
             uptime: self.host.now(),
@@ -89,8 +83,8 @@ impl Context {
     pub fn counters(&self) -> Counters {
         let usage = self.pool.usage();
         Counters {
-            instructions: self.instructions.load(Relaxed),
-            misses: self.misses.load(Relaxed),
+            instructions: self.meter.total(Count::Instructions),
+            misses: self.meter.total(Count::Misses),
             epochs: self.epochs.load(Relaxed),
             peak_ram_pages: usage.peak_ram_pages as u64,
             peak_spilled_pages: usage.peak_spilled_pages as u64,

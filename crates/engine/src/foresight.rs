@@ -53,7 +53,12 @@ impl Foresight {
 
     fn adjust(&self, pc: u64, change: impl FnOnce(u8) -> u8) {
         let counter = self.counter(pc);
-        counter.store(change(counter.load(Relaxed)), Relaxed);
+        let old = counter.load(Relaxed);
+        // Most are settled, and a store would take the line from every other core.
+        let new = change(old);
+        if new != old {
+            counter.store(new, Relaxed);
+        }
     }
 
     fn counter(&self, pc: u64) -> &AtomicU8 {

@@ -21,6 +21,7 @@ use crate::probe::{Clues, Probe};
 use crate::timesheet::Timesheet;
 use crate::tlbs::Fenced;
 
+#[repr(align(64))]
 pub(crate) struct Seat {
     pub id: VcpuId,
     /// Set while notes are waiting, or the gate is about to shut.

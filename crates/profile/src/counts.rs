@@ -91,10 +91,14 @@ impl Meter {
         self.add(bytes, message.len() as u64);
     }
 
+    /// One total so far.
+    pub fn total(&self, count: Count) -> u64 {
+        self.0.iter().map(|stripe| stripe.0[count as usize].load(Relaxed)).sum()
+    }
+
     /// The totals so far.
     pub fn read(&self) -> Tally<Count> {
-        let total = |count| self.0.iter().map(|stripe| stripe.0[count as usize].load(Relaxed)).sum();
-        Count::ALL.iter().map(|&count| (count, total(count))).collect()
+        Count::ALL.iter().map(|&count| (count, self.total(count))).collect()
     }
 }
 

@@ -117,7 +117,7 @@ impl Machine {
         shard.holdings.handle_miss(page, access, waiter, &mut shard.holder_actions);
         self.settle(shard);
         if shard.holdings.lookup(page, access).is_none() {
-            self.cx.misses.fetch_add(1, Relaxed);
+            self.cx.meter.add(Count::Misses, 1);
         }
     }
 

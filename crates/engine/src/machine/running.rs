@@ -11,6 +11,7 @@ use spanvm_cpu::{Bus, Exit, Hart, Lookup, Tlb};
 use spanvm_interrupts::Action;
 use spanvm_jit::Translator;
 use spanvm_memory::Frame;
+use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, Lane, PageNumber};
 
 use super::Machine;
@@ -128,7 +129,7 @@ impl Machine {
         worker.tlb = user;
 
         let instructions = hart.retired().wrapping_sub(before);
-        self.cx.instructions.fetch_add(instructions, Relaxed);
+        self.cx.meter.add(Count::Instructions, instructions);
         let wait = match exit {
             Exit::Limit => Wait::Core,
             Exit::Miss { page, .. } => self.contested.wait_for(page),

@@ -99,7 +99,7 @@ impl Machine {
         };
         let Some(visit) = Visit::begin(hart, tlb, page, hold_code) else { return false };
         self.cx.meter.add(Count::Visits, 1);
-        self.cx.misses.fetch_add(1, Relaxed);
+        self.cx.meter.add(Count::Misses, 1);
         self.send(self.view.home_of(page), Message::Errand(hart.id(), page, Errand::Visit(Box::new(visit))));
         true
     }
