@@ -63,6 +63,8 @@ pub enum HolderAction<F> {
     Try { page: PageNumber, users: Users },
     /// Tell the home. A copy that `is_written` goes with the message; one that keeps no access is freed.
     Release { page: PageNumber, is_written: bool, keep: Option<Access>, frame: F, reason: Reason },
+    /// Send the home a copy as the epoch has left it. It stays exclusive, and counts as not yet written.
+    WriteBack { page: PageNumber, frame: F },
     /// Let a waiter try again. It must call [`Holdings::unpin`] soon.
     Wake { page: PageNumber, waiter: Waiter },
 }
@@ -299,10 +301,18 @@ impl<F: Copy> Holdings<F> {
         self.writable.len()
     }
 
-    /// Gives up every right to write, pinned or not, to end an epoch. No unmap may be under way.
-    pub fn give_up_writing(&mut self, out: &mut Out<F>) {
+    /// Ends an epoch, once no TLB can write and no unmap is under way. A copy that the epoch wrote will probably be
+    /// written again, and is only sent home. Every other right to write is given up, pinned or not.
+    pub fn end_epoch(&mut self, out: &mut Out<F>) {
         for page in std::mem::take(&mut self.writable) {
-            self.start_unmapping(page, Some(Access::Read), Reason::Cut, out);
+            let held = self.held.get_mut(&page).expect("a writable page is held");
+            if held.written && held.position.is_some() {
+                held.written = false;
+                self.writable.insert(page);
+                out.push(HolderAction::WriteBack { page, frame: held.frame });
+            } else {
+                self.start_unmapping(page, Some(Access::Read), Reason::Cut, out);
+            }
         }
     }
 

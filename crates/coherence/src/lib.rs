@@ -9,6 +9,8 @@
 //!                  with the bytes if written
 //! ```
 //!
+//! At the end of an epoch a holder may also *write back* a copy and keep it, which the directory does not see.
+//!
 //! Both rely on one thing: messages about a page between two nodes arrive in the order in which they were made.
 
 mod cache;

@@ -78,6 +78,8 @@ pub(crate) enum Coherence<'a> {
     Grant(Access, #[serde(borrow)] Content<'a>),
     Recall(Option<Access>),
     Release(Option<Access>, #[serde(borrow)] Content<'a>),
+    /// The page as the epoch before this message's left it. The sender goes on writing it.
+    WriteBack(#[serde(borrow)] Content<'a>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ mod detector;
 mod event;
 mod failover;
 mod forecast;
+mod hub;
 mod leader;
 mod ledger;
 mod log;

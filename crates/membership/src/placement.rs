@@ -2,7 +2,7 @@
 //!
 //! Each node gets one contiguous range of slabs and one of vCPUs, which the guest is shown as a NUMA
 //! node. A guest is refused unless every node has room for its homes, its parity and a reserve, in RAM or within
-//! what it may keep on its disk.
+//! what it may keep on its disk. A [hub](crate::hub) has its range kept by the others.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use spanvm_units::{NodeId, PAGE_BYTES, SlabId, StripeId, ViewId};
 
 use crate::room::Room;
+use crate::{hub, planner};
 use crate::stripes::Striper;
 use crate::view::{Member, Replica, Shape, Stripe, View};
 
@@ -86,7 +87,9 @@ pub fn place(shape: Shape, members: Vec<Member>, disk_pages: Option<u32>) -> Res
 pub fn first_view(shape: Shape, members: Vec<Member>) -> Result<View, DoesNotFit> {
     let ids: Vec<NodeId> = members.iter().map(|member| member.id).collect();
     assert!(!ids.is_empty(), "a guest needs a node");
-    let homes = deal(shape.slabs(), &ids);
+    let ranges = deal(shape.slabs(), &ids);
+    let keepers = hub::keepers(&members, hub::choose(shape, &members, &ranges, ids[0]));
+    let homes = planner::spread(&ranges, &ids, &planner::ids(&keepers));
     let protect = shape.protect && ids.len() > 1;
     let mut stripes = Vec::new();
     if protect {
@@ -195,7 +198,7 @@ impl View {
     /// The guest's NUMA nodes, one for each member, in order. Only the first view is laid out like this.
     pub fn numa(&self) -> Vec<NumaRange> {
         let (mut vcpu, mut page) = (0, 0);
-        let loads = Load::of_all(self.shape, &self.homes, &[]);
+        let loads = Load::of_all(self.shape, &deal(self.shape.slabs(), &planner::ids(&self.members)), &[]);
         let range = |member: &Member| {
             let (first_vcpu, first_page) = (vcpu, page);
             vcpu += self.vcpus_on(member.id).count() as u16;

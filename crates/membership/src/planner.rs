@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use spanvm_units::{NodeId, SlabId, StripeId};
 
+use crate::hub;
 use crate::placement::{DoesNotFit, Load, MIN_PROTECTED_MEMBERS, check_fit, deal, ring};
 use crate::stripes::{Striper, leaves_ample_room};
 use crate::view::{Inheritance, Member, Replica, Stripe, View};
@@ -66,7 +67,7 @@ impl Planner {
     pub fn check_room_without(&self, view: &View, node: NodeId) -> Result<(), DoesNotFit> {
         let mut trial = Self { leaving: Some(node), moving: None, ..self.clone() };
         let staying = trial.staying(view);
-        let (homes, _) = trial.targets(view, &ids(&staying));
+        let (homes, _) = trial.targets(view, &staying);
         let striper = Striper::new(view.shape, &staying, &homes, &homes);
         let stripes = striper.cover(all_slabs(view), &[], &mut trial.next_stripe);
         check_fit(view.shape, &staying, &homes, &stripes)
@@ -86,7 +87,7 @@ impl Planner {
     /// The view that prepares a move, unless everything is where it belongs.
     fn prepare(&mut self, view: &View, staying: &[Member]) -> Option<View> {
         let nodes = ids(staying);
-        let (homes, hosts) = self.targets(view, &nodes);
+        let (homes, hosts) = self.targets(view, staying);
         let first_new_stripe = self.next_stripe;
         let stripes = self.target_stripes(view, staying, &homes);
         let replicas = target_replicas(view, &nodes);
@@ -109,20 +110,22 @@ impl Planner {
     }
 
     /// Gives empty seats to members that have none, and says where each slab and each vCPU belongs.
-    fn targets(&mut self, view: &View, staying: &[NodeId]) -> (Vec<NodeId>, Vec<NodeId>) {
+    fn targets(&mut self, view: &View, members: &[Member]) -> (Vec<NodeId>, Vec<NodeId>) {
+        let keepers = ids(&hub::keepers(members, hub::choose(view.shape, members, &view.homes, view.devices)));
+        let staying = &ids(members);
         let unseated: Vec<NodeId> =
             staying.iter().copied().filter(|node| !self.seats.contains(node)).collect();
         for (seat, node) in self.seats.iter_mut().filter(|seat| !staying.contains(seat)).zip(unseated) {
             *seat = node;
         }
-        (spread(&view.homes, &self.seats, staying), spread(&view.hosts, &self.seats, staying))
+        (spread(&view.homes, &self.seats, &keepers), spread(&view.hosts, &self.seats, staying))
     }
 
     /// Keeps the stripes that still hold after the move, unless starting afresh frees room that is needed.
     fn target_stripes(&mut self, view: &View, staying: &[Member], homes: &[NodeId]) -> Vec<Stripe> {
         let striper = Striper::new(view.shape, staying, &view.homes, homes);
         let (mut patched, broken): (Vec<Stripe>, Vec<Stripe>) = (view.stripes.iter().cloned())
-            .partition(|stripe| Some(stripe.holder) != self.leaving && stripe.is_spread_over(homes));
+            .partition(|stripe| striper.may_hold_parity(stripe.holder) && stripe.is_spread_over(homes));
         let uncovered = broken.into_iter().flat_map(|stripe| stripe.slabs);
         patched.extend(striper.cover(uncovered, &patched, &mut self.next_stripe));
         let (member, load) = Load::tightest(view.shape, staying, homes, &patched);
@@ -166,7 +169,7 @@ pub(crate) fn target_replicas(view: &View, staying: &[NodeId]) -> Vec<NodeId> {
 /// Shares slabs or vCPUs evenly. Each goes to its seat if it can, else stays put if it can.
 ///
 /// Spreading what was spread changes nothing, so planning comes to an end.
-fn spread(current: &[NodeId], seats: &[NodeId], nodes: &[NodeId]) -> Vec<NodeId> {
+pub(crate) fn spread(current: &[NodeId], seats: &[NodeId], nodes: &[NodeId]) -> Vec<NodeId> {
     let (share, mut odd_ones) = (current.len() / nodes.len(), current.len() % nodes.len());
     let mut counts: BTreeMap<NodeId, usize> = nodes.iter().map(|&node| (node, 0)).collect();
     let mut claim = |node: &NodeId| {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use spanvm_units::{NodeId, SlabId, StripeId};
 
+use crate::hub;
 use crate::placement::Load;
 use crate::view::{Member, Shape, Stripe};
 
@@ -19,7 +20,7 @@ pub const MAX_STRIPE_WIDTH: usize = 9;
 pub(crate) struct Striper<'a> {
     shape: Shape,
     /// The members that may hold parity. Every target is one of them.
-    members: &'a [Member],
+    members: Vec<Member>,
     homes: &'a [NodeId],
     /// Where the slabs are going: the same as `homes` if nowhere.
     targets: &'a [NodeId],
@@ -34,8 +35,13 @@ struct Column {
 }
 
 impl<'a> Striper<'a> {
-    pub fn new(shape: Shape, members: &'a [Member], homes: &'a [NodeId], targets: &'a [NodeId]) -> Self {
-        Self { shape, members, homes, targets }
+    pub fn new(shape: Shape, members: &[Member], homes: &'a [NodeId], targets: &'a [NodeId]) -> Self {
+        let hub = hub::choose(shape, members, targets, members[0].id).filter(|hub| !targets.contains(hub));
+        Self { shape, members: hub::keepers(members, hub), homes, targets }
+    }
+
+    pub fn may_hold_parity(&self, node: NodeId) -> bool {
+        self.members.iter().any(|member| member.id == node)
     }
 
     /// Makes unseeded stripes that cover each of `slabs` once. `kept` stripes count towards their holders' loads.

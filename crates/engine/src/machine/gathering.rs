@@ -118,7 +118,7 @@ impl Machine {
         self.gathering.seating.unwrap_or_else(|| self.view.host_of(vcpu))
     }
 
-    pub(super) fn is_gathered_here(&self) -> bool {
+    fn is_gathered_here(&self) -> bool {
         self.gathering.seating == Some(self.cx.me)
     }
 

@@ -3,13 +3,13 @@
 //! Pages are spread over shards, each with its own lock, so no lock is common to all faults. Everything about
 //! a page happens under its shard's lock, sending included, which keeps its messages in order.
 //!
-//! A node may write only in the epoch in which it got the right to. So a home keeps undo when it grants
-//! itself a write, and when another node returns a page; that message's epoch is the epoch of the writes.
+//! Every page that an epoch wrote reaches its home at the epoch's end, if not before. So a home keeps undo when it
+//! grants itself a write, and when another node returns a page; that message says which epoch wrote it.
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use spanvm_coherence::{Directory, HolderAction, Holdings, HomeAction, Place, Reason, User, Users, Waiter};
+use spanvm_coherence::{Directory, HolderAction, Holdings, HomeAction, Place, Reason, User, Users, Violation, Waiter};
 use spanvm_memory::Frame;
 use spanvm_planted::strikes;
 use spanvm_profile::Count;
@@ -48,8 +48,6 @@ pub(super) struct Shard {
     second_halves: FxHashSet<PageNumber>,
     /// Requests to write for which this epoch has no room.
     awaiting_cut: Vec<(PageNumber, NodeId)>,
-    /// Copies that a cut has taken from gathered vCPUs. They have no rival, so all are asked back at once.
-    to_write_again: Vec<PageNumber>,
     /// What the state machines have asked for. Empty whenever the lock is free.
     pub holder_actions: Vec<HolderAction<Frame>>,
     home_actions: Vec<HomeAction>,
@@ -60,7 +58,7 @@ impl Shard {
     pub fn new(vault: Vault, least_copies: usize, epoch: Epoch) -> Self {
         let (directory, unmapping, awaiting_rebuild, reserved, second_halves, awaiting_cut) =
             Default::default();
-        let (to_write_again, holder_actions, home_actions, vault_actions) = Default::default();
+        let (holder_actions, home_actions, vault_actions) = Default::default();
         let holdings = Holdings::new(least_copies);
         Self {
             epoch,
@@ -73,7 +71,6 @@ impl Shard {
             reserved,
             second_halves,
             awaiting_cut,
-            to_write_again,
             holder_actions,
             home_actions,
             vault_actions,
@@ -157,16 +154,13 @@ impl Machine {
     /// Returns every page that this epoch may have written. What that sets free is for the next epoch, and
     /// waits for [`Machine::resume_writing`].
     pub(super) fn stop_writing(&self, shard: &mut Shard) {
-        shard.holdings.give_up_writing(&mut shard.holder_actions);
+        shard.holdings.end_epoch(&mut shard.holder_actions);
         while !shard.holder_actions.is_empty() {
             self.act_as_holder(shard);
         }
     }
 
     pub(super) fn resume_writing(&self, shard: &mut Shard) {
-        for page in shard.to_write_again.drain(..) {
-            shard.holdings.handle_miss(page, Access::Write, NOBODY, &mut shard.holder_actions);
-        }
         shard.reserved.clear();
         for (page, from) in shard.awaiting_cut.drain(..) {
             self.written_pages.fetch_add(shard.reserved.insert(page).into(), Relaxed);
@@ -186,7 +180,7 @@ impl Machine {
         message: Coherence,
     ) -> Result<(), Refused> {
         let home = match message {
-            Coherence::Request(..) | Coherence::Release(..) => self.cx.me,
+            Coherence::Request(..) | Coherence::Release(..) | Coherence::WriteBack(_) => self.cx.me,
             Coherence::Grant(..) | Coherence::Recall(_) => from,
         };
         if page.0 >= self.view.shape.ram_pages || self.view.home_of(page) != home {
@@ -201,12 +195,15 @@ impl Machine {
             }
             Coherence::Release(keep, content) => {
                 shard.directory.handle_release(page, from, keep, &mut shard.home_actions)?;
-                if let Some(bytes) = content.bytes()
-                    && (!matches!(content, Content::Zero) || shard.vault.frame(page).is_some())
-                {
-                    self.take_back(&mut shard.vault, page, sent_in, bytes);
-                }
-            }
+                self.take_content(shard, page, sent_in, content);
+}
+Coherence::WriteBack(content) => {
+if shard.directory.access_of(page, from) != Some(Access::Write) || sent_in != self.epoch {
+return Err(Violation::NotHeld(page).into());
+}
+self.take_content(shard, page, Epoch(sent_in.0 - 1), content);
+self.reserve_undo(page, true, &mut shard.reserved);
+}
             Coherence::Grant(access, content) => {
                 let place = content.store(|| self.cx.pool.allocate()).map_or(Place::Unchanged, Place::Copy);
                 self.take_grant(shard, page, access, place)?;
@@ -214,6 +211,13 @@ impl Machine {
         }
         self.settle(shard);
         Ok(())
+    }
+
+    fn take_content(&self, shard: &mut Shard, page: PageNumber, written_in: Epoch, content: Content) {
+        let stays_untouched = matches!(content, Content::Zero) && shard.vault.frame(page).is_none();
+        if let Some(bytes) = content.bytes().filter(|_| !stays_untouched) {
+            self.take_back(&mut shard.vault, page, written_in, bytes);
+        }
     }
 
     pub(super) fn handle_vault_message(
@@ -272,12 +276,8 @@ impl Machine {
                     let forget = Forget { page, keep: None, is_awaited: false };
                     users.below(self.tlbs.len()).for_each(|user| _ = self.tlbs.forget(user, forget, drop));
                 }
-                HolderAction::Release { page, is_written, keep, frame, reason } => {
-                    if reason == Reason::Cut && is_written && self.is_gathered_here() {
-                        shard.to_write_again.push(page);
-                    }
-                    self.release(shard, page, is_written, keep, frame, reason)
-                }
+                HolderAction::Release { page, is_written, keep, frame, reason } => self.release(shard, page, is_written, keep, frame, reason),
+HolderAction::WriteBack { page, frame } => self.write_back(shard, page, frame),
                 HolderAction::Wake { page, waiter: NOBODY } => {
                     shard.holdings.unpin(page, &mut shard.holder_actions)
                 }
@@ -364,6 +364,13 @@ impl Machine {
         if keep.is_none() {
             self.cx.pool.free(frame);
         }
+    }
+
+    fn write_back(&self, shard: &Shard, page: PageNumber, frame: Frame) {
+        self.record(shard.epoch, page, Some(Access::Read), frame);
+        self.record(self.epoch, page, Some(Access::Write), frame);
+        let bytes = frame.to_bytes();
+        self.send(self.view.home_of(page), Message::Coherence(page, Coherence::WriteBack(Content::of(&bytes))));
     }
 
     fn tell_home(&self, shard: &Shard, page: PageNumber, message: Coherence, is_awaited: bool) {

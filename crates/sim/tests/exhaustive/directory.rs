@@ -130,7 +130,7 @@ impl Model for Protocol {
                     .as_holder(node, |holdings, out| holdings.handle_miss(PAGE, access, Waiter(vcpu), out))?;
             }
             Step::Evict { node } => state.as_holder(node, let_the_intruder_through)?,
-            Step::GiveUpWriting { node } => state.as_holder(node, Holdings::give_up_writing)?,
+            Step::GiveUpWriting { node } => state.as_holder(node, Holdings::end_epoch)?,
             Step::Seal { node, vcpu } => {
                 let mut frame = None;
                 state.as_holder(node, |holdings, out| frame = holdings.seal(PAGE, User(vcpu), out))?;
