@@ -57,7 +57,10 @@ pub struct Lines {
 }
 
 impl Lines {
-    fn of<T: Copy>(window: &Window<T>) -> Self {
+    fn of<T: Copy>(window: &Window<T>) -> Self
+    where
+        Option<T>: bytemuck::Zeroable,
+    {
         let lines = window.lines();
         Self { address: lines.as_ptr().expose_provenance(), mask: size_of_val(lines) - layout::LINE_BYTES }
     }
@@ -120,7 +123,7 @@ impl Assist<'_> {
     #[inline]
     pub fn shown_code(&mut self) -> Option<Code> {
         let mmu = Mmu::new(self.hart, self.tlb, self.bus);
-        mmu.tlb.code_window(mmu.regime.is_user).hit(self.hart.pc, 1, false)
+        mmu.tlb.code_window(mmu.regime.is_user).hit(self.hart.pc, 1, false).map(Code)
     }
 
     /// Prepares to fetch from `pc`. If that fails, the interpreter will find out why.

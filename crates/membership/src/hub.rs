@@ -11,7 +11,12 @@ use crate::stripes::MAX_STRIPE_WIDTH;
 use crate::view::{Member, Shape};
 
 /// Chooses the hub, if there should be one: a member that has no slab already, or else `preferred`.
-pub(crate) fn choose(shape: Shape, members: &[Member], homes: &[NodeId], preferred: NodeId) -> Option<NodeId> {
+pub(crate) fn choose(
+    shape: Shape,
+    members: &[Member],
+    homes: &[NodeId],
+    preferred: NodeId,
+) -> Option<NodeId> {
     let ids = || members.iter().map(|member| member.id);
     let hub = ids().find(|id| !homes.contains(id)).or_else(|| ids().find(|&id| id == preferred));
     hub.or_else(|| ids().next()).filter(|_| is_worthwhile(shape, members))

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use spanvm_units::{NodeId, PAGE_BYTES, SlabId, StripeId, ViewId};
 
 use crate::room::Room;
-use crate::{hub, planner};
 use crate::stripes::Striper;
 use crate::view::{Member, Replica, Shape, Stripe, View};
+use crate::{hub, planner};
 
 /// The fewest members that can survive the loss of one: a majority must be left.
 pub const MIN_PROTECTED_MEMBERS: usize = 3;

@@ -111,7 +111,8 @@ impl Planner {
 
     /// Gives empty seats to members that have none, and says where each slab and each vCPU belongs.
     fn targets(&mut self, view: &View, members: &[Member]) -> (Vec<NodeId>, Vec<NodeId>) {
-        let keepers = ids(&hub::keepers(members, hub::choose(view.shape, members, &view.homes, view.devices)));
+        let keepers =
+            ids(&hub::keepers(members, hub::choose(view.shape, members, &view.homes, view.devices)));
         let staying = &ids(members);
         let unseated: Vec<NodeId> =
             staying.iter().copied().filter(|node| !self.seats.contains(node)).collect();

@@ -22,6 +22,8 @@ pub struct Frame(NonNull<u8>);
 unsafe impl Send for Frame {}
 // SAFETY: as for `Send`.
 unsafe impl Sync for Frame {}
+// SAFETY: it is a transparent `NonNull`, whose `None` is zero.
+unsafe impl bytemuck::ZeroableInOption for Frame {}
 
 impl Frame {
     /// A zeroed frame of its own, outside any pool, that is never freed. For tests and tools.

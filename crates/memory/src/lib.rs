@@ -9,7 +9,7 @@ mod table;
 
 pub use frame::Frame;
 pub use pool::{Pool, Usage};
-pub use table::huge_table;
+pub use table::{huge_table, sparse_table};
 
 /// The content of a page.
 pub type PageBytes = [u8; spanvm_units::PAGE_BYTES];

@@ -1,4 +1,7 @@
-//! Large tables that are read at random, in the host's huge pages.
+//! Large tables that are read at random.
+
+use bytemuck::Zeroable;
+use spanvm_units::PAGE_BYTES;
 
 use crate::region::HUGE_PAGE_BYTES;
 
@@ -14,4 +17,21 @@ pub fn huge_table<T>(count: usize, item: impl FnMut(usize) -> T) -> Box<[T]> {
     }
     table.extend((0..count).map(item));
     table.into()
+}
+
+/// A slice of `count` zeros, which takes the host's memory only where it is written.
+pub fn sparse_table<T: Zeroable>(count: usize) -> Box<[T]> {
+    let mut table = Box::<[T]>::new_uninit_slice(count);
+    let (start, bytes) = (table.as_mut_ptr().cast::<u8>(), size_of_val(&*table));
+    let head = bytes.min(start.align_offset(PAGE_BYTES));
+    let whole = (bytes - head) / PAGE_BYTES * PAGE_BYTES;
+    // SAFETY: the three ranges make up the allocation. The heap is private and anonymous memory, which reads as
+    // zeros once it has been discarded, and zeros are a valid `T`.
+    unsafe {
+        let is_discarded = libc::madvise(start.add(head).cast(), whole, libc::MADV_DONTNEED) == 0;
+        let zeroed = if is_discarded { whole } else { 0 };
+        start.write_bytes(0, head);
+        start.add(head + zeroed).write_bytes(0, bytes - head - zeroed);
+        table.assume_init()
+    }
 }

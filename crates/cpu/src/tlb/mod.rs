@@ -4,13 +4,14 @@
 //! The *frame* is on loan from the bus, and ends when the TLB is told to forget the physical page. So losing
 //! a page to another node costs no page walk, and a fence costs no message.
 //!
-//! The table is direct-mapped. It starts small, since there may be thousands, and grows when it thrashes.
+//! The table starts small, since there may be thousands, and grows when it thrashes.
 //! Accesses look only at its *windows*, which show the entries that the hart can use as it is now.
 
 mod spaces;
 mod table;
 mod window;
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use spanvm_memory::Frame;
@@ -25,6 +26,8 @@ pub(crate) use window::{Line, Window};
 
 const FIRST_ENTRIES: usize = 128;
 const GROWTH: usize = 4;
+/// A table has so many times as many places as entries, so that few addresses want the same one.
+const PLACES_PER_ENTRY: usize = 32;
 const USUAL_MOST_ENTRIES: usize = 16_384;
 /// A fence over more pages than this drops the whole address space.
 const MOST_PAGES_FENCED_SINGLY: u64 = 128;
@@ -70,9 +73,9 @@ impl Tlb {
     /// The most that an entry costs, with its lines in the windows.
     pub const ENTRY_BYTES: usize = 180;
     /// No table or window is ever larger.
-    pub const MOST_ENTRIES: usize = 1 << 19;
+    pub const MOST_ENTRIES: usize = 1 << 20;
 
-    /// An empty TLB, of about 14 KiB. It can grow to about 3 MiB.
+    /// An empty TLB, of about 30 KiB. It can grow to about 3 MiB.
     pub fn new() -> Self {
         Self::with_most_entries(USUAL_MOST_ENTRIES)
     }
@@ -151,13 +154,13 @@ impl Tlb {
         &self.table.data[reach as usize]
     }
 
-    pub(crate) fn code_window(&self, is_user: bool) -> &Window<Code> {
+    pub(crate) fn code_window(&self, is_user: bool) -> &Window<NonZeroU64> {
         &self.table.code[usize::from(is_user)]
     }
 
     /// Lets later loads and stores skip the checks that one has just passed.
     pub(crate) fn show_data(&mut self, address: u64, reach: Reach) {
-        self.table.show_data(Key::new(address, self.shown), reach, self.most_entries);
+        self.table.show_data(Key::new(address, self.shown), reach);
     }
 
     /// The same for a fetch, if the page has translated code or is now given some.
@@ -185,6 +188,10 @@ impl Tlb {
     /// Keeps a frame with the address's translation, unless that has been pushed out.
     pub(crate) fn attach(&mut self, space: Space, address: u64, frame: Frame, access: Access) {
         self.table.attach(Key::new(address, space), frame, access);
+    }
+
+    fn places_for(entries: usize) -> usize {
+        Self::MOST_ENTRIES.min(entries * PLACES_PER_ENTRY)
     }
 
     fn note_eviction(&mut self) {

@@ -1,14 +1,18 @@
 //! The TLB's entries, reachable by virtual address and by physical page.
 //!
+//! An address has one *place*, which names the entry that it had last. New addresses take entries in turn.
+//!
 //! Exactly the entries that hold a frame are on a chain, chosen by their physical page. There are as many
 //! chains as entries, so forgetting a page takes constant time for each entry that it ends. An entry leaves
 //! every window before it changes.
 
-use spanvm_memory::{Frame, huge_table};
+use std::num::NonZeroU64;
+
+use spanvm_memory::{Frame, huge_table, sparse_table};
 use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
 use super::window::Window;
-use super::{Reach, Space};
+use super::{Reach, Space, Tlb};
 use crate::assist::Code;
 use crate::trap::Purpose;
 use crate::walk::Translation;
@@ -42,6 +46,8 @@ struct Entry {
     code: Option<Code>,
     /// What the frame may be used for. `None` exactly when there is no frame.
     access: Option<Access>,
+    /// The place that it was taken for, which it keeps even without a key.
+    place: u32,
     previous: Slot,
     next: Slot,
     /// A bit for each data window, and above them for each code window, that may show this entry.
@@ -53,6 +59,9 @@ struct Entry {
 pub(super) struct Table {
     /// A power of two of them.
     entries: Box<[Entry]>,
+    places: Box<[Slot]>,
+    /// The next slot to be taken.
+    hand: usize,
     /// The first slot of each chain.
     chains: Box<[Slot]>,
     /// Every slot that has had write access since writes were last forgotten, once.
@@ -60,13 +69,21 @@ pub(super) struct Table {
     /// For each [`Reach`].
     pub data: [Window<Frame>; 3],
     /// For the supervisor, and for the user.
-    pub code: [Window<Code>; 2],
+    pub code: [Window<NonZeroU64>; 2],
 }
 
 impl Table {
     pub fn new(entries: usize) -> Self {
         let (data, code) = (std::array::from_fn(|_| Window::new()), std::array::from_fn(|_| Window::new()));
-        let mut table = Self { entries: [].into(), chains: [].into(), written: Vec::new(), data, code };
+        let mut table = Self {
+            entries: [].into(),
+            places: [].into(),
+            hand: 0,
+            chains: [].into(),
+            written: Vec::new(),
+            data,
+            code,
+        };
         table.start_again(entries);
         table
     }
@@ -80,12 +97,14 @@ impl Table {
             frame: None,
             code: None,
             access: None,
+            place: u32::MAX,
             previous: END,
             next: END,
             shown_in: 0,
             is_listed: false,
         };
         (self.entries, self.chains) = (huge_table(entries, |_| empty), vec![END; entries].into());
+        (self.places, self.hand) = (sparse_table(Tlb::places_for(entries)), 0);
         self.written.clear();
         self.clear_windows();
     }
@@ -96,8 +115,21 @@ impl Table {
 
     /// Higher bits are folded in, since stacks and heaps are often aligned to many megabytes.
     #[inline(always)]
+    fn place_of(&self, address: u64) -> usize {
+        (address >> 12 ^ address >> 23) as usize & self.places.len().wrapping_sub(1)
+    }
+
+    /// The only slot that can have an address.
+    #[inline(always)]
     fn slot_of(&self, address: u64) -> usize {
-        (address >> 12 ^ address >> 23) as usize & self.entries.len().wrapping_sub(1)
+        self.places[self.place_of(address)] as usize
+    }
+
+    /// The slot that an address would be put in.
+    fn slot_for(&self, address: u64) -> usize {
+        Some(self.slot_of(address))
+            .filter(|&slot| self.entries[slot].place as usize == self.place_of(address))
+            .unwrap_or(self.hand)
     }
 
     fn chain_of(&self, physical_address: u64) -> usize {
@@ -118,13 +150,16 @@ impl Table {
 
     /// The space of the entry that inserting this key would push out.
     pub fn rival(&self, key: Key) -> Option<Space> {
-        let held = self.entries[self.slot_of(key.page)].key;
+        let held = self.entries[self.slot_for(key.page)].key;
         (held != key && held != Key::NONE).then_some(held.space)
     }
 
     /// Keeps a translation. If the slot has the same physical page's frame, it keeps that too.
     pub fn insert(&mut self, key: Key, translation: Translation) {
-        let slot = self.slot_of(key.page);
+        let (slot, place) = (self.slot_for(key.page), self.place_of(key.page));
+        if std::mem::replace(&mut self.entries[slot].place, place as u32) != place as u32 {
+            (self.places[place], self.hand) = (slot as Slot, (slot + 1) % self.entries.len());
+        }
         self.hide(slot);
         if self.entries[slot].translation.base != translation.base {
             self.detach(slot);
@@ -220,7 +255,8 @@ impl Table {
 
 /// The windows. Whoever shows an entry has checked that the page is the user's, or not, as it must be.
 impl Table {
-    pub fn show_data(&mut self, key: Key, reach: Reach, most_lines: usize) {
+    pub fn show_data(&mut self, key: Key, reach: Reach) {
+        let entries = self.len();
         let Some(slot) = self.find(key) else { return };
         let entry = &mut self.entries[slot];
         let Translation { base, flags, .. } = entry.translation;
@@ -228,22 +264,22 @@ impl Table {
             entry.access >= Some(purpose.access()) && flags.allow(purpose) && flags.record(purpose)
         };
         if let Some(frame) = entry.frame.filter(|_| passes(Purpose::Load)) {
-            self.data[reach as usize].show(key.page, base, frame, passes(Purpose::Store), most_lines);
+            self.data[reach as usize].show(key.page, base, frame, passes(Purpose::Store), entries);
             entry.shown_in |= 1 << reach as usize;
         }
     }
 
     /// Shows the code that an entry has, or is now given with its frame.
     pub fn show_code(&mut self, key: Key, is_user: bool, new: Option<Code>) -> Option<Code> {
-        const MOST_LINES: usize = 4096;
+        const MOST_CODE_PAGES: usize = 512;
         let entry = &mut self.entries[self.find(key)?];
         entry.code = entry.frame.and(new.or(entry.code));
         self.code[usize::from(is_user)].show(
             key.page,
             entry.translation.base,
-            entry.code?,
+            entry.code?.0,
             false,
-            MOST_LINES,
+            MOST_CODE_PAGES,
         );
         entry.shown_in |= 1 << (self.data.len() + usize::from(is_user));
         entry.code
@@ -266,3 +302,5 @@ impl Table {
         }
     }
 }
+
+const _: () = assert!(size_of::<Entry>() == 64);

@@ -3,14 +3,22 @@
 //! A window serves one address space and one kind of privilege, so its lines name neither, and a lookup is a
 //! subtraction and a comparison. Translated code does that inline. Every line repeats an entry of the table,
 //! and ends no later than that entry does.
+//!
+//! The lookup has no time for a hash, and the heaps of threads start at multiples of 64 MiB. So a window may have
+//! many more lines than the table has entries. Those that are never filled cost nothing.
 
-use spanvm_memory::huge_table;
+use bytemuck::Zeroable;
+use spanvm_memory::{huge_table, sparse_table};
 use spanvm_units::PAGE_BYTES;
 
-use super::{FIRST_ENTRIES, GROWTH};
+use super::{FIRST_ENTRIES, GROWTH, Tlb};
+
+/// A window that has had more lines filled is cleared by making a new one.
+const MOST_LINES_CLEARED: usize = 16_384;
 
 /// One virtual page. An address is in it if, less the tag, it is an offset within a page.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Zeroable)]
+#[zeroable(bound = "Option<T>: Zeroable")]
 #[repr(C, align(32))]
 pub(crate) struct Line<T> {
     /// The page's virtual address, for loads or fetches. If they may not pass, a page of another line.
@@ -23,8 +31,9 @@ pub(crate) struct Line<T> {
 }
 
 impl<T> Line<T> {
+    /// All but the first line are empty when they are zero.
     fn empty(index: usize) -> Self {
-        let never = (!index as u64).wrapping_mul(PAGE_BYTES as u64);
+        let never = if index == 0 { PAGE_BYTES as u64 } else { 0 };
         Self { read_tag: never, write_tag: never, target: None, physical: 0 }
     }
 }
@@ -32,18 +41,24 @@ impl<T> Line<T> {
 pub(crate) struct Window<T> {
     /// A power of two of them.
     lines: Box<[Line<T>]>,
-    /// The lines that were filled since the last clearing. Once it is as long as `lines`, any may have been.
+    /// The lines that were filled since the last clearing. Once it is full, any may have been.
     filled: Vec<u32>,
     evictions: usize,
+    is_sparse: bool,
 }
 
-impl<T: Copy> Window<T> {
+impl<T: Copy> Window<T>
+where
+    Option<T>: Zeroable,
+{
     pub fn new() -> Self {
-        Self::with_lines(FIRST_ENTRIES / GROWTH)
+        Self::with_lines(FIRST_ENTRIES / GROWTH, false)
     }
 
-    fn with_lines(count: usize) -> Self {
-        Self { lines: huge_table(count, Line::empty), filled: Vec::new(), evictions: 0 }
+    fn with_lines(count: usize, is_sparse: bool) -> Self {
+        let mut lines = if is_sparse { sparse_table(count) } else { huge_table(count, Line::empty) };
+        lines[0] = Line::empty(0);
+        Self { lines, filled: Vec::new(), evictions: 0, is_sparse }
     }
 
     pub fn lines(&self) -> &[Line<T>] {
@@ -63,15 +78,16 @@ impl<T: Copy> Window<T> {
         line.target.filter(|_| address.wrapping_sub(tag) <= (PAGE_BYTES - bytes) as u64)
     }
 
-    /// Shows a page. A window that thrashes starts again with more lines, up to `most_lines`.
-    pub fn show(&mut self, page: u64, physical: u64, target: T, is_writable: bool, most_lines: usize) {
-        if self.evictions > self.lines.len() / 2 && self.lines.len() < most_lines {
-            *self = Self::with_lines(most_lines.min(GROWTH * self.lines.len()));
+    /// Shows a page. A window that thrashes starts again with more lines, for the table's `entries`.
+    pub fn show(&mut self, page: u64, physical: u64, target: T, is_writable: bool, entries: usize) {
+        if self.evictions > self.lines.len().min(entries) / 2 && self.lines.len() < Tlb::places_for(entries) {
+            let count = Tlb::places_for(entries).min(GROWTH * self.lines.len());
+            *self = Self::with_lines(count, count > GROWTH * entries);
         }
         let index = self.index_of(page);
         if self.lines[index].target.is_some() {
             self.evictions += usize::from(self.lines[index].read_tag != page);
-        } else if self.filled.len() < self.lines.len() {
+        } else if !self.has_lost_count() {
             self.filled.push(index as u32);
         }
         let write_tag = if is_writable { page } else { Line::<T>::empty(index).write_tag };
@@ -86,15 +102,13 @@ impl<T: Copy> Window<T> {
     }
 
     pub fn clear(&mut self) {
-        let empty = |index: usize| (index, Line::empty(index));
-        if self.filled.len() == self.lines.len() {
-            (0..self.lines.len()).map(empty).for_each(|(index, line)| self.lines[index] = line);
-        } else {
-            self.filled
-                .iter()
-                .map(|&index| empty(index as usize))
-                .for_each(|(index, line)| self.lines[index] = line);
+        if self.has_lost_count() {
+            *self = Self { evictions: self.evictions, ..Self::with_lines(self.lines.len(), self.is_sparse) };
         }
-        self.filled.clear();
+        self.filled.drain(..).for_each(|index| self.lines[index as usize] = Line::empty(index as usize));
+    }
+
+    fn has_lost_count(&self) -> bool {
+        self.filled.len() == MOST_LINES_CLEARED.min(self.lines.len())
     }
 }

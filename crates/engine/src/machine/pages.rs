@@ -9,7 +9,9 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use spanvm_coherence::{Directory, HolderAction, Holdings, HomeAction, Place, Reason, User, Users, Violation, Waiter};
+use spanvm_coherence::{
+    Directory, HolderAction, Holdings, HomeAction, Place, Reason, User, Users, Violation, Waiter,
+};
 use spanvm_memory::Frame;
 use spanvm_planted::strikes;
 use spanvm_profile::Count;
@@ -196,14 +198,14 @@ impl Machine {
             Coherence::Release(keep, content) => {
                 shard.directory.handle_release(page, from, keep, &mut shard.home_actions)?;
                 self.take_content(shard, page, sent_in, content);
-}
-Coherence::WriteBack(content) => {
-if shard.directory.access_of(page, from) != Some(Access::Write) || sent_in != self.epoch {
-return Err(Violation::NotHeld(page).into());
-}
-self.take_content(shard, page, Epoch(sent_in.0 - 1), content);
-self.reserve_undo(page, true, &mut shard.reserved);
-}
+            }
+            Coherence::WriteBack(content) => {
+                if shard.directory.access_of(page, from) != Some(Access::Write) || sent_in != self.epoch {
+                    return Err(Violation::NotHeld(page).into());
+                }
+                self.take_content(shard, page, Epoch(sent_in.0 - 1), content);
+                self.reserve_undo(page, true, &mut shard.reserved);
+            }
             Coherence::Grant(access, content) => {
                 let place = content.store(|| self.cx.pool.allocate()).map_or(Place::Unchanged, Place::Copy);
                 self.take_grant(shard, page, access, place)?;
@@ -276,8 +278,10 @@ impl Machine {
                     let forget = Forget { page, keep: None, is_awaited: false };
                     users.below(self.tlbs.len()).for_each(|user| _ = self.tlbs.forget(user, forget, drop));
                 }
-                HolderAction::Release { page, is_written, keep, frame, reason } => self.release(shard, page, is_written, keep, frame, reason),
-HolderAction::WriteBack { page, frame } => self.write_back(shard, page, frame),
+                HolderAction::Release { page, is_written, keep, frame, reason } => {
+                    self.release(shard, page, is_written, keep, frame, reason)
+                }
+                HolderAction::WriteBack { page, frame } => self.write_back(shard, page, frame),
                 HolderAction::Wake { page, waiter: NOBODY } => {
                     shard.holdings.unpin(page, &mut shard.holder_actions)
                 }
@@ -370,7 +374,10 @@ HolderAction::WriteBack { page, frame } => self.write_back(shard, page, frame),
         self.record(shard.epoch, page, Some(Access::Read), frame);
         self.record(self.epoch, page, Some(Access::Write), frame);
         let bytes = frame.to_bytes();
-        self.send(self.view.home_of(page), Message::Coherence(page, Coherence::WriteBack(Content::of(&bytes))));
+        self.send(
+            self.view.home_of(page),
+            Message::Coherence(page, Coherence::WriteBack(Content::of(&bytes))),
+        );
     }
 
     fn tell_home(&self, shard: &Shard, page: PageNumber, message: Coherence, is_awaited: bool) {

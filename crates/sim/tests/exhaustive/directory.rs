@@ -72,7 +72,7 @@ enum Message {
 enum Step {
     Miss { node: usize, vcpu: u16, access: Access },
     Evict { node: usize },
-    GiveUpWriting { node: usize },
+    EndEpoch { node: usize },
     Seal { node: usize, vcpu: u16 },
     Move { node: usize },
     Unpin { node: usize, vcpu: u16 },
@@ -106,7 +106,7 @@ impl Model for Protocol {
             }
             let holds = |access| holdings.0.lookup(PAGE, access).is_some();
             steps.extend(unmapping.map(|_| Step::FinishUnmap { node }));
-            steps.extend(holds(Access::Write).then_some(Step::GiveUpWriting { node }));
+            steps.extend(holds(Access::Write).then_some(Step::EndEpoch { node }));
             steps.extend((node != HOME && holds(Access::Read)).then_some(Step::Evict { node }));
         }
         if let Some(node) = self.versatile {
@@ -130,7 +130,7 @@ impl Model for Protocol {
                     .as_holder(node, |holdings, out| holdings.handle_miss(PAGE, access, Waiter(vcpu), out))?;
             }
             Step::Evict { node } => state.as_holder(node, let_the_intruder_through)?,
-            Step::GiveUpWriting { node } => state.as_holder(node, Holdings::end_epoch)?,
+            Step::EndEpoch { node } => state.as_holder(node, Holdings::end_epoch)?,
             Step::Seal { node, vcpu } => {
                 let mut frame = None;
                 state.as_holder(node, |holdings, out| frame = holdings.seal(PAGE, User(vcpu), out))?;
