@@ -10,19 +10,18 @@ use crate::placement::MIN_PROTECTED_MEMBERS;
 use crate::stripes::MAX_STRIPE_WIDTH;
 use crate::view::{Member, Shape};
 
-/// Chooses the hub, if there should be one: a member that has no slab already, or else `preferred`.
-pub(crate) fn choose(
+/// The members that keep slabs and parity: all, or all but the first of the `candidates` for the hub.
+pub(crate) fn keepers(
     shape: Shape,
     members: &[Member],
-    homes: &[NodeId],
-    preferred: NodeId,
-) -> Option<NodeId> {
-    let ids = || members.iter().map(|member| member.id);
-    let hub = ids().find(|id| !homes.contains(id)).or_else(|| ids().find(|&id| id == preferred));
-    hub.or_else(|| ids().next()).filter(|_| is_worthwhile(shape, members))
+    mut candidates: impl Iterator<Item = NodeId>,
+) -> Vec<Member> {
+    let is_member = |node: &NodeId| members.iter().any(|member| member.id == *node);
+    let hub = candidates.find(is_member).filter(|_| is_worthwhile(shape, members));
+    members.iter().filter(|member| Some(member.id) != hub).copied().collect()
 }
 
-/// The hub must gain half as much room again, and the others keep half of theirs.
+/// No member could cache a fifth of the guest, the hub gains half as much room again, and the rest keep half of theirs.
 fn is_worthwhile(shape: Shape, members: &[Member]) -> bool {
     let budget = members.iter().map(|member| i64::from(member.budget_pages)).min().unwrap_or(0);
     let spare_among = |nodes: usize| {
@@ -32,11 +31,8 @@ fn is_worthwhile(shape: Shape, members: &[Member]) -> bool {
     };
     members.len() > MIN_PROTECTED_MEMBERS && {
         let (even, with_hub) = (spare_among(members.len()), spare_among(members.len() - 1));
-        2 * budget >= 3 * even && with_hub >= (even / 2).max(shape.reserve_pages().into())
+        5 * even < shape.ram_pages.into()
+            && 2 * budget >= 3 * even
+            && with_hub >= (even / 2).max(shape.reserve_pages().into())
     }
-}
-
-/// The members that keep slabs and parity.
-pub(crate) fn keepers(members: &[Member], hub: Option<NodeId>) -> Vec<Member> {
-    members.iter().filter(|member| Some(member.id) != hub).copied().collect()
 }

@@ -88,7 +88,7 @@ pub fn first_view(shape: Shape, members: Vec<Member>) -> Result<View, DoesNotFit
     let ids: Vec<NodeId> = members.iter().map(|member| member.id).collect();
     assert!(!ids.is_empty(), "a guest needs a node");
     let ranges = deal(shape.slabs(), &ids);
-    let keepers = hub::keepers(&members, hub::choose(shape, &members, &ranges, ids[0]));
+    let keepers = hub::keepers(shape, &members, ids.iter().copied());
     let homes = planner::spread(&ranges, &ids, &planner::ids(&keepers));
     let protect = shape.protect && ids.len() > 1;
     let mut stripes = Vec::new();

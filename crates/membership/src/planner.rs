@@ -111,14 +111,13 @@ impl Planner {
 
     /// Gives empty seats to members that have none, and says where each slab and each vCPU belongs.
     fn targets(&mut self, view: &View, members: &[Member]) -> (Vec<NodeId>, Vec<NodeId>) {
-        let keepers =
-            ids(&hub::keepers(members, hub::choose(view.shape, members, &view.homes, view.devices)));
         let staying = &ids(members);
         let unseated: Vec<NodeId> =
             staying.iter().copied().filter(|node| !self.seats.contains(node)).collect();
         for (seat, node) in self.seats.iter_mut().filter(|seat| !staying.contains(seat)).zip(unseated) {
             *seat = node;
         }
+        let keepers = ids(&hub::keepers(view.shape, members, self.seats.iter().copied()));
         (spread(&view.homes, &self.seats, &keepers), spread(&view.hosts, &self.seats, staying))
     }
 

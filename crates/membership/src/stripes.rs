@@ -36,8 +36,8 @@ struct Column {
 
 impl<'a> Striper<'a> {
     pub fn new(shape: Shape, members: &[Member], homes: &'a [NodeId], targets: &'a [NodeId]) -> Self {
-        let hub = hub::choose(shape, members, targets, members[0].id).filter(|hub| !targets.contains(hub));
-        Self { shape, members: hub::keepers(members, hub), homes, targets }
+        let homeless = members.iter().map(|member| member.id).filter(|node| !targets.contains(node));
+        Self { shape, members: hub::keepers(shape, members, homeless), homes, targets }
     }
 
     pub fn may_hold_parity(&self, node: NodeId) -> bool {

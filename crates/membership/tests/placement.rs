@@ -32,10 +32,23 @@ fn widest(view: &View) -> usize {
 fn ten_nodes_with_an_eighth_of_the_ram_each_hold_it_protected() {
     for ram_pages in (1..=256).map(|n| n * 64 * MIB) {
         let view = place(20, ram_pages, 10, ram_pages / 8 + 32 * MIB, true).unwrap();
-        let spare: Vec<u32> = view.members.iter().map(|member| view.spare_pages(member.id)).collect();
+        let spare: Vec<u32> = keepers(&view).map(|node| view.spare_pages(node)).collect();
         assert!(spare.iter().max().unwrap() - spare.iter().min().unwrap() <= 2 * view.shape.slab_pages);
         assert!(widest(&view) <= MAX_STRIPE_WIDTH);
     }
+}
+
+fn keepers(view: &View) -> impl Iterator<Item = NodeId> {
+    view.members.iter().map(|member| member.id).filter(|node| view.homes.contains(node))
+}
+
+#[test]
+fn the_first_node_is_left_as_a_hub_only_where_memory_is_short_but_not_too_short() {
+    let views =
+        [GIB, 160 * MIB, 130 * MIB].map(|budget_pages| place(20, GIB, 10, budget_pages, true).unwrap());
+    assert_eq!(views.each_ref().map(|view| keepers(view).count()), [10, 9, 10]);
+    assert_eq!(views[1].spare_pages(views[1].devices), 160 * MIB);
+    assert_eq!(views[1].numa(), views[0].numa(), "the guest can tell");
 }
 
 #[test]
@@ -59,7 +72,7 @@ fn one_node_needs_only_the_guests_ram() {
 #[test]
 fn stripes_narrow_only_with_ample_room() {
     let width = |budget_pages| widest(&place(8, GIB, 8, budget_pages, true).unwrap());
-    assert_eq!([width(GIB), width(400 * MIB), width(260 * MIB)], [1, 2, 7]);
+    assert_eq!([width(GIB), width(400 * MIB), width(160 * MIB)], [1, 2, 7]);
 }
 
 #[test]

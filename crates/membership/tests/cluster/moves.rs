@@ -7,8 +7,13 @@ use crate::world::{RAM_PAGES, Setup, World, ms, secs};
 
 #[track_caller]
 fn assert_even(view: &View) {
-    for places in [&view.homes, &view.hosts] {
-        let counts = || view.members.iter().map(|member| places.iter().filter(|&&n| n == member.id).count());
+    let has_slabs = |node: &NodeId| view.homes.contains(node);
+    let all: Vec<NodeId> = view.members.iter().map(|member| member.id).collect();
+    let keepers: Vec<NodeId> = all.iter().copied().filter(has_slabs).collect();
+    assert!(all.len() - keepers.len() <= 1, "there is more than one hub");
+    assert!(view.stripes.iter().all(|stripe| has_slabs(&stripe.holder)), "the hub holds parity");
+    for (places, nodes) in [(&view.homes, keepers), (&view.hosts, all)] {
+        let counts = || nodes.iter().map(|&node| places.iter().filter(|&&n| n == node).count());
         assert!(counts().max().unwrap() - counts().min().unwrap() <= 1, "{:?}", counts().collect::<Vec<_>>());
     }
     let covered: usize = view.stripes.iter().map(|stripe| stripe.slabs.len()).sum();
