@@ -103,7 +103,8 @@ fn metrics_are_served_beside_silent_callers_and_outlive_the_guest() {
 #[test]
 fn event_log_has_a_failover_once_even_if_no_client_saw_it() {
     let sandbox = Sandbox::new();
-    let run = sandbox.start(&mut toy(&sandbox, "--nodes 4", ENDLESS));
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 4", ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
     let nodes = protected_on(&sandbox, 4);
     wait_until("the view is logged", || events(&sandbox, "view").pop());
     signal(run.id(), Signal::HUP);
