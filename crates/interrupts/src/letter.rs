@@ -45,6 +45,19 @@ pub enum Post {
 }
 
 impl Letter {
+    /// The vCPU that an answer would go to, if it names one.
+    pub fn sender(&self) -> Option<VcpuId> {
+        match *self {
+            Self::ToDevices(from, _)
+            | Self::ToVcpu(
+                _,
+                Post::Interrupt { from, .. } | Post::Start { from, .. } | Post::Status { from },
+            )
+            | Self::ToVcpu(_, Post::ToggleThrottle { by: from }) => Some(from),
+            Self::ToVcpu(_, Post::ExternalLine(_) | Post::BoardReply(_) | Post::HartReply { .. }) => None,
+        }
+    }
+
     /// Who it is for.
     pub fn recipient(&self) -> Part {
         match *self {

@@ -20,6 +20,9 @@ impl Machine {
     }
 
     pub(super) fn handle_letter(&self, sent_in: Epoch, letter: Letter) -> Result<(), Refused> {
+        if letter.sender().is_some_and(|sender| sender.index() >= self.view.hosts.len()) {
+            return Err(Refused::Misplaced("a letter from no vCPU"));
+        }
         let has_left = matches!(letter, Letter::ToVcpu(..)) && self.gathering.moved_after(sent_in);
         if !has_left && !self.mishandle(letter) {
             self.deliver(letter)?;
