@@ -19,7 +19,7 @@ use crate::patience::{Mutex, MutexGuard};
 use crate::pins::Pins;
 use crate::probe::{Clues, Probe};
 use crate::timesheet::Timesheet;
-use crate::tlbs::Fenced;
+use crate::tlbs::{Fenced, Serial};
 
 #[repr(align(64))]
 pub(crate) struct Seat {
@@ -65,7 +65,7 @@ pub(crate) enum Note {
     Returned(Box<Outcome>),
     /// It may run on the crowded page that it has pinned.
     Turn,
-    Fence(VcpuId, Fence),
+    Fence(VcpuId, Fence, Serial),
     FenceDone,
     Alarm,
     Probe(Probe),
@@ -127,12 +127,12 @@ impl Occupant {
                 self.parked = false;
                 self.pins.handle_grant();
             }
-            Note::Fence(sender, fence) => {
+            Note::Fence(sender, fence, serial) => {
                 // Every fetch goes to coherent memory, so a fence of instructions has nothing to forget.
                 if let Fence::Translations { range, asid } = fence
                     && !strikes("stale-tlb-entry", 20)
                 {
-                    self.fenced.add(range, asid);
+                    self.fenced.add(range, asid, Some(serial));
                 }
                 self.fences_owed.push(sender);
             }

@@ -30,18 +30,22 @@ const MOST_BYTES_IN_USE: usize = 2 << 30;
 /// A TLB that has missed more of a vCPU's fences is emptied.
 const KEPT_FENCES: usize = 256;
 const KEPT_SPACES: usize = 32;
+const KEPT_SERIALS: usize = 64;
 
 pub(crate) struct Tlbs {
     slots: Box<[Slot]>,
     are_shared: bool,
     /// Which is given to the next address space that has none.
     hand: AtomicUsize,
+    serials: AtomicU64,
 }
 
 #[repr(align(128))]
 struct Slot {
     /// The `satp` that it was last lent for.
     space: AtomicU64,
+    /// Remote fences that it has done. Only its borrower looks at them.
+    done: [AtomicU64; KEPT_SERIALS],
     state: Mutex<State>,
 }
 
@@ -60,10 +64,20 @@ pub(crate) struct Forget {
     pub is_awaited: bool,
 }
 
+/// Tells one remote fence from another, so that a TLB does it once, however many of its borrowers it names.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Serial(u64);
+
+struct Fence {
+    range: Option<Range<u64>>,
+    asid: Option<u16>,
+    serial: Option<Serial>,
+}
+
 /// What one vCPU has fenced, and how much of that each TLB has heard.
 #[derive(Default)]
 pub(crate) struct Fenced {
-    recent: VecDeque<(Option<Range<u64>>, Option<u16>)>,
+    recent: VecDeque<Fence>,
     count: u64,
     heard: Vec<u64>,
     spaces: VecDeque<Satp>,
@@ -77,14 +91,19 @@ impl Tlbs {
         let entries = LEAST_ENTRIES.max(bytes / seats.clamp(1, cores) / Tlb::ENTRY_BYTES);
         let slot = |_| Slot {
             space: u64::MAX.into(),
+            done: std::array::from_fn(|_| 0.into()),
             state: Mutex::new(State::Free(Box::new(Tlb::with_most_entries(entries)))),
         };
         let slots = (0..seats.min(cores * TLBS_PER_CORE)).map(slot).collect();
-        Self { slots, are_shared: seats > cores, hand: 0.into() }
+        Self { slots, are_shared: seats > cores, hand: 0.into(), serials: 1.into() }
     }
 
     pub fn len(&self) -> usize {
         self.slots.len()
+    }
+
+    pub fn next_serial(&self) -> Serial {
+        Serial(self.serials.fetch_add(1, Relaxed))
     }
 
     /// Lends a TLB to the vCPU in a seat. A worker would rather have the one that it had `last`.
@@ -99,7 +118,7 @@ impl Tlbs {
         self.slots[slot].space.store(satp.0, Relaxed);
         let user = User(slot as u16);
         fenced.enter(satp);
-        fenced.tell(user, &mut tlb);
+        fenced.tell(user, &self.slots[slot], &mut tlb);
         (user, tlb)
     }
 
@@ -137,6 +156,11 @@ impl Tlbs {
 }
 
 impl Slot {
+    /// Notes that a fence is being done, and says whether it was not before.
+    fn is_new(&self, Serial(serial): Serial) -> bool {
+        self.done[serial as usize % KEPT_SERIALS].swap(serial, Relaxed) != serial
+    }
+
     fn take(&self, seat: usize) -> Option<Box<Tlb>> {
         let state = &mut *self.state.lock();
         match std::mem::replace(state, State::Lent(seat, Vec::new())) {
@@ -149,15 +173,15 @@ impl Slot {
 
 impl Fenced {
     /// The vCPU must no longer see these translations.
-    pub fn add(&mut self, range: Option<Range<u64>>, asid: Option<u16>) {
+    pub fn add(&mut self, range: Option<Range<u64>>, asid: Option<u16>, serial: Option<Serial>) {
         self.recent.truncate(KEPT_FENCES - 1);
-        self.recent.push_front((range, asid));
+        self.recent.push_front(Fence { range, asid, serial });
         self.count += 1;
     }
 
     /// As [`Fenced::add`], for a fence that the vCPU has done in the TLB that it has now.
     pub fn add_done(&mut self, user: User, range: Option<Range<u64>>, asid: Option<u16>) {
-        self.add(range, asid);
+        self.add(range, asid, None);
         self.heard[usize::from(user.0)] = self.count;
     }
 
@@ -165,20 +189,23 @@ impl Fenced {
         match self.spaces.iter().position(|&known| known == satp) {
             Some(0) => return,
             Some(position) => drop(self.spaces.remove(position)),
-            None => self.add(None, Some(satp.asid())),
+            None => self.add(None, Some(satp.asid()), None),
         }
         self.spaces.truncate(KEPT_SPACES - 1);
         self.spaces.push_front(satp);
     }
 
-    fn tell(&mut self, user: User, tlb: &mut Tlb) {
-        let slot = usize::from(user.0);
-        self.heard.resize(self.heard.len().max(slot + 1), 0);
-        match (self.count - std::mem::replace(&mut self.heard[slot], self.count)) as usize {
-            news @ ..=KEPT_FENCES => {
-                self.recent.range(..news).for_each(|(range, asid)| tlb.fence(range.clone(), *asid))
-            }
-            _ => tlb.fence(None, None),
+    fn tell(&mut self, user: User, slot: &Slot, tlb: &mut Tlb) {
+        let number = usize::from(user.0);
+        self.heard.resize(self.heard.len().max(number + 1), 0);
+        let news = (self.count - std::mem::replace(&mut self.heard[number], self.count)) as usize;
+        if news > KEPT_FENCES {
+            return tlb.fence(None, None);
+        }
+        for fence in
+            self.recent.range(..news).filter(|fence| fence.serial.is_none_or(|serial| slot.is_new(serial)))
+        {
+            tlb.fence(fence.range.clone(), fence.asid);
         }
     }
 }

@@ -91,6 +91,7 @@ impl Table {
     /// Empties the table, and gives it a new size.
     pub fn start_again(&mut self, entries: usize) {
         assert!(entries.is_power_of_two() && entries < END as usize);
+        self.clear_windows();
         let empty = Entry {
             key: Key::NONE,
             translation: Translation::default(),
@@ -106,7 +107,6 @@ impl Table {
         (self.entries, self.chains) = (huge_table(entries, |_| empty), vec![END; entries].into());
         (self.places, self.hand) = (sparse_table(Tlb::places_for(entries)), 0);
         self.written.clear();
-        self.clear_windows();
     }
 
     pub fn len(&self) -> usize {
@@ -286,6 +286,9 @@ impl Table {
     }
 
     pub fn clear_windows(&mut self) {
+        if self.data.iter().any(Window::has_lost_count) || self.code.iter().any(Window::has_lost_count) {
+            (0..self.len()).for_each(|slot| self.hide(slot));
+        }
         self.data.iter_mut().for_each(Window::clear);
         self.code.iter_mut().for_each(Window::clear);
     }

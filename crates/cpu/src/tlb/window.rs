@@ -13,7 +13,7 @@ use spanvm_units::PAGE_BYTES;
 
 use super::{FIRST_ENTRIES, GROWTH, Tlb};
 
-/// A window that has had more lines filled is cleared by making a new one.
+/// A window that has had more lines filled is cleared by way of the table.
 const MOST_LINES_CLEARED: usize = 16_384;
 
 /// One virtual page. An address is in it if, less the tag, it is an offset within a page.
@@ -44,7 +44,6 @@ pub(crate) struct Window<T> {
     /// The lines that were filled since the last clearing. Once it is full, any may have been.
     filled: Vec<u32>,
     evictions: usize,
-    is_sparse: bool,
 }
 
 impl<T: Copy> Window<T>
@@ -58,7 +57,7 @@ where
     fn with_lines(count: usize, is_sparse: bool) -> Self {
         let mut lines = if is_sparse { sparse_table(count) } else { huge_table(count, Line::empty) };
         lines[0] = Line::empty(0);
-        Self { lines, filled: Vec::new(), evictions: 0, is_sparse }
+        Self { lines, filled: Vec::new(), evictions: 0 }
     }
 
     pub fn lines(&self) -> &[Line<T>] {
@@ -101,14 +100,12 @@ where
         }
     }
 
+    /// Hides every line, unless the window [has lost count](Self::has_lost_count).
     pub fn clear(&mut self) {
-        if self.has_lost_count() {
-            *self = Self { evictions: self.evictions, ..Self::with_lines(self.lines.len(), self.is_sparse) };
-        }
         self.filled.drain(..).for_each(|index| self.lines[index as usize] = Line::empty(index as usize));
     }
 
-    fn has_lost_count(&self) -> bool {
-        self.filled.len() == MOST_LINES_CLEARED.min(self.lines.len())
+    pub fn has_lost_count(&self) -> bool {
+        self.filled.len() == MOST_LINES_CLEARED
     }
 }

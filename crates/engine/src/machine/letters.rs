@@ -82,7 +82,8 @@ impl Machine {
             return Err(Refused::Misplaced("a second fence from one vCPU"));
         }
         others.iter().for_each(|&node| self.send(node, Message::Fence(sender, harts, fence.clone())));
-        seats.into_iter().for_each(|seat| self.notify(seat, Note::Fence(sender, fence.clone())));
+        let serial = self.tlbs.next_serial();
+        seats.into_iter().for_each(|seat| self.notify(seat, Note::Fence(sender, fence.clone(), serial)));
         self.acknowledge_fence(sender)
     }
 
