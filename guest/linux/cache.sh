@@ -12,7 +12,7 @@ die() { say "$*"; exit 1; }
 digest() { sha256sum | cut -c1-16; }
 
 # About how many object files kernel.config makes.
-kernel_objects=1200
+kernel_objects=1000
 
 # show_progress FOLDER PID: on a terminal, keeps one line about a scratch folder for as long as a process lives.
 show_progress() {
@@ -44,6 +44,7 @@ cached() (
         trap 'kill $(jobs -pr) 2>/dev/null || true; wipe; rm -rf "$entry.scratch"' EXIT
         (cd "$entry.scratch"; "$@" >&2)
         mv "$entry.scratch/result" "$entry"
+        wipe
     fi
     echo "$entry"
 )

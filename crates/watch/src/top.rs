@@ -1,6 +1,6 @@
 //! One screen of `spanvm top`.
 //!
-//! It fits 100 columns. Each kind of time has a shade as well as a colour, so it reads without colour too.
+//! It wants 100 columns, and makes do with 80. Each kind of time has a shade as well as a colour, so it reads without colour too.
 
 use ratatui::buffer::Buffer;
 use ratatui::layout::Constraint::{Fill, Length};
@@ -16,7 +16,7 @@ use crate::findings::mean_wait;
 use crate::words::{bytes, count};
 use crate::{Findings, NodeProfile, NodeReport, Report};
 
-const BAR_CELLS: u16 = 20;
+const FULL_WIDTH: u16 = 100;
 /// What the two lists get, if the nodes would fill the screen.
 const LEAST_LIST_LINES: u16 = 12;
 
@@ -33,7 +33,7 @@ pub struct Top {
 impl Top {
     /// The screen as plain text, with room for every node.
     pub fn to_text(&self) -> String {
-        let area = Rect::new(0, 0, 100, self.report.nodes.len().min(4096) as u16 + 30);
+        let area = Rect::new(0, 0, FULL_WIDTH, self.report.nodes.len().min(4096) as u16 + 30);
         let mut screen = Buffer::empty(area);
         self.render(area, &mut screen);
         let text_of = |row: Rect| row.positions().map(|cell| screen[cell].symbol()).collect::<String>();
@@ -54,10 +54,11 @@ impl Top {
             return Paragraph::new(first);
         }
         first.push_span(format!(": {}", report.subline()));
-        let key = Doing::ALL.into_iter().flat_map(|doing| {
-            let share = findings.total.nanos.share(doing) * 100.0;
-            [cells(doing, 1), format!(" {} {share:.0}%  ", doing.name()).into()]
-        });
+        let shares = Doing::ALL.map(|doing| (doing, findings.total.nanos.share(doing) * 100.0));
+        let key = shares
+            .into_iter()
+            .filter(|&(_, share)| share >= 0.5)
+            .flat_map(|(doing, share)| [cells(doing, 1), format!(" {} {share:.0}%  ", doing.name()).into()]);
         Paragraph::new(vec![first, Line::from_iter(key)])
     }
 
@@ -66,22 +67,23 @@ impl Top {
         self.report.detail.as_ref().or(self.report.history.last()).map_or("", String::as_str)
     }
 
-    fn nodes(&self) -> Table<'_> {
+    fn nodes(&self, width: u16) -> Table<'_> {
+        let (bar_cells, wait_cells) = if width < FULL_WIDTH { (10, 0) } else { (20, 7) };
         let heads =
             ["node", "vCPUs", "their time", "memory", "full", "instr/s", "misses/s", "wait", "sent/s"];
         let widths = [
             Fill(1),
             Length(7),
-            Length(BAR_CELLS),
+            Length(bar_cells),
             Length(8),
             Length(4),
             Length(7),
             Length(8),
-            Length(7),
+            Length(wait_cells),
             Length(9),
         ];
         let row = |node: &NodeReport| {
-            node_row(node, self.findings.nodes.iter().find(|watched| watched.id == node.id))
+            node_row(node, self.findings.nodes.iter().find(|watched| watched.id == node.id), bar_cells)
         };
         table(heads, widths, &[0, 2], self.report.nodes.iter().skip(self.scroll).map(row))
     }
@@ -119,14 +121,14 @@ impl Widget for &Top {
         self.heading().render(heading, screen);
         Paragraph::new(self.news().yellow()).wrap(Wrap { trim: true }).render(news, screen);
         if !self.report.nodes.is_empty() {
-            self.nodes().render(nodes, screen);
+            self.nodes(area.width).render(nodes, screen);
             self.pages().render(pages, screen);
             self.functions().render(functions, screen);
         }
     }
 }
 
-fn node_row(node: &NodeReport, watched: Option<&NodeProfile>) -> Vec<Line<'static>> {
+fn node_row(node: &NodeReport, watched: Option<&NodeProfile>, bar_cells: u16) -> Vec<Line<'static>> {
     let mut row = vec![node.address.to_string().into(), node.placement().into()];
     let (Some(dials), Some(NodeProfile { seconds, counts, cost, .. })) = (&node.dials, watched) else {
         row.push("no answer".red().into());
@@ -136,7 +138,7 @@ fn node_row(node: &NodeReport, watched: Option<&NodeProfile>) -> Vec<Line<'stati
     let full = format!("{:.0}%", 100.0 * held / node.budget_bytes.max(1) as f64);
     let sent: f64 = Lane::ALL.map(|lane| counts.get(Count::of_lane(lane).1) as f64).iter().sum();
     row.extend([
-        bar(&cost.nanos),
+        bar(&cost.nanos, bar_cells),
         bytes(held).into(),
         if dials.spilled_bytes > 0 { full.red().into() } else { full.into() },
         count(counts.get(Count::Instructions) as f64 / seconds).into(),
@@ -148,11 +150,11 @@ fn node_row(node: &NodeReport, watched: Option<&NodeProfile>) -> Vec<Line<'stati
 }
 
 /// Each boundary is rounded, and not each length, so the bar is always whole.
-fn bar(nanos: &Tally<Doing>) -> Line<'static> {
+fn bar(nanos: &Tally<Doing>, length: u16) -> Line<'static> {
     let (mut sum, mut drawn) = (0.0, 0);
     Line::from_iter(Doing::ALL.map(|doing| {
         sum += nanos.share(doing);
-        let end = (sum * f64::from(BAR_CELLS)).round() as usize;
+        let end = (sum * f64::from(length)).round() as usize;
         cells(doing, end - std::mem::replace(&mut drawn, end))
     }))
 }
