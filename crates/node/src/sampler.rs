@@ -13,7 +13,7 @@ use spanvm_profile::{Doing, Profile, Tally};
 
 /// The mean time between looks: always, and for a profile.
 const SLOW_PACE: Duration = Duration::from_millis(50);
-const FAST_PACE: Duration = Duration::from_millis(1);
+const FAST_PACE: Duration = Duration::from_millis(4);
 /// On a node with many vCPUs the pace is slower, so that looking takes at most this part of one core.
 const TIME_PER_LOOKING_TIME: u32 = 20;
 

@@ -170,7 +170,8 @@ impl Findings {
         let kinds = self.total.misses.iter().map(|(kind, misses)| {
             format!("{} {}", count(misses as f64 / millions), format!("{kind:?}").to_lowercase())
         });
-        writeln!(f, "Misses in a million instructions: {}", kinds.collect::<Vec<_>>().join(", "))
+        let kinds = kinds.reduce(|list, kind| format!("{list}, {kind}")).unwrap_or_else(|| "none".into());
+        writeln!(f, "Misses in a million instructions: {kinds}")
     }
 
     fn write_nodes(&self, f: &mut Formatter<'_>) -> fmt::Result {

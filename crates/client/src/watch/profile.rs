@@ -2,10 +2,12 @@
 //!
 //! A profile is taken a second at a time, so a node that dies, or a guest that ends, loses only the last second.
 
+use std::sync::Once;
+use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use spanvm_control::{CallError, Connection, Description, GuestStatus};
+use spanvm_control::{CallError, Connection, Description, Roster};
 use spanvm_disk::RunId;
 use spanvm_membership::Member;
 use spanvm_profile::Profile;
@@ -15,6 +17,7 @@ use spanvm_watch::{Findings, NodeProfile};
 
 use crate::fanout::fan_out;
 use crate::report::Survey;
+use crate::state::Run;
 use crate::{Error, StateFolder, load_keys, say};
 
 pub(super) const PIECE: Duration = Duration::from_secs(1);
@@ -24,8 +27,7 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 pub fn profile(state: &StateFolder, seconds: u32, rows: usize) -> Result<Findings, Error> {
     let run = state.run()?;
     let keys = load_keys(&run.keys)?;
-    let survey = Survey::take(&keys, state.addresses(&run), Some(run.id));
-    let GuestStatus { roster, .. } = survey.best.ok_or(Error::NotRunning)?;
+    let roster = wait_for_members(state, &run, &keys)?;
     let sum = Mutex::default();
     let nodes = fan_out(roster.members(), |member| {
         let mut node = NodeProfile { id: member.id, ..NodeProfile::default() };
@@ -39,6 +41,21 @@ pub fn profile(state: &StateFolder, seconds: u32, rows: usize) -> Result<Finding
     }
     let nodes = nodes.into_iter().map(|(node, _)| node).collect();
     Ok(Findings::new(nodes, &sum.into_inner(), &mut Symbols::load(&run.sources), rows))
+}
+
+/// A guest that is being loaded, or is slow to answer, is worth waiting for.
+fn wait_for_members(state: &StateFolder, run: &Run, keys: &Keys) -> Result<Roster, Error> {
+    let waiting = Once::new();
+    loop {
+        match Survey::take(keys, state.addresses(run), Some(run.id)) {
+            Survey { best: Some(status), .. } => return Ok(status.roster),
+            survey if survey.may_have_members() => {
+                waiting.call_once(|| say("waiting for the guest to answer"))
+            }
+            _ => return Err(Error::NotRunning),
+        }
+        thread::sleep(PIECE);
+    }
 }
 
 fn watch(
