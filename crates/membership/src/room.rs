@@ -12,6 +12,11 @@ use crate::view::{Member, Shape, View};
 const WORKING_SHARE: u64 = 8;
 /// The part of its budget that a node leaves to the host to cache the file in, if the guest began with one.
 const CACHE_SHARE: u64 = 16;
+/// An epoch's traffic waits in buffers, which are outside the budget and take several times its undo. A node with
+/// less than a quarter of its budget to spare may have no more on its server, so its epochs are kept small.
+const TIGHT_SHARE: u64 = 4;
+const TIGHT_UNDO_SHARE: u64 = 512;
+const LEAST_TIGHT_UNDO_PAGES: u64 = 3072;
 
 /// One node's memory, once the guest has touched all of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +29,8 @@ pub struct Room {
     pub file_pages: u64,
     /// What it has for copies and undo.
     pub working_pages: u64,
+    /// How much of that the undo of one epoch may take.
+    pub undo_pages: u64,
     /// The fixed part of its budget that slabs and parity have, if the guest began with some on disk.
     pub lasting_pages: Option<u64>,
 }
@@ -39,8 +46,12 @@ impl Room {
             _ => (eighth, Some(budget - eighth - budget / CACHE_SHARE)),
         };
         let file_pages = load.pages().saturating_sub(lasting_pages.unwrap_or(budget - working_pages));
+        let mut undo_pages = working_pages / 4;
+        if working_pages < budget / TIGHT_SHARE {
+            undo_pages = undo_pages.min(LEAST_TIGHT_UNDO_PAGES.max(budget / TIGHT_UNDO_SHARE));
+        }
         let Load { home_pages, parity_pages } = load;
-        Self { home_pages, parity_pages, file_pages, working_pages, lasting_pages }
+        Self { home_pages, parity_pages, file_pages, working_pages, undo_pages, lasting_pages }
     }
 
     /// How much of its slabs and parity is in RAM.

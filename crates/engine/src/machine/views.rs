@@ -55,8 +55,10 @@ struct Shares {
 
 impl Shares {
     fn of(room: Room) -> Self {
-        let spare = room.working_pages as usize;
-        Self { least_copies_pages: spare / 4, undo_pages: (spare / 4).max(2) }
+        Self {
+            least_copies_pages: room.working_pages as usize / 4,
+            undo_pages: room.undo_pages.max(2) as usize,
+        }
     }
 }
 
