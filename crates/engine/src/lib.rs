@@ -18,6 +18,7 @@ mod machine;
 mod patience;
 mod pins;
 mod probe;
+mod runs;
 mod schedule;
 mod seat;
 mod sharing;

@@ -18,6 +18,7 @@ use crate::machine::Outcome;
 use crate::patience::{Mutex, MutexGuard};
 use crate::pins::Pins;
 use crate::probe::{Clues, Probe};
+use crate::runs::Runs;
 use crate::timesheet::Timesheet;
 use crate::tlbs::{Fenced, Serial};
 
@@ -50,6 +51,7 @@ pub(crate) struct Occupant {
     /// The count of retired instructions when it last missed a page that it would write.
     pub write_missed_at: Option<u64>,
     pub recent_loads: RecentLoads,
+    pub runs: Runs,
     pub timesheet: Timesheet,
     pub alarm: Option<GuestTime>,
     /// Senders of fences that wait for its device access or its visit to end.
@@ -93,6 +95,7 @@ impl Seat {
             write_missed_at: None,
             timesheet: Timesheet::default(),
             recent_loads: RecentLoads::default(),
+            runs: Runs::default(),
             alarm: None,
             fences_owed: Vec::new(),
         };

@@ -41,6 +41,7 @@ macro_rules! counts {
 counts! {
     Instructions "instructions" "Guest instructions, including any that were undone",
     Misses "misses" "Requests for a page that had to wait",
+    Prefetches "prefetches" "Requests for a page that a run of consecutive pages led to, ahead of need",
     OwnerChanges "owner_changes" "Pages that a recall took from their writer, for another node",
     Visits "visits" "Misses for which the vCPU went to the page's home, and the page stayed",
     VisitWaits "visit_waits" "Visitors that waited here for a word to change",

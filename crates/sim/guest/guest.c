@@ -7,7 +7,7 @@
 
 #include <stdint.h>
 
-enum { PAGE = 4096, MAX_VCPUS = 16, MAX_SHARED = 128, VECTORS = 8 };
+enum { PAGE = 4096, MAX_VCPUS = 16, MAX_SHARED = 128, VECTORS = 8, SWEPT_PAGES = 12, STEPS_PER_SWEEP = 40 };
 enum { SBI_IPI = 0x735049, SBI_RFENCE = 0x52464e43, SBI_HSM = 0x48534d, SBI_SRST = 0x53525354, SBI_DBCN = 0x4442434e };
 
 #define RAM 0x80000000ul
@@ -126,6 +126,14 @@ static void print_ticket(struct vcpu *me) {
     CHECK(sbi(SBI_DBCN, 0, sizeof record, (long)&record, 0) == sizeof record);
 }
 
+// Consecutive pages, upwards or downwards, which its node fetches ahead of it.
+static void sweep(struct vcpu *me, uint64_t first) {
+    for (uint64_t passed = 0; passed < SWEPT_PAGES; passed++) {
+        uint64_t n = (first & 1 ? first + passed : first + SWEPT_PAGES - passed) % plan->shared_pages;
+        CHECK(first & 2 ? shared(n)->own[me->id]++ == me->own[n]++ : shared(n)->own[me->id] == me->own[n]);
+    }
+}
+
 static void step(struct vcpu *me) {
     uint64_t n = below(me, 2) ? below(me, plan->shared_pages) : below(me, 2), other = below(me, plan->vcpus);
     switch (below(me, 11)) {
@@ -208,6 +216,7 @@ void run(uint64_t id) {
     for (uint64_t eie = 0xc0; eie <= 0xc2; eie += 2) __asm__ volatile("csrw 0x150, %0; csrw 0x151, %1" : : "r"(eie), "r"(-1l));
 
     for (uint64_t steps = 0; steps < plan->steps; steps++) {
+        if (steps % STEPS_PER_SWEEP == id) sweep(me, me->random >> 40);
         plan->contends ? contend(me) : step(me);
         if (below(me, 4) == 0) sleep(me, below(me, plan->longest_sleep));
     }

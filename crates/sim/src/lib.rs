@@ -58,6 +58,8 @@ pub struct Coverage {
     pub crossing_visits: u64,
     /// Turns on crowded pages.
     pub turns: u64,
+    /// Pages that were asked for ahead of need.
+    pub prefetches: u64,
     /// Runs that lost two nodes at once, and rightly never finished.
     pub frozen_for_good: u64,
 }
@@ -95,6 +97,7 @@ impl std::ops::AddAssign for Coverage {
         self.visit_waits += other.visit_waits;
         self.crossing_visits += other.crossing_visits;
         self.turns += other.turns;
+        self.prefetches += other.prefetches;
         self.frozen_for_good += other.frozen_for_good;
     }
 }

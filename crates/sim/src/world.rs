@@ -110,6 +110,7 @@ impl World {
             self.coverage.visit_waits += counts.get(Count::VisitWaits);
             self.coverage.crossing_visits += counts.get(Count::CrossingVisits);
             self.coverage.turns += counts.get(Count::Turns);
+            self.coverage.prefetches += counts.get(Count::Prefetches);
         }
         let Self { seed, fingerprint, timeline, coverage, .. } = self;
         Report { seed, violation, fingerprint, timeline, coverage }

@@ -3,6 +3,7 @@
 //! Methods that take `&self` run on many threads at once. Those that take `&mut self` run with the gate
 //! shut: no vCPU is out of its seat, and no message is half handled.
 
+mod ahead;
 mod cut;
 mod devices;
 mod epochs;

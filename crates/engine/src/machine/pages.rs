@@ -30,7 +30,7 @@ use crate::wire::{Coherence, Content, Message, Refused, Request};
 const OWN_MESSAGE: &str = "a node keeps the rules when it talks to itself";
 
 /// Waits for a page that is fetched ahead of need.
-const NOBODY: Waiter = Waiter(u16::MAX);
+pub(super) const NOBODY: Waiter = Waiter(u16::MAX);
 pub(super) const DEVICES: Waiter = Waiter(u16::MAX - 1);
 
 pub(super) struct Shard {

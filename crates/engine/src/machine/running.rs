@@ -17,6 +17,7 @@ use spanvm_units::{Access, GuestTime, Lane, PageNumber};
 use super::Machine;
 use super::turns::Turn;
 use crate::foresight::RecentLoads;
+use crate::runs::Runs;
 use crate::schedule::Task;
 use crate::seat::{Note, Occupant, SeatState, Sequel};
 use crate::timesheet::Wait;
@@ -36,6 +37,7 @@ pub(super) struct SeatBus<'a> {
     fenced: &'a mut Fenced,
     recent_loads: &'a mut RecentLoads,
     missed_load: bool,
+    runs: &'a mut Runs,
 }
 
 impl Bus for SeatBus<'_> {
@@ -46,6 +48,7 @@ impl Bus for SeatBus<'_> {
         if access == Access::Write {
             self.machine.cx.foresight.handle_store(self.recent_loads, page);
         }
+        self.machine.note_use(self.runs, page, access);
         self.machine.map(page, access, self.user).map_or(Lookup::Missing, Lookup::Present)
     }
 
@@ -95,11 +98,12 @@ impl Machine {
 
     /// Runs a vCPU with a borrowed TLB, and accounts for its time.
     fn run_slice(&self, seat: usize, occupant: &mut Occupant, worker: &mut Worker) -> Exit {
-        let Occupant { vcpu, fenced, pins, habits, recent_loads, timesheet, last_exit, clues, .. } = occupant;
+        let Occupant { vcpu, fenced, pins, habits, recent_loads, timesheet, last_exit, clues, runs, .. } =
+            occupant;
         let (before, hart) = (vcpu.hart.retired(), &mut vcpu.hart);
         timesheet.begin_slice(self.now());
         let (user, mut tlb) = self.tlbs.lend(seat, hart, fenced, worker.tlb);
-        let mut bus = SeatBus { machine: self, user, fenced, recent_loads, missed_load: false };
+        let mut bus = SeatBus { machine: self, user, fenced, recent_loads, missed_load: false, runs };
         let limit = if *last_exit == Exit::Spin {
             Some(SPINNERS_SLICE_INSTRUCTIONS)
         } else {
@@ -196,6 +200,7 @@ impl Machine {
                 occupant.parked = true;
                 if occupant.habits.visiting.is_none() {
                     self.handle_miss(page, access, Waiter(seat as u16));
+                    self.look_ahead(&mut occupant.runs, page, access);
                 }
             }
         }

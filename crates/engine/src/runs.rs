@@ -1,0 +1,96 @@
+//! Runs of consecutive pages, upwards or downwards, which are asked for before a vCPU comes to them.
+//!
+//! A run starts when a vCPU waits for the third page in a row. From then on it follows the pages that enter the
+//! vCPU's TLB, since those that were fetched in time are not missed. It asks for no more pages ahead than it has
+//! behind it, so at most half of what it fetches is wasted, and it asks for many at once, so that messages batch.
+
+use spanvm_units::{Access, PageNumber};
+
+const RUNS: usize = 8;
+const REMEMBERED_WAITS: usize = 128;
+const PAGES_TO_START: i32 = 3;
+
+/// A page that is expected to be missed. It may lie outside RAM.
+pub(crate) type Guess = (PageNumber, Access);
+
+/// One vCPU's runs.
+pub(crate) struct Runs {
+    /// The one that moved last comes first.
+    runs: Vec<Run>,
+    waited_for: [Option<PageNumber>; REMEMBERED_WAITS],
+}
+
+struct Run {
+    /// The page that the vCPU has reached, and the most that it has done with it.
+    page: PageNumber,
+    used: Access,
+    /// 1 or -1.
+    step: i32,
+    behind: u32,
+    /// How many further pages have been asked for, and for what.
+    ahead: u32,
+    asked: Access,
+}
+
+impl Default for Runs {
+    fn default() -> Self {
+        Self { runs: Vec::new(), waited_for: [None; REMEMBERED_WAITS] }
+    }
+}
+
+impl Runs {
+    /// The vCPU wants a page in its TLB. Says whether that is within a run.
+    pub fn handle_use(&mut self, page: PageNumber, access: Access) -> bool {
+        let found = self.runs.iter_mut().position(|run| run.reach(page, access));
+        found.inspect(|&position| self.runs[..=position].rotate_right(1)).is_some()
+    }
+
+    /// The vCPU must wait for the page that it wanted last. Says whether that is within a run.
+    pub fn handle_wait(&mut self, page: PageNumber, access: Access) -> bool {
+        self.waited_for[page.index() % REMEMBERED_WAITS] = Some(page);
+        if self.runs.first().is_some_and(|run| run.page == page) {
+            return true;
+        }
+        let was_waited_for =
+            |other: PageNumber| self.waited_for[other.index() % REMEMBERED_WAITS] == Some(other);
+        let leads_here =
+            |step: &i32| (1..PAGES_TO_START).all(|back| was_waited_for(beside(page, -step * back)));
+        let Some(step) = [1, -1].into_iter().find(leads_here) else { return false };
+        self.runs.truncate(RUNS - 1);
+        self.runs.insert(
+            0,
+            Run { page, used: access, step, behind: PAGES_TO_START as u32, ahead: 0, asked: access },
+        );
+        true
+    }
+
+    /// Fills the window of the run that moved last, once half of it has been used.
+    pub fn extend(&mut self, widest: impl FnOnce(Access) -> u32, mut ask: impl FnMut(Guess)) {
+        let Some(run) = self.runs.first_mut() else { return };
+        let window = run.behind.min(widest(run.asked));
+        if run.ahead <= window / 2 {
+            (run.ahead + 1..=window)
+                .for_each(|pages| ask((beside(run.page, run.step * pages as i32), run.asked)));
+            run.ahead = window;
+        }
+    }
+}
+
+impl Run {
+    /// Moves on to a page, if it is expected. Later ones should be used as the last was, or as this one is.
+    fn reach(&mut self, page: PageNumber, access: Access) -> bool {
+        let pages = page.0.wrapping_sub(self.page.0).wrapping_mul(self.step as u32);
+        if pages > self.ahead + 1 {
+            return false;
+        }
+        let expected = self.used.max(access);
+        self.ahead = if expected > self.asked { 0 } else { self.ahead.saturating_sub(pages) };
+        self.behind = self.behind.saturating_add(pages.min(1));
+        (self.page, self.used, self.asked) = (page, if pages == 0 { expected } else { access }, expected);
+        true
+    }
+}
+
+fn beside(page: PageNumber, pages: i32) -> PageNumber {
+    PageNumber(page.0.wrapping_add_signed(pages))
+}
