@@ -1,0 +1,55 @@
+# Fuzzing everything that reads input
+
+Thirteen targets covered the CPU, the board, the kernel loader and a lane's segments. Nothing fuzzed what the client takes from a guest, a node's
+port, the messages between peers, or a file in a folder. Nine more targets do.
+
+## Getting past the first check
+
+Noise does not make a view, a TLS handshake or an ext4 disk. So most of the new targets **damage a sound sample**, and the input is the list of edits.
+`engine` runs three real engines for up to 255 messages and damages the next. Its first edits replaced up to 255 bytes, which cut most messages short: one crash
+in 11,591 runs. With an edit that sets one byte, it found ten in 86,249. `gateway` fixes checksums, and `job_records` draws names from eight words.
+
+## What they found
+
+All were panics or greed for memory, on input from a holder of the key or from the user's own files. None could be reached by a guest or a stranger.
+
+| Target | Finding | Now |
+|---|---|---|
+| `state_folder` | A damaged `request` file made `attach` panic. | It is checked when it is read. |
+| `control` | The check of a view divided by its slab size, which could be zero. | Refused. |
+| `engine` | The Raft library panics on a commit beyond its log, and on a term of zero. It took three rounds to list the cases. | Such a message is dropped. |
+| `engine` | A letter from a vCPU that does not exist was answered. | Refused. |
+| `engine` | A reply to a vCPU that asked nothing stops the node. | **Left as it is**, and the target allows it. It means that a letter was repeated or lost, and going on could give a wrong answer. |
+| `engine` | A request to read, from the node that has the page for writing, stops the home. | **Open.** It should be a `Violation`, and the target still reports it. |
+| `symbols` | The ext4 library took 2 GiB on the superblock's word. | The superblock is held to the file's size first. |
+| `symbols` | Some damaged inputs take up to 18 s under the sanitizer. | Not looked into. Only the profiler's names wait for them. |
+
+Two alarms were the rigs' own. The virtio driver did not zero a new ring, so the device rightly asked for a reset. And the translator's rig never frees
+its frames, which the leak check reported at exit.
+
+## The runs
+
+With AddressSanitizer, on an 8-core test machine that at times ran more targets than it has cores. Each is the last run of its target. Only `engine` found something new,
+which is the open finding above.
+The targets that take edits had `-len_control=0 -max_len=600`, as did `gateway` and `job_records`; `engine` had 300.
+
+| Target | Seconds | Inputs | | Target | Seconds | Inputs |
+|---|---|---|---|---|---|---|
+| `decode` | 621 | 103,939,522 | | `kernel` | 621 | 3,574,535 |
+| `execute` | 621 | 917,218 | | `segments` | 621 | 19,938,234 |
+| `page_walk` | 621 | 1,074,069 | | `job_records` | 721 | 1,475,422 |
+| `translate` | 621 | 219,713 | | `gateway` | 721 | 479,549 |
+| `sbi` | 621 | 590,515 | | `port` | 721 | 31,950 |
+| `uart` | 621 | 461,577 | | `control` | 721 | 3,580,240 |
+| `plic` | 621 | 494,769 | | `replicas` | 721 | 1,010,269 |
+| `rtc` | 621 | 523,588 | | `state_folder` | 721 | 2,595,674 |
+| `virtio_block` | 621 | 632,632 | | `settings` | 721 | 2,047,825 |
+| `virtio_console` | 621 | 515,278 | | `symbols` | 630 | 179,826 |
+| `virtio_net` | 621 | 365,036 | | `engine` | 610, on 7 cores | 986,859 |
+
+## What this does not show
+
+- `port` is slow, at a handshake or a new listener for each input. `engine` was still finding something new every few hundred thousand inputs, so it has more to find.
+- `engine` damages one message, in the first view. It does not reach a failover's messages except by luck, nor a series of lies.
+- Not fuzzed: the request line of `spanvm metrics`, the event log when it is read back, and what a client does with a node's well-formed but false replies.
+- The runs were on the code of their hour, while the engine and the translator were still changing.
