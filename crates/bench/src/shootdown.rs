@@ -12,7 +12,7 @@ use clap::{Args, ValueEnum};
 
 use crate::figures::Worse::{Higher, Lower};
 use crate::figures::{Figures, Runs};
-use crate::toy::{Flags, Guest, Outcome};
+use crate::toy::{Flags, Guest, Outcome, Toy};
 use crate::{in_scratch_folder, name_of};
 
 /// Enough that some are always ready to run, however many wait for pages.
@@ -87,32 +87,37 @@ pub fn run(options: &Options) -> Result<Figures> {
         }
         Ok(())
     })?;
-    figures.set("cores_per_node", options.flags.machine(options.nodes.into(), options.cpus).pin_cores);
+    figures.set("cores_per_node", options.machine().pin_cores);
     runs.report(&mut figures);
     Ok(figures)
+}
+
+impl Options {
+    fn machine(&self) -> Toy {
+        self.flags.machine(self.nodes.into(), self.cpus)
+    }
 }
 
 impl Trial<'_> {
     fn measure(&self, runs: &mut Runs) -> Result<()> {
         let (wants, name) = (|figure| self.options.figures.contains(&figure), name_of(self.method));
-        let counts_messages = wants(Figure::Messages) && self.method == Method::Sbi;
-        if counts_messages || wants(Figure::Loaded) {
-            let quiet = self.start(self.options.seconds, "loaders=0")?.finish()?;
-            let quiet_p99_us = record_latency(&quiet, &format!("{name}_quiet"), runs)?;
-            if counts_messages {
-                let pairs = quiet.verdict.number("shootdowns")? * f64::from(self.options.nodes - 1);
-                runs.record("messages_per_node", Higher, quiet.counter("fence_messages")? / pairs);
+        if wants(Figure::Messages) && self.method == Method::Sbi {
+            // Gathered vCPUs would need no message at all.
+            let outcome = self.start(&Toy { spread: true, ..self.options.machine() }, 1.0, "")?.finish()?;
+            let pairs = outcome.verdict.number("shootdowns")? * f64::from(self.options.nodes - 1);
+            runs.record("messages_per_node", Higher, outcome.counter("fence_messages")? / pairs);
+        }
+        if wants(Figure::Loaded) {
+            let run = |keys: &str| self.start(&self.options.machine(), self.options.seconds, keys)?.finish();
+            let quiet_p99_us = record_latency(&run("")?, &format!("{name}_quiet"), runs)?;
+            let loaded = run(&load())?;
+            let loaded_p99_us = record_latency(&loaded, &format!("{name}_loaded"), runs)?;
+            runs.record(format!("{name}_load_mb_per_s"), Lower, loaded.rate("pages_filled")? * PAGE_MB);
+            for lane in ["pages", "bulk"] {
+                let mb = loaded.counter(&format!("{lane}_bytes"))? / 1e6;
+                runs.record(format!("{name}_{lane}_lane_mb_per_s"), Lower, mb / loaded.seconds()?);
             }
-            if wants(Figure::Loaded) {
-                let loaded = self.start(self.options.seconds, &load())?.finish()?;
-                let loaded_p99_us = record_latency(&loaded, &format!("{name}_loaded"), runs)?;
-                runs.record(format!("{name}_load_mb_per_s"), Lower, loaded.rate("pages_filled")? * PAGE_MB);
-                for lane in ["pages", "bulk"] {
-                    let mb = loaded.counter(&format!("{lane}_bytes"))? / 1e6;
-                    runs.record(format!("{name}_{lane}_lane_mb_per_s"), Lower, mb / loaded.seconds()?);
-                }
-                runs.record(format!("loaded_vs_quiet_p99.{name}"), Higher, loaded_p99_us / quiet_p99_us);
-            }
+            runs.record(format!("loaded_vs_quiet_p99.{name}"), Higher, loaded_p99_us / quiet_p99_us);
         }
         if wants(Figure::Paused) {
             runs.record(format!("paused_stall_s.{name}"), Higher, self.longest_stall()?.as_secs_f64());
@@ -123,7 +128,11 @@ impl Trial<'_> {
     /// Under load, and including what follows when the node wakes.
     fn longest_stall(&self) -> Result<Duration> {
         let pause = Duration::from_secs(self.options.pause_seconds);
-        let mut guest = self.start((pause + 2 * MARGIN).as_secs_f64(), &format!("{} pulse=1", load()))?;
+        let mut guest = self.start(
+            &self.options.machine(),
+            (pause + 2 * MARGIN).as_secs_f64(),
+            &format!("{} pulse=1", load()),
+        )?;
         guest.wait_for("pulse")?;
         let members = guest.members()?;
         thread::sleep(MARGIN);
@@ -137,9 +146,8 @@ impl Trial<'_> {
         Ok(times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(pause))
     }
 
-    fn start(&self, seconds: f64, keys: &str) -> Result<Guest> {
+    fn start(&self, machine: &Toy, seconds: f64, keys: &str) -> Result<Guest> {
         let (method, ms, seed) = (name_of(self.method), (seconds * 1e3) as u64, self.seed);
-        let machine = self.options.flags.machine(self.options.nodes.into(), self.options.cpus);
         machine.start(&format!("test=unmap method={method} {keys} ms={ms} seed={seed}"), self.folder)
     }
 }

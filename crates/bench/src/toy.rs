@@ -36,6 +36,9 @@ pub struct Flags {
     /// Cores for each node, or 0 to share them all [default: 3, or as many as there are]
     #[arg(long)]
     pub pin_cores: Option<usize>,
+    /// Never let the vCPUs be gathered on one node
+    #[arg(long)]
+    pub spread: bool,
     /// Give up on a run after this many seconds
     #[arg(long, default_value_t = 600)]
     pub timeout: u64,
@@ -65,6 +68,8 @@ pub struct Toy {
     pub memory_mib: u64,
     /// How many cores each node has to itself, or 0.
     pub pin_cores: usize,
+    /// Whether the vCPUs are kept from being gathered on one node.
+    pub spread: bool,
     /// More arguments for `spanvm run`.
     pub arguments: Vec<String>,
     /// How long `spanvm run` may take.
@@ -125,6 +130,7 @@ impl Flags {
             cpus,
             memory_mib: 1024,
             pin_cores: self.pin_cores.unwrap_or(CORES_PER_NODE.min(cores / nodes)),
+            spread: self.spread,
             arguments: Vec::new(),
             timeout: Duration::from_secs(self.timeout),
         }
@@ -156,6 +162,7 @@ impl Toy {
         command.args([format!("--nodes={}", self.nodes), format!("--cpus={}", self.cpus)]);
         command.args([format!("--memory={}M", self.memory_mib), format!("--append={append}")]);
         command.args((self.pin_cores > 0).then(|| format!("--pin-cores={}", self.pin_cores)));
+        command.envs(self.spread.then_some(("SPANVM_NO_GATHER", "1")));
         let (console, writer) = std::io::pipe()?;
         command.args(&self.arguments).stdin(Stdio::piped()).stdout(writer);
         let mut client = Process::spawn(command.stderr(File::create(folder.join("stderr"))?), self.timeout)?;

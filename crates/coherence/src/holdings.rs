@@ -229,6 +229,13 @@ impl<F: Copy> Holdings<F> {
         self.advance(page, out);
     }
 
+    /// A waiter no longer waits, unless it has been woken already. What was requested for it still comes.
+    pub fn withdraw(&mut self, page: PageNumber, waiter: Waiter) -> bool {
+        let Some(busy) = self.busy.get_mut(&page) else { return false };
+        let position = busy.waiters.iter().position(|&(waiting, _)| waiting == waiter);
+        position.map(|position| busy.waiters.remove(position)).is_some()
+    }
+
     /// Some waiters no longer wait. What was requested for them still comes.
     pub fn forget_waiters(&mut self, is_gone: impl Fn(Waiter) -> bool) {
         self.busy.values_mut().for_each(|busy| busy.waiters.retain(|(waiter, _)| !is_gone(*waiter)));

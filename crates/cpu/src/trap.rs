@@ -83,8 +83,18 @@ impl Hart {
     /// The line whose interrupt must be taken before the next instruction.
     #[inline]
     pub(crate) fn due_line(&self) -> Option<Line> {
-        let is_open = self.privilege == Privilege::User || self.csrs.sstatus & status::SIE != 0;
-        is_open.then(|| self.top_line())?
+        (!self.are_interrupts_masked()).then(|| self.top_line())?
+    }
+
+    /// Whether the hart is in a handler, or in another stretch that no interrupt may enter.
+    #[inline]
+    pub fn are_interrupts_masked(&self) -> bool {
+        self.privilege == Privilege::Supervisor && self.csrs.sstatus & status::SIE == 0
+    }
+
+    /// Whether the hart will enter a handler before its next instruction.
+    pub fn is_interrupt_due(&self) -> bool {
+        self.due_line().is_some()
     }
 
     /// Enters the handler if an interrupt is due.

@@ -16,6 +16,7 @@ pub(crate) struct Habits {
     /// The visits of this burst, and the count of retired instructions when the last ended.
     visits: u32,
     returned_at: u64,
+    first_pc: u64,
     /// Its last visit did nothing, so it must fetch the page to be sure of progress.
     pub came_back_empty: bool,
     /// The page that it is visiting now, and whether it has been asked to come back.
@@ -36,8 +37,12 @@ impl Habits {
         self.write_streak = self.write_streak.saturating_add((access == Access::Write).into());
     }
 
-    pub fn is_in_a_burst(&self) -> bool {
-        self.visits >= MOST_VISITS_IN_A_BURST
+    /// It is about to visit from `pc`. If that would be once too often, returns where the burst began.
+    pub fn poll_burst(&mut self, pc: u64) -> Option<u64> {
+        if self.visits == 0 {
+            self.first_pc = pc;
+        }
+        (self.visits >= MOST_VISITS_IN_A_BURST).then_some(self.first_pc)
     }
 
     /// The page that it is visiting, unless it has been summoned from there before.

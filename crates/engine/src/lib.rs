@@ -12,6 +12,7 @@ mod engine;
 mod foresight;
 mod gate;
 mod habits;
+mod haste;
 mod hinge;
 mod host;
 mod machine;

@@ -1,8 +1,8 @@
 //! What is ready to run on a node, and in which order.
 //!
-//! Staging comes first, since every node waits for it. Next comes whatever has a page pinned, since another
-//! node may be waiting for that; but not always, or the rest could starve. A vCPU that spins gets a short
-//! turn now and then, and all the turns that nothing else wants.
+//! A hasty vCPU comes first, since others wait for it and it has little to do. Then comes staging, since every node
+//! waits for that, and then whatever has a page pinned, since another node may; but not always, or the rest could
+//! starve. A vCPU that spins gets a short turn now and then, and all the turns that nothing else wants.
 
 use std::collections::BTreeSet;
 
@@ -17,6 +17,18 @@ const FAIR_TURN: u32 = 8;
 /// And one in this many to a vCPU that spins.
 const SPINNERS_TURN: u32 = 5;
 
+/// So many hasty vCPUs may run in a row on one worker.
+const MOST_HASTY_IN_A_ROW: u32 = 256;
+
+/// How soon a vCPU, or the devices, should run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rank {
+    Hasty,
+    Pinning,
+    Ordinary,
+    Spinning,
+}
+
 /// Something for a worker to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Task {
@@ -25,6 +37,8 @@ pub(crate) enum Task {
     Devices,
     /// Take this shard into the epoch that has just begun.
     Cross(usize),
+    /// Free this shard's undo and update its parity, after a commit.
+    Commit(usize),
     /// Stage this shard.
     Stage(usize),
 }
@@ -35,6 +49,7 @@ pub struct Worker {
     /// A vCPU that stays with this thread, and its caches, while nothing else waits.
     kept: Option<Kept>,
     turns: u32,
+    hasty_in_a_row: u32,
     /// The TLB that is in its caches.
     pub(crate) tlb: User,
 }
@@ -43,7 +58,7 @@ pub struct Worker {
 struct Kept {
     seating: (ViewId, Epoch),
     task: Task,
-    urgent: bool,
+    rank: Rank,
 }
 
 /// What came of a call of [`Engine::work`](crate::Engine::work).
@@ -60,6 +75,7 @@ pub enum Worked {
 pub(crate) struct Schedule {
     /// When the seats were made, which a task's seat number is good for.
     seating: (ViewId, Epoch),
+    hasty: SegQueue<Task>,
     staging: SegQueue<Task>,
     urgent: SegQueue<Task>,
     ordinary: SegQueue<Task>,
@@ -70,27 +86,25 @@ pub(crate) struct Schedule {
 
 impl Schedule {
     pub fn new(view: ViewId, since: Epoch) -> Self {
-        let (staging, urgent, ordinary, spinning, alarms) = Default::default();
-        Self { seating: (view, since), staging, urgent, ordinary, spinning, alarms }
+        let (hasty, staging, urgent, ordinary, spinning, alarms) = Default::default();
+        Self { seating: (view, since), hasty, staging, urgent, ordinary, spinning, alarms }
     }
 
-    pub fn push(&self, task: Task, urgent: bool) {
-        match task {
-            Task::Cross(_) | Task::Stage(_) => self.staging.push(task),
-            _ if urgent => self.urgent.push(task),
-            _ => self.ordinary.push(task),
+    pub fn push(&self, task: Task, rank: Rank) {
+        match (task, rank) {
+            (Task::Cross(_) | Task::Stage(_) | Task::Commit(_), _) => self.staging.push(task),
+            (_, Rank::Hasty) => self.hasty.push(task),
+            (_, Rank::Pinning) => self.urgent.push(task),
+            (_, Rank::Ordinary) => self.ordinary.push(task),
+            (_, Rank::Spinning) => self.spinning.push(task),
         }
     }
 
-    pub fn push_spinner(&self, task: Task) {
-        self.spinning.push(task);
-    }
-
     /// Offers a task that has just run to the same worker again.
-    pub fn keep(&self, worker: &mut Worker, task: Task, urgent: bool) {
+    pub fn keep(&self, worker: &mut Worker, task: Task, rank: Rank) {
         match worker.kept {
-            None => worker.kept = Some(Kept { seating: self.seating, task, urgent }),
-            Some(_) => self.push(task, urgent),
+            None if rank != Rank::Spinning => worker.kept = Some(Kept { seating: self.seating, task, rank }),
+            _ => self.push(task, rank),
         }
     }
 
@@ -99,12 +113,29 @@ impl Schedule {
     }
 
     fn has_guest_work(&self) -> bool {
-        !(self.urgent.is_empty() && self.ordinary.is_empty())
+        !(self.hasty.is_empty() && self.urgent.is_empty() && self.ordinary.is_empty())
     }
 
     pub fn pop(&self, worker: &mut Worker, guest_may_run: bool) -> Option<Task> {
-        worker.turns = worker.turns.wrapping_add(1);
         worker.kept.take_if(|kept| kept.seating != self.seating);
+        let may_hurry = guest_may_run && worker.hasty_in_a_row < MOST_HASTY_IN_A_ROW;
+        let hasty = may_hurry.then(|| self.pop_hasty(worker)).flatten();
+        worker.hasty_in_a_row = if hasty.is_some() { worker.hasty_in_a_row + 1 } else { 0 };
+        hasty.or_else(|| self.pop_unhurried(worker, guest_may_run))
+    }
+
+    fn pop_hasty(&self, worker: &mut Worker) -> Option<Task> {
+        let waiting = self.hasty.pop();
+        match worker.kept.take_if(|kept| waiting.is_some() || kept.rank == Rank::Hasty) {
+            Some(kept) if waiting.is_none() => return Some(kept.task),
+            Some(kept) => self.push(kept.task, kept.rank),
+            None => {}
+        }
+        waiting
+    }
+
+    fn pop_unhurried(&self, worker: &mut Worker, guest_may_run: bool) -> Option<Task> {
+        worker.turns = worker.turns.wrapping_add(1);
         let is_guests_turn = guest_may_run && self.staging.is_empty();
         if is_guests_turn
             && worker.turns.is_multiple_of(SPINNERS_TURN)
@@ -114,7 +145,7 @@ impl Schedule {
         }
         match worker.kept.take() {
             Some(kept) if is_guests_turn && !self.has_guest_work() => return Some(kept.task),
-            Some(kept) => self.push(kept.task, kept.urgent),
+            Some(kept) => self.push(kept.task, kept.rank),
             None => {}
         }
         let staging = self.staging.pop();
@@ -122,7 +153,10 @@ impl Schedule {
             return staging;
         }
         let fair = worker.turns.is_multiple_of(FAIR_TURN).then(|| self.ordinary.pop()).flatten();
-        fair.or_else(|| self.urgent.pop()).or_else(|| self.ordinary.pop()).or_else(|| self.spinning.pop())
+        fair.or_else(|| self.urgent.pop())
+            .or_else(|| self.ordinary.pop())
+            .or_else(|| self.spinning.pop())
+            .or_else(|| self.hasty.pop())
     }
 
     /// Replaces a task's alarm, of which `current` is the caller's record. Says whether a new one was set.

@@ -14,11 +14,13 @@ use spanvm_units::{GuestTime, PageNumber, VcpuId};
 
 use crate::foresight::RecentLoads;
 use crate::habits::Habits;
+use crate::haste::Haste;
 use crate::machine::Outcome;
 use crate::patience::{Mutex, MutexGuard};
 use crate::pins::Pins;
 use crate::probe::{Clues, Probe};
 use crate::runs::Runs;
+use crate::schedule::Rank;
 use crate::timesheet::Timesheet;
 use crate::tlbs::{Fenced, Serial};
 
@@ -33,8 +35,10 @@ pub(crate) struct Seat {
 pub(crate) struct SeatState {
     pub occupant: Option<Box<Occupant>>,
     pub notes: Vec<Note>,
-    /// Whether the schedule, or a worker, has this seat's task.
+    /// Whether the vCPU is running, or waits only for a worker.
     pub scheduled: bool,
+    /// How many tasks the schedule has for this seat. There is a second if the vCPU became hasty while it waited.
+    pub tasks: u8,
 }
 
 /// A vCPU, with all that a new view starts without.
@@ -48,6 +52,7 @@ pub(crate) struct Occupant {
     pub clues: Clues,
     pub pins: Pins,
     pub habits: Habits,
+    pub haste: Haste,
     /// The count of retired instructions when it last missed a page that it would write.
     pub write_missed_at: Option<u64>,
     pub recent_loads: RecentLoads,
@@ -67,6 +72,8 @@ pub(crate) enum Note {
     Returned(Box<Outcome>),
     /// It may run on the crowded page that it has pinned.
     Turn,
+    /// It no longer waits for the page that it missed.
+    Roused,
     Fence(VcpuId, Fence, Serial),
     FenceDone,
     Alarm,
@@ -80,6 +87,8 @@ pub(crate) struct Sequel {
     pub fenced: Vec<VcpuId>,
     /// The page from which the vCPU is to be called back.
     pub summons: Option<PageNumber>,
+    /// The page that it should stop waiting for, to take an interrupt.
+    pub rouse: Option<PageNumber>,
 }
 
 impl Seat {
@@ -92,6 +101,7 @@ impl Seat {
             clues: Clues::default(),
             pins: Pins::default(),
             habits: Habits::default(),
+            haste: Haste::default(),
             write_missed_at: None,
             timesheet: Timesheet::default(),
             recent_loads: RecentLoads::default(),
@@ -99,7 +109,8 @@ impl Seat {
             alarm: None,
             fences_owed: Vec::new(),
         };
-        let state = SeatState { occupant: Some(Box::new(occupant)), notes: Vec::new(), scheduled: false };
+        let state =
+            SeatState { occupant: Some(Box::new(occupant)), notes: Vec::new(), scheduled: false, tasks: 0 };
         Self { id, attention: AtomicBool::new(false), state: Mutex::new(state) }
     }
 
@@ -119,12 +130,46 @@ impl Seat {
     }
 }
 
+impl SeatState {
+    /// Takes the vCPU out for one of its tasks, unless another has done so already.
+    pub fn take_for_task(&mut self) -> Option<Box<Occupant>> {
+        self.tasks -= 1;
+        self.occupant.take_if(|_| self.scheduled)
+    }
+
+    /// Counts a new task for a vCPU that can run, unless the one that it has will do.
+    pub fn needs_task(&mut self, rank: Rank) -> bool {
+        let is_needed = self.tasks == 0 || self.tasks == 1 && rank == Rank::Hasty;
+        self.tasks += u8::from(is_needed);
+        is_needed
+    }
+}
+
 impl Occupant {
+    pub fn rank(&self) -> Rank {
+        match self.last_exit {
+            Exit::Spin if !self.vcpu.hart.is_interrupt_due() => Rank::Spinning,
+            _ if self.haste.is_on(&self.vcpu.hart) => Rank::Hasty,
+            _ if !self.pins.is_empty() => Rank::Pinning,
+            _ => Rank::Ordinary,
+        }
+    }
+
+    fn awaited_page(&self) -> Option<PageNumber> {
+        let Exit::Miss { page, .. } = self.last_exit else { return None };
+        (self.parked && self.habits.visiting.is_none()).then_some(page)
+    }
+
     pub fn apply(&mut self, note: Note, sequel: &mut Sequel) {
         if matches!(note, Note::Post(_) | Note::Fence(..)) {
             sequel.summons = sequel.summons.or(self.habits.summon());
         }
         match note {
+            Note::Post(post @ Post::Interrupt { .. }) => {
+                self.haste.handle_interrupt(&self.vcpu.hart, self.vcpu.is_idle());
+                self.vcpu.handle_post(post, &mut sequel.actions);
+                sequel.rouse = self.awaited_page().filter(|_| self.vcpu.hart.is_interrupt_due());
+            }
             Note::Post(post) => self.vcpu.handle_post(post, &mut sequel.actions),
             Note::Granted => {
                 self.parked = false;
@@ -140,6 +185,9 @@ impl Occupant {
                 self.fences_owed.push(sender);
             }
             Note::Returned(outcome) if self.habits.visiting.is_some() => {
+                if outcome.has_waited {
+                    self.timesheet.handle_spinning_elsewhere();
+                }
                 self.vcpu.hart.take_back(&outcome.progress);
                 self.habits.handle_return(
                     self.vcpu.hart.retired(),
@@ -150,6 +198,7 @@ impl Occupant {
             }
             Note::Returned(_) => {}
             Note::FenceDone | Note::Turn => self.parked = false,
+            Note::Roused => (self.parked, self.habits.turn_on) = (false, None),
             Note::Alarm => self.alarm = None,
             Note::Probe(probe) => probe.look_at(self),
         }

@@ -52,6 +52,11 @@ impl Timesheet {
         self.wait = wait;
     }
 
+    /// What seemed to be a wait for a page was a wait for another vCPU.
+    pub fn handle_spinning_elsewhere(&mut self) {
+        self.wait = Wait::Other;
+    }
+
     /// What has been noted, if it is time to hand it in.
     pub fn poll_full(&mut self) -> Option<Tally> {
         (self.tally.active >= SHEET_TICKS).then(|| std::mem::take(&mut self.tally))

@@ -85,8 +85,18 @@ pub(crate) enum Coherence<'a> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Request {
     pub access: Access,
-    /// Whether to grant a write even if the epoch has no room left.
-    pub overdraft: bool,
+    pub claim: Claim,
+}
+
+/// How full an epoch may be, and still grant a write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Claim {
+    #[default]
+    Ordinary,
+    /// Others wait for the writer, so it may use the room that is kept back from ordinary ones.
+    Hasty,
+    /// The page completes a store across two, and the cut would take the other away. It needs no room.
+    Overdraft,
 }
 
 /// The bytes that go with a page.
@@ -103,7 +113,7 @@ impl Message<'_> {
         match self {
             Self::Letter(_) | Self::Fence(..) | Self::Fenced(_) => Lane::Urgent,
             Self::Tally(_) | Self::Staged | Self::Committed(_) => Lane::Urgent,
-            Self::Errand(_, _, Errand::Return(_)) => Lane::Urgent,
+            Self::Errand(_, _, Errand::Return(_) | Errand::Summon | Errand::HastyVisit(_)) => Lane::Urgent,
             Self::Coherence(..) | Self::Errand(..) => Lane::Pages,
             Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) => Lane::Bulk,
             Self::Vault(_, message) => message.lane(),

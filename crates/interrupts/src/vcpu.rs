@@ -85,6 +85,11 @@ impl Vcpu {
         self.activity == Activity::AccessingDevice
     }
 
+    /// Whether it waits for an interrupt.
+    pub fn is_idle(&self) -> bool {
+        self.activity == Activity::Idle
+    }
+
     /// The hart waits for an interrupt.
     pub fn handle_idle(&mut self) {
         self.activity = Activity::Idle;

@@ -325,7 +325,8 @@ impl Link {
         self.state.lock().connection.clone()
     }
 
-    fn repeat_event(&self) {
+    /// Has a later poll report whatever the socket is ready for.
+    pub fn repeat_event(&self) {
         if let Some(connection) = self.connection() {
             self.poller.repeat(&connection.socket.stream, self.id);
         }

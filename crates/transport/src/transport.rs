@@ -17,6 +17,9 @@ use crate::peers::Peers;
 use crate::poller::{LinkId, Poller, Ready};
 use crate::{ClientStream, Keys, Refused};
 
+/// After this long at other lanes, a call leaves the rest of them to the next, which serves urgent ones first.
+const LONGEST_CHORE: Duration = Duration::from_micros(100);
+
 /// What the workers and the keeper share.
 pub(crate) struct Shared {
     pub me: NodeId,
@@ -129,11 +132,16 @@ impl Transport {
 
     /// Writes every lane that has something to send. Beyond 256 KiB, or a full socket, polls write the rest.
     pub fn flush(&self) {
-        self.flush_overdue(Duration::ZERO, Duration::ZERO);
+        self.flush_for(Duration::MAX, Duration::ZERO, Duration::ZERO);
     }
 
-    /// Writes the urgent lanes, and those whose frames have waited as long as their kind may.
+    /// Writes the urgent lanes, and those whose frames have waited as long as their kind may. If that takes long, some
+    /// of the latter are left for the next call.
     pub fn flush_overdue(&self, prompt: Duration, unhurried: Duration) {
+        self.flush_for(LONGEST_CHORE, prompt, unhurried);
+    }
+
+    fn flush_for(&self, longest: Duration, prompt: Duration, unhurried: Duration) {
         if self.outbox.iter().all(Queue::is_empty) {
             return;
         }
@@ -141,7 +149,11 @@ impl Transport {
         let now = self.started.elapsed();
         let waits = [(Haste::Urgent, Duration::ZERO), (Haste::Prompt, prompt), (Haste::Unhurried, unhurried)];
         for (haste, wait) in waits {
-            while now.checked_sub(wait).is_some_and(|time| self.flush_first(haste, time)) {}
+            while now.checked_sub(wait).is_some_and(|time| self.flush_first(haste, time)) {
+                if haste != Haste::Urgent && self.started.elapsed() - now > longest {
+                    break;
+                }
+            }
         }
     }
 
@@ -189,7 +201,14 @@ impl Transport {
     }
 
     fn poll_directly(&self, wait: Duration, mut deliver: impl FnMut(LinkId, &[u8])) {
+        let mut began = None;
         for ready in self.poller.poll(wait) {
+            if ready.link.lane != Lane::Urgent
+                && began.get_or_insert_with(Instant::now).elapsed() > LONGEST_CHORE
+            {
+                self.shared.peers.link(ready.link).repeat_event();
+                continue;
+            }
             self.serve(ready, |link| {
                 link.read(
                     ready.ended,

@@ -1,7 +1,7 @@
 //! Ending an epoch on a node: the cut, the staging and the commit. [`Epochs`] gives the order.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,7 @@ use spanvm_protection::{Checkpoints, Epochs, Pace, Step};
 use spanvm_units::{Epoch, GuestTime, Lane, VcpuId};
 
 use super::Machine;
+use super::pages::Shard;
 use crate::schedule::Task;
 use crate::steering::{Tally, WINDOW_TICKS};
 use crate::wire::{Message, Refused};
@@ -255,6 +256,14 @@ impl Machine {
         self.commit_in(&mut self.staging.lock(), epoch);
     }
 
+    /// Does a shard's part of the commits that it has not seen. That takes too long to be done for all at once.
+    pub(super) fn apply_commits(&self, shard: &mut Shard) {
+        while shard.commits < self.commits.load(SeqCst) {
+            shard.vault.commit();
+            shard.commits += 1;
+        }
+    }
+
     pub(super) fn commit_in(&self, staging: &mut Staging, epoch: Epoch) {
         if epoch <= staging.epochs.committed() {
             return;
@@ -262,7 +271,8 @@ impl Machine {
         staging.epochs.commit();
         assert_eq!(staging.epochs.committed(), epoch, "epochs commit in order");
         self.release_output();
-        self.shards.iter().for_each(|shard| shard.lock().vault.commit());
+        self.commits.fetch_add(1, SeqCst);
+        (0..self.shards.len()).for_each(|shard| self.enqueue(Task::Commit(shard), true));
         staging.checkpoints.commit();
         staging.pace.handle_commit(self.undo.close(epoch), self.cx.host.now());
         self.cx.meter.add(Count::CommitMicros, (self.cx.host.now() - staging.cut_at).as_micros() as u64);

@@ -43,7 +43,7 @@ pub(crate) use self::visits::{Errand, Outcome};
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::patience::Mutex;
-use crate::schedule::{Schedule, Task};
+use crate::schedule::{Rank, Schedule, Task};
 use crate::seat::{Note, Seat};
 use crate::steering::Tally;
 use crate::timesheet::Contested;
@@ -62,6 +62,8 @@ pub(crate) struct Machine {
     shards: Box<[Mutex<Shard>]>,
     /// Those that are still in the epoch before.
     shards_to_cross: AtomicUsize,
+    /// How many epochs have committed in this view. A shard catches up before anything else is done with it.
+    commits: AtomicUsize,
     swept_at: Mutex<Duration>,
     /// In the order of their ids.
     seats: Box<[Seat]>,
@@ -94,6 +96,7 @@ impl Machine {
             Some(Task::Seat(seat)) => return self.run_vcpu(seat, worker),
             Some(Task::Devices) => self.run_devices(),
             Some(Task::Cross(shard)) => drop(self.shard_numbered(shard)),
+            Some(Task::Commit(shard)) => drop(self.shard_numbered(shard)),
             Some(Task::Stage(shard)) => self.stage_shard(shard),
         }
         Worked::Yes
@@ -199,7 +202,7 @@ impl Machine {
     }
 
     fn enqueue(&self, task: Task, urgent: bool) {
-        self.schedule.push(task, urgent);
+        self.schedule.push(task, if urgent { Rank::Pinning } else { Rank::Ordinary });
         self.cx.host.wake_worker();
     }
 

@@ -25,7 +25,7 @@ use crate::Handover;
 use crate::patience::MutexGuard;
 use crate::seat::Note;
 use crate::tlbs::Forget;
-use crate::wire::{Coherence, Content, Message, Refused, Request};
+use crate::wire::{Claim, Coherence, Content, Message, Refused, Request};
 
 const OWN_MESSAGE: &str = "a node keeps the rules when it talks to itself";
 
@@ -36,6 +36,7 @@ pub(super) const DEVICES: Waiter = Waiter(u16::MAX - 1);
 pub(super) struct Shard {
     /// The machine's, unless the shard has yet to [cross](Machine::cross) the last cut.
     pub epoch: Epoch,
+    pub commits: usize,
     pub vault: Vault,
     pub newcomers: Newcomers,
     pub holdings: Holdings<Frame>,
@@ -46,8 +47,8 @@ pub(super) struct Shard {
     awaiting_rebuild: FxHashMap<PageNumber, Vec<(NodeId, Request)>>,
     /// The home pages that this epoch has room to change.
     reserved: FxHashSet<PageNumber>,
-    /// Pages that are wanted for the second half of a store.
-    second_halves: FxHashSet<PageNumber>,
+    /// Pages that are wanted for writing with more than an ordinary claim.
+    claims: FxHashMap<PageNumber, Claim>,
     /// Requests to write for which this epoch has no room.
     awaiting_cut: Vec<(PageNumber, NodeId)>,
     /// What the state machines have asked for. Empty whenever the lock is free.
@@ -58,12 +59,12 @@ pub(super) struct Shard {
 
 impl Shard {
     pub fn new(vault: Vault, least_copies: usize, epoch: Epoch) -> Self {
-        let (directory, unmapping, awaiting_rebuild, reserved, second_halves, awaiting_cut) =
-            Default::default();
+        let (directory, unmapping, awaiting_rebuild, reserved, claims, awaiting_cut) = Default::default();
         let (holder_actions, home_actions, vault_actions) = Default::default();
         let holdings = Holdings::new(least_copies);
         Self {
             epoch,
+            commits: 0,
             vault,
             newcomers: Newcomers::default(),
             holdings,
@@ -71,12 +72,17 @@ impl Shard {
             unmapping,
             awaiting_rebuild,
             reserved,
-            second_halves,
+            claims,
             awaiting_cut,
             holder_actions,
             home_actions,
             vault_actions,
         }
+    }
+
+    /// The page is about to be missed for writing.
+    pub fn raise_claim(&mut self, page: PageNumber, claim: Claim) {
+        self.claims.entry(page).and_modify(|earlier| *earlier = claim.max(*earlier)).or_insert(claim);
     }
 }
 
@@ -88,6 +94,7 @@ impl Machine {
 
     pub(super) fn shard_numbered(&self, number: usize) -> MutexGuard<'_, Shard> {
         let mut shard = self.shards[number].lock();
+        self.apply_commits(&mut shard);
         if shard.epoch != self.epoch {
             self.cross(&mut shard);
         }
@@ -103,12 +110,6 @@ impl Machine {
         let frame = shard.holdings.seal(page, user, &mut shard.holder_actions);
         self.settle(shard);
         frame
-    }
-
-    /// The page about to be missed completes a store across two pages. Its home must not make it wait for the
-    /// next epoch, since the cut would take the other page away.
-    pub(super) fn expect_second_half(&self, page: PageNumber) {
-        self.shard(page).second_halves.insert(page);
     }
 
     pub(super) fn handle_miss(&self, page: PageNumber, access: Access, waiter: Waiter) {
@@ -204,7 +205,7 @@ impl Machine {
                     return Err(Violation::NotHeld(page).into());
                 }
                 self.take_content(shard, page, Epoch(sent_in.0 - 1), content);
-                self.reserve_undo(page, true, &mut shard.reserved);
+                self.reserve_undo(page, Claim::Overdraft, &mut shard.reserved);
             }
             Coherence::Grant(access, content) => {
                 let place = content.store(|| self.cx.pool.allocate()).map_or(Place::Unchanged, Place::Copy);
@@ -239,7 +240,7 @@ impl Machine {
             shard.awaiting_rebuild.entry(page).or_default().push((from, request));
             shard.vault.demand(page, &mut shard.vault_actions);
         } else if request.access == Access::Write
-            && !self.reserve_undo(page, request.overdraft, &mut shard.reserved)
+            && !self.reserve_undo(page, request.claim, &mut shard.reserved)
         {
             shard.awaiting_cut.push((page, from));
         } else {
@@ -293,7 +294,7 @@ impl Machine {
     }
 
     fn request(&self, shard: &mut Shard, page: PageNumber, access: Access) {
-        let request = Request { access, overdraft: shard.second_halves.contains(&page) };
+        let request = Request { access, claim: shard.claims.get(&page).copied().unwrap_or_default() };
         match self.view.home_of(page) {
             home if home == self.cx.me => self.admit(shard, page, home, request),
             _ => self.tell_home(shard, page, Coherence::Request(request), true),
@@ -310,7 +311,7 @@ impl Machine {
         let frame = shard.holdings.handle_grant(page, access, place, &mut shard.holder_actions)?;
         self.record(shard.epoch, page, Some(access), frame);
         if access == Access::Write {
-            shard.second_halves.remove(&page);
+            shard.claims.remove(&page);
         }
         Ok(())
     }

@@ -14,6 +14,10 @@ use spanvm_protection::{Pace, Vault};
 use spanvm_units::{Epoch, PageNumber};
 
 use super::Machine;
+use crate::wire::Claim;
+
+/// One page in so many of an epoch's limit is kept for hasty vCPUs.
+const HASTY_SHARE: usize = 8;
 
 /// The bytes of undo that each of the two open epochs has taken.
 pub(super) struct UndoMeter {
@@ -41,14 +45,19 @@ impl Machine {
     pub(super) fn reserve_undo(
         &self,
         page: PageNumber,
-        overdraft: bool,
+        claim: Claim,
         reserved: &mut FxHashSet<PageNumber>,
     ) -> bool {
         if !self.view.shape.protect || reserved.contains(&page) {
             return true;
         }
         let (limit, spent) = (self.write_limit_pages, self.spent_pages());
-        let take = |written: usize| (overdraft || written.max(spent) < limit).then_some(written + 1);
+        let allowed = match claim {
+            Claim::Ordinary => limit - limit / HASTY_SHARE,
+            Claim::Hasty => limit,
+            Claim::Overdraft => usize::MAX,
+        };
+        let take = |written: usize| (written.max(spent) < allowed).then_some(written + 1);
         let written = self.written_pages.fetch_update(Relaxed, Relaxed, take);
         let is_due = |pages| Pace::is_nearly_full(pages, limit);
         if written.is_ok_and(|written| is_due(written + 1) && !is_due(written)) || written.is_err() {

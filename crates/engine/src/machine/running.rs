@@ -1,6 +1,7 @@
 //! Running a vCPU for one slice.
 //!
-//! An access that needs a missing page parks the vCPU, with the instruction not begun.
+//! An access that needs a missing page parks the vCPU, with the instruction not begun. So it can be roused from that
+//! wait to take an interrupt.
 
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
@@ -8,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use spanvm_coherence::{User, Waiter};
 use spanvm_cpu::{Bus, Exit, Hart, Lookup, Tlb};
-use spanvm_interrupts::Action;
+use spanvm_interrupts::{Action, Letter, Post};
 use spanvm_jit::Translator;
 use spanvm_memory::Frame;
 use spanvm_profile::Count;
@@ -22,6 +23,7 @@ use crate::schedule::Task;
 use crate::seat::{Note, Occupant, SeatState, Sequel};
 use crate::timesheet::Wait;
 use crate::tlbs::Fenced;
+use crate::wire::Claim;
 use crate::{Worked, Worker};
 
 /// The longest that a worker stays away from the network and the other vCPUs.
@@ -71,8 +73,7 @@ impl Bus for SeatBus<'_> {
 
 impl Machine {
     pub(super) fn run_vcpu(&self, seat: usize, worker: &mut Worker) -> Worked {
-        let mut occupant =
-            self.seats[seat].lock().occupant.take().expect("a seat is scheduled once at a time");
+        let Some(mut occupant) = self.seats[seat].lock().take_for_task() else { return Worked::Yes };
         if occupant.habits.turn_on.is_some_and(|page| self.waits_for_turn(seat, page)) {
             occupant.parked = true;
             self.put_down(seat, occupant, worker);
@@ -98,8 +99,19 @@ impl Machine {
 
     /// Runs a vCPU with a borrowed TLB, and accounts for its time.
     fn run_slice(&self, seat: usize, occupant: &mut Occupant, worker: &mut Worker) -> Exit {
-        let Occupant { vcpu, fenced, pins, habits, recent_loads, timesheet, last_exit, clues, runs, .. } =
-            occupant;
+        let Occupant {
+            vcpu,
+            fenced,
+            pins,
+            habits,
+            haste,
+            recent_loads,
+            timesheet,
+            last_exit,
+            clues,
+            runs,
+            ..
+        } = occupant;
         let (before, hart) = (vcpu.hart.retired(), &mut vcpu.hart);
         timesheet.begin_slice(self.now());
         let (user, mut tlb) = self.tlbs.lend(seat, hart, fenced, worker.tlb);
@@ -107,7 +119,7 @@ impl Machine {
         let limit = if *last_exit == Exit::Spin {
             Some(SPINNERS_SLICE_INSTRUCTIONS)
         } else {
-            pins.instructions_left(before)
+            pins.instructions_left(before).or(haste.instructions_left(hart))
         };
         let (satp, attention) = (hart.satp(), &self.seats[seat].attention);
         let mut exit = match habits.turn_on.take() {
@@ -124,8 +136,10 @@ impl Machine {
             habits.handle_miss(*page, *access, hart.retired());
             if self.joins_crowd(*page, habits) {
                 *access = Access::Write;
-            } else if self.should_visit(*page, habits) {
-                habits.visiting = self.send_visitor(hart, (user, &mut tlb), pins, *page).then_some(*page);
+            } else if self.should_visit(*page, hart.pc, habits) {
+                habits.visiting = self
+                    .send_visitor(hart, (user, &mut tlb), pins, *page, haste.is_on(hart))
+                    .then_some(*page);
             }
         }
         *clues = self.clues_to(hart, &tlb, exit);
@@ -136,6 +150,8 @@ impl Machine {
         self.cx.meter.add(Count::Instructions, instructions);
         let wait = match exit {
             Exit::Limit => Wait::Core,
+            // Turns already give the page one node's speed, so gathering would gain nothing.
+            Exit::Miss { .. } if habits.turn_on.is_some() => Wait::Other,
             Exit::Miss { page, .. } => self.contested.wait_for(page),
             _ => Wait::Other,
         };
@@ -195,7 +211,9 @@ impl Machine {
             Exit::Miss { page, access } => {
                 let retired = occupant.vcpu.hart.retired();
                 if access == Access::Write && occupant.write_missed_at.replace(retired) == Some(retired) {
-                    self.expect_second_half(page);
+                    self.shard(page).raise_claim(page, Claim::Overdraft);
+                } else if access == Access::Write && occupant.haste.is_on(&occupant.vcpu.hart) {
+                    self.shard(page).raise_claim(page, Claim::Hasty);
                 }
                 occupant.parked = true;
                 if occupant.habits.visiting.is_none() {
@@ -207,6 +225,12 @@ impl Machine {
         self.note_exit(seat, occupant, exit);
         occupant.vcpu.handle_progress(&mut actions);
         occupant.parked |= actions.iter().any(|action| matches!(action, Action::Fence(..)));
+        let concerns_others = |action: &Action| {
+            matches!(action, Action::Fence(..) | Action::Send(Letter::ToVcpu(_, Post::Interrupt { .. })))
+        };
+        if actions.iter().any(concerns_others) {
+            occupant.haste.handle_sending(&occupant.vcpu.hart);
+        }
         // Before the vCPU can run again, so that what it sends stays in order.
         self.carry_out(seat, Sequel { actions, ..Sequel::default() });
     }
@@ -218,10 +242,8 @@ impl Machine {
         state.notes.drain(..).for_each(|note| occupant.apply(note, &mut sequel));
         self.seats[seat].attention.store(false, Relaxed);
         state.scheduled = self.poll_runnable(seat, &mut occupant);
-        match occupant.last_exit {
-            _ if !state.scheduled => {}
-            Exit::Spin => self.schedule.push_spinner(Task::Seat(seat)),
-            _ => self.schedule.keep(worker, Task::Seat(seat), !occupant.pins.is_empty()),
+        if state.scheduled && state.needs_task(occupant.rank()) {
+            self.schedule.keep(worker, Task::Seat(seat), occupant.rank());
         }
         state.occupant = Some(occupant);
         drop(state);
@@ -242,10 +264,12 @@ impl Machine {
     }
 
     pub(super) fn schedule_if_runnable(&self, seat: usize, state: &mut SeatState) {
-        let Some(occupant) = state.occupant.as_mut().filter(|_| !state.scheduled) else { return };
-        if self.poll_runnable(seat, occupant) {
-            state.scheduled = true;
-            self.enqueue(Task::Seat(seat), !occupant.pins.is_empty());
+        let Some(occupant) = state.occupant.as_mut() else { return };
+        state.scheduled = state.scheduled || self.poll_runnable(seat, occupant);
+        let rank = occupant.rank();
+        if state.scheduled && state.needs_task(rank) {
+            self.schedule.push(Task::Seat(seat), rank);
+            self.cx.host.wake_worker();
         }
     }
 
@@ -258,7 +282,10 @@ impl Machine {
         runnable
     }
 
-    fn carry_out(&self, seat: usize, Sequel { actions, fenced, summons }: Sequel) {
+    fn carry_out(&self, seat: usize, Sequel { actions, fenced, summons, rouse }: Sequel) {
+        if rouse.is_some_and(|page| self.shard(page).holdings.withdraw(page, Waiter(seat as u16))) {
+            self.notify(seat, Note::Roused);
+        }
         summons.into_iter().for_each(|page| self.summon(seat, page));
         for sender in fenced {
             self.acknowledge_fence(sender).expect("a fence is counted before its targets hear of it");

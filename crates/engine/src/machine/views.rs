@@ -170,6 +170,7 @@ impl Machine {
             crowds: Default::default(),
             shards: vaults.into_iter().map(shard).collect(),
             shards_to_cross: 0.into(),
+            commits: 0.into(),
             swept_at: Mutex::new(now),
             seats,
             devices: None,
@@ -244,6 +245,7 @@ impl Machine {
 
     /// Ends the view, and drops every copy.
     pub fn leave(self) -> Legacy {
+        self.shards.iter().for_each(|shard| self.apply_commits(&mut shard.lock()));
         let is_copy = |page| self.view.home_of(page) != self.cx.me;
         let mut favourites = Vec::new();
         let vaults =

@@ -26,7 +26,7 @@ use crate::habits::Habits;
 use crate::patience::Mutex;
 use crate::pins::Pins;
 use crate::seat::Note;
-use crate::wire::{Message, Refused};
+use crate::wire::{Claim, Message, Refused};
 
 /// Waits for a page on behalf of its lobby.
 pub(super) const VISITORS: Waiter = Waiter(u16::MAX - 8);
@@ -40,6 +40,8 @@ const LOOK_EVERY: Duration = Duration::from_micros(50);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Errand {
     Visit(Box<Visit>),
+    /// The same, on the urgent lane.
+    HastyVisit(Box<Visit>),
     /// An interrupt or a fence has come for it.
     Summon,
     Return(Box<Outcome>),
@@ -73,15 +75,16 @@ struct Visitor {
 /// The vCPU's side.
 impl Machine {
     /// Whether a vCPU that has missed a page had better not fetch it.
-    pub(super) fn should_visit(&self, page: PageNumber, habits: &mut Habits) -> bool {
+    pub(super) fn should_visit(&self, page: PageNumber, pc: u64, habits: &mut Habits) -> bool {
         let is_promising = !std::mem::take(&mut habits.came_back_empty)
             && self.cx.sharing.is_worth_a_visit(page)
             && !self.gathering.is_gathered()
             && self.view.home_of(page) != self.cx.me;
-        if is_promising && habits.is_in_a_burst() {
-            self.cx.sharing.handle_burst(page);
+        if is_promising && let Some(first_pc) = habits.poll_burst(pc) {
+            self.cx.sharing.handle_burst(page, first_pc);
+            return false;
         }
-        is_promising && !habits.is_in_a_burst()
+        is_promising && self.cx.sharing.allows_visit_from(pc)
     }
 
     /// Sends a hart to a page, unless its instruction cannot travel or its code cannot be pinned.
@@ -91,6 +94,7 @@ impl Machine {
         (user, tlb): (User, &mut Tlb),
         pins: &mut Pins,
         page: PageNumber,
+        is_hasty: bool,
     ) -> bool {
         let hold_code = |code| {
             let frame = self.shard(code).holdings.seal_and_pin(code, user)?;
@@ -100,7 +104,8 @@ impl Machine {
         let Some(visit) = Visit::begin(hart, tlb, page, hold_code) else { return false };
         self.cx.meter.add(Count::Visits, 1);
         self.cx.meter.add(Count::Misses, 1);
-        self.send(self.view.home_of(page), Message::Errand(hart.id(), page, Errand::Visit(Box::new(visit))));
+        let errand = if is_hasty { Errand::HastyVisit } else { Errand::Visit };
+        self.send(self.view.home_of(page), Message::Errand(hart.id(), page, errand(Box::new(visit))));
         true
     }
 
@@ -120,7 +125,9 @@ impl Machine {
             return Err(Refused::Misplaced("a visit to a page with another home"));
         }
         match errand {
-            Errand::Visit(visit) => self.receive_visitor((from, sent_in), vcpu, page, visit),
+            Errand::Visit(visit) | Errand::HastyVisit(visit) => {
+                self.receive_visitor((from, sent_in), vcpu, page, visit)
+            }
             Errand::Summon => self.in_lobby(page, |visitors| {
                 let summoned = visitors.iter_mut().filter(|visitor| visitor.vcpu == vcpu);
                 summoned
@@ -217,6 +224,9 @@ impl Machine {
         }
         let Some(needs) = visitors.iter().map(|visitor| visitor.needs).max() else { return };
         if held.is_none_or(|(_, access)| access < needs) {
+            if needs == Access::Write {
+                shard.raise_claim(page, Claim::Hasty);
+            }
             shard.holdings.handle_miss(page, needs, VISITORS, &mut shard.holder_actions);
         }
         self.lobbies.put(page, visitors);
