@@ -31,8 +31,9 @@ const LONGEST_HOLD: Duration = Duration::from_micros(200);
 const LONGEST_UNHURRIED: Duration = Duration::from_micros(500);
 /// For so long after a task, a worker joins the vigil: its vCPU is probably waiting for a page.
 const VIGIL_AFTER_TASK: Duration = Duration::from_millis(5);
-/// Answers to so many peers at once are work for more than one thread.
+/// Answers to so many peers at once, or so many messages in one poll, are work for more than one thread.
 const BACKLOG_LANES: usize = 3;
+const BACKLOG_MESSAGES: u32 = 64;
 /// How often a searcher polls while another is the favourite, in case that one is busy or has lost its core.
 const SPARE_INTERVAL: Duration = Duration::from_micros(15);
 const NOBODY: usize = usize::MAX;
@@ -192,11 +193,12 @@ impl WorkerThread {
         }
     }
 
-    /// Handles time, and messages unless a searcher does. Says whether there were any.
+    /// Handles time, and messages unless a searcher will soon. Says whether there were any.
     fn attend(&mut self, now: Duration, busy: bool) -> bool {
         self.polled_at = now;
         let mut had_message = false;
-        if self.crew.searching.load(Relaxed) == 0 {
+        // A searcher may be deep in another lane, and after a long slice a look costs nothing.
+        if !self.is_brisk || self.crew.searching.load(Relaxed) == 0 {
             had_message = self.poll(None);
             self.call_for_help(busy);
         }
@@ -252,10 +254,16 @@ impl WorkerThread {
     /// Calls for help if many peers await answers. Says whether this worker is needed for the traffic.
     fn share_backlog(&self) -> bool {
         let has_backlog = self.crew.transport.awaited_lanes() >= BACKLOG_LANES;
-        if has_backlog && !self.patience.has_rival(self.polled_at) {
-            self.crew.roused.notify_one();
+        if has_backlog {
+            self.rouse_helper();
         }
         has_backlog || self.crew.searching.load(Relaxed) == 1
+    }
+
+    fn rouse_helper(&self) {
+        if !self.patience.has_rival(self.polled_at) {
+            self.crew.roused.notify_one();
+        }
     }
 
     fn idle(&mut self, now: Duration) {
@@ -334,8 +342,12 @@ impl WorkerThread {
 
     fn poll(&self, wait: Option<Duration>) -> bool {
         POLLING.set(true);
-        let mut about_pages = 0;
+        let (mut messages, mut about_pages) = (0, 0);
         let had_message = self.crew.transport.poll(wait, |from, lane, bytes| {
+            messages += 1;
+            if messages == BACKLOG_MESSAGES {
+                self.rouse_helper();
+            }
             about_pages += u32::from(lane == Lane::Pages);
             self.engine.handle_message(from, bytes).map_err(|refused| {
                 tracing::error!("refused from node {from}: {refused}");
