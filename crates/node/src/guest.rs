@@ -164,7 +164,7 @@ fn start_disks(setup: &Setup, engine: Arc<OnceLock<Arc<Engine>>>, traffic: Arc<M
     let transport = setup.transport.clone();
     let send = move |to, message: &[u8]| {
         traffic.add_message(Lane::Bulk, message);
-        wire::for_disks(message, |bytes| transport.send(to, Lane::Bulk, bytes));
+        wire::for_disks(message, |bytes| _ = transport.send(to, Lane::Bulk, bytes));
         transport.flush();
     };
     Disks::new(&setup.folder, setup.me.id, send, move |view, id, result| {
@@ -179,7 +179,7 @@ impl Host for NodeHost {
 
     fn send(&self, to: NodeId, lane: Lane, message: &[u8]) {
         self.traffic.add_message(lane, message);
-        self.setup.transport.send(to, lane, message);
+        self.crew.send(to, lane, message);
     }
 
     fn send_unhurried(&self, to: NodeId, lane: Lane, message: &[u8]) {

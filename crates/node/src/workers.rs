@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use spanvm_engine::{Engine, Worked, Worker};
 use spanvm_transport::{Refused, Transport};
-use spanvm_units::Lane;
+use spanvm_units::{Lane, NodeId, PAGE_BYTES};
 
 use crate::patience::{Patience, Vigil};
 
@@ -36,11 +36,17 @@ const BACKLOG_LANES: usize = 3;
 const BACKLOG_MESSAGES: u32 = 64;
 /// How often a searcher polls while another is the favourite, in case that one is busy or has lost its core.
 const SPARE_INTERVAL: Duration = Duration::from_micros(15);
+/// A task that leaves more than this on a pages lane is followed by no other until that has drained, so that a cut's
+/// pages go as they are copied. The wait is bounded, since the peer may be gone.
+const FLOOD_BYTES: usize = 1 << 20;
+const LONGEST_DRAIN: Duration = Duration::from_millis(10);
 const NOBODY: usize = usize::MAX;
 
 thread_local! {
     /// Whether this thread is handling messages, and so will look for work next.
     static POLLING: Cell<bool> = const { Cell::new(false) };
+    /// The last peer whose pages lane this thread has flooded.
+    static FLOODED: Cell<Option<NodeId>> = const { Cell::new(None) };
 }
 
 /// What a node's workers share.
@@ -104,6 +110,15 @@ impl Crew {
         self.vcpus.load(Relaxed) > self.cores
             && self.resting.load(Relaxed) == 0
             && self.started.load(Relaxed) == self.cores
+    }
+
+    /// Queues a message, which a worker will write.
+    pub fn send(&self, to: NodeId, lane: Lane, message: &[u8]) {
+        let backlog_bytes = self.transport.send(to, lane, message);
+        if backlog_bytes > FLOOD_BYTES && lane == Lane::Pages && message.len() > PAGE_BYTES && !POLLING.get()
+        {
+            FLOODED.set(Some(to));
+        }
     }
 
     /// Makes sure that some worker will look for work.
@@ -189,7 +204,22 @@ impl WorkerThread {
                     self.patience.offer_core(now);
                 }
             }
+            if let Some(peer) = FLOODED.take() {
+                self.drain(peer);
+            }
             last = worked;
+        }
+    }
+
+    fn drain(&mut self, peer: NodeId) {
+        let deadline = self.worked_at + LONGEST_DRAIN;
+        while self.polled_at < deadline && self.crew.transport.backlog_bytes(peer, Lane::Pages) > FLOOD_BYTES
+        {
+            self.crew.transport.flush();
+            self.poll(None);
+            self.engine.handle_time();
+            self.polled_at = self.origin.elapsed();
+            self.patience.offer_core(self.polled_at);
         }
     }
 

@@ -65,7 +65,7 @@ fn bare(batch: usize) -> Duration {
 
 fn lane([near, far]: &[Transport; 2], batch: usize, reply: &[u8], wait: Option<Duration>) -> Duration {
     let ask = || {
-        (0..batch).for_each(|_| near.send(far.me(), Lane::Pages, &REQUEST));
+        (0..batch).for_each(|_| _ = near.send(far.me(), Lane::Pages, &REQUEST));
         near.flush();
         let mut replies = 0;
         while replies < batch {

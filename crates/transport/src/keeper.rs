@@ -17,11 +17,13 @@ use crate::link::Link;
 use crate::poller::LinkId;
 use crate::transport::Shared;
 use crate::watch::{TICK, Watch};
-use crate::{Keys, sys};
+use crate::{Keys, backlog, sys};
 
 const LISTENER: Token = Token(0);
 /// Few enough that handshakes do not hold up a tick for long.
 const EVENTS_PER_ROUND: usize = 128;
+/// Longer than an epoch, so that the chunks of one burst are there for the next.
+const STOCK_TRIM_INTERVAL: Duration = Duration::from_secs(3);
 
 /// What the dialer and the doorman work with.
 pub struct Context {
@@ -75,6 +77,7 @@ impl Keeper {
     pub fn run(mut self) {
         let mut events = Events::with_capacity(EVENTS_PER_ROUND);
         let mut next_tick = Instant::now();
+        let mut next_trim = next_tick + STOCK_TRIM_INTERVAL;
         let mut may_accept = true;
         while !self.context.shared.stopping.load(Ordering::Acquire) {
             let wait = if may_accept { Duration::ZERO } else { next_tick - Instant::now() };
@@ -91,6 +94,10 @@ impl Keeper {
                 next_tick = Instant::now() + TICK;
                 // An accept that failed for lack of files brings no second event.
                 may_accept = true;
+            }
+            if next_tick >= next_trim {
+                backlog::trim_stock();
+                next_trim = next_tick + STOCK_TRIM_INTERVAL;
             }
             may_accept = may_accept && self.doorman.accept(&self.context, &mut self.tokens);
         }

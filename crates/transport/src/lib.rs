@@ -7,6 +7,7 @@
 //! From the bottom up: `keys` and `record` are the cryptography, `opening` and `hello` start a connection,
 //! [`stream`] numbers the bytes, `link` joins a stream to its connection, and `watch` says when to replace it.
 
+mod backlog;
 mod client;
 mod delay;
 mod dialer;

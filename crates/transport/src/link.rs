@@ -9,7 +9,7 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use spanvm_units::NodeId;
 
 use crate::ConnectionError;
@@ -18,7 +18,7 @@ use crate::outbox::Haste;
 use crate::peers::Contact;
 use crate::poller::{LinkId, Poller};
 use crate::record::{BATCH_BYTES, MAX_CONTENT_BYTES, RecordReader, RecordWriter};
-use crate::socket::Socket;
+use crate::socket::{Socket, briefly};
 use crate::stream::{Feedback, Receiver, Segment, Sender};
 use crate::turn::Turn;
 use crate::watch::Sample;
@@ -115,19 +115,20 @@ impl Link {
         }
     }
 
-    /// Appends a frame, and says at which haste the caller must list the link, if at any.
-    pub fn push(&self, frame: &[u8], mut haste: Haste) -> Option<Haste> {
-        let mut state = self.state.lock();
+    /// Appends a frame. Returns the backlog in bytes, and the haste at which the caller must list the link, if any.
+    pub fn push(&self, frame: &[u8], mut haste: Haste) -> (usize, Option<Haste>) {
+        let mut state = self.state();
         state.sender.push(frame);
         if haste == Haste::Unhurried && (state.is_prompt() || state.sender.unsent_bytes() >= BATCH_BYTES) {
             haste = Haste::Prompt;
         }
-        (!std::mem::replace(&mut state.listed[haste as usize], true)).then_some(haste)
+        let was_listed = std::mem::replace(&mut state.listed[haste as usize], true);
+        (state.sender.backlog_bytes(), (!was_listed).then_some(haste))
     }
 
     /// Writes the link, which the caller has taken off a list, unless its frames have found a ride.
     pub fn flush(&self, haste: Haste) {
-        let mut state = self.state.lock();
+        let mut state = self.state();
         state.listed[haste as usize] = false;
         if state.sender.has_unsent() && !state.is_prompt() {
             drop(state);
@@ -175,7 +176,7 @@ impl Link {
 
     /// Appends a segment, if one is due. True if another would follow it.
     fn next_segment(&self, connection: &Connection, out: &mut Vec<u8>) -> bool {
-        let mut state = self.state.lock();
+        let mut state = self.state();
         if !state.uses(connection) {
             return false;
         }
@@ -210,7 +211,7 @@ impl Link {
         if self.reading.release() || more {
             self.repeat_event();
         }
-        if self.received().saturating_sub(self.state.lock().sender.announced()) >= ACKNOWLEDGE_BYTES {
+        if self.received().saturating_sub(self.state().sender.announced()) >= ACKNOWLEDGE_BYTES {
             self.acknowledge();
         }
         heard
@@ -231,7 +232,7 @@ impl Link {
             while let Some(content) = reader.open()? {
                 let segment = Segment::parse(reader.content(content))?;
                 *heard = true;
-                self.state.lock().sender.handle_acknowledgment(segment.feedback.received)?;
+                self.state().sender.handle_acknowledgment(segment.feedback.received)?;
                 self.contact.can_dial_back.store(segment.feedback.can_dial, Ordering::Relaxed);
                 receiver.handle_segment(&segment, &mut *deliver)?;
                 self.received.store(receiver.received(), Ordering::Release);
@@ -245,26 +246,26 @@ impl Link {
 
     /// Tells the peer now how much has been received.
     pub fn acknowledge(&self) {
-        self.state.lock().must_acknowledge = true;
+        self.state().must_acknowledge = true;
         self.write();
     }
 
     /// Gives the peer something to acknowledge, so that a dead connection shows.
     pub fn probe(&self) {
-        self.state.lock().sender.push_probe();
+        self.state().sender.push_probe();
         self.write();
     }
 
     /// The number for a connection that we are about to offer.
     pub fn next_attempt(&self) -> u64 {
-        let mut state = self.state.lock();
+        let mut state = self.state();
         state.last_attempt = state.last_attempt.saturating_add(1);
         state.last_attempt
     }
 
     /// Moves the link to a connection whose other end has `received` so much, unless it has a better one.
     pub fn attach(&self, secured: Secured, rank: Rank, received: u64) -> Result<(), ConnectionError> {
-        let mut state = self.state.lock();
+        let mut state = self.state();
         state.last_attempt = state.last_attempt.max(rank.attempt);
         if state.connection.as_ref().is_some_and(|current| current.rank >= rank) {
             return Ok(());
@@ -284,16 +285,15 @@ impl Link {
     /// Closes the connection and gives up what is unacknowledged. The check is made under the lock, so a frame
     /// that is sent after its peer was added is safe.
     pub fn abandon_unless_added(&self) {
-        let mut state = self.state.lock();
+        let mut state = self.state();
         if !self.contact.can_dial.load(Ordering::Relaxed) {
             state.sender.abandon();
             state.replace_connection(None);
         }
     }
 
-    /// Gives back the memory that a burst took.
+    /// Gives back the memory that a long frame took.
     pub fn trim(&self) {
-        self.state.lock().sender.trim();
         if let Some(mut receiver) = self.receiver.try_lock() {
             receiver.trim();
         }
@@ -304,11 +304,11 @@ impl Link {
     }
 
     pub fn backlog_bytes(&self) -> usize {
-        self.state.lock().sender.backlog_bytes()
+        self.state().sender.backlog_bytes()
     }
 
     pub fn sample(&self) -> Sample {
-        let state = self.state.lock();
+        let state = self.state();
         Sample {
             connection: state.connection.as_ref().map(|connection| connection.rank),
             backlog_bytes: state.sender.backlog_bytes(),
@@ -321,8 +321,12 @@ impl Link {
         }
     }
 
+    fn state(&self) -> MutexGuard<'_, State> {
+        briefly(|| self.state.try_lock()).unwrap_or_else(|| self.state.lock())
+    }
+
     fn connection(&self) -> Option<Arc<Connection>> {
-        self.state.lock().connection.clone()
+        self.state().connection.clone()
     }
 
     /// Has a later poll report whatever the socket is ready for.
@@ -333,7 +337,7 @@ impl Link {
     }
 
     fn fail(&self, connection: &Connection, error: &ConnectionError) {
-        let mut state = self.state.lock();
+        let mut state = self.state();
         if !state.uses(connection) {
             return;
         }

@@ -25,13 +25,7 @@ impl Socket {
 
     /// Makes one system call.
     pub fn enter<R>(&self, call: impl FnOnce(&TcpStream) -> R) -> R {
-        if self.is_occupied.swap(true, Relaxed) {
-            let began = Instant::now();
-            while self.is_occupied.load(Relaxed) && began.elapsed() < LONGEST_SPIN {
-                hint::spin_loop();
-            }
-            self.is_occupied.store(true, Relaxed);
-        }
+        briefly(|| (!self.is_occupied.load(Relaxed) && !self.is_occupied.swap(true, Relaxed)).then_some(()));
         let result = call(&self.stream);
         self.is_occupied.store(false, Relaxed);
         result
@@ -45,5 +39,17 @@ impl Write for &Socket {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+/// Tries until `attempt` succeeds, or whoever is in the way has probably lost its core.
+pub fn briefly<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
+    let mut began = None;
+    loop {
+        let outcome = attempt();
+        if outcome.is_some() || began.get_or_insert_with(Instant::now).elapsed() >= LONGEST_SPIN {
+            return outcome;
+        }
+        hint::spin_loop();
     }
 }

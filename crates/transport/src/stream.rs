@@ -8,7 +8,7 @@
 //!
 //! There is no socket, thread or clock here.
 
-use std::collections::VecDeque;
+use crate::backlog::Backlog;
 
 /// The largest frame.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
@@ -88,7 +88,7 @@ impl<'a> Segment<'a> {
 #[derive(Clone, Debug, Default)]
 pub struct Sender {
     /// Every byte from `acknowledged` on.
-    kept: VecDeque<u8>,
+    kept: Backlog,
     acknowledged: u64,
     /// How far the current connection has got.
     sent: u64,
@@ -104,13 +104,13 @@ impl Sender {
     /// Appends a frame of at most [`MAX_FRAME_BYTES`].
     pub fn push(&mut self, frame: &[u8]) {
         assert!(frame.len() <= MAX_FRAME_BYTES, "a frame of {} bytes is too long", frame.len());
-        self.kept.extend(&(frame.len() as u32).to_le_bytes());
-        self.kept.extend(frame);
+        self.kept.push(&(frame.len() as u32).to_le_bytes());
+        self.kept.push(frame);
     }
 
     /// Appends something that the receiver acknowledges but does not deliver.
     pub fn push_probe(&mut self) {
-        self.kept.extend(&PROBE.to_le_bytes());
+        self.kept.push(&PROBE.to_le_bytes());
     }
 
     /// Appends the next segment, of at most `max_bytes`, to `out`. False if there is nothing to say.
@@ -134,9 +134,7 @@ impl Sender {
         out.push(
             (u8::from(self.sent == self.gap_end) * AFTER_GAP) | (u8::from(feedback.can_dial) * CAN_DIAL),
         );
-        let (front, back) = self.kept.as_slices();
-        out.extend_from_slice(&front[start.min(front.len())..end.min(front.len())]);
-        out.extend_from_slice(&back[start.saturating_sub(front.len())..end.saturating_sub(front.len())]);
+        self.kept.copy_to(start..end, out);
         self.sent += (end - start) as u64;
         self.carried += (end - start) as u64;
         self.announced = feedback.received;
@@ -149,7 +147,7 @@ impl Sender {
         if news > self.kept.len() as u64 {
             return Err(StreamError::FalseAcknowledgment);
         }
-        self.kept.drain(..news as usize);
+        self.kept.pop(news as usize);
         self.acknowledged += news;
         self.sent = self.sent.max(self.acknowledged);
         Ok(())
@@ -165,14 +163,7 @@ impl Sender {
     /// Gives up every frame so far. The receiver gets some prefix of them, and then the frames that follow.
     pub fn abandon(&mut self) {
         self.gap_end = self.acknowledged + self.kept.len() as u64;
-        (self.acknowledged, self.sent, self.kept) = (self.gap_end, self.gap_end, VecDeque::new());
-    }
-
-    /// Gives back the memory that a burst took, if it is over.
-    pub fn trim(&mut self) {
-        if self.kept.len() < KEPT_CAPACITY_BYTES / 2 {
-            self.kept.shrink_to(KEPT_CAPACITY_BYTES);
-        }
+        (self.acknowledged, self.sent, self.kept) = (self.gap_end, self.gap_end, Backlog::default());
     }
 
     /// How many bytes are not yet acknowledged, sent or not.

@@ -108,12 +108,13 @@ impl Transport {
     }
 
     /// Appends a frame to a lane, for the next [`Self::flush`]. It never waits for the network.
+    /// Returns the lane's [`Self::backlog_bytes`].
     ///
     /// # Panics
     ///
     /// If the frame is longer than [`crate::MAX_FRAME_BYTES`], or `to` is this node.
-    pub fn send(&self, to: NodeId, lane: Lane, frame: &[u8]) {
-        self.append(to, lane, frame, if lane == Lane::Urgent { Haste::Urgent } else { Haste::Prompt });
+    pub fn send(&self, to: NodeId, lane: Lane, frame: &[u8]) -> usize {
+        self.append(to, lane, frame, if lane == Lane::Urgent { Haste::Urgent } else { Haste::Prompt })
     }
 
     /// As [`Self::send`], for a frame that nobody waits for. It keeps its place in the lane, and leaves with the
@@ -122,12 +123,14 @@ impl Transport {
         self.append(to, lane, frame, if lane == Lane::Urgent { Haste::Urgent } else { Haste::Unhurried });
     }
 
-    fn append(&self, to: NodeId, lane: Lane, frame: &[u8], haste: Haste) {
+    fn append(&self, to: NodeId, lane: Lane, frame: &[u8], haste: Haste) -> usize {
         assert_ne!(to, self.me(), "a node has no lane to itself");
         let id = LinkId { peer: to, lane };
-        if let Some(haste) = self.shared.peers.link(id).push(frame, haste) {
+        let (backlog_bytes, listing) = self.shared.peers.link(id).push(frame, haste);
+        if let Some(haste) = listing {
             self.outbox[haste as usize].push(id, self.started.elapsed());
         }
+        backlog_bytes
     }
 
     /// Writes every lane that has something to send. Beyond 256 KiB, or a full socket, polls write the rest.

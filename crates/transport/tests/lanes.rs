@@ -176,7 +176,7 @@ fn refused_frame_is_skipped_and_the_lane_goes_on() {
     let (a, b) = (transport(1, &keys), transport(2, &keys));
     a.add_peer(b.me(), b.local_address());
     let frames = [&b""[..], b"junk", b"next"];
-    frames.iter().for_each(|frame| a.send(b.me(), Lane::Urgent, frame));
+    frames.iter().for_each(|frame| _ = a.send(b.me(), Lane::Urgent, frame));
     assert_eq!(take_frames(&b, 3), frames);
 }
 

@@ -104,6 +104,30 @@ proptest! {
     }
 }
 
+/// Sizes that often end a frame, a segment or an acknowledgment at the very edge of one of the sender's chunks.
+fn long_step() -> impl Strategy<Value = Step> {
+    let bytes = || (1..12usize, 0..6usize).prop_map(|(pages, less)| pages * 4096 - less);
+    prop_oneof![
+        4 => bytes().prop_map(Step::Push),
+        6 => bytes().prop_map(Step::Transmit),
+        6 => Just(Step::Deliver),
+        3 => Just(Step::Acknowledge),
+        1 => step(),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn bursts_arrive_whole(steps in prop::collection::vec(long_step(), 0..300)) {
+        let mut model = Model::default();
+        steps.into_iter().chain([Step::Push(1)]).for_each(|step| model.apply(step));
+        while model.sender.has_unsent() || !model.wire.is_empty() {
+            [Step::Transmit(4096), Step::Deliver, Step::Acknowledge].into_iter().for_each(|step| model.apply(step));
+        }
+        prop_assert_eq!((model.next, model.sender.backlog_bytes()), (model.pushed.len(), 0));
+    }
+}
+
 #[test]
 fn oversized_length_is_refused_even_in_pieces_and_takes_nothing() {
     let mut receiver = Receiver::default();
