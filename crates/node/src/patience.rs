@@ -9,6 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use nix::sys::resource::{UsageWho, getrusage};
+
 /// The short while grows when short sleeps show that the worker gave up just too soon, since peers that all do
 /// so keep each other slow. It shrinks after long ones.
 const LEAST_SPAN: Duration = Duration::from_micros(50);
@@ -17,9 +19,8 @@ const MOST_SPAN: Duration = Duration::from_micros(1600);
 const VIGIL_PER_MESSAGE: Duration = Duration::from_millis(2);
 const LONGEST_VIGIL: Duration = Duration::from_millis(30);
 /// How often a worker offers a core that nobody took the last time.
-const OFFER_INTERVAL: Duration = Duration::from_micros(20);
-/// An offer that lasts this long was taken, and one that lasts this long was taken by more than other pollers.
-const TAKEN: Duration = Duration::from_nanos(1500);
+const OFFER_INTERVAL: Duration = Duration::from_micros(40);
+/// An offer that is taken for this long was taken by more than other pollers.
 const USED: Duration = Duration::from_micros(50);
 /// A rival uses more than a quarter of the core, and has done so for longer than a passing chore takes.
 const RIVAL_SHARE: u32 = 4;
@@ -51,14 +52,16 @@ pub(crate) struct Patience {
     span: Duration,
     active_at: Duration,
     next_offer_at: Duration,
+    /// How often another thread has had the core. Time alone would not tell one from a busy virtual host.
+    preemptions: i64,
     /// When what others have used of the core will have dwindled to a rival's share of the time.
     contested_until: Duration,
 }
 
 impl Patience {
     pub fn new() -> Self {
-        let (active_at, next_offer_at, contested_until) = Default::default();
-        Self { span: LEAST_SPAN, active_at, next_offer_at, contested_until }
+        let (active_at, next_offer_at, preemptions, contested_until) = Default::default();
+        Self { span: LEAST_SPAN, active_at, next_offer_at, preemptions, contested_until }
     }
 
     pub fn handle_activity(&mut self, now: Duration) {
@@ -94,7 +97,9 @@ impl Patience {
         let offered = Instant::now();
         thread::yield_now();
         let away = offered.elapsed();
-        if away < TAKEN {
+        let usage = getrusage(UsageWho::RUSAGE_THREAD).expect("a thread can ask about itself");
+        let before = std::mem::replace(&mut self.preemptions, usage.involuntary_context_switches());
+        if self.preemptions == before {
             self.next_offer_at = now + OFFER_INTERVAL;
         } else if away >= USED {
             self.contested_until =

@@ -202,6 +202,8 @@ impl WorkerThread {
                 let had_message = self.attend(now, last != Worked::No);
                 if is_dry && !had_message && !self.crew.transport.flush_one() {
                     self.patience.offer_core(now);
+                } else if had_message {
+                    began = self.origin.elapsed();
                 }
             }
             if let Some(peer) = FLOODED.take() {
