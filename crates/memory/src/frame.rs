@@ -111,6 +111,8 @@ impl Frame {
     fn word<const BYTES: usize>(self, offset: usize) -> *mut u8 {
         const { assert!(matches!(BYTES, 1 | 2 | 4 | 8)) };
         assert!(offset <= PAGE_BYTES - BYTES);
+        #[cfg(feature = "cache-model")]
+        crate::cache_model::touch(self.as_ptr().addr() + offset);
         self.as_ptr().wrapping_add(offset)
     }
 

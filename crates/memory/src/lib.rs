@@ -2,6 +2,8 @@
 
 #![allow(unsafe_code)]
 
+#[cfg(feature = "cache-model")]
+mod cache_model;
 mod frame;
 mod pool;
 mod region;
