@@ -10,15 +10,15 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use spanvm_units::{Access, NodeId, PageNumber};
 
-use crate::Violation;
+use crate::{Unit, Violation};
 
 /// What a home must send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum HomeAction {
+pub enum HomeAction<U = PageNumber> {
     /// Give a node a page. The home's frame is current.
     Grant {
         /// The page.
-        page: PageNumber,
+        page: U,
         /// Who asked.
         to: NodeId,
         /// What it asked for.
@@ -29,7 +29,7 @@ pub enum HomeAction {
     /// Ask a node to give a page up.
     Recall {
         /// The page.
-        page: PageNumber,
+        page: U,
         /// Who holds it.
         from: NodeId,
         /// What it may keep.
@@ -38,11 +38,11 @@ pub enum HomeAction {
 }
 
 /// Who holds each page of a home, and who waits for it. A new view starts with an empty one.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Directory {
-    holders: FxHashMap<PageNumber, Holders>,
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Directory<U: Unit = PageNumber> {
+    holders: FxHashMap<U, Holders>,
     /// Never empty. The recalls for the first request have been sent.
-    waiting: FxHashMap<PageNumber, VecDeque<Request>>,
+    waiting: FxHashMap<U, VecDeque<Request>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,15 +58,15 @@ struct Request {
     access: Access,
 }
 
-impl Directory {
+impl<U: Unit> Default for Directory<U> {
+    fn default() -> Self {
+        Self { holders: FxHashMap::default(), waiting: FxHashMap::default() }
+    }
+}
+
+impl<U: Unit> Directory<U> {
     /// A node asks for a page.
-    pub fn handle_request(
-        &mut self,
-        page: PageNumber,
-        from: NodeId,
-        access: Access,
-        out: &mut Vec<HomeAction>,
-    ) {
+    pub fn handle_request(&mut self, page: U, from: NodeId, access: Access, out: &mut Vec<HomeAction<U>>) {
         let request = Request { from, access };
         if let Some(queue) = self.waiting.get_mut(&page) {
             queue.push_back(request);
@@ -78,10 +78,10 @@ impl Directory {
     /// A node gives a page up, asked or not. Its bytes must reach the frame before `out` is acted on.
     pub fn handle_release(
         &mut self,
-        page: PageNumber,
+        page: U,
         from: NodeId,
         keep: Option<Access>,
-        out: &mut Vec<HomeAction>,
+        out: &mut Vec<HomeAction<U>>,
     ) -> Result<(), Violation> {
         self.demote(page, from, keep)?;
         let unblocked = |queue: &VecDeque<Request>| self.rivals(page, queue[0]).next().is_none();
@@ -92,14 +92,19 @@ impl Directory {
     }
 
     /// What the home believes that a node may do with a page.
-    pub fn access_of(&self, page: PageNumber, node: NodeId) -> Option<Access> {
+    pub fn access_of(&self, page: U, node: NodeId) -> Option<Access> {
         match self.holders.get(&page)? {
             Holders::Shared(readers) => readers.binary_search(&node).ok().map(|_| Access::Read),
             Holders::Exclusive(owner) => (*owner == node).then_some(Access::Write),
         }
     }
 
-    fn serve_waiting(&mut self, page: PageNumber, out: &mut Vec<HomeAction>) {
+    /// Whether a request waits for a page.
+    pub fn is_wanted(&self, page: U) -> bool {
+        self.waiting.contains_key(&page)
+    }
+
+    fn serve_waiting(&mut self, page: U, out: &mut Vec<HomeAction<U>>) {
         let mut queue = self.waiting.remove(&page).unwrap_or_default();
         while queue.pop_front_if(|request| self.grant_or_recall(page, *request, out)).is_some() {}
         if !queue.is_empty() {
@@ -108,7 +113,7 @@ impl Directory {
     }
 
     /// Grants a request, or recalls the page from all that stand in its way, at once.
-    fn grant_or_recall(&mut self, page: PageNumber, request: Request, out: &mut Vec<HomeAction>) -> bool {
+    fn grant_or_recall(&mut self, page: U, request: Request, out: &mut Vec<HomeAction<U>>) -> bool {
         let keep = (request.access == Access::Read).then_some(Access::Read);
         let before = out.len();
         out.extend(self.rivals(page, request).map(|from| HomeAction::Recall { page, from, keep }));
@@ -120,7 +125,7 @@ impl Directory {
     }
 
     /// The holders that must give way before a request can be granted.
-    fn rivals(&self, page: PageNumber, request: Request) -> impl Iterator<Item = NodeId> {
+    fn rivals(&self, page: U, request: Request) -> impl Iterator<Item = NodeId> {
         let rivals: &[NodeId] = match (self.holders.get(&page), request.access) {
             (Some(Holders::Exclusive(owner)), _) => std::slice::from_ref(owner),
             (Some(Holders::Shared(readers)), Access::Write) => readers,
@@ -129,7 +134,7 @@ impl Directory {
         rivals.iter().copied().filter(move |&holder| holder != request.from)
     }
 
-    fn grant(&mut self, page: PageNumber, Request { from: to, access }: Request, out: &mut Vec<HomeAction>) {
+    fn grant(&mut self, page: U, Request { from: to, access }: Request, out: &mut Vec<HomeAction<U>>) {
         let upgrade = self.access_of(page, to).is_some();
         match (self.holders.entry(page).or_insert(Holders::Shared(SmallVec::new())), access) {
             (holders, Access::Write) => *holders = Holders::Exclusive(to),
@@ -143,9 +148,9 @@ impl Directory {
         out.push(HomeAction::Grant { page, to, access, upgrade });
     }
 
-    fn demote(&mut self, page: PageNumber, node: NodeId, keep: Option<Access>) -> Result<(), Violation> {
+    fn demote(&mut self, page: U, node: NodeId, keep: Option<Access>) -> Result<(), Violation> {
         if self.access_of(page, node) <= keep {
-            return Err(Violation::NotHeld(page));
+            return Err(Violation::NotHeld(page.page()));
         }
         match self.holders.get_mut(&page) {
             Some(holders) if keep.is_some() => *holders = Holders::Shared(SmallVec::from_slice(&[node])),

@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use spanvm_units::{Access, PageNumber};
 
-use crate::Violation;
+use crate::{Unit, Violation};
 
 /// Something on this node that can wait for a page. The caller chooses the numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -38,27 +38,29 @@ pub enum Place<F> {
 /// What a holder must do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[expect(missing_docs, reason = "the fields are those of the protocol's messages")]
-pub enum HolderAction<F> {
+pub enum HolderAction<F, U = PageNumber> {
     /// Ask the home for a page.
-    Request { page: PageNumber, access: Access },
+    Request { page: U, access: Access },
     /// Cut the users' TLB entries down to `keep`, then call [`Holdings::handle_unmapped`].
-    Unmap { page: PageNumber, keep: Option<Access>, users: Users },
+    Unmap { page: U, keep: Option<Access>, users: Users },
     /// Tell the home. A copy that `had` write access goes with the message; one that keeps none is freed.
-    Release { page: PageNumber, had: Access, keep: Option<Access>, frame: F },
+    Release { page: U, had: Access, keep: Option<Access>, frame: F },
     /// Let a waiter try again. It must call [`Holdings::unpin`] soon.
-    Wake { page: PageNumber, waiter: Waiter },
+    Wake { page: U, waiter: Waiter },
 }
 
 /// The pages that a node holds. `F` is a handle to a page's bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Holdings<F> {
-    held: FxHashMap<PageNumber, Held<F>>,
+pub struct Holdings<F, U: Unit = PageNumber> {
+    held: FxHashMap<U, Held<F>>,
     /// Only pages that something is happening to.
-    busy: FxHashMap<PageNumber, Busy>,
-    writable: FxHashSet<PageNumber>,
+    busy: FxHashMap<U, Busy>,
+    writable: FxHashSet<U>,
     /// The copies that eviction may choose from, and where it looks next.
-    copies: Vec<PageNumber>,
+    copies: Vec<U>,
     hand: usize,
+    /// In the weights of the copies.
+    load: usize,
     capacity: usize,
 }
 
@@ -88,7 +90,7 @@ struct Busy {
 }
 
 type Keep = Option<Access>;
-type Out<F> = Vec<HolderAction<F>>;
+type Out<F, U> = Vec<HolderAction<F, U>>;
 
 impl Users {
     /// The users among the waiters numbered below `count`.
@@ -99,22 +101,30 @@ impl Users {
     }
 }
 
-impl<F: Copy> Holdings<F> {
+impl<F: Copy, U: Unit> Holdings<F, U> {
     /// No pages, and room for `capacity` copies besides those that are pinned or on their way out.
     pub fn new(capacity: usize) -> Self {
         let (held, busy, writable) = Default::default();
-        Self { held, busy, writable, copies: Vec::new(), hand: 0, capacity }
+        Self {
+            held,
+            busy,
+            writable,
+            copies: Vec::new(),
+            hand: 0,
+            load: 0,
+            capacity: capacity * U::PAGE_WEIGHT,
+        }
     }
 
     /// A page's frame, for use before any other call.
-    pub fn lookup(&self, page: PageNumber, access: Access) -> Option<F> {
+    pub fn lookup(&self, page: U, access: Access) -> Option<F> {
         let held = self.held.get(&page).filter(|held| held.access >= access)?;
         let leaving = self.busy.get(&page).and_then(|busy| busy.unmapping);
         leaving.is_none_or(|keep| keep >= Some(access)).then_some(held.frame)
     }
 
     /// A page's frame, for a TLB to keep until [`HolderAction::Unmap`] names the user.
-    pub fn map(&mut self, page: PageNumber, access: Access, user: Waiter) -> Option<F> {
+    pub fn map(&mut self, page: U, access: Access, user: Waiter) -> Option<F> {
         let frame = self.lookup(page, access)?;
         let held = self.held.get_mut(&page)?;
         held.users.0 |= 1 << (user.0 % 64);
@@ -125,7 +135,7 @@ impl<F: Copy> Holdings<F> {
 
     /// As [`Holdings::map`] for reading, but the page will not change until the user has been told to unmap it.
     /// A page that may be written is refused, and is cut down to reading for the next time.
-    pub fn seal(&mut self, page: PageNumber, user: Waiter, out: &mut Out<F>) -> Option<F> {
+    pub fn seal(&mut self, page: U, user: Waiter, out: &mut Out<F, U>) -> Option<F> {
         if self.held.get(&page)?.access == Access::Write {
             self.handle_recall(page, Some(Access::Read), out);
             return None;
@@ -137,12 +147,12 @@ impl<F: Copy> Holdings<F> {
     }
 
     /// Every page, with the most that a TLB may still be doing with it.
-    pub fn pages(&self) -> impl Iterator<Item = (PageNumber, Access, F)> {
+    pub fn pages(&self) -> impl Iterator<Item = (U, Access, F)> {
         self.held.iter().map(|(&page, held)| (page, held.access, held.frame))
     }
 
     /// Up to `count` of the copies, the most used ones.
-    pub fn favourites(&self, count: usize) -> Vec<PageNumber> {
+    pub fn favourites(&self, count: usize) -> Vec<U> {
         let mut copies = self.copies.clone();
         if copies.len() > count {
             copies.select_nth_unstable_by_key(count, |page| Reverse(self.held[page].uses));
@@ -152,7 +162,7 @@ impl<F: Copy> Holdings<F> {
     }
 
     /// A waiter needs a page. It is woken when the page is here, which may be at once.
-    pub fn handle_miss(&mut self, page: PageNumber, access: Access, waiter: Waiter, out: &mut Out<F>) {
+    pub fn handle_miss(&mut self, page: U, access: Access, waiter: Waiter, out: &mut Out<F, U>) {
         let waiters = &mut self.busy.entry(page).or_default().waiters;
         if !waiters.contains(&(waiter, access)) {
             waiters.push((waiter, access));
@@ -168,13 +178,16 @@ impl<F: Copy> Holdings<F> {
     /// The home grants the page that was asked for. Returns its frame.
     pub fn handle_grant(
         &mut self,
-        page: PageNumber,
+        page: U,
         access: Access,
         place: Place<F>,
-        out: &mut Out<F>,
+        out: &mut Out<F, U>,
     ) -> Result<F, Violation> {
-        let busy =
-            self.busy.get_mut(&page).filter(|busy| busy.requested).ok_or(Violation::NotRequested(page))?;
+        let busy = self
+            .busy
+            .get_mut(&page)
+            .filter(|busy| busy.requested)
+            .ok_or(Violation::NotRequested(page.page()))?;
         busy.requested = false;
         let fresh = |frame, position| Held {
             frame,
@@ -191,8 +204,9 @@ impl<F: Copy> Holdings<F> {
             (None, Place::Copy(frame)) => {
                 self.held.insert(page, fresh(frame, Some(self.copies.len() as u32)));
                 self.copies.push(page);
+                self.load += page.weight();
             }
-            _ => return Err(Violation::NotRequested(page)),
+            _ => return Err(Violation::NotRequested(page.page())),
         }
         if access == Access::Write {
             self.writable.insert(page);
@@ -202,21 +216,34 @@ impl<F: Copy> Holdings<F> {
         Ok(self.held[&page].frame)
     }
 
+    /// The home will not grant what was asked for. All that wait for it are woken, to ask for something else.
+    pub fn handle_refusal(&mut self, page: U, out: &mut Out<F, U>) -> Result<(), Violation> {
+        let busy = self
+            .busy
+            .get_mut(&page)
+            .filter(|busy| busy.requested)
+            .ok_or(Violation::NotRequested(page.page()))?;
+        busy.requested = false;
+        busy.serve_waiters(page, Some(Access::Write), out);
+        self.advance(page, out);
+        Ok(())
+    }
+
     /// The home wants a page back. If a release crossed this recall, there may be nothing left to do.
-    pub fn handle_recall(&mut self, page: PageNumber, keep: Keep, out: &mut Out<F>) {
+    pub fn handle_recall(&mut self, page: U, keep: Keep, out: &mut Out<F, U>) {
         let busy = self.busy.entry(page).or_default();
         busy.recalled = Some(busy.recalled.map_or(keep, |earlier| earlier.min(keep)));
         self.advance(page, out);
     }
 
     /// A woken waiter has used its page, or has given up on it.
-    pub fn unpin(&mut self, page: PageNumber, out: &mut Out<F>) {
+    pub fn unpin(&mut self, page: U, out: &mut Out<F, U>) {
         self.busy.get_mut(&page).expect("a pinned page is busy").pins -= 1;
         self.advance(page, out);
     }
 
     /// No TLB has more of a page than [`HolderAction::Unmap`] allowed.
-    pub fn handle_unmapped(&mut self, page: PageNumber, out: &mut Out<F>) {
+    pub fn handle_unmapped(&mut self, page: U, out: &mut Out<F, U>) {
         let keep =
             self.busy.get_mut(&page).and_then(|busy| busy.unmapping.take()).expect("an unmap was asked for");
         let held = self.held.get_mut(&page).expect("a page is held until it is released");
@@ -230,7 +257,7 @@ impl<F: Copy> Holdings<F> {
     }
 
     /// The copies that a vCPU may be writing.
-    pub fn written_copies(&self) -> impl Iterator<Item = PageNumber> {
+    pub fn written_copies(&self) -> impl Iterator<Item = U> {
         self.writable
             .iter()
             .copied()
@@ -238,14 +265,14 @@ impl<F: Copy> Holdings<F> {
     }
 
     /// Gives up every right to write, pinned or not, to end an epoch. No unmap may be under way.
-    pub fn give_up_writing(&mut self, out: &mut Out<F>) {
+    pub fn give_up_writing(&mut self, out: &mut Out<F, U>) {
         for page in std::mem::take(&mut self.writable) {
             self.start_unmapping(page, Some(Access::Read), out);
         }
     }
 
     /// Takes whatever step a busy page is ready for.
-    fn advance(&mut self, page: PageNumber, out: &mut Out<F>) {
+    fn advance(&mut self, page: U, out: &mut Out<F, U>) {
         let held = self.held.get(&page);
         let (access, is_sealed) = (held.map(|held| held.access), held.is_some_and(|held| held.is_sealed));
         let busy = self.busy.get_mut(&page).expect("only a busy page advances");
@@ -269,22 +296,23 @@ impl<F: Copy> Holdings<F> {
         }
     }
 
-    fn start_unmapping(&mut self, page: PageNumber, keep: Keep, out: &mut Out<F>) {
+    fn start_unmapping(&mut self, page: U, keep: Keep, out: &mut Out<F, U>) {
         let earlier = self.busy.entry(page).or_default().unmapping.replace(keep);
         assert!(earlier.is_none(), "page {page} is being unmapped already");
         let held = self.held.get_mut(&page).expect("only a held page is unmapped");
         out.push(HolderAction::Unmap { page, keep, users: held.users });
         if let Some(position) = held.position.take_if(|_| keep.is_none()) {
             self.copies.swap_remove(position as usize);
+            self.load -= page.weight();
             if let Some(moved) = self.copies.get(position as usize) {
                 self.held.get_mut(moved).expect("a copy is held").position = Some(position);
             }
         }
     }
 
-    fn evict_surplus(&mut self, out: &mut Out<F>) {
+    fn evict_surplus(&mut self, out: &mut Out<F, U>) {
         for _ in 0..self.copies.len() {
-            if self.copies.len() <= self.capacity {
+            if self.load <= self.capacity {
                 return;
             }
             self.hand = (self.hand + 1) % self.copies.len();
@@ -298,7 +326,7 @@ impl<F: Copy> Holdings<F> {
 
 impl Busy {
     /// Wakes the waiters that `access` satisfies, and asks for what the others need.
-    fn serve_waiters<F>(&mut self, page: PageNumber, access: Option<Access>, out: &mut Out<F>) {
+    fn serve_waiters<F, U: Unit>(&mut self, page: U, access: Option<Access>, out: &mut Out<F, U>) {
         self.waiters.retain(|&mut (waiter, need)| {
             let satisfied = Some(need) <= access;
             if satisfied {

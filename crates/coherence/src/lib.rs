@@ -12,10 +12,14 @@
 //! Both rely on one thing: messages about a page between two nodes arrive in the order in which they were made.
 
 mod directory;
+mod grain;
 mod holdings;
+mod unit;
 
 pub use directory::{Directory, HomeAction};
+pub use grain::Grain;
 pub use holdings::{HolderAction, Holdings, Place, Users, Waiter};
+pub use unit::Unit;
 
 /// A message that a correct peer cannot have sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -11,6 +11,15 @@ pub trait Bus {
     /// The hart uses the frame for `access` only, and until its TLB is told to forget the page.
     fn frame(&mut self, page: PageNumber, access: Access) -> Lookup;
 
+    /// Asks for the line at an offset of a page that is [`Lookup::Split`], for this one access. Only that
+    /// line of the frame may be touched. `None` means that the hart must wait for it.
+    fn line(&mut self, _page: PageNumber, _offset: usize, _access: Access) -> Option<Frame> {
+        None
+    }
+
+    /// The page that was just called missing or split is for a fetch, which needs all of it.
+    fn note_missed_fetch(&mut self) {}
+
     /// Asks to run translated code from a page that the hart may read. Nothing may write the page from then
     /// on, until the hart's TLB has been told to forget it wholly. A bus that cannot promise that yet says
     /// no, and the page is interpreted.
@@ -32,6 +41,8 @@ pub enum Lookup {
     Present(Frame),
     /// The page is RAM, but the hart must wait for it.
     Missing,
+    /// Each access must ask for its [line](Bus::line).
+    Split,
     /// The guest has no RAM there.
     NotRam,
 }

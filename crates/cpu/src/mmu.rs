@@ -4,7 +4,7 @@
 //! a page asks for the lower physical page first, the order in which a hart may hold pages without deadlock.
 
 use spanvm_memory::Frame;
-use spanvm_units::{Access, PAGE_BYTES, PageNumber};
+use spanvm_units::{Access, LINE_BYTES, PAGE_BYTES, PageNumber};
 
 use crate::bus::{Bus, Lookup};
 use crate::csr::status;
@@ -31,10 +31,17 @@ impl From<Exception> for Obstacle {
 /// Where the bytes of a load or store are.
 pub(crate) enum Place {
     Ram(Frame),
-    /// The first bytes end one frame, and the others start the second.
+    /// The first bytes end a line of one frame, and the others start a line of the second.
     Split([Frame; 2]),
     /// Outside RAM, at this guest-physical address.
     Device(u64),
+}
+
+/// How much of a frame will be used.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Extent {
+    Line,
+    Page,
 }
 
 pub(crate) fn offset_of(address: u64) -> usize {
@@ -76,12 +83,17 @@ impl<'a> Mmu<'a> {
         let first = self.translate(address, purpose)?;
         if offset_of(address) + bytes <= PAGE_BYTES {
             let device = Place::Device(first.base + offset_of(address) as u64);
-            let frame = self.frame(self.space, address, first, purpose.access());
+            let frame = self.frame(self.space, address, first, purpose.access(), Extent::Line);
             if frame.is_err() && purpose == Purpose::Load {
                 self.bus.note_missed_load();
             }
             self.tlb.show_data(address, self.reach);
-            return Ok(frame?.map_or(device, Place::Ram));
+            let Some(frame) = frame? else { return Ok(device) };
+            if address as usize % LINE_BYTES + bytes <= LINE_BYTES {
+                return Ok(Place::Ram(frame));
+            }
+            let other = self.ram_frame(address + (bytes as u64 - 1), first, purpose, purpose.access())?;
+            return Ok(if other == frame { Place::Ram(frame) } else { Place::Split([frame, other]) });
         }
         let next_page = (address | (PAGE_BYTES as u64 - 1)).wrapping_add(1);
         let second = self.translate(next_page, purpose)?;
@@ -131,7 +143,8 @@ impl<'a> Mmu<'a> {
         purpose: Purpose,
         access: Access,
     ) -> Result<Frame, Obstacle> {
-        let frame = self.frame(self.space, address, translation, access)?;
+        let extent = if purpose == Purpose::Fetch { Extent::Page } else { Extent::Line };
+        let frame = self.frame(self.space, address, translation, access, extent)?;
         if purpose != Purpose::Fetch {
             self.tlb.show_data(address, self.reach);
         }
@@ -144,7 +157,9 @@ impl<'a> Mmu<'a> {
         if self.tlb.translation(Space::PHYSICAL, address).is_none() {
             self.tlb.insert(Space::PHYSICAL, address, identity);
         }
-        Ok(self.frame(Space::PHYSICAL, address, identity, access)?.map(|frame| (frame, offset_of(address))))
+        Ok(self
+            .frame(Space::PHYSICAL, address, identity, access, Extent::Line)?
+            .map(|frame| (frame, offset_of(address))))
     }
 
     fn frame(
@@ -153,6 +168,7 @@ impl<'a> Mmu<'a> {
         address: u64,
         translation: Translation,
         access: Access,
+        extent: Extent,
     ) -> Result<Option<Frame>, Obstacle> {
         if let Some(frame) = self.tlb.frame(space, address, access) {
             return Ok(Some(frame));
@@ -164,6 +180,13 @@ impl<'a> Mmu<'a> {
             Lookup::Present(frame) => {
                 self.tlb.attach(space, address, frame, access);
                 Ok(Some(frame))
+            }
+            Lookup::Missing | Lookup::Split if extent == Extent::Page => {
+                self.bus.note_missed_fetch();
+                Err(Obstacle::Miss(page, access))
+            }
+            Lookup::Split => {
+                self.bus.line(page, offset_of(address), access).map(Some).ok_or(Obstacle::Miss(page, access))
             }
             Lookup::Missing => Err(Obstacle::Miss(page, access)),
             Lookup::NotRam => Ok(None),

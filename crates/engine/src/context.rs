@@ -28,6 +28,12 @@ pub(crate) struct Context {
     pub instructions: AtomicU64,
     pub misses: AtomicU64,
     pub epochs: AtomicU64,
+    pub may_split: bool,
+    pub splits: AtomicU64,
+    pub merges: AtomicU64,
+    pub refusals: AtomicU64,
+    pub line_misses: AtomicU64,
+    pub checked: AtomicU64,
 }
 
 /// The host time at which the engine next has something to do. Too early is harmless.
@@ -44,6 +50,12 @@ impl Context {
         });
         Self {
             translator,
+            may_split: std::env::var_os("SPANVM_NO_SPLIT").is_none(),
+            splits: 0.into(),
+            merges: 0.into(),
+            refusals: 0.into(),
+            line_misses: 0.into(),
+            checked: 0.into(),
             me,
             host,
             pool: Arc::new(pool),
@@ -58,6 +70,19 @@ impl Context {
     }
 
     pub fn counters(&self) -> Counters {
+        let [splits, merges, refusals, line_misses, checked] =
+            [&self.splits, &self.merges, &self.refusals, &self.line_misses, &self.checked]
+                .map(|count| count.load(Relaxed));
+        tracing::info!(
+            splits,
+            merges,
+            refusals,
+            line_misses,
+            checked,
+            spilled = self.pool.usage().peak_spilled_pages,
+            cuts = self.epochs.load(Relaxed),
+            "split pages"
+        );
         let usage = self.pool.usage();
         Counters {
             instructions: self.instructions.load(Relaxed),

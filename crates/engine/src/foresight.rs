@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
-use spanvm_units::{Access, PageNumber};
+use spanvm_units::{Access, Block};
 
 const INSTRUCTIONS: usize = 1 << 14;
 const MOST_CONFIDENCE: u8 = 3;
@@ -23,7 +23,7 @@ pub(crate) struct Foresight {
 
 /// The last loads that one vCPU missed, by page and address of the instruction.
 #[derive(Default)]
-pub(crate) struct RecentLoads(VecDeque<(PageNumber, u64)>);
+pub(crate) struct RecentLoads(VecDeque<(Block, u64)>);
 
 impl Default for Foresight {
     fn default() -> Self {
@@ -33,7 +33,7 @@ impl Default for Foresight {
 
 impl Foresight {
     /// What to ask for when the load at `pc` misses.
-    pub fn handle_load_miss(&self, recent: &mut RecentLoads, page: PageNumber, pc: u64) -> Access {
+    pub fn handle_load_miss(&self, recent: &mut RecentLoads, page: Block, pc: u64) -> Access {
         recent.0.push_back((page, pc));
         if recent.0.len() > WATCHED_LOADS
             && let Some((_, unfollowed)) = recent.0.pop_front()
@@ -44,7 +44,7 @@ impl Foresight {
     }
 
     /// The vCPU is about to write a page for the first time since it got it.
-    pub fn handle_store(&self, recent: &mut RecentLoads, page: PageNumber) {
+    pub fn handle_store(&self, recent: &mut RecentLoads, page: Block) {
         let latest = recent.0.iter().rposition(|&(loaded, _)| loaded == page);
         if let Some((_, pc)) = latest.and_then(|position| recent.0.remove(position)) {
             self.adjust(pc, |confidence| MOST_CONFIDENCE.min(confidence + 1));

@@ -6,7 +6,7 @@ use spanvm_board::DiskRequest;
 pub use spanvm_jit::Options as Translation;
 use spanvm_membership::{Member, View};
 use spanvm_memory::Frame;
-use spanvm_units::{Access, Epoch, Lane, NodeId, PageNumber, ViewId};
+use spanvm_units::{Access, Block, Epoch, Lane, NodeId, ViewId};
 
 /// A change in what a node may do with a page. A view's end ends all of its rights, and is not reported.
 #[derive(Clone, Copy, Debug)]
@@ -15,8 +15,8 @@ pub struct Handover {
     pub view: ViewId,
     /// The node's epoch.
     pub epoch: Epoch,
-    /// The page.
-    pub page: PageNumber,
+    /// The page, or the line.
+    pub block: Block,
     /// What the node may do from now on. A gain is reported before it is used, and a loss after its last use.
     pub access: Option<Access>,
     /// The page's content, which nothing is writing during the call.

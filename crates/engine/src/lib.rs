@@ -12,12 +12,14 @@ mod engine;
 mod foresight;
 mod gate;
 mod host;
+mod line_tlb;
 mod machine;
 mod pins;
 mod schedule;
 mod seat;
 mod status;
 mod thrashing;
+mod trays;
 pub mod wire;
 
 pub use engine::{BootSpec, Engine};

@@ -6,7 +6,7 @@
 //! - It keeps a page that it got for writing for a short while longer, since that often has a lock or a count
 //!   that will be written again in a moment.
 
-use spanvm_units::{Access, PageNumber};
+use spanvm_units::{Access, Block};
 
 /// The most instructions, and the most further misses, for which a page is held.
 const HOLD_INSTRUCTIONS: u64 = 1_000;
@@ -22,7 +22,7 @@ pub(crate) struct Pins {
 }
 
 struct Pin {
-    page: PageNumber,
+    page: Block,
     access: Access,
     /// The counts of retired instructions and of misses when it was missed.
     retired: u64,
@@ -39,18 +39,12 @@ impl Pins {
         self.pins.last().map(|pin| HOLD_INSTRUCTIONS.saturating_sub(retired - pin.retired).max(1))
     }
 
-    pub fn handle_miss(
-        &mut self,
-        page: PageNumber,
-        access: Access,
-        retired: u64,
-        unpin: impl FnMut(PageNumber),
-    ) {
+    pub fn handle_miss(&mut self, page: Block, access: Access, retired: u64, unpin: impl FnMut(Block)) {
         let misses = self.misses + 1;
         let is_fresh =
             |pin: &Pin| retired - pin.retired < HOLD_INSTRUCTIONS && misses - pin.misses <= HOLD_MISSES;
         let is_wanted = |pin: &Pin| pin.retired == retired || pin.access == Access::Write && is_fresh(pin);
-        self.keep(|pin| pin.page < page && is_wanted(pin), unpin);
+        self.keep(|pin| pin.page.is_below(page) && is_wanted(pin), unpin);
         (self.misses, self.awaited) = (misses, Some(Pin { page, access, retired, misses }));
     }
 
@@ -59,16 +53,16 @@ impl Pins {
     }
 
     /// The vCPU was called back to its seat, and will run on.
-    pub fn handle_pause(&mut self, retired: u64, unpin: impl FnMut(PageNumber)) {
+    pub fn handle_pause(&mut self, retired: u64, unpin: impl FnMut(Block)) {
         self.keep(|pin| retired - pin.retired < HOLD_INSTRUCTIONS, unpin);
     }
 
     /// The hold has run out, or the vCPU waits for something other than a page.
-    pub fn clear(&mut self, unpin: impl FnMut(PageNumber)) {
+    pub fn clear(&mut self, unpin: impl FnMut(Block)) {
         self.keep(|_| false, unpin);
     }
 
-    fn keep(&mut self, keep: impl Fn(&Pin) -> bool, unpin: impl FnMut(PageNumber)) {
+    fn keep(&mut self, keep: impl Fn(&Pin) -> bool, unpin: impl FnMut(Block)) {
         self.pins.extract_if(.., |pin| !keep(pin)).map(|pin| pin.page).for_each(unpin);
     }
 }

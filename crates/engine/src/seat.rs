@@ -12,9 +12,10 @@ use spanvm_cpu::Tlb;
 use spanvm_interrupts::{Action, Post, Vcpu};
 use spanvm_membership::View;
 use spanvm_planted::strikes;
-use spanvm_units::{Access, GuestTime, NodeId, PAGE_BYTES, PageNumber, VcpuId};
+use spanvm_units::{Access, Block, GuestTime, NodeId, PAGE_BYTES, VcpuId};
 
 use crate::foresight::RecentLoads;
+use crate::line_tlb::LineTlb;
 use crate::pins::Pins;
 
 /// A TLB that thrashes may grow to so many entries, or until all of them take this part of the node's RAM.
@@ -41,6 +42,7 @@ pub(crate) struct SeatState {
 pub(crate) struct Occupant {
     pub vcpu: Vcpu,
     pub tlb: Tlb,
+    pub lines: LineTlb,
     /// It waits for a page or for its fence.
     pub parked: bool,
     pub pins: Pins,
@@ -59,7 +61,7 @@ pub(crate) enum Note {
     Post(Post),
     /// The page that it missed is here, and pinned.
     Granted,
-    Unmap(PageNumber, Option<Access>),
+    Unmap(Block, Option<Access>),
     Fence(VcpuId, Fence),
     FenceDone,
     Alarm,
@@ -69,7 +71,7 @@ pub(crate) enum Note {
 #[derive(Default)]
 pub(crate) struct Sequel {
     pub actions: Vec<Action>,
-    pub unmapped: Vec<PageNumber>,
+    pub unmapped: Vec<Block>,
     pub fenced: Vec<VcpuId>,
 }
 
@@ -86,6 +88,7 @@ impl Seat {
         let occupant = Occupant {
             vcpu: Vcpu::new(id),
             tlb: Tlb::with_most_entries(LEAST_TLB_ENTRIES.max(tlb_bytes / Tlb::ENTRY_BYTES)),
+            lines: LineTlb::default(),
             parked: false,
             pins: Pins::default(),
             write_missed_at: None,
@@ -108,7 +111,7 @@ impl Seat {
     }
 
     /// The pages that the vCPU has pinned, while the node is stopped.
-    pub fn take_pins(&mut self, unpin: impl FnMut(PageNumber)) {
+    pub fn take_pins(&mut self, unpin: impl FnMut(Block)) {
         self.state
             .get_mut()
             .occupant
@@ -125,10 +128,10 @@ impl Seat {
     }
 
     /// Takes a page out of the TLB, and says whether that is done. If not, it will be in a [`Sequel`].
-    pub fn unmap(&self, page: PageNumber, keep: Option<Access>) -> bool {
+    pub fn unmap(&self, page: Block, keep: Option<Access>) -> bool {
         let mut state = self.lock();
         match &mut state.occupant {
-            Some(occupant) => occupant.tlb.forget(page, keep),
+            Some(occupant) => occupant.forget(page, keep),
             None => self.leave(&mut state, Note::Unmap(page, keep)),
         }
         state.occupant.is_some()
@@ -136,6 +139,13 @@ impl Seat {
 }
 
 impl Occupant {
+    fn forget(&mut self, block: Block, keep: Option<Access>) {
+        match block.line {
+            Some(_) => self.lines.forget(block, keep),
+            None => self.tlb.forget(block.page, keep),
+        }
+    }
+
     pub fn apply(&mut self, note: Note, sequel: &mut Sequel) {
         match note {
             Note::Post(post) => self.vcpu.handle_post(post, &mut sequel.actions),
@@ -144,7 +154,7 @@ impl Occupant {
                 self.pins.handle_grant();
             }
             Note::Unmap(page, keep) => {
-                self.tlb.forget(page, keep);
+                self.forget(page, keep);
                 sequel.unmapped.push(page);
             }
             Note::Fence(sender, fence) => {

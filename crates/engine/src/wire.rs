@@ -8,8 +8,9 @@ use std::cell::RefCell;
 use serde::{Deserialize, Serialize};
 use spanvm_board::sbi::{Fence, HartSet};
 use spanvm_interrupts::{Letter, Part};
-use spanvm_memory::{Frame, PageBytes};
-use spanvm_units::{Access, Epoch, GuestTime, Lane, PAGE_BYTES, PageNumber, VcpuId, ViewId};
+use spanvm_units::{Access, Block, Epoch, GuestTime, Lane, PAGE_BYTES, PageNumber, VcpuId, ViewId};
+
+static ZEROS: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
 
 /// Why a message was not taken. The guest is none the worse for it.
 #[derive(Debug, thiserror::Error)]
@@ -44,7 +45,7 @@ pub(crate) struct Stamp {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message<'a> {
-    Coherence(PageNumber, #[serde(borrow)] Coherence<'a>),
+    Coherence(Block, #[serde(borrow)] Coherence<'a>),
     Vault(PageNumber, spanvm_protection::Message),
     Letter(Letter),
     /// This vCPU fences those of the harts that the receiver runs.
@@ -69,6 +70,10 @@ pub(crate) enum Message<'a> {
 pub(crate) enum Coherence<'a> {
     Request(Request),
     Grant(Access, #[serde(borrow)] Content<'a>),
+    /// The request was for a line of a whole page, or for the whole of a split one.
+    Refusal,
+    /// Checking accesses to the page has cost a vCPU about as much as a miss.
+    Complaint,
     Recall(Option<Access>),
     Release(Option<Access>, #[serde(borrow)] Content<'a>),
 }
@@ -78,6 +83,8 @@ pub(crate) struct Request {
     pub access: Access,
     /// Whether to grant a write even if the epoch has no room left.
     pub overdraft: bool,
+    /// Whether only the whole page will do.
+    pub insists: bool,
 }
 
 /// The bytes that go with a page.
@@ -86,7 +93,7 @@ pub(crate) enum Content<'a> {
     /// The receiver has them.
     Unchanged,
     Zero,
-    Bytes(#[serde(with = "serde_bytes", borrow)] &'a PageBytes),
+    Bytes(#[serde(with = "serde_bytes", borrow)] &'a [u8]),
 }
 
 impl Message<'_> {
@@ -102,20 +109,18 @@ impl Message<'_> {
 }
 
 impl<'a> Content<'a> {
-    pub fn of(bytes: &'a PageBytes) -> Self {
-        if *bytes == [0; PAGE_BYTES] { Self::Zero } else { Self::Bytes(bytes) }
+    pub fn of(bytes: &'a [u8]) -> Self {
+        if *bytes == ZEROS[..bytes.len()] { Self::Zero } else { Self::Bytes(bytes) }
     }
 
-    /// Puts the bytes, if there are any, in the frame that `frame` provides.
-    pub fn store(self, frame: impl FnOnce() -> Frame) -> Option<Frame> {
-        let bytes = match self {
-            Self::Unchanged => return None,
-            Self::Zero => &[0; PAGE_BYTES],
-            Self::Bytes(bytes) => bytes,
-        };
-        let frame = frame();
-        frame.write(0, bytes);
-        Some(frame)
+    /// The block's bytes, unless the receiver has them.
+    pub fn bytes(self, block: Block) -> Result<Option<&'a [u8]>, Refused> {
+        match self {
+            Self::Unchanged => Ok(None),
+            Self::Zero => Ok(Some(&ZEROS[block.bytes()])),
+            Self::Bytes(bytes) if bytes.len() == block.bytes().len() => Ok(Some(bytes)),
+            Self::Bytes(_) => Err(Refused::Misplaced("content of the wrong size")),
+        }
     }
 }
 

@@ -78,7 +78,8 @@ fn report() {
     let Some(path) = std::env::var_os("SPANVM_CACHE_MODEL") else { return };
     loop {
         std::thread::sleep(Duration::from_millis(200));
-        let [pages, lines] = MODELS.each_ref().map(|model| model.caches.lock().each_ref().map(|cache| cache.misses));
+        let [pages, lines] =
+            MODELS.each_ref().map(|model| model.caches.lock().each_ref().map(|cache| cache.misses));
         let _ = std::fs::write(&path, format!("MiB {SIZES_MIB:?}\npages {pages:?}\nlines {lines:?}\n"));
     }
 }

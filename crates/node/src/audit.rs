@@ -24,7 +24,9 @@ impl Audit {
         std::env::var_os(SWITCH).map(|_| open().map(Self)).transpose()
     }
 
-    pub fn record(&self, Handover { view, epoch, page, access, frame }: Handover) {
+    pub fn record(&self, Handover { view, epoch, block, access, frame }: Handover) {
+        // The audit knows only of whole pages.
+        let spanvm_units::Block { page, line: None } = block else { return };
         let now = clock_gettime(ClockId::Monotonic);
         let nanos = now.tv_sec * 1_000_000_000 + now.tv_nsec;
         let right = match access {

@@ -59,14 +59,20 @@ impl Store {
 
     /// Keeps a page's content, if this is its first change in the epoch.
     pub fn keep_undo(&mut self, page: PageNumber, epoch: Epoch) {
-        assert!(epoch > self.oldest || !self.undo[1].contains_key(&page), "page {page} went back an epoch");
         if !self.undo[self.age(epoch)].contains_key(&page) {
-            let old = self.frame(page).map(|frame| {
+            let old = self.staged_version(page).map(|frame| {
                 let old = self.pool.allocate();
                 old.copy_from(frame);
                 old
             });
             self.undo[self.age(epoch)].insert(page, old);
+        }
+    }
+
+    /// Takes a line that was written in an epoch. Other lines of its page may have changed in a later one.
+    pub fn amend_later_undo(&mut self, page: PageNumber, epoch: Epoch, offset: usize, line: &[u8]) {
+        if let Some(old) = self.undo[1].get_mut(&page).filter(|_| epoch == self.oldest) {
+            old.get_or_insert_with(|| self.pool.allocate_zeroed()).write(offset, line);
         }
     }
 

@@ -107,6 +107,12 @@ impl Vault {
         self.store.touch(page)
     }
 
+    /// Takes back a page, or a line, that was written elsewhere in an open epoch.
+    pub fn write(&mut self, page: PageNumber, epoch: Epoch, offset: usize, bytes: &[u8]) {
+        self.frame_to_write(page, epoch).write(offset, bytes);
+        self.store.amend_later_undo(page, epoch, offset, bytes);
+    }
+
     /// Whether a page must be rebuilt before it is used.
     pub fn is_lost(&self, page: PageNumber) -> bool {
         let (slab, row) = self.store.locate(page);

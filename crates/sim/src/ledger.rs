@@ -11,12 +11,12 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use spanvm_board::boot::Segment;
 use spanvm_engine::Handover;
 use spanvm_membership::View;
-use spanvm_units::{Access, Epoch, NodeId, PAGE_BYTES, PageNumber, ViewId};
+use spanvm_units::{Access, Block, Epoch, LINE_BYTES, NodeId, PAGE_BYTES, PageNumber, ViewId};
 
 use crate::{Violation, ensure};
 
 pub(crate) struct Ledger {
-    views: BTreeMap<ViewId, FxHashMap<PageNumber, Page>>,
+    views: BTreeMap<ViewId, FxHashMap<Block, Page>>,
 }
 
 #[derive(Clone, Default)]
@@ -30,13 +30,19 @@ pub(crate) fn hash(bytes: &[u8]) -> u64 {
     FxBuildHasher.hash_one(bytes)
 }
 
+pub(crate) fn hash_lines(bytes: &[u8]) -> Vec<u64> {
+    bytes.chunks(LINE_BYTES).map(hash).collect()
+}
+
 impl Ledger {
     pub fn new(first: &View, segments: &[Segment]) -> Self {
-        let pages = (0..first.shape.ram_pages).map(PageNumber).map(|page| {
+        let pages = (0..first.shape.ram_pages).map(PageNumber).flat_map(|page| {
             let loaded = segments.iter().find(|segment| segment.address == page.address());
             let mut bytes = loaded.map_or(Vec::new(), |segment| segment.bytes.clone());
             bytes.resize(PAGE_BYTES, 0);
-            (page, Page { versions: [(Epoch(0), hash(&bytes))].into(), ..Page::default() })
+            Block::lines_of(page)
+                .zip(hash_lines(&bytes))
+                .map(|(line, hash)| (line, Page { versions: [(Epoch(0), hash)].into(), ..Page::default() }))
         });
         Self { views: [(first.id, pages.collect())].into() }
     }
@@ -51,8 +57,17 @@ impl Ledger {
         self.views.insert(view, pages);
     }
 
-    pub fn check(&mut self, node: NodeId, handover: &Handover, content: u64) -> Result<(), Violation> {
-        let Handover { view, epoch, page: number, access, .. } = *handover;
+    /// Every line is judged by itself, however it has travelled.
+    pub fn check(&mut self, node: NodeId, handover: &Handover, content: &[u64]) -> Result<(), Violation> {
+        let lines =
+            handover.block.bytes().step_by(LINE_BYTES).map(|at| Block::line_at(handover.block.page, at));
+        lines
+            .zip(content)
+            .try_for_each(|(block, &hash)| self.check_line(node, &Handover { block, ..*handover }, hash))
+    }
+
+    fn check_line(&mut self, node: NodeId, handover: &Handover, content: u64) -> Result<(), Violation> {
+        let Handover { view, epoch, block: number, access, .. } = *handover;
         let page =
             self.views.get_mut(&view).and_then(|pages| pages.get_mut(&number)).expect("a page of a view");
         let (&written_in, &latest) = page.versions.last_key_value().expect("a page has a first version");

@@ -42,6 +42,8 @@ pub struct Report {
 pub struct Coverage {
     /// Changes in what a node may do with a page.
     pub handovers: u64,
+    /// Of those, the ones for a line of a split page.
+    pub line_handovers: u64,
     /// Faults that were injected.
     pub faults: u64,
     /// Views after the first.
@@ -74,6 +76,7 @@ impl fmt::Display for Report {
 impl std::ops::AddAssign for Coverage {
     fn add_assign(&mut self, other: Self) {
         self.handovers += other.handovers;
+        self.line_handovers += other.line_handovers;
         self.faults += other.faults;
         self.views += other.views;
         self.rebuilds += other.rebuilds;

@@ -45,7 +45,7 @@ pub(crate) struct SimulatedHost {
 pub(crate) enum Effect {
     Send(NodeId, Lane, Vec<u8>),
     /// With the hash of the page at that moment.
-    Handover(Handover, u64),
+    Handover(Handover, Vec<u64>),
     Enter(View),
     Seats(usize),
     WakeClients,
@@ -112,7 +112,10 @@ impl Host for SimulatedHost {
     }
 
     fn record_handover(&self, handover: Handover) {
-        self.effects.lock().push(Effect::Handover(handover, ledger::hash(&handover.frame.to_bytes())));
+        self.effects.lock().push(Effect::Handover(
+            handover,
+            ledger::hash_lines(&handover.frame.to_bytes()[handover.block.bytes()]),
+        ));
     }
 
     fn enter_view(&self, view: &View) {

@@ -180,7 +180,8 @@ impl World {
                 Effect::Send(to, lane, message) => self.network.send((id, to, lane), &message),
                 Effect::Handover(handover, content) => {
                     self.coverage.handovers += 1;
-                    self.ledger.check(id, &handover, content)?;
+                    self.coverage.line_handovers += u64::from(handover.block.line.is_some());
+                    self.ledger.check(id, &handover, &content)?;
                 }
                 Effect::Enter(view) => self.enter(view)?,
                 Effect::Seats(count) => {

@@ -1,8 +1,12 @@
 //! A type for each kind of number that more than one crate speaks of.
 
+mod block;
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+
+pub use block::{Block, LINE_BYTES, PAGE_LINES};
 
 /// The size of a guest page, which is the unit of coherence.
 pub const PAGE_BYTES: usize = 4096;

@@ -4,7 +4,7 @@
 //! as the specification allows, once both frames are at hand.
 
 use spanvm_memory::Frame;
-use spanvm_units::PAGE_BYTES;
+use spanvm_units::{LINE_BYTES, PAGE_BYTES};
 
 use super::{Stop, Stretch};
 use crate::CACHE_BLOCK_BYTES;
@@ -107,7 +107,7 @@ impl Stretch<'_> {
     }
 }
 
-/// For each byte of an access that crosses a page: its frame, its offset, and its position in the value.
+/// For each byte of an access that crosses frames: its frame, its offset, and its position in the value.
 fn split_bytes(
     frames: [Frame; 2],
     address: u64,
@@ -115,6 +115,6 @@ fn split_bytes(
 ) -> impl Iterator<Item = (Frame, usize, usize)> {
     (0..bytes).map(move |byte| {
         let at = offset_of(address) + byte;
-        (frames[at / PAGE_BYTES], at % PAGE_BYTES, 8 * byte)
+        (frames[at / LINE_BYTES - offset_of(address) / LINE_BYTES], at % PAGE_BYTES, 8 * byte)
     })
 }

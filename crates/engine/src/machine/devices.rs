@@ -76,11 +76,14 @@ impl Machine {
         let room_before = input_room(&state.board);
 
         let progress = state.board.advance(&mut DeviceBus(self), self.now());
-        pins.into_iter().for_each(|page| self.unpin(page));
+        pins.into_iter().for_each(|page| self.unpin(page.into()));
         match progress {
             Ok(Progress::Idle) => {}
             Ok(Progress::More) => self.schedule_devices(),
-            Err(Miss { page, access }) => self.handle_miss(page, access, DEVICES),
+            Err(Miss { page, access }) => {
+                self.insist(page);
+                self.handle_miss(page.into(), access, DEVICES)
+            }
         }
         self.follow_board(devices, state);
         // The alarm may have gone off, and the deadline be the same.
@@ -156,7 +159,7 @@ struct DeviceBus<'a>(&'a Machine);
 impl DeviceBus<'_> {
     fn access<R>(&self, page: PageNumber, access: Access, touch: impl FnOnce(Frame) -> R) -> Result<R, Miss> {
         let shard = self.0.shard(page);
-        shard.holdings.lookup(page, access).map(touch).ok_or(Miss { page, access })
+        shard.holdings.lookup(page.into(), access).map(touch).ok_or(Miss { page, access })
     }
 
     fn fenced<R>(&self, page: PageNumber, access: Access, touch: impl FnOnce(Frame) -> R) -> Result<R, Miss> {

@@ -10,6 +10,7 @@ mod letters;
 mod pages;
 mod planted;
 mod running;
+mod splitting;
 mod views;
 
 use std::collections::BTreeSet;
@@ -28,6 +29,7 @@ use self::devices::Devices;
 use self::epochs::Staging;
 use self::gathering::Gathering;
 use self::pages::Shard;
+use self::splitting::Hints;
 pub(crate) use self::views::Legacy;
 use crate::clock::Clock;
 use crate::context::Context;
@@ -46,6 +48,7 @@ pub(crate) struct Machine {
     clock: Clock,
     schedule: Schedule,
     shards: Box<[Mutex<Shard>]>,
+    hints: Hints,
     /// In the order of their ids.
     seats: Box<[Seat]>,
     devices: Option<Devices>,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use spanvm_interrupts::{Letter, Post};
 use spanvm_planted::{planted, strikes};
-use spanvm_units::VcpuId;
+use spanvm_units::{Block, VcpuId};
 
 use super::Machine;
 use crate::wire::{Coherence, Message};
@@ -34,12 +34,13 @@ impl Machine {
 
     /// Takes in a page that was written in an older view.
     pub fn mishandle_stale(&self, message: Message) {
-        if let Message::Coherence(page, Coherence::Release(_, content)) = message
+        if let Message::Coherence(block @ Block { page, .. }, Coherence::Release(_, content)) = message
+            && let Ok(Some(bytes)) = content.bytes(block)
             && planted("accepted-old-view")
             && self.view.home_of(page) == self.cx.me
         {
             let vault = &mut self.shard(page).vault;
-            content.store(|| vault.frame_to_write(page, self.epoch));
+            vault.write(page, self.epoch, block.bytes().start, bytes);
         }
     }
 

@@ -9,10 +9,11 @@ use spanvm_coherence::Waiter;
 use spanvm_cpu::{Bus, Exit, Hart, Lookup, Tlb};
 use spanvm_interrupts::Action;
 use spanvm_memory::Frame;
-use spanvm_units::{Access, GuestTime, Lane, PageNumber};
+use spanvm_units::{Access, Block, GuestTime, Lane, PageNumber};
 
 use super::Machine;
 use crate::foresight::RecentLoads;
+use crate::line_tlb::LineTlb;
 use crate::schedule::Task;
 use crate::seat::{Note, Occupant, SeatState, Sequel};
 use crate::{Worked, Worker};
@@ -26,7 +27,21 @@ struct SeatBus<'a> {
     machine: &'a Machine,
     user: Waiter,
     recent_loads: &'a mut RecentLoads,
+    lines: &'a mut LineTlb,
+    /// The line that was last called missing, unless that was a whole page.
+    missed_line: Option<u8>,
+    missed_fetch: bool,
+    checked: u64,
     missed_load: bool,
+}
+
+impl SeatBus<'_> {
+    fn map(&mut self, block: Block, access: Access) -> Option<Frame> {
+        if access == Access::Write {
+            self.machine.cx.foresight.handle_store(self.recent_loads, block);
+        }
+        self.machine.map(block, access, self.user)
+    }
 }
 
 impl Bus for SeatBus<'_> {
@@ -34,10 +49,26 @@ impl Bus for SeatBus<'_> {
         if page.0 >= self.machine.view.shape.ram_pages {
             return Lookup::NotRam;
         }
-        if access == Access::Write {
-            self.machine.cx.foresight.handle_store(self.recent_loads, page);
+        (self.missed_line, self.missed_fetch) = (None, false);
+        if self.machine.hints.is_split(page) {
+            return Lookup::Split;
         }
-        self.machine.map(page, access, self.user).map_or(Lookup::Missing, Lookup::Present)
+        self.map(page.into(), access).map_or(Lookup::Missing, Lookup::Present)
+    }
+
+    fn line(&mut self, page: PageNumber, offset: usize, access: Access) -> Option<Frame> {
+        let line = Block::line_at(page, offset);
+        (self.missed_line, self.checked) = (line.line, self.checked + 1);
+        if let Some(page) = self.lines.count(line) {
+            self.machine.complain(page);
+        }
+        self.lines
+            .frame(line, access)
+            .or_else(|| self.map(line, access).inspect(|&frame| self.lines.insert(line, access, frame)))
+    }
+
+    fn note_missed_fetch(&mut self) {
+        self.missed_fetch = true;
     }
 
     fn seal(&mut self, page: PageNumber) -> Option<Frame> {
@@ -60,27 +91,44 @@ impl Machine {
         if let Some(since) = occupant.wasting_since.take() {
             self.thrashing.handle_waste(self.now().0 - since.0);
         }
-        let Occupant { vcpu, tlb, pins, recent_loads, .. } = &mut *occupant;
+        let Occupant { vcpu, tlb, lines, pins, recent_loads, .. } = &mut *occupant;
         let limit = pins.instructions_left(vcpu.hart.retired());
-        let mut bus = SeatBus { machine: self, user: Waiter(seat as u16), recent_loads, missed_load: false };
+        let mut bus = SeatBus {
+            machine: self,
+            user: Waiter(seat as u16),
+            recent_loads,
+            lines,
+            missed_line: None,
+            missed_fetch: false,
+            checked: 0,
+            missed_load: false,
+        };
         let before = vcpu.hart.retired();
         let mut exit = self.execute(&mut vcpu.hart, tlb, &mut bus, limit, &self.seats[seat].attention);
         self.cx.instructions.fetch_add(vcpu.hart.retired().wrapping_sub(before), Relaxed);
 
-        if let (Exit::Miss { page, access }, true) = (&mut exit, bus.missed_load) {
-            *access = self.cx.foresight.handle_load_miss(recent_loads, *page, vcpu.hart.pc);
+        let SeatBus { missed_line: line, missed_fetch, missed_load, checked, .. } = bus;
+        self.cx.checked.fetch_add(checked, Relaxed);
+        if let (Exit::Miss { page, .. }, true) = (exit, missed_fetch) {
+            self.insist(page);
+        }
+        if let (Exit::Miss { page, access }, true) = (&mut exit, missed_load) {
+            *access =
+                self.cx.foresight.handle_load_miss(recent_loads, Block { page: *page, line }, vcpu.hart.pc);
         }
 
         let unpin = |page| self.unpin(page);
         match exit {
-            Exit::Miss { page, access } => pins.handle_miss(page, access, vcpu.hart.retired(), unpin),
+            Exit::Miss { page, access } => {
+                pins.handle_miss(Block { page, line }, access, vcpu.hart.retired(), unpin)
+            }
             Exit::Limit if self.seats[seat].attention.load(Relaxed) => {
                 pins.handle_pause(vcpu.hart.retired(), unpin)
             }
             _ => pins.clear(unpin),
         }
         let worked = if matches!(exit, Exit::Spin) { Worked::Spun } else { Worked::Yes };
-        self.handle_exit(seat, &mut occupant, exit);
+        self.handle_exit(seat, &mut occupant, exit, line);
         self.put_down(seat, occupant, worker);
         worked
     }
@@ -108,7 +156,7 @@ impl Machine {
         }
     }
 
-    fn handle_exit(&self, seat: usize, occupant: &mut Occupant, exit: Exit) {
+    fn handle_exit(&self, seat: usize, occupant: &mut Occupant, exit: Exit, line: Option<u8>) {
         let vcpus = self.view.hosts.len();
         let has_credit = |target| {
             let node = self.host_of(target);
@@ -125,11 +173,11 @@ impl Machine {
             Exit::Miss { page, access } => {
                 let retired = occupant.vcpu.hart.retired();
                 if access == Access::Write && occupant.write_missed_at.replace(retired) == Some(retired) {
-                    self.expect_second_half(page);
+                    self.expect_second_half(Block { page, line });
                 }
                 occupant.parked = true;
                 occupant.wasting_since = self.thrashing.handle_miss(page).then(|| self.now());
-                self.handle_miss(page, access, Waiter(seat as u16));
+                self.handle_miss(Block { page, line }, access, Waiter(seat as u16));
             }
         }
         occupant.vcpu.handle_progress(&mut actions);

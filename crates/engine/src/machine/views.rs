@@ -21,6 +21,7 @@ use super::devices::Devices;
 use super::epochs::{Saved, SavedState, Staging};
 use super::gathering::Gathering;
 use super::pages::Shard;
+use super::splitting::Hints;
 use crate::BootSpec;
 use crate::clock::Clock;
 use crate::context::Context;
@@ -151,6 +152,7 @@ impl Machine {
             schedule: Schedule::new(view.id, epochs.running()),
             gathering: Gathering::new(&view),
             shards: vaults.into_iter().map(shard).collect(),
+            hints: Hints::new(view.shape.ram_pages),
             seats: Seat::for_all(view.vcpus_on(cx.me), &view, cx.me),
             devices: None,
             fences: Mutex::default(),
@@ -224,11 +226,12 @@ impl Machine {
         let is_copy = |page| self.view.home_of(page) != self.cx.me;
         let mut favourites = Vec::new();
         let vaults =
-            self.shards.into_iter().map(Mutex::into_inner).map(|Shard { vault, holdings, .. }| {
-                favourites.extend(holdings.favourites(FAVOURITES_PER_SHARD));
+            self.shards.into_iter().map(Mutex::into_inner).map(|Shard { vault, holdings, trays, .. }| {
+                favourites.extend(holdings.favourites(FAVOURITES_PER_SHARD).iter().map(|block| block.page));
+                trays.free_all(&self.cx.pool);
                 holdings
                     .pages()
-                    .filter(|&(page, ..)| is_copy(page))
+                    .filter(|&(block, ..)| block.line.is_none() && is_copy(block.page))
                     .for_each(|(.., frame)| self.cx.pool.free(frame));
                 vault
             });
