@@ -29,6 +29,8 @@ pub(crate) struct Context {
     pub misses: AtomicU64,
     pub epochs: AtomicU64,
     pub may_split: bool,
+    /// Off, a page stays split until something needs it whole.
+    pub may_merge: bool,
     pub splits: AtomicU64,
     pub merges: AtomicU64,
     pub refusals: AtomicU64,
@@ -51,6 +53,7 @@ impl Context {
         Self {
             translator,
             may_split: std::env::var_os("SPANVM_NO_SPLIT").is_none(),
+            may_merge: std::env::var_os("SPANVM_NO_MERGE").is_none(),
             splits: 0.into(),
             merges: 0.into(),
             refusals: 0.into(),

@@ -82,7 +82,7 @@ impl Machine {
             }
             (Some(_), Some(Phase::Splitting(waiting))) => return waiting.push((block, from, access)),
             (Some(_), Some(Phase::Split)) => {
-                let should_merge = grain.handle_line_request(asker, access);
+                let should_merge = grain.handle_line_request(asker, access) && self.cx.may_merge;
                 shard.directory.handle_request(block, from, access, &mut shard.home_actions);
                 return if should_merge {
                     self.merge(shard, page)
@@ -161,7 +161,7 @@ impl Machine {
     }
 
     pub(super) fn handle_complaint(&self, shard: &mut Shard, page: PageNumber) {
-        if shard.splits.grains.get_mut(&page).is_some_and(Grain::handle_complaint) {
+        if shard.splits.grains.get_mut(&page).is_some_and(Grain::handle_complaint) && self.cx.may_merge {
             self.merge(shard, page);
         }
     }
