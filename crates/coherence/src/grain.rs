@@ -1,7 +1,7 @@
 //! A home's opinion on whether a page should be split. A wrong one costs time and nothing else.
 //!
 //! A page is split when it keeps being taken from a writer, or fetched again by a node that has had it. It is
-//! merged when most requests for its lines are ones that the whole page would have saved, or when checking its
+//! merged when a quarter of the requests for its lines are ones that the whole page would have saved, or when checking its
 //! accesses costs more than the misses that are left. Each verdict that proves hasty makes the next slower.
 
 use spanvm_units::{Access, NodeId};
@@ -11,7 +11,7 @@ const MOST_RELUCTANCE: u8 = 7;
 const FIRST_CREDIT: i16 = 8;
 const MOST_CREDIT: i16 = 24;
 /// A split that served fewer requests than this was a mistake.
-const WORTHWHILE_REQUESTS: u16 = 48;
+const WORTHWHILE_REQUESTS: u16 = 256;
 const COMPLAINTS_TO_MERGE: u16 = 16;
 const MOST_PATIENCE: u8 = 10;
 
@@ -72,11 +72,11 @@ impl Grain {
         };
         self.requests = self.requests.saturating_add(1);
         if is_needless {
-            self.credit -= 1;
+            self.credit -= 3;
         } else {
             self.is_written = access == Access::Write;
             self.nodes = if self.is_written { bit(from) } else { self.nodes | bit(from) };
-            self.credit = MOST_CREDIT.min(self.credit + 2);
+            self.credit = MOST_CREDIT.min(self.credit + 1);
             self.complaints = self.complaints.saturating_sub(1);
         }
         self.credit <= 0
