@@ -8,14 +8,14 @@
 //! - A page that code is translated from is *sealed*: it is only read, and leaves every TLB before it is written.
 //! - Copies of other homes' pages are evicted when the node needs their room.
 
+use std::cmp::Reverse;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use spanvm_units::{Access, PageNumber};
 
 use crate::Violation;
-use crate::cache::{Cache, Verdict};
-
-const MOST_PASSES_PER_EVICTION: usize = 64;
+use crate::cache::Cache;
 
 /// Something on this node that can wait for a page. The caller chooses the numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -59,8 +59,6 @@ pub enum HolderAction<F> {
     Request { page: PageNumber, access: Access },
     /// Cut the users' TLB entries down to `keep`, then call [`Holdings::handle_unmapped`].
     Unmap { page: PageNumber, keep: Option<Access>, users: Users, reason: Reason },
-    /// Take a page out of the users' TLBs when that is convenient, to learn whether they still want it.
-    Try { page: PageNumber, users: Users },
     /// Tell the home. A copy that `is_written` goes with the message; one that keeps no access is freed.
     Release { page: PageNumber, is_written: bool, keep: Option<Access>, frame: F, reason: Reason },
     /// Send the home a copy as the epoch has left it. It stays exclusive, and counts as not yet written.
@@ -85,8 +83,8 @@ struct Held<F> {
     frame: F,
     access: Access,
     users: Users,
-    /// Whether it has been used since it was put on trial.
-    is_wanted: bool,
+    /// How often it has been asked for.
+    uses: u8,
     /// Whether it has been used for writing, since that was last granted.
     written: bool,
     is_sealed: bool,
@@ -137,17 +135,19 @@ impl<F: Copy> Holdings<F> {
         self.note_use(page, access).map(|held| held.frame)
     }
 
-    /// A page's frame, for a TLB to keep until [`HolderAction::Unmap`] names the user.
-    pub fn map(&mut self, page: PageNumber, access: Access, user: User) -> Option<F> {
+    /// A page's frame, for a TLB to keep until [`HolderAction::Unmap`] names the user, and what it may do with it.
+    /// That is more than was asked if the page has been written already, which saves asking again.
+    pub fn map(&mut self, page: PageNumber, access: Access, user: User) -> Option<(F, Access)> {
+        let is_idle = !self.busy.contains_key(&page);
         let held = self.note_use(page, access)?;
         held.users.0 |= 1 << (user.0 % 64);
-        Some(held.frame)
+        Some((held.frame, if held.written && is_idle { Access::Write } else { access }))
     }
 
     fn note_use(&mut self, page: PageNumber, access: Access) -> Option<&mut Held<F>> {
         let is_staying = self.is_staying(page, access);
         let held = self.held.get_mut(&page).filter(|held| held.access >= access && is_staying)?;
-        held.is_wanted = true;
+        held.uses = held.uses.saturating_add(1);
         held.written |= access == Access::Write;
         Some(held)
     }
@@ -164,7 +164,7 @@ impl<F: Copy> Holdings<F> {
             return None;
         }
         let is_changing = self.busy.get(&page).is_some_and(|busy| busy.requested);
-        let frame = self.map(page, Access::Read, user).filter(|_| !is_changing)?;
+        let (frame, _) = self.map(page, Access::Read, user).filter(|_| !is_changing)?;
         self.held.get_mut(&page)?.is_sealed = true;
         Some(frame)
     }
@@ -192,7 +192,12 @@ impl<F: Copy> Holdings<F> {
 
     /// Up to `count` of the copies, the most used ones.
     pub fn favourites(&self, count: usize) -> Vec<PageNumber> {
-        self.cache.favourites(count)
+        let mut copies: Vec<PageNumber> = self.cache.pages().collect();
+        if copies.len() > count {
+            copies.select_nth_unstable_by_key(count, |page| Reverse(self.held[page].uses));
+            copies.truncate(count);
+        }
+        copies
     }
 
     /// How many copies there are, besides those on their way out.
@@ -205,18 +210,10 @@ impl<F: Copy> Holdings<F> {
         self.cache.len() > self.least_copies
     }
 
-    /// Starts to give up one copy, unless those that come up for judgment are all busy or wanted.
+    /// Starts to give up one copy, unless the one whose turn it is is busy.
     pub fn evict(&mut self, out: &mut Out<F>) {
-        for _ in 0..MOST_PASSES_PER_EVICTION {
-            match self.cache.pass(|page| self.held[&page].is_wanted || self.busy.contains_key(&page)) {
-                (_, Verdict::Keep) => {}
-                (page, Verdict::Try) => {
-                    let held = self.held.get_mut(&page).expect("a copy is held");
-                    held.is_wanted = false;
-                    out.push(HolderAction::Try { page, users: held.users });
-                }
-                (page, Verdict::Evict) => return self.start_unmapping(page, None, Reason::Eviction, out),
-            }
+        if let Some(page) = self.cache.choose(|page| self.busy.contains_key(&page)) {
+            self.start_unmapping(page, None, Reason::Eviction, out);
         }
     }
 
@@ -256,7 +253,7 @@ impl<F: Copy> Holdings<F> {
             frame,
             access,
             users: Users::default(),
-            is_wanted: false,
+            uses: 0,
             is_sealed: false,
             written: false,
             position,

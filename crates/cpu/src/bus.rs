@@ -35,6 +35,8 @@ pub trait Bus {
 pub enum Lookup {
     /// The page is here, with the access that was asked for.
     Present(Frame),
+    /// The page is here, and may be written too, whatever was asked for.
+    Writable(Frame),
     /// The page is RAM, but the hart must wait for it.
     Missing,
     /// The guest has no RAM there.

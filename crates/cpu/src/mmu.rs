@@ -167,13 +167,13 @@ impl<'a> Mmu<'a> {
         let Some(page) = PageNumber::containing(translation.base) else {
             return Ok(None);
         };
-        match self.bus.frame(page, access) {
-            Lookup::Present(frame) => {
-                self.tlb.attach(space, address, frame, access);
-                Ok(Some(frame))
-            }
-            Lookup::Missing => Err(Obstacle::Miss(page, access)),
-            Lookup::NotRam => Ok(None),
-        }
+        let (frame, access) = match self.bus.frame(page, access) {
+            Lookup::Present(frame) => (frame, access),
+            Lookup::Writable(frame) => (frame, Access::Write),
+            Lookup::Missing => return Err(Obstacle::Miss(page, access)),
+            Lookup::NotRam => return Ok(None),
+        };
+        self.tlb.attach(space, address, frame, access);
+        Ok(Some(frame))
     }
 }

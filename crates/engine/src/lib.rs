@@ -6,6 +6,7 @@
 //!
 //! Locks are taken in this order: membership, the gate, staging, the board, a shard, a seat or a TLB.
 
+mod benches;
 mod clock;
 mod context;
 mod engine;

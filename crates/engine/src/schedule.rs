@@ -10,13 +10,11 @@ use crossbeam_queue::SegQueue;
 use spanvm_coherence::User;
 use spanvm_units::{Epoch, GuestTime, ViewId};
 
+use crate::benches::{Benches, Place};
 use crate::patience::Mutex;
 
-/// One turn in this many goes to the ordinary queue first.
-const FAIR_TURN: u32 = 8;
-/// And one in this many to a vCPU that spins.
-const SPINNERS_TURN: u32 = 5;
-
+/// A vCPU that spins gets a turn after this much work, of which every slice counts as a sixteenth at least.
+const SPINNERS_TURN_INSTRUCTIONS: u64 = 131_072;
 /// So many hasty vCPUs may run in a row on one worker.
 const MOST_HASTY_IN_A_ROW: u32 = 256;
 
@@ -48,10 +46,22 @@ pub(crate) enum Task {
 pub struct Worker {
     /// A vCPU that stays with this thread, and its caches, while nothing else waits.
     kept: Option<Kept>,
-    turns: u32,
+    place: Place,
+    instructions_since_spinner: u64,
     hasty_in_a_row: u32,
     /// The TLB that is in its caches.
     pub(crate) tlb: User,
+}
+
+impl Worker {
+    /// The worker with this number, among those of its node.
+    pub fn numbered(number: usize) -> Self {
+        Self { place: Place::numbered(number), ..Self::default() }
+    }
+
+    pub(crate) fn handle_slice(&mut self, instructions: u64) {
+        self.instructions_since_spinner += instructions.max(SPINNERS_TURN_INSTRUCTIONS / 16);
+    }
 }
 
 #[derive(Debug)]
@@ -77,25 +87,23 @@ pub(crate) struct Schedule {
     seating: (ViewId, Epoch),
     hasty: SegQueue<Task>,
     staging: SegQueue<Task>,
-    urgent: SegQueue<Task>,
-    ordinary: SegQueue<Task>,
+    benches: Benches,
     spinning: SegQueue<Task>,
     /// Tasks that sleep until a guest time.
     alarms: Mutex<BTreeSet<(GuestTime, Task)>>,
 }
 
 impl Schedule {
-    pub fn new(view: ViewId, since: Epoch) -> Self {
-        let (hasty, staging, urgent, ordinary, spinning, alarms) = Default::default();
-        Self { seating: (view, since), hasty, staging, urgent, ordinary, spinning, alarms }
+    pub fn new(view: ViewId, since: Epoch, seats: usize, cores: usize) -> Self {
+        let (hasty, staging, spinning, alarms) = Default::default();
+        Self { seating: (view, since), hasty, staging, benches: Benches::new(seats, cores), spinning, alarms }
     }
 
     pub fn push(&self, task: Task, rank: Rank) {
         match (task, rank) {
             (Task::Cross(_) | Task::Stage(_) | Task::Commit(_), _) => self.staging.push(task),
             (_, Rank::Hasty) => self.hasty.push(task),
-            (_, Rank::Pinning) => self.urgent.push(task),
-            (_, Rank::Ordinary) => self.ordinary.push(task),
+            (_, Rank::Pinning | Rank::Ordinary) => self.benches.push(task, rank),
             (_, Rank::Spinning) => self.spinning.push(task),
         }
     }
@@ -113,7 +121,7 @@ impl Schedule {
     }
 
     fn has_guest_work(&self) -> bool {
-        !(self.hasty.is_empty() && self.urgent.is_empty() && self.ordinary.is_empty())
+        !(self.hasty.is_empty() && self.benches.are_empty())
     }
 
     pub fn pop(&self, worker: &mut Worker, guest_may_run: bool) -> Option<Task> {
@@ -135,28 +143,26 @@ impl Schedule {
     }
 
     fn pop_unhurried(&self, worker: &mut Worker, guest_may_run: bool) -> Option<Task> {
-        worker.turns = worker.turns.wrapping_add(1);
         let is_guests_turn = guest_may_run && self.staging.is_empty();
-        if is_guests_turn
-            && worker.turns.is_multiple_of(SPINNERS_TURN)
-            && let Some(spinner) = self.spinning.pop()
-        {
-            return Some(spinner);
+        if is_guests_turn && worker.instructions_since_spinner >= SPINNERS_TURN_INSTRUCTIONS {
+            worker.instructions_since_spinner = 0;
+            if let Some(spinner) = self.spinning.pop() {
+                return Some(spinner);
+            }
         }
-        match worker.kept.take() {
-            Some(kept) if is_guests_turn && !self.has_guest_work() => return Some(kept.task),
-            Some(kept) => self.push(kept.task, kept.rank),
-            None => {}
+        let is_bench_empty = self.benches.begin_turn(&mut worker.place);
+        if let Some(Kept { task, rank, .. }) = worker.kept.take() {
+            self.benches.adopt(&worker.place, task);
+            if is_guests_turn && is_bench_empty && self.hasty.is_empty() {
+                return Some(task);
+            }
+            self.push(task, rank);
         }
         let staging = self.staging.pop();
         if staging.is_some() || !guest_may_run {
             return staging;
         }
-        let fair = worker.turns.is_multiple_of(FAIR_TURN).then(|| self.ordinary.pop()).flatten();
-        fair.or_else(|| self.urgent.pop())
-            .or_else(|| self.ordinary.pop())
-            .or_else(|| self.spinning.pop())
-            .or_else(|| self.hasty.pop())
+        self.benches.pop(&mut worker.place).or_else(|| self.spinning.pop()).or_else(|| self.hasty.pop())
     }
 
     /// Replaces a task's alarm, of which `current` is the caller's record. Says whether a new one was set.

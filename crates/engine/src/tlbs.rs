@@ -52,16 +52,7 @@ struct Slot {
 enum State {
     Free(Box<Tlb>),
     /// To the vCPU in this seat, with the pages that it must forget when it comes back.
-    Lent(usize, Vec<Forget>),
-}
-
-/// A page to take out of a TLB.
-#[derive(Clone, Copy)]
-pub(crate) struct Forget {
-    pub page: PageNumber,
-    pub keep: Option<Access>,
-    /// Whether coherence waits to hear that it is done.
-    pub is_awaited: bool,
+    Lent(usize, Vec<(PageNumber, Option<Access>)>),
 }
 
 /// Tells one remote fence from another, so that a TLB does it once, however many of its borrowers it names.
@@ -122,24 +113,30 @@ impl Tlbs {
         (user, tlb)
     }
 
-    /// Takes a TLB back, and calls `forgotten` for each page that was awaited.
+    /// Takes a TLB back, and calls `forgotten` for each page that it had to forget.
     pub fn take_back(&self, user: User, mut tlb: Box<Tlb>, forgotten: impl FnMut(PageNumber)) {
         let mut state = self.slots[usize::from(user.0)].state.lock();
         let State::Lent(_, pages) = &mut *state else { unreachable!("only a TLB that was lent comes back") };
         let pages = std::mem::take(pages);
-        pages.iter().for_each(|forget| tlb.forget(forget.page, forget.keep));
+        pages.iter().for_each(|&(page, keep)| tlb.forget(page, keep));
         *state = State::Free(tlb);
         drop(state);
-        pages.iter().filter(|forget| forget.is_awaited).map(|forget| forget.page).for_each(forgotten);
+        pages.iter().map(|&(page, _)| page).for_each(forgotten);
     }
 
     /// Takes a page out of a TLB, and says whether that is done. If not, `lent_to` hears which seat has it.
-    pub fn forget(&self, user: User, forget: Forget, lent_to: impl FnOnce(usize)) -> bool {
+    pub fn forget(
+        &self,
+        user: User,
+        page: PageNumber,
+        keep: Option<Access>,
+        lent_to: impl FnOnce(usize),
+    ) -> bool {
         let state = &mut *self.slots[usize::from(user.0)].state.lock();
         match state {
-            State::Free(tlb) => tlb.forget(forget.page, forget.keep),
+            State::Free(tlb) => tlb.forget(page, keep),
             State::Lent(seat, pages) => {
-                pages.push(forget);
+                pages.push((page, keep));
                 lent_to(*seat);
             }
         }

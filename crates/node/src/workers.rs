@@ -148,7 +148,7 @@ pub(crate) fn start(crew: &Arc<Crew>, engine: &Arc<Engine>, origin: Instant) {
             crew: crew.clone(),
             engine: engine.clone(),
             origin,
-            worker: Worker::default(),
+            worker: Worker::numbered(number),
             patience: Patience::new(),
             worked_at: Duration::ZERO,
             polled_at: Duration::ZERO,

@@ -154,7 +154,7 @@ impl Machine {
         self.tlbs = Tlbs::new(self.seats.len(), &self.cx, &self.view);
         self.cx.host.expect_vcpus(self.seats.len());
         self.fences = Mutex::new(Fences::default());
-        self.schedule = Schedule::new(self.view.id, self.epoch);
+        self.schedule = Schedule::new(self.view.id, self.epoch, self.seats.len(), self.cx.host.cores());
         self.reschedule_devices();
         self.gathering.arrivals.get_mut().missing = self.seats.len() + 1;
         *self.gathering.arriving.get_mut() = true;

@@ -24,7 +24,6 @@ use super::visits::VISITORS;
 use crate::Handover;
 use crate::patience::MutexGuard;
 use crate::seat::Note;
-use crate::tlbs::Forget;
 use crate::wire::{Claim, Coherence, Content, Message, Refused, Request};
 
 const OWN_MESSAGE: &str = "a node keeps the rules when it talks to itself";
@@ -101,7 +100,7 @@ impl Machine {
         shard
     }
 
-    pub(super) fn map(&self, page: PageNumber, access: Access, user: User) -> Option<Frame> {
+    pub(super) fn map(&self, page: PageNumber, access: Access, user: User) -> Option<(Frame, Access)> {
         self.shard(page).holdings.map(page, access, user)
     }
 
@@ -275,10 +274,7 @@ impl Machine {
                 HolderAction::Unmap { page, keep, users, reason } => {
                     self.unmap(shard, page, keep, users, reason)
                 }
-                HolderAction::Try { page, users } => {
-                    let forget = Forget { page, keep: None, is_awaited: false };
-                    users.below(self.tlbs.len()).for_each(|user| _ = self.tlbs.forget(user, forget, drop));
-                }
+
                 HolderAction::Release { page, is_written, keep, frame, reason } => {
                     self.release(shard, page, is_written, keep, frame, reason)
                 }
@@ -335,8 +331,7 @@ impl Machine {
                 self.seats[seat].attention.store(true, Relaxed)
             }
         };
-        let is_lent =
-            |&user: &User| !self.tlbs.forget(user, Forget { page, keep, is_awaited: true }, call_back);
+        let is_lent = |&user: &User| !self.tlbs.forget(user, page, keep, call_back);
         match users.below(self.tlbs.len()).filter(is_lent).count() {
             0 => shard.holdings.handle_unmapped(page, &mut shard.holder_actions),
             lent => drop(shard.unmapping.insert(page, lent)),

@@ -14,6 +14,9 @@ use super::pages::Shard;
 /// A page is looked at once, between one and two of these after it got its frame.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Each eviction touches what other cores have in their caches, and several can share that cost.
+const EVICTIONS_AT_ONCE: usize = 8;
+
 /// The home pages that got their frames lately, by age.
 #[derive(Default)]
 pub(super) struct Newcomers {
@@ -28,10 +31,14 @@ impl Newcomers {
 }
 
 impl Machine {
-    /// Starts to evict a copy, if the pool is short of frames.
+    /// Starts to evict some copies, if the pool is short of frames.
     pub(super) fn make_room(&self, shard: &mut Shard) {
         if shard.holdings.has_surplus() && self.cx.pool.is_short() {
-            shard.holdings.evict(&mut shard.holder_actions);
+            for _ in 0..EVICTIONS_AT_ONCE {
+                if shard.holdings.has_surplus() {
+                    shard.holdings.evict(&mut shard.holder_actions);
+                }
+            }
         }
     }
 

@@ -51,7 +51,11 @@ impl Bus for SeatBus<'_> {
             self.machine.cx.foresight.handle_store(self.recent_loads, page);
         }
         self.machine.note_use(self.runs, page, access);
-        self.machine.map(page, access, self.user).map_or(Lookup::Missing, Lookup::Present)
+        match self.machine.map(page, access, self.user) {
+            Some((frame, Access::Read)) => Lookup::Present(frame),
+            Some((frame, Access::Write)) => Lookup::Writable(frame),
+            None => Lookup::Missing,
+        }
     }
 
     fn seal(&mut self, page: PageNumber) -> Option<Frame> {
@@ -119,7 +123,8 @@ impl Machine {
         let limit = if *last_exit == Exit::Spin {
             Some(SPINNERS_SLICE_INSTRUCTIONS)
         } else {
-            pins.instructions_left(before).or(haste.instructions_left(hart))
+            // No other node waits for the pins of gathered vCPUs.
+            pins.instructions_left(before).filter(|_| !self.gathering.is_gathered()).or(haste.instructions_left(hart))
         };
         let (satp, attention) = (hart.satp(), &self.seats[seat].attention);
         let mut exit = match habits.turn_on.take() {
@@ -148,6 +153,7 @@ impl Machine {
 
         let instructions = hart.retired().wrapping_sub(before);
         self.cx.meter.add(Count::Instructions, instructions);
+        worker.handle_slice(instructions);
         let wait = match exit {
             Exit::Limit => Wait::Core,
             // Turns already give the page one node's speed, so gathering would gain nothing.

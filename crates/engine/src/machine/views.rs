@@ -165,7 +165,7 @@ impl Machine {
                 }),
             ),
             clock,
-            schedule: Schedule::new(view.id, epochs.running()),
+            schedule: Schedule::new(view.id, epochs.running(), seats.len(), cx.host.cores()),
             lobbies: Default::default(),
             crowds: Default::default(),
             shards: vaults.into_iter().map(shard).collect(),

@@ -348,9 +348,16 @@ impl<T> Hash for Printed<T> {
 
 /// They only choose among copies, and here there is one to choose.
 fn without_use_counts(printed: &str) -> Vec<&str> {
-    let is_count =
-        |field: &&str| [" passes_left:", " reprieves:", " hand:"].iter().any(|name| field.starts_with(name));
-    printed.split([',', '{', '}']).filter(|field| !is_count(field)).collect()
+    let is_count = |field: &&str| {
+        [" uses:", " returns:", " spared:", " hand:"].iter().any(|name| field.starts_with(name))
+    };
+    let (before, ghosts) = printed.split_once(" ghosts: ").unwrap_or((printed, ""));
+    let after = ghosts.split_once(']').map_or("", |(_, after)| after);
+    [before, after]
+        .into_iter()
+        .flat_map(|part| part.split([',', '{', '}']))
+        .filter(|field| !is_count(field))
+        .collect()
 }
 
 fn id(node: usize) -> NodeId {
@@ -360,8 +367,11 @@ fn id(node: usize) -> NodeId {
 fn let_the_intruder_through(holdings: &mut Holdings<()>, out: &mut Vec<HolderAction<()>>) {
     holdings.handle_miss(INTRUDER, Access::Read, Waiter(0), out);
     holdings.handle_grant(INTRUDER, Access::Read, Place::Copy(()), out).expect("it was requested");
-    if holdings.has_surplus() {
-        holdings.evict(out);
+    // Often, since the turn mostly falls on the intruder, which is pinned.
+    for _ in 0..20 {
+        if holdings.has_surplus() {
+            holdings.evict(out);
+        }
     }
     holdings.unpin(INTRUDER, out);
     holdings.handle_recall(INTRUDER, None, out);
