@@ -1,30 +1,38 @@
 //! Choosing which copy to evict.
 //!
-//! A hit in a TLB leaves no trace, and taking pages out of TLBs to see which come back costs more than it saves. So
-//! copies go in turn, but one that was missed again soon after it went is *spared* for some turns, and for twice as
-//! many each time that this happens. A stream of new pages therefore does not push the busy ones out.
+//! A hit in a TLB leaves no trace, and taking pages out of TLBs to see which come back costs more than it saves. But
+//! how soon a page is missed again after it was evicted says how busy it is. So copies go in turn, and each is *spared*
+//! for more turns the shorter its absences have been. A stream of new pages does not push the busy ones out.
 
 use spanvm_units::PageNumber;
 
-const MOST_RETURNS: u8 = 4;
-/// About so many of the latest evictions are remembered for each copy that is kept.
-const COPIES_PER_GHOST: usize = 4;
+const MOST_SPARED_TURNS: u32 = 255;
+const HISTORIES_PER_COPY: usize = 4;
 
 /// The copies that eviction may choose from.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Cache {
     ring: Vec<Entry>,
     hand: usize,
-    /// Pages that were evicted lately, each in the place that its number picks.
-    ghosts: Vec<Option<Entry>>,
+    /// The clock by which absences are measured.
+    evictions: u32,
+    /// Of pages that have been evicted, each in the place that its number picks.
+    histories: Vec<Option<History>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Entry {
     page: PageNumber,
-    /// How often in a row it has come back soon.
-    returns: u8,
-    spared: u8,
+    /// A running mean of its absences.
+    absence: u32,
+    spared: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct History {
+    page: PageNumber,
+    absence: u32,
+    evicted_at: u32,
 }
 
 impl Cache {
@@ -32,12 +40,22 @@ impl Cache {
         self.ring.len()
     }
 
+    pub fn pages(&self) -> impl Iterator<Item = PageNumber> {
+        self.ring.iter().map(|entry| entry.page)
+    }
+
     /// Adds a copy, and returns its position.
     pub fn insert(&mut self, page: PageNumber) -> u32 {
-        let ghost = self.ghost_of(page).and_then(|ghost| ghost.take_if(|ghost| ghost.page == page));
-        let returns = ghost.map_or(0, |ghost| MOST_RETURNS.min(ghost.returns + 1));
-        self.ring.push(Entry { page, returns, spared: 1 << returns });
-        self.ring.len() as u32 - 1
+        let (position, now) = (self.ring.len() as u32, self.evictions);
+        // A page that stays away for as long as it takes to replace every copy is as good as new.
+        let longest = position + 1;
+        let absence = match self.history_of(page).and_then(|known| known.filter(|known| known.page == page)) {
+            Some(known) => (known.absence + now.wrapping_sub(known.evicted_at).min(longest)) / 2,
+            None => longest,
+        };
+        let spared = (longest / absence.max(1)).saturating_pow(2).clamp(1, MOST_SPARED_TURNS);
+        self.ring.push(Entry { page, absence, spared });
+        position
     }
 
     /// Removes a copy, and returns the one that has taken its position.
@@ -48,29 +66,26 @@ impl Cache {
 
     /// The copy to evict next, which the caller must remove. There is none if that one `is_busy`.
     pub fn choose(&mut self, is_busy: impl FnOnce(PageNumber) -> bool) -> Option<PageNumber> {
-        let entry = loop {
-            self.hand = (self.hand + 1) % self.ring.len();
+        let Entry { page, absence, .. } = loop {
+            self.hand = if self.hand + 1 < self.ring.len() { self.hand + 1 } else { 0 };
             let entry = &mut self.ring[self.hand];
             let Some(spared) = entry.spared.checked_sub(1) else { break *entry };
             entry.spared = spared;
         };
-        if is_busy(entry.page) {
+        if is_busy(page) {
             return None;
         }
-        self.ghosts
-            .resize(self.ghosts.len().max((self.ring.len() / COPIES_PER_GHOST).next_power_of_two()), None);
-        self.ghost_of(entry.page)?.replace(entry);
-        Some(entry.page)
+        self.evictions = self.evictions.wrapping_add(1);
+        let places = (self.ring.len() * HISTORIES_PER_COPY).next_power_of_two();
+        self.histories.resize(self.histories.len().max(places), None);
+        *self.history_of(page)? = Some(History { page, absence, evicted_at: self.evictions });
+        Some(page)
     }
 
-    pub fn pages(&self) -> impl Iterator<Item = PageNumber> {
-        self.ring.iter().map(|entry| entry.page)
-    }
-
-    fn ghost_of(&mut self, page: PageNumber) -> Option<&mut Option<Entry>> {
+    fn history_of(&mut self, page: PageNumber) -> Option<&mut Option<History>> {
         const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-        let place =
-            ((u64::from(page.0).wrapping_mul(GOLDEN_RATIO) >> 32) as usize).checked_rem(self.ghosts.len())?;
-        Some(&mut self.ghosts[place])
+        let place = (u64::from(page.0).wrapping_mul(GOLDEN_RATIO) >> 32) as usize
+            & self.histories.len().checked_sub(1)?;
+        Some(&mut self.histories[place])
     }
 }

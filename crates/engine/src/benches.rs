@@ -67,9 +67,13 @@ impl Benches {
         let own = &self.all[self.own(place)];
         own.is_attended.store(true, Relaxed);
         place.turns = place.turns.wrapping_add(1);
-        let is_neglected = |bench: &&Bench| !bench.is_attended.swap(false, Relaxed) || bench.len() > own.len() + 1;
+        let is_neglected =
+            |bench: &&Bench| !bench.is_attended.swap(false, Relaxed) || bench.len() > own.len() + 1;
         if place.turns.is_multiple_of(BALANCING_TURN)
-            && let Some(task) = self.others(place).filter(is_neglected).find_map(|bench| bench.pop(place.turns / BALANCING_TURN))
+            && let Some(task) = self
+                .others(place)
+                .filter(is_neglected)
+                .find_map(|bench| bench.pop(place.turns / BALANCING_TURN))
         {
             self.adopt(place, task);
             own.pinning.push(task);

@@ -12,6 +12,7 @@ use spanvm_units::{Access, PageNumber};
 
 const INSTRUCTIONS: usize = 1 << 14;
 const MOST_CONFIDENCE: u8 = 3;
+const UNRIVALLED_CONFIDENCE: u8 = 12;
 const ENOUGH_CONFIDENCE: u8 = 2;
 /// A store counts if it comes before this many more loads have missed.
 const WATCHED_LOADS: usize = 3;
@@ -43,11 +44,14 @@ impl Foresight {
         if self.counter(pc).load(Relaxed) >= ENOUGH_CONFIDENCE { Access::Write } else { Access::Read }
     }
 
-    /// The vCPU is about to write a page for the first time since it got it.
-    pub fn handle_store(&self, recent: &mut RecentLoads, page: PageNumber) {
+    /// The vCPU is about to write a page for the first time since it got it. Unless it `has_rivals` on other nodes, a wrong
+    /// guess takes the page from nobody, so a right one counts for more.
+    pub fn handle_store(&self, recent: &mut RecentLoads, page: PageNumber, has_rivals: bool) {
         let latest = recent.0.iter().rposition(|&(loaded, _)| loaded == page);
         if let Some((_, pc)) = latest.and_then(|position| recent.0.remove(position)) {
-            self.adjust(pc, |confidence| MOST_CONFIDENCE.min(confidence + 1));
+            self.adjust(pc, |confidence| {
+                if has_rivals { MOST_CONFIDENCE.min(confidence + 1) } else { UNRIVALLED_CONFIDENCE }
+            });
         }
     }
 

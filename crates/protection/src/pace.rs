@@ -16,8 +16,7 @@ const AWAITED_EPOCH_COMMITS: u32 = 6;
 const SHORTEST_AWAITED_EPOCH: Duration = Duration::from_millis(4);
 const LONGEST_AWAITED_EPOCH: Duration = Duration::from_millis(150);
 /// A cut also costs its busiest writer a few microseconds a page, which must stay a small part of an epoch.
-const EPOCH_PER_WRITTEN_PAGE: Duration = Duration::from_micros(50);
-const LONGEST_BUSY_EPOCH: Duration = Duration::from_millis(700);
+const EPOCH_PER_WRITTEN_PAGE: Duration = Duration::from_micros(70);
 const SLOW_STAGING: Duration = Duration::from_millis(500);
 const FIRST_LIMIT_PAGES: usize = 2048;
 const LEAST_LIMIT_PAGES: usize = 128;
@@ -85,8 +84,7 @@ impl Pace {
 
     /// In that epoch, no node's vCPUs wrote more pages than this.
     pub fn handle_busiest_writer(&mut self, pages: u64) {
-        self.busy_epoch =
-            LONGEST_BUSY_EPOCH.min(EPOCH_PER_WRITTEN_PAGE * pages.try_into().unwrap_or(u32::MAX));
+        self.busy_epoch = LONGEST_EPOCH.min(EPOCH_PER_WRITTEN_PAGE * pages.try_into().unwrap_or(u32::MAX));
     }
 
     /// That epoch has committed, and has needed so much undo.

@@ -48,7 +48,11 @@ impl Bus for SeatBus<'_> {
             return Lookup::NotRam;
         }
         if access == Access::Write {
-            self.machine.cx.foresight.handle_store(self.recent_loads, page);
+            self.machine.cx.foresight.handle_store(
+                self.recent_loads,
+                page,
+                !self.machine.gathering.is_gathered(),
+            );
         }
         self.machine.note_use(self.runs, page, access);
         match self.machine.map(page, access, self.user) {
@@ -124,7 +128,9 @@ impl Machine {
             Some(SPINNERS_SLICE_INSTRUCTIONS)
         } else {
             // No other node waits for the pins of gathered vCPUs.
-            pins.instructions_left(before).filter(|_| !self.gathering.is_gathered()).or(haste.instructions_left(hart))
+            pins.instructions_left(before)
+                .filter(|_| !self.gathering.is_gathered())
+                .or(haste.instructions_left(hart))
         };
         let (satp, attention) = (hart.satp(), &self.seats[seat].attention);
         let mut exit = match habits.turn_on.take() {

@@ -349,10 +349,12 @@ impl<T> Hash for Printed<T> {
 /// They only choose among copies, and here there is one to choose.
 fn without_use_counts(printed: &str) -> Vec<&str> {
     let is_count = |field: &&str| {
-        [" uses:", " returns:", " spared:", " hand:"].iter().any(|name| field.starts_with(name))
+        [" uses:", " absence:", " evictions:", " spared:", " hand:"]
+            .iter()
+            .any(|name| field.starts_with(name))
     };
-    let (before, ghosts) = printed.split_once(" ghosts: ").unwrap_or((printed, ""));
-    let after = ghosts.split_once(']').map_or("", |(_, after)| after);
+    let (before, histories) = printed.split_once(" histories: ").unwrap_or((printed, ""));
+    let after = histories.split_once(']').map_or("", |(_, after)| after);
     [before, after]
         .into_iter()
         .flat_map(|part| part.split([',', '{', '}']))
@@ -368,7 +370,7 @@ fn let_the_intruder_through(holdings: &mut Holdings<()>, out: &mut Vec<HolderAct
     holdings.handle_miss(INTRUDER, Access::Read, Waiter(0), out);
     holdings.handle_grant(INTRUDER, Access::Read, Place::Copy(()), out).expect("it was requested");
     // Often, since the turn mostly falls on the intruder, which is pinned.
-    for _ in 0..20 {
+    for _ in 0..600 {
         if holdings.has_surplus() {
             holdings.evict(out);
         }
