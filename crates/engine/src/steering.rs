@@ -14,11 +14,14 @@ const MILLISECOND: u64 = GuestTime::TICKS_PER_SECOND / 1000;
 pub(crate) const WINDOW_TICKS: u64 = 100 * MILLISECOND;
 /// Caches are cold after a move, so a trial that shows no fault is given this long.
 const LONGEST_TRIAL: u64 = 1200 * MILLISECOND;
-/// The stay after a trial doubles each time that it ends the same way, and is always long beside the trial.
+/// The stay after a trial grows each time that it ends the same way, the more so the clearer the result. It is always
+/// long beside the trial.
 const SHORTEST_STAY: u64 = 1000 * MILLISECOND;
-const LONGEST_DOUBLED_STAY: u64 = 8000 * MILLISECOND;
+const MOST_GROWTH: u64 = 4;
 const STAY_PER_TRIAL: u64 = 12;
 const LONGEST_STAY: u64 = 30_000 * MILLISECOND;
+/// The speed to beat is the best lately, so that a passing stall does not flatter a trial. It fades over this long.
+const MEMORY: u64 = 4000 * MILLISECOND;
 
 /// What some nodes' vCPUs did in some epochs. Times are in ticks, summed over vCPUs. Spinning is in none of it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -53,6 +56,7 @@ pub(crate) struct Steering {
     /// The sum of all that has been tallied, which is this module's clock.
     now: u64,
     window: Tally,
+    best_speed: u64,
     trial: Option<Trial>,
     /// How the last trial ended.
     winner: Option<Winner>,
@@ -69,7 +73,7 @@ struct Trial {
 struct Winner {
     is_gathered: bool,
     loser_speed: u64,
-    doubled_stay: u64,
+    stay: u64,
     stays_until: u64,
 }
 
@@ -137,6 +141,8 @@ impl Steering {
     }
 
     fn consider(&mut self, window: &Tally) {
+        let faded = self.best_speed - self.best_speed.saturating_mul(window.elapsed.min(MEMORY)) / MEMORY;
+        self.best_speed = if self.seating.is_some() { window.speed().max(faded) } else { window.speed() };
         let has_stayed = self.winner.is_none_or(|winner| self.now >= winner.stays_until);
         // Thrashing can cost a hundred times the speed, and so does not wait for the end of a stay.
         let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);
@@ -145,7 +151,7 @@ impl Steering {
             None => (has_stayed || has_collapsed) && window.is_thrashing(),
         };
         if is_promising {
-            self.trial = Some(Trial { began: self.now, rival_speed: window.speed() });
+            self.trial = Some(Trial { began: self.now, rival_speed: self.best_speed });
             self.switch(window);
         } else if self.seating.is_some() {
             self.seating = window.offer.map(|offer| offer.node);
@@ -156,10 +162,10 @@ impl Steering {
         let (took, is_gathered) = (self.now - began, self.seating.is_some());
         let is_hopeless = !is_gathered && window.is_thrashing();
         if window.speed() > rival_speed || is_gathered && !window.is_crowded() {
-            self.end_trial(took, rival_speed);
+            self.end_trial(took, window.speed(), rival_speed);
         } else if is_hopeless || took >= LONGEST_TRIAL {
             self.switch(window);
-            self.end_trial(took, window.speed());
+            self.end_trial(took, rival_speed, window.speed());
         }
     }
 
@@ -167,13 +173,13 @@ impl Steering {
         self.seating = window.offer.filter(|_| self.seating.is_none()).map(|offer| offer.node);
     }
 
-    fn end_trial(&mut self, took: u64, loser_speed: u64) {
+    fn end_trial(&mut self, took: u64, speed: u64, loser_speed: u64) {
         let is_gathered = self.seating.is_some();
-        let again = self.winner.filter(|winner| winner.is_gathered == is_gathered);
-        let doubled_stay =
-            again.map_or(SHORTEST_STAY, |winner| LONGEST_DOUBLED_STAY.min(2 * winner.doubled_stay));
-        let stays_until = self.now + took.saturating_mul(STAY_PER_TRIAL).clamp(doubled_stay, LONGEST_STAY);
-        (self.trial, self.winner) =
-            (None, Some(Winner { is_gathered, loser_speed, doubled_stay, stays_until }));
+        let growth = (speed / loser_speed.max(1)).clamp(2, MOST_GROWTH);
+        let before = self.winner.filter(|winner| winner.is_gathered == is_gathered);
+        let stay = LONGEST_STAY.min(before.map_or(SHORTEST_STAY, |winner| growth * winner.stay));
+        let stays_until = self.now + took.saturating_mul(STAY_PER_TRIAL).clamp(stay, LONGEST_STAY);
+        (self.trial, self.best_speed) = (None, speed);
+        self.winner = Some(Winner { is_gathered, loser_speed, stay, stays_until });
     }
 }

@@ -67,9 +67,9 @@ impl Pace {
     }
 
     /// When the running epoch should end. It is `awaited` if output, a new view or protection waits for it.
-    pub fn cut_due_at(&self, written_pages: usize, awaited: bool) -> Duration {
+    pub fn cut_due_at(&self, is_nearly_full: bool, awaited: bool) -> Duration {
         self.cut_at
-            + match (Self::is_nearly_full(written_pages, self.limit_pages), awaited) {
+            + match (is_nearly_full, awaited) {
                 (true, _) => Duration::ZERO,
                 (false, true) => self.awaited_epoch.max(self.busy_epoch),
                 (false, false) => LONGEST_EPOCH,

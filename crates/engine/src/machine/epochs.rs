@@ -83,7 +83,9 @@ impl Machine {
         } else if self.gathering.is_decided() {
             return Some(Duration::ZERO);
         }
-        let paced = self.view.shape.protect.then(|| staging.pace.cut_due_at(self.filled_pages(), awaited));
+        // By the limit that refuses writes, and not the pace's, which a commit may have raised since.
+        let is_nearly_full = Pace::is_nearly_full(self.filled_pages(), self.write_limit_pages);
+        let paced = self.view.shape.protect.then(|| staging.pace.cut_due_at(is_nearly_full, awaited));
         let window = Duration::from_nanos(WINDOW_TICKS * GuestTime::NANOS_PER_TICK);
         paced
             .into_iter()

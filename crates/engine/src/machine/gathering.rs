@@ -18,6 +18,7 @@ use crate::patience::{Mutex, MutexGuard};
 use crate::schedule::Schedule;
 use crate::seat::{Note, Seat};
 use crate::steering::{Offer, Seating, Steering, Tally};
+use crate::timesheet::Contested;
 use crate::tlbs::Tlbs;
 use crate::wire::Refused;
 
@@ -153,6 +154,7 @@ impl Machine {
         self.seats = here.map(Seat::new).collect();
         self.tlbs = Tlbs::new(self.seats.len(), &self.cx, &self.view);
         self.cx.host.expect_vcpus(self.seats.len());
+        self.contested = Contested::default();
         self.fences = Mutex::new(Fences::default());
         self.schedule = Schedule::new(self.view.id, self.epoch, self.seats.len(), self.cx.host.cores());
         self.reschedule_devices();
