@@ -91,6 +91,11 @@ impl Directory {
         Ok(())
     }
 
+    /// How many pages some node holds.
+    pub fn pages(&self) -> usize {
+        self.holders.len()
+    }
+
     /// What the home believes that a node may do with a page.
     pub fn access_of(&self, page: PageNumber, node: NodeId) -> Option<Access> {
         match self.holders.get(&page)? {

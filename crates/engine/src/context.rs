@@ -13,6 +13,7 @@ use spanvm_profile::{Count, Meter, Readings};
 use spanvm_units::{Access, Epoch, NodeId, ViewId};
 
 use crate::foresight::Foresight;
+use crate::machine::Debris;
 use crate::probe::Recordings;
 use crate::sharing::Sharing;
 use crate::turnover::Turnover;
@@ -22,6 +23,7 @@ pub(crate) struct Context {
     pub me: NodeId,
     pub host: Arc<dyn Host>,
     pub pool: Arc<Pool>,
+    pub debris: Mutex<Debris>,
     pub alarm: Alarm,
     pub foresight: Foresight,
     pub translator: Option<Translator>,
@@ -53,6 +55,7 @@ impl Context {
             me,
             host,
             pool: Arc::new(pool),
+            debris: Mutex::default(),
             alarm,
             foresight,
             frozen,

@@ -103,6 +103,9 @@ impl Engine {
             if self.with_machine(|machine| machine.handle_time(now)) == Some(true) {
                 self.shut_gate().machine.as_mut().map(Machine::handle_time_exclusively);
             }
+            if let Some(mut debris) = self.cx.debris.try_lock() {
+                debris.clear_some(&self.cx);
+            }
         }
         self.alarm()
     }

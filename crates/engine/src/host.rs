@@ -43,6 +43,8 @@ pub trait Host: Send + Sync {
     /// Closes the lanes to a node for good.
     fn disconnect(&self, node: NodeId);
 
+    /// The most members that all send each other markers. Every node must give the same answer.
+    fn most_meshed(&self) -> usize;
     /// Whether this node may ask for the vCPUs to be gathered. A test of sharing between nodes says no.
     fn may_gather(&self) -> bool {
         true

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use spanvm_board::sbi::{Fence, HartSet};
 use spanvm_interrupts::{Letter, Part};
 use spanvm_memory::{Frame, PageBytes};
-use spanvm_units::{Access, Epoch, GuestTime, Lane, PAGE_BYTES, PageNumber, VcpuId, ViewId};
+use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId};
 
 use crate::machine::Errand;
 use crate::steering::Tally;
@@ -60,6 +60,10 @@ pub(crate) enum Message<'a> {
     Marker(Lane),
     /// The marker of the urgent lane, with what the sender's vCPUs did in the epoch.
     Tally(Tally),
+    /// For a lane's teller: the sender has sent its markers, to these peers.
+    Marked(Lane, Vec<NodeId>, Option<Tally>),
+    /// From the teller: how many peers have marked the receiver, and the sum of all tallies.
+    MarkersDue(Lane, u32, Option<Tally>),
     /// Without protection there is no log, so the node with the devices hears that the sender has staged.
     Staged,
     /// And says when all have.
@@ -113,6 +117,7 @@ impl Message<'_> {
         match self {
             Self::Letter(_) | Self::Fence(..) | Self::Fenced(_) => Lane::Urgent,
             Self::Tally(_) | Self::Staged | Self::Committed(_) => Lane::Urgent,
+            Self::Marked(..) | Self::MarkersDue(..) => Lane::Urgent,
             Self::Errand(_, _, Errand::Return(_) | Errand::Summon | Errand::HastyVisit(_)) => Lane::Urgent,
             Self::Coherence(..) | Self::Errand(..) => Lane::Pages,
             Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) => Lane::Bulk,

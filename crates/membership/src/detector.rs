@@ -75,6 +75,7 @@ pub(crate) struct Detector {
     is_member: bool,
     is_hub: bool,
     links: BTreeMap<NodeId, Link>,
+    member_links: usize,
     now: Duration,
     awake: Duration,
     /// By this node's clock: the latest heartbeat that was echoed, and the end of the last long pause.
@@ -108,6 +109,7 @@ impl Detector {
             is_member: false,
             is_hub: false,
             links: BTreeMap::new(),
+            member_links: 0,
             now,
             awake: Duration::ZERO,
             renewed_at: now,
@@ -125,13 +127,24 @@ impl Detector {
     pub fn watch(&mut self, view: &View, applicants: impl Iterator<Item = NodeId>) {
         let is_hub = |node| view.members.iter().take(HUBS).any(|member| member.id == node);
         (self.view, self.is_member, self.is_hub) = (view.id, view.member(self.me).is_some(), is_hub(self.me));
+        self.member_links = view.peers_of(self.me).count();
         let far_period = HEARTBEAT.max(FAR_SPACING * view.members.len() as u32);
         let peers =
             view.peers_of(self.me).map(|node| (node, true)).chain(applicants.map(|node| (node, false)));
         let mut known = std::mem::take(&mut self.links);
-        for (node, is_member) in peers.filter(|&(node, _)| node != self.me) {
+        // A first heartbeat opens a connection, and founders must not all open theirs at once.
+        let spacing = if known.is_empty() && view.resume.is_none() && self.is_member {
+            FAR_SPACING
+        } else {
+            Duration::ZERO
+        };
+        let my_rank = view.members.iter().position(|member| member.id == self.me).unwrap_or(0);
+        for (rank, (node, is_member)) in peers.filter(|&(node, _)| node != self.me).enumerate() {
             let period = if self.is_hub || is_hub(node) { HEARTBEAT } else { far_period };
-            let fresh = || Link { heard_at: self.awake, period, is_member, ..Link::default() };
+            let turn = (rank + view.members.len() - my_rank) % view.members.len();
+            let next_beat_at =
+                if period == HEARTBEAT { Duration::ZERO } else { self.now + spacing * turn as u32 };
+            let fresh = || Link { heard_at: self.awake, next_beat_at, period, is_member, ..Link::default() };
             let mut link = known.remove(&node).unwrap_or_else(fresh);
             if period == HEARTBEAT && !link.is_close() {
                 (link.heard_at, link.next_beat_at, link.report) = (self.awake, self.now, Report::default());
@@ -166,7 +179,7 @@ impl Detector {
         let Some(link) = self.links.get_mut(&from).filter(|link| link.echo <= Some(beat.sent_at)) else {
             return false;
         };
-        let has_news = link.report != beat.report || beat.call.is_some() || self.troubled.contains(&from);
+        let mut has_news = link.report != beat.report || self.troubled.contains(&from);
         if link.echo.is_none() || beat.echo.is_none() && !link.is_close() {
             link.next_beat_at = self.now;
         }
@@ -174,17 +187,17 @@ impl Detector {
         link.has_answered |= beat.echo.is_some();
         self.renewed_at = self.renewed_at.max(beat.echo.unwrap_or_default().min(self.now));
         if let Some(call) = beat.call {
-            self.join_call(call);
+            let is_new = self.join_call(call);
             self.roll.record(from, call, beat.confirms);
+            // Looking at every link for every answer would take a large cluster seconds.
+            has_news |= is_new || self.roll.present() + 1 >= self.member_links;
         }
         has_news
     }
 
-    /// Answers a roll call, to everyone, unless it is an old one.
-    pub fn join_call(&mut self, call: Call) {
-        if self.roll.join(call, self.awake) {
-            self.hurry(|_, _| true);
-        }
+    /// Answers a roll call, to everyone, unless it is an old one. Says whether it was new.
+    pub fn join_call(&mut self, call: Call) -> bool {
+        self.roll.join(call, self.awake).then(|| self.hurry(|_, _| true)).is_some()
     }
 
     /// Works out who is silent, and sends the heartbeats that are due.

@@ -54,6 +54,11 @@ impl RollCall {
         self.call.filter(|_| awake < self.joined_at + CALL_LIFE)
     }
 
+    /// How many have answered.
+    pub fn present(&self) -> usize {
+        self.answers.len()
+    }
+
     pub fn is_present(&self, node: NodeId) -> bool {
         self.answers.contains_key(&node)
     }

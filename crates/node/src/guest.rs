@@ -21,11 +21,14 @@ use spanvm_transport::Transport;
 use spanvm_units::{Lane, NodeId, ViewId};
 
 use crate::audit::Audit;
+use crate::neighbours::Neighbours;
 use crate::sampler::{self, Timesheet};
 use crate::workers::{self, Crew};
 
 /// How much unacknowledged traffic a lane may have before vCPUs must wait to add interrupts to it.
 const CREDIT_BYTES: usize = 4 << 20;
+/// Markers from all to all save two hops, which is worth their number up to about this size.
+const MOST_MESHED: usize = 20;
 
 /// What a node has before it has a guest.
 pub struct Setup {
@@ -37,6 +40,8 @@ pub struct Setup {
     pub folder: PathBuf,
     /// For a peer's address, another address to dial instead.
     pub routes: HashMap<SocketAddr, SocketAddr>,
+    /// Whether it was given cores of its own.
+    pub is_pinned: bool,
 }
 
 /// How a node comes by its guest.
@@ -62,6 +67,7 @@ struct NodeHost {
     crew: Arc<Crew>,
     audit: Option<Audit>,
     may_gather: bool,
+    most_meshed: usize,
     /// Counts the changes that a client may be waiting for.
     changes: Mutex<u64>,
     changed: Condvar,
@@ -81,6 +87,7 @@ impl Guest {
             crew: Arc::new(Crew::new(transport)),
             audit: Audit::if_asked_for(&setup.folder, me.id)?,
             may_gather: std::env::var_os("SPANVM_NO_GATHER").is_none(),
+            most_meshed: if std::env::var_os("SPANVM_CENSUS").is_some() { 0 } else { MOST_MESHED },
             changes: Mutex::new(0),
             changed: Condvar::new(),
             setup,
@@ -221,6 +228,13 @@ impl Host for NodeHost {
 
     fn enter_view(&self, view: &View) {
         self.disks.enter_view(view);
+        if !self.setup.is_pinned {
+            self.crew.share_host(Neighbours::of(view, &self.setup.me));
+        }
+    }
+
+    fn most_meshed(&self) -> usize {
+        self.most_meshed
     }
 
     fn may_gather(&self) -> bool {

@@ -10,6 +10,7 @@ mod guest;
 mod loading;
 mod log;
 mod lookout;
+mod neighbours;
 mod node;
 mod patience;
 mod process;

@@ -96,7 +96,8 @@ impl Node {
     /// Starts the guest that the node is reserved for.
     pub fn start_guest(&self, run: RunId, origin: Origin) {
         let (transport, routes) = (self.transport.clone(), self.options.routes.clone());
-        match Guest::start(Setup { me: self.me, transport, folder: self.folder.0.clone(), routes }, origin) {
+        let (folder, is_pinned) = (self.folder.0.clone(), !self.options.cores.is_empty());
+        match Guest::start(Setup { me: self.me, transport, folder, routes, is_pinned }, origin) {
             Ok(guest) => self.state.lock().phase = Phase::Guest(run, guest),
             Err(error) => self.part(Parting::Failed(NodeError::Host("make room for the guest", error))),
         }

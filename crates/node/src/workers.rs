@@ -22,6 +22,7 @@ use spanvm_engine::{Engine, Worked, Worker};
 use spanvm_transport::{Refused, Transport};
 use spanvm_units::{Lane, NodeId, PAGE_BYTES};
 
+use crate::neighbours::Neighbours;
 use crate::patience::{Patience, Vigil};
 
 /// After a slice this long, a write adds little. Nor does a worker stay from the lanes for longer between slices.
@@ -41,6 +42,9 @@ const SPARE_INTERVAL: Duration = Duration::from_micros(15);
 const FLOOD_BYTES: usize = 1 << 20;
 const LONGEST_DRAIN: Duration = Duration::from_millis(10);
 const NOBODY: usize = usize::MAX;
+/// On a packed host: how long a worker works before the next node's turn, and how often it then polls at the most.
+const TURN: Duration = Duration::from_micros(250);
+const POLLS_PER_TURN: usize = 64;
 
 thread_local! {
     /// Whether this thread is handling messages, and so will look for work next.
@@ -53,6 +57,9 @@ thread_local! {
 pub(crate) struct Crew {
     transport: Arc<Transport>,
     cores: usize,
+    neighbours: Mutex<Neighbours>,
+    /// Whether the host has several nodes for each core.
+    is_packed: AtomicBool,
     wanted: AtomicUsize,
     started: AtomicUsize,
     /// How many are awake with nothing to run.
@@ -83,6 +90,8 @@ impl Crew {
         Self {
             transport,
             cores,
+            neighbours: Mutex::default(),
+            is_packed: false.into(),
             wanted: 1.into(),
             started,
             searching,
@@ -100,16 +109,22 @@ impl Crew {
         self.cores
     }
 
-    /// One worker for each vCPU and one for the lanes, as far as there are cores.
+    pub fn share_host(&self, neighbours: Neighbours) {
+        self.is_packed.store(neighbours.are_packed(self.cores), Relaxed);
+        *self.neighbours.lock() = neighbours;
+    }
+
+    /// One worker for each vCPU and one for the lanes, as far as this node's share of the cores goes.
     pub fn size_for(&self, vcpus: usize) {
-        self.wanted.fetch_max((vcpus + 1).min(self.cores), Relaxed);
+        self.wanted.fetch_max((vcpus + 1).min(self.neighbours.lock().share_of(self.cores, vcpus)), Relaxed);
         self.vcpus.store(vcpus, Relaxed);
     }
 
     fn is_crowded(&self) -> bool {
-        self.vcpus.load(Relaxed) > self.cores
+        let wanted = self.wanted.load(Relaxed);
+        self.vcpus.load(Relaxed) > wanted
             && self.resting.load(Relaxed) == 0
-            && self.started.load(Relaxed) == self.cores
+            && self.started.load(Relaxed) == wanted
     }
 
     /// Queues a message, which a worker will write.
@@ -184,7 +199,7 @@ impl WorkerThread {
 
     /// Does tasks until there are none, and attends to the lanes between them.
     fn work(&mut self) {
-        let (mut began, mut last) = (self.polled_at, Worked::No);
+        let (mut began, mut turn_began, mut last) = (self.polled_at, self.polled_at, Worked::No);
         loop {
             // Before a slice as well as after it, since other nodes wait for what messages produced.
             self.flush();
@@ -209,8 +224,21 @@ impl WorkerThread {
             if let Some(peer) = FLOODED.take() {
                 self.drain(peer);
             }
+            if self.crew.is_packed.load(Relaxed) && now - turn_began >= TURN {
+                self.end_turn();
+                began = self.origin.elapsed();
+                turn_began = began;
+            }
             last = worked;
         }
+    }
+
+    /// Answers all who wait, and lets the other nodes have the core.
+    fn end_turn(&self) {
+        let _ = (0..POLLS_PER_TURN).all(|_| self.poll(None));
+        self.engine.handle_time();
+        self.crew.transport.flush();
+        thread::yield_now();
     }
 
     fn drain(&mut self, peer: NodeId) {
@@ -300,7 +328,7 @@ impl WorkerThread {
 
     fn idle(&mut self, now: Duration) {
         self.flush();
-        if !self.patience.is_spent(now) || self.keeps_vigil(now) {
+        if !self.crew.is_packed.load(Relaxed) && (!self.patience.is_spent(now) || self.keeps_vigil(now)) {
             self.patience.offer_core(now);
             return self.defer_to_favourite(now);
         }

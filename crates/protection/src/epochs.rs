@@ -7,6 +7,8 @@
 //! - Pages and checkpoint sent: a marker follows them on the bulk lane.
 //! - All markers on the bulk lane: this node has all that it must keep, and reports the epoch staged.
 //!
+//! In a large cluster only some peers send markers, and the node is told how many, before or after they come.
+//!
 //! A node cuts again only after the commit. So a message from a later epoch tells its receiver two things:
 //! the epoch that it is staging has committed, and it must cut before it looks at the message.
 
@@ -35,7 +37,8 @@ pub enum Step {
 /// Which epochs are open on a node, in one view.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Epochs {
-    peers: usize,
+    /// How many markers come on each lane, if that is the same in every epoch.
+    peers: Option<usize>,
     shards: usize,
     committed: Epoch,
     staging: Option<Staging>,
@@ -43,7 +46,7 @@ pub struct Epochs {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Staging {
-    markers_due: [usize; Lane::ALL.len()],
+    markers: [Markers; Lane::ALL.len()],
     shards_due: usize,
     whole: bool,
     pages_started: bool,
@@ -52,10 +55,21 @@ struct Staging {
     reported: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Markers {
+    seen: usize,
+    expected: Option<usize>,
+}
+
 impl Epochs {
     /// The start of a view.
     pub fn new(committed: Epoch, peers: usize, shards: usize) -> Self {
-        Self { peers, shards, committed, staging: None }
+        Self { peers: Some(peers), shards, committed, staging: None }
+    }
+
+    /// The start of a view in which each epoch needs [`Epochs::expect_markers`] for each lane.
+    pub fn with_census(committed: Epoch, shards: usize) -> Self {
+        Self { peers: None, shards, committed, staging: None }
     }
 
     /// The last epoch known to have committed.
@@ -84,7 +98,7 @@ impl Epochs {
     pub fn cut(&mut self) {
         assert!(self.staging.is_none(), "epoch {} has not committed", self.committed.next());
         self.staging = Some(Staging {
-            markers_due: [self.peers; Lane::ALL.len()],
+            markers: [Markers { seen: 0, expected: self.peers }; Lane::ALL.len()],
             shards_due: self.shards,
             whole: true,
             pages_started: false,
@@ -96,9 +110,24 @@ impl Epochs {
 
     /// A peer has sent all of the staging epoch that it has for a lane.
     pub fn handle_marker(&mut self, lane: Lane) -> Result<(), Violation> {
-        let due = self.staging.as_mut().map(|staging| &mut staging.markers_due[lane as usize]);
-        *due.filter(|due| **due > 0).ok_or(Violation::UnexpectedMarker(lane))? -= 1;
+        self.markers_if(lane, |markers| markers.expected != Some(markers.seen))?.seen += 1;
         Ok(())
+    }
+
+    /// So many peers mark a lane for the staging epoch, counting any that have.
+    pub fn expect_markers(&mut self, lane: Lane, count: usize) -> Result<(), Violation> {
+        self.markers_if(lane, |markers| markers.expected.is_none() && markers.seen <= count)?.expected =
+            Some(count);
+        Ok(())
+    }
+
+    fn markers_if(
+        &mut self,
+        lane: Lane,
+        is_due: impl Fn(&Markers) -> bool,
+    ) -> Result<&mut Markers, Violation> {
+        let markers = self.staging.as_mut().map(|staging| &mut staging.markers[lane as usize]);
+        markers.filter(|markers| is_due(markers)).ok_or(Violation::UnexpectedMarker(lane))
     }
 
     /// A shard has sent its deltas.
@@ -111,7 +140,7 @@ impl Epochs {
     /// The next step that has become possible.
     pub fn poll_step(&mut self) -> Option<Step> {
         let staging = self.staging.as_mut()?;
-        let [urgent, pages, bulk] = staging.markers_due.map(|due| due == 0);
+        let [urgent, pages, bulk] = staging.markers.map(|markers| markers.expected == Some(markers.seen));
         let first_time = |done: &mut bool| !std::mem::replace(done, true);
         if pages && first_time(&mut staging.pages_started) {
             Some(Step::StagePages)

@@ -14,6 +14,7 @@ mod parity;
 mod rebuild;
 mod room;
 mod scratch;
+mod seeding;
 mod shelf;
 mod store;
 mod undo;
@@ -25,6 +26,7 @@ pub use column::Shard;
 pub use delta::Delta;
 pub use epochs::{Epochs, Step};
 pub use pace::Pace;
+pub use seeding::Seeding;
 pub use vault::{Action, Message, Vault};
 
 /// A message that a correct peer cannot have sent.

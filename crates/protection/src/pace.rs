@@ -5,8 +5,6 @@
 
 use std::time::Duration;
 
-use spanvm_units::PAGE_BYTES;
-
 use crate::room::Room;
 
 const LONGEST_EPOCH: Duration = Duration::from_secs(1);
@@ -49,11 +47,6 @@ impl Pace {
     /// How many of its pages a home lets an epoch change. Further first writes wait for the next.
     pub fn limit_pages(&self) -> usize {
         self.limit_pages
-    }
-
-    /// How many whole pages an epoch may add to the parity that is being seeded.
-    pub fn seed_pages(&self) -> usize {
-        self.limit_pages.min(self.room.bytes / PAGE_BYTES)
     }
 
     /// The room for one epoch's undo.

@@ -26,7 +26,6 @@ fn after_sparse_writes() -> Pace {
 fn sparse_writes_lengthen_epochs_and_still_fit() {
     let pace = after_sparse_writes();
     assert!(pace.limit_pages() > 7 * ROOM_PAGES && pace.limit_pages() * 400 < pace.room_bytes());
-    assert_eq!(pace.seed_pages(), ROOM_PAGES);
 }
 
 #[test]

@@ -37,6 +37,7 @@ pub(crate) struct Skew {
 pub(crate) struct SimulatedHost {
     /// Every other node does, so that vCPUs move between the translator and the interpreter.
     translates: bool,
+    most_meshed: usize,
     pub now: Mutex<Duration>,
     pub effects: Mutex<Vec<Effect>>,
 }
@@ -55,11 +56,13 @@ impl Node {
     pub fn new(
         member: Member,
         clock: Skew,
+        most_meshed: usize,
         now: Duration,
         start: impl FnOnce(Arc<dyn Host>, Pool) -> Engine,
     ) -> Self {
         let host = Arc::new(SimulatedHost {
             translates: member.id.0 % 2 == 1,
+            most_meshed,
             now: Mutex::new(clock.host_time(now)),
             ..SimulatedHost::default()
         });
@@ -95,6 +98,10 @@ impl Host for SimulatedHost {
     fn connect(&self, _: &Member) {}
 
     fn disconnect(&self, _: NodeId) {}
+
+    fn most_meshed(&self) -> usize {
+        self.most_meshed
+    }
 
     /// Few, so that vCPUs share TLBs.
     fn cores(&self) -> usize {

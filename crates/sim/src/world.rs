@@ -81,6 +81,12 @@ impl World {
         }
     }
 
+    /// Every other million of seeds counts markers by census, as a large cluster does. Half of those change over
+    /// between four members and five.
+    pub fn most_meshed(&self) -> usize {
+        if (self.seed / 1_000_000).is_multiple_of(2) { usize::MAX } else { self.seed as usize % 2 * 4 }
+    }
+
     pub fn run(mut self) -> Report {
         self.note(format!(
             "{} nodes, {:?}, latency {:?}",
@@ -90,7 +96,7 @@ impl World {
         ));
         for member in self.view.members.clone() {
             let (clock, Scenario { spec, segments, .. }) = (self.skewed_clock(), &self.scenario);
-            let node = Node::new(member, clock, self.now, |host, pool| {
+            let node = Node::new(member, clock, self.most_meshed(), self.now, |host, pool| {
                 Engine::boot(member.id, host, pool, spec, segments)
             });
             self.add(node);

@@ -43,6 +43,18 @@ fn visits_and_turns_lose_no_count_through_any_fault() {
 }
 
 #[test]
+fn all_of_that_holds_where_markers_are_counted_by_census() {
+    assert!(run_all(1_000_000..1_000_100, Faults::Network).handovers > 30_000);
+    let coverage = run_all(1_000_000..1_000_100, Faults::All);
+    assert!(coverage.views > 100 && coverage.rebuilds > 10 && coverage.gatherings > 10);
+    assert!(coverage.frozen_for_good < 10, "too many runs were excused from finishing");
+    for seed in 1_000_000..1_000_030 {
+        let report = run_with(seed, Faults::All, Work::Contended);
+        assert!(report.violation.is_none(), "{report}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_even_on_another_thread() {
     for faults in [Faults::Network, Faults::All] {
         let mut fingerprints = Vec::new();

@@ -2,6 +2,9 @@
 //!
 //! It never blocks on one connection and never delivers a frame, so what happens to it cannot stall the lanes
 //! that are up.
+//!
+//! With many peers most lanes are at rest, or never used. Then only those with traffic are looked at in every
+//! tick, the others once a second, and a lane is dialed only when it has something to send.
 
 use std::collections::HashMap;
 use std::io;
@@ -16,7 +19,7 @@ use crate::doorman::{Doorman, OnClient};
 use crate::link::Link;
 use crate::poller::LinkId;
 use crate::transport::Shared;
-use crate::watch::{TICK, Watch};
+use crate::watch::{Dialing, TICK, Watch};
 use crate::{Keys, backlog, sys};
 
 const LISTENER: Token = Token(0);
@@ -24,6 +27,8 @@ const LISTENER: Token = Token(0);
 const EVENTS_PER_ROUND: usize = 128;
 /// Longer than an epoch, so that the chunks of one burst are there for the next.
 const STOCK_TRIM_INTERVAL: Duration = Duration::from_secs(3);
+const MANY_PEERS: usize = 32;
+const TICKS_PER_SWEEP: usize = 50;
 
 /// What the dialer and the doorman work with.
 pub struct Context {
@@ -49,6 +54,7 @@ pub struct Keeper {
     doorman: Doorman,
     dialer: Dialer,
     watches: HashMap<LinkId, Watch>,
+    ticks: usize,
 }
 
 impl Keeper {
@@ -71,6 +77,7 @@ impl Keeper {
             doorman: Doorman::new(listener, on_client, sys::allow_many_files()?),
             dialer: Dialer::default(),
             watches: HashMap::new(),
+            ticks: 0,
         })
     }
 
@@ -105,16 +112,27 @@ impl Keeper {
 
     fn handle_tick(&mut self) {
         let shared = self.context.shared.clone();
-        for link in shared.peers.links() {
-            self.look_after(link);
+        let peers = &shared.peers;
+        self.ticks += 1;
+        if peers.count() < MANY_PEERS {
+            peers.links().for_each(|link| self.look_after(link, Dialing::Always));
+        } else {
+            for link in peers.some_links(self.ticks % TICKS_PER_SWEEP, TICKS_PER_SWEEP) {
+                link.trim();
+                peers.stir(link);
+            }
+            peers.take_stirred().into_iter().for_each(|link| self.look_after(link, Dialing::OnDemand));
         }
         self.doorman.handle_tick();
         self.dialer.handle_tick();
     }
 
-    fn look_after(&mut self, link: &Link) {
+    fn look_after(&mut self, link: &Link, dialing: Dialing) {
         let dials_first = self.context.shared.me < link.id.peer;
-        let needs = self.watches.entry(link.id).or_default().handle_tick(link.sample(), dials_first);
+        let needs = self.watches.entry(link.id).or_default().handle_tick(link.sample(), dials_first, dialing);
+        if needs.next_tick {
+            self.context.shared.peers.stir(link);
+        }
         if needs.dial {
             self.dialer.dial(link, &self.context, &mut self.tokens);
         } else {

@@ -67,6 +67,8 @@ pub struct Link {
     writing: Turn,
     /// Whether a write is to go on when the poller finds room in the socket.
     awaits_room: AtomicBool,
+    /// Whether the keeper has it on its list of links that have had traffic.
+    pub is_stirred: AtomicBool,
     reading: Turn,
     /// Locked by the holder of the reading turn, and for a moment to trim it.
     receiver: Mutex<Receiver>,
@@ -109,6 +111,7 @@ impl Link {
             state: Mutex::default(),
             writing: Turn::default(),
             awaits_room: AtomicBool::new(false),
+            is_stirred: AtomicBool::new(false),
             reading: Turn::default(),
             receiver: Mutex::default(),
             received: AtomicU64::new(0),

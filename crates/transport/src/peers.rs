@@ -4,7 +4,7 @@
 //! was given up for dead may wake and call. An entry without connections holds about a kibibyte.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -53,11 +53,19 @@ type Slot = OnceLock<Box<Peer>>;
 pub struct Peers {
     buckets: Box<[Slot]>,
     poller: Arc<Poller>,
+    count: AtomicUsize,
+    /// The links that have had traffic since the keeper last found them at rest.
+    stirred: Mutex<Vec<LinkId>>,
 }
 
 impl Peers {
     pub fn new(poller: Arc<Poller>) -> Self {
-        Self { buckets: (0..BUCKETS).map(|_| Slot::new()).collect(), poller }
+        Self {
+            buckets: (0..BUCKETS).map(|_| Slot::new()).collect(),
+            poller,
+            count: 0.into(),
+            stirred: Mutex::default(),
+        }
     }
 
     pub fn find(&self, id: NodeId) -> Option<&Peer> {
@@ -83,7 +91,31 @@ impl Peers {
         self.buckets.iter().flat_map(chain).flat_map(|peer| &peer.links)
     }
 
+    /// The links of one of so many parts of the peers.
+    pub fn some_links(&self, part: usize, parts: usize) -> impl Iterator<Item = &Link> {
+        self.buckets.iter().skip(part).step_by(parts).flat_map(chain).flat_map(|peer| &peer.links)
+    }
+
+    pub fn count(&self) -> usize {
+        self.count.load(Ordering::Relaxed)
+    }
+
+    /// Has the keeper look at a link in its next tick.
+    pub fn stir(&self, link: &Link) {
+        if !link.is_stirred.load(Ordering::Relaxed) && !link.is_stirred.swap(true, Ordering::Relaxed) {
+            self.stirred.lock().push(link.id);
+        }
+    }
+
+    /// The links must be sampled afterwards. That takes their locks, so a frame is either seen or stirs anew.
+    pub fn take_stirred(&self) -> Vec<&Link> {
+        let stirred = std::mem::take(&mut *self.stirred.lock());
+        let calm = |link: &&Link| link.is_stirred.store(false, Ordering::Relaxed);
+        stirred.into_iter().map(|id| self.link(id)).inspect(calm).collect()
+    }
+
     fn new_peer(&self, id: NodeId) -> Box<Peer> {
+        self.count.fetch_add(1, Ordering::Relaxed);
         let contact = Arc::<Contact>::default();
         let link = |lane| Link::new(LinkId { peer: id, lane }, contact.clone(), self.poller.clone());
         Box::new(Peer { id, links: Lane::ALL.map(link), contact, next: Slot::new() })

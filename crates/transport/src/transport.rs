@@ -88,6 +88,8 @@ impl Transport {
 
     /// Keeps the lanes to `peer` connected, by dialing `address`: its own, or anything that leads to it.
     ///
+    /// With many peers, a lane is dialed only when it has something to send.
+    ///
     /// A later call changes the address for later connections. Adding this node itself does nothing.
     pub fn add_peer(&self, peer: NodeId, address: SocketAddr) {
         if peer != self.me() {
@@ -126,10 +128,12 @@ impl Transport {
     fn append(&self, to: NodeId, lane: Lane, frame: &[u8], haste: Haste) -> usize {
         assert_ne!(to, self.me(), "a node has no lane to itself");
         let id = LinkId { peer: to, lane };
-        let (backlog_bytes, listing) = self.shared.peers.link(id).push(frame, haste);
+        let link = self.shared.peers.link(id);
+        let (backlog_bytes, listing) = link.push(frame, haste);
         if let Some(haste) = listing {
             self.outbox[haste as usize].push(id, self.started.elapsed());
         }
+        self.shared.peers.stir(link);
         backlog_bytes
     }
 
@@ -246,6 +250,7 @@ impl Transport {
         if (ready.readable || ready.ended) && read(link) {
             link.contact.heard_ns.fetch_max(self.started.elapsed().as_nanos() as u64, Ordering::Relaxed);
         }
+        self.shared.peers.stir(link);
         if ready.writable {
             link.handle_room();
         }

@@ -45,8 +45,17 @@ pub struct Sample {
     pub can_dial_back: bool,
 }
 
+/// When a link without a connection is dialed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Dialing {
+    Always,
+    OnDemand,
+}
+
 /// What to do for a link now.
 pub struct Needs {
+    /// Whether time alone may change that.
+    pub next_tick: bool,
     pub dial: bool,
     pub acknowledge: bool,
     pub write: bool,
@@ -71,7 +80,7 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn handle_tick(&mut self, now: Sample, dials_first: bool) -> Needs {
+    pub fn handle_tick(&mut self, now: Sample, dials_first: bool, dialing: Dialing) -> Needs {
         let last = std::mem::replace(&mut self.last, now);
         let connected = now.connection.is_some();
         let reconnected = now.connection != last.connection;
@@ -92,8 +101,14 @@ impl Watch {
         count(&mut self.quiet_ticks, quiet && (connected || waiting));
 
         let courtesy = if dials_first { 0 } else { COURTESY_TICKS };
+        let is_missed = match dialing {
+            Dialing::Always => self.down_ticks > courtesy,
+            Dialing::OnDemand => waiting && !connected,
+        };
+        let is_mutual = now.can_dial && now.can_dial_back;
         Needs {
-            dial: now.can_dial && (self.down_ticks > courtesy || self.is_stalled()),
+            next_tick: waiting || connected && (now.received > now.announced || !is_mutual),
+            dial: now.can_dial && (is_missed || self.is_stalled()),
             acknowledge: connected && self.owing_ticks >= ACKNOWLEDGE_TICKS,
             write: connected && now.has_unsent && last.has_unsent,
             probe: now.can_dial && !now.can_dial_back && !waiting && self.quiet_ticks >= PROBE_TICKS,

@@ -4,11 +4,12 @@
 
 enum { WORDS_PER_PAGE = PAGE_BYTES / 8 };
 
-static u64 pages, seed;
+static u64 pages, seed, linger_ticks;
 
 static void setup(void)
 {
     pages = option_in("bytes", 256 << 10, PAGE_BYTES, NEVER) / PAGE_BYTES;
+    linger_ticks = option("linger", 0) * machine.ticks_per_second;
     seed = option("seed", 1);
 }
 
@@ -33,6 +34,9 @@ static u64 run(u64 pass)
 
 static void report(u64 total)
 {
+    print("filled");
+    for (u64 end = now() + linger_ticks; now() < end;)
+        timer_nap(microseconds(100000));
     ok("cpus=%u bytes=%lu", machine.cpus, total);
 }
 

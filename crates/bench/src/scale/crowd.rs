@@ -15,7 +15,11 @@ const MIB_PER_NODE: u64 = 32;
 const STORM_BYTES_PER_NODE: f64 = 1e6;
 
 fn machine(flags: &Flags, nodes: usize) -> Toy {
-    Toy { memory_mib: MIB_PER_NODE * nodes as u64, ..flags.machine(nodes, nodes * CPUS_PER_NODE) }
+    Toy {
+        spread: true,
+        memory_mib: MIB_PER_NODE * nodes as u64,
+        ..flags.machine(nodes, nodes * CPUS_PER_NODE)
+    }
 }
 
 /// Every vCPU takes part in both checks. They run from before a silent death until protection is back.

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +15,7 @@ use crate::toy::Toy;
 const LINUX_NODES: usize = 10;
 /// The fewest that are protected, so that each holds as much as this machine allows.
 const WEIGHED_NODES: usize = 3;
+const SETTLING: Duration = Duration::from_secs(4);
 const GIB: f64 = (1u64 << 30) as f64;
 
 /// From the `spanvm` command until the job starts. The job must see every vCPU and all the RAM.
@@ -49,25 +51,40 @@ pub fn boot_linux(options: &Options, folder: &Path) -> Result<Measured> {
     Ok(vec![("full_size_boot_s", boot_s), ("full_size_resident_gib", resident_gib)])
 }
 
-/// All that the nodes ever had resident, less the touched memory and its mirror. So it includes what a node
-/// costs however little it holds, and a second, small run tells that part from the rest.
+/// All that the nodes have resident once the guest has come to rest, less the touched memory and its mirror. So it
+/// includes what a node costs however little it holds, and a second, small run tells that part from the rest.
 pub fn weigh_metadata(options: &Options, seed: u64, folder: &Path) -> Result<Measured> {
-    let weigh = |touched: u64| -> Result<f64> {
-        let cpus = 2 * WEIGHED_NODES;
-        let memory_mib = (touched >> 20) * 11 / 10 + 256;
-        let machine = Toy { memory_mib, ..options.flags.machine(WEIGHED_NODES, cpus) };
-        let append = format!("test=fill bytes={} seed={seed}", touched / cpus as u64);
-        let outcome = machine.start(&append, folder)?.finish()?;
-        let nodes = outcome.summary["nodes"].as_array().filter(|nodes| nodes.len() == WEIGHED_NODES);
-        let sizes =
-            nodes.and_then(|nodes| nodes.iter().map(|node| node["peak_resident_bytes"].as_f64()).sum());
-        sizes.map(|resident: f64| resident - 2.0 * touched as f64).context("a node did not give its size")
-    };
     let (much, little) = (options.touched_gib << 30, options.touched_gib << 28);
-    let (own, own_with_little) = (weigh(much)?, weigh(little)?);
+    let ([own, peak], [own_with_little, _]) =
+        (weigh(options, much, seed, folder)?, weigh(options, little, seed, folder)?);
     Ok(vec![
         ("metadata_percent", 100.0 * own / much as f64),
-        ("metadata_gib", own / GIB),
-        ("marginal_metadata_percent", 100.0 * (own - own_with_little) / (much - little) as f64),
+        ("metadata_percent_marginal", 100.0 * (own - own_with_little) / (much - little) as f64),
+        ("peak_overhead_gib", peak / GIB),
     ])
+}
+
+/// The nodes' own bytes, at rest and at their peaks, when epochs were on their way to the parity.
+fn weigh(options: &Options, touched: u64, seed: u64, folder: &Path) -> Result<[f64; 2]> {
+    let cpus = 2 * WEIGHED_NODES;
+    let memory_mib = (touched >> 20) * 11 / 10 + 256;
+    let machine = Toy { memory_mib, ..options.flags.machine(WEIGHED_NODES, cpus) };
+    let append =
+        format!("test=fill bytes={} linger={} seed={seed}", touched / cpus as u64, 2 * SETTLING.as_secs());
+    let mut guest = machine.start(&append, folder)?;
+    guest.wait_for("filled")?;
+    sleep(SETTLING);
+    let members = guest.members()?;
+    let own = |field| -> Result<f64> {
+        let resident: Result<f64> = members.iter().map(|member| resident_bytes(member.pid, field)).sum();
+        Ok(resident? - 2.0 * touched as f64)
+    };
+    let weights = [own("VmRSS:")?, own("VmHWM:")?];
+    guest.finish().map(|_| weights)
+}
+
+fn resident_bytes(pid: i32, field: &str) -> Result<f64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let kib = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"));
+    Ok(kib.context("a node has gone")?.trim().parse::<f64>()? * 1024.0)
 }

@@ -29,8 +29,13 @@ impl Machine {
         }
         shard.epoch = self.epoch;
         self.resume_writing(shard);
+    }
+
+    /// Crosses a shard, unless something that needed it already has.
+    pub(super) fn finish_crossing(&self, number: usize) {
+        drop(self.shard_numbered(number));
         if self.shards_to_cross.fetch_sub(1, SeqCst) == 1 {
-            self.send_markers(Lane::Pages);
+            self.in_staging(|staging| self.send_markers(staging, Lane::Pages, None));
         }
     }
 

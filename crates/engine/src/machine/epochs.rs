@@ -10,18 +10,22 @@ use spanvm_cpu::Progress;
 use spanvm_interrupts::{Letter, Part, Vcpu};
 use spanvm_membership::Staged;
 use spanvm_profile::Count;
-use spanvm_protection::{Checkpoints, Epochs, Pace, Step};
+use spanvm_protection::{Checkpoints, Epochs, Pace, Seeding, Step};
 use spanvm_units::{Epoch, GuestTime, Lane, VcpuId};
 
 use super::Machine;
+use super::markers::Census;
 use super::pages::Shard;
 use crate::schedule::Task;
-use crate::steering::{Tally, WINDOW_TICKS};
+use crate::steering::WINDOW_TICKS;
 use crate::wire::{Message, Refused};
 
 pub(super) struct Staging {
     pub epochs: Epochs,
     pace: Pace,
+    seeding: Seeding,
+    /// For the lanes that this node is the teller of.
+    pub censuses: [Census; Lane::ALL.len()],
     pub checkpoints: Checkpoints<Part>,
     /// This node's parts as the cut found them, until the last crossing letter has come.
     saving: BTreeMap<Part, Saved>,
@@ -55,11 +59,19 @@ pub(super) enum SavedState {
 }
 
 impl Staging {
-    pub fn new(epochs: Epochs, pace: Pace, checkpoints: Checkpoints<Part>, now: Duration) -> Self {
-        let (saving, seeds, whole, quiesced, reports) = Default::default();
+    pub fn new(
+        epochs: Epochs,
+        pace: Pace,
+        seeding: Seeding,
+        checkpoints: Checkpoints<Part>,
+        now: Duration,
+    ) -> Self {
+        let (censuses, saving, seeds, whole, quiesced, reports) = Default::default();
         Self {
             epochs,
             pace,
+            seeding,
+            censuses,
             checkpoints,
             saving,
             cut_at: now,
@@ -115,7 +127,7 @@ impl Machine {
         // The first commit of a view ends a failover's pause, so seeding does not hold it up.
         let is_first =
             self.view.resume.as_ref().is_some_and(|resume| resume.epoch == staging.epochs.committed());
-        staging.seeds = if is_first { 0 } else { staging.pace.seed_pages().div_ceil(self.shards.len()) };
+        staging.seeds = if is_first { 0 } else { staging.seeding.pages().div_ceil(self.shards.len()) };
         (staging.saving, staging.cut_at, staging.quiesced) = (saving, now, self.quiescing);
         staging.pace.handle_cut(std::mem::take(self.written_pages.get_mut()), now);
         staging.epochs.cut();
@@ -126,9 +138,8 @@ impl Machine {
         if is_moving {
             self.move_vcpus();
         }
-        self.view.peers_of(self.cx.me).for_each(|peer| self.send(peer, Message::Tally(tally)));
         self.start_crossing();
-        self.take_steps(&mut self.staging.lock());
+        self.in_staging(|staging| self.send_markers(staging, Lane::Urgent, Some(tally)));
     }
 
     fn save_parts(&mut self) -> BTreeMap<Part, Saved> {
@@ -166,14 +177,6 @@ impl Machine {
         Ok(())
     }
 
-    pub(super) fn handle_marker(&self, lane: Lane, tally: Tally) -> Result<(), Refused> {
-        let staging = &mut *self.staging.lock();
-        staging.epochs.handle_marker(lane)?;
-        self.gathering.handle_tally(tally);
-        self.take_steps(staging);
-        Ok(())
-    }
-
     pub(super) fn handle_checkpoint(&self, part: Part, saved: &[u8]) -> Result<(), Refused> {
         let mut staging = self.staging.lock();
         staging.epochs.staging().ok_or(Refused::Misplaced("a checkpoint before its cut"))?;
@@ -189,9 +192,15 @@ impl Machine {
             self.settle(shard);
             whole
         };
+        self.in_staging(|staging| staging.epochs.handle_shard_staged(whole));
+    }
+
+    /// Changes the state of staging, and takes the steps that this allows.
+    pub(super) fn in_staging<R>(&self, change: impl FnOnce(&mut Staging) -> R) -> R {
         let staging = &mut *self.staging.lock();
-        staging.epochs.handle_shard_staged(whole);
+        let result = change(staging);
         self.take_steps(staging);
+        result
     }
 
     fn take_steps(&self, staging: &mut Staging) {
@@ -205,7 +214,7 @@ impl Machine {
                     staging.pace.handle_busiest_writer(tally.written_pages);
                     self.send_checkpoint(staging);
                 }
-                Step::SendBulkMarkers => self.send_markers(Lane::Bulk),
+                Step::SendBulkMarkers => self.send_markers(staging, Lane::Bulk, None),
                 Step::Report { .. } if !self.view.shape.protect => self.report_unprotected(staging),
                 Step::Report { epoch, whole } => {
                     staging.whole = whole && self.cx.host.are_disks_whole(self.view.id);
@@ -249,10 +258,6 @@ impl Machine {
         }
     }
 
-    pub(super) fn send_markers(&self, lane: Lane) {
-        self.view.peers_of(self.cx.me).for_each(|peer| self.send(peer, Message::Marker(lane)));
-    }
-
     /// An epoch has committed. A peer's message may have said so already.
     pub fn commit(&self, epoch: Epoch) {
         self.commit_in(&mut self.staging.lock(), epoch);
@@ -277,7 +282,11 @@ impl Machine {
         (0..self.shards.len()).for_each(|shard| self.enqueue(Task::Commit(shard), true));
         staging.checkpoints.commit();
         staging.pace.handle_commit(self.undo.close(epoch), self.cx.host.now());
-        self.cx.meter.add(Count::CommitMicros, (self.cx.host.now() - staging.cut_at).as_micros() as u64);
+        let took = self.cx.host.now() - staging.cut_at;
+        if staging.seeds > 0 && !staging.whole {
+            staging.seeding.handle_commit(took);
+        }
+        self.cx.meter.add(Count::CommitMicros, took.as_micros() as u64);
         staging.committed_at = staging.cut_at;
         self.cx.alarm.ring_now();
     }

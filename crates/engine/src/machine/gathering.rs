@@ -131,7 +131,6 @@ impl Machine {
         tally.elapsed = now.0.saturating_sub(std::mem::replace(&mut self.gathering.since, now).0);
         tally.written_pages = self.writable_pages() as u64;
         tally.offer = self.gathering.offer.map(|offer| Offer { room_pages: self.offered_pages(), ..offer });
-        self.gathering.handle_tally(tally);
         tally
     }
 

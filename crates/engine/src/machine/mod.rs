@@ -5,10 +5,12 @@
 
 mod ahead;
 mod cut;
+mod debris;
 mod devices;
 mod epochs;
 mod gathering;
 mod letters;
+mod markers;
 mod pages;
 mod planted;
 mod residence;
@@ -31,9 +33,11 @@ use spanvm_membership::View;
 use spanvm_planted::planted;
 use spanvm_units::{Epoch, GuestTime, Lane, NodeId, PageNumber};
 
+pub(crate) use self::debris::Debris;
 use self::devices::Devices;
 use self::epochs::Staging;
 use self::gathering::Gathering;
+use self::markers::Audience;
 use self::pages::Shard;
 use self::room::UndoMeter;
 use self::turns::Crowds;
@@ -45,7 +49,6 @@ use crate::context::Context;
 use crate::patience::Mutex;
 use crate::schedule::{Rank, Schedule, Task};
 use crate::seat::{Note, Seat};
-use crate::steering::Tally;
 use crate::timesheet::Contested;
 use crate::tlbs::Tlbs;
 use crate::wire::{Envelope, Message, Refused, Stamp};
@@ -75,6 +78,8 @@ pub(crate) struct Machine {
     crowds: Crowds,
     gathering: Gathering,
     staging: Mutex<Staging>,
+    /// Only in a cluster that is too large for every node to mark every other.
+    audience: Option<Audience>,
     /// How many of this home's pages the epoch has been allowed to change, and the most that it may.
     written_pages: AtomicUsize,
     write_limit_pages: usize,
@@ -95,7 +100,7 @@ impl Machine {
             None => return Worked::No,
             Some(Task::Seat(seat)) => return self.run_vcpu(seat, worker),
             Some(Task::Devices) => self.run_devices(),
-            Some(Task::Cross(shard)) => drop(self.shard_numbered(shard)),
+            Some(Task::Cross(shard)) => self.finish_crossing(shard),
             Some(Task::Commit(shard)) => drop(self.shard_numbered(shard)),
             Some(Task::Stage(shard)) => self.stage_shard(shard),
         }
@@ -119,8 +124,14 @@ impl Machine {
             Message::Fence(..) | Message::Fenced(_) if self.gathering.moved_after(stamp.epoch) => Ok(()),
             Message::Fence(sender, harts, fence) => self.handle_fence(sender, harts, &fence),
             Message::Fenced(sender) => self.acknowledge_fence(sender),
-            Message::Marker(lane) => self.handle_marker(lane, Tally::default()),
-            Message::Tally(tally) => self.handle_marker(Lane::Urgent, tally),
+            Message::Marker(lane) => self.handle_marker(lane, None),
+            Message::Tally(tally) => self.handle_marker(Lane::Urgent, Some(tally)),
+            Message::Marked(lane, peers, tally) => {
+                self.in_staging(|staging| self.count_marked(staging, lane, &peers, tally))
+            }
+            Message::MarkersDue(lane, count, tally) => {
+                self.in_staging(|staging| self.expect_markers(staging, lane, count, tally))
+            }
             Message::Staged => self.handle_unprotected_report(&mut self.staging.lock()),
             Message::Committed(epoch) => self.handle_unprotected_commit(epoch),
             Message::Arrival(vcpu, saved) => self.handle_saved_arrival(vcpu, saved),
@@ -191,11 +202,12 @@ impl Machine {
     }
 
     fn send(&self, to: NodeId, message: Message) {
-        self.encode(self.epoch, message, |lane, bytes| self.cx.host.send(to, lane, bytes));
+        self.encode(to, self.epoch, message, |lane, bytes| self.cx.host.send(to, lane, bytes));
     }
 
-    fn encode(&self, epoch: Epoch, message: Message, send: impl FnOnce(Lane, &[u8])) {
+    fn encode(&self, to: NodeId, epoch: Epoch, message: Message, send: impl FnOnce(Lane, &[u8])) {
         self.count_message(&message);
+        self.audience.iter().for_each(|audience| audience.note(to, epoch, &message));
         let lane = message.lane();
         let stamp = Stamp { view: self.view.id, epoch, time: self.now() };
         Envelope::Guest(stamp, message).encode(|bytes| send(lane, bytes));

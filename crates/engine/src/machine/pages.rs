@@ -39,7 +39,7 @@ pub(super) struct Shard {
     pub vault: Vault,
     pub newcomers: Newcomers,
     pub holdings: Holdings<Frame>,
-    directory: Directory,
+    pub directory: Directory,
     /// How many TLBs that are lent out still have a page.
     unmapping: FxHashMap<PageNumber, usize>,
     /// Requests for pages that are being rebuilt.
@@ -378,7 +378,7 @@ impl Machine {
 
     fn tell_home(&self, shard: &Shard, page: PageNumber, message: Coherence, is_awaited: bool) {
         let (host, home) = (&self.cx.host, self.view.home_of(page));
-        self.encode(shard.epoch, Message::Coherence(page, message), |lane, bytes| {
+        self.encode(home, shard.epoch, Message::Coherence(page, message), |lane, bytes| {
             if is_awaited { host.send(home, lane, bytes) } else { host.send_unhurried(home, lane, bytes) }
         });
     }

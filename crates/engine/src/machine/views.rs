@@ -12,13 +12,14 @@ use spanvm_board::boot::Segment;
 use spanvm_interrupts::Part;
 use spanvm_membership::{Room, Shape, View};
 use spanvm_planted::planted;
-use spanvm_protection::{self as protection, Checkpoints, Epochs, Pace, Vault};
+use spanvm_protection::{self as protection, Checkpoints, Epochs, Pace, Seeding, Vault};
 use spanvm_units::{Epoch, GuestTime, NodeId, PAGE_BYTES, PageNumber, VcpuId};
 
 use super::Machine;
 use super::devices::Devices;
 use super::epochs::{Saved, SavedState, Staging};
 use super::gathering::Gathering;
+use super::markers::Audience;
 use super::pages::Shard;
 use super::room::UndoMeter;
 use crate::BootSpec;
@@ -143,7 +144,11 @@ impl Machine {
         }
         let (now, shares, shards) = (cx.host.now(), Shares::of(room), vaults.len());
         let committed = view.resume.as_ref().map_or(Epoch(0), |resume| resume.epoch);
-        let epochs = Epochs::new(committed, view.members.len() - 1, shards);
+        let audience = (view.members.len() > cx.host.most_meshed()).then(|| Audience::new(&view, cx.me));
+        let epochs = match audience {
+            Some(_) => Epochs::with_census(committed, shards),
+            None => Epochs::new(committed, view.members.len() - 1, shards),
+        };
         let pace = Pace::new(shares.undo_pages, now);
         let shard = |vault| {
             Mutex::new(Shard::new(vault, (shares.least_copies_pages / shards).max(1), epochs.running()))
@@ -178,7 +183,14 @@ impl Machine {
             written_pages: 0.into(),
             write_limit_pages: pace.limit_pages(),
             undo: UndoMeter::new(&pace),
-            staging: Mutex::new(Staging::new(epochs, pace, checkpoints, now)),
+            staging: Mutex::new(Staging::new(
+                epochs,
+                pace,
+                Seeding::new(shares.undo_pages),
+                checkpoints,
+                now,
+            )),
+            audience,
             quiescing: false,
             missing: Default::default(),
             undelivered: Vec::new(),
@@ -246,18 +258,13 @@ impl Machine {
     /// Ends the view, and drops every copy.
     pub fn leave(self) -> Legacy {
         self.shards.iter().for_each(|shard| self.apply_commits(&mut shard.lock()));
-        let is_copy = |page| self.view.home_of(page) != self.cx.me;
-        let mut favourites = Vec::new();
-        let vaults =
-            self.shards.into_iter().map(Mutex::into_inner).map(|Shard { vault, holdings, .. }| {
-                favourites.extend(holdings.favourites(FAVOURITES_PER_SHARD));
-                holdings
-                    .pages()
-                    .filter(|&(page, ..)| is_copy(page))
-                    .for_each(|(.., frame)| self.cx.pool.free(frame));
-                vault
-            });
-        let vaults = vaults.collect();
+        let (mut vaults, mut favourites, mut debris) = (Vec::new(), Vec::new(), self.cx.debris.lock());
+        for Shard { vault, holdings, directory, .. } in self.shards.into_iter().map(Mutex::into_inner) {
+            vaults.push(vault);
+            favourites.extend(holdings.favourites(FAVOURITES_PER_SHARD));
+            debris.add(self.view.clone(), holdings, directory);
+        }
+        debris.clear_some(&self.cx);
         let mut checkpoints = self.staging.into_inner().checkpoints;
         checkpoints.roll_back();
         let clock = if planted("rewound-clock") {

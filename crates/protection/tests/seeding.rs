@@ -1,0 +1,19 @@
+//! The quota of seeds.
+
+use std::time::Duration;
+
+use spanvm_protection::Seeding;
+
+const ROOM_PAGES: usize = 10_000;
+
+fn quota_after(seeding: &mut Seeding, commit_ms: u64) -> usize {
+    (0..50).for_each(|_| seeding.handle_commit(Duration::from_millis(commit_ms)));
+    seeding.pages()
+}
+
+#[test]
+fn seeding_fills_a_fast_link_up_to_its_room_and_never_stops_on_a_slow_one() {
+    let mut seeding = Seeding::new(ROOM_PAGES);
+    assert_eq!(quota_after(&mut seeding, 10), ROOM_PAGES);
+    assert!((1..ROOM_PAGES / 10).contains(&quota_after(&mut seeding, 1000)));
+}
