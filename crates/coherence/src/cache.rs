@@ -4,15 +4,18 @@
 //! how soon a page is missed again after it was evicted says how busy it is. So copies go in turn, and each is *spared*
 //! for more turns the shorter its absences have been. A stream of new pages does not push the busy ones out.
 
+use rustc_hash::FxHashMap;
 use spanvm_units::PageNumber;
 
 const MOST_SPARED_TURNS: u32 = 255;
 const HISTORIES_PER_COPY: usize = 4;
+const MOST_SAMPLED: usize = 4096;
 
 /// The copies that eviction may choose from.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Cache {
     ring: Vec<Entry>,
+    positions: FxHashMap<PageNumber, u32>,
     hand: usize,
     /// The clock by which absences are measured.
     evictions: u32,
@@ -40,12 +43,16 @@ impl Cache {
         self.ring.len()
     }
 
-    pub fn pages(&self) -> impl Iterator<Item = PageNumber> {
-        self.ring.iter().map(|entry| entry.page)
+    pub fn contains(&self, page: PageNumber) -> bool {
+        self.positions.contains_key(&page)
     }
 
-    /// Adds a copy, and returns its position.
-    pub fn insert(&mut self, page: PageNumber) -> u32 {
+    /// Copies from all over the cache, in a number that does not grow with it.
+    pub fn sample(&self) -> impl Iterator<Item = PageNumber> {
+        self.ring.iter().step_by(self.ring.len() / MOST_SAMPLED + 1).map(|entry| entry.page)
+    }
+
+    pub fn insert(&mut self, page: PageNumber) {
         let (position, now) = (self.ring.len() as u32, self.evictions);
         // A page that stays away for as long as it takes to replace every copy is as good as new.
         let longest = position + 1;
@@ -55,13 +62,16 @@ impl Cache {
         };
         let spared = (longest / absence.max(1)).saturating_pow(2).clamp(1, MOST_SPARED_TURNS);
         self.ring.push(Entry { page, absence, spared });
-        position
+        self.positions.insert(page, position);
     }
 
-    /// Removes a copy, and returns the one that has taken its position.
-    pub fn remove(&mut self, position: u32) -> Option<PageNumber> {
+    /// Removes a page, if it is a copy.
+    pub fn remove(&mut self, page: PageNumber) {
+        let Some(position) = self.positions.remove(&page) else { return };
         self.ring.swap_remove(position as usize);
-        self.ring.get(position as usize).map(|entry| entry.page)
+        if let Some(moved) = self.ring.get(position as usize) {
+            self.positions.insert(moved.page, position);
+        }
     }
 
     /// The copy to evict next, which the caller must remove. There is none if that one `is_busy`.

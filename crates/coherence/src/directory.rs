@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use spanvm_units::{Access, NodeId, PageNumber};
 
-use crate::Violation;
+use crate::{PageMap, Violation};
 
 /// What a home must send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -38,19 +38,18 @@ pub enum HomeAction {
 }
 
 /// Who holds each page of a home, and who waits for it. A new view starts with an empty one.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Directory {
-    holders: FxHashMap<PageNumber, Holders>,
+    home: NodeId,
+    /// The pages that only the home holds, which are most, at a byte each.
+    at_home: PageMap<Access>,
+    abroad: FxHashMap<PageNumber, Holders>,
     /// Never empty. The recalls for the first request have been sent.
     waiting: FxHashMap<PageNumber, VecDeque<Request>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-enum Holders {
-    /// Sorted, and never empty.
-    Shared(SmallVec<[NodeId; 4]>),
-    Exclusive(NodeId),
-}
+/// One writer, or some readers, sorted.
+type Holders = (Access, SmallVec<[NodeId; 4]>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Request {
@@ -59,6 +58,12 @@ struct Request {
 }
 
 impl Directory {
+    /// A home's directory, in which nobody holds anything.
+    pub fn new(home: NodeId) -> Self {
+        let (at_home, abroad, waiting) = Default::default();
+        Self { home, at_home, abroad, waiting }
+    }
+
     /// A node asks for a page.
     pub fn handle_request(
         &mut self,
@@ -93,15 +98,12 @@ impl Directory {
 
     /// How many pages some node holds.
     pub fn pages(&self) -> usize {
-        self.holders.len()
+        self.at_home.count() + self.abroad.len()
     }
 
     /// What the home believes that a node may do with a page.
     pub fn access_of(&self, page: PageNumber, node: NodeId) -> Option<Access> {
-        match self.holders.get(&page)? {
-            Holders::Shared(readers) => readers.binary_search(&node).ok().map(|_| Access::Read),
-            Holders::Exclusive(owner) => (*owner == node).then_some(Access::Write),
-        }
+        self.holders(page).filter(|(_, nodes)| nodes.binary_search(&node).is_ok()).map(|(access, _)| access)
     }
 
     fn serve_waiting(&mut self, page: PageNumber, out: &mut Vec<HomeAction>) {
@@ -126,25 +128,19 @@ impl Directory {
 
     /// The holders that must give way before a request can be granted.
     fn rivals(&self, page: PageNumber, request: Request) -> impl Iterator<Item = NodeId> {
-        let rivals: &[NodeId] = match (self.holders.get(&page), request.access) {
-            (Some(Holders::Exclusive(owner)), _) => std::slice::from_ref(owner),
-            (Some(Holders::Shared(readers)), Access::Write) => readers,
-            (Some(Holders::Shared(_)), Access::Read) | (None, _) => &[],
-        };
+        let in_the_way = self.holders(page).filter(|&(held, _)| held.max(request.access) == Access::Write);
+        let rivals = in_the_way.map_or(&[][..], |(_, nodes)| nodes);
         rivals.iter().copied().filter(move |&holder| holder != request.from)
     }
 
     fn grant(&mut self, page: PageNumber, Request { from: to, access }: Request, out: &mut Vec<HomeAction>) {
         let upgrade = self.access_of(page, to).is_some();
-        match (self.holders.entry(page).or_insert(Holders::Shared(SmallVec::new())), access) {
-            (holders, Access::Write) => *holders = Holders::Exclusive(to),
-            (Holders::Shared(readers), Access::Read) => {
-                if let Err(position) = readers.binary_search(&to) {
-                    readers.insert(position, to);
-                }
-            }
-            (Holders::Exclusive(_), Access::Read) => unreachable!("a writer asked to read page {page}"),
+        let (held, mut nodes) = self.take_holders(page).unwrap_or((Access::Read, SmallVec::new()));
+        assert!(held <= access, "a writer asked to read page {page}");
+        if let Err(position) = nodes.binary_search(&to) {
+            nodes.insert(position, to);
         }
+        self.put_holders(page, (access, nodes));
         out.push(HomeAction::Grant { page, to, access, upgrade });
     }
 
@@ -152,11 +148,27 @@ impl Directory {
         if self.access_of(page, node) <= keep {
             return Err(Violation::NotHeld(page));
         }
-        match self.holders.get_mut(&page) {
-            Some(holders) if keep.is_some() => *holders = Holders::Shared(SmallVec::from_slice(&[node])),
-            Some(Holders::Shared(readers)) if readers.len() > 1 => readers.retain(|reader| *reader != node),
-            _ => drop(self.holders.remove(&page)),
-        }
+        let (_, mut nodes) = self.take_holders(page).expect("the node holds it");
+        nodes.retain(|holder| *holder != node || keep.is_some());
+        self.put_holders(page, (Access::Read, nodes));
         Ok(())
+    }
+
+    fn holders(&self, page: PageNumber) -> Option<(Access, &[NodeId])> {
+        let at_home = self.at_home.get(&page).map(|&access| (access, std::slice::from_ref(&self.home)));
+        at_home.or_else(|| self.abroad.get(&page).map(|(access, nodes)| (*access, &nodes[..])))
+    }
+
+    fn take_holders(&mut self, page: PageNumber) -> Option<Holders> {
+        let at_home = self.at_home.remove(&page).map(|access| (access, SmallVec::from_slice(&[self.home])));
+        at_home.or_else(|| self.abroad.remove(&page))
+    }
+
+    fn put_holders(&mut self, page: PageNumber, (access, nodes): Holders) {
+        match nodes[..] {
+            [] => {}
+            [only] if only == self.home => self.at_home.insert_in_run(page, access),
+            _ => drop(self.abroad.insert(page, (access, nodes))),
+        }
     }
 }

@@ -14,8 +14,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use spanvm_units::{Access, PageNumber};
 
-use crate::Violation;
 use crate::cache::Cache;
+use crate::{PageMap, Violation};
 
 /// Something on this node that can wait for a page. The caller chooses the numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -25,9 +25,9 @@ pub struct Waiter(pub u16);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct User(pub u16);
 
-/// The TLBs that may have a page. Those that are equal modulo 64 share a bit.
+/// The TLBs that may have a page. Those that are equal modulo 32 share a bit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Users(u64);
+pub struct Users(u32);
 
 /// Where a granted page's bytes are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -70,7 +70,7 @@ pub enum HolderAction<F> {
 /// The pages that a node holds. `F` is a handle to a page's bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Holdings<F> {
-    held: FxHashMap<PageNumber, Held<F>>,
+    held: PageMap<Held<F>>,
     /// Only pages that something is happening to.
     busy: FxHashMap<PageNumber, Busy>,
     writable: FxHashSet<PageNumber>,
@@ -78,6 +78,7 @@ pub struct Holdings<F> {
     least_copies: usize,
 }
 
+/// Sixteen bytes, which is half of all that a touched page costs its home.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Held<F> {
     frame: F,
@@ -88,8 +89,6 @@ struct Held<F> {
     /// Whether it has been used for writing, since that was last granted.
     written: bool,
     is_sealed: bool,
-    /// Its position in the cache.
-    position: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -111,7 +110,7 @@ impl Users {
     pub fn below(self, count: usize) -> impl Iterator<Item = User> {
         let lowest_first = std::iter::successors(Some(self.0), |bits| Some(bits & bits.wrapping_sub(1)));
         let bits = lowest_first.take_while(|&bits| bits != 0).map(|bits| bits.trailing_zeros() as usize);
-        bits.flat_map(move |bit| (bit..count).step_by(64)).map(|number| User(number as u16))
+        bits.flat_map(move |bit| (bit..count).step_by(32)).map(|number| User(number as u16))
     }
 }
 
@@ -140,7 +139,7 @@ impl<F: Copy> Holdings<F> {
     pub fn map(&mut self, page: PageNumber, access: Access, user: User) -> Option<(F, Access)> {
         let is_idle = !self.busy.contains_key(&page);
         let held = self.note_use(page, access)?;
-        held.users.0 |= 1 << (user.0 % 64);
+        held.users.0 |= 1 << (user.0 % 32);
         Some((held.frame, if held.written && is_idle { Access::Write } else { access }))
     }
 
@@ -187,12 +186,12 @@ impl<F: Copy> Holdings<F> {
 
     /// Every page, with the most that a TLB may still be doing with it.
     pub fn pages(&self) -> impl Iterator<Item = (PageNumber, Access, F)> {
-        self.held.iter().map(|(&page, held)| (page, held.access, held.frame))
+        self.held.iter().map(|(page, held)| (page, held.access, held.frame))
     }
 
     /// Up to `count` of the copies, the most used ones.
     pub fn favourites(&self, count: usize) -> Vec<PageNumber> {
-        let mut copies: Vec<PageNumber> = self.cache.pages().collect();
+        let mut copies: Vec<PageNumber> = self.cache.sample().collect();
         if copies.len() > count {
             copies.select_nth_unstable_by_key(count, |page| Reverse(self.held[page].uses));
             copies.truncate(count);
@@ -249,20 +248,20 @@ impl<F: Copy> Holdings<F> {
         let busy =
             self.busy.get_mut(&page).filter(|busy| busy.requested).ok_or(Violation::NotRequested(page))?;
         busy.requested = false;
-        let fresh = |frame, position| Held {
+        let fresh = |frame| Held {
             frame,
             access,
             users: Users::default(),
             uses: 0,
             is_sealed: false,
             written: false,
-            position,
         };
         match (self.held.get_mut(&page), place) {
             (Some(held), Place::Unchanged) => held.access = access,
-            (None, Place::Home(frame)) => _ = self.held.insert(page, fresh(frame, None)),
+            (None, Place::Home(frame)) => self.held.insert_in_run(page, fresh(frame)),
             (None, Place::Copy(frame)) => {
-                _ = self.held.insert(page, fresh(frame, Some(self.cache.insert(page))));
+                self.cache.insert(page);
+                self.held.insert(page, fresh(frame));
             }
             _ => return Err(Violation::NotRequested(page)),
         }
@@ -310,7 +309,7 @@ impl<F: Copy> Holdings<F> {
     pub fn end_epoch(&mut self, out: &mut Out<F>) {
         for page in std::mem::take(&mut self.writable) {
             let held = self.held.get_mut(&page).expect("a writable page is held");
-            if held.written && held.position.is_some() {
+            if held.written && self.cache.contains(page) {
                 held.written = false;
                 self.writable.insert(page);
                 out.push(HolderAction::WriteBack { page, frame: held.frame });
@@ -348,12 +347,9 @@ impl<F: Copy> Holdings<F> {
     fn start_unmapping(&mut self, page: PageNumber, keep: Keep, reason: Reason, out: &mut Out<F>) {
         let earlier = self.busy.entry(page).or_default().unmapping.replace((keep, reason));
         assert!(earlier.is_none(), "page {page} is being unmapped already");
-        let held = self.held.get_mut(&page).expect("only a held page is unmapped");
-        out.push(HolderAction::Unmap { page, keep, users: held.users, reason });
-        if let Some(position) = held.position.take_if(|_| keep.is_none())
-            && let Some(moved) = self.cache.remove(position)
-        {
-            self.held.get_mut(&moved).expect("a copy is held").position = Some(position);
+        out.push(HolderAction::Unmap { page, keep, users: self.held[&page].users, reason });
+        if keep.is_none() {
+            self.cache.remove(page);
         }
     }
 }

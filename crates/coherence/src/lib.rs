@@ -16,9 +16,11 @@
 mod cache;
 mod directory;
 mod holdings;
+mod page_map;
 
 pub use directory::{Directory, HomeAction};
 pub use holdings::{HolderAction, Holdings, Place, Reason, User, Users, Waiter};
+pub use page_map::PageMap;
 
 /// A message that a correct peer cannot have sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -57,8 +57,8 @@ pub(super) struct Shard {
 }
 
 impl Shard {
-    pub fn new(vault: Vault, least_copies: usize, epoch: Epoch) -> Self {
-        let (directory, unmapping, awaiting_rebuild, reserved, claims, awaiting_cut) = Default::default();
+    pub fn new(me: NodeId, vault: Vault, least_copies: usize, epoch: Epoch) -> Self {
+        let (unmapping, awaiting_rebuild, reserved, claims, awaiting_cut) = Default::default();
         let (holder_actions, home_actions, vault_actions) = Default::default();
         let holdings = Holdings::new(least_copies);
         Self {
@@ -67,7 +67,7 @@ impl Shard {
             vault,
             newcomers: Newcomers::default(),
             holdings,
-            directory,
+            directory: Directory::new(me),
             unmapping,
             awaiting_rebuild,
             reserved,

@@ -151,7 +151,12 @@ impl Machine {
         };
         let pace = Pace::new(shares.undo_pages, now);
         let shard = |vault| {
-            Mutex::new(Shard::new(vault, (shares.least_copies_pages / shards).max(1), epochs.running()))
+            Mutex::new(Shard::new(
+                cx.me,
+                vault,
+                (shares.least_copies_pages / shards).max(1),
+                epochs.running(),
+            ))
         };
         cx.host.enter_view(&view);
         let seats: Box<[Seat]> = view.vcpus_on(cx.me).map(Seat::new).collect();

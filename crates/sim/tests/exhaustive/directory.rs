@@ -184,7 +184,12 @@ impl State {
             unmapping: None,
         };
         let nodes = vcpus_per_node.iter().map(node).collect();
-        Self { directory: Printed::new(Directory::default()), home_frame: true, nodes, in_flight: Vec::new() }
+        Self {
+            directory: Printed::new(Directory::new(id(HOME))),
+            home_frame: true,
+            nodes,
+            in_flight: Vec::new(),
+        }
     }
 
     fn frame(&mut self, node: usize) -> &mut Latest {
