@@ -51,20 +51,22 @@ pub fn boot_linux(options: &Options, folder: &Path) -> Result<Measured> {
     Ok(vec![("full_size_boot_s", boot_s), ("full_size_resident_gib", resident_gib)])
 }
 
-/// All that the nodes have resident once the guest has come to rest, less the touched memory and its mirror. So it
-/// includes what a node costs however little it holds, and a second, small run tells that part from the rest.
+/// What the nodes have resident once the guest has come to rest, less the frames that `--node-memory` bounds: the
+/// guest's, parity, copies and undo. Runs of two sizes tell what a byte costs from what a node costs.
 pub fn weigh_metadata(options: &Options, seed: u64, folder: &Path) -> Result<Measured> {
     let (much, little) = (options.touched_gib << 30, options.touched_gib << 28);
-    let ([own, peak], [own_with_little, _]) =
-        (weigh(options, much, seed, folder)?, weigh(options, little, seed, folder)?);
+    let [own, frames] = weigh(options, much, seed, folder)?;
+    let [own_with_little, _] = weigh(options, little, seed, folder)?;
+    let per_byte = (own - own_with_little) / (much - little) as f64;
     Ok(vec![
-        ("metadata_percent", 100.0 * own / much as f64),
-        ("metadata_percent_marginal", 100.0 * (own - own_with_little) / (much - little) as f64),
-        ("peak_overhead_gib", peak / GIB),
+        ("metadata_percent", 100.0 * per_byte),
+        ("fixed_mib_per_node", (own - per_byte * much as f64) / WEIGHED_NODES as f64 / GIB * 1024.0),
+        ("metadata_percent_with_fixed", 100.0 * own / much as f64),
+        ("undo_and_staging_gib", (frames - 2.0 * much as f64) / GIB),
     ])
 }
 
-/// The nodes' own bytes, at rest and at their peaks, when epochs were on their way to the parity.
+/// The nodes' own bytes, and those of their frames.
 fn weigh(options: &Options, touched: u64, seed: u64, folder: &Path) -> Result<[f64; 2]> {
     let cpus = 2 * WEIGHED_NODES;
     let memory_mib = (touched >> 20) * 11 / 10 + 256;
@@ -74,17 +76,16 @@ fn weigh(options: &Options, touched: u64, seed: u64, folder: &Path) -> Result<[f
     let mut guest = machine.start(&append, folder)?;
     guest.wait_for("filled")?;
     sleep(SETTLING);
-    let members = guest.members()?;
-    let own = |field| -> Result<f64> {
-        let resident: Result<f64> = members.iter().map(|member| resident_bytes(member.pid, field)).sum();
-        Ok(resident? - 2.0 * touched as f64)
-    };
-    let weights = [own("VmRSS:")?, own("VmHWM:")?];
-    guest.finish().map(|_| weights)
+    let resident: Result<f64> = guest.members()?.iter().map(|member| resident_bytes(member.pid)).sum();
+    let status = guest.status()?;
+    let frames = (0..WEIGHED_NODES).map(|node| status["nodes"][node]["dials"]["peak_ram_bytes"].as_f64());
+    let frames = frames.sum::<Option<f64>>().context("a node did not count its frames")?;
+    guest.finish()?;
+    Ok([resident? - frames, frames])
 }
 
-fn resident_bytes(pid: i32, field: &str) -> Result<f64> {
+fn resident_bytes(pid: i32) -> Result<f64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
-    let kib = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"));
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"));
     Ok(kib.context("a node has gone")?.trim().parse::<f64>()? * 1024.0)
 }
