@@ -238,7 +238,7 @@ impl Host for NodeHost {
     }
 
     fn may_gather(&self) -> bool {
-        self.may_gather
+        self.may_gather && !self.crew.is_packed()
     }
 
     fn cores(&self) -> usize {

@@ -109,6 +109,10 @@ impl Crew {
         self.cores
     }
 
+    pub fn is_packed(&self) -> bool {
+        self.is_packed.load(Relaxed)
+    }
+
     pub fn share_host(&self, neighbours: Neighbours) {
         self.is_packed.store(neighbours.are_packed(self.cores), Relaxed);
         *self.neighbours.lock() = neighbours;
@@ -224,7 +228,7 @@ impl WorkerThread {
             if let Some(peer) = FLOODED.take() {
                 self.drain(peer);
             }
-            if self.crew.is_packed.load(Relaxed) && now - turn_began >= TURN {
+            if self.crew.is_packed() && now - turn_began >= TURN {
                 self.end_turn();
                 began = self.origin.elapsed();
                 turn_began = began;
@@ -328,7 +332,7 @@ impl WorkerThread {
 
     fn idle(&mut self, now: Duration) {
         self.flush();
-        if !self.crew.is_packed.load(Relaxed) && (!self.patience.is_spent(now) || self.keeps_vigil(now)) {
+        if !self.crew.is_packed() && (!self.patience.is_spent(now) || self.keeps_vigil(now)) {
             self.patience.offer_core(now);
             return self.defer_to_favourite(now);
         }

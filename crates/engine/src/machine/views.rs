@@ -34,6 +34,8 @@ use crate::tlbs::Tlbs;
 use crate::wire::{Message, Refused};
 
 const MOST_SHARDS: u32 = 64;
+/// With more, even a trial of gathering takes seconds to give each vCPU a few turns, which a failover does not have.
+const MOST_GATHERED_PER_CORE: usize = 48;
 /// A new view asks for this many of its old copies all at once, which on a slow link saves seconds of faults.
 const FAVOURITES_PER_SHARD: usize = 24;
 
@@ -161,6 +163,8 @@ impl Machine {
         cx.host.enter_view(&view);
         let seats: Box<[Seat]> = view.vcpus_on(cx.me).map(Seat::new).collect();
         cx.host.expect_vcpus(seats.len());
+        let has_cores = usize::from(view.shape.vcpus) <= MOST_GATHERED_PER_CORE * cx.host.cores();
+        let may_gather = cx.host.may_gather() && view.members.len() > 1 && has_cores;
         let machine = Self {
             entered_at: now,
             epoch: epochs.running(),
@@ -168,11 +172,7 @@ impl Machine {
             contested: Contested::default(),
             gathering: Gathering::new(
                 clock.now(now),
-                (cx.host.may_gather() && view.members.len() > 1).then(|| Offer {
-                    room_pages: 0,
-                    node: cx.me,
-                    cores: cx.host.cores() as u64,
-                }),
+                may_gather.then(|| Offer { room_pages: 0, node: cx.me, cores: cx.host.cores() as u64 }),
             ),
             clock,
             schedule: Schedule::new(view.id, epochs.running(), seats.len(), cx.host.cores()),
