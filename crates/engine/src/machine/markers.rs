@@ -7,19 +7,19 @@
 //! The urgent lane's teller marks everyone, which is how one node's cut reaches all. It also adds up the tallies.
 
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Release};
 
 use rustc_hash::FxHashMap;
 use spanvm_membership::View;
-use spanvm_units::{Epoch, Lane, NodeId};
+use spanvm_units::{Lane, NodeId};
 
 use super::Machine;
 use super::epochs::Staging;
 use crate::steering::Tally;
 use crate::wire::{Message, Refused};
 
-/// The peers that are owed a marker. Two epochs can be open, and each has its own flags.
-pub(super) struct Audience(FxHashMap<NodeId, [[AtomicBool; 2]; Lane::ALL.len()]>);
+/// The peers that are owed a marker.
+pub(super) struct Audience(FxHashMap<NodeId, [AtomicBool; Lane::ALL.len()]>);
 
 /// What a teller has heard of one lane, for the epoch that is being staged.
 #[derive(Default)]
@@ -34,24 +34,16 @@ impl Audience {
         Self(view.peers_of(me).map(|peer| (peer, Default::default())).collect())
     }
 
-    /// To be called before the message is sent, and under whatever orders it before its epoch's marker.
-    pub fn note(&self, to: NodeId, stamped: Epoch, message: &Message) {
-        let is_own = matches!(message, Message::Marker(_) | Message::Marked(..) | Message::MarkersDue(..));
-        if let Some(flags) = self.0.get(&to).filter(|_| !is_own) {
-            let lane = message.lane();
-            flags[lane as usize][Self::slot(lane, stamped)].store(true, Relaxed);
-        }
+    /// A message has been queued. So it either comes before a marker that is being sent, or is owed the next.
+    /// Its stamp does not matter, since some that are stamped with the new epoch carry the old one's writes.
+    pub fn note(&self, to: NodeId, lane: Lane) {
+        self.0.get(&to).into_iter().for_each(|flags| flags[lane as usize].store(true, Release));
     }
 
-    fn take(&self, lane: Lane, epoch: Epoch, with_everyone: bool) -> Vec<NodeId> {
-        let is_owed = |flag: &AtomicBool| flag.swap(false, Relaxed) || with_everyone;
-        let owed = self.0.iter().filter(|(_, flags)| is_owed(&flags[lane as usize][Self::slot(lane, epoch)]));
+    fn take(&self, lane: Lane, with_everyone: bool) -> Vec<NodeId> {
+        let owed =
+            self.0.iter().filter(|(_, flags)| flags[lane as usize].swap(false, Acquire) || with_everyone);
         owed.map(|(&peer, _)| peer).collect()
-    }
-
-    /// The bulk lane carries staging, which never overlaps with the next.
-    fn slot(lane: Lane, epoch: Epoch) -> usize {
-        if lane == Lane::Bulk { 0 } else { epoch.index() % 2 }
     }
 }
 
@@ -64,8 +56,7 @@ impl Machine {
             let marker = || tally.map_or(Message::Marker(lane), Message::Tally);
             return self.view.peers_of(me).for_each(|peer| self.send(peer, marker()));
         };
-        let peers =
-            audience.take(lane, staging.epochs.committed().next(), (lane, teller) == (Lane::Urgent, me));
+        let peers = audience.take(lane, (lane, teller) == (Lane::Urgent, me));
         peers.iter().for_each(|&peer| self.send(peer, Message::Marker(lane)));
         match teller == me {
             true => self.count_marked(staging, lane, &peers, tally).expect("this node is the teller"),

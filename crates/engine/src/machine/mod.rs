@@ -207,10 +207,12 @@ impl Machine {
 
     fn encode(&self, to: NodeId, epoch: Epoch, message: Message, send: impl FnOnce(Lane, &[u8])) {
         self.count_message(&message);
-        self.audience.iter().for_each(|audience| audience.note(to, epoch, &message));
+        let needs_marker =
+            !matches!(message, Message::Marker(_) | Message::Marked(..) | Message::MarkersDue(..));
         let lane = message.lane();
         let stamp = Stamp { view: self.view.id, epoch, time: self.now() };
         Envelope::Guest(stamp, message).encode(|bytes| send(lane, bytes));
+        self.audience.iter().filter(|_| needs_marker).for_each(|audience| audience.note(to, lane));
     }
 
     fn enqueue(&self, task: Task, urgent: bool) {
