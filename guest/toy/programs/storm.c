@@ -8,7 +8,7 @@
 #include "kernel/kernel.h"
 
 enum { WORDS_PER_PAGE = PAGE_BYTES / 8, UART_STATUS = 5, UART_HAS_INPUT = 1 };
-enum { PULSE_US = 100000, TIMED_US = 10000000 };
+enum { PULSE_US = 100000, TIMED_US = 10000000, TEAM_RADIX = 4 };
 // A prime above any number of pages, so that multiplying by it permutes them.
 #define SCATTER 4294967311ul
 
@@ -21,22 +21,28 @@ struct results {
     struct histogram *waits;
 };
 
-// What the vCPUs of one node share.
+// What the vCPUs of one node share. Teams form a tree, so that no count is fought over by all.
 struct team {
     u64 steps, readers;
 } OWN_PAGE;
 
 static u64 seed, pages, pages_per_writer, pages_per_home;
-static u32 first_writer, writers, team_sizes[MAX_NODES];
+static u32 first_writer, writers;
+static u32 cpus_under[MAX_NODES]; // In a team and all below it.
 static u64 *homes[MAX_NODES];
 static struct team *teams[MAX_NODES];
 
 static struct {
-    u64 steps, filled, readers;
+    u64 filled;
 } OWN_PAGE totals;
 static struct {
     u64 heard; // Bytes from the console.
 } OWN_PAGE orders;
+
+static u32 team_above(u32 node)
+{
+    return (node - 1) / TEAM_RADIX;
+}
 
 static void place_pages(u32 writing_node, bool at_home)
 {
@@ -51,10 +57,12 @@ static void setup(void)
     static const char *const placements[] = {"elsewhere", "writers"};
     u32 writing_node = option_in("writers", 0, 0, machine.nodes - 1);
     for (u32 id = machine.cpus; id-- > 0;) {
-        team_sizes[cpu_table[id].node]++;
+        cpus_under[cpu_table[id].node]++;
         first_writer = cpu_table[id].node == writing_node ? id : first_writer;
     }
-    writers = team_sizes[writing_node];
+    writers = cpus_under[writing_node];
+    for (u32 node = machine.nodes - 1; node > 0; node--)
+        cpus_under[team_above(node)] += cpus_under[node];
     require(writers, "node %u has no vCPU", writing_node);
     u64 least = machine.cpus * (u64)PAGE_BYTES, bytes = option_in("bytes", 4 * least, least, NEVER);
     pages_per_writer = ROUND_UP(bytes, writers * (u64)PAGE_BYTES) / PAGE_BYTES / writers;
@@ -119,13 +127,15 @@ static void count_steps(u64 steps)
     me->next_pulse = now() + microseconds(PULSE_US);
     add(&teams[self->node]->steps, me->unreported);
     me->unreported = 0;
-    if (self->id == 0 || cpu_table[self->id - 1].node != self->node)
-        add(&totals.steps, __atomic_exchange_n(&teams[self->node]->steps, 0, __ATOMIC_SEQ_CST));
+    if (self->node != 0 && cpu_table[self->id - 1].node != self->node)
+        add(&teams[team_above(self->node)]->steps,
+            __atomic_exchange_n(&teams[self->node]->steps, 0, __ATOMIC_SEQ_CST));
     if (self->id != 0)
         return;
     for (volatile u8 *uart = (u8 *)machine.uart; uart[UART_STATUS] & UART_HAS_INPUT; (void)*uart)
         add(&orders.heard, 1);
-    print_numbered("pulse", "steps=%lu time_us=%lu", ONCE(totals.steps), now() / microseconds(1));
+    print_numbered("pulse", "steps=%lu time_us=%lu", ONCE(teams[0]->steps),
+                   now() / microseconds(1));
 }
 
 static bool is_writer(void)
@@ -181,9 +191,10 @@ static void read_page(u64 number, u64 timed_until)
 // The last vCPU to have checked its first page says so. The others do not wait for it.
 static void count_reader(void)
 {
-    u32 size = team_sizes[self->node];
-    if (add(&teams[self->node]->readers, 1) == size && add(&totals.readers, size) == machine.cpus)
-        print_numbered("reading", "cpus=%u", machine.cpus);
+    for (u32 node = self->node, count = 1; add(&teams[node]->readers, count) == cpus_under[node];
+         count = cpus_under[node], node = team_above(node))
+        if (node == 0)
+            return print_numbered("reading", "cpus=%u", machine.cpus);
 }
 
 static u64 read_share(void)
