@@ -84,11 +84,6 @@ impl Patience {
         self.contested_until > now + RIVAL_TIME
     }
 
-    /// Whether nobody took the core when it was last offered.
-    pub fn has_core_alone(&self, now: Duration) -> bool {
-        now < self.next_offer_at
-    }
-
     /// Lets another thread run. While there is none that only keeps the worker from the lanes, so it is seldom tried.
     pub fn offer_core(&mut self, now: Duration) {
         if now < self.next_offer_at {

@@ -35,13 +35,10 @@ const VIGIL_AFTER_TASK: Duration = Duration::from_millis(5);
 /// Answers to so many peers at once, or so many messages in one poll, are work for more than one thread.
 const BACKLOG_LANES: usize = 3;
 const BACKLOG_MESSAGES: u32 = 64;
-/// How often a searcher polls while another is the favourite, in case that one is busy or has lost its core.
-const SPARE_INTERVAL: Duration = Duration::from_micros(15);
 /// A task that leaves more than this on a pages lane is followed by no other until that has drained, so that a cut's
 /// pages go as they are copied. The wait is bounded, since the peer may be gone.
 const FLOOD_BYTES: usize = 1 << 20;
 const LONGEST_DRAIN: Duration = Duration::from_millis(10);
-const NOBODY: usize = usize::MAX;
 /// On a packed host: how long a worker works before the next node's turn, and how often it then polls at the most.
 const TURN: Duration = Duration::from_micros(250);
 const POLLS_PER_TURN: usize = 64;
@@ -69,8 +66,6 @@ pub(crate) struct Crew {
     vigil: Vigil,
     /// Whether a searcher has undertaken to stay for the whole vigil.
     has_sentry: AtomicBool,
-    /// The searcher that should get the next message, since it was the last to run a task.
-    favourite: AtomicUsize,
     sleepers: Mutex<Sleepers>,
     roused: Condvar,
 }
@@ -99,7 +94,6 @@ impl Crew {
             vcpus,
             vigil,
             has_sentry,
-            favourite: NOBODY.into(),
             sleepers,
             roused,
         }
@@ -163,7 +157,6 @@ pub(crate) fn start(crew: &Arc<Crew>, engine: &Arc<Engine>, origin: Instant) {
     let one_more = |started| (started < crew.wanted.load(Relaxed)).then_some(started + 1);
     while let Ok(number) = crew.started.fetch_update(Relaxed, Relaxed, one_more) {
         let thread = WorkerThread {
-            number,
             crew: crew.clone(),
             engine: engine.clone(),
             origin,
@@ -180,7 +173,6 @@ pub(crate) fn start(crew: &Arc<Crew>, engine: &Arc<Engine>, origin: Instant) {
 }
 
 struct WorkerThread {
-    number: usize,
     crew: Arc<Crew>,
     engine: Arc<Engine>,
     origin: Instant,
@@ -295,7 +287,6 @@ impl WorkerThread {
     /// Handles messages and time until there is a task.
     fn search(&mut self) {
         self.crew.searching.fetch_add(1, SeqCst);
-        self.crew.favourite.store(self.number, Relaxed);
         self.patience.handle_activity(self.origin.elapsed());
         loop {
             let had_message = self.poll(None);
@@ -333,24 +324,11 @@ impl WorkerThread {
     fn idle(&mut self, now: Duration) {
         self.flush();
         if !self.crew.is_packed() && (!self.patience.is_spent(now) || self.keeps_vigil(now)) {
-            self.patience.offer_core(now);
-            return self.defer_to_favourite(now);
+            return self.patience.offer_core(now);
         }
         self.stand_down();
         if self.rest() {
             self.patience.handle_waking(self.origin.elapsed());
-        }
-    }
-
-    /// Searchers that all poll take turns at random, and drag the vCPU and the sockets from cache to cache.
-    fn defer_to_favourite(&self, now: Duration) {
-        let favourite = &self.crew.favourite;
-        if favourite.load(Relaxed) == NOBODY {
-            let _ = favourite.compare_exchange(NOBODY, self.number, Relaxed, Relaxed);
-        }
-        let is_spare = || ![NOBODY, self.number].contains(&favourite.load(Relaxed));
-        if self.patience.has_core_alone(now) && !self.crew.is_crowded() {
-            while is_spare() && self.origin.elapsed() < now + SPARE_INTERVAL {}
         }
     }
 
@@ -364,7 +342,6 @@ impl WorkerThread {
     }
 
     fn stand_down(&mut self) {
-        let _ = self.crew.favourite.compare_exchange(self.number, NOBODY, Relaxed, Relaxed);
         if std::mem::take(&mut self.is_sentry) {
             self.crew.has_sentry.store(false, Relaxed);
         }
