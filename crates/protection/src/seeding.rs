@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 const FIRST_PAGES: usize = 2048;
-const LEAST_PAGES: usize = 128;
 /// Seeds wait in the lanes' buffers, outside the pool.
 const MOST_PAGES: usize = 32_768;
 const QUICK_COMMIT: Duration = Duration::from_millis(200);
@@ -30,13 +29,14 @@ impl Seeding {
         self.pages
     }
 
-    /// An epoch that used its quota up has committed, so long after its cut.
-    pub fn handle_commit(&mut self, took: Duration) {
+    /// An epoch that used its quota up has committed, so long after its cut. The guest's own writes can make
+    /// commits slow, so the quota stays at least as large as their limit.
+    pub fn handle_commit(&mut self, took: Duration, write_limit_pages: usize) {
         if took < QUICK_COMMIT {
             self.pages += self.pages / 2;
         } else if took > SLOW_COMMIT {
-            self.pages = LEAST_PAGES.max(self.pages / 2);
+            self.pages /= 2;
         }
-        self.pages = self.pages.min(self.most_pages);
+        self.pages = self.pages.max(write_limit_pages).min(self.most_pages);
     }
 }

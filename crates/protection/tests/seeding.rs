@@ -7,7 +7,7 @@ use spanvm_protection::Seeding;
 const ROOM_PAGES: usize = 10_000;
 
 fn quota_after(seeding: &mut Seeding, commit_ms: u64) -> usize {
-    (0..50).for_each(|_| seeding.handle_commit(Duration::from_millis(commit_ms)));
+    (0..50).for_each(|_| seeding.handle_commit(Duration::from_millis(commit_ms), 128));
     seeding.pages()
 }
 

@@ -284,7 +284,7 @@ impl Machine {
         staging.pace.handle_commit(self.undo.close(epoch), self.cx.host.now());
         let took = self.cx.host.now() - staging.cut_at;
         if staging.seeds > 0 && !staging.whole {
-            staging.seeding.handle_commit(took);
+            staging.seeding.handle_commit(took, staging.pace.limit_pages());
         }
         self.cx.meter.add(Count::CommitMicros, took.as_micros() as u64);
         staging.committed_at = staging.cut_at;
