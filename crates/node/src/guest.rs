@@ -21,9 +21,10 @@ use spanvm_transport::Transport;
 use spanvm_units::{Lane, NodeId, ViewId};
 
 use crate::audit::Audit;
+use crate::crew::Crew;
 use crate::neighbours::Neighbours;
 use crate::sampler::{self, Timesheet};
-use crate::workers::{self, Crew};
+use crate::workers;
 
 /// How much unacknowledged traffic a lane may have before vCPUs must wait to add interrupts to it.
 const CREDIT_BYTES: usize = 4 << 20;

@@ -6,6 +6,7 @@
 
 mod account;
 mod audit;
+mod crew;
 mod guest;
 mod loading;
 mod log;

@@ -9,21 +9,18 @@
 //! vCPUs than cores and no worker at rest, lets messages gather while its slices are short. It writes one lane
 //! whenever it has nothing to run, which makes batches as large as they can be without leaving a core idle.
 
-use std::cell::Cell;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicUsize, fence};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::MutexGuard;
 use spanvm_engine::{Engine, Worked, Worker};
-use spanvm_transport::{Refused, Transport};
-use spanvm_units::{Lane, NodeId, PAGE_BYTES};
+use spanvm_transport::Refused;
+use spanvm_units::{Lane, NodeId};
 
-use crate::neighbours::Neighbours;
-use crate::patience::{Patience, Vigil};
+use crate::crew::{Crew, FLOOD_BYTES, FLOODED, POLLING};
+use crate::patience::Patience;
 
 /// After a slice this long, a write adds little. Nor does a worker stay from the lanes for longer between slices.
 const SHORT_SLICE: Duration = Duration::from_micros(50);
@@ -35,122 +32,11 @@ const VIGIL_AFTER_TASK: Duration = Duration::from_millis(5);
 /// Answers to so many peers at once, or so many messages in one poll, are work for more than one thread.
 const BACKLOG_LANES: usize = 3;
 const BACKLOG_MESSAGES: u32 = 64;
-/// A task that leaves more than this on a pages lane is followed by no other until that has drained, so that a cut's
-/// pages go as they are copied. The wait is bounded, since the peer may be gone.
-const FLOOD_BYTES: usize = 1 << 20;
+/// How long a worker waits for a lane that it has flooded, since the peer may be gone.
 const LONGEST_DRAIN: Duration = Duration::from_millis(10);
 /// On a packed host: how long a worker works before the next node's turn, and how often it then polls at the most.
 const TURN: Duration = Duration::from_micros(250);
 const POLLS_PER_TURN: usize = 64;
-
-thread_local! {
-    /// Whether this thread is handling messages, and so will look for work next.
-    static POLLING: Cell<bool> = const { Cell::new(false) };
-    /// The last peer whose pages lane this thread has flooded.
-    static FLOODED: Cell<Option<NodeId>> = const { Cell::new(None) };
-}
-
-/// What a node's workers share.
-pub(crate) struct Crew {
-    transport: Arc<Transport>,
-    cores: usize,
-    neighbours: Mutex<Neighbours>,
-    /// Whether the host has several nodes for each core.
-    is_packed: AtomicBool,
-    wanted: AtomicUsize,
-    started: AtomicUsize,
-    /// How many are awake with nothing to run.
-    searching: AtomicUsize,
-    resting: AtomicUsize,
-    vcpus: AtomicUsize,
-    vigil: Vigil,
-    /// Whether a searcher has undertaken to stay for the whole vigil.
-    has_sentry: AtomicBool,
-    sleepers: Mutex<Sleepers>,
-    roused: Condvar,
-}
-
-#[derive(Default)]
-struct Sleepers {
-    /// When the one that sleeps on the sockets will wake by itself, in the engine's time.
-    listening_until: Option<Duration>,
-    /// Work came when nobody was asleep, but somebody may have been about to be.
-    called: bool,
-}
-
-impl Crew {
-    pub fn new(transport: Arc<Transport>) -> Self {
-        let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let (started, searching, resting, vcpus, vigil, has_sentry, sleepers, roused) = Default::default();
-        Self {
-            transport,
-            cores,
-            neighbours: Mutex::default(),
-            is_packed: false.into(),
-            wanted: 1.into(),
-            started,
-            searching,
-            resting,
-            vcpus,
-            vigil,
-            has_sentry,
-            sleepers,
-            roused,
-        }
-    }
-
-    pub fn cores(&self) -> usize {
-        self.cores
-    }
-
-    pub fn is_packed(&self) -> bool {
-        self.is_packed.load(Relaxed)
-    }
-
-    pub fn share_host(&self, neighbours: Neighbours) {
-        self.is_packed.store(neighbours.are_packed(self.cores), Relaxed);
-        *self.neighbours.lock() = neighbours;
-    }
-
-    /// One worker for each vCPU and one for the lanes, as far as this node's share of the cores goes.
-    pub fn size_for(&self, vcpus: usize) {
-        self.wanted.fetch_max((vcpus + 1).min(self.neighbours.lock().share_of(self.cores, vcpus)), Relaxed);
-        self.vcpus.store(vcpus, Relaxed);
-    }
-
-    fn is_crowded(&self) -> bool {
-        let wanted = self.wanted.load(Relaxed);
-        self.vcpus.load(Relaxed) > wanted
-            && self.resting.load(Relaxed) == 0
-            && self.started.load(Relaxed) == wanted
-    }
-
-    /// Queues a message, which a worker will write.
-    pub fn send(&self, to: NodeId, lane: Lane, message: &[u8]) {
-        let backlog_bytes = self.transport.send(to, lane, message);
-        if backlog_bytes > FLOOD_BYTES && lane == Lane::Pages && message.len() > PAGE_BYTES && !POLLING.get()
-        {
-            FLOODED.set(Some(to));
-        }
-    }
-
-    /// Makes sure that some worker will look for work.
-    pub fn wake(&self) {
-        if POLLING.get() {
-            return;
-        }
-        // Against a searcher that gives up: either it sees the work, or we see that it has gone.
-        fence(SeqCst);
-        if self.searching.load(SeqCst) == 0 {
-            let mut sleepers = self.sleepers.lock();
-            if sleepers.listening_until.is_some() {
-                self.transport.wake();
-            } else if !self.roused.notify_one() {
-                sleepers.called = true;
-            }
-        }
-    }
-}
 
 /// Starts as many workers as the crew lacks. `origin` is the zero of the engine's time.
 pub(crate) fn start(crew: &Arc<Crew>, engine: &Arc<Engine>, origin: Instant) {
