@@ -116,6 +116,13 @@ impl Pool {
         lasting
     }
 
+    /// Says that a frame will soon be used, so that one in the file can be read meanwhile.
+    pub fn expect_use(&self, frame: Frame) {
+        if !self.banks().any(|bank| bank.region.contains(frame)) {
+            Region::read_ahead(frame);
+        }
+    }
+
     /// Takes a frame back. No TLB may still have it.
     pub fn free(&self, frame: Frame) {
         match self.banks().find(|bank| bank.region.contains(frame)) {

@@ -48,9 +48,13 @@ impl Region {
         let end = file.metadata()?.len() as libc::off_t;
         // SAFETY: a plain system call on a descriptor that is open.
         match unsafe { libc::posix_fallocate(file.as_raw_fd(), end, (pages * PAGE_BYTES) as libc::off_t) } {
-            0 => Self::map(pages, libc::MAP_SHARED, file.as_raw_fd(), end),
-            error => Err(io::Error::from_raw_os_error(error)),
+            0 => {}
+            error => return Err(io::Error::from_raw_os_error(error)),
         }
+        let region = Self::map(pages, libc::MAP_SHARED, file.as_raw_fd(), end)?;
+        // A fault may hold locks, and by default the host reads megabytes around it.
+        region.advise(libc::MADV_RANDOM);
+        Ok(region)
     }
 
     fn map(pages: usize, flags: i32, descriptor: i32, offset: libc::off_t) -> io::Result<Self> {
@@ -62,6 +66,12 @@ impl Region {
             NonNull::new(start).filter(|_| start != libc::MAP_FAILED).ok_or_else(io::Error::last_os_error)?;
         // SAFETY: the mapping is page-aligned, not empty, and never unmapped.
         Ok(Self { first: unsafe { Frame::at(start.cast()) }, pages, taken: AtomicUsize::new(0) })
+    }
+
+    /// Has the host start to read a frame of a file, and does not wait for it.
+    pub fn read_ahead(frame: Frame) {
+        // SAFETY: the frame is in one of our mappings, and advice changes no content.
+        unsafe { libc::madvise(frame.as_ptr().cast(), PAGE_BYTES, libc::MADV_WILLNEED) };
     }
 
     fn advise(&self, advice: i32) {

@@ -30,9 +30,9 @@ impl Parities {
 
     /// Takes a delta that has been checked.
     pub fn stage(&mut self, stripe: StripeId, row: usize, delta: &[u8]) -> Result<(), Violation> {
-        if !self.stripes.contains_key(&stripe) {
-            return Err(Violation::NotTheHolder(stripe));
-        }
+        let column = self.stripes.get(&stripe).ok_or(Violation::NotTheHolder(stripe))?;
+        // The commit must not wait for the disk one page at a time.
+        column.get(row).into_iter().for_each(|parity| self.pool.expect_use(parity));
         Scratch::with(|Scratch { sum, term, .. }| {
             self.staged.take((stripe, row), term);
             sum.combine(&term.0, delta);
