@@ -38,7 +38,9 @@ the time since the last, which keeps the totals whole and makes such spikes. The
 | ticket lock, 3 nodes | 1.20 (1.02-1.36) | 1.12 (0.82-1.25) | 1.12 (1.07-1.33) | 1.33 (1.21-1.38) |
 
 The hooks are lost in noise of about 10%. Profiling was not: the guess had been a few percent, and it was 8 to 24%. So the pace became
-250 Hz.
+250 Hz. That may have been needless. On a commit with delegation, which misses far less in this program, seven runs of the atomic
+counter took 1.50 s unprofiled (1.45-1.71), 1.50 s at 1 kHz (1.36-1.65) and 1.59 s at 250 Hz (1.35-1.68). So the earlier cost may have been
+in looking at misses and not in the pace; that was not separated. The ticket lock had become too short to time.
 
 ## Names, without the guest's help
 
