@@ -189,6 +189,12 @@ impl Hart {
         self.timer_spacing = instructions;
     }
 
+    /// Holds the next timer interrupt back for so many more instructions, but for no more than `most` from now.
+    pub fn hold_timer(&mut self, instructions: u64, most: u64) {
+        let held = self.timer_held_until.saturating_sub(self.retired).saturating_add(instructions);
+        self.timer_held_until = self.retired.saturating_add(held.min(most));
+    }
+
     /// When the timer will end a `wfi`, if it ever will.
     pub fn timer_deadline(&self) -> Option<GuestTime> {
         let is_enabled = self.csrs.sie & Line::Timer.bit() != 0;

@@ -12,7 +12,8 @@ use spanvm_units::{GuestTime, NodeId};
 const MILLISECOND: u64 = GuestTime::TICKS_PER_SECOND / 1000;
 /// The least that is judged.
 pub(crate) const WINDOW_TICKS: u64 = 100 * MILLISECOND;
-/// Caches are cold after a move, so a trial that shows no fault is given this long.
+/// Caches are cold after a move, so a trial is given some time even if it thrashes, and more if it does not.
+const SHORTEST_TRIAL: u64 = 300 * MILLISECOND;
 const LONGEST_TRIAL: u64 = 1200 * MILLISECOND;
 /// The stay after a trial grows each time that it ends the same way, the more so the clearer the result. It is always
 /// long beside the trial.
@@ -160,7 +161,7 @@ impl Steering {
 
     fn judge(&mut self, Trial { began, rival_speed }: Trial, window: &Tally) {
         let (took, is_gathered) = (self.now - began, self.seating.is_some());
-        let is_hopeless = !is_gathered && window.is_thrashing();
+        let is_hopeless = !is_gathered && took >= SHORTEST_TRIAL && window.is_thrashing();
         if window.speed() > rival_speed || is_gathered && !window.is_crowded() {
             self.end_trial(took, window.speed(), rival_speed);
         } else if is_hopeless || took >= LONGEST_TRIAL {

@@ -36,11 +36,13 @@ pub(crate) struct Timesheet {
 pub(crate) struct Contested(Box<[AtomicU32]>);
 
 impl Timesheet {
-    /// Notes the wait that a slice ended.
-    pub fn begin_slice(&mut self, now: GuestTime) {
+    /// Notes the wait that a slice ended, and returns how much of it was for a contested page.
+    pub fn begin_slice(&mut self, now: GuestTime) -> u64 {
         let waited = self.advance(now);
         self.tally.active += if self.wait == Wait::Other { 0 } else { waited };
-        self.tally.fighting += if self.wait == Wait::ContestedPage { waited } else { 0 };
+        let fought = if self.wait == Wait::ContestedPage { waited } else { 0 };
+        self.tally.fighting += fought;
+        fought
     }
 
     /// Notes a slice that got through so many instructions, or `None` if it spun.

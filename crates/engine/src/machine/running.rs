@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use spanvm_coherence::{User, Waiter};
-use spanvm_cpu::{Bus, Exit, Hart, Lookup, Tlb};
+use spanvm_cpu::{Bus, Exit, Hart, Lookup, Privilege, Tlb};
 use spanvm_interrupts::{Action, Letter, Post};
 use spanvm_jit::Translator;
 use spanvm_memory::Frame;
@@ -31,6 +31,11 @@ const INTERPRETED_SLICE_INSTRUCTIONS: u64 = 20_000;
 const TRANSLATED_SLICE_INSTRUCTIONS: u64 = 200_000;
 /// A vCPU that was spinning is likely to be so still.
 const SPINNERS_SLICE_INSTRUCTIONS: u64 = 200;
+
+/// A kernel's tick touches data that every vCPU shares. When that is slow, ticks come less often, so that a vCPU spends
+/// several times as long between them as it has waited in the kernel.
+const HELD_INSTRUCTIONS_PER_NANO: u64 = 16;
+const MOST_HELD_INSTRUCTIONS: u64 = 100_000_000;
 
 /// Guest memory, as the vCPU in one seat sees it.
 pub(super) struct SeatBus<'a> {
@@ -121,7 +126,13 @@ impl Machine {
             ..
         } = occupant;
         let (before, hart) = (vcpu.hart.retired(), &mut vcpu.hart);
-        timesheet.begin_slice(self.now());
+        let fought_ticks = timesheet.begin_slice(self.now());
+        if fought_ticks > 0 && hart.privilege() == Privilege::Supervisor {
+            hart.hold_timer(
+                fought_ticks * GuestTime::NANOS_PER_TICK * HELD_INSTRUCTIONS_PER_NANO,
+                MOST_HELD_INSTRUCTIONS,
+            );
+        }
         let (user, mut tlb) = self.tlbs.lend(seat, hart, fenced, worker.tlb);
         let mut bus = SeatBus { machine: self, user, fenced, recent_loads, missed_load: false, runs };
         let limit = if *last_exit == Exit::Spin {
