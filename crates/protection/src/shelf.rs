@@ -75,13 +75,18 @@ impl<K: Copy + Eq + Hash> Shelf<K> {
 
     /// Keeps a delta, even an empty one, under a key that is not here.
     pub fn put(&mut self, key: K, delta: &[u8], pool: &Pool) {
-        let mut first = 0u32;
-        for payload in delta.chunks(PAYLOAD_BYTES).rev() {
-            let cell = self.free.pop().unwrap_or_else(|| self.grow(pool));
+        let first = if delta.is_empty() { 0 } else { self.take_cell(pool) };
+        let (mut cell, mut rest) = (first, delta);
+        while !rest.is_empty() {
             let (frame, offset) = locate(&self.frames, cell);
+            // A copy of a fixed size needs no call.
+            let Some((payload, later)) = rest.split_first_chunk::<PAYLOAD_BYTES>() else {
+                frame.write(offset, rest);
+                break;
+            };
+            (cell, rest) = (if later.is_empty() { 0 } else { self.take_cell(pool) }, later);
             frame.write(offset, payload);
-            frame.write(offset + PAYLOAD_BYTES, &first.to_le_bytes());
-            first = cell;
+            frame.write(offset + PAYLOAD_BYTES, &cell.to_le_bytes());
         }
         let earlier = self.chains.insert(key, Chain { first, bytes: delta.len() as u32 });
         assert!(earlier.is_none(), "a delta would be lost");
@@ -94,7 +99,10 @@ impl<K: Copy + Eq + Hash> Shelf<K> {
         self.cells = 0;
     }
 
-    fn grow(&mut self, pool: &Pool) -> u32 {
+    fn take_cell(&mut self, pool: &Pool) -> u32 {
+        if let Some(cell) = self.free.pop() {
+            return cell;
+        }
         if self.cells == self.frames.len() * FRAME_CELLS {
             self.frames.push(pool.allocate());
         }
