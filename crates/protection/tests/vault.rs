@@ -65,7 +65,7 @@ impl Cluster {
     /// Stages the oldest open epoch.
     fn stage(&mut self) {
         let mut actions = Vec::new();
-        self.vaults.iter_mut().for_each(|vault| assert!(vault.stage(0, &mut actions)));
+        self.vaults.iter_mut().for_each(|vault| assert!(vault.stage(usize::MAX, &mut actions)));
         self.deliver(actions);
     }
 
@@ -138,6 +138,22 @@ fn page_that_changes_wholly_takes_one_page_of_undo() {
     let mut cluster = Cluster::new();
     (1..10).for_each(|byte| cluster.write(PageNumber(3), 1, false, |bytes| bytes.fill(byte)));
     assert_eq!(cluster.vaults[0].undo_bytes(Epoch(1)), PAGE_BYTES);
+}
+
+#[test]
+fn page_that_is_cleared_after_a_cut_is_still_seeded_as_the_cut_found_it() {
+    let (mut cluster, page) = (Cluster::new(), PageNumber(3));
+    cluster.view.stripes[0].seeded = false;
+    cluster.vaults.iter_mut().for_each(|vault| vault.enter_view(&cluster.view, &mut Vec::new()));
+    cluster.write(page, 1, false, |bytes| bytes[9] = 1);
+    cluster.write(page, 2, true, |bytes| bytes.fill(0));
+    cluster.home(page).shed_if_blank(page);
+    for _ in 1..=2 {
+        cluster.stage();
+        cluster.vaults.iter_mut().for_each(Vault::commit);
+    }
+    cluster.fail_over(2);
+    assert!(cluster.home(page).frame(page).is_none_or(Frame::is_blank));
 }
 
 #[test]
