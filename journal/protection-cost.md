@@ -23,16 +23,16 @@ For one page, from `cargo run --release -p spanvm-protection --example cost`, on
 | Written | Undo | Bytes held | Bytes sent | Take back, ns | Stage | Receive | Commit | In all |
 |---|---|---|---|---|---|---|---|---|
 | one 8-byte store | by page | 8,192 | 74 | 731 | 1,480 | 357 | 739 | 3,307 |
-| | by byte | 128 | 29 | 519 | 87 | 30 | 191 | 827 |
+| | by byte | 128 | 29 | 477 | 96 | 33 | 186 | 792 |
 | 200 byte stores | by page | 8,192 | 3,933 | 637 | 2,212 | 1,414 | 659 | 4,922 |
-| | by byte | 1,012 | 440 | 1,684 | 553 | 886 | 1,353 | 4,476 |
+| | by byte | 1,012 | 440 | 1,777 | 758 | 911 | 1,197 | 4,643 |
 | the whole page | by page | 8,192 | 4,111 | 647 | 1,836 | 1,406 | 698 | 4,587 |
-| | by byte | 8,576 | 4,180 | 1,124 | 1,644 | 739 | 1,710 | 5,217 |
+| | by byte | 8,576 | 4,180 | 1,230 | 1,746 | 760 | 1,183 | 4,919 |
 
 Each row is the better of two runs, and the other was up to 1.8 times slower. The times leave out encryption and sockets, which follow the bytes sent.
 
 **A wrong guess.** That doing without copies on the stack and an allocation for each page would make every case faster. Only sparse writes are. Picking out
-bytes takes as long as it saves, and a whole page is 14% slower than it was. The gain is in memory and traffic, and through those in fewer cuts.
+bytes takes as long as it saves, and a whole page is 7% slower than it was. The gain is in memory and traffic, and through those in fewer cuts.
 
 ## Counting the room
 
@@ -77,7 +77,8 @@ every written copy whole, because the writer has nothing to compare it with.
 traffic, and found none beyond the noise: 9% slower, 8% slower and 10% faster. A mirror takes all of the guest's RAM again, where parity takes a third of it
 on four nodes and a ninth on ten. Its one advantage, that nothing is rebuilt after a loss, was not timed. **Kept:** parity, narrowing to a mirror where there is room.
 
-**Not measured:** ten nodes. On these 8 cores abyss did not finish in 150 s with or without protection.
+**Not measured:** ten nodes. On these 8 cores abyss did not finish in 150 s, unprotected or by page.
 
 **A bug found on the way,** by reading. A home gives back the frame of a page that is all zeros, and seeding finds pages by their frames. A page that was cleared in the
-running epoch was skipped, though the epoch being staged still had its content, and the next delta would have spoilt the parity. Such a page now keeps its frame.
+running epoch was skipped, though the epoch being staged still had its content, and the next delta would have spoilt the parity. Such a page now keeps its frame,
+and a test fails without that.
