@@ -37,10 +37,6 @@ impl Habits {
         self.write_streak = self.write_streak.saturating_add((access == Access::Write).into());
     }
 
-    pub fn has_just_visited(&self) -> bool {
-        self.visits > 0
-    }
-
     /// It is about to visit from `pc`. If that would be once too often, returns where the burst began.
     pub fn poll_burst(&mut self, pc: u64) -> Option<u64> {
         if self.visits == 0 {

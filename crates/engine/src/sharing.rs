@@ -20,9 +20,6 @@ const RECALL_SCORE: u32 = 2;
 const FETCHES_AFTER_A_BURST: u32 = 16;
 const INSTRUCTIONS: usize = 4093;
 
-/// A page that is missed twice among about so many is busy enough to be worth a place in the cache.
-const LATEST_MISSES: usize = 509;
-
 const SHADOWS: usize = 16_381;
 /// The other bits of a shadow are its holders.
 const EXCLUSIVE: u32 = 1 << 31;
@@ -34,29 +31,18 @@ pub(crate) struct Sharing {
     shadows: Box<[AtomicU32]>,
     /// By instruction: how many more times it must fetch.
     bans: Box<[AtomicU32]>,
-    latest_misses: Box<[AtomicU32]>,
 }
 
 impl Default for Sharing {
     fn default() -> Self {
         let zeros = |count| (0..count).map(|_| AtomicU32::new(0)).collect();
-        Self {
-            scores: zeros(SCORES),
-            shadows: zeros(SHADOWS),
-            bans: zeros(INSTRUCTIONS),
-            latest_misses: zeros(LATEST_MISSES),
-        }
+        Self { scores: zeros(SCORES), shadows: zeros(SHADOWS), bans: zeros(INSTRUCTIONS) }
     }
 }
 
 impl Sharing {
     pub fn is_worth_a_visit(&self, page: PageNumber) -> bool {
         self.score(page) >= ENOUGH_SCORE
-    }
-
-    /// Notes a miss, and says whether one of the latest was of the same page.
-    pub fn was_just_missed(&self, page: PageNumber) -> bool {
-        self.latest_misses[page.index() % LATEST_MISSES].swap(page.0, Relaxed) == page.0
     }
 
     pub fn handle_recall(&self, page: PageNumber) {

@@ -77,21 +77,14 @@ impl Machine {
     /// Whether a vCPU that has missed a page had better not fetch it.
     pub(super) fn should_visit(&self, page: PageNumber, pc: u64, habits: &mut Habits) -> bool {
         let is_promising = !std::mem::take(&mut habits.came_back_empty)
-            && self.view.home_of(page) != self.cx.me
-            && (self.cx.sharing.is_worth_a_visit(page) && !self.gathering.is_gathered()
-                || self.is_cold(page, habits));
+            && self.cx.sharing.is_worth_a_visit(page)
+            && !self.gathering.is_gathered()
+            && self.view.home_of(page) != self.cx.me;
         if is_promising && let Some(first_pc) = habits.poll_burst(pc) {
             self.cx.sharing.handle_burst(page, first_pc);
             return false;
         }
         is_promising && self.cx.sharing.allows_visit_from(pc)
-    }
-
-    /// Whether a copy would only push another out of a full cache. A vCPU that stays at a page shows that in a burst.
-    fn is_cold(&self, page: PageNumber, habits: &Habits) -> bool {
-        self.cx.pool.is_full()
-            && (!self.cx.sharing.was_just_missed(page) || habits.has_just_visited())
-            && self.shard(page).holdings.lookup(page, Access::Read).is_none()
     }
 
     /// Sends a hart to a page, unless its instruction cannot travel or its code cannot be pinned.
