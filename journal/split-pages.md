@@ -1,9 +1,9 @@
 # Split pages: built, measured, and not kept
 
 **Problem.** The assemblers take hundreds to thousands of misses in a million instructions. A replay of their accesses had said that keeping contended pages by
-64-byte line would remove from a third to two thirds of them.
+64-byte line would remove 30% to 63% of them.
 
-**Verdict: it loses.** No job had more than a tenth fewer misses, most had more, and gathering the vCPUs is 1.3 to 75 times faster than either. The code is in the
+**Verdict: it loses.** No job had more than a tenth fewer misses, most had more, and gathering the vCPUs is 1.3 to 76 times faster than either. The code is in the
 history, not in the tree: `aaa5277` is the design, `fcd8caf` its second policy, and `053daee` the model of caches below. All start from `cf99404`.
 
 ## What was built
