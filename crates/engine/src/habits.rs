@@ -50,13 +50,14 @@ impl Habits {
         self.visiting.filter(|_| !std::mem::replace(&mut self.is_summoned, true))
     }
 
-    /// A visitor that had to wait for another vCPU would have gained nothing from a copy.
+    /// A visitor that had to wait for another vCPU would have gained nothing from a copy. It might from a turn, so its
+    /// streak goes on.
     pub fn handle_return(&mut self, retired: u64, did_nothing: bool, has_waited: bool) {
         (self.visiting, self.is_summoned) = (None, false);
         (self.returned_at, self.came_back_empty) = (retired, did_nothing);
         self.visits += 1;
         if has_waited {
-            (self.write_streak, self.visits) = (0, 0);
+            self.visits = 0;
         }
     }
 }

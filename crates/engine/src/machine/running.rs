@@ -106,7 +106,7 @@ impl Machine {
         let worked = if matches!(exit, Exit::Spin) { Worked::Spun } else { Worked::Yes };
         self.handle_exit(seat, &mut occupant, exit);
         self.put_down(seat, occupant, worker);
-        self.attend_to_visitors();
+        self.glance_at_visitors();
         worked
     }
 

@@ -8,8 +8,8 @@
 //! - A visitor that would only spin waits in the page's lobby, until its word changes, it is summoned or its time is up.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -32,9 +32,11 @@ use crate::wire::{Claim, Message, Refused};
 pub(super) const VISITORS: Waiter = Waiter(u16::MAX - 8);
 
 /// This is how late a visitor's timer can be.
-const LONGEST_STAY: Duration = Duration::from_millis(2);
-/// The home's own vCPUs change words without a trace, so lobbies are looked at after every slice and this often.
+const LONGEST_STAY: Duration = Duration::from_millis(4);
+/// The home's own vCPUs change words without a trace, so lobbies are looked at between slices: this often at least,
+/// and at most.
 const LOOK_EVERY: Duration = Duration::from_micros(50);
+const LOOK_AT_MOST_EVERY: Duration = Duration::from_micros(20);
 
 /// What nodes say about a vCPU's visit to a page.
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,6 +61,7 @@ pub(crate) struct Outcome {
 pub(super) struct Lobbies {
     by_page: Mutex<BTreeMap<PageNumber, Vec<Visitor>>>,
     are_any: AtomicBool,
+    looked_at_ns: AtomicU64,
 }
 
 struct Visitor {
@@ -177,6 +180,19 @@ impl Machine {
         } else if !self.gathering.moved_after(sent_in) {
             // One whose vCPU has moved since has nowhere to go back to, and its checkpoint has not begun the visit.
             self.send_back(page, visitor);
+        }
+    }
+
+    /// A vCPU of this node has run, and may have changed a word that visitors wait for.
+    pub(super) fn glance_at_visitors(&self) {
+        if self.lobbies.are_any.load(Relaxed) {
+            let now = self.cx.host.now();
+            let is_due = |last| {
+                (now >= Duration::from_nanos(last) + LOOK_AT_MOST_EVERY).then_some(now.as_nanos() as u64)
+            };
+            if self.lobbies.looked_at_ns.fetch_update(Relaxed, Relaxed, is_due).is_ok() {
+                self.attend_to_visitors();
+            }
         }
     }
 
