@@ -26,6 +26,12 @@ pub trait Bus {
     /// The hart has fenced these translations in the TLB that it runs with, which may not be its only one.
     fn note_fence(&mut self, _range: Option<Range<u64>>, _asid: Option<u16>) {}
 
+    /// Whether frames may be stand-ins, because nothing that the hart does will count. It then ends its run at an
+    /// exception, with [`Exit::Idle`].
+    fn is_rehearsal(&self) -> bool {
+        false
+    }
+
     /// The guest's clock, which never runs backwards.
     fn now(&self) -> GuestTime;
 }

@@ -110,6 +110,13 @@ impl Hart {
         self.waiting = None;
     }
 
+    /// A copy that has no interrupt pending or enabled.
+    pub fn without_interrupts(&self) -> Self {
+        let mut csrs = self.csrs.clone();
+        csrs.sie = 0;
+        Self { interrupts: InterruptController::default(), csrs, ..*self }
+    }
+
     /// The hart's number.
     pub fn id(&self) -> VcpuId {
         self.id

@@ -22,6 +22,7 @@ mod pins;
 mod probe;
 mod runs;
 mod schedule;
+mod scouting;
 mod seat;
 mod sharing;
 mod status;

@@ -12,6 +12,7 @@ use spanvm_units::{Epoch, GuestTime, ViewId};
 
 use crate::benches::{Benches, Place};
 use crate::patience::Mutex;
+use crate::scouting::Scout;
 
 /// A vCPU that spins gets a turn after this much work, of which every slice counts as a sixteenth at least.
 const SPINNERS_TURN_INSTRUCTIONS: u64 = 131_072;
@@ -51,6 +52,7 @@ pub struct Worker {
     hasty_in_a_row: u32,
     /// The TLB that is in its caches.
     pub(crate) tlb: User,
+    pub(crate) scout: Scout,
 }
 
 impl Worker {
@@ -118,6 +120,11 @@ impl Schedule {
 
     pub fn has_work(&self, guest_may_run: bool) -> bool {
         !self.staging.is_empty() || guest_may_run && (self.has_guest_work() || !self.spinning.is_empty())
+    }
+
+    /// Whether nothing waits for a worker, but for vCPUs that spin.
+    pub fn is_slack(&self) -> bool {
+        self.staging.is_empty() && !self.has_guest_work()
     }
 
     fn has_guest_work(&self) -> bool {

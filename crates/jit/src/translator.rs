@@ -192,6 +192,7 @@ impl Translator {
     /// The code for an instruction that straddles two pages leaves if it cannot go on, so it is never entered.
     fn plan_straddle(&self, assist: &mut Assist, page: PageNumber, code: Code) -> Plan {
         if self.entry(code, STRADDLE).is_none()
+            && !assist.bus.is_rehearsal()
             && self.heat.visit(page, STRADDLE)
             && let Some(overhang) = assist.fetch_overhang()
             && let Some(mut store) = self.store.try_lock()
@@ -208,10 +209,14 @@ impl Translator {
             return Ok(Plan::Stretch(STRETCH_INSTRUCTIONS));
         }
         let Some(frame) = assist.bus.seal(page) else {
-            self.heat.put_off(page);
+            if !assist.bus.is_rehearsal() {
+                self.heat.put_off(page);
+            }
             return Ok(Plan::Block);
         };
-        let Some(code) = self.record_of(page, &frame.to_bytes())? else { return Ok(Plan::Block) };
+        let Some(code) = self.record_of(page, &frame.to_bytes(), assist.bus.is_rehearsal())? else {
+            return Ok(Plan::Block);
+        };
         assist.keep_code(code);
         if offset == STRADDLE {
             return Ok(Plan::Stretch(1));
@@ -219,10 +224,16 @@ impl Translator {
         self.entry(code, offset).map_or_else(|| self.translate(code, offset), |entry| Ok(Plan::Enter(entry)))
     }
 
-    fn record_of(&self, page: PageNumber, source: &PageBytes) -> Result<Option<Code>, Full> {
+    fn record_of(
+        &self,
+        page: PageNumber,
+        source: &PageBytes,
+        is_rehearsal: bool,
+    ) -> Result<Option<Code>, Full> {
         let Some(mut store) = self.store.try_lock() else { return Ok(None) };
         match store.pages.get(&page) {
             Some(&code) if self.page(code).source == *source => return Ok(Some(code)),
+            _ if is_rehearsal => return Ok(None),
             Some(_) => self.heat.put_off(page),
             None => {}
         }

@@ -42,6 +42,8 @@ counts! {
     Instructions "instructions" "Guest instructions, including any that were undone",
     Misses "misses" "Requests for a page that had to wait",
     Prefetches "prefetches" "Requests for a page that a run of consecutive pages led to, ahead of need",
+    ScoutedPages "scouted_pages" "Requests for a page that a copy of a waiting vCPU ran into, ahead of need",
+    ScoutMicros "scout_micros" "Microseconds that such copies ran for",
     OwnerChanges "owner_changes" "Pages that a recall took from their writer, for another node",
     Visits "visits" "Misses for which the vCPU went to the page's home, and the page stayed",
     VisitWaits "visit_waits" "Visitors that waited here for a word to change",

@@ -60,6 +60,8 @@ pub struct Coverage {
     pub turns: u64,
     /// Pages that were asked for ahead of need.
     pub prefetches: u64,
+    /// The same for pages that scouts found.
+    pub scouted_pages: u64,
     /// Runs that lost two nodes at once, and rightly never finished.
     pub frozen_for_good: u64,
 }
@@ -97,6 +99,7 @@ impl std::ops::AddAssign for Coverage {
         self.visit_waits += other.visit_waits;
         self.crossing_visits += other.crossing_visits;
         self.turns += other.turns;
+        self.scouted_pages += other.scouted_pages;
         self.prefetches += other.prefetches;
         self.frozen_for_good += other.frozen_for_good;
     }

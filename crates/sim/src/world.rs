@@ -117,6 +117,7 @@ impl World {
             self.coverage.crossing_visits += counts.get(Count::CrossingVisits);
             self.coverage.turns += counts.get(Count::Turns);
             self.coverage.prefetches += counts.get(Count::Prefetches);
+            self.coverage.scouted_pages += counts.get(Count::ScoutedPages);
         }
         let Self { seed, fingerprint, timeline, coverage, .. } = self;
         Report { seed, violation, fingerprint, timeline, coverage }

@@ -19,14 +19,14 @@ fn run_all(seeds: Range<u64>, faults: Faults) -> Coverage {
 #[test]
 fn memory_and_interrupts_are_right_on_any_network() {
     let coverage = run_all(0..300, Faults::Network);
-    assert!(coverage.handovers > 100_000 && coverage.prefetches > 1000);
+    assert!(coverage.handovers > 100_000 && coverage.prefetches > 1000 && coverage.scouted_pages > 1000);
 }
 
 #[test]
 fn the_guest_outlives_crashes_pauses_cuts_joins_and_drains() {
     let coverage = run_all(0..200, Faults::All);
     assert!(coverage.faults > 200 && coverage.views > 200 && coverage.rebuilds > 20);
-    assert!(coverage.gatherings > 20 && coverage.prefetches > 1000);
+    assert!(coverage.gatherings > 20 && coverage.prefetches > 1000 && coverage.scouted_pages > 1000);
     assert!(coverage.frozen_for_good < 20, "too many runs were excused from finishing");
 }
 

@@ -223,6 +223,6 @@ fn settle(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus, stop: Stop, bits: u
     };
     outcome.unwrap_or_else(|exception| {
         hart.raise(exception);
-        None
+        bus.is_rehearsal().then_some(Exit::Idle)
     })
 }

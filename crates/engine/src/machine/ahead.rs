@@ -20,17 +20,24 @@ const WINDOWS_PER_EPOCH: usize = 4;
 impl Machine {
     /// A vCPU wants a page in its TLB.
     pub(super) fn note_use(&self, runs: &mut Runs, page: PageNumber, access: Access) {
-        if runs.handle_use(page, access) {
+        // A scout may have hidden the waits that start a run.
+        if runs.handle_use(page, access) | (self.worth.handle_use(page) && runs.handle_wait(page, access)) {
             self.extend_run(runs);
         }
     }
 
-    /// A vCPU has missed a page, and its request has been made.
-    pub(super) fn look_ahead(&self, runs: &mut Runs, page: PageNumber, access: Access) {
-        let waits = !self.is_contested(page) && self.shard(page).holdings.lookup(page, access).is_none();
-        if waits && runs.handle_wait(page, access) {
+    /// A vCPU has missed a page, and its request has been made. Says whether it waits for one that nothing foresaw.
+    pub(super) fn look_ahead(&self, runs: &mut Runs, page: PageNumber, access: Access) -> bool {
+        if self.shard(page).holdings.lookup(page, access).is_some() {
+            return false;
+        }
+        let is_known = self.lately.has(page, access, self.epoch);
+        self.lately.note(page, access, self.epoch);
+        let is_in_run = !self.is_contested(page) && runs.handle_wait(page, access);
+        if is_in_run {
             self.extend_run(runs);
         }
+        !is_known && !is_in_run
     }
 
     fn extend_run(&self, runs: &mut Runs) {
@@ -44,19 +51,20 @@ impl Machine {
     }
 
     /// Says whether the page is now on its way.
-    fn ask_ahead(&self, (page, access): Guess) -> bool {
+    pub(super) fn ask_ahead(&self, (page, access): Guess) -> bool {
         if page.0 >= self.view.shape.ram_pages || self.is_contested(page) {
             return false;
         }
         let shard = &mut *self.shard(page);
         if shard.holdings.lookup(page, access).is_none() {
+            self.lately.note(page, access, self.epoch);
             shard.holdings.handle_miss(page, access, NOBODY, &mut shard.holder_actions);
             self.settle(shard);
         }
         shard.holdings.lookup(page, access).is_none()
     }
 
-    fn is_contested(&self, page: PageNumber) -> bool {
+    pub(super) fn is_contested(&self, page: PageNumber) -> bool {
         self.contested.wait_for(page) == Wait::ContestedPage
     }
 }

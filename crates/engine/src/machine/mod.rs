@@ -17,6 +17,7 @@ mod residence;
 mod room;
 mod running;
 mod sampling;
+mod scouting;
 mod turns;
 mod unprotected;
 mod views;
@@ -48,6 +49,7 @@ use crate::clock::Clock;
 use crate::context::Context;
 use crate::patience::Mutex;
 use crate::schedule::{Rank, Schedule, Task};
+use crate::scouting::{Lately, Worth};
 use crate::seat::{Note, Seat};
 use crate::timesheet::Contested;
 use crate::tlbs::Tlbs;
@@ -77,6 +79,8 @@ pub(crate) struct Machine {
     lobbies: Lobbies,
     crowds: Crowds,
     gathering: Gathering,
+    lately: Lately,
+    worth: Worth,
     staging: Mutex<Staging>,
     /// Only in a cluster that is too large for every node to mark every other.
     audience: Option<Audience>,
@@ -96,6 +100,9 @@ pub(crate) struct Machine {
 impl Machine {
     /// Does one task.
     pub fn work(&self, worker: &mut Worker) -> Worked {
+        if self.scout(worker) {
+            return Worked::Yes;
+        }
         match self.schedule.pop(worker, self.guest_may_run()) {
             None => return Worked::No,
             Some(Task::Seat(seat)) => return self.run_vcpu(seat, worker),

@@ -105,6 +105,12 @@ impl Machine {
         }
         let worked = if matches!(exit, Exit::Spin) { Worked::Spun } else { Worked::Yes };
         self.handle_exit(seat, &mut occupant, exit);
+        if let Exit::Miss { page, access } = exit
+            && occupant.habits.visiting.is_none()
+            && self.look_ahead(&mut occupant.runs, page, access)
+        {
+            self.order_scout(&occupant.vcpu.hart, worker);
+        }
         self.put_down(seat, occupant, worker);
         self.glance_at_visitors();
         worked
@@ -190,7 +196,7 @@ impl Machine {
         self.seats.iter().for_each(|seat| seat.attention.store(true, Relaxed));
     }
 
-    fn translator(&self) -> Option<&Translator> {
+    pub(super) fn translator(&self) -> Option<&Translator> {
         self.cx.translator.as_ref().filter(|_| !self.view.shape.interpret)
     }
 
@@ -241,7 +247,6 @@ impl Machine {
                 occupant.parked = true;
                 if occupant.habits.visiting.is_none() {
                     self.handle_miss(page, access, Waiter(seat as u16));
-                    self.look_ahead(&mut occupant.runs, page, access);
                 }
             }
         }

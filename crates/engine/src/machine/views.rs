@@ -185,6 +185,8 @@ impl Machine {
             seats,
             devices: None,
             fences: Mutex::default(),
+            lately: Default::default(),
+            worth: Default::default(),
             written_pages: 0.into(),
             write_limit_pages: pace.limit_pages(),
             undo: UndoMeter::new(&pace),
