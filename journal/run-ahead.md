@@ -41,7 +41,7 @@ After eviction was changed to go by absences, the two protected rows of 10 nodes
 So minia takes under half of its time, and **protected abyss loses about a tenth, which is not explained.** Runs fetch 460,000 of its
 600,000 pages, and yet 320,000 to 440,000 misses remain. They may be waits for pages in flight, rights to write that a cut took back, or pages of
 its filter that the faster stream evicted. The slowest runs had the most epochs. Extending runs only while a core is free made it worse
-(15.1 and 16.7 s). Both parts stay on, since the worst assembler counts and minia was by far the slower here.
+(15.1, 16.7 and 14.1 s; minia 13.7 and 12.3). Both parts stay on, since the worst assembler counts and minia was by far the slower here.
 
 ## Runs
 
