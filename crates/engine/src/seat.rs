@@ -189,11 +189,7 @@ impl Occupant {
                     self.timesheet.handle_spinning_elsewhere();
                 }
                 self.vcpu.hart.take_back(&outcome.progress);
-                self.habits.handle_return(
-                    self.vcpu.hart.retired(),
-                    outcome.progress.retired == 0,
-                    outcome.has_waited,
-                );
+                self.habits.handle_return(outcome.progress.retired == 0);
                 self.parked = false;
             }
             Note::Returned(_) => {}

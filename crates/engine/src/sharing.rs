@@ -1,42 +1,27 @@
-//! Which pages are better visited than fetched.
+//! Which pages are better visited than fetched: those that vCPUs wait on.
 //!
-//! A fetch pays only if the copy is used again before it is recalled. So a node scores each page: up when it is
-//! recalled, and after each visit up or down, by whether a copy would have survived since the visit before. Only the
-//! home sees every visit, so it keeps the directory entry that they would have left. The tables are hints, whose
-//! updates may race: a wrong one costs time and nothing else.
+//! A fetched page is usually used many times before it goes, which no visit can match. But every handover of a lock
+//! takes its page from all of its waiters, who then all fetch it again. So a node scores each page: up when a vCPU that
+//! spins loses it or a visitor has had to wait, and down after any other visit. The scores are hints, whose updates may
+//! race: a wrong one costs time and nothing else.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use spanvm_units::{NodeId, PageNumber};
+use spanvm_units::PageNumber;
 
-const SCORES: usize = 1 << 15;
+const SCORES: usize = 1 << 12;
 const SCORE_BITS: u32 = 3;
 const MOST_SCORE: u32 = (1 << SCORE_BITS) - 1;
 const ENOUGH_SCORE: u32 = 4;
-const RECALL_SCORE: u32 = 2;
+const WAIT_SCORE: u32 = 2;
 
-/// An instruction that began a burst of visits fetches so many pages before it tries again.
-const FETCHES_AFTER_A_BURST: u32 = 16;
-const INSTRUCTIONS: usize = 4093;
-
-const SHADOWS: usize = 16_381;
-/// The other bits of a shadow are its holders.
-const EXCLUSIVE: u32 = 1 << 31;
-
-pub(crate) struct Sharing {
-    /// Of other homes' pages: the rest of the page's number, and its score.
-    scores: Box<[AtomicU32]>,
-    /// Of this home's: who would hold them, had their visitors fetched them.
-    shadows: Box<[AtomicU32]>,
-    /// By instruction: how many more times it must fetch.
-    bans: Box<[AtomicU32]>,
-}
+/// Each entry has the rest of a page's number, and its score.
+pub(crate) struct Sharing(Box<[AtomicU32]>);
 
 impl Default for Sharing {
     fn default() -> Self {
-        let zeros = |count| (0..count).map(|_| AtomicU32::new(0)).collect();
-        Self { scores: zeros(SCORES), shadows: zeros(SHADOWS), bans: zeros(INSTRUCTIONS) }
+        Self((0..SCORES).map(|_| AtomicU32::new(0)).collect())
     }
 }
 
@@ -45,49 +30,23 @@ impl Sharing {
         self.score(page) >= ENOUGH_SCORE
     }
 
-    pub fn handle_recall(&self, page: PageNumber) {
-        self.set_score(page, self.score(page) + RECALL_SCORE);
+    /// A vCPU has been waiting for the page to change.
+    pub fn handle_wait(&self, page: PageNumber) {
+        self.set_score(page, self.score(page) + WAIT_SCORE);
     }
 
-    pub fn handle_return(&self, page: PageNumber, a_copy_would_do: bool) {
-        let score = self.score(page);
-        self.set_score(page, if a_copy_would_do { score.saturating_sub(1) } else { score + 1 });
-    }
-
-    /// One vCPU has needed the page again and again, since it missed it at `pc`.
-    pub fn handle_burst(&self, page: PageNumber, pc: u64) {
-        self.set_score(page, 0);
-        self.ban_of(pc).store(FETCHES_AFTER_A_BURST, Relaxed);
-    }
-
-    pub fn allows_visit_from(&self, pc: u64) -> bool {
-        self.ban_of(pc).fetch_update(Relaxed, Relaxed, |fetches| fetches.checked_sub(1)).is_err()
-    }
-
-    /// At the home. Says whether the visitor's node would still have had the page.
-    pub fn handle_visit(&self, page: PageNumber, from: NodeId, has_stored: bool) -> bool {
-        let (shadow, node) = (&self.shadows[page.index() % SHADOWS], 1 << (from.0 % 31));
-        let before = shadow.load(Relaxed);
-        let after = match has_stored {
-            true => EXCLUSIVE | node,
-            false if before & node != 0 => before,
-            false => before & !EXCLUSIVE | node,
-        };
-        shadow.store(after, Relaxed);
-        after == before
-    }
-
-    fn ban_of(&self, pc: u64) -> &AtomicU32 {
-        &self.bans[(pc / 2) as usize % INSTRUCTIONS]
+    /// A visitor found nothing to wait for.
+    pub fn handle_short_visit(&self, page: PageNumber) {
+        self.set_score(page, self.score(page).saturating_sub(1));
     }
 
     fn score(&self, page: PageNumber) -> u32 {
-        let entry = self.scores[page.index() % SCORES].load(Relaxed);
+        let entry = self.0[page.index() % SCORES].load(Relaxed);
         if entry >> SCORE_BITS == page.0 / SCORES as u32 { entry & MOST_SCORE } else { 0 }
     }
 
     fn set_score(&self, page: PageNumber, score: u32) {
         let entry = (page.0 / SCORES as u32) << SCORE_BITS | score.min(MOST_SCORE);
-        self.scores[page.index() % SCORES].store(entry, Relaxed);
+        self.0[page.index() % SCORES].store(entry, Relaxed);
     }
 }

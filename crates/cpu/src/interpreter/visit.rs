@@ -30,8 +30,6 @@ const WORD_BYTES: usize = 8;
 pub struct Visit {
     /// How far it has got.
     pub progress: Progress,
-    /// Whether it has stored to the page.
-    pub has_stored: bool,
     /// The page's virtual address, and whether the hart may store there.
     address: u64,
     may_store: bool,
@@ -110,7 +108,6 @@ impl Visit {
         code_frame.read(offset_of(hart.pc) - before, &mut code);
         Some(Self {
             progress: Progress { x: hart.x, pc: hart.pc, reservation: hart.reservation, retired: 0 },
-            has_stored: false,
             address: address - offset_of(address) as u64,
             may_store,
             code_address: hart.pc - before as u64,
@@ -156,7 +153,6 @@ impl Visit {
                     Err(Stop::Obstacle(Obstacle::Miss(..))) => return Standstill::NeedsWrite,
                     Err(_) => break,
                 };
-                self.has_stored |= stores(instruction);
             }
             self.progress.retired = self.progress.retired.saturating_add(1);
             if is_spin && let Some(watch) = lap.finish(stretch.hart) {

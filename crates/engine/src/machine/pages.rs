@@ -191,10 +191,7 @@ impl Machine {
         let shard = &mut *self.shard(page);
         match message {
             Coherence::Request(request) => self.admit(shard, page, from, request),
-            Coherence::Recall(keep) => {
-                self.cx.sharing.handle_recall(page);
-                self.take_recall(shard, page, keep)
-            }
+            Coherence::Recall(keep) => self.take_recall(shard, page, keep),
             Coherence::Release(keep, content) => {
                 shard.directory.handle_release(page, from, keep, &mut shard.home_actions)?;
                 self.take_content(shard, page, sent_in, content);

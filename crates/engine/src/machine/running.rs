@@ -161,10 +161,13 @@ impl Machine {
             *access = self.cx.foresight.handle_load_miss(recent_loads, *page, hart.pc);
         }
         if let Exit::Miss { page, access } = &mut exit {
-            habits.handle_miss(*page, *access, hart.retired());
+            habits.handle_miss(*page, *access);
+            if *last_exit == Exit::Spin {
+                self.cx.sharing.handle_wait(*page);
+            }
             if self.joins_crowd(*page, habits) {
                 *access = Access::Write;
-            } else if self.should_visit(*page, hart.pc, habits) {
+            } else if self.should_visit(*page, habits) {
                 habits.visiting = self
                     .send_visitor(hart, (user, &mut tlb), pins, *page, haste.is_on(hart))
                     .then_some(*page);

@@ -1,4 +1,4 @@
-//! Delegation: a vCPU that misses a much-shared page visits it at its home, and the page stays there.
+//! Delegation: a vCPU that misses a page that vCPUs wait on visits it at its home, and the page stays there.
 //!
 //! The home holds the page as any node would, so a visitor's accesses are ordered like those of the home's own vCPUs.
 //!
@@ -53,7 +53,6 @@ pub(crate) enum Errand {
 pub(crate) struct Outcome {
     pub progress: Progress,
     pub has_waited: bool,
-    a_copy_would_do: bool,
 }
 
 /// The visitors of this home that cannot go on yet. A page's lobby is taken out only under its shard's lock.
@@ -78,16 +77,11 @@ struct Visitor {
 /// The vCPU's side.
 impl Machine {
     /// Whether a vCPU that has missed a page had better not fetch it.
-    pub(super) fn should_visit(&self, page: PageNumber, pc: u64, habits: &mut Habits) -> bool {
-        let is_promising = !std::mem::take(&mut habits.came_back_empty)
+    pub(super) fn should_visit(&self, page: PageNumber, habits: &mut Habits) -> bool {
+        !std::mem::take(&mut habits.came_back_empty)
             && self.cx.sharing.is_worth_a_visit(page)
             && !self.gathering.is_gathered()
-            && self.view.home_of(page) != self.cx.me;
-        if is_promising && let Some(first_pc) = habits.poll_burst(pc) {
-            self.cx.sharing.handle_burst(page, first_pc);
-            return false;
-        }
-        is_promising && self.cx.sharing.allows_visit_from(pc)
+            && self.view.home_of(page) != self.cx.me
     }
 
     /// Sends a hart to a page, unless its instruction cannot travel or its code cannot be pinned.
@@ -150,7 +144,10 @@ impl Machine {
         outcome: Box<Outcome>,
     ) -> Result<(), Refused> {
         if outcome.progress.retired > 0 {
-            self.cx.sharing.handle_return(page, outcome.a_copy_would_do);
+            match outcome.has_waited {
+                true => self.cx.sharing.handle_wait(page),
+                false => self.cx.sharing.handle_short_visit(page),
+            }
             if sent_in < self.epoch && !planted("unsaved-visit") {
                 self.cx.meter.add(Count::CrossingVisits, 1);
                 self.save_crossing_progress(vcpu, &outcome.progress)?;
@@ -250,10 +247,8 @@ impl Machine {
     }
 
     fn send_back(&self, page: PageNumber, Visitor { vcpu, from, visit, has_waited, .. }: Visitor) {
-        let Visit { progress, has_stored, .. } = *visit;
-        let a_copy_would_do = self.cx.sharing.handle_visit(page, from, has_stored) && !has_waited;
         self.cx.meter.add(Count::VisitWaits, has_waited.into());
-        let outcome = Outcome { progress, has_waited, a_copy_would_do };
+        let outcome = Outcome { progress: visit.progress, has_waited };
         self.send(from, Message::Errand(vcpu, page, Errand::Return(Box::new(outcome))));
     }
 }
