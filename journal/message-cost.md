@@ -118,3 +118,6 @@ and was not built. The goal of 1.2 times the floor would leave under 2 µs for e
 **The favourite failed.** On the busy machine one worker answered an interrupt in 19 µs and two in 25, so we let the worker that had last run a vCPU take the
 messages, while the others polled every 15 µs. Those then saw no traffic, gave up, and slept on the sockets, where each packet had to wake one: a write took 18 µs and not 7.
 It was deleted.
+
+Without it, and with the machine at its faster speed throughout (floors of 7.3 to 8.0 µs), five runs in turn gave medians of 14.3 µs for an interrupt
+and 15.5 for a page: 1.9 and 2.0 times the floor, and 2.5 at worst. The code before all this gave 13.5 and 14.7. So the bar of 2 is met with no margin.
