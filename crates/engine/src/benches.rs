@@ -2,6 +2,9 @@
 //!
 //! Moving a vCPU to another core costs more than a short slice takes. So where vCPUs outnumber cores, each worker has
 //! a *bench* of them. It takes from another's only when it has had nothing to do for a while, or to even them out.
+//!
+//! vCPUs that take equal turns all need their data at once, which a full cache may not hold. Then each worker has a
+//! *favourite* for a long term, which gets most turns that it can use. The others fill its waits, and so fetch little.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -12,6 +15,13 @@ use crate::schedule::{Rank, Task};
 
 /// One turn in this many goes to the ordinary queue first.
 const FAIR_TURN: u32 = 8;
+/// And one in this many is not for the favourite.
+const UNFAVOURED_TURN: u32 = 5;
+/// Long beside the time that it takes to fetch a few thousand pages.
+const TERM_INSTRUCTIONS: u64 = 1_500_000_000;
+/// A favourite that has let so many slices go by is idle, and loses its term.
+const MOST_SLICES_PASSED: u32 = 4096;
+const NO_FAVOURITE: usize = usize::MAX;
 /// One turn in this many begins with a look at the other benches.
 const BALANCING_TURN: u32 = 32;
 /// How often in a row a worker must have found its own bench empty.
@@ -23,8 +33,9 @@ pub(crate) struct Benches {
     by_seat: Box<[AtomicUsize]>,
 }
 
-#[derive(Default)]
 struct Bench {
+    favourite: AtomicUsize,
+    favoured: SegQueue<Task>,
     pinning: SegQueue<Task>,
     ordinary: SegQueue<Task>,
     /// Set by its worker at every turn, and cleared by the others now and then.
@@ -37,6 +48,9 @@ pub(crate) struct Place {
     number: usize,
     turns: u32,
     fruitless_tries: u32,
+    /// What is left of its favourite's term, and how many slices others have had since that last ran.
+    term_instructions: u64,
+    slices_passed: u32,
 }
 
 impl Place {
@@ -48,7 +62,7 @@ impl Place {
 impl Benches {
     pub fn new(seats: usize, cores: usize) -> Self {
         let count = if seats > cores { cores } else { 1 };
-        let all = (0..count).map(|_| Bench::default()).collect();
+        let all = (0..count).map(|_| Bench::new()).collect();
         Self { all, by_seat: (0..seats).map(|seat| (seat % count).into()).collect() }
     }
 
@@ -57,8 +71,35 @@ impl Benches {
     }
 
     pub fn push(&self, task: Task, rank: Rank) {
-        let bench = &self.all[if let Task::Seat(seat) = task { self.by_seat[seat].load(Relaxed) } else { 0 }];
-        if rank == Rank::Pinning { bench.pinning.push(task) } else { bench.ordinary.push(task) }
+        let seat = if let Task::Seat(seat) = task { Some(seat) } else { None };
+        let bench = &self.all[seat.map_or(0, |seat| self.by_seat[seat].load(Relaxed))];
+        match rank {
+            _ if seat == Some(bench.favourite.load(Relaxed)) => bench.favoured.push(task),
+            Rank::Pinning => bench.pinning.push(task),
+            _ => bench.ordinary.push(task),
+        }
+    }
+
+    /// A worker has run a vCPU, which becomes its favourite if it needs one and has none.
+    pub fn handle_slice(&self, place: &mut Place, seat: usize, instructions: u64, needs_favourite: bool) {
+        let favourite = &self.all[self.own(place)].favourite;
+        let current = favourite.load(Relaxed);
+        place.slices_passed += 1;
+        if current == seat && place.term_instructions > 0 {
+            place.term_instructions = place.term_instructions.saturating_sub(instructions);
+            place.slices_passed = 0;
+        } else if place.term_instructions == 0 || place.slices_passed > MOST_SLICES_PASSED {
+            let is_chosen = needs_favourite
+                && self.by_seat[seat].load(Relaxed) == self.own(place)
+                && current != seat
+                && self.all.len() > 1;
+            (place.term_instructions, place.slices_passed) =
+                (if is_chosen { TERM_INSTRUCTIONS } else { 0 }, 0);
+            let next = if is_chosen { seat } else { NO_FAVOURITE };
+            if next != current {
+                favourite.store(next, Relaxed);
+            }
+        }
     }
 
     /// Begins a worker's turn, and says whether its bench is empty. It takes over a task from a bench that is
@@ -73,7 +114,7 @@ impl Benches {
             && let Some(task) = self
                 .others(place)
                 .filter(is_neglected)
-                .find_map(|bench| bench.pop(place.turns / BALANCING_TURN))
+                .find_map(|bench| bench.pop(place.turns / BALANCING_TURN * UNFAVOURED_TURN))
         {
             self.adopt(place, task);
             own.pinning.push(task);
@@ -87,10 +128,12 @@ impl Benches {
         task
     }
 
-    /// A task is this worker's from now on.
+    /// A task is this worker's from now on, unless it is another's favourite.
     pub fn adopt(&self, place: &Place, task: Task) {
         if let Task::Seat(seat) = task
-            && self.by_seat[seat].load(Relaxed) != self.own(place)
+            && let bench = self.by_seat[seat].load(Relaxed)
+            && bench != self.own(place)
+            && self.all[bench].favourite.load(Relaxed) != seat
         {
             self.by_seat[seat].store(self.own(place), Relaxed);
         }
@@ -112,15 +155,25 @@ impl Benches {
 }
 
 impl Bench {
+    fn new() -> Self {
+        let (favoured, pinning, ordinary, is_attended) = Default::default();
+        Self { favourite: NO_FAVOURITE.into(), favoured, pinning, ordinary, is_attended }
+    }
+
     fn len(&self) -> usize {
         self.pinning.len() + self.ordinary.len()
     }
 
     fn is_empty(&self) -> bool {
-        self.pinning.is_empty() && self.ordinary.is_empty()
+        self.favoured.is_empty() && self.pinning.is_empty() && self.ordinary.is_empty()
     }
 
     fn pop(&self, turn: u32) -> Option<Task> {
+        let favoured = (!turn.is_multiple_of(UNFAVOURED_TURN)).then(|| self.favoured.pop()).flatten();
+        favoured.or_else(|| self.pop_unfavoured(turn)).or_else(|| self.favoured.pop())
+    }
+
+    fn pop_unfavoured(&self, turn: u32) -> Option<Task> {
         let fair = turn.is_multiple_of(FAIR_TURN).then(|| self.ordinary.pop()).flatten();
         fair.or_else(|| self.pinning.pop()).or_else(|| self.ordinary.pop())
     }

@@ -60,10 +60,6 @@ impl Worker {
     pub fn numbered(number: usize) -> Self {
         Self { place: Place::numbered(number), ..Self::default() }
     }
-
-    pub(crate) fn handle_slice(&mut self, instructions: u64) {
-        self.instructions_since_spinner += instructions.max(SPINNERS_TURN_INSTRUCTIONS / 16);
-    }
 }
 
 #[derive(Debug)]
@@ -108,6 +104,12 @@ impl Schedule {
             (_, Rank::Pinning | Rank::Ordinary) => self.benches.push(task, rank),
             (_, Rank::Spinning) => self.spinning.push(task),
         }
+    }
+
+    /// A worker has run a vCPU. If the node `is_short_of_room`, it does better to let few of them run much.
+    pub fn handle_slice(&self, worker: &mut Worker, seat: usize, instructions: u64, is_short_of_room: bool) {
+        worker.instructions_since_spinner += instructions.max(SPINNERS_TURN_INSTRUCTIONS / 16);
+        self.benches.handle_slice(&mut worker.place, seat, instructions, is_short_of_room);
     }
 
     /// Offers a task that has just run to the same worker again.

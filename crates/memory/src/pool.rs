@@ -139,7 +139,16 @@ impl Pool {
 
     /// Whether frames that are only kept in case should be given back, so that a burst need not spill.
     pub fn is_short(&self) -> bool {
-        self.free_pages() < MOST_SLACK_PAGES.min(self.whole.region.pages() / BUDGET_PER_SLACK_PAGE)
+        self.free_pages() < self.slack_pages()
+    }
+
+    /// Whether it is short, or has been and has only just been relieved.
+    pub fn is_full(&self) -> bool {
+        self.free_pages() < 2 * self.slack_pages()
+    }
+
+    fn slack_pages(&self) -> usize {
+        MOST_SLACK_PAGES.min(self.whole.region.pages() / BUDGET_PER_SLACK_PAGE)
     }
 
     /// How much is in use.

@@ -29,6 +29,7 @@ use crate::{Worked, Worker};
 /// The longest that a worker stays away from the network and the other vCPUs.
 const INTERPRETED_SLICE_INSTRUCTIONS: u64 = 20_000;
 const TRANSLATED_SLICE_INSTRUCTIONS: u64 = 200_000;
+const EARLY_PIECES_INSTRUCTIONS: [u64; 2] = [8_000, 32_000];
 /// A vCPU that was spinning is likely to be so still.
 const SPINNERS_SLICE_INSTRUCTIONS: u64 = 200;
 
@@ -152,7 +153,7 @@ impl Machine {
         let (satp, attention) = (hart.satp(), &self.seats[seat].attention);
         let mut exit = match habits.turn_on.take() {
             Some(page) => self.take_turn(Turn { page, hart, tlb: &mut tlb, bus: &mut bus, attention }),
-            None => self.execute(hart, &mut tlb, &mut bus, limit, attention),
+            None => self.execute_watching(hart, &mut tlb, &mut bus, limit, attention),
         };
         if exit == Exit::Limit && hart.satp() == satp {
             exit = spanvm_cpu::run_looking_for_spin(hart, &mut tlb, &mut bus);
@@ -179,7 +180,8 @@ impl Machine {
 
         let instructions = hart.retired().wrapping_sub(before);
         self.cx.meter.add(Count::Instructions, instructions);
-        worker.handle_slice(instructions);
+        let is_short_of_room = exit != Exit::Spin && self.gathering.is_gathered() && self.cx.pool.is_full();
+        self.schedule.handle_slice(worker, seat, instructions, is_short_of_room);
         let wait = match exit {
             Exit::Limit => Wait::Core,
             // Turns already give the page one node's speed, so gathering would gain nothing.
@@ -209,6 +211,32 @@ impl Machine {
         } else {
             INTERPRETED_SLICE_INSTRUCTIONS
         }
+    }
+
+    /// As [`Machine::execute`], but it looks for a spin early too: a parked vCPU often holds the lock that another wants.
+    fn execute_watching(
+        &self,
+        hart: &mut Hart,
+        tlb: &mut Tlb,
+        bus: &mut SeatBus,
+        limit: Option<u64>,
+        attention: &AtomicBool,
+    ) -> Exit {
+        let (satp, mut left) = (hart.satp(), limit.unwrap_or(self.slice_instructions()));
+        for piece in EARLY_PIECES_INSTRUCTIONS {
+            if left < 2 * piece {
+                break;
+            }
+            let exit = match self.execute(hart, tlb, bus, Some(piece), attention) {
+                Exit::Limit if hart.satp() == satp => spanvm_cpu::run_looking_for_spin(hart, tlb, bus),
+                exit => return exit,
+            };
+            if exit != Exit::Limit || attention.load(Relaxed) {
+                return exit;
+            }
+            left -= piece;
+        }
+        self.execute(hart, tlb, bus, Some(left), attention)
     }
 
     pub(super) fn execute(
