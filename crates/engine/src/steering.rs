@@ -21,6 +21,7 @@ const SHORTEST_STAY: u64 = 1000 * MILLISECOND;
 const MOST_GROWTH: u64 = 4;
 const STAY_PER_TRIAL: u64 = 12;
 const LONGEST_STAY: u64 = 30_000 * MILLISECOND;
+const LONG_LULL: u64 = 3000 * MILLISECOND;
 /// The speed to beat is the best lately, so that a passing stall does not flatter a trial. It fades over this long.
 const MEMORY: u64 = 4000 * MILLISECOND;
 
@@ -58,6 +59,8 @@ pub(crate) struct Steering {
     now: u64,
     window: Tally,
     best_speed: u64,
+    /// For how long one node has had cores enough.
+    lull: u64,
     trial: Option<Trial>,
     /// How the last trial ended.
     winner: Option<Winner>,
@@ -144,6 +147,7 @@ impl Steering {
     fn consider(&mut self, window: &Tally) {
         let faded = self.best_speed - self.best_speed.saturating_mul(window.elapsed.min(MEMORY)) / MEMORY;
         self.best_speed = if self.seating.is_some() { window.speed().max(faded) } else { window.speed() };
+        self.note_lull(window);
         let has_stayed = self.winner.is_none_or(|winner| self.now >= winner.stays_until);
         // Thrashing can cost a hundred times the speed, and so does not wait for the end of a stay.
         let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);
@@ -156,6 +160,14 @@ impl Steering {
             self.switch(window);
         } else if self.seating.is_some() {
             self.seating = window.offer.map(|offer| offer.node);
+        }
+    }
+
+    /// After a lull, what comes may be another program, and what was learnt of the last says little.
+    fn note_lull(&mut self, window: &Tally) {
+        self.lull = if window.is_crowded() { 0 } else { self.lull.saturating_add(window.elapsed) };
+        if let Some(winner) = self.winner.as_mut().filter(|_| self.lull >= LONG_LULL) {
+            winner.stays_until = winner.stays_until.min(self.now + SHORTEST_STAY);
         }
     }
 
