@@ -10,7 +10,7 @@ several pages that every CPU writes. So a vCPU finished one tick to find the nex
 
 1. **Ticks are spaced.** A timer interrupt waits until 50,000 instructions have run since the last, unless the vCPU is idle or the
    timer is a second late. The guest went from stopped to about 1.6 lines a second. A vCPU that does not miss runs those instructions in
-   a fraction of a tick, and is not affected.
+   a fraction of a tick, and is not affected. That proved wrong for one that spins with `pause`: see `bugs.md`.
 2. **A new view refetches its most used copies at once**, up to 1,536 pages. Before, each vCPU faulted the kernel's text back in page by
    page, and the first line came 3 s after the view.
 3. **A load that is usually followed by a store asks to write** (`foresight.rs`).

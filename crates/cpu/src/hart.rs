@@ -202,6 +202,14 @@ impl Hart {
         self.timer_held_until = self.retired.saturating_add(held.min(most));
     }
 
+    /// A pause ends a slice, and takes as long as many instructions. It may be the timer that the hart is waiting for.
+    pub(crate) fn count_pause(&mut self) {
+        const PAUSE_INSTRUCTIONS: u64 = 100;
+        if !self.are_interrupts_masked() {
+            self.timer_held_until = self.timer_held_until.saturating_sub(PAUSE_INSTRUCTIONS);
+        }
+    }
+
     /// When the timer will end a `wfi`, if it ever will.
     pub fn timer_deadline(&self) -> Option<GuestTime> {
         let is_enabled = self.csrs.sie & Line::Timer.bit() != 0;

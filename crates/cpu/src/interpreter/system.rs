@@ -37,7 +37,10 @@ pub(super) fn execute(
             hart.observe_time(bus.now());
             hart.top_line().is_none().then_some(Exit::Idle)
         }
-        System::Pause | System::WrsNto | System::WrsSto => Some(Exit::Spin),
+        System::Pause | System::WrsNto | System::WrsSto => {
+            hart.count_pause();
+            Some(Exit::Spin)
+        }
         System::SfenceVma { rs1, rs2 } => {
             fence_translations(hart, tlb, bus, rs1, rs2);
             None

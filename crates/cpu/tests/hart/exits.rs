@@ -19,6 +19,26 @@ fn the_limit_is_exact_and_ends_even_a_loop_of_traps() {
 }
 
 #[test]
+fn a_run_ends_as_soon_as_the_address_space_has_changed() {
+    let mut machine = Machine::with_program("csrw satp, zero; csrw satp, a0; ecall");
+    machine.hart.x[10] = 8 << 60 | DATA >> 12;
+    let preamble = 5;
+    assert_eq!((machine.run_for(1000), machine.hart.retired()), (Exit::Limit, preamble + 2));
+}
+
+#[test]
+fn a_spaced_timer_soon_reaches_a_hart_that_pauses_for_it() {
+    let mut machine = Machine::with_program(
+        "la t0, 2f; csrw stvec, t0; li t0, 32; csrw sie, t0; csrw 0x14d, zero; csrsi sstatus, 2
+         1: .4byte 0x0100000f; j 1b
+         .balign 4; 2: addi a0, a0, 1; csrw 0x14d, zero; sret",
+    );
+    machine.hart.space_timer_interrupts(50_000);
+    (0..10_000).for_each(|_| assert_eq!(machine.run(), Exit::Spin));
+    assert!((10..100).contains(&machine.hart.x[10]), "{} ticks", machine.hart.x[10]);
+}
+
+#[test]
 fn attention_ends_an_endless_loop() {
     for source in ["1: j 1b", "1: beqz zero, 1b", "csrw stvec, zero; ebreak"] {
         let Machine { hart, tlb, ram } = &mut Machine::with_program(source);
