@@ -18,13 +18,14 @@ static struct {
 
 static u64 rounds;
 static enum method chosen;
-static bool only_spin;
+static bool only_spin, switches_spaces;
 
 static void setup(void)
 {
     rounds = option("rounds", 1000);
     chosen = option_choice("method", method_names, COUNT(method_names), ALL);
     only_spin = option_in("spin", 0, 0, 1);
+    switches_spaces = option_in("switch", 0, 0, 1);
 }
 
 static u64 add_atomically(u64 *count)
@@ -83,6 +84,13 @@ static u64 add_under_ticket(u64 *count)
 static u64 (*const add[ALL])(u64 *) = {add_atomically, add_by_reservation, add_under_test_and_set,
                                        add_under_ticket};
 
+// To the same tables, under another ASID.
+static void switch_space(void)
+{
+    u64 satp;
+    asm volatile("csrr %0, satp; xor %0, %0, %1; csrw satp, %0" : "=&r"(satp) : "r"(1ul << 44));
+}
+
 static void count_with(enum method method, u64 pass)
 {
     u64 increments = rounds * machine.cpus, first = pass * increments, least = first, sum = 0;
@@ -92,6 +100,8 @@ static void count_with(enum method method, u64 pass)
                 method_names[method], self->id, old, least);
         least = old + 1;
         sum += old - first;
+        if (switches_spaces && round % 64 == 0)
+            switch_space();
         progress();
     }
     sum = group_sum(EVERYONE, sum);

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use spanvm_coherence::{User, Waiter};
-use spanvm_cpu::{Bus, Exit, Hart, Lookup, Privilege, Tlb};
+use spanvm_cpu::{Bus, Exit, Hart, Lookup, Privilege, Satp, Tlb};
 use spanvm_interrupts::{Action, Letter, Post};
 use spanvm_jit::Translator;
 use spanvm_memory::Frame;
@@ -42,10 +42,19 @@ const MOST_HELD_INSTRUCTIONS: u64 = 100_000_000;
 pub(super) struct SeatBus<'a> {
     machine: &'a Machine,
     user: User,
+    /// The address space for which the TLB was lent.
+    satp: Satp,
     fenced: &'a mut Fenced,
     recent_loads: &'a mut RecentLoads,
     missed_load: bool,
     runs: &'a mut Runs,
+}
+
+impl SeatBus<'_> {
+    /// Whether a hart may still use its TLB. For any other address space, that may have another vCPU's old translations.
+    pub fn suits(&self, hart: &Hart) -> bool {
+        hart.satp() == self.satp
+    }
 }
 
 impl Bus for SeatBus<'_> {
@@ -141,7 +150,15 @@ impl Machine {
             );
         }
         let (user, mut tlb) = self.tlbs.lend(seat, hart, fenced, worker.tlb);
-        let mut bus = SeatBus { machine: self, user, fenced, recent_loads, missed_load: false, runs };
+        let mut bus = SeatBus {
+            machine: self,
+            user,
+            satp: hart.satp(),
+            fenced,
+            recent_loads,
+            missed_load: false,
+            runs,
+        };
         let limit = if *last_exit == Exit::Spin {
             Some(SPINNERS_SLICE_INSTRUCTIONS)
         } else {
@@ -150,12 +167,12 @@ impl Machine {
                 .filter(|_| !self.gathering.is_gathered())
                 .or(haste.instructions_left(hart))
         };
-        let (satp, attention) = (hart.satp(), &self.seats[seat].attention);
+        let attention = &self.seats[seat].attention;
         let mut exit = match habits.turn_on.take() {
             Some(page) => self.take_turn(Turn { page, hart, tlb: &mut tlb, bus: &mut bus, attention }),
             None => self.execute_watching(hart, &mut tlb, &mut bus, limit, attention),
         };
-        if exit == Exit::Limit && hart.satp() == satp {
+        if exit == Exit::Limit && bus.suits(hart) {
             exit = spanvm_cpu::run_looking_for_spin(hart, &mut tlb, &mut bus);
         }
         if let (Exit::Miss { page, access }, true) = (&mut exit, bus.missed_load) {
@@ -222,13 +239,13 @@ impl Machine {
         limit: Option<u64>,
         attention: &AtomicBool,
     ) -> Exit {
-        let (satp, mut left) = (hart.satp(), limit.unwrap_or(self.slice_instructions()));
+        let mut left = limit.unwrap_or(self.slice_instructions());
         for piece in EARLY_PIECES_INSTRUCTIONS {
             if left < 2 * piece {
                 break;
             }
             let exit = match self.execute(hart, tlb, bus, Some(piece), attention) {
-                Exit::Limit if hart.satp() == satp => spanvm_cpu::run_looking_for_spin(hart, tlb, bus),
+                Exit::Limit if bus.suits(hart) => spanvm_cpu::run_looking_for_spin(hart, tlb, bus),
                 exit => return exit,
             };
             if exit != Exit::Limit || attention.load(Relaxed) {
@@ -247,6 +264,7 @@ impl Machine {
         limit: Option<u64>,
         attention: &AtomicBool,
     ) -> Exit {
+        assert!(bus.suits(hart), "a slice ends with its address space");
         let limit = limit.unwrap_or(self.slice_instructions());
         match self.translator() {
             Some(translator) => translator.run(hart, tlb, bus, limit, attention),

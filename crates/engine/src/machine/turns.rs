@@ -6,6 +6,7 @@
 //! instruction if it can, which is where a vCPU is least likely to hold a lock.
 //!
 //! A turn is a longer pin, and nothing else: it ends at the first miss or wait, and whenever the page is not in use.
+//! Like any slice it ends with its address space, since the TLB that it has borrowed may be out of date for another.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
@@ -121,7 +122,7 @@ impl Machine {
         while piece > 0 {
             let before = turn.hart.retired();
             let found = match self.execute(turn.hart, turn.tlb, turn.bus, Some(piece), turn.attention) {
-                Exit::Limit => turn.look_ahead(),
+                Exit::Limit if turn.may_go_on() => turn.look_ahead(),
                 Exit::Spin => turn.spin_ahead(),
                 exit => Use::Other(exit),
             };
@@ -164,7 +165,7 @@ impl Turn<'_, '_> {
                 Some(Touch::Load) | None => {}
             }
             match self.step() {
-                Exit::Limit => {}
+                Exit::Limit if self.may_go_on() => {}
                 Exit::Spin => return self.spin_ahead(),
                 exit => return Use::Other(exit),
             }
@@ -179,15 +180,20 @@ impl Turn<'_, '_> {
                 return Use::Spinning;
             }
             match self.step() {
-                Exit::Limit => {}
+                Exit::Limit if self.may_go_on() => {}
                 exit => return Use::Other(exit),
             }
         }
         Use::Other(Exit::Limit)
     }
 
+    fn may_go_on(&self) -> bool {
+        self.bus.suits(self.hart)
+    }
+
     /// Only the interpreter can stop after exactly one instruction.
     fn step(&mut self) -> Exit {
+        assert!(self.bus.suits(self.hart), "a turn ends with its address space");
         spanvm_cpu::run(self.hart, self.tlb, self.bus, 1, self.attention)
     }
 }
