@@ -20,7 +20,7 @@ All were panics or greed for memory, on input from a holder of the key or from t
 | `engine` | The Raft library panics on a commit beyond its log, and on a term of zero. It took three rounds to list the cases. | Such a message is dropped. |
 | `engine` | A letter from a vCPU that does not exist was answered. | Refused. |
 | `engine` | A reply to a vCPU that asked nothing stops the node. | **Left as it is**, and the target allows it. It means that a letter was repeated or lost, and going on could give a wrong answer. |
-| `engine` | A request to read, from the node that has the page for writing, stops the home. | **Open.** It should be a `Violation`, and the target still reports it. |
+| `engine` | A request to read, from the node that has the page for writing, stops the home. | Refused, as is any request for what the sender has or is waiting for. A test holds both; the target has not been run again. |
 | `symbols` | The ext4 library took 2 GiB on the superblock's word. | The superblock is held to the file's size first. |
 | `symbols` | Some damaged inputs take up to 18 s under the sanitizer. | Not looked into. Only the profiler's names wait for them. |
 
@@ -30,7 +30,7 @@ its frames, which the leak check reported at exit.
 ## The runs
 
 With AddressSanitizer, on an 8-core test machine that at times ran more targets than it has cores. Each is the last run of its target. Only `engine` found something new,
-which is the open finding above.
+which is the request to read, above.
 The targets that take edits had `-len_control=0 -max_len=600`, as did `gateway` and `job_records`; `engine` had 300.
 
 | Target | Seconds | Inputs | | Target | Seconds | Inputs |

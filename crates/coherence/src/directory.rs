@@ -64,20 +64,25 @@ impl Directory {
         Self { home, at_home, abroad, waiting }
     }
 
-    /// A node asks for a page.
+    /// A node asks for more of a page than it has. It asks once, and waits for the grant.
     pub fn handle_request(
         &mut self,
         page: PageNumber,
         from: NodeId,
         access: Access,
         out: &mut Vec<HomeAction>,
-    ) {
+    ) -> Result<(), Violation> {
+        let is_waiting = |queue: &VecDeque<Request>| queue.iter().any(|request| request.from == from);
+        if self.access_of(page, from) >= Some(access) || self.waiting.get(&page).is_some_and(is_waiting) {
+            return Err(Violation::Needless(page));
+        }
         let request = Request { from, access };
         if let Some(queue) = self.waiting.get_mut(&page) {
             queue.push_back(request);
         } else if !self.grant_or_recall(page, request, out) {
             self.waiting.insert(page, VecDeque::from([request]));
         }
+        Ok(())
     }
 
     /// A node gives a page up, asked or not. Its bytes must reach the frame before `out` is acted on.

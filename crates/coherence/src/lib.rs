@@ -28,6 +28,9 @@ pub enum Violation {
     /// A node gave up more than the directory says it has.
     #[error("a release of page {0}, which the sender does not hold")]
     NotHeld(spanvm_units::PageNumber),
+    /// A node asked for what it has, or has asked for already.
+    #[error("a request for page {0}, which the sender has or is waiting for")]
+    Needless(spanvm_units::PageNumber),
     /// A home granted what was not asked for.
     #[error("a grant of page {0}, which was not requested")]
     NotRequested(spanvm_units::PageNumber),

@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use spanvm_coherence::User;
 use spanvm_cpu::{Hart, Satp, Tlb};
 use spanvm_membership::View;
+use spanvm_planted::strikes;
 use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
 use crate::context::Context;
@@ -156,6 +157,7 @@ impl Slot {
     /// Notes that a fence is being done, and says whether it was not before.
     fn is_new(&self, Serial(serial): Serial) -> bool {
         self.done[serial as usize % KEPT_SERIALS].swap(serial, Relaxed) != serial
+            && !strikes("unheard-fence", 10)
     }
 
     fn take(&self, seat: usize) -> Option<Box<Tlb>> {

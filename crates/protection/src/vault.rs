@@ -108,13 +108,12 @@ impl Vault {
         self.store.touch(page)
     }
 
-    /// Frees a page's frame if it holds only zeros. This node must not hold the page.
-    pub fn shed_if_blank(&mut self, page: PageNumber) {
+    /// Frees a page's frame if it holds only zeros, and says whether it did. This node must not hold the page.
+    pub fn shed_if_blank(&mut self, page: PageNumber) -> bool {
         // Seeding finds pages by their frames, and sends them as the epoch that is being staged left them.
         let may_be_seeded = self.store.has_later_undo(page);
-        if let Some(frame) = self.store.slot(page).take_if(|frame| !may_be_seeded && frame.is_blank()) {
-            self.pool.free(frame);
-        }
+        let blank = self.store.slot(page).take_if(|frame| !may_be_seeded && frame.is_blank());
+        blank.map(|frame| self.pool.free(frame)).is_some()
     }
 
     /// Takes back a page that was written elsewhere in an open epoch. Its undo is only what has changed.

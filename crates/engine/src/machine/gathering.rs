@@ -11,6 +11,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use spanvm_interrupts::{Fences, Letter, Vcpu};
+use spanvm_profile::Count;
 use spanvm_units::{Epoch, GuestTime, NodeId, VcpuId};
 
 use super::Machine;
@@ -148,6 +149,7 @@ impl Machine {
     pub(super) fn move_vcpus(&mut self) {
         self.gathering.seating = self.gathering.tallies.get_mut().next;
         self.gathering.moved_in = self.epoch;
+        self.cx.meter.add(Count::Gatherings, self.is_gathered_here().into());
         tracing::debug!(gathered_on = ?self.gathering.seating, "the vCPUs move in epoch {}", self.epoch);
         let here = (0..self.view.shape.vcpus).map(VcpuId).filter(|&vcpu| self.host_of(vcpu) == self.cx.me);
         self.seats = here.map(Seat::new).collect();

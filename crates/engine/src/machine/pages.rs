@@ -166,7 +166,8 @@ impl Machine {
         shard.reserved.clear();
         for (page, from) in shard.awaiting_cut.drain(..) {
             self.written_pages.fetch_add(shard.reserved.insert(page).into(), Relaxed);
-            shard.directory.handle_request(page, from, Access::Write, &mut shard.home_actions);
+            let outcome = shard.directory.handle_request(page, from, Access::Write, &mut shard.home_actions);
+            report_if_refused(from, outcome);
         }
         self.settle(shard);
     }
@@ -190,7 +191,7 @@ impl Machine {
         }
         let shard = &mut *self.shard(page);
         match message {
-            Coherence::Request(request) => self.admit(shard, page, from, request),
+            Coherence::Request(request) => self.admit(shard, page, from, request)?,
             Coherence::Recall(keep) => self.take_recall(shard, page, keep),
             Coherence::Release(keep, content) => {
                 shard.directory.handle_release(page, from, keep, &mut shard.home_actions)?;
@@ -231,7 +232,13 @@ impl Machine {
     }
 
     /// Passes a request to the directory, once the page exists and the epoch has room for its undo.
-    fn admit(&self, shard: &mut Shard, page: PageNumber, from: NodeId, request: Request) {
+    fn admit(
+        &self,
+        shard: &mut Shard,
+        page: PageNumber,
+        from: NodeId,
+        request: Request,
+    ) -> Result<(), Violation> {
         if shard.vault.is_lost(page) {
             shard.awaiting_rebuild.entry(page).or_default().push((from, request));
             shard.vault.demand(page, &mut shard.vault_actions);
@@ -240,8 +247,9 @@ impl Machine {
         {
             shard.awaiting_cut.push((page, from));
         } else {
-            shard.directory.handle_request(page, from, request.access, &mut shard.home_actions);
+            shard.directory.handle_request(page, from, request.access, &mut shard.home_actions)?;
         }
+        Ok(())
     }
 }
 
@@ -289,7 +297,7 @@ impl Machine {
     fn request(&self, shard: &mut Shard, page: PageNumber, access: Access) {
         let request = Request { access, claim: shard.claims.get(&page).copied().unwrap_or_default() };
         match self.view.home_of(page) {
-            home if home == self.cx.me => self.admit(shard, page, home, request),
+            home if home == self.cx.me => self.admit(shard, page, home, request).expect(OWN_MESSAGE),
             _ => self.tell_home(shard, page, Coherence::Request(request), true),
         }
     }
@@ -348,7 +356,7 @@ impl Machine {
         let home = self.view.home_of(page);
         if home == self.cx.me {
             if keep.is_none() {
-                shard.vault.shed_if_blank(page);
+                self.cx.meter.add(Count::ShedFrames, shard.vault.shed_if_blank(page).into());
             }
             return shard
                 .directory
@@ -358,6 +366,9 @@ impl Machine {
         let written = is_written.then(|| frame.to_bytes());
         let content = written.as_ref().map_or(Content::Unchanged, Content::of);
         self.tell_home(shard, page, Coherence::Release(keep, content), reason != Reason::Eviction);
+        if reason == Reason::Eviction {
+            self.cx.meter.add(Count::Evictions, 1);
+        }
         if keep.is_none() {
             self.cx.pool.free(frame);
         }
@@ -366,6 +377,10 @@ impl Machine {
     fn write_back(&self, shard: &Shard, page: PageNumber, frame: Frame) {
         self.record(shard.epoch, page, Some(Access::Read), frame);
         self.record(self.epoch, page, Some(Access::Write), frame);
+        self.cx.meter.add(Count::WriteBacks, 1);
+        if strikes("dropped-write-back", 10) {
+            return;
+        }
         let bytes = frame.to_bytes();
         self.send(
             self.view.home_of(page),
@@ -422,10 +437,17 @@ impl Machine {
             protection::Action::Send(to, page, message) => self.send(to, Message::Vault(page, message)),
             protection::Action::Found(page) => {
                 for (from, request) in shard.awaiting_rebuild.remove(&page).unwrap_or_default() {
-                    self.admit(shard, page, from, request);
+                    report_if_refused(from, self.admit(shard, page, from, request));
                 }
             }
         }
+    }
+}
+
+/// For a request that had to wait, and so can no longer be refused at the door.
+fn report_if_refused(from: NodeId, outcome: Result<(), Violation>) {
+    if let Err(violation) = outcome {
+        tracing::error!("refused from node {from}: {violation}");
     }
 }
 

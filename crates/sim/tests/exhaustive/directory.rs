@@ -4,7 +4,8 @@
 //! The bytes are reduced to whether they are the latest. Every TLB takes all that it is allowed, and every
 //! writer writes all the time, which is the worst case for both rules. Node 0 is the home, and what it says to
 //! itself is delayed like any other message. One node may also translate code from the page, and lose its
-//! vCPUs to a move.
+//! vCPUs to a move. One may be *idle*: it writes only now and then, so its write-backs matter, and its copy can return
+//! without its bytes.
 
 use std::fmt::Debug;
 use std::hash::{Hash, Hasher};
@@ -43,6 +44,7 @@ struct Node {
     copy: Latest,
     vcpus: [Option<Vcpu>; 2],
     unmapping: Option<(Keep, Users)>,
+    is_idle: bool,
 }
 
 #[derive(Clone, Copy, Default, Hash)]
@@ -64,6 +66,7 @@ enum Link {
 enum Message {
     Request(Access),
     Release(Keep, Option<Latest>),
+    WriteBack(Latest),
     Grant(Access, Option<Latest>),
     Recall(Keep),
 }
@@ -71,6 +74,7 @@ enum Message {
 #[derive(Clone, Copy, Debug)]
 enum Step {
     Miss { node: usize, vcpu: u16, access: Access },
+    Store { node: usize, vcpu: u16 },
     Evict { node: usize },
     EndEpoch { node: usize },
     Seal { node: usize, vcpu: u16 },
@@ -84,6 +88,9 @@ struct Protocol {
     links_keep_order: bool,
     /// The node that seals the page, and whose vCPUs move.
     versatile: Option<usize>,
+    loses_write_backs: bool,
+    /// How many steps have begun an eviction.
+    evictions: usize,
 }
 
 impl Model for Protocol {
@@ -92,7 +99,7 @@ impl Model for Protocol {
 
     fn steps(&self, state: &State) -> Vec<Step> {
         let mut steps = Vec::new();
-        for (node, Node { holdings, vcpus, unmapping, .. }) in state.nodes.iter().enumerate() {
+        for (node, Node { holdings, vcpus, unmapping, is_idle, .. }) in state.nodes.iter().enumerate() {
             for (vcpu, Vcpu { awaits, has_pin, .. }) in (0..).zip(vcpus.iter().flatten()) {
                 if *has_pin {
                     steps.push(Step::Unpin { node, vcpu });
@@ -106,7 +113,15 @@ impl Model for Protocol {
             }
             let holds = |access| holdings.0.lookup(PAGE, access).is_some();
             steps.extend(unmapping.map(|_| Step::FinishUnmap { node }));
-            steps.extend(holds(Access::Write).then_some(Step::EndEpoch { node }));
+            if *is_idle && holds(Access::Write) {
+                steps.extend((0..).zip(vcpus.iter().flatten()).map(|(vcpu, _)| Step::Store { node, vcpu }));
+            }
+            // An epoch commits only after its write-backs have come, and the next cannot end before that.
+            let is_staging =
+                state.in_flight.iter().any(|(_, message)| matches!(message, Message::WriteBack(_)));
+            steps.extend(
+                (holds(Access::Write) && !(*is_idle && is_staging)).then_some(Step::EndEpoch { node }),
+            );
             steps.extend((node != HOME && holds(Access::Read)).then_some(Step::Evict { node }));
         }
         if let Some(node) = self.versatile {
@@ -129,8 +144,18 @@ impl Model for Protocol {
                 state
                     .as_holder(node, |holdings, out| holdings.handle_miss(PAGE, access, Waiter(vcpu), out))?;
             }
-            Step::Evict { node } => state.as_holder(node, let_the_intruder_through)?,
-            Step::EndEpoch { node } => state.as_holder(node, Holdings::end_epoch)?,
+            Step::Store { node, vcpu } => {
+                state.as_holder(node, |holdings, _| _ = holdings.map(PAGE, Access::Write, User(vcpu)))?
+            }
+            Step::Evict { node } => {
+                state.as_holder(node, let_the_intruder_through)?;
+                self.evictions += usize::from(state.nodes[node].held().is_none());
+            }
+            Step::EndEpoch { node } => {
+                let vcpus = state.nodes[node].vcpus.iter_mut().flatten();
+                vcpus.for_each(|vcpu| vcpu.tlb = vcpu.tlb.min(Some(Access::Read)));
+                state.as_holder(node, Holdings::end_epoch)?
+            }
             Step::Seal { node, vcpu } => {
                 let mut frame = None;
                 state.as_holder(node, |holdings, out| frame = holdings.seal(PAGE, User(vcpu), out))?;
@@ -154,7 +179,9 @@ impl Model for Protocol {
             }
             Step::Deliver { link: Link::From(node) | Link::To(node), position } => {
                 let (_, message) = state.in_flight.remove(position);
-                state.deliver(node, message)?;
+                if !(self.loses_write_backs && matches!(message, Message::WriteBack(_))) {
+                    state.deliver(node, message)?;
+                }
             }
         }
         state.read_and_write()
@@ -182,6 +209,7 @@ impl State {
             copy: false,
             vcpus: [0, 1].map(|vcpu| (vcpu < vcpus).then(Vcpu::default)),
             unmapping: None,
+            is_idle: false,
         };
         let nodes = vcpus_per_node.iter().map(node).collect();
         Self {
@@ -190,6 +218,11 @@ impl State {
             nodes,
             in_flight: Vec::new(),
         }
+    }
+
+    fn with_idle(mut self, node: usize) -> Self {
+        self.nodes[node].is_idle = true;
+        self
     }
 
     fn frame(&mut self, node: usize) -> &mut Latest {
@@ -204,11 +237,18 @@ impl State {
         let mut outcome = Ok(());
         match message {
             Message::Request(access) => {
-                self.as_home(|directory, out| directory.handle_request(PAGE, id(node), access, out));
+                self.as_home(|directory, out| {
+                    outcome = directory.handle_request(PAGE, id(node), access, out)
+                });
             }
             Message::Release(keep, bytes) => {
                 self.home_frame = bytes.unwrap_or(self.home_frame);
                 self.as_home(|directory, out| outcome = directory.handle_release(PAGE, id(node), keep, out));
+            }
+            Message::WriteBack(bytes) => {
+                let is_writer = self.directory.0.access_of(PAGE, id(node)) == Some(Access::Write);
+                require(is_writer, "a write-back comes from a node that is not the writer")?;
+                self.home_frame = bytes;
             }
             Message::Recall(keep) => {
                 self.as_holder(node, |holdings, out| holdings.handle_recall(PAGE, keep, out))?
@@ -251,13 +291,13 @@ impl State {
         number: usize,
         event: impl FnOnce(&mut Holdings<()>, &mut Vec<HolderAction<()>>),
     ) -> Result<(), Flaw> {
-        let (mut actions, Node { holdings, vcpus, .. }) = (Vec::new(), &mut self.nodes[number]);
+        let (mut actions, Node { holdings, vcpus, is_idle, .. }) = (Vec::new(), &mut self.nodes[number]);
         holdings.change(|holdings| {
             event(holdings, &mut actions);
             for (user, vcpu) in (0..).zip(vcpus.iter_mut().flatten()) {
-                let mut accesses = [Access::Write, Access::Read].into_iter();
-                vcpu.tlb =
-                    vcpu.tlb.max(accesses.find(|&access| holdings.map(PAGE, access, User(user)).is_some()));
+                let mut accesses = [Access::Write, Access::Read].into_iter().skip((*is_idle).into());
+                let mapped = accesses.find_map(|access| holdings.map(PAGE, access, User(user)));
+                vcpu.tlb = vcpu.tlb.max(mapped.map(|((), access)| access));
             }
         });
         actions.into_iter().try_for_each(|action| self.act_as_holder(number, action))
@@ -274,6 +314,11 @@ impl State {
                 let bytes = (is_written && number != HOME).then_some(node.copy);
                 node.copy &= keep.is_some();
                 self.send(Link::From(number), Message::Release(keep, bytes));
+            }
+            // Any other node writes again at once, and so sends its bytes with its release.
+            HolderAction::WriteBack { page: PAGE, .. } if node.is_idle => {
+                let bytes = node.copy;
+                self.send(Link::From(number), Message::WriteBack(bytes))
             }
             HolderAction::Wake { page: PAGE, waiter } => {
                 let need = node.vcpu(waiter).awaits.take().ok_or("a vCPU is woken twice")?;
@@ -293,11 +338,16 @@ impl State {
         require(writer.is_none() || holders.len() == 1, "a writer is not alone")?;
         require(holders.into_iter().all(|node| *self.frame(node)), "a node reads an old value")?;
         require(self.nodes.iter().all(Node::keeps_what_is_pinned), "a pinned page is taken away")?;
-        let Some(writer) = writer else { return Ok(()) };
+        let Some(writer) = writer.filter(|&node| self.nodes[node].mapped() == Some(Access::Write)) else {
+            return Ok(());
+        };
         require(!self.nodes.iter().any(Node::has_code), "a page is written under its translated code")?;
         (0..self.nodes.len()).for_each(|node| *self.frame(node) = node == writer);
         for (_, message) in &mut self.in_flight {
-            if let Message::Grant(_, Some(latest)) | Message::Release(_, Some(latest)) = message {
+            if let Message::Grant(_, Some(latest))
+            | Message::Release(_, Some(latest))
+            | Message::WriteBack(latest) = message
+            {
                 *latest = false;
             }
         }
@@ -310,7 +360,18 @@ impl Node {
         self.vcpus[usize::from(waiter.0)].as_mut().expect("a waiter is a vCPU")
     }
 
+    /// An idle node has rights that it has not yet put in a TLB.
     fn access(&self) -> Option<Access> {
+        self.mapped().max(self.held().filter(|_| self.is_idle))
+    }
+
+    fn held(&self) -> Option<Access> {
+        [Access::Write, Access::Read]
+            .into_iter()
+            .find(|&access| self.holdings.0.lookup(PAGE, access).is_some())
+    }
+
+    fn mapped(&self) -> Option<Access> {
         self.vcpus.iter().flatten().map(|vcpu| vcpu.tlb).max().flatten()
     }
 
@@ -385,12 +446,22 @@ fn let_the_intruder_through(holdings: &mut Holdings<()>, out: &mut Vec<HolderAct
     holdings.handle_unmapped(INTRUDER, out);
 }
 
+impl Protocol {
+    fn sound(versatile: Option<usize>) -> Self {
+        Self { links_keep_order: true, versatile, loses_write_backs: false, evictions: 0 }
+    }
+}
+
 fn explore(vcpus_per_node: &[usize], versatile: Option<usize>) {
-    let states =
-        search(&mut Protocol { links_keep_order: true, versatile }, State::new(vcpus_per_node)).unwrap();
-    println!(
-        "directory, with {vcpus_per_node:?} vCPUs, sealing and moving on {versatile:?}: {states} states"
-    );
+    explore_from(State::new(vcpus_per_node), versatile);
+}
+
+fn explore_from(start: State, versatile: Option<usize>) {
+    let vcpus: Vec<_> = start.nodes.iter().map(|node| node.vcpus.iter().flatten().count()).collect();
+    let mut protocol = Protocol::sound(versatile);
+    let states = search(&mut protocol, start).unwrap();
+    assert!(protocol.evictions > 0, "the intruder never pushes the page out");
+    println!("directory, with {vcpus:?} vCPUs, sealing and moving on {versatile:?}: {states} states");
 }
 
 #[test]
@@ -417,6 +488,19 @@ fn a_sealed_page_at_home_is_never_written_and_a_move_strands_nobody() {
 
 #[test]
 fn the_search_finds_that_links_must_keep_order() {
-    let mut protocol = Protocol { links_keep_order: false, versatile: None };
+    let mut protocol = Protocol { links_keep_order: false, ..Protocol::sound(None) };
     println!("{}", search(&mut protocol, State::new(&[1, 1, 1])).unwrap_err());
+}
+
+#[test]
+fn a_copy_that_returns_without_its_bytes_has_lost_no_write() {
+    explore_from(State::new(&[1, 1, 1]).with_idle(1), None);
+    explore_from(State::new(&[1, 2]).with_idle(1), Some(1));
+}
+
+#[test]
+fn the_search_finds_that_every_write_back_is_needed() {
+    let mut protocol = Protocol { loses_write_backs: true, ..Protocol::sound(None) };
+    let flaw = search(&mut protocol, State::new(&[1, 1]).with_idle(1)).unwrap_err();
+    assert!(flaw.to_string().contains("an old value"), "{flaw}");
 }
