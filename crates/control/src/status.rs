@@ -121,6 +121,8 @@ pub struct Seat {
     pub member: Member,
     /// How many vCPUs it runs.
     pub vcpus: usize,
+    /// Whether it is home to no slab, so that all of its memory is a cache.
+    pub is_hub: bool,
 }
 
 impl Description {
@@ -161,10 +163,13 @@ impl From<&View> for Roster {
         hosts.sort_unstable();
         let vcpus =
             |node| hosts.partition_point(|&host| host <= node) - hosts.partition_point(|&host| host < node);
+        let hub = view.hub();
+        let seat =
+            |&member: &Member| Seat { member, vcpus: vcpus(member.id), is_hub: hub == Some(member.id) };
         Self {
             view: view.id,
             protect: view.shape.protect,
-            seats: view.members.iter().map(|&member| Seat { member, vcpus: vcpus(member.id) }).collect(),
+            seats: view.members.iter().map(seat).collect(),
             devices: view.devices,
             replicas: view.replicas.clone(),
         }

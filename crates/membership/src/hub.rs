@@ -4,11 +4,22 @@
 //! others, and writing them in place takes a page of undo each. So where memory is short, but not so short that the
 //! other members cannot take its share, one member keeps no slabs and no parity.
 
+use std::collections::BTreeSet;
+
 use spanvm_units::NodeId;
 
 use crate::placement::MIN_PROTECTED_MEMBERS;
 use crate::stripes::MAX_STRIPE_WIDTH;
-use crate::view::{Member, Shape};
+use crate::view::{Member, Shape, View};
+
+impl View {
+    /// The hub, if there is one. A node that has just joined has no slabs either, but is younger.
+    pub fn hub(&self) -> Option<NodeId> {
+        let homes: BTreeSet<NodeId> = self.homes.iter().copied().collect();
+        let without_slabs = self.members.iter().map(|member| member.id).find(|node| !homes.contains(node));
+        without_slabs.filter(|_| is_worthwhile(self.shape, &self.members))
+    }
+}
 
 /// The members that keep slabs and parity: all, or all but the first of the `candidates` for the hub.
 pub(crate) fn keepers(

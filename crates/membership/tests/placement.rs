@@ -33,6 +33,7 @@ fn ten_nodes_with_an_eighth_of_the_ram_each_hold_it_protected() {
     for ram_pages in (1..=256).map(|n| n * 64 * MIB) {
         let view = place(20, ram_pages, 10, ram_pages / 8 + 32 * MIB, true).unwrap();
         let spare: Vec<u32> = keepers(&view).map(|node| view.spare_pages(node)).collect();
+        assert!(spare.len() == 10 || spare.len() == 9 && !view.homes.contains(&view.devices));
         assert!(spare.iter().max().unwrap() - spare.iter().min().unwrap() <= 2 * view.shape.slab_pages);
         assert!(widest(&view) <= MAX_STRIPE_WIDTH);
     }
@@ -47,6 +48,7 @@ fn the_first_node_is_left_as_a_hub_only_where_memory_is_short_but_not_too_short(
     let views =
         [GIB, 160 * MIB, 130 * MIB].map(|budget_pages| place(20, GIB, 10, budget_pages, true).unwrap());
     assert_eq!(views.each_ref().map(|view| keepers(view).count()), [10, 9, 10]);
+    assert_eq!(views.each_ref().map(View::hub), [None, Some(views[1].devices), None]);
     assert_eq!(views[1].spare_pages(views[1].devices), 160 * MIB);
     assert_eq!(views[1].numa(), views[0].numa(), "the guest can tell");
 }
@@ -73,6 +75,7 @@ fn one_node_needs_only_the_guests_ram() {
 fn stripes_narrow_only_with_ample_room() {
     let width = |budget_pages| widest(&place(8, GIB, 8, budget_pages, true).unwrap());
     assert_eq!([width(GIB), width(400 * MIB), width(160 * MIB)], [1, 2, 7]);
+    assert_eq!(width(260 * MIB), 6, "as wide as the seven beside the hub allow");
 }
 
 #[test]

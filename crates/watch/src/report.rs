@@ -47,7 +47,7 @@ pub struct NodeReport {
     pub vcpus: usize,
     /// How many it runs at this moment.
     pub vcpus_now: usize,
-    /// Any of `leader`, `devices` and `disk`.
+    /// Any of `leader`, `devices`, `disk` and `hub`.
     pub roles: Vec<&'static str>,
     /// The most RAM that it gives to the guest.
     pub budget_bytes: u64,
@@ -122,11 +122,12 @@ impl Report {
 }
 
 impl NodeReport {
-    fn new(&Seat { member, vcpus }: &Seat, roster: &Roster, leader: Option<NodeId>) -> Self {
+    fn new(&Seat { member, vcpus, is_hub }: &Seat, roster: &Roster, leader: Option<NodeId>) -> Self {
         let roles = [
             ("leader", leader == Some(member.id)),
             ("devices", roster.devices == member.id),
             ("disk", roster.replicas.iter().any(|replica| replica.node == member.id)),
+            ("hub", is_hub),
         ];
         Self {
             id: member.id,

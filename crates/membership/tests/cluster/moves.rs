@@ -10,7 +10,13 @@ fn assert_even(view: &View) {
     let has_slabs = |node: &NodeId| view.homes.contains(node);
     let all: Vec<NodeId> = view.members.iter().map(|member| member.id).collect();
     let keepers: Vec<NodeId> = all.iter().copied().filter(has_slabs).collect();
-    assert!(all.len() - keepers.len() <= 1, "there is more than one hub");
+    let fresh = spanvm_membership::first_view(view.shape, view.members.clone());
+    let has_hub = fresh.is_ok_and(|fresh| all.iter().any(|node| !fresh.homes.contains(node)));
+    assert_eq!(
+        all.len() - keepers.len(),
+        has_hub.into(),
+        "only where a new cluster would have a hub is one without slabs"
+    );
     assert!(view.stripes.iter().all(|stripe| has_slabs(&stripe.holder)), "the hub holds parity");
     for (places, nodes) in [(&view.homes, keepers), (&view.hosts, all)] {
         let counts = || nodes.iter().map(|&node| places.iter().filter(|&&n| n == node).count());
