@@ -18,3 +18,6 @@ No check has yet found a wrong answer or a lost write. These are the hangs, stal
 | An end-to-end test, on a loaded machine | After a freeze the client said "Failing over", and never that the guest ran again. Nobody had been dropped. With the two nodes resumed 0.1 to 1 s apart: 5 runs of 5, and none after the fix. | A node that wakes reads old reports of its silent peer, and took them for a new crash. The client let that word replace its memory of the freeze. | Trouble that has been wider is a freeze to its end. The client owes "running again" until it has said it, and is sent the status before any new output. |
 | A membership test, written for the line above | Of two paused nodes, the second to return was dropped inside its 4 s of grace. | Only the leader kept the grace, and one old message from the node, read late, ended it there. | No member confirms a roll call within the grace that it has itself seen begin. |
 | An end-to-end test, on a loaded machine | A node that was restarted just after a kill never joined. | The killed process had given back its memory, but not yet its port, and the new one exited on "address in use". | A node waits up to 10 s for its address. |
+| Reading the code | (never seen) A vCPU could have used a translation that had been shot down. | A slice ends when `satp` changes, since a shared TLB is brought up to date for one address space at a time. A turn on a crowded page took that ending for its limit, and stepped on for up to 128 instructions. | The turn ends too, and running on is a broken invariant. The toy's `counter switch=1` changes spaces within turns. |
+| `spanvm-verify`, by its time alone | `cut-links` passed in 248 s, of the 300 that it may wait. With no fault at all, the toy's 3,000 timers of a millisecond took 250 s. | Ticks are spaced by 50,000 instructions, but a `pause` ends a slice, so a vCPU that waited for its timer that way retired three instructions in each. | A `pause` with interrupts enabled counts as 100 instructions. |
+| The fuzzer | A home stopped on a request to read from the page's writer. | The directory took it for its own broken invariant. | A request for what the sender has, or is waiting for, is refused. |

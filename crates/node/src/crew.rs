@@ -58,7 +58,8 @@ pub(crate) struct Sleepers {
 
 impl Crew {
     pub fn new(transport: Arc<Transport>) -> Self {
-        let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let chosen = std::env::var("SPANVM_CORES").ok().and_then(|cores| cores.parse().ok());
+        let cores = chosen.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
         let (started, searching, resting, vcpus, vigil, has_sentry, sleepers, roused) = Default::default();
         Self {
             transport,

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use crate::fault::Kind;
-use crate::judge::Verdict;
+use crate::judge::{Reach, Verdict};
 use crate::rig::Subject;
 use crate::run::run;
 use crate::scenario::Scenario;
@@ -43,7 +43,7 @@ impl Campaign {
             let mut totals = totals.lock();
             let name = format!("{} --seed {seed} ({:.0?})", scenario.name, began.elapsed());
             match &outcome {
-                Ok(verdict) if verdict.violations.is_empty() => println!("ok      {name}"),
+                Ok(verdict) if verdict.violations.is_empty() => println!("ok      {name} {}", verdict.reach),
                 Ok(verdict) => {
                     println!("FAILED  {name}: see {}", folder.display());
                     verdict.violations.iter().for_each(|violation| println!("  {violation}"));
@@ -80,6 +80,7 @@ pub struct Totals {
     lines: usize,
     records: usize,
     audited: usize,
+    reach: Reach,
 }
 
 impl Totals {
@@ -91,6 +92,7 @@ impl Totals {
         self.lines += verdict.lines;
         self.records += verdict.records;
         self.audited += verdict.audited;
+        self.reach.extend(&verdict.reach);
     }
 
     fn fault_count(&self) -> usize {
@@ -109,7 +111,8 @@ impl fmt::Display for Totals {
             let (median, worst) = (seconds(pauses.get(pauses.len() / 2)), seconds(pauses.last()));
             writeln!(out, "{:<16}{:>6}{median:>14}{worst:>13}", format!("{kind:?}"), faults.len())?;
         }
-        let Self { runs, failures, lines, records, audited, .. } = self;
+        let Self { runs, failures, lines, records, audited, reach, .. } = self;
+        writeln!(out, "reached {reach}")?;
         writeln!(
             out,
             "judged {lines} lines, {records} confirmed records and {audited} changes of a right to a page"

@@ -3,6 +3,7 @@
 //! What we send is written down before it leaves, and what we receive after it arrives. So the order of entries never
 //! credits the system with less time, or more knowledge, than it had.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -69,7 +70,16 @@ pub struct Member {
     pub pid: u32,
     pub address: String,
     pub vcpus: u32,
+    pub vcpus_now: u32,
     pub roles: Vec<String>,
+    pub dials: Option<Dials>,
+}
+
+/// What a [`Member`] says of itself.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Dials {
+    /// Its events so far, by name.
+    pub counts: BTreeMap<String, u64>,
 }
 
 /// What a client stores in the guest: three little-endian words, on the wire and at the start of sector `number`.
@@ -127,8 +137,8 @@ impl fmt::Display for Entry {
             Event::Notice(line) => write!(out, "client  {line}"),
             Event::Status(Status { state, protected, view, epoch, detail, nodes }) => {
                 write!(out, "status  {state} protected={protected} view={view} epoch={epoch}")?;
-                for Member { id, address, vcpus, roles, .. } in nodes {
-                    write!(out, " [{address} id={id} vcpus={vcpus} {}]", roles.join(","))?;
+                for Member { id, address, vcpus, vcpus_now, roles, .. } in nodes {
+                    write!(out, " [{address} id={id} vcpus={vcpus_now}/{vcpus} {}]", roles.join(","))?;
                 }
                 write!(out, " {}", detail.as_deref().unwrap_or_default())
             }

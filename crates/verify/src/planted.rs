@@ -16,14 +16,16 @@ const SEEDS: u64 = 4;
 /// Each bug, the scenario that should bring it out, and the checks that may catch it.
 pub const PLANTS: &[(&str, &str, &[Check])] = &[
     ("skipped-invalidation", "memory", &[Guest]),
-    ("two-writers", "race", &[OneWriter, Tso]),
+    ("two-writers", "spread-race", &[OneWriter, Tso]),
     ("stale-tlb-entry", "shootdown", &[Guest]),
+    ("unheard-fence", "gathered", &[Guest]),
     ("repeated-interrupt", "interrupts", &[Guest]),
     ("lost-interrupt", "interrupts", &[Guest, Liveness]),
     ("misdirected-interrupt", "interrupts", &[Guest]),
     ("reordered-interrupt", "interrupts", &[Guest]),
     ("early-output", "crashes", &[Output]),
     ("dropped-delta", "crashes", &[Guest, Output]),
+    ("dropped-write-back", "spread-memory", &[Guest, OneWriter]),
     ("skipped-undo", "crashes", &[Guest, Output]),
     ("accepted-old-view", "zombies", &[Guest, Output, Tso, OneWriter]),
     ("rewound-clock", "crashes", &[Time]),

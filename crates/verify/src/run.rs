@@ -69,6 +69,7 @@ pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> 
         entries: &entries,
         disk: disk.as_deref(),
         audits: &audits,
+        paths: scenario.paths,
     });
     if verdict.violations.is_empty() {
         fs::remove_dir_all(folder)?;

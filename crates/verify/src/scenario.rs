@@ -16,6 +16,8 @@ pub struct Scenario {
     pub workload: Workload,
     /// What it runs on.
     pub shape: Shape,
+    /// What it must [reach](crate::judge::Reach).
+    pub paths: &'static [&'static str],
     faults: Faults,
 }
 
@@ -30,6 +32,10 @@ pub struct Shape {
     pub memory: &'static str,
     /// `--node-memory`. A tight one makes stripes wide, and a generous one makes them mirrors.
     pub node_memory: &'static str,
+    /// Whether the nodes are kept from gathering the vCPUs.
+    pub is_spread: bool,
+    /// How many cores each node takes itself to have, if not the host's. vCPUs that outnumber them share TLBs.
+    pub cores: Option<usize>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -44,11 +50,14 @@ enum Faults {
     EachNode,
 }
 
-const THREE: Shape = Shape { nodes: 3, cpus: 6, memory: "128M", node_memory: "1G" };
-const MIRRORED: Shape = Shape { nodes: 4, cpus: 8, memory: "128M", node_memory: "1G" };
-const STRIPED: Shape = Shape { nodes: 5, cpus: 8, memory: "512M", node_memory: "200M" };
-const SMALL_LINUX: Shape = Shape { nodes: 5, cpus: 5, memory: "512M", node_memory: "200M" };
-const TEN_CAPPED: Shape = Shape { nodes: 10, cpus: 10, memory: "1G", node_memory: "180M" };
+const THREE: Shape = shape(3, 6, "128M", "1G");
+const MIRRORED: Shape = shape(4, 8, "128M", "1G");
+const STRIPED: Shape = shape(5, 8, "512M", "200M");
+const SMALL_LINUX: Shape = shape(5, 5, "512M", "200M");
+const TEN_CAPPED: Shape = shape(10, 10, "1G", "180M");
+const CROWDED: Shape = Shape { cores: Some(2), ..shape(4, 16, "128M", "1G") };
+/// So tight that one node is left as a hub, and that copies are evicted.
+const WITH_HUB: Shape = shape(8, 8, "64M", "16M");
 
 const RACE: Workload = Toy("test=race");
 /// Its vCPUs seldom need each other, so it would run on across a cut unless it is frozen.
@@ -56,8 +65,21 @@ const LONERS: Workload = Toy("test=timer rounds=3000");
 const MEMORY: Workload = Toy("test=memory rounds=1 bytes=128K");
 const INTERRUPTS: Workload = Toy("test=interrupts rounds=1 queued=1 burst=8");
 
+const LITMUS: Workload = Toy("test=litmus rounds=1 placement=far layout=homes");
+const SHOOTDOWN: Workload = Toy("test=shootdown rounds=4");
+const HOT_PAGE: Workload = Toy("test=counter rounds=20000 method=atomic");
+const MUCH_MEMORY: Workload = Toy("test=memory rounds=1 bytes=4M");
+
+const fn shape(nodes: usize, cpus: usize, memory: &'static str, node_memory: &'static str) -> Shape {
+    Shape { nodes, cpus, memory, node_memory, is_spread: false, cores: None }
+}
+
+const fn spread(shape: Shape) -> Shape {
+    Shape { is_spread: true, ..shape }
+}
+
 const fn scenario(name: &'static str, workload: Workload, shape: Shape, faults: Faults) -> Scenario {
-    Scenario { name, workload, shape, faults }
+    Scenario { name, workload, shape, faults, paths: &[] }
 }
 
 /// All of them, the longest first.
@@ -84,12 +106,34 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("second-fault", MEMORY, STRIPED, Listed(&[SecondFault, SecondFault, SecondFault])),
         scenario("three-nodes", RACE, THREE, Listed(&[Kill, LongPause, CutLink, Isolate])),
         scenario("power-loss", ToyDisk, MIRRORED, Against("disk", &[Wipe, Wipe, PowerLoss])),
-        scenario("litmus", Toy("test=litmus rounds=1 placement=far layout=homes"), MIRRORED, Mixed(4)),
+        scenario("litmus", LITMUS, MIRRORED, Mixed(4)),
+        scenario("hub", MUCH_MEMORY, WITH_HUB, Against("hub", &[Kill, Silence, Drain, Isolate])).reaching(&[
+            "hub",
+            "evictions",
+            "prefetches",
+            "write_backs",
+        ]),
+        scenario("spread-hub", MUCH_MEMORY, spread(WITH_HUB), Listed(&[Kill, LongPause, Wipe, Drain]))
+            .reaching(&["hub", "evictions", "prefetches", "write_backs"]),
+        scenario("spread-linux", Linux, spread(SMALL_LINUX), Listed(&[Kill, Silence, Drain, Isolate]))
+            .reaching(&["visits", "write_backs", "prefetches", "shed_frames", "fence_messages"]),
+        scenario("spread-litmus", LITMUS, spread(MIRRORED), Mixed(4)),
+        scenario("spread-race", RACE, spread(STRIPED), Mixed(4)),
+        scenario("spread-memory", MEMORY, spread(STRIPED), Listed(&[Kill, Wipe, Bounce, Silence]))
+            .reaching(&["write_backs", "prefetches"]),
+        scenario("spread-interrupts", INTERRUPTS, spread(MIRRORED), Mixed(4)),
+        scenario("spread-shootdown", SHOOTDOWN, spread(CROWDED), Mixed(4)).reaching(&["fence_messages"]),
+        scenario("spread-counter", Toy("test=counter rounds=50 spin=1"), spread(MIRRORED), Mixed(4))
+            .reaching(&["visits"]),
+        scenario("hot-page", HOT_PAGE, spread(CROWDED), Listed(&[Kill, LongPause, Drain, Isolate]))
+            .reaching(&["turns"]),
+        scenario("gathered", SHOOTDOWN, CROWDED, Listed(&[SlowLinks, SlowLoss, Kill, Drain]))
+            .reaching(&["gatherings"]),
         scenario("race", RACE, STRIPED, Mixed(4)),
         scenario("memory", MEMORY, STRIPED, Mixed(4)),
         scenario("counter", Toy("test=counter rounds=50"), MIRRORED, Mixed(4)),
         scenario("interrupts", INTERRUPTS, MIRRORED, Mixed(4)),
-        scenario("shootdown", Toy("test=shootdown rounds=4"), STRIPED, Mixed(4)),
+        scenario("shootdown", SHOOTDOWN, STRIPED, Mixed(4)),
         scenario("timer", Toy("test=timer rounds=8"), MIRRORED, Mixed(4)),
         scenario("clock", Toy("test=clock rounds=8"), STRIPED, Mixed(4)),
         scenario("disk", ToyDisk, STRIPED, Mixed(4)),
@@ -98,6 +142,10 @@ pub const SCENARIOS: &[Scenario] = {
 };
 
 impl Scenario {
+    const fn reaching(self, paths: &'static [&'static str]) -> Self {
+        Self { paths, ..self }
+    }
+
     /// The scenario of that name.
     pub fn named(name: &str) -> Option<Self> {
         SCENARIOS.iter().find(|scenario| scenario.name == name).copied()

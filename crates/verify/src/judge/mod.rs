@@ -5,11 +5,13 @@ mod availability;
 mod durability;
 mod operation;
 mod output;
+mod reach;
 mod tso;
 
 use std::fmt;
 use std::time::Duration;
 
+pub use self::reach::Reach;
 use crate::fault::{Fault, Kind};
 use crate::history::{Entry, Event};
 
@@ -24,6 +26,8 @@ pub struct Evidence<'a> {
     pub disk: Option<&'a [u8]>,
     /// The nodes' own records of their rights to pages.
     pub audits: &'a [audit::Log],
+    /// The paths that the run was meant to reach.
+    pub paths: &'a [&'a str],
 }
 
 /// The promises, by the names that `docs/promises.md` gives their checks.
@@ -55,6 +59,8 @@ pub enum Check {
     Membership,
     /// The operator is told what happened.
     Reporting,
+    /// The run took the paths that its scenario is for.
+    Reach,
 }
 
 /// A broken promise.
@@ -85,6 +91,8 @@ pub struct Verdict {
     pub records: usize,
     /// Changes of a right to a page.
     pub audited: usize,
+    /// The paths that were taken.
+    pub reach: Reach,
 }
 
 /// A judge's answer: what is wrong, in words.
@@ -92,6 +100,7 @@ type Ruling = Result<(), String>;
 
 /// Holds the evidence against every promise.
 pub fn judge(evidence: &Evidence) -> Verdict {
+    let reach = Reach::of(evidence);
     let rulings = [
         (Check::Guest, output::guest_found_nothing_wrong(evidence)),
         (Check::Tso, tso::races_obey_tso(evidence)),
@@ -106,6 +115,7 @@ pub fn judge(evidence: &Evidence) -> Verdict {
         (Check::Liveness, operation::everything_comes_back(evidence)),
         (Check::Membership, operation::members_are_kept(evidence)),
         (Check::Reporting, operation::the_operator_is_told(evidence)),
+        (Check::Reach, reach.covers(evidence.paths)),
     ];
     let violation = |(check, ruling): (Check, Ruling)| Some(Violation { check, detail: ruling.err()? });
     let count = |is: fn(&Event) -> bool| evidence.entries.iter().filter(|entry| is(&entry.event)).count();
@@ -117,6 +127,7 @@ pub fn judge(evidence: &Evidence) -> Verdict {
         lines: count(|event| matches!(event, Event::Line(_))),
         records: count(|event| matches!(event, Event::Confirmed(_))),
         audited: evidence.audits.iter().map(|log| log.changes.len()).sum(),
+        reach,
     }
 }
 

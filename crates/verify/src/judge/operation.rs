@@ -75,7 +75,7 @@ fn was_abandoned(episode: &Episode) -> bool {
     episode.after.iter().any(|entry| matches!(entry.event, Event::GaveUp(_)))
 }
 
-fn statuses(entries: &[Entry]) -> impl DoubleEndedIterator<Item = &Status> {
+pub(super) fn statuses(entries: &[Entry]) -> impl DoubleEndedIterator<Item = &Status> {
     entries
         .iter()
         .filter_map(|entry| if let Event::Status(status) = &entry.event { Some(status) } else { None })

@@ -114,6 +114,8 @@ impl Cluster {
             command
                 .args(["--route", &format!("{}={}", self.addresses[peer], self.network.proxy(node, peer))]);
         }
+        command.envs(self.shape.is_spread.then_some(("SPANVM_NO_GATHER", "1")));
+        command.envs(self.shape.cores.map(|cores| ("SPANVM_CORES", cores.to_string())));
         command.env("SPANVM_AUDIT", "1").stdout(log.try_clone()?).stderr(log);
         Ok(command)
     }

@@ -9,7 +9,7 @@ mod tso;
 use std::time::Duration;
 
 use spanvm_verify::fault::{Fault, Kind, Target};
-use spanvm_verify::history::{Entry, Event, Member, Status};
+use spanvm_verify::history::{Dials, Entry, Event, Member, Status};
 use spanvm_verify::judge::{Check, Evidence, audit::Log, judge};
 use spanvm_verify::seal::digest;
 
@@ -82,10 +82,30 @@ impl Story {
     }
 
     fn broken(&self) -> Vec<Check> {
-        let evidence =
-            Evidence { cpus: 2, entries: &self.entries, disk: self.disk.as_deref(), audits: &self.audits };
+        let evidence = Evidence {
+            cpus: 2,
+            entries: &self.entries,
+            disk: self.disk.as_deref(),
+            audits: &self.audits,
+            paths: &[],
+        };
         judge(&evidence).violations.iter().map(|violation| violation.check).collect()
     }
+}
+
+#[test]
+fn a_run_that_misses_a_path_of_its_scenario_fails() {
+    let status = |visits| {
+        let dials = Some(Dials { counts: [("visits".into(), visits)].into() });
+        let event =
+            Event::Status(Status { nodes: vec![Member { dials, ..Member::default() }], ..Status::default() });
+        [Entry { at: Duration::ZERO, event }]
+    };
+    let misses = |entries: &[Entry]| {
+        let verdict = judge(&Evidence { entries, paths: &["visits"], ..Evidence::default() });
+        verdict.violations.iter().any(|violation| violation.check == Check::Reach)
+    };
+    assert!(misses(&[]) && misses(&status(0)) && !misses(&status(1)));
 }
 
 #[test]

@@ -1,0 +1,76 @@
+//! Which of the hypervisor's paths a run took, by the nodes' own account.
+//!
+//! Nodes choose for themselves where vCPUs run and how pages move, so a run can keep every promise and prove little.
+//! A scenario that is meant for some paths fails if it has not reached them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use super::{Evidence, Ruling, episodes, operation::statuses};
+use crate::history::Status;
+
+/// The counts that tell of a path of their own.
+const COUNTS: &[&str] = &[
+    "gatherings",
+    "visits",
+    "turns",
+    "write_backs",
+    "evictions",
+    "shed_frames",
+    "prefetches",
+    "scouted_pages",
+    "fence_messages",
+];
+
+/// How often each path was taken. Beside the nodes' counts, it has the faults that struck soon after `status` showed
+/// the vCPUs `spread` or `gathered`, and a `hub`.
+#[derive(Debug, Clone, Default)]
+pub struct Reach(BTreeMap<&'static str, u64>);
+
+impl Reach {
+    pub(super) fn of(evidence: &Evidence) -> Self {
+        // A count only grows, and no member's id is used twice.
+        let members = statuses(evidence.entries).flat_map(|status| &status.nodes);
+        let latest: BTreeMap<_, _> =
+            members.filter_map(|member| Some((member.id, member.dials.as_ref()?))).collect();
+        let total = |name| latest.values().filter_map(|dials| dials.counts.get(name)).sum();
+        let mut reach = Self(COUNTS.iter().map(|&name| (name, total(name))).collect());
+        for status in episodes(evidence).filter_map(|episode| statuses(episode.before).next_back()) {
+            reach.add(if is_gathered(status) { "gathered" } else { "spread" }, 1);
+            reach.add("hub", has_hub(status).into());
+        }
+        reach
+    }
+
+    /// Adds another run's.
+    pub fn extend(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&path, &times)| self.add(path, times));
+    }
+
+    pub(super) fn covers(&self, paths: &[&str]) -> Ruling {
+        match paths.iter().find(|&path| self.0.get(path).is_none_or(|&times| times == 0)) {
+            Some(path) => Err(format!("the run did not reach `{path}`, only: {self}")),
+            None => Ok(()),
+        }
+    }
+
+    fn add(&mut self, path: &'static str, times: u64) {
+        *self.0.entry(path).or_default() += times;
+    }
+}
+
+impl fmt::Display for Reach {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let taken =
+            self.0.iter().filter(|&(_, &times)| times > 0).map(|(path, times)| format!("{path}={times}"));
+        out.write_str(&taken.collect::<Vec<_>>().join(" "))
+    }
+}
+
+fn is_gathered(status: &Status) -> bool {
+    status.nodes.iter().filter(|member| member.vcpus_now > 0).count() == 1
+}
+
+fn has_hub(status: &Status) -> bool {
+    status.nodes.iter().any(|member| member.roles.iter().any(|role| role == "hub"))
+}
