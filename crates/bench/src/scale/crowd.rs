@@ -63,16 +63,22 @@ pub fn time_pause(flags: &Flags, nodes: usize, victim: usize, seed: u64, folder:
     Ok(measured)
 }
 
-/// Every message counts, heartbeats and markers too, while each vCPU's pages are written and read by others.
+/// Every message counts, heartbeats and markers too, while each vCPU's pages are written and read by others. A page
+/// that was fetched ahead counts as a fault, or fetching ahead well would look like sending more.
 pub fn compare_messages(flags: &Flags, sizes: [usize; 2], seed: u64, folder: &Path) -> Result<Measured> {
-    let count = |nodes| -> Result<(f64, f64)> {
+    let count = |nodes| -> Result<[f64; 3]> {
         let append = format!("test=memory bytes=1M rounds=3 seconds=10 seed={seed}");
         let outcome = machine(flags, nodes).start(&append, folder)?.finish()?;
-        let messages =
-            ["urgent_messages", "pages_messages", "bulk_messages"].map(|name| outcome.counter(name));
-        let commit_ms = outcome.counter("commit_micros")? / outcome.counter("epochs")? / 1000.0;
-        Ok((messages.into_iter().sum::<Result<f64>>()? / outcome.counter("misses")?, commit_ms))
+        let sum = |names: &[&str]| names.iter().map(|name| outcome.counter(name)).sum::<Result<f64>>();
+        let messages = sum(&["urgent_messages", "pages_messages", "bulk_messages"])?;
+        let commit_ms = sum(&["commit_micros"])? / sum(&["epochs"])? / 1000.0;
+        Ok([messages / sum(&["misses", "prefetches"])?, messages / sum(&["misses"])?, commit_ms])
     };
-    let ((few, _), (many, commit_ms)) = (count(sizes[0])?, count(sizes[1])?);
-    Ok(vec![("messages_per_fault", many), ("message_growth", many / few), ("commit_ms", commit_ms)])
+    let (few, many) = (count(sizes[0])?, count(sizes[1])?);
+    Ok(vec![
+        ("messages_per_fault", many[0]),
+        ("message_growth", many[0] / few[0]),
+        ("message_growth_by_waits", many[1] / few[1]),
+        ("commit_ms", many[2]),
+    ])
 }
