@@ -22,7 +22,8 @@ from all to all; 20 is a guess, and was not tuned. Each lane has its own teller,
 | From the command to the guest's first line | 10.9 s | 6.9 s |
 
 The second column also has the changes in [sharing-a-host.md](sharing-a-host.md), and the vCPUs were kept from gathering. They were not
-measured apart.
+measured apart. Later, fetching ahead made most faults vanish from the count, more so in a large cluster, and the growth read 3.5. The benchmark now
+counts a page fetched ahead as a fault, and reports both.
 
 **A bug that the simulator found.** The first version kept the peers that are owed a marker by the epoch in each message's stamp. It passed
 2,000 seeds. Then writers began to keep their copies across a cut, with a message that is stamped with the new epoch and carries the old

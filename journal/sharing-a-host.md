@@ -18,7 +18,8 @@ read, and the pause was 6.8 s.
 clusters never take turns this way.
 
 **Part of the pause was the measuring.** The toy program added every node's count of steps, and of vCPUs that had resumed, into one page. With
-256 nodes in line for it, vCPU 0 took seconds over each pulse, and it reads the console only then. The counts now go up a tree.
+256 nodes in line for it, vCPU 0 took seconds over each pulse, and it reads the console only then. The counts now go up a tree. With that,
+and no gathering, three runs paused for 5.5, 3.9 and 4.7 s, so the promise of 5 s is not yet kept at this size.
 
 **Gathering.** With 384 vCPUs and three cores a node, Linux's boot was gathered on one node several times, which then held 10 GiB of copies of
 pages that their own nodes were about to initialise. A packed node now offers no cores, and nor does one that would get more than 48 vCPUs
