@@ -20,7 +20,7 @@ Throughput was back to 90% after 13 to 28 s, except in the second row, where it 
 **Protection was:** seeding was held to the limit on the guest's writes, which starts at 2,048 pages an epoch and grows only if the guest writes
 that many. It now has a quota of its own, which grows while commits take under 200 ms. 57 s for 20 GB is still far from the link's speed.
 
-**The pause got worse with the pages on the victim,** from about 2.2 s to 4 s. The new view was running 1.9 s after the fault, as before. Then one
+**The pause got worse with the pages on the victim,** from about 2.2 s to 4 s. The new view was running about 1.6 s after the fault, as before. Then one
 fault waited 1.36 s, and a line that was printed 2.4 s after the fault was not released for 1.5 s more. So an early epoch is slow to commit. Much else
 changed between those commits, fetching ahead and this quota included, and the cause was not found.
 
