@@ -38,7 +38,7 @@ The table was measured with the first rule.
 
 **What it costs.** A gathered guest has one node's cores and one node's cache. That is far more than it was getting, but a guest that stops sharing
 stays gathered for up to 30 s. On an overloaded host, a test of sharing between nodes may run with its vCPUs on one. `SPANVM_NO_GATHER=1`
-prevents that, and the toy guest's end-to-end tests set it; `spanvm-verify` checks the defaults. An unprotected guest has no cuts, and is never gathered.
+prevents that, and the toy guest's end-to-end tests set it; `spanvm-verify` checks both (`reach.md`). An unprotected guest has no cuts, and is never gathered.
 
 **Workers' patience** changed at the same time. Behind the checker's proxies, a boot took either 5 s or 30 to 55 s. A round trip just longer than the
 200 µs for which a worker polled probably put every node to sleep between messages, which made round trips longer still. Patience now doubles after a short sleep

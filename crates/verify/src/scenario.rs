@@ -121,6 +121,12 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("spread-race", RACE, spread(STRIPED), Mixed(4)),
         scenario("spread-memory", MEMORY, spread(STRIPED), Listed(&[Kill, Wipe, Bounce, Silence]))
             .reaching(&["write_backs", "prefetches"]),
+        scenario(
+            "spread-zombies",
+            MEMORY,
+            spread(STRIPED),
+            Listed(&[Isolate, LongPause, Isolate, LongPause]),
+        ),
         scenario("spread-interrupts", INTERRUPTS, spread(MIRRORED), Mixed(4)),
         scenario("spread-shootdown", SHOOTDOWN, spread(CROWDED), Mixed(4)).reaching(&["fence_messages"]),
         scenario("spread-counter", Toy("test=counter rounds=50 spin=1"), spread(MIRRORED), Mixed(4))
