@@ -4,7 +4,8 @@
 //! a *bench* of them. It takes from another's only when it has had nothing to do for a while, or to even them out.
 //!
 //! vCPUs that take equal turns all need their data at once, which a full cache may not hold. Then each worker has a
-//! *favourite* for a long term, which gets most turns that it can use. The others fill its waits, and so fetch little.
+//! *favourite* for a long term, which gets most turns that it can use. Even while it waits for a page, the others
+//! run only now and then, since whatever they fetch pushes its pages out.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -21,6 +22,9 @@ const UNFAVOURED_TURN: u32 = 5;
 const TERM_INSTRUCTIONS: u64 = 1_500_000_000;
 /// A favourite that has let so many slices go by is idle, and loses its term.
 const MOST_SLICES_PASSED: u32 = 4096;
+const FAVOURED_SLICES_IN_A_ROW: u32 = 8;
+/// A few round trips.
+const TRIES_AWAITING_FAVOURITE: u32 = 128;
 const NO_FAVOURITE: usize = usize::MAX;
 /// One turn in this many begins with a look at the other benches.
 const BALANCING_TURN: u32 = 32;
@@ -51,6 +55,9 @@ pub(crate) struct Place {
     /// What is left of its favourite's term, and how many slices others have had since that last ran.
     term_instructions: u64,
     slices_passed: u32,
+    /// Whether the favourite waits for a page, and how many slices it has had since another had one.
+    is_awaiting_favourite: bool,
+    favoured_slices: u32,
 }
 
 impl Place {
@@ -81,13 +88,20 @@ impl Benches {
     }
 
     /// A worker has run a vCPU, which becomes its favourite if it needs one and has none.
-    pub fn handle_slice(&self, place: &mut Place, seat: usize, instructions: u64, needs_favourite: bool) {
+    pub fn handle_slice(
+        &self,
+        place: &mut Place,
+        seat: usize,
+        (instructions, has_missed): (u64, bool),
+        needs_favourite: bool,
+    ) {
         let favourite = &self.all[self.own(place)].favourite;
         let current = favourite.load(Relaxed);
         place.slices_passed += 1;
+        place.favoured_slices = if current == seat { place.favoured_slices.saturating_add(1) } else { 0 };
         if current == seat && place.term_instructions > 0 {
             place.term_instructions = place.term_instructions.saturating_sub(instructions);
-            place.slices_passed = 0;
+            (place.slices_passed, place.is_awaiting_favourite) = (0, has_missed);
         } else if place.term_instructions == 0 || place.slices_passed > MOST_SLICES_PASSED {
             let is_chosen = needs_favourite
                 && self.by_seat[seat].load(Relaxed) == self.own(place)
@@ -95,6 +109,7 @@ impl Benches {
                 && self.all.len() > 1;
             (place.term_instructions, place.slices_passed) =
                 (if is_chosen { TERM_INSTRUCTIONS } else { 0 }, 0);
+            place.is_awaiting_favourite = false;
             let next = if is_chosen { seat } else { NO_FAVOURITE };
             if next != current {
                 favourite.store(next, Relaxed);
@@ -123,7 +138,12 @@ impl Benches {
     }
 
     pub fn pop(&self, place: &mut Place) -> Option<Task> {
-        let task = self.all[self.own(place)].pop(place.turns).or_else(|| self.steal(place));
+        let own = &self.all[self.own(place)];
+        let keeps_core = place.is_awaiting_favourite
+            && place.favoured_slices < FAVOURED_SLICES_IN_A_ROW
+            && place.fruitless_tries < TRIES_AWAITING_FAVOURITE;
+        let task =
+            if keeps_core { own.favoured.pop() } else { own.pop(place.turns).or_else(|| self.steal(place)) };
         place.fruitless_tries = if task.is_some() { 0 } else { place.fruitless_tries.saturating_add(1) };
         task
     }

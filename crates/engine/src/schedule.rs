@@ -107,9 +107,15 @@ impl Schedule {
     }
 
     /// A worker has run a vCPU. If the node `is_short_of_room`, it does better to let few of them run much.
-    pub fn handle_slice(&self, worker: &mut Worker, seat: usize, instructions: u64, is_short_of_room: bool) {
+    pub fn handle_slice(
+        &self,
+        worker: &mut Worker,
+        seat: usize,
+        (instructions, has_missed): (u64, bool),
+        is_short_of_room: bool,
+    ) {
         worker.instructions_since_spinner += instructions.max(SPINNERS_TURN_INSTRUCTIONS / 16);
-        self.benches.handle_slice(&mut worker.place, seat, instructions, is_short_of_room);
+        self.benches.handle_slice(&mut worker.place, seat, (instructions, has_missed), is_short_of_room);
     }
 
     /// Offers a task that has just run to the same worker again.

@@ -87,6 +87,8 @@ impl WorkerThread {
             self.flush();
             let worked = self.engine.work(&mut self.worker);
             if worked == Worked::No {
+                // What is left to run may be for other workers.
+                self.crew.transport.flush_one();
                 return;
             }
             let now = self.origin.elapsed();

@@ -198,7 +198,12 @@ impl Machine {
         let instructions = hart.retired().wrapping_sub(before);
         self.cx.meter.add(Count::Instructions, instructions);
         let is_short_of_room = exit != Exit::Spin && self.gathering.is_gathered() && self.cx.pool.is_full();
-        self.schedule.handle_slice(worker, seat, instructions, is_short_of_room);
+        self.schedule.handle_slice(
+            worker,
+            seat,
+            (instructions, matches!(exit, Exit::Miss { .. })),
+            is_short_of_room,
+        );
         let wait = match exit {
             Exit::Limit => Wait::Core,
             // Turns already give the page one node's speed, so gathering would gain nothing.
