@@ -26,3 +26,14 @@ moves inside an epoch will need its letters kept in order some other way.
 
 **Time stops in a freeze.** The clock runs on a two-second lease that only a running node renews. Without it a node that was paused for
 a minute would drag every clock a minute forward when it woke, and Linux would see that as a lockup.
+
+## Option 1 after all, in part
+
+A gathered node writes 15,000 to 20,000 copies in every epoch, and the same ones in the next. Giving them all up cost a stop of the whole node while one thread copied them, and then a request for each.
+
+- **A copy that the epoch wrote is sent home and kept.** The message belongs to the new epoch, so it makes its receiver cut first, and its bytes belong to the old one. No recall ever needs two versions, because a shard sends
+  them before it does anything else. The home counts the page against the new epoch, and cannot refuse it. That is bounded by what the last epoch was allowed, and a copy that is not written again loses the right at the next cut.
+- **Each shard crosses the cut by itself,** when a worker gets to it or anything touches it. The gate is shut only to take the right to write out of the TLBs.
+- **An epoch lasts 70 µs for each page that its busiest node wrote,** up to a second, even if output waits. Output is therefore up to a second late while a gathered guest writes widely.
+
+**A stall.** abyss would stop for exactly a second, every few seconds. A home refused writes by the limit that it had at the cut, but judged whether the epoch was full by the newest limit, which a commit had just doubled.

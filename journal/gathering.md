@@ -46,3 +46,5 @@ and halves after a long one, between 50 µs and 1.6 ms. The same scenarios went 
 
 **On separate machines.** Four nodes on four machines about 3 ms apart ran minia with 4 vCPUs, and gathered by themselves. The machine with the devices
 was then destroyed. The longest gap in a line printed five times a second was 3.9 s, in one run, and no line was lost or repeated.
+
+**Since then** the rule for when to gather has been replaced by a trial, on any link: see `gather-or-spread.md`.
