@@ -39,7 +39,7 @@ a node that writes only now and then, and finds an old value if a write-back is 
 - The first test for a turn that outlives its address space passed with the bug put back. The invariant was checked where a turn runs a piece,
   and the bug was where it steps. The test stops a node now. It does not show an old translation being used, which nobody has seen.
 
-## Not reached under faults on real nodes
+## What `spanvm-verify` still does not reach
 
 Markers by census, slabs on disk, and an unprotected guest's moves. `hub` always strikes the hub, but the vCPUs are gathered there for only
 one or two of its four faults.
