@@ -33,7 +33,11 @@ fn the_guest_outlives_crashes_pauses_cuts_joins_and_drains() {
 #[test]
 fn visits_and_turns_lose_no_count_through_any_fault() {
     let mut coverage = Coverage::default();
-    for (seed, faults) in (0..100).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
+    for (seed, faults) in (0..400).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
+        // A few seeds make most of the visits, so how many are needed changes with the engine.
+        if seed >= 100 && coverage.visits > 10_000 {
+            break;
+        }
         let report = run_with(seed, faults, Work::Contended);
         assert!(report.violation.is_none(), "{report}");
         coverage += report.coverage;
