@@ -21,5 +21,17 @@ The second row did help minia, whose misses fell from about 200 to 40 in a milli
 
 A first version did nothing at all, because idle workers stole favourites, which ended their terms.
 
-**What it costs.** idba's threads share one table, so a favourite misses as often as the rest, and waiting for it means fewer misses in flight and smaller batches. A vCPU that is not a favourite still gets
-a slice every few milliseconds, and all the time that a favourite spins or idles, so locks and interrupts go on.
+**What it costs.** idba's threads share one table, so a favourite misses as often as the rest, and waiting for it means fewer misses in flight and smaller batches. We switched between four ways every two
+seconds within one run of its slow phase, on two quiet machines of 8 cores:
+
+| | Thousand misses a second | Million useful instructions a second |
+|---|---|---|
+| Three workers, which wait for their favourites | 66, 77 | 223, 256 |
+| Three workers, which do not | 125, 131 | 412, 417 |
+| Two workers run vCPUs, and the third only polls | 133, 137 | 404, 400 |
+| One runs vCPUs | 90, 92 | 276, 274 |
+
+So a node stops waiting if it still misses once in 12,000 instructions after replacing its whole cache twice, and tries again later. The last two rows say that the third core adds nothing to this phase, and the
+second less than half: the cost is in cache lines that the workers share.
+
+A vCPU that is not a favourite still gets a slice every few milliseconds, and all the time that a favourite spins or idles, so locks and interrupts go on.

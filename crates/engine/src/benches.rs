@@ -5,7 +5,7 @@
 //!
 //! vCPUs that take equal turns all need their data at once, which a full cache may not hold. Then each worker has a
 //! *favourite* for a long term, which gets most turns that it can use. Even while it waits for a page, the others
-//! run only now and then, since whatever they fetch pushes its pages out.
+//! run only now and then, since whatever they fetch pushes its pages out; unless such [`Waiting`] does not pay.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use crossbeam_queue::SegQueue;
 
 use crate::schedule::{Rank, Task};
+use crate::waiting::{Effort, Waiting};
 
 /// One turn in this many goes to the ordinary queue first.
 const FAIR_TURN: u32 = 8;
@@ -35,6 +36,7 @@ pub(crate) struct Benches {
     all: Box<[Bench]>,
     /// For each seat, the bench of the worker that ran it last.
     by_seat: Box<[AtomicUsize]>,
+    waiting: Waiting,
 }
 
 struct Bench {
@@ -58,6 +60,7 @@ pub(crate) struct Place {
     /// Whether the favourite waits for a page, and how many slices it has had since another had one.
     is_awaiting_favourite: bool,
     favoured_slices: u32,
+    unreported: Effort,
 }
 
 impl Place {
@@ -67,10 +70,14 @@ impl Place {
 }
 
 impl Benches {
-    pub fn new(seats: usize, cores: usize) -> Self {
+    pub fn new(seats: usize, cores: usize, budget_pages: u64) -> Self {
         let count = if seats > cores { cores } else { 1 };
         let all = (0..count).map(|_| Bench::new()).collect();
-        Self { all, by_seat: (0..seats).map(|seat| (seat % count).into()).collect() }
+        Self {
+            all,
+            by_seat: (0..seats).map(|seat| (seat % count).into()).collect(),
+            waiting: Waiting::new(budget_pages),
+        }
     }
 
     pub fn are_empty(&self) -> bool {
@@ -88,20 +95,15 @@ impl Benches {
     }
 
     /// A worker has run a vCPU, which becomes its favourite if it needs one and has none.
-    pub fn handle_slice(
-        &self,
-        place: &mut Place,
-        seat: usize,
-        (instructions, has_missed): (u64, bool),
-        needs_favourite: bool,
-    ) {
+    pub fn handle_slice(&self, place: &mut Place, seat: usize, slice: Effort, needs_favourite: bool) {
+        self.waiting.handle_slice(&mut place.unreported, slice);
         let favourite = &self.all[self.own(place)].favourite;
         let current = favourite.load(Relaxed);
         place.slices_passed += 1;
         place.favoured_slices = if current == seat { place.favoured_slices.saturating_add(1) } else { 0 };
         if current == seat && place.term_instructions > 0 {
-            place.term_instructions = place.term_instructions.saturating_sub(instructions);
-            (place.slices_passed, place.is_awaiting_favourite) = (0, has_missed);
+            place.term_instructions = place.term_instructions.saturating_sub(slice.instructions);
+            (place.slices_passed, place.is_awaiting_favourite) = (0, slice.misses > 0 && self.waiting.pays());
         } else if place.term_instructions == 0 || place.slices_passed > MOST_SLICES_PASSED {
             let is_chosen = needs_favourite
                 && self.by_seat[seat].load(Relaxed) == self.own(place)

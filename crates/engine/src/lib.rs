@@ -30,6 +30,7 @@ mod steering;
 mod timesheet;
 mod tlbs;
 mod turnover;
+mod waiting;
 pub mod wire;
 
 pub use engine::{BootSpec, Engine};

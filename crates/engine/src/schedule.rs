@@ -8,11 +8,14 @@ use std::collections::BTreeSet;
 
 use crossbeam_queue::SegQueue;
 use spanvm_coherence::User;
+use spanvm_membership::View;
 use spanvm_units::{Epoch, GuestTime, ViewId};
 
 use crate::benches::{Benches, Place};
+use crate::context::Context;
 use crate::patience::Mutex;
 use crate::scouting::Scout;
+use crate::waiting::Effort;
 
 /// A vCPU that spins gets a turn after this much work, of which every slice counts as a sixteenth at least.
 const SPINNERS_TURN_INSTRUCTIONS: u64 = 131_072;
@@ -92,9 +95,17 @@ pub(crate) struct Schedule {
 }
 
 impl Schedule {
-    pub fn new(view: ViewId, since: Epoch, seats: usize, cores: usize) -> Self {
+    pub fn new(cx: &Context, view: &View, since: Epoch, seats: usize) -> Self {
+        let budget_pages = view.member(cx.me).map_or(0, |me| me.budget_pages.into());
         let (hasty, staging, spinning, alarms) = Default::default();
-        Self { seating: (view, since), hasty, staging, benches: Benches::new(seats, cores), spinning, alarms }
+        Self {
+            seating: (view.id, since),
+            hasty,
+            staging,
+            benches: Benches::new(seats, cx.host.cores(), budget_pages),
+            spinning,
+            alarms,
+        }
     }
 
     pub fn push(&self, task: Task, rank: Rank) {
@@ -107,15 +118,9 @@ impl Schedule {
     }
 
     /// A worker has run a vCPU. If the node `is_short_of_room`, it does better to let few of them run much.
-    pub fn handle_slice(
-        &self,
-        worker: &mut Worker,
-        seat: usize,
-        (instructions, has_missed): (u64, bool),
-        is_short_of_room: bool,
-    ) {
-        worker.instructions_since_spinner += instructions.max(SPINNERS_TURN_INSTRUCTIONS / 16);
-        self.benches.handle_slice(&mut worker.place, seat, (instructions, has_missed), is_short_of_room);
+    pub fn handle_slice(&self, worker: &mut Worker, seat: usize, slice: Effort, is_short_of_room: bool) {
+        worker.instructions_since_spinner += slice.instructions.max(SPINNERS_TURN_INSTRUCTIONS / 16);
+        self.benches.handle_slice(&mut worker.place, seat, slice, is_short_of_room);
     }
 
     /// Offers a task that has just run to the same worker again.

@@ -157,7 +157,7 @@ impl Machine {
         self.cx.host.expect_vcpus(self.seats.len());
         self.contested = Contested::default();
         self.fences = Mutex::new(Fences::default());
-        self.schedule = Schedule::new(self.view.id, self.epoch, self.seats.len(), self.cx.host.cores());
+        self.schedule = Schedule::new(&self.cx, &self.view, self.epoch, self.seats.len());
         self.reschedule_devices();
         self.gathering.arrivals.get_mut().missing = self.seats.len() + 1;
         *self.gathering.arriving.get_mut() = true;

@@ -23,6 +23,7 @@ use crate::schedule::Task;
 use crate::seat::{Note, Occupant, SeatState, Sequel};
 use crate::timesheet::Wait;
 use crate::tlbs::Fenced;
+use crate::waiting::Effort;
 use crate::wire::Claim;
 use crate::{Worked, Worker};
 
@@ -201,7 +202,7 @@ impl Machine {
         self.schedule.handle_slice(
             worker,
             seat,
-            (instructions, matches!(exit, Exit::Miss { .. })),
+            Effort { instructions, misses: matches!(exit, Exit::Miss { .. }).into() },
             is_short_of_room,
         );
         let wait = match exit {

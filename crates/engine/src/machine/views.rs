@@ -175,7 +175,7 @@ impl Machine {
                 may_gather.then(|| Offer { room_pages: 0, node: cx.me, cores: cx.host.cores() as u64 }),
             ),
             clock,
-            schedule: Schedule::new(view.id, epochs.running(), seats.len(), cx.host.cores()),
+            schedule: Schedule::new(&cx, &view, epochs.running(), seats.len()),
             lobbies: Default::default(),
             crowds: Default::default(),
             shards: vaults.into_iter().map(shard).collect(),
