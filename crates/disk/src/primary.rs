@@ -103,7 +103,9 @@ impl Primary {
         let disk = request.disk;
         let order = match request.op {
             DiskOp::Read { offset, len } => return self.read(request, offset, len as usize, own, out),
-            DiskOp::Write { offset, data } => Order::Write { disk, extents: vec![Extent { offset, data }] },
+            DiskOp::Write { offset, data } => {
+                Order::Write { disk, extents: vec![Extent { offset, data: data.into() }] }
+            }
             DiskOp::Zero { offset, len } => Order::Zero { disk, offset, bytes: len.into() },
             DiskOp::Flush => Order::Sync,
         };

@@ -207,7 +207,7 @@ fn fill_restarts_cleanly_while_a_change_is_tried_again() {
     obstacles.iter().for_each(|obstacle| fs::create_dir_all(obstacle).unwrap());
     cluster.start(3, c.path());
     cluster.enter_view(&[(1, SEEDED), (2, SEEDED), (3, UNSEEDED)]);
-    cluster.submit(DiskOp::Write { offset: 0, data: b"disputed".to_vec() });
+    cluster.submit(DiskOp::Write { offset: 0, data: b"disputed".to_vec().into() });
     cluster.run_until(|cluster| matches!(cluster.nodes[&2].health(), Health::MustLeave(_)));
     obstacles.iter().for_each(|obstacle| fs::remove_dir(obstacle).unwrap());
     cluster.run_until(|cluster| cluster.is_whole() && cluster.pending.is_empty());

@@ -48,7 +48,7 @@ fn small_file_system() -> Option<PathBuf> {
 }
 
 fn block(n: usize) -> DiskOp {
-    DiskOp::Write { offset: (n * BLOCK_BYTES) as u64, data: vec![n as u8 + 1; BLOCK_BYTES] }
+    DiskOp::Write { offset: (n * BLOCK_BYTES) as u64, data: vec![n as u8 + 1; BLOCK_BYTES].into() }
 }
 
 /// Submits 6 MiB and a flush, of which the node must confirm only a part before it says why it has to go.

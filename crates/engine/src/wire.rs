@@ -4,6 +4,7 @@
 //! have reached all three before it looks at the message.
 
 use std::cell::RefCell;
+use std::io::{self, BufWriter, Write};
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::sbi::{Fence, HartSet};
@@ -13,6 +14,10 @@ use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumbe
 
 use crate::machine::Errand;
 use crate::steering::Tally;
+
+const PIECE_BYTES: usize = 32 << 10;
+/// What a thread keeps of the memory in which it has encoded a long message.
+const KEPT_BUFFER_BYTES: usize = 1 << 20;
 
 /// Why a message was not taken. The guest is none the worse for it.
 #[derive(Debug, thiserror::Error)]
@@ -70,8 +75,8 @@ pub(crate) enum Message<'a> {
     Committed(Epoch),
     /// For the receiver to run, since the vCPUs moved at the last cut.
     Arrival(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
-    /// For the sender's second to keep.
-    Checkpoint(Part, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// For the sender's second to keep: the piece that starts at this offset.
+    Checkpoint(Part, usize, #[serde(with = "serde_bytes")] &'a [u8]),
     /// For the receiver to run, at the start of a view.
     Restore(Part, #[serde(with = "serde_bytes")] &'a [u8]),
 }
@@ -158,9 +163,35 @@ impl<'a> Envelope<'a> {
     pub fn encode(&self, with_bytes: impl FnOnce(&[u8])) {
         thread_local!(static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
         BUFFER.with_borrow_mut(|buffer| {
+            with_bytes(postcard::to_io(self, &mut *buffer).expect("a message can be encoded"));
             buffer.clear();
-            with_bytes(postcard::to_io(self, buffer).expect("a message can be encoded"));
+            buffer.shrink_to(KEPT_BUFFER_BYTES);
         });
+    }
+}
+
+/// Encodes something of any size without holding all of it. Each piece is handed over with its offset.
+pub(crate) fn encode_in_pieces(value: &impl Serialize, take: impl FnMut(usize, &[u8])) {
+    let mut pieces = BufWriter::with_capacity(PIECE_BYTES, Pieces { offset: 0, take });
+    postcard::to_io(value, &mut pieces).expect("it is plain data");
+    pieces.flush().expect("every piece is taken");
+}
+
+struct Pieces<F> {
+    offset: usize,
+    take: F,
+}
+
+impl<F: FnMut(usize, &[u8])> Write for Pieces<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let piece = &bytes[..bytes.len().min(PIECE_BYTES)];
+        (self.take)(self.offset, piece);
+        self.offset += piece.len();
+        Ok(piece.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -3,11 +3,13 @@
 #![allow(unsafe_code)]
 
 mod frame;
+mod heap;
 mod pool;
 mod region;
 mod table;
 
 pub use frame::Frame;
+pub use heap::return_large_blocks;
 pub use pool::{Pool, Usage};
 pub use table::{huge_table, sparse_table};
 

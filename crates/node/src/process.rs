@@ -93,6 +93,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     // All that a node writes is about the guest, and its folder may be one that others can enter.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     spanvm_capacity::allow_many_files();
+    spanvm_memory::return_large_blocks();
     spanvm_disk::survive_file_size_limit();
     if options.once && rustix::net::sockopt::socket_acceptconn(io::stdin()) == Ok(true) {
         // A client started this node, and its terminal's signals are not for us. In a later life this is refused.

@@ -35,6 +35,9 @@ pub enum Violation {
     /// A delta's masks and bytes disagree.
     #[error("a malformed delta")]
     MalformedDelta,
+    /// A piece of a checkpoint does not start where the last one ended.
+    #[error("a piece of a checkpoint is out of place")]
+    MisplacedPiece,
     /// A delta for a parity that is elsewhere.
     #[error("a delta for stripe {0}, whose parity is not here")]
     NotTheHolder(spanvm_units::StripeId),

@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 
 /// The disk data, written or to be read, beyond which the devices take no more requests.
 pub const MAX_PENDING_DISK_BYTES: usize = 8 << 20;
@@ -38,9 +38,8 @@ pub enum DiskOp {
     Write {
         /// Where they start.
         offset: u64,
-        /// Their new content.
-        #[serde(with = "serde_bytes")]
-        data: Vec<u8>,
+        /// Their new content, which the board shares with its checkpoints and with the disks.
+        data: Bytes,
     },
     /// Replace some bytes by zeros.
     Zero {
@@ -77,7 +76,7 @@ pub struct DiskError;
 pub(crate) struct DiskResult {
     pub id: u64,
     disk: usize,
-    pub data: Result<ByteBuf, DiskError>,
+    pub data: Result<Bytes, DiskError>,
 }
 
 impl DiskResult {
@@ -126,7 +125,7 @@ impl DiskQueue {
     pub fn complete(&mut self, id: u64, data: Result<Vec<u8>, DiskError>) {
         let Some(DiskRequest { disk, op, .. }) = self.pending.remove(&id) else { return };
         let data = data.ok().filter(|data| data.len() == op.result_bytes());
-        let result = DiskResult { id, disk, data: data.map(ByteBuf::from).ok_or(DiskError) };
+        let result = DiskResult { id, disk, data: data.map(Bytes::from).ok_or(DiskError) };
         self.bytes = self.bytes + result.bytes() - op.request_bytes() - op.result_bytes();
         self.results.push_back(result);
     }

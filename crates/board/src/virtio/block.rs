@@ -103,7 +103,7 @@ impl Block {
         let op = match kind {
             VIRTIO_BLK_T_IN => DiskOp::Read { offset: self.offset(sector, room)?, len: room as u32 },
             VIRTIO_BLK_T_OUT => {
-                DiskOp::Write { offset: self.offset(sector, request.len() as u64)?, data: request }
+                DiskOp::Write { offset: self.offset(sector, request.len() as u64)?, data: request.into() }
             }
             VIRTIO_BLK_T_WRITE_ZEROES => self.decode_zero_range(&request)?,
             VIRTIO_BLK_T_FLUSH => DiskOp::Flush,
@@ -152,7 +152,7 @@ impl Block {
             let Some(result) = disks.collect(self.disk) else { return Ok(()) };
             // A request from before a reset has no chain.
             if let Some(chain) = self.requests.at_disk.remove(&result.id) {
-                self.reply(chain, result.data.map(|data| data.into_vec()).map_err(|_| Status::IoError));
+                self.reply(chain, result.data.map(|data| data.into()).map_err(|_| Status::IoError));
             }
         }
     }

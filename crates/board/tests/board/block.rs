@@ -28,7 +28,7 @@ fn write_completes_only_when_the_disk_has_done_it() {
         ring.send(&mut rig, &[&header[..5], &header[5..], &data[..777], &[], &data[777..]], &[1]);
         assert_eq!(
             pending(&rig),
-            [DiskRequest { id: 0, disk: 1, op: DiskOp::Write { offset: 9 * 512, data } }]
+            [DiskRequest { id: 0, disk: 1, op: DiskOp::Write { offset: 9 * 512, data: data.into() } }]
         );
         assert!(ring.reap(&mut rig).is_none() && !rig.is_pending(2));
 

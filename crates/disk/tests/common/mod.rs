@@ -128,7 +128,7 @@ impl Cluster {
     }
 
     pub fn write(&mut self, offset: u64, data: &[u8]) -> Outcome {
-        self.run(DiskOp::Write { offset, data: data.to_vec() })
+        self.run(DiskOp::Write { offset, data: data.to_vec().into() })
     }
 
     pub fn read(&mut self, offset: u64, len: usize) -> Vec<u8> {

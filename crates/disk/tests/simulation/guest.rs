@@ -62,7 +62,9 @@ impl Guest {
         let offset = place * PLACE_BYTES + rng.random_range(0..2) * SECTOR_BYTES as u64;
         let op = match rng.random_range(0..10) {
             0..3 => DiskOp::Read { offset, len: SECTOR_BYTES as u32 },
-            3..8 => DiskOp::Write { offset, data: sector_of(rng.random()).repeat(rng.random_range(1..=2)) },
+            3..8 => {
+                DiskOp::Write { offset, data: sector_of(rng.random()).repeat(rng.random_range(1..=2)).into() }
+            }
             8 => DiskOp::Zero { offset, len: SECTOR_BYTES as u32 },
             _ => DiskOp::Flush,
         };

@@ -18,7 +18,7 @@ use super::markers::Census;
 use super::pages::Shard;
 use crate::schedule::Task;
 use crate::steering::WINDOW_TICKS;
-use crate::wire::{Message, Refused};
+use crate::wire::{Message, Refused, encode_in_pieces};
 
 pub(super) struct Staging {
     pub epochs: Epochs,
@@ -177,11 +177,10 @@ impl Machine {
         Ok(())
     }
 
-    pub(super) fn handle_checkpoint(&self, part: Part, saved: &[u8]) -> Result<(), Refused> {
+    pub(super) fn handle_checkpoint(&self, part: Part, offset: usize, piece: &[u8]) -> Result<(), Refused> {
         let mut staging = self.staging.lock();
         staging.epochs.staging().ok_or(Refused::Misplaced("a checkpoint before its cut"))?;
-        staging.checkpoints.stage(part, saved.to_vec());
-        Ok(())
+        Ok(staging.checkpoints.stage(part, offset, piece)?)
     }
 
     pub(super) fn stage_shard(&self, number: usize) {
@@ -229,15 +228,15 @@ impl Machine {
     fn send_checkpoint(&self, staging: &mut Staging) {
         let have_moved = self.gathering.moved_after(staging.epochs.committed().next());
         for (part, saved) in std::mem::take(&mut staging.saving) {
-            let bytes = postcard::to_stdvec(&saved).expect("a checkpoint can be encoded");
             let host = if let Part::Vcpu(vcpu) = part { self.view.host_of(vcpu) } else { self.view.devices };
             for keeper in self.view.seconds.get(&host).into_iter().flat_map(|&second| [host, second]) {
-                match keeper == self.cx.me {
-                    true => staging.checkpoints.stage(part, bytes.clone()),
-                    false => self.send(keeper, Message::Checkpoint(part, &bytes)),
-                }
+                encode_in_pieces(&saved, |offset, piece| match keeper == self.cx.me {
+                    true => staging.checkpoints.stage(part, offset, piece).expect("a part is saved once"),
+                    false => self.send(keeper, Message::Checkpoint(part, offset, piece)),
+                });
             }
             if let (Part::Vcpu(vcpu), true) = (part, have_moved) {
+                let bytes = postcard::to_stdvec(&saved).expect("a checkpoint can be encoded");
                 match self.host_of(vcpu) {
                     node if node == self.cx.me => {
                         self.handle_saved_arrival(vcpu, &bytes).expect("it has a seat")

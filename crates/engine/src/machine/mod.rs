@@ -142,7 +142,7 @@ impl Machine {
             Message::Staged => self.handle_unprotected_report(&mut self.staging.lock()),
             Message::Committed(epoch) => self.handle_unprotected_commit(epoch),
             Message::Arrival(vcpu, saved) => self.handle_saved_arrival(vcpu, saved),
-            Message::Checkpoint(part, saved) => self.handle_checkpoint(part, saved),
+            Message::Checkpoint(part, offset, piece) => self.handle_checkpoint(part, offset, piece),
             Message::Restore(..) => Err(Refused::Misplaced("a part that is running already")),
         }
     }
