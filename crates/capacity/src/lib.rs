@@ -4,11 +4,13 @@
 //! checked before the guest starts. Memory that the guest may never touch is not counted: a guest can be larger than
 //! its machine. A limit that cannot be read is taken to be no limit.
 
+mod budget;
 mod limits;
 mod needs;
 
 use std::fmt;
 
+pub use budget::budget_within;
 pub use limits::{Limit, Limits, allow_many_files, memory_bytes};
 pub use needs::{Needs, Resource, Shortage};
 

@@ -123,7 +123,7 @@ pub enum Command {
         /// Where each node will listen
         #[arg(long, value_name = "ADDR,…", value_delimiter = ',', value_parser = address, required = true)]
         cluster: Vec<SocketAddr>,
-        /// The most that each holds for a guest [default: its server's RAM]
+        /// The most that each holds for a guest [default: most of its server's RAM]
         #[arg(long, value_name = "SIZE")]
         node_memory: Option<Size>,
     },
@@ -248,7 +248,7 @@ pub struct Node {
     /// This node's own folder
     #[arg(long, value_name = "DIR")]
     state: PathBuf,
-    /// The most to hold for a guest [default: this server's RAM]
+    /// The most to hold for a guest [default: most of this server's RAM]
     #[arg(long, value_name = "SIZE")]
     node_memory: Option<Size>,
     /// The only cores to run on

@@ -55,7 +55,7 @@ pub struct NodeOptions {
     pub keys: PathBuf,
     /// Its own folder.
     pub state: PathBuf,
-    /// How much it may hold for a guest, if not as much as the server has.
+    /// How much it may hold for a guest, if not as much as the server has room for.
     pub budget_pages: Option<u32>,
     /// The only cores that it runs on, unless this is empty.
     pub cores: Vec<usize>,
@@ -183,12 +183,13 @@ fn introduce(options: &NodeOptions, listener: &TcpListener) -> Result<Member, No
     if address.ip().is_unspecified() {
         return Err(NodeError::Unspecified(address));
     }
-    let server_pages = spanvm_capacity::memory_bytes().unwrap_or(0) / PAGE_BYTES as u64;
+    let server_bytes = spanvm_capacity::memory_bytes().unwrap_or(0);
+    let default_pages = spanvm_capacity::budget_within(server_bytes) / PAGE_BYTES as u64;
     Ok(Member {
         id: NodeId(rand::random_range(1..=u32::MAX)),
         address,
         pid: std::process::id(),
-        budget_pages: options.budget_pages.unwrap_or(server_pages.try_into().unwrap_or(u32::MAX)),
+        budget_pages: options.budget_pages.unwrap_or(default_pages.try_into().unwrap_or(u32::MAX)),
     })
 }
 
