@@ -35,3 +35,15 @@ So a node stops waiting if it still misses once in 12,000 instructions after rep
 second less than half: the cost is in cache lines that the workers share.
 
 A vCPU that is not a favourite still gets a slice every few milliseconds, and all the time that a favourite spins or idles, so locks and interrupts go on.
+
+**Old against new,** turn about on a quiet machine of 32 cores, on the short input, in the benchmark's shape. `74a6021` has no favourites; `efc6e57` also differs by run-ahead and smaller changes. All answers were right.
+
+| Three seeds | `74a6021` | `efc6e57` |
+|---|---|---|
+| abyss, seconds | 36.6, 59.8, 23.7 | 23.0, 27.0, 21.8 |
+| abyss, million misses | 1.61, 3.24, 0.48 | 0.31, 0.42, 0.25 |
+| minia, seconds | 42.4, 43.0, 51.7 | 40.0, 39.4, 38.1 |
+| minia, million misses | 1.44, 1.38, 1.38 | 0.72, 0.75, 0.73 |
+
+The new code won every pair, but by less than the old code's own range, so on this input only the fall in misses is established. It has a cost: the line that the benchmark prints every
+tenth of a second came 7 to 8 times a second under abyss, against 9 before, presumably because its vCPU is seldom a favourite.
