@@ -17,6 +17,11 @@ use crate::walk::Satp;
 const A0: usize = 10;
 const A1: usize = 11;
 
+/// How late a timer may be for the sake of its spacing, and of a hold. A kernel gives a task that has woken its turn at
+/// a tick, so whoever awaits an answer from a busy guest waits this long, and perhaps twice.
+const LATEST_SPACED_TIMER: u64 = GuestTime::TICKS_PER_SECOND;
+const LATEST_HELD_TIMER: u64 = GuestTime::TICKS_PER_SECOND / 5;
+
 /// A virtual CPU.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[repr(C)]
@@ -36,6 +41,8 @@ pub struct Hart {
     pub(crate) retired: u64,
     /// How many instructions are to run between two timer interrupts, and the count at which they will have.
     pub(crate) timer_spacing: u64,
+    pub(crate) timer_spaced_until: u64,
+    /// A later count, that the timer waits for only [briefly](Hart::hold_timer).
     pub(crate) timer_held_until: u64,
     id: VcpuId,
 }
@@ -93,6 +100,7 @@ impl Hart {
             waiting: None,
             retired: 0,
             timer_spacing: 0,
+            timer_spaced_until: 0,
             timer_held_until: 0,
             id,
         }
@@ -196,9 +204,11 @@ impl Hart {
         self.timer_spacing = instructions;
     }
 
-    /// Holds the next timer interrupt back for so many more instructions, but for no more than `most` from now.
+    /// Holds the next timer interrupt back for so many more instructions, but for no more than `most` from now,
+    /// nor until it is more than a fifth of a second late.
     pub fn hold_timer(&mut self, instructions: u64, most: u64) {
-        let held = self.timer_held_until.saturating_sub(self.retired).saturating_add(instructions);
+        let until = self.timer_held_until.max(self.timer_spaced_until);
+        let held = until.saturating_sub(self.retired).saturating_add(instructions);
         self.timer_held_until = self.retired.saturating_add(held.min(most));
     }
 
@@ -206,6 +216,7 @@ impl Hart {
     pub(crate) fn count_pause(&mut self) {
         const PAUSE_INSTRUCTIONS: u64 = 100;
         if !self.are_interrupts_masked() {
+            self.timer_spaced_until = self.timer_spaced_until.saturating_sub(PAUSE_INSTRUCTIONS);
             self.timer_held_until = self.timer_held_until.saturating_sub(PAUSE_INSTRUCTIONS);
         }
     }
@@ -223,8 +234,12 @@ impl Hart {
     }
 
     pub(crate) fn observe_time(&mut self, now: GuestTime) {
-        let is_held = self.retired < self.timer_held_until && !self.csrs.timer_pending;
-        let delay = if is_held { GuestTime::TICKS_PER_SECOND } else { 0 };
+        let delay = match self.retired {
+            _ if self.csrs.timer_pending => 0,
+            retired if retired < self.timer_spaced_until => LATEST_SPACED_TIMER,
+            retired if retired < self.timer_held_until => LATEST_HELD_TIMER,
+            _ => 0,
+        };
         self.csrs.timer_pending = self.csrs.stimecmp.0.saturating_add(delay) <= now.0;
     }
 

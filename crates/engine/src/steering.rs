@@ -4,6 +4,8 @@
 //! but have one node's cores and cache. Which is faster changes as a program goes along, so the other is *tried*
 //! whenever it looks promising, and kept if the guest then gets through more instructions.
 //!
+//! A new view starts spread. If gathering had won in the view before, its first tally says so, and nothing is tried anew.
+//!
 //! Every node is given the same tallies, and so makes the same decisions with no message of their own.
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +23,8 @@ const SHORTEST_STAY: u64 = 1000 * MILLISECOND;
 const MOST_GROWTH: u64 = 4;
 const STAY_PER_TRIAL: u64 = 12;
 const LONGEST_STAY: u64 = 30_000 * MILLISECOND;
+/// A new view has cold caches, and parity to make, so a trial would say little for this long.
+const STAY_IN_NEW_VIEW: u64 = 6000 * MILLISECOND;
 const LONG_LULL: u64 = 3000 * MILLISECOND;
 /// The speed to beat is the best lately, so that a passing stall does not flatter a trial. It fades over this long.
 const MEMORY: u64 = 4000 * MILLISECOND;
@@ -39,6 +43,15 @@ pub(crate) struct Tally {
     pub written_pages: u64,
     /// The best node to gather on, if any will have them.
     pub offer: Option<Offer>,
+    /// Only in a view's first epoch. Nodes may remember different ones, and a newcomer has none.
+    pub lesson: Option<Lesson>,
+}
+
+/// That gathering has won, for the next view to know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Lesson {
+    stay: u64,
+    stay_left: u64,
 }
 
 /// What a node has for gathered vCPUs. More cores are better, and then more room.
@@ -91,6 +104,7 @@ impl Tally {
         self.fighting = self.fighting.saturating_add(other.fighting);
         self.written_pages = self.written_pages.max(other.written_pages);
         self.offer = self.offer.max(other.offer);
+        self.lesson = self.lesson.max(other.lesson);
     }
 
     /// Adds the next epoch.
@@ -133,6 +147,10 @@ impl Steering {
     /// Takes all nodes' tally of an epoch, and says where the vCPUs are to run.
     pub fn handle_tally(&mut self, tally: Tally) -> Seating {
         self.now = self.now.saturating_add(tally.elapsed);
+        if let Some((lesson, offer)) = tally.lesson.zip(tally.offer) {
+            self.recall(lesson, offer);
+            return self.seating;
+        }
         self.window.extend(tally);
         if self.window.elapsed >= WINDOW_TICKS {
             let window = std::mem::take(&mut self.window);
@@ -142,6 +160,19 @@ impl Steering {
             }
         }
         self.seating
+    }
+
+    /// What the next view should know.
+    pub fn lesson(&self) -> Option<Lesson> {
+        let winner = self.winner.filter(|winner| winner.is_gathered)?;
+        Some(Lesson { stay: winner.stay, stay_left: winner.stays_until.saturating_sub(self.now) })
+    }
+
+    fn recall(&mut self, Lesson { stay, stay_left }: Lesson, offer: Offer) {
+        let stays_until = self.now.saturating_add(stay_left.clamp(STAY_IN_NEW_VIEW, LONGEST_STAY));
+        let stay = stay.min(LONGEST_STAY);
+        self.winner = Some(Winner { is_gathered: true, loser_speed: 0, stay, stays_until });
+        self.seating = Some(offer.node);
     }
 
     fn consider(&mut self, window: &Tally) {

@@ -25,7 +25,7 @@ pub use checkpoints::Checkpoints;
 pub use column::Shard;
 pub use delta::Delta;
 pub use epochs::{Epochs, Step};
-pub use pace::Pace;
+pub use pace::{Awaited, Pace};
 pub use seeding::Seeding;
 pub use vault::{Action, Message, Vault};
 

@@ -15,15 +15,29 @@ const SHORTEST_AWAITED_EPOCH: Duration = Duration::from_millis(4);
 const LONGEST_AWAITED_EPOCH: Duration = Duration::from_millis(150);
 /// A cut also costs its busiest writer a few microseconds a page, which must stay a small part of an epoch.
 const EPOCH_PER_WRITTEN_PAGE: Duration = Duration::from_micros(70);
+/// But the first output of a view ends a pause, and seeds go out by the epoch. So a young view has short epochs.
+const LEAST_EPOCHS_IN_VIEW_AGE: u32 = 8;
 const SLOW_STAGING: Duration = Duration::from_millis(500);
 const FIRST_LIMIT_PAGES: usize = 2048;
 const LEAST_LIMIT_PAGES: usize = 128;
 
-/// The limits on one node's epochs.
+/// What waits for the running epoch to commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    /// Nothing does.
+    No,
+    /// Output or protection does, while the guest runs on.
+    InPassing,
+    /// The guest has stopped for a planned view, so a longer epoch would save nothing.
+    AtStandstill,
+}
+
+/// The limits on one node's epochs, in one view.
 #[derive(Clone, Debug)]
 pub struct Pace {
     room: Room,
     limit_pages: usize,
+    began_at: Duration,
     cut_at: Duration,
     awaited_epoch: Duration,
     busy_epoch: Duration,
@@ -37,6 +51,7 @@ impl Pace {
         Self {
             room: Room::new(room_pages),
             limit_pages: room_pages.min(FIRST_LIMIT_PAGES),
+            began_at: now,
             cut_at: now,
             awaited_epoch: SHORTEST_AWAITED_EPOCH,
             busy_epoch: Duration::ZERO,
@@ -59,13 +74,15 @@ impl Pace {
         written_pages * 4 >= limit_pages * 3
     }
 
-    /// When the running epoch should end. It is `awaited` if output, a new view or protection waits for it.
-    pub fn cut_due_at(&self, is_nearly_full: bool, awaited: bool) -> Duration {
+    /// When the running epoch should end.
+    pub fn cut_due_at(&self, is_nearly_full: bool, awaited: Awaited) -> Duration {
+        let young_epoch = self.cut_at.saturating_sub(self.began_at) / LEAST_EPOCHS_IN_VIEW_AGE;
         self.cut_at
-            + match (is_nearly_full, awaited) {
-                (true, _) => Duration::ZERO,
-                (false, true) => self.awaited_epoch.max(self.busy_epoch),
-                (false, false) => LONGEST_EPOCH,
+            + match awaited {
+                _ if is_nearly_full => Duration::ZERO,
+                Awaited::AtStandstill => SHORTEST_AWAITED_EPOCH,
+                Awaited::InPassing => self.awaited_epoch.max(self.busy_epoch.min(young_epoch)),
+                Awaited::No => LONGEST_EPOCH,
             }
     }
 

@@ -10,7 +10,7 @@ use spanvm_cpu::Progress;
 use spanvm_interrupts::{Letter, Part, Vcpu};
 use spanvm_membership::Staged;
 use spanvm_profile::Count;
-use spanvm_protection::{Checkpoints, Epochs, Pace, Seeding, Step};
+use spanvm_protection::{Awaited, Checkpoints, Epochs, Pace, Seeding, Step};
 use spanvm_units::{Epoch, GuestTime, Lane, VcpuId};
 
 use super::Machine;
@@ -89,7 +89,11 @@ impl Machine {
     pub(super) fn cut_due_at(&self) -> Option<Duration> {
         let staging = self.staging.lock();
         let output_waits = self.devices.as_ref().is_some_and(|devices| devices.output_waits());
-        let awaited = output_waits || self.quiescing || !staging.whole;
+        let awaited = match (self.quiescing, output_waits || !staging.whole) {
+            (true, _) => Awaited::AtStandstill,
+            (false, true) => Awaited::InPassing,
+            (false, false) => Awaited::No,
+        };
         if staging.epochs.staging().is_some() || self.is_restoring() {
             return None;
         } else if self.gathering.is_decided() {
@@ -286,6 +290,16 @@ impl Machine {
             staging.seeding.handle_commit(took, staging.pace.limit_pages());
         }
         self.cx.meter.add(Count::CommitMicros, took.as_micros() as u64);
+        tracing::debug!(
+            lasted = ?staging.cut_at - staging.committed_at,
+            ?took,
+            limit_pages = staging.pace.limit_pages(),
+            seeds = staging.seeds * self.shards.len(),
+            whole = staging.whole,
+            instructions = self.cx.meter.total(Count::Instructions),
+            misses = self.cx.meter.total(Count::Misses),
+            "epoch {epoch} commits"
+        );
         staging.committed_at = staging.cut_at;
         self.cx.alarm.ring_now();
     }

@@ -18,7 +18,7 @@ use super::Machine;
 use crate::patience::{Mutex, MutexGuard};
 use crate::schedule::Schedule;
 use crate::seat::{Note, Seat};
-use crate::steering::{Offer, Seating, Steering, Tally};
+use crate::steering::{Lesson, Offer, Seating, Steering, Tally};
 use crate::timesheet::Contested;
 use crate::tlbs::Tlbs;
 use crate::wire::Refused;
@@ -56,9 +56,16 @@ struct Arrivals {
 }
 
 impl Gathering {
-    pub fn new(now: GuestTime, offer: Option<Offer>) -> Self {
-        let (seating, moved_in, tallies, arriving, arrivals) = Default::default();
-        Self { seating, moved_in, since: now, offer, tallies, arriving, arrivals }
+    pub fn new(now: GuestTime, offer: Option<Offer>, lesson: Option<Lesson>) -> Self {
+        let (seating, moved_in, arriving, arrivals) = Default::default();
+        let tallies = Tallies { running: Tally { lesson, ..Tally::default() }, ..Tallies::default() };
+        Self { seating, moved_in, since: now, offer, tallies: Mutex::new(tallies), arriving, arrivals }
+    }
+
+    /// What the next view should know, which may be what this one has not got round to using.
+    pub fn lesson(&self) -> Option<Lesson> {
+        let tallies = self.tallies.lock();
+        tallies.steering.lesson().or(tallies.staging.lesson).or(tallies.running.lesson)
     }
 
     pub fn handle_timesheet(&self, sheet: Tally) {

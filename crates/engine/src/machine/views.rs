@@ -1,6 +1,6 @@
 //! Starting a view: from power-on, or from the last commit.
 //!
-//! A new view keeps the vaults, the committed checkpoints and the clock, and nothing else. Every part is
+//! A new view keeps the vaults, the committed checkpoints and the clock, and otherwise only hints. Every part is
 //! restored from its checkpoint, even one that stays where it was, so a failover, a join and a drain all
 //! take the same path. Nothing here takes time in proportion to the guest's memory.
 
@@ -28,7 +28,7 @@ use crate::context::Context;
 use crate::patience::Mutex;
 use crate::schedule::Schedule;
 use crate::seat::Seat;
-use crate::steering::Offer;
+use crate::steering::{Lesson, Offer};
 use crate::timesheet::Contested;
 use crate::tlbs::Tlbs;
 use crate::wire::{Message, Refused};
@@ -46,6 +46,7 @@ pub(crate) struct Legacy {
     clock: Clock,
     /// The copies that were used most.
     favourites: Vec<PageNumber>,
+    lesson: Option<Lesson>,
 }
 
 /// How a node shares out the memory that its homes and parity leave.
@@ -76,6 +77,7 @@ impl Legacy {
             checkpoints: Checkpoints::default(),
             clock,
             favourites: Vec::new(),
+            lesson: None,
         }
     }
 }
@@ -137,7 +139,7 @@ impl Machine {
     fn new(
         cx: Arc<Context>,
         view: Arc<View>,
-        Legacy { vaults, checkpoints, clock, favourites }: Legacy,
+        Legacy { vaults, checkpoints, clock, favourites, lesson }: Legacy,
     ) -> Self {
         let room = view.room(cx.me).expect("a node enters only its own views");
         if let Some(lasting_pages) = room.lasting_pages {
@@ -173,6 +175,7 @@ impl Machine {
             gathering: Gathering::new(
                 clock.now(now),
                 may_gather.then(|| Offer { room_pages: 0, node: cx.me, cores: cx.host.cores() as u64 }),
+                lesson,
             ),
             clock,
             schedule: Schedule::new(&cx, &view, epochs.running(), seats.len()),
@@ -265,6 +268,7 @@ impl Machine {
     /// Ends the view, and drops every copy.
     pub fn leave(self) -> Legacy {
         self.shards.iter().for_each(|shard| self.apply_commits(&mut shard.lock()));
+        let lesson = self.gathering.lesson();
         let (mut vaults, mut favourites, mut debris) = (Vec::new(), Vec::new(), self.cx.debris.lock());
         for Shard { vault, holdings, directory, .. } in self.shards.into_iter().map(Mutex::into_inner) {
             vaults.push(vault);
@@ -279,6 +283,6 @@ impl Machine {
         } else {
             self.clock
         };
-        Legacy { vaults, checkpoints, clock, favourites }
+        Legacy { vaults, checkpoints, clock, favourites, lesson }
     }
 }
