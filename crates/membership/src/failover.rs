@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use spanvm_units::NodeId;
 
+use crate::hub;
 use crate::planner::{Planner, ids, target_replicas};
 use crate::stripes::Striper;
 use crate::view::{Inheritance, Member, Replica, Stripe, View};
@@ -27,7 +28,7 @@ impl Planner {
     }
 
     fn inherit_slabs(&mut self, view: &mut View, lost: NodeId, staying: &[Member]) {
-        let mut uncovered = Vec::new();
+        let (mut uncovered, hub) = (Vec::new(), view.hub());
         for stripe in std::mem::take(&mut view.stripes) {
             let orphan = stripe.slabs.iter().copied().find(|slab| view.homes[slab.index()] == lost);
             if orphan.is_none() && stripe.holder != lost {
@@ -43,7 +44,8 @@ impl Planner {
         // A node that is being drained still has slabs, which need stripes like any others.
         let has_slabs = self.leaving.is_some_and(|leaving| view.homes.contains(&leaving));
         let members = if has_slabs { &view.members } else { staying };
-        let striper = Striper::new(view.shape, members, &view.homes, &view.homes);
+        let keepers = hub::keepers_after_loss(view.shape, members, hub);
+        let striper = Striper::new(view.shape, &keepers, &view.homes, &view.homes);
         let fresh: Vec<Stripe> = striper.cover(uncovered, &view.stripes, &mut self.next_stripe);
         view.stripes.extend(fresh);
     }

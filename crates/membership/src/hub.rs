@@ -3,6 +3,9 @@
 //! vCPUs that share much are gathered on one node. That node's own slabs are no likelier to be in use than any
 //! others, and writing them in place takes a page of undo each. So where memory is short, but not so short that the
 //! other members cannot take its share, one member keeps no slabs and no parity.
+//!
+//! After a loss the hub stays one for as long as the others have room at all. Otherwise it would get all of the new
+//! parity, being the emptiest, and lose most of its cache until a new node has come.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +20,11 @@ impl View {
     pub fn hub(&self) -> Option<NodeId> {
         let homes: BTreeSet<NodeId> = self.homes.iter().copied().collect();
         let without_slabs = self.members.iter().map(|member| member.id).find(|node| !homes.contains(node));
-        without_slabs.filter(|_| is_worthwhile(self.shape, &self.members))
+        let has_nothing = |node: &NodeId| self.stripes.iter().all(|stripe| stripe.holder != *node);
+        without_slabs.filter(|node| {
+            is_worthwhile(self.shape, &self.members)
+                || has_nothing(node) && is_worth_keeping(self.shape, &self.members)
+        })
     }
 }
 
@@ -32,18 +39,35 @@ pub(crate) fn keepers(
     members.iter().filter(|member| Some(member.id) != hub).copied().collect()
 }
 
-/// No member could cache a fifth of the guest, the hub gains half as much room again, and the rest keep half of theirs.
+/// The members that take new parity after a loss.
+pub(crate) fn keepers_after_loss(shape: Shape, members: &[Member], hub: Option<NodeId>) -> Vec<Member> {
+    let hub = hub.filter(|_| is_worth_keeping(shape, members));
+    members.iter().filter(|member| Some(member.id) != hub).copied().collect()
+}
+
+/// A hub is worth keeping, and the rest keep half of their room.
 fn is_worthwhile(shape: Shape, members: &[Member]) -> bool {
-    let budget = members.iter().map(|member| i64::from(member.budget_pages)).min().unwrap_or(0);
-    let spare_among = |nodes: usize| {
-        let share = i64::from(shape.ram_pages) / nodes as i64;
-        let parity = if shape.protect { share / MAX_STRIPE_WIDTH.min(nodes - 1) as i64 } else { 0 };
-        budget - share - parity - 2 * i64::from(shape.slab_pages)
-    };
+    let spare_among = |nodes| spare_pages(shape, members, nodes);
+    is_worth_keeping(shape, members) && spare_among(members.len() - 1) >= spare_among(members.len()) / 2
+}
+
+/// No member could cache a fifth of the guest, the hub gains half as much room again, and the rest keep their reserve.
+fn is_worth_keeping(shape: Shape, members: &[Member]) -> bool {
     members.len() > MIN_PROTECTED_MEMBERS && {
-        let (even, with_hub) = (spare_among(members.len()), spare_among(members.len() - 1));
+        let even = spare_pages(shape, members, members.len());
         5 * even < shape.ram_pages.into()
-            && 2 * budget >= 3 * even
-            && with_hub >= (even / 2).max(shape.reserve_pages().into())
+            && 2 * least_budget_pages(members) >= 3 * even
+            && spare_pages(shape, members, members.len() - 1) >= shape.reserve_pages().into()
     }
+}
+
+/// The least that a member has to spare, if so many of them keep the slabs and parity.
+fn spare_pages(shape: Shape, members: &[Member], keepers: usize) -> i64 {
+    let share = i64::from(shape.ram_pages) / keepers as i64;
+    let parity = if shape.protect { share / MAX_STRIPE_WIDTH.min(keepers - 1) as i64 } else { 0 };
+    least_budget_pages(members) - share - parity - 2 * i64::from(shape.slab_pages)
+}
+
+fn least_budget_pages(members: &[Member]) -> i64 {
+    members.iter().map(|member| i64::from(member.budget_pages)).min().unwrap_or(0)
 }

@@ -135,7 +135,10 @@ impl Planner {
         let afresh = striper.cover(all_slabs(view), &[], &mut self.next_stripe);
         let (best_member, best_load) = Load::tightest(view.shape, staying, homes, &afresh);
         let (spare, best_spare) = (load.spare_on(&member), best_load.spare_on(&best_member));
-        let gains_much = best_spare - spare > (best_spare.abs() / 8).max(view.shape.slab_pages.into());
+        // Beside a hub, the others' room is no cache that matters, and new stripes cost the hub its own twice.
+        let has_hub = staying.iter().any(|member| !striper.may_hold_parity(member.id));
+        let much = best_spare.abs() / if has_hub { 5 } else { 8 };
+        let gains_much = best_spare - spare > much.max(view.shape.slab_pages.into());
         let ends_spilling = (spare + 1..=best_spare).contains(&view.shape.reserve_pages().into());
         if gains_much || ends_spilling { afresh } else { patched }
     }
