@@ -11,7 +11,7 @@ use clap::{Args, ValueEnum};
 use crate::figures::Worse::{Higher, Lower};
 use crate::figures::{Figures, Runs};
 use crate::toy::{Flags, Toy};
-use crate::{floor, in_scratch_folder, name_of};
+use crate::{floor, name_of};
 
 /// The fewest that are protected.
 const LATENCY_NODES: usize = 3;
@@ -55,20 +55,12 @@ pub enum Figure {
 
 /// Runs the benchmark. A wrong answer is an error, and gives no figures.
 pub fn run(options: &Options) -> Result<Figures> {
-    let (mut figures, mut runs) = (options.flags.announce(), Runs::default());
-    in_scratch_folder(|folder| {
-        for seed in options.flags.seeds() {
-            for &figure in &options.figures {
-                match figure {
-                    Figure::Scaling => measure_scaling(options, seed, folder, &mut runs)?,
-                    _ => measure_latency(options, figure, seed, folder, &mut runs)?,
-                }
-            }
-        }
-        Ok(())
-    })?;
-    runs.report(&mut figures);
-    Ok(figures)
+    options.flags.repeat(|seed, folder, runs| {
+        options.figures.iter().try_for_each(|&figure| match figure {
+            Figure::Scaling => measure_scaling(options, seed, folder, runs),
+            _ => measure_latency(options, figure, seed, folder, runs),
+        })
+    })
 }
 
 fn measure_latency(

@@ -9,6 +9,15 @@ use serde_json::Value;
 pub struct Figures(BTreeMap<String, Value>);
 
 impl Figures {
+    /// Prints a benchmark's seed, so that a run which fails can be repeated, and begins its figures.
+    pub fn announce(seed: u64, runs: u32) -> Self {
+        eprintln!("seed {seed}");
+        let mut figures = Self::default();
+        figures.set("seed", seed);
+        figures.set("runs", runs);
+        figures
+    }
+
     /// Records a setting or a count.
     pub fn set(&mut self, name: impl Into<String>, value: impl Into<Value>) {
         self.0.insert(name.into(), value.into());
@@ -17,6 +26,12 @@ impl Figures {
     /// Records a measurement, to three decimal places.
     pub fn measure(&mut self, name: impl Into<String>, value: f64) {
         self.set(name, (value * 1000.0).round() / 1000.0);
+    }
+
+    /// Records the median of some times as `NAME_s`, and the longest as `NAME_worst_s`.
+    pub fn measure_times(&mut self, name: &str, seconds: &[f64]) {
+        self.measure(format!("{name}_s"), median(seconds.iter().copied()));
+        self.measure(format!("{name}_worst_s"), seconds.iter().copied().fold(0.0, f64::max));
     }
 
     /// Records a measurement if it is the first of its name, or if `worse` picks it over the one there.

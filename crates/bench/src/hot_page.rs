@@ -11,7 +11,7 @@ use clap::{Args, ValueEnum};
 use crate::figures::Worse::{Higher, Lower};
 use crate::figures::{Figures, Runs};
 use crate::toy::{Flags, Outcome, Toy};
-use crate::{floor, in_scratch_folder, name_of};
+use crate::{floor, name_of};
 
 /// One vCPU in this many is a bystander.
 const BYSTANDER_EVERY: usize = 5;
@@ -77,17 +77,10 @@ struct Trial<'a> {
 
 /// Runs the benchmark. A wrong answer is an error, and gives no figures.
 pub fn run(options: &Options) -> Result<Figures> {
-    let (mut figures, mut runs) = (options.flags.announce(), Runs::default());
-    in_scratch_folder(|folder| {
-        for seed in options.flags.seeds() {
-            for &method in &options.methods {
-                Trial { options, method, seed, folder }.measure(&mut runs)?;
-            }
-        }
-        Ok(())
+    let mut figures = options.flags.repeat(|seed, folder, runs| {
+        options.methods.iter().try_for_each(|&method| Trial { options, method, seed, folder }.measure(runs))
     })?;
     figures.set("cores_per_node", options.machine().pin_cores);
-    runs.report(&mut figures);
     Ok(figures)
 }
 

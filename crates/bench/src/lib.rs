@@ -2,6 +2,7 @@
 //!
 //! spanvm is driven only through its command line, and every time that can be is taken outside the guest.
 
+pub mod agreement;
 pub mod assemble;
 pub mod cpu;
 pub mod demo;
@@ -19,6 +20,7 @@ pub mod reads;
 pub mod scale;
 pub mod shootdown;
 pub mod spanvm;
+pub mod state;
 pub mod storm;
 pub mod toy;
 pub mod workload;

@@ -12,8 +12,8 @@ use clap::{Args, ValueEnum};
 
 use crate::figures::Worse::{Higher, Lower};
 use crate::figures::{Figures, Runs};
+use crate::name_of;
 use crate::toy::{Flags, Guest, Outcome, Toy};
-use crate::{in_scratch_folder, name_of};
 
 /// Enough that some are always ready to run, however many wait for pages.
 const LOADERS_PER_NODE: usize = 16;
@@ -78,17 +78,10 @@ struct Trial<'a> {
 
 /// Runs the benchmark. A wrong answer is an error, and gives no figures.
 pub fn run(options: &Options) -> Result<Figures> {
-    let (mut figures, mut runs) = (options.flags.announce(), Runs::default());
-    in_scratch_folder(|folder| {
-        for seed in options.flags.seeds() {
-            for &method in &options.methods {
-                Trial { options, method, seed, folder }.measure(&mut runs)?;
-            }
-        }
-        Ok(())
+    let mut figures = options.flags.repeat(|seed, folder, runs| {
+        options.methods.iter().try_for_each(|&method| Trial { options, method, seed, folder }.measure(runs))
     })?;
     figures.set("cores_per_node", options.machine().pin_cores);
-    runs.report(&mut figures);
     Ok(figures)
 }
 
@@ -134,7 +127,7 @@ impl Trial<'_> {
             &format!("{} pulse=1", load()),
         )?;
         guest.wait_for("pulse")?;
-        let members = guest.members()?;
+        let members = guest.state.members()?;
         thread::sleep(MARGIN);
         let paused = members[self.seed as usize % members.len()].pause()?;
         thread::sleep(pause);

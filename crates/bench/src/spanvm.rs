@@ -7,11 +7,12 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use spanvm_job::Request;
 
+use crate::kernel_log;
 use crate::process::Process;
+use crate::state::State;
 
 /// A guest for `spanvm run` to start on this machine.
 #[derive(Clone, Debug)]
@@ -78,31 +79,24 @@ impl Summary {
     }
 }
 
-#[derive(Deserialize)]
-struct Status {
-    nodes: Vec<Member>,
-}
-
-#[derive(Clone, Copy, Deserialize)]
-struct Member {
-    id: u64,
-    pid: i32,
-}
-
 impl Spanvm {
     /// The `spanvm` that was built together with this program.
     pub fn built_program() -> PathBuf {
         std::env::current_exe().unwrap_or_default().with_file_name("spanvm")
     }
 
-    /// Where a run in `folder` leaves what the guest printed on its console.
-    pub fn console_log(folder: &Path) -> PathBuf {
-        folder.join("state/console.log")
+    /// Checks that the kernel of the run in `folder` had nothing to complain of.
+    pub fn check_kernel_log(&self, folder: &Path) -> Result<()> {
+        kernel_log::check_file(&self.state(folder).console_log())
     }
 
     /// Runs a job, which must succeed. `folder` gets its `stdout`, `stderr` and `state`.
     pub fn run(&self, request: &Request, folder: &Path) -> Result<Summary> {
         self.run_in(request, folder).with_context(|| format!("on spanvm (see {})", folder.display()))
+    }
+
+    fn state(&self, folder: &Path) -> State {
+        State::within(folder, &self.program)
     }
 
     fn run_in(&self, request: &Request, folder: &Path) -> Result<Summary> {
@@ -121,7 +115,7 @@ impl Spanvm {
     }
 
     fn command(&self, request: &Request, folder: &Path) -> Command {
-        let mut command = self.subcommand("run", folder);
+        let mut command = self.state(folder).command("run");
         command.arg("--image").arg(&self.image).arg("--summary").arg(folder.join("summary.json"));
         command.args([format!("--nodes={}", self.nodes), format!("--cpus={}", self.cpus)]);
         command.arg(format!("--memory={}M", self.memory_mib));
@@ -140,54 +134,24 @@ impl Spanvm {
         command
     }
 
-    fn subcommand(&self, name: &str, folder: &Path) -> Command {
-        let mut command = Command::new(&self.program);
-        command.args([name, "--state"]).arg(folder.join("state"));
-        command
-    }
-
     fn replace_node(&self, crash: Crash, client: &mut Process, folder: &Path) -> Result<()> {
         let has_output = || Ok((fs::metadata(folder.join("stdout"))?.len() > 0).then(Instant::now));
         let due = client.wait_for("the job started", has_output)? + crash.after;
         client.wait_for("it was time for the crash", || Ok((Instant::now() >= due).then_some(())))?;
-        let members = self.members(folder)?;
+        let state = self.state(folder);
+        let members = state.members()?;
         let victim = members[crash.victim % members.len()];
-        let silenced = Silenced::new(victim.pid)?;
+        let silenced = victim.pause()?;
         eprintln!("node {} has died without a word", victim.id);
         client.wait_for("the dead node was dropped", || {
             sleep(Duration::from_millis(100));
-            Ok(self.members(folder)?.iter().all(|member| member.id != victim.id).then_some(()))
+            Ok(state.members()?.iter().all(|member| member.id != victim.id).then_some(()))
         })?;
-        drop(silenced);
-        let mut adding = self.subcommand("add-node", folder);
+        silenced.kill();
+        let mut adding = state.command("add-node");
         let status = Process::spawn(adding.stdout(Stdio::null()), self.timeout)?.wait()?;
         ensure!(status.success(), "a new node could not join");
         eprintln!("the guest carried on, and a new node has joined it");
         Ok(())
-    }
-
-    fn members(&self, folder: &Path) -> Result<Vec<Member>> {
-        let output = self.subcommand("status", folder).arg("--json").output()?;
-        let status: Status = serde_json::from_slice(&output.stdout).context("`spanvm status` failed")?;
-        ensure!(!status.nodes.is_empty(), "the guest has no nodes left");
-        Ok(status.nodes)
-    }
-}
-
-/// A node that is stopped, and is killed when this is dropped. A kill alone would close its sockets, and so tell
-/// its peers more than a dead server does.
-struct Silenced(Pid);
-
-impl Silenced {
-    fn new(pid: i32) -> Result<Self> {
-        let pid = Pid::from_raw(pid.max(0)).context("the node has no process")?;
-        kill_process(pid, Signal::STOP)?;
-        Ok(Self(pid))
-    }
-}
-
-impl Drop for Silenced {
-    fn drop(&mut self) {
-        let _ = kill_process(self.0, Signal::KILL);
     }
 }

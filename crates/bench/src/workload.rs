@@ -10,7 +10,7 @@ use clap::ValueEnum;
 use spanvm_job::Request;
 
 use crate::kmers::{self, KmerSet};
-use crate::{built_guest, genome, reads};
+use crate::{built_guest, genome, name_of, reads};
 
 /// Runs `$1` while a line is printed ten times a second, so that epochs have to commit. It then leaves in `out`
 /// only the file `$2`, as `answer`, and the command's peak resident size.
@@ -85,7 +85,7 @@ impl Workload {
 
 impl fmt::Display for Workload {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(self.to_possible_value().expect("every job has a name").get_name())
+        f.pad(&name_of(*self))
     }
 }
 

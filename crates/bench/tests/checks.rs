@@ -1,5 +1,6 @@
 //! The data is what the benchmark says it is, and the checks can fail.
 
+use spanvm_bench::agreement::{Agreement, MAX_QEMU_SAMPLES};
 use spanvm_bench::genome::{self, reverse_complement};
 use spanvm_bench::kmers::{KmerSet, census};
 use spanvm_bench::{kernel_log, reads};
@@ -40,6 +41,20 @@ fn contigs_may_be_on_either_strand() {
 fn contigs_that_lack_over_two_percent_are_wrong() {
     let covers = |bases| KmerSet::new(&[&genome()[..bases]]).check_covers(&KmerSet::new(&[genome()])).is_ok();
     assert!(covers(BASES * 985 / 1000) && !covers(BASES * 975 / 1000) && !covers(0));
+}
+
+#[test]
+fn contigs_are_wrong_if_they_stay_farther_from_qemus_than_those_are_from_each_other() {
+    let genome = genome();
+    let lacking = |bases: usize| KmerSet::new(&[&genome[bases..2000]]);
+    let verdict = |bases, samples| {
+        let qemu: Vec<_> = (0..samples).map(|run| lacking(run % 2 * 10)).collect();
+        Agreement::of(&lacking(bases), &qemu).is_reached("a run").ok()
+    };
+    assert_eq!(
+        [verdict(20, 2), verdict(21, 2), verdict(21, MAX_QEMU_SAMPLES)],
+        [Some(true), Some(false), None]
+    );
 }
 
 #[test]

@@ -23,17 +23,14 @@ pub fn run(options: &Options) -> Result<Figures> {
 
 fn measure(options: &Options, folder: &Path) -> Result<Figures> {
     let seed = options.flags.seed;
-    eprintln!("seed {seed}");
+    let mut figures = Figures::announce(seed, options.flags.runs);
     let bases = options.flags.part.bases();
     let sample = Sample::new(bases, seed, folder)?;
-    let mut figures = Figures::default();
-    figures.set("seed", seed);
     figures.set("short", options.flags.part.short);
     figures.set("length", bases);
     figures.set("nodes", options.nodes);
     figures.set("cpus", options.cpus);
     figures.set("added_round_trip_us", options.add_round_trip);
-    figures.set("runs", options.flags.runs);
     figures.set("protected", options.main_setup() == options::Setup::Protected);
     for &workload in &options.jobs {
         let mut trial = Trial::calibrate(options, workload, &sample, folder)?;

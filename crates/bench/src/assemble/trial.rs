@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use super::options::{Options, Setup};
+use crate::agreement::Agreement;
 use crate::figures::{Figures, median};
-use crate::kernel_log;
 use crate::kmers::KmerSet;
 use crate::qemu::Qemu;
 use crate::spanvm::{Crash, Spanvm, Summary};
@@ -19,8 +19,6 @@ use crate::workload::{Answer, Sample, Workload};
 const AMPLE_MIB: u64 = 4096;
 /// With a small peak, a quarter is no room for the kernel. Only `--short` gets this low.
 const LEAST_MIB: u64 = 256;
-/// How many QEMU runs may be taken to see how much right answers differ.
-const MAX_QEMU_SAMPLES: usize = 12;
 
 pub(super) struct Trial<'a> {
     options: &'a Options,
@@ -86,7 +84,8 @@ impl<'a> Trial<'a> {
     fn run_on_spanvm(&mut self, setup: Setup, seed: u64) -> Result<()> {
         let out = self.fresh_out_folder();
         let request = self.workload.request(self.sample, self.options.cpus, &out);
-        let summary = self.guest(setup, seed).run(&request, &self.folder)?;
+        let guest = self.guest(setup, seed);
+        let summary = guest.run(&request, &self.folder)?;
         let answer = self.workload.check(self.sample, &out)?;
         eprintln!(
             "{:<5} {setup:<11} {:7.1} s; {}; {:.0} misses per million; resident MiB {:?}",
@@ -96,7 +95,7 @@ impl<'a> Trial<'a> {
             summary.misses_per_million(),
             summary.resident_mib(),
         );
-        kernel_log::check_file(&Spanvm::console_log(&self.folder))?;
+        guest.check_kernel_log(&self.folder)?;
         self.summaries.entry(setup).or_default().push(summary);
         self.contigs.extend(answer.contigs.map(|contigs| (setup, contigs)));
         Ok(())
@@ -126,52 +125,36 @@ impl<'a> Trial<'a> {
         self.folder.join("out")
     }
 
-    /// Contigs from spanvm must be as close to a QEMU run's as QEMU's runs are to each other.
-    ///
-    /// A few QEMU runs can agree by chance and so understate that difference. QEMU is then sampled further,
-    /// untimed. A run on spanvm is never repeated.
+    /// Samples QEMU until every run on spanvm is in [`Agreement`] with it.
     pub(super) fn check_against_qemu(&mut self, figures: &mut Figures) -> Result<()> {
-        while let Some((setup, difference)) = self.farthest_from_qemu() {
-            let (job, allowed, runs) = (self.workload, self.qemu_difference(), self.qemu_contigs.len());
-            if difference <= allowed {
-                figures.set(format!("{job}_kmer_difference"), difference);
-                figures.set(format!("{job}_qemu_kmer_difference"), allowed);
-                figures.set(format!("{job}_qemu_samples"), runs);
+        let job = self.workload;
+        while let Some((setup, agreement)) = self.farthest_from_qemu() {
+            if agreement.is_reached(format_args!("{job} {setup}"))? {
+                figures.set(format!("{job}_kmer_difference"), agreement.difference);
+                figures.set(format!("{job}_qemu_kmer_difference"), agreement.allowed);
+                figures.set(format!("{job}_qemu_samples"), agreement.samples);
                 break;
             }
-            let finding = format!(
-                "{job} {setup} is {difference} 31-mers from QEMU, whose {runs} runs differ by {allowed}"
-            );
-            ensure!(runs < MAX_QEMU_SAMPLES, "WRONG contigs: {finding}");
-            eprintln!("{finding}");
             let (_, answer) = self.run_on_qemu()?;
             self.qemu_contigs.extend(answer.contigs);
         }
         Ok(())
     }
 
-    fn farthest_from_qemu(&self) -> Option<(Setup, usize)> {
-        let nearest = |(setup, contigs): &(Setup, KmerSet)| Some((*setup, self.differences(contigs).min()?));
-        self.contigs.iter().filter_map(nearest).max_by_key(|&(_, difference)| difference)
-    }
-
-    fn qemu_difference(&self) -> usize {
-        self.qemu_contigs.iter().flat_map(|contigs| self.differences(contigs)).max().unwrap_or(0)
-    }
-
-    /// How far some contigs are from those of each QEMU run.
-    fn differences(&self, contigs: &KmerSet) -> impl Iterator<Item = usize> {
-        self.qemu_contigs.iter().map(|qemu| qemu.difference(contigs))
+    fn farthest_from_qemu(&self) -> Option<(Setup, Agreement)> {
+        let runs =
+            self.contigs.iter().map(|(setup, contigs)| (*setup, Agreement::of(contigs, &self.qemu_contigs)));
+        runs.max_by_key(|(_, agreement)| agreement.difference)
     }
 
     pub(super) fn report(&self, figures: &mut Figures) {
         let job = self.workload;
         figures.set(format!("{job}_guest_mib"), self.guest_mib);
         figures.set(format!("{job}_node_memory_mib"), self.options.node_memory_mib(self.guest_mib));
-        report_seconds(figures, &format!("{job}_qemu"), &self.qemu_seconds);
+        figures.measure_times(&format!("{job}_qemu"), &self.qemu_seconds);
         for (setup, runs) in &self.summaries {
             let name = format!("{job}_{setup}");
-            report_seconds(figures, &name, &runs.iter().map(|run| run.job_seconds).collect::<Vec<_>>());
+            figures.measure_times(&name, &runs.iter().map(|run| run.job_seconds).collect::<Vec<_>>());
             let misses = median(runs.iter().map(Summary::misses_per_million));
             figures.measure(format!("{name}_misses_per_million"), misses);
             figures
@@ -211,9 +194,4 @@ impl<'a> Trial<'a> {
     fn seconds(&self, setup: Setup) -> Option<f64> {
         self.summaries.get(&setup).map(|runs| median(runs.iter().map(|run| run.job_seconds)))
     }
-}
-
-fn report_seconds(figures: &mut Figures, name: &str, seconds: &[f64]) {
-    figures.measure(format!("{name}_s"), median(seconds.iter().copied()));
-    figures.measure(format!("{name}_worst_s"), seconds.iter().copied().fold(0.0, f64::max));
 }

@@ -11,8 +11,8 @@ use spanvm_job::Request;
 
 use super::options::{Job, Options};
 use super::stopwatch;
+use crate::agreement::Agreement;
 use crate::figures::{Figures, median};
-use crate::kernel_log;
 use crate::kmers::KmerSet;
 use crate::process::Process;
 use crate::qemu::Qemu;
@@ -21,8 +21,6 @@ use crate::workload::Sample;
 
 /// Twice the largest job's peak.
 const GUEST_MIB: u64 = 2048;
-/// How many QEMU runs may be taken to see how much right answers differ.
-const MAX_QEMU_SAMPLES: usize = 12;
 
 /// Runs `$1` between the stopwatch's two lines, and leaves in `out` its file `$2` and its peak resident size.
 const ASSEMBLE: &str = r#"
@@ -135,7 +133,7 @@ impl<'a> Case<'a> {
             timeout: self.options.flags.timeout(),
         };
         guest.run(request, &self.folder)?;
-        kernel_log::check_file(&Spanvm::console_log(&self.folder))
+        guest.check_kernel_log(&self.folder)
     }
 
     fn run_natively(&self, request: &Request) -> Result<()> {
@@ -156,27 +154,19 @@ impl<'a> Case<'a> {
         Ok(())
     }
 
-    /// Contigs from spanvm must be as close to a QEMU run's as QEMU's runs are to each other. If they are not yet,
-    /// QEMU is sampled further, untimed. A run on spanvm is never repeated.
+    /// Samples QEMU until every run on spanvm is in [`Agreement`] with it.
     pub fn check_against_qemu(&mut self) -> Result<()> {
-        while let Some((ours, theirs)) =
-            self.contigs.get(&Machine::Spanvm).zip(self.contigs.get(&Machine::Qemu))
+        while let Some(agreement) = self.farthest_from_qemu()
+            && !agreement.is_reached(self.job)?
         {
-            let differences = |contigs| theirs.iter().map(move |qemu| qemu.difference(contigs));
-            let difference = ours.iter().filter_map(|contigs| differences(contigs).min()).max().unwrap_or(0);
-            let (allowed, runs) = (theirs.iter().flat_map(differences).max().unwrap_or(0), theirs.len());
-            if difference <= allowed {
-                break;
-            }
-            let finding = format!(
-                "{} is {difference} 31-mers from QEMU, whose {runs} runs differ by {allowed}",
-                self.job
-            );
-            ensure!(runs < MAX_QEMU_SAMPLES, "WRONG contigs: {finding}");
-            eprintln!("{finding}");
             self.run_and_check(Machine::Qemu)?;
         }
         Ok(())
+    }
+
+    fn farthest_from_qemu(&self) -> Option<Agreement> {
+        let (ours, theirs) = self.contigs.get(&Machine::Spanvm).zip(self.contigs.get(&Machine::Qemu))?;
+        ours.iter().map(|contigs| Agreement::of(contigs, theirs)).max_by_key(|agreement| agreement.difference)
     }
 
     /// Records the case's figures, and returns its speedup.
@@ -184,9 +174,7 @@ impl<'a> Case<'a> {
         let name = format!("{}_{}", self.job, self.cpus);
         let middle = |machine| self.seconds.get(&machine).map(|seconds| median(seconds.iter().copied()));
         for (machine, seconds) in &self.seconds {
-            let name = format!("{name}_{}", machine.name());
-            figures.measure(format!("{name}_s"), median(seconds.iter().copied()));
-            figures.measure(format!("{name}_worst_s"), seconds.iter().copied().fold(0.0, f64::max));
+            figures.measure_times(&format!("{name}_{}", machine.name()), seconds);
         }
         let (qemu, spanvm) = middle(Machine::Qemu).zip(middle(Machine::Spanvm)).expect("both have run");
         if let Some(native) = middle(Machine::Native) {

@@ -25,10 +25,7 @@ pub fn run(options: &Options) -> Result<Figures> {
 
 fn measure(options: &Options, folder: &Path) -> Result<Figures> {
     let seed = options.flags.seed;
-    eprintln!("seed {seed}");
-    let mut figures = Figures::default();
-    figures.set("seed", seed);
-    figures.set("runs", options.flags.runs);
+    let mut figures = Figures::announce(seed, options.flags.runs);
     let mut speedups = Vec::new();
     for &cpus in &options.cpus {
         let bases = options.flags.part.bases().or((cpus == 1).then_some(SHORT_BASES));

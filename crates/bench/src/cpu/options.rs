@@ -5,6 +5,7 @@ use std::fmt;
 use clap::{Args, ValueEnum};
 
 use crate::flags::Flags;
+use crate::name_of;
 use crate::workload::Workload;
 
 /// Which part of the benchmark to run.
@@ -50,6 +51,6 @@ impl Job {
 
 impl fmt::Display for Job {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(self.to_possible_value().expect("every job has a name").get_name())
+        f.pad(&name_of(*self))
     }
 }

@@ -39,12 +39,12 @@ pub fn check_through_kill(
         boot_s = (guest.wait_for("toy")?.at - started).as_secs_f64();
         guest.wait_for("progress")?;
         guest.wait_for_protection(None)?;
-        let victim = guest.members()?[victim];
+        let victim = guest.state.members()?[victim];
         let silenced = victim.pause()?;
         let protected_at = guest.wait_for_protection(Some(victim))?;
         silenced.kill();
         while guest.wait_for("progress")?.at < protected_at {}
-        let survivors = guest.members()?.len();
+        let survivors = guest.state.members()?.len();
         ensure!(survivors == nodes - 1, "only {survivors} of {nodes} nodes are left");
         guest.type_in("q")?;
         eprintln!("{} after {:.1?}", guest.finish()?.verdict.text, started.elapsed());

@@ -65,10 +65,7 @@ pub fn run(options: &Options) -> Result<Figures> {
 }
 
 fn measure(options: &Options, folder: &Path) -> Result<Figures> {
-    let (flags, mut figures) = (&options.flags, Figures::default());
-    eprintln!("seed {}", flags.seed);
-    figures.set("seed", flags.seed);
-    figures.set("runs", flags.runs);
+    let (flags, mut figures) = (&options.flags, options.flags.announce());
     for &part in &options.parts {
         let sizes = if matches!(part, Part::Boot | Part::Metadata) { &[0][..] } else { &options.nodes };
         for (at, &nodes) in sizes.iter().enumerate() {

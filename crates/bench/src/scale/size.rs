@@ -76,8 +76,8 @@ fn weigh(options: &Options, touched: u64, seed: u64, folder: &Path) -> Result<[f
     let mut guest = machine.start(&append, folder)?;
     guest.wait_for("filled")?;
     sleep(SETTLING);
-    let resident: Result<f64> = guest.members()?.iter().map(|member| resident_bytes(member.pid)).sum();
-    let status = guest.status()?;
+    let resident: Result<f64> = guest.state.members()?.iter().map(|member| resident_bytes(member.pid)).sum();
+    let status = guest.state.status()?;
     let frames = (0..WEIGHED_NODES).map(|node| status["nodes"][node]["dials"]["peak_ram_bytes"].as_f64());
     let frames = frames.sum::<Option<f64>>().context("a node did not count its frames")?;
     guest.finish()?;

@@ -30,11 +30,7 @@ pub fn run(options: &Options) -> Result<Figures> {
 
 /// A figure by itself is the worst of all runs. With a placement's name before it, it is that one's median.
 fn measure(options: &Options, folder: &Path) -> Result<Figures> {
-    let seed = options.flags.seed;
-    eprintln!("seed {seed}");
-    let mut figures = Figures::default();
-    figures.set("seed", seed);
-    figures.set("runs", options.flags.runs);
+    let mut figures = options.flags.announce();
     figures.set("gigabytes", options.gigabytes);
     for &home in &options.homes {
         let mut runs = Vec::new();
@@ -66,7 +62,7 @@ pub(crate) fn run_once(
     let mut lines = Vec::new();
     read_until(&mut guest, "calm", &mut lines)?;
     guest.wait_for_protection(None)?;
-    let victim = *guest.members()?.get(victim).context("there is no such victim")?;
+    let victim = *guest.state.members()?.get(victim).context("there is no such victim")?;
     sleep(CALM);
 
     let fault_at = Instant::now();
@@ -82,7 +78,7 @@ pub(crate) fn run_once(
     while record.recovered_at().is_none() && read_at.max(protected_at).elapsed() < AFTERMATH {
         read_until(&mut guest, "pulse", &mut record.lines)?;
     }
-    record.survivors = guest.members()?.len();
+    record.survivors = guest.state.members()?.len();
     guest.type_in("q")?;
     read_until(&mut guest, "ok", &mut record.lines)?;
     guest.finish()?;

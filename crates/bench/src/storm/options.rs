@@ -4,6 +4,7 @@ use std::fmt;
 
 use clap::{Args, ValueEnum};
 
+use crate::name_of;
 use crate::toy::{Flags, Toy};
 
 /// Room on each node for the toy kernel and its vCPUs.
@@ -72,6 +73,6 @@ impl Options {
 
 impl fmt::Display for Home {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(self.to_possible_value().expect("every placement has a name").get_name())
+        f.pad(&name_of(*self))
     }
 }
