@@ -6,5 +6,6 @@ mod machine;
 mod misses;
 mod paging;
 mod qemu;
+mod race;
 mod random;
 mod tso;

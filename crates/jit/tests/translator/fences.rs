@@ -5,13 +5,11 @@ use std::sync::atomic::AtomicBool;
 use spanvm_cpu::{Bus, Exit, Lookup};
 use spanvm_jit::{Options, Translator};
 use spanvm_memory::Frame;
-use spanvm_units::{Access, GuestTime, PageNumber, RAM_BASE};
+use spanvm_units::{Access, GuestTime, PageNumber};
 
 use crate::machine::{Machine, Ram};
+use crate::race::{self, SHARED, STEPS};
 
-const SHARED: u64 = RAM_BASE + 0x1_0000;
-const RESULTS: u64 = RAM_BASE + 0x10_0000;
-const STEPS: u64 = 1 << 17;
 /// A race is over in a millisecond, and on a busy host its harts may not meet.
 const RACES: usize = 10;
 
@@ -33,53 +31,17 @@ impl Bus for Sealing {
     }
 }
 
-/// Runs `source` on two harts that start together, with their numbers in `s0` and [`SHARED`] in `s1`.
 fn race(source: &str) -> Ram {
-    let meet = "li t0, 1; addi t1, s1, 1024; amoadd.d zero, t0, (t1); 9: ld t2, (t1); beq t2, t0, 9b";
-    let first = Machine::with_program(&format!("li s1, {SHARED}; li s2, {STEPS}; {meet}; {source}; ecall"));
-    let translator = &Translator::new(Options::default()).unwrap();
-    std::thread::scope(|scope| {
-        for number in 0..2 {
-            let Machine { mut hart, mut tlb, ram } = Machine::new(first.ram.clone(), RAM_BASE);
-            hart.x[8] = number;
-            scope.spawn(move || {
-                let exit =
-                    translator.run(&mut hart, &mut tlb, &mut Sealing(ram), u64::MAX, &AtomicBool::new(false));
-                assert_eq!((exit, hart.x[26]), (Exit::Sbi, u64::MAX));
-            });
-        }
-    });
-    first.ram
-}
-
-/// Store buffering: each hart counts up in its own word, and notes the other's after each step. Returns how
-/// many pairs of steps each missed the other's store.
-fn buffered_stores(store: &str, load: &str) -> usize {
-    let source = format!(
-        "slli t0, s0, 7; add a0, s1, t0; xori a1, a0, 128; addi a2, a0, 256
-         li a3, {RESULTS}; slli t0, s0, 20; add a3, a3, t0; li t1, 0
-         1: addi t1, t1, 1; {store}; {load}; sd t2, (a3); addi a3, a3, 8; bne t1, s2, 1b"
-    );
-    let count = |ram: Ram| {
-        let seen = |hart: u64, step: u64| ram.get(RESULTS + (hart << 20) + 8 * (step - 1));
-        (1..=STEPS).filter(|&step| seen(0, step) < STEPS && seen(1, seen(0, step) + 1) < step).count()
-    };
-    (0..RACES).map(|_| count(race(&source))).sum()
+    let translator = Translator::new(Options::default()).unwrap();
+    race::race(source, |Machine { mut hart, mut tlb, ram }| {
+        let exit = translator.run(&mut hart, &mut tlb, &mut Sealing(ram), u64::MAX, &AtomicBool::new(false));
+        assert_eq!((exit, hart.x[26]), (Exit::Sbi, u64::MAX));
+    })
 }
 
 #[test]
 fn fences_and_atomics_keep_a_load_behind_an_earlier_store() {
-    println!("with no fence: {} reorderings", buffered_stores("sd t1, (a0)", "ld t2, (a1)"));
-    for (store, load) in [
-        ("sd t1, (a0); fence w, r", "ld t2, (a1)"),
-        ("amoswap.d zero, t1, (a0)", "ld t2, (a1)"),
-        ("sd t1, (a0); amoadd.d zero, zero, (a2)", "ld t2, (a1)"),
-        ("sd t1, (a0); amoor.d zero, zero, (a2)", "ld t2, (a1)"),
-        ("sd t1, (a0); 2: lr.d t3, (a2); sc.d t3, t3, (a2); bnez t3, 2b", "ld t2, (a1)"),
-        ("sd t1, (a0)", "lr.d.aqrl t2, (a1)"),
-    ] {
-        assert_eq!(buffered_stores(store, load), 0, "{store}; {load}");
-    }
+    race::assert_no_store_is_buffered(RACES, race);
 }
 
 #[test]

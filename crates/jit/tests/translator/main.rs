@@ -7,6 +7,8 @@ mod lockstep;
 #[path = "../../../cpu/tests/hart/machine.rs"]
 mod machine;
 mod program;
+#[path = "../../../cpu/tests/hart/race.rs"]
+mod race;
 mod ram;
 #[allow(dead_code, unused_imports, reason = "the interpreter's tests use the rest")]
 #[path = "../../../cpu/tests/hart/random/mod.rs"]
