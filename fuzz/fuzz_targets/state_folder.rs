@@ -68,7 +68,7 @@ fn outlet(folder: &Path, edits: &[Edit]) {
 
 fn notes(folder: &Path, edits: &[Edit]) {
     let view = format!(
-        r#"{{"view":1,"protect":true,"seats":[{{"member":{MEMBER},"vcpus":1}}],"devices":1,"replicas":[]}}"#
+        r#"{{"view":1,"protect":true,"assignments":[{{"member":{MEMBER},"vcpus":1}}],"devices":1,"replicas":[]}}"#
     );
     for (name, sample) in [("run.json", RUN), ("node.json", MEMBER), ("view.json", &view)] {
         fs::write(folder.join(name), damaged(sample.as_bytes(), edits)).unwrap();

@@ -137,11 +137,6 @@ impl Board {
         self.rtc.deadline().into_iter().chain(self.terminal.deadline()).min()
     }
 
-    /// The level of a vCPU's external interrupt line, once it has heard every event so far.
-    pub fn external_line(&self, vcpu: VcpuId) -> bool {
-        self.plic.line(vcpu)
-    }
-
     fn load(&mut self, from: VcpuId, address: u64, bytes: u8, now: GuestTime) -> Result<u64, AccessFault> {
         let console = self.outside.stream_mut(StreamId::Console);
         Ok(match Register::decode(address, bytes)? {

@@ -92,10 +92,6 @@ impl Plic {
         }
     }
 
-    pub fn line(&self, vcpu: VcpuId) -> bool {
-        self.contexts.get(vcpu.index()).is_some_and(|context| context.raised)
-    }
-
     /// The highest priority wins, then the lowest number. The threshold has no say (chapter 8).
     fn claim(&mut self, context: usize) -> u32 {
         let candidates = self.pending_above(0) & self.contexts[context].enabled;

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, Parser, Subcommand, value_parser};
-use spanvm_client::{MachineOptions, NodeName, NodeOptions, RunOptions, Size};
+use spanvm_client::{MachineOptions, NodeName, NodeOptions, RunId, RunOptions, Size};
 use spanvm_forward::Forward;
 
 use crate::examples;
@@ -110,6 +110,9 @@ pub enum Command {
         /// A node's folder to read, in place of --state; name every one that is left
         #[arg(long, value_name = "DIR", requires = "to", conflicts_with = "state")]
         from: Vec<PathBuf>,
+        /// Which run's disk, if those folders hold several
+        #[arg(long, value_name = "ID", requires = "from")]
+        run: Option<RunId>,
         /// The file to write [default: the run's --disk]
         #[arg(long, value_name = "FILE")]
         to: Option<PathBuf>,

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
-use clap::error::ErrorKind;
+use clap::error::{ContextKind, ErrorKind};
 use clap::parser::ValueSource;
 use clap::{CommandFactory, Parser};
 
@@ -19,9 +19,12 @@ pub fn parse(words: impl Iterator<Item = OsString>) -> Result<Option<Arguments>>
     let hint = if from_file.is_empty() { "see --help" } else { "see --help, and the --config file" };
     let end_of_flags = words.iter().position(|word| word == "--").unwrap_or(words.len());
     words.splice(end_of_flags..end_of_flags, from_file);
-    match Arguments::try_parse_from(words) {
+    match Arguments::try_parse_from(&words) {
         Ok(arguments) => Ok(Some(arguments)),
         Err(help) if !help.use_stderr() => Ok(help.print().map(|()| None)?),
+        Err(misuse) if is_stray_word(&misuse) && words.iter().any(|word| word == "run") => {
+            Err(anyhow!("{}; a COMMAND for the guest goes after `--`", in_one_line(&misuse)))
+        }
         Err(misuse) => Err(anyhow!("{}; {hint}", in_one_line(&misuse))),
     }
 }
@@ -42,6 +45,12 @@ fn flags_from_file(words: &[OsString]) -> Result<Vec<OsString>> {
             .with_context(|| path.display().to_string())?;
     let is_given = |id: &clap::Id| given.value_source(id.as_str()) == Some(ValueSource::CommandLine);
     Ok(flags.into_iter().filter(|(id, _)| !is_given(id)).map(|(_, word)| word).collect())
+}
+
+/// Whether the mistake is a word that is neither a flag nor a flag's value.
+fn is_stray_word(misuse: &clap::Error) -> bool {
+    misuse.kind() == ErrorKind::UnknownArgument
+        && misuse.get(ContextKind::InvalidArg).is_some_and(|word| !word.to_string().starts_with('-'))
 }
 
 /// What clap has to say, less the usage that it adds.

@@ -49,8 +49,8 @@ fn execute(command: Command) -> Result<u8> {
             writeln!(io::stdout(), "{}", client::add_node(&find(state)?, node_memory)?)?;
         }
         Command::Drain { state, node } => client::drain(&find(state)?, node)?,
-        Command::RecoverDisk { from, to: Some(to), .. } if !from.is_empty() => {
-            client::recover_disk_from(&from, &to)?;
+        Command::RecoverDisk { from, run, to: Some(to), .. } if !from.is_empty() => {
+            client::recover_disk_from(&from, run, &to)?;
             writeln!(io::stdout(), "the disk is in {}", to.display())?;
         }
         Command::RecoverDisk { state, to, .. } => {
@@ -72,8 +72,9 @@ fn execute(command: Command) -> Result<u8> {
     Ok(0)
 }
 
+/// A state folder knows all that a cluster file does, and the guest's files too.
 fn subject(state: State, cluster: Cluster) -> Result<Subject> {
-    Ok(match cluster.keys {
+    Ok(match cluster.keys.filter(|_| !state.state.as_deref().is_some_and(StateFolder::holds_a_run)) {
         Some(keys) => Subject::Cluster { addresses: cluster.cluster, keys },
         None => Subject::State(find(state)?),
     })

@@ -1,7 +1,5 @@
 //! `spanvm plan`: its flags, and its exit status.
 
-use std::io::{self, Write};
-
 use anyhow::Result;
 use clap::{Args, value_parser};
 use spanvm_client::{PlanOptions, Size};
@@ -41,8 +39,7 @@ impl Plan {
         let vcpus = self.cpus.unwrap_or(nodes);
         let options = PlanOptions { vcpus, memory, nodes, node_memory, node_disk, protect };
         let forecast = spanvm_client::plan(&options, self.link_gbit)?;
-        let text = if self.json { serde_json::to_string(&forecast)? + "\n" } else { forecast.to_string() };
-        io::stdout().write_all(text.as_bytes())?;
+        crate::print(&forecast, self.json)?;
         Ok(u8::from(!forecast.fits_protected_in_ram))
     }
 }

@@ -4,7 +4,7 @@
 //! thread only waits for the first reason to end, so a signal is always heard.
 
 use std::fs::File;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::Duration;
 
@@ -13,33 +13,22 @@ use signal_hook::iterator::Signals;
 use spanvm_forward::Forwarder;
 use spanvm_job::Job;
 
-use crate::follower::{Follower, Gateway};
-use crate::launch::{Launch, Loaded};
+use crate::follower::{Follower, Ports};
+use crate::launch::Launch;
 use crate::local::LocalNodes;
 use crate::machine::claim_disk;
+use crate::notice::{Notice, Notifier};
 use crate::session::Outbound;
 use crate::state::{Run, Stage};
 use crate::streams::Streams;
 use crate::terminal::{Escape, RawTerminal};
+use crate::watch::events::{self, Event};
 use crate::watch::progress::Painter;
-use crate::watch::{events, summary};
+use crate::watch::summary;
 use crate::{Error, StateFolder, ending, say};
 
 /// How often the client looks whether its local nodes still exist.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
-
-/// What the other threads tell the main one.
-pub(crate) enum Event {
-    Loaded(Loaded),
-    Signal(i32),
-    Escape(Escape),
-    /// The job has ended, or the guest has halted, with this exit status.
-    Finished(u8),
-    Failed(Error),
-}
-
-#[derive(Clone)]
-pub(crate) struct Events(Sender<Event>);
 
 /// How a client's part ends.
 enum Outcome {
@@ -53,9 +42,9 @@ enum Outcome {
 pub(crate) struct Client {
     pub state: StateFolder,
     pub nodes: LocalNodes,
-    gateway: Gateway,
-    events: Events,
-    inbox: Receiver<Event>,
+    ports: Ports,
+    notifier: Notifier,
+    inbox: Receiver<Notice>,
     _lock: File,
 }
 
@@ -70,7 +59,7 @@ pub fn attach(state: &StateFolder) -> Result<u8, Error> {
             let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
             let job = run.has_job.then(|| Job::resume(&state.streams().join("job"))).transpose()?;
             let follower = client.prepare(&run, job)?;
-            events::record(state, &events::Event::Attached);
+            events::record(state, &Event::Attached);
             client.attend(&run, follower, None)
         }
     }
@@ -82,23 +71,15 @@ pub fn stop(state: &StateFolder) -> Result<(), Error> {
     ending::end(state, &mut client.nodes, signal_status(SIGTERM))
 }
 
-impl Events {
-    pub fn send(&self, event: Event) {
-        // If the main thread no longer listens, it has had its reason to end.
-        let _ = self.0.send(event);
-    }
-}
-
 impl Client {
     /// Takes the folder's lock.
     pub fn new(state: &StateFolder, mut signals: Signals) -> Result<Self, Error> {
         let lock = state.lock()?;
-        let (sender, inbox) = mpsc::channel();
-        let events = Events(sender);
-        let listener = events.clone();
-        thread::spawn(move || signals.forever().for_each(|signal| listener.send(Event::Signal(signal))));
-        let (nodes, gateway) = (LocalNodes::of(state), Gateway::default());
-        Ok(Self { state: state.clone(), nodes, gateway, events, inbox, _lock: lock })
+        let (notifier, inbox) = Notifier::with_inbox();
+        let listener = notifier.clone();
+        thread::spawn(move || signals.forever().for_each(|signal| listener.send(Notice::Signal(signal))));
+        let (nodes, ports) = (LocalNodes::of(state), Ports::default());
+        Ok(Self { state: state.clone(), nodes, ports, notifier, inbox, _lock: lock })
     }
 
     fn take_over(state: &StateFolder) -> Result<(Self, Run), Error> {
@@ -108,19 +89,19 @@ impl Client {
 
     /// Opens the streams and the forwarded ports. If this fails, the guest is as it was.
     pub fn prepare(&self, run: &Run, job: Option<Job>) -> Result<Follower, Error> {
-        let (streams, sinks) = Streams::open(&self.state, job, self.events.clone())?;
-        let outbound = Outbound::new(streams, self.events.clone());
+        let (streams, sinks) = Streams::open(&self.state, job, self.notifier.clone())?;
+        let outbound = Outbound::new(streams, self.notifier.clone());
         let to_guest = outbound.clone();
         let forwarder = Forwarder::start(&run.forwards, move |frame| to_guest.send_frame(frame.to_vec()))?;
-        *self.gateway.lock() = Some(forwarder);
-        Follower::new(self.state.clone(), run.clone(), outbound, sinks, self.gateway.clone())
+        *self.ports.lock() = Some(forwarder);
+        Follower::new(self.state.clone(), run.clone(), outbound, sinks, self.ports.clone())
     }
 
     /// Launches the guest if it is new, sees it to its end, and returns the run's exit status.
     pub fn attend(mut self, run: &Run, follower: Follower, launch: Option<Launch>) -> Result<u8, Error> {
         let outcome = self.wait_for_outcome(run, follower, launch);
         // This hands the host the last bytes of its connections.
-        drop(self.gateway.lock().take());
+        drop(self.ports.lock().take());
         let Self { state, nodes, .. } = &mut self;
         match outcome {
             Ok(Outcome::Finished(status)) => {
@@ -130,7 +111,7 @@ impl Client {
             }
             Ok(Outcome::Stopped(status)) => ending::end(state, nodes, status).map(|()| status),
             Ok(Outcome::Detached(status)) => {
-                events::record(state, &events::Event::Detached);
+                events::record(state, &Event::Detached);
                 say(format_args!("the guest runs on: `spanvm attach --state {}`", state.path().display()));
                 Ok(status)
             }
@@ -138,7 +119,7 @@ impl Client {
             Err(error)
                 if error.can_be_mended() && state.run().is_ok_and(|run| run.stage == Stage::Started) =>
             {
-                events::record(state, &events::Event::Failed { error: error.to_string() });
+                events::record(state, &Event::Failed { error: error.to_string() });
                 say(format_args!(
                     "the guest waits: mend this, and `spanvm attach --state {}`",
                     state.path().display()
@@ -157,14 +138,14 @@ impl Client {
     ) -> Result<Outcome, Error> {
         let painter = Painter::start(&self.state);
         if let Some(launch) = launch {
-            let (state, run, events) = (self.state.clone(), run.clone(), self.events.clone());
+            let (state, run, notifier) = (self.state.clone(), run.clone(), self.notifier.clone());
             thread::spawn(move || {
-                events.send(launch.load(&state, &run).map_or_else(Event::Failed, Event::Loaded))
+                notifier.send(launch.load(&state, &run).map_or_else(Notice::Failed, Notice::Loaded))
             });
             match self.inbox.recv().expect("this client holds a sender") {
-                Event::Loaded(loaded) => loaded.start(&self.state)?,
-                Event::Signal(signal) => return Ok(Outcome::Stopped(signal_status(signal))),
-                event => return outcome_of(event),
+                Notice::Loaded(loaded) => loaded.start(&self.state)?,
+                Notice::Signal(signal) => return Ok(Outcome::Stopped(signal_status(signal))),
+                notice => return outcome_of(notice),
             }
         }
         // A console has the whole screen.
@@ -174,7 +155,7 @@ impl Client {
         self.follow(follower);
         loop {
             match self.inbox.recv_timeout(WATCH_INTERVAL) {
-                Ok(event) => return outcome_of(event),
+                Ok(notice) => return outcome_of(notice),
                 Err(_) if run.is_local() => self.check_local_nodes()?,
                 Err(_) => {}
             }
@@ -182,15 +163,15 @@ impl Client {
     }
 
     fn follow(&self, follower: Follower) {
-        let (events, streams, log) = (self.events.clone(), follower.streams(), self.state.console_log());
+        let (notifier, streams, log) = (self.notifier.clone(), follower.streams(), self.state.console_log());
         let has_job = streams.has_job();
         streams.read_stdin();
         thread::spawn(move || {
             // A job that ended has said so before this.
-            events.send(match follower.follow() {
-                Ok(_) if has_job => Event::Failed(Error::HaltedEarly(log)),
-                Ok(halt) => Event::Finished(halt.exit_status()),
-                Err(error) => Event::Failed(error),
+            notifier.send(match follower.follow() {
+                Ok(_) if has_job => Notice::Failed(Error::HaltedEarly(log)),
+                Ok(halt) => Notice::Finished(halt.exit_status()),
+                Err(error) => Notice::Failed(error),
             });
         });
     }
@@ -208,16 +189,16 @@ impl Client {
     }
 }
 
-fn outcome_of(event: Event) -> Result<Outcome, Error> {
-    Ok(match event {
-        Event::Finished(status) => Outcome::Finished(status),
-        Event::Signal(SIGHUP) => Outcome::Detached(signal_status(SIGHUP)),
-        Event::Signal(signal) => Outcome::Stopped(signal_status(signal)),
-        Event::Escape(Escape::Stop) => Outcome::Stopped(0),
-        Event::Escape(Escape::Detach) => Outcome::Detached(0),
-        Event::Failed(Error::ReaderGone) => Outcome::Stopped(signal_status(SIGPIPE)),
-        Event::Failed(error) => return Err(error),
-        Event::Loaded(_) => unreachable!("a guest is loaded once"),
+fn outcome_of(notice: Notice) -> Result<Outcome, Error> {
+    Ok(match notice {
+        Notice::Finished(status) => Outcome::Finished(status),
+        Notice::Signal(SIGHUP) => Outcome::Detached(signal_status(SIGHUP)),
+        Notice::Signal(signal) => Outcome::Stopped(signal_status(signal)),
+        Notice::Escape(Escape::Stop) => Outcome::Stopped(0),
+        Notice::Escape(Escape::Detach) => Outcome::Detached(0),
+        Notice::Failed(Error::ReaderGone) => Outcome::Stopped(signal_status(SIGPIPE)),
+        Notice::Failed(error) => return Err(error),
+        Notice::Loaded(_) => unreachable!("a guest is loaded once"),
     })
 }
 

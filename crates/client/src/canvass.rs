@@ -24,7 +24,7 @@ pub(crate) struct Sighting {
 }
 
 /// Its threads end soon after it is dropped.
-pub(crate) struct Scout {
+pub(crate) struct Canvass {
     keys: Keys,
     unasked: VecDeque<SocketAddr>,
     asked: HashSet<SocketAddr>,
@@ -34,12 +34,12 @@ pub(crate) struct Scout {
     sightings: Receiver<Sighting>,
 }
 
-impl Scout {
+impl Canvass {
     /// Starts asking, from the front of the list.
     pub fn new(keys: &Keys, addresses: Vec<SocketAddr>) -> Self {
         // A thread waits until its sighting is taken, so that none is old by more than one round.
         let (sender, sightings) = mpsc::sync_channel(0);
-        let mut scout = Self {
+        let mut canvass = Self {
             keys: keys.clone(),
             unasked: addresses.into(),
             asked: HashSet::new(),
@@ -48,8 +48,8 @@ impl Scout {
             sender,
             sightings,
         };
-        (0..FIRST_CIRCLE).for_each(|_| scout.widen());
-        scout
+        (0..FIRST_CIRCLE).for_each(|_| canvass.widen());
+        canvass
     }
 
     /// Asks one node in particular, if it is not being asked already. Says whether it was new.

@@ -43,8 +43,10 @@ pub enum Error {
     NoRun(PathBuf),
     #[error("there is no folder of this user's to keep the run's state in: name one with --state")]
     NoHome,
-    #[error("found {0} runs that were started without --state: name a state folder with --state")]
-    WhichRun(usize),
+    #[error("found no guest: if it was started with --state, give the same here")]
+    NoUnnamedRun,
+    #[error("found several guests: choose one of {} with --state", listed(.0))]
+    WhichRun(Vec<PathBuf>),
     #[error("another client is attached to the guest in {}: end that one first", .0.display())]
     ClientAttached(PathBuf),
     #[error("a guest still lives in {0}: use `spanvm attach --state {0}`, `spanvm stop --state {0}`, or another folder", .folder.display())]
@@ -134,4 +136,8 @@ impl Error {
     pub(crate) fn node(address: SocketAddr) -> impl Fn(CallError) -> Self {
         move |reason| Self::Node { address, reason }
     }
+}
+
+fn listed(paths: &[PathBuf]) -> String {
+    paths.iter().map(|path| path.display().to_string()).collect::<Vec<_>>().join(", ")
 }

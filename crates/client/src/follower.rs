@@ -15,8 +15,8 @@ use spanvm_control::{Description, Downstream, GuestState, GuestStatus, Request, 
 use spanvm_forward::Forwarder;
 use spanvm_transport::Keys;
 
+use crate::canvass::{Canvass, Sighting};
 use crate::narrator::Narrator;
-use crate::scout::{Scout, Sighting};
 use crate::session::{Outbound, Session};
 use crate::state::Run;
 use crate::streams::{Sinks, Streams};
@@ -28,7 +28,7 @@ const SILENCE: Duration = Duration::from_secs(1);
 const MAX_SILENCE: Duration = Duration::from_secs(8);
 
 /// The forwarded ports, if there are any, until the client closes them.
-pub(crate) type Gateway = Arc<Mutex<Option<Forwarder>>>;
+pub(crate) type Ports = Arc<Mutex<Option<Forwarder>>>;
 
 pub(crate) struct Follower {
     state: StateFolder,
@@ -38,14 +38,14 @@ pub(crate) struct Follower {
     roster: Roster,
     patience: Duration,
     /// There while the guest is not known to be running.
-    scout: Option<Scout>,
+    canvass: Option<Canvass>,
     /// Addresses of the newest view's members at which another node now answers.
     replaced: HashSet<SocketAddr>,
     narrator: Narrator,
     chronicle: Chronicle,
     outbound: Outbound,
     sinks: Sinks,
-    gateway: Gateway,
+    ports: Ports,
 }
 
 impl Follower {
@@ -54,13 +54,13 @@ impl Follower {
         run: Run,
         outbound: Outbound,
         sinks: Sinks,
-        gateway: Gateway,
+        ports: Ports,
     ) -> Result<Self, Error> {
         Ok(Self {
             keys: load_keys(&run.keys)?,
             roster: Roster::default(),
             patience: SILENCE,
-            scout: None,
+            canvass: None,
             replaced: HashSet::new(),
             narrator: Narrator::new(&state),
             chronicle: Chronicle::resume(&state),
@@ -68,7 +68,7 @@ impl Follower {
             run,
             outbound,
             sinks,
-            gateway,
+            ports,
         })
     }
 
@@ -111,7 +111,7 @@ impl Follower {
                     self.sinks.handle_output(stream, offset, bytes)?
                 }
                 Ok(Downstream::Frame(frame)) => {
-                    self.gateway.lock().iter().for_each(|to| to.handle_frame(&frame))
+                    self.ports.lock().iter().for_each(|to| to.handle_frame(&frame))
                 }
                 Ok(Downstream::Status(status)) => self.handle_heartbeat(&status)?,
                 Ok(Downstream::Halted(halt)) => return Ok(Some(halt)),
@@ -126,10 +126,10 @@ impl Follower {
         self.narrator.handle_status(status);
         self.chronicle.handle_status(&self.state, status);
         if matches!(status.state, GuestState::Running | GuestState::Booting) {
-            self.scout = None;
+            self.canvass = None;
             return Ok(());
         }
-        while let Some(sighting) = self.scout().poll(Duration::ZERO) {
+        while let Some(sighting) = self.canvass().poll(Duration::ZERO) {
             self.handle_sighting(sighting)?;
         }
         Ok(())
@@ -139,7 +139,7 @@ impl Follower {
     fn find_devices(&mut self) -> Result<(), Error> {
         let began = Instant::now();
         loop {
-            let sighting = self.scout().poll(SILENCE);
+            let sighting = self.canvass().poll(SILENCE);
             match sighting.map(|sighting| self.handle_sighting(sighting)).transpose()?.flatten() {
                 Some(node) if node.member.id == self.roster.devices => return Ok(()),
                 Some(node) => {
@@ -170,7 +170,7 @@ impl Follower {
             self.patience = SILENCE;
             self.replaced.clear();
             self.state.save_roster(&self.roster)?;
-            self.scout.iter_mut().for_each(|scout| scout.learn(&self.roster));
+            self.canvass.iter_mut().for_each(|canvass| canvass.learn(&self.roster));
         }
         Ok(())
     }
@@ -185,10 +185,10 @@ impl Follower {
             Some(_) if node.activity.run() != Some(self.run.id) => _ = self.replaced.insert(address),
             _ => _ = self.replaced.remove(&address),
         }
-        if self.replaced.len() == self.roster.seats.len() { Err(Error::AllNodesLost) } else { Ok(()) }
+        if self.replaced.len() == self.roster.assignments.len() { Err(Error::AllNodesLost) } else { Ok(()) }
     }
 
-    fn scout(&mut self) -> &mut Scout {
-        self.scout.get_or_insert_with(|| Scout::new(&self.keys, self.state.addresses(&self.run)))
+    fn canvass(&mut self) -> &mut Canvass {
+        self.canvass.get_or_insert_with(|| Canvass::new(&self.keys, self.state.addresses(&self.run)))
     }
 }

@@ -4,27 +4,29 @@
 //! so a client may be killed at any moment and another can take its place.
 //!
 //! [`run`] checks a `machine`, starts `local` nodes or takes a cluster's, and has `launch` load them. Then it
-//! does what [`attach`] does: a `follower` keeps a `session` open to the node with the devices, with a `scout`
+//! does what [`attach`] does: a `follower` keeps a `session` open to the node with the devices, with a `canvass`
 //! to find that node, and moves bytes to and from the `streams`, until the `ending`.
 
 mod attend;
+mod canvass;
 mod console;
 mod doorbell;
 mod ending;
 mod error;
 mod fanout;
 mod follower;
+mod keys;
 mod launch;
 mod local;
 mod machine;
 mod maintenance;
 mod narrator;
+mod notice;
 pub mod outlet;
 mod plan;
 mod replicas;
 mod report;
 mod run;
-mod scout;
 mod session;
 mod size;
 mod state;
@@ -35,6 +37,8 @@ mod watch;
 pub use attend::{attach, stop};
 pub use ending::OWN_ERROR;
 pub use error::Error;
+pub use keys::keygen;
+use keys::load_keys;
 pub use machine::MachineOptions;
 pub use maintenance::{NodeName, add_node, drain};
 pub use narrator::say;
@@ -43,5 +47,6 @@ pub use replicas::{recover_disk, recover_disk_from};
 pub use report::{Subject, status};
 pub use run::{NodeOptions, RunOptions, run};
 pub use size::{NotASize, Size};
-pub use state::{StateFolder, keygen, load_keys};
+pub use spanvm_disk::RunId;
+pub use state::StateFolder;
 pub use watch::{metrics, profile, serve_metrics, top};

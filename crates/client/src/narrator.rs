@@ -62,7 +62,8 @@ impl Narrator {
                 self.told.insert(line.clone());
             }
         }
-        let can_be_protected = status.roster.protect && status.roster.seats.len() >= MIN_PROTECTED_MEMBERS;
+        let can_be_protected =
+            status.roster.protect && status.roster.assignments.len() >= MIN_PROTECTED_MEMBERS;
         let is_rebuilding = can_be_protected && status.state == GuestState::Running && !status.protected;
         progress::set(Step::Rebuilding, is_rebuilding.then_some(0));
         if let Some(rollback) = status.rollback.filter(|rollback| rollback.view > self.rollback_told) {

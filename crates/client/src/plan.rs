@@ -38,13 +38,13 @@ pub struct Forecast {
     pub fits_protected_in_ram: bool,
     /// Why `spanvm run` would refuse it, if it would.
     refusal: Option<String>,
-    start: Option<Stage>,
+    start: Option<Fullest>,
     after_loss: Option<Loss>,
 }
 
 /// The fullest node, at some time.
 #[derive(Clone, Copy, Debug, Serialize)]
-struct Stage {
+struct Fullest {
     nodes: usize,
     protected: bool,
     stripe_width: usize,
@@ -59,7 +59,7 @@ struct Stage {
 #[derive(Clone, Copy, Debug, Serialize)]
 struct Loss {
     #[serde(flatten)]
-    stage: Stage,
+    fullest: Fullest,
     traffic_bytes: u64,
     link_gbit_s: f64,
     /// If only the link sets the pace.
@@ -73,7 +73,7 @@ pub fn plan(options: &PlanOptions, link_gbit_s: f64) -> Result<Forecast, Error> 
     check_size(options.vcpus, options.memory)?;
     Ok(match options.first_view() {
         Ok(view) => {
-            let start = Stage::from(view.layout());
+            let start = Fullest::from(view.layout());
             Forecast {
                 fits_protected_in_ram: start.protected && start.on_disk_bytes == 0,
                 refusal: None,
@@ -102,7 +102,7 @@ fn bytes(pages: u64) -> u64 {
     pages * PAGE_BYTES as u64
 }
 
-impl From<Layout> for Stage {
+impl From<Layout> for Fullest {
     fn from(Layout { nodes, vcpus, stripe_width, protected, room }: Layout) -> Self {
         Self {
             nodes,
@@ -122,7 +122,7 @@ impl Loss {
     fn new(aftermath: Aftermath, link_gbit_s: f64) -> Self {
         let traffic_bytes = bytes(aftermath.traffic_pages);
         Self {
-            stage: aftermath.layout.into(),
+            fullest: aftermath.layout.into(),
             traffic_bytes,
             link_gbit_s,
             rebuild_seconds: traffic_bytes as f64 * 8.0 / (link_gbit_s * 1e9),
@@ -131,7 +131,7 @@ impl Loss {
     }
 }
 
-impl Stage {
+impl Fullest {
     fn rows(&self) -> [(&'static str, String); 9] {
         let stripes = match self.stripe_width {
             0 => "none".into(),
@@ -174,7 +174,7 @@ impl fmt::Display for Forecast {
             return writeln!(f, "\nThe loss of any node ends the guest.");
         };
         writeln!(f, "{:<26}{:>14}{:>16}", "", "at the start", "after one loss")?;
-        for ((name, before), (_, after)) in start.rows().into_iter().zip(loss.stage.rows()) {
+        for ((name, before), (_, after)) in start.rows().into_iter().zip(loss.fullest.rows()) {
             writeln!(f, "{name:<26}{before:>14}{after:>16}")?;
         }
         write!(f, "\n{loss}")
@@ -190,7 +190,7 @@ impl fmt::Display for Loss {
             "That moves {} over the busiest link: at least {rebuild_seconds:.1} s at {link_gbit_s} Gbit/s.",
             Bytes(self.traffic_bytes)
         )?;
-        let until = if self.stage.protected { "then" } else { "a node is added" };
+        let until = if self.fullest.protected { "then" } else { "a node is added" };
         writeln!(f, "Until {until}, a second loss freezes the guest.")?;
         if self.free_disk_bytes > 0 {
             let free = Bytes(self.free_disk_bytes);

@@ -43,9 +43,9 @@ pub fn recover_disk(state: &StateFolder, target: Option<&Path>) -> Result<PathBu
     Ok(disk)
 }
 
-/// Writes the disk in some nodes' folders to `target`.
-pub fn recover_disk_from(folders: &[PathBuf], target: &Path) -> Result<(), Error> {
-    recover(folders, None, DATA_SERIAL, target)?;
+/// Writes the disk in some nodes' folders to `target`. If they hold those of several runs, `run` says which.
+pub fn recover_disk_from(folders: &[PathBuf], run: Option<RunId>, target: &Path) -> Result<(), Error> {
+    recover(folders, run, DATA_SERIAL, target)?;
     Ok(())
 }
 

@@ -7,13 +7,13 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use spanvm_control::{Activity, CallError, Description, GuestState, GuestStatus, Roster, Usage};
+use spanvm_control::{Activity, CallError, Description, GuestState, GuestStatus, Rollback, Roster, Usage};
 use spanvm_disk::RunId;
 use spanvm_transport::{ConnectionError, Keys};
 use spanvm_units::NodeId;
 use spanvm_watch::Report;
 
-use crate::scout::Scout;
+use crate::canvass::Canvass;
 use crate::state::Stage;
 use crate::{Error, StateFolder, load_keys};
 
@@ -85,14 +85,14 @@ pub(crate) fn stopped() -> Report {
 impl Survey {
     /// Asks about one guest, or about any.
     pub fn take(keys: &Keys, addresses: Vec<SocketAddr>, run: Option<RunId>) -> Self {
-        let (mut survey, mut scout) = (Self::default(), Scout::new(keys, addresses));
+        let (mut survey, mut canvass) = (Self::default(), Canvass::new(keys, addresses));
         let mut deadline = Instant::now() + PATIENCE;
-        while !(if survey.best.is_some() { scout.has_heard_all_asked() } else { scout.has_heard_all() }) {
+        while !(if survey.best.is_some() { canvass.has_heard_all_asked() } else { canvass.has_heard_all() }) {
             let Some(left) = deadline.checked_duration_since(Instant::now()) else {
                 survey.has_silence = true;
                 break;
             };
-            let Some(sighting) = scout.poll(left) else { continue };
+            let Some(sighting) = canvass.poll(left) else { continue };
             match sighting.answer {
                 Ok(node) => survey.handle_answer(node, run),
                 Err(error) => survey.handle_failure(sighting.address, error),
@@ -159,7 +159,7 @@ impl Survey {
             checkpoint_age_seconds: readings.checkpoint_age.map(|age| age.as_secs_f64()),
             failovers: status.failovers,
             detail: status.detail,
-            history: status.history.into_iter().chain(status.rollback.map(|last| last.to_string())).collect(),
+            history: with_rollback(status.history, status.rollback),
             ..Report::new(status.state, &status.roster, status.leader)
         };
         for node in &mut report.nodes {
@@ -168,6 +168,16 @@ impl Survey {
         }
         report
     }
+}
+
+/// The last rollback goes after the news of its own view, which later views may have followed.
+fn with_rollback(mut history: Vec<String>, rollback: Option<Rollback>) -> Vec<String> {
+    if let Some(rollback) = rollback {
+        let own_view = format!("view {}:", rollback.view);
+        let last = history.iter().rposition(|line| line.starts_with(&own_view));
+        history.insert(last.map_or(history.len(), |last| last + 1), rollback.to_string());
+    }
+    history
 }
 
 /// Within a view, only the node with the devices knows of a halt, and the leader knows most of the rest.

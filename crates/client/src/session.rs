@@ -18,7 +18,7 @@ use spanvm_control::{Request, Upstream};
 use spanvm_transport::{ClientReader, ClientWriter, Keys};
 
 use crate::Error;
-use crate::attend::{Event, Events};
+use crate::notice::{Notice, Notifier};
 use crate::streams::Streams;
 
 const PIECE_BYTES: usize = 128 << 10;
@@ -30,7 +30,7 @@ const MAX_WAITING_FRAMES: usize = 4096;
 pub(crate) struct Outbound {
     pub streams: Arc<Streams>,
     frames: Arc<Mutex<VecDeque<Vec<u8>>>>,
-    events: Events,
+    notifier: Notifier,
 }
 
 /// Dropping it closes the connection.
@@ -56,8 +56,8 @@ struct Writer {
 }
 
 impl Outbound {
-    pub fn new(streams: Arc<Streams>, events: Events) -> Self {
-        Self { streams, frames: Arc::default(), events }
+    pub fn new(streams: Arc<Streams>, notifier: Notifier) -> Self {
+        Self { streams, frames: Arc::default(), notifier }
     }
 
     pub fn send_frame(&self, frame: Vec<u8>) {
@@ -116,7 +116,7 @@ impl Writer {
         while !self.shared.closed.load(Ordering::Acquire) {
             let batch = match self.next_batch() {
                 Ok(batch) => batch,
-                Err(error) => return self.outbound.events.send(Event::Failed(error)),
+                Err(error) => return self.outbound.notifier.send(Notice::Failed(error)),
             };
             if batch.iter().any(|message| wire::send(&mut self.writer, message).is_err()) {
                 return drop(self.writer.socket().shutdown(Shutdown::Both));

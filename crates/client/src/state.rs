@@ -11,12 +11,11 @@ use std::time::{Duration, SystemTime};
 use std::{env, io};
 
 use serde::{Deserialize, Serialize};
+use spanvm_control::Roster;
 use spanvm_control::folder::{self, NodeFolder};
-use spanvm_control::{Roster, key_file};
 use spanvm_disk::RunId;
 use spanvm_forward::Forward;
 use spanvm_symbols::Sources;
-use spanvm_transport::Keys;
 
 use crate::{Error, Size};
 
@@ -89,7 +88,16 @@ impl StateFolder {
         let entries = temporary_homes().flat_map(fs::read_dir).flatten().flatten();
         let mut found: Vec<_> = entries.map(|entry| Self { path: entry.path() }).collect();
         found.retain(|state| state.run().is_ok_and(|run| run.stage != Stage::Ended));
-        if found.len() == 1 { Ok(found.remove(0)) } else { Err(Error::WhichRun(found.len())) }
+        match found.len() {
+            0 => Err(Error::NoUnnamedRun),
+            1 => Ok(found.remove(0)),
+            _ => Err(Error::WhichRun(found.into_iter().map(|state| state.path).collect())),
+        }
+    }
+
+    /// Whether a run has been started in a folder.
+    pub fn holds_a_run(path: &Path) -> bool {
+        Self::at(path).is_ok_and(|state| state.run().is_ok())
     }
 
     /// Makes the folder that the user named, or else one for this run alone.
@@ -226,19 +234,4 @@ fn temporary_homes() -> impl Iterator<Item = PathBuf> {
     let is_anothers = |path: &PathBuf| fs::symlink_metadata(path).is_ok_and(|folder| folder.uid() != user);
     let fallback = Some(env::temp_dir().join(format!("spanvm-{user}"))).filter(|path| !is_anothers(path));
     state_home.map(|home| home.join("spanvm")).into_iter().chain(fallback)
-}
-
-/// Makes the keys of a new cluster, in a folder that only its owner can read.
-pub fn keygen(folder: &Path) -> Result<(), Error> {
-    let file = key_file(folder);
-    if file.exists() {
-        return Err(Error::KeysExist(file));
-    }
-    folder::create_private(folder).map_err(Error::file("make", folder))?;
-    Ok(Keys::generate().save(&file)?)
-}
-
-/// Reads the keys that [`keygen`] made.
-pub fn load_keys(folder: &Path) -> Result<Keys, Error> {
-    Ok(Keys::load(&key_file(folder))?)
 }

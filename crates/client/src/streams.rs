@@ -19,12 +19,12 @@ use spanvm_board::StreamId;
 use spanvm_control::Offsets;
 use spanvm_job::{Job, Phase, Stream};
 
-use crate::attend::{Event, Events};
 use crate::console::Console;
 use crate::doorbell::Doorbell;
+use crate::notice::{Notice, Notifier};
 use crate::outlet::Outlet;
 use crate::terminal::Keyboard;
-use crate::watch::events;
+use crate::watch::events::{self, Event};
 use crate::watch::progress::{self, Step};
 use crate::{Error, StateFolder, say};
 
@@ -39,7 +39,7 @@ pub(crate) struct Streams {
     /// Held while a job's phase is acted on, so that an earlier phase never follows a later one.
     state: Mutex<StateFolder>,
     settled: Mutex<Offsets>,
-    events: Events,
+    notifier: Notifier,
 }
 
 /// The way in for the guest's output.
@@ -52,7 +52,11 @@ pub(crate) struct Sinks {
 
 impl Streams {
     /// Goes on from wherever the state folder says that the last client got to.
-    pub fn open(state: &StateFolder, job: Option<Job>, events: Events) -> Result<(Arc<Self>, Sinks), Error> {
+    pub fn open(
+        state: &StateFolder,
+        job: Option<Job>,
+        notifier: Notifier,
+    ) -> Result<(Arc<Self>, Sinks), Error> {
         let console = Console::open(state)?;
         let outlet = |name, target: &dyn AsFd| {
             let record = state.streams().join(name);
@@ -70,7 +74,7 @@ impl Streams {
             vec![(StreamId::Console, Some(stdout))]
         };
         let (bell, state) = (Doorbell::default(), Mutex::new(state.clone()));
-        let streams = Arc::new(Self { bell, console, job, state, settled: wanted.into(), events });
+        let streams = Arc::new(Self { bell, console, job, state, settled: wanted.into(), notifier });
         let mut sinks =
             Sinks { streams: streams.clone(), wanted, queues: Default::default(), threads: vec![] };
         outlets.into_iter().for_each(|(stream, outlet)| sinks.add(stream, outlet));
@@ -90,7 +94,7 @@ impl Streams {
                 None if io::stdin().is_terminal() => self.read_keyboard(),
                 None => self.read_piped_console(),
             };
-            outcome.unwrap_or_else(|error| self.events.send(Event::Failed(error)));
+            outcome.unwrap_or_else(|error| self.notifier.send(Notice::Failed(error)));
         });
     }
 
@@ -102,7 +106,7 @@ impl Streams {
             self.console.type_in(&keys)?;
             self.bell.ring();
             if let Some(escape) = escape {
-                self.events.send(Event::Escape(escape));
+                self.notifier.send(Notice::Escape(escape));
                 break;
             }
         }
@@ -174,10 +178,10 @@ impl Streams {
         if matches!(phase, Phase::Running | Phase::Exited(_)) && !start_marker.exists() {
             let mark = File::create(&start_marker).and_then(|file| file.set_modified(SystemTime::now()));
             mark.map_err(Error::file("write", &start_marker))?;
-            events::record(&state, &events::Event::JobStarted);
+            events::record(&state, &Event::JobStarted);
         }
         if let Phase::Exited(status) = phase {
-            self.events.send(Event::Finished(status));
+            self.notifier.send(Notice::Finished(status));
         }
         Ok(())
     }
@@ -196,7 +200,7 @@ impl Sinks {
             let mut pieces = pieces.into_iter();
             let passed =
                 pieces.try_for_each(|(offset, bytes)| streams.pass(stream, outlet.as_mut(), offset, &bytes));
-            passed.unwrap_or_else(|error| streams.events.send(Event::Failed(error)));
+            passed.unwrap_or_else(|error| streams.notifier.send(Notice::Failed(error)));
         }));
     }
 

@@ -107,16 +107,16 @@ pub struct Roster {
     /// Whether the guest runs with protection, and so whether its members can change.
     pub protect: bool,
     /// The members, oldest first.
-    pub seats: Vec<Seat>,
+    pub assignments: Vec<Assignment>,
     /// The node that runs the devices.
     pub devices: NodeId,
     /// The nodes that keep the disks.
     pub replicas: Vec<Replica>,
 }
 
-/// One member of a [`Roster`].
+/// One member of a [`Roster`], and what it is given to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Assignment {
     /// The member.
     pub member: Member,
     /// How many vCPUs it runs.
@@ -148,7 +148,7 @@ impl Activity {
 impl Roster {
     /// The members, oldest first.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
-        self.seats.iter().map(|seat| &seat.member)
+        self.assignments.iter().map(|assignment| &assignment.member)
     }
 
     /// The member with an identity.
@@ -164,12 +164,12 @@ impl From<&View> for Roster {
         let vcpus =
             |node| hosts.partition_point(|&host| host <= node) - hosts.partition_point(|&host| host < node);
         let hub = view.hub();
-        let seat =
-            |&member: &Member| Seat { member, vcpus: vcpus(member.id), is_hub: hub == Some(member.id) };
+        let assignment =
+            |&member: &Member| Assignment { member, vcpus: vcpus(member.id), is_hub: hub == Some(member.id) };
         Self {
             view: view.id,
             protect: view.shape.protect,
-            seats: view.members.iter().map(seat).collect(),
+            assignments: view.members.iter().map(assignment).collect(),
             devices: view.devices,
             replicas: view.replicas.clone(),
         }

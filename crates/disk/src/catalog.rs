@@ -1,5 +1,7 @@
 //! Which disks a guest has, and which run of the guest they belong to.
 
+use std::num::ParseIntError;
+use std::str::FromStr;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +21,14 @@ impl RunId {
 impl fmt::Display for RunId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for RunId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        u64::from_str_radix(text, 16).map(Self)
     }
 }
 

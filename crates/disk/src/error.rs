@@ -25,7 +25,7 @@ pub enum Error {
     #[error("found no complete copy of the disk \"{0}\"; name the folder of every node of the run")]
     NoCopy(String),
     /// The folders hold the disk for more than one run, and none was named.
-    #[error("the folders hold the disk from several runs ({0}); name the run to recover")]
+    #[error("the folders hold the disk from several runs ({0}); choose one with --run")]
     SeveralRuns(String),
     /// The only complete copies had been left behind by the guest.
     #[error(

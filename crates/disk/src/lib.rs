@@ -8,8 +8,8 @@
 //! |---|---|
 //! | Before boot | The client reads [`Extents`] and each replica of the first view writes them to an [`Import`]. |
 //! | While the guest runs | [`Disks`] runs the [`Replication`] state machine over a [`Folder`], on a thread. |
-//! | After a clean stop | [`Disks::read_out`] feeds the client's [`Export`], and [`discard`] frees the space. |
-//! | After anything else | [`recover`] finds the right copy in the nodes' folders. |
+//! | When it has stopped | The client has [`choose_copy`] pick one, and [`read_copy`] feed an [`Export`]. [`discard`] frees them. |
+//! | With only the folders left | [`recover`] does the choosing and the export in one. |
 
 mod catalog;
 mod disks;

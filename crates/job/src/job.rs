@@ -76,11 +76,6 @@ impl Job {
         Ok(job)
     }
 
-    /// Whether `folder` holds a job.
-    pub fn exists(folder: &Path) -> bool {
-        folder.join(REQUEST_FILE).exists()
-    }
-
     fn open(
         folder: &Path,
         request: SavedRequest,

@@ -66,7 +66,7 @@ impl Kind {
 
 /// One record. Its [`Kind`] says what the other fields mean.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs)]
+#[allow(missing_docs, reason = "each kind explains them")]
 pub struct Record<'a> {
     pub kind: Kind,
     pub mode: u32,

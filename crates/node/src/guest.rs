@@ -32,7 +32,7 @@ const CREDIT_BYTES: usize = 4 << 20;
 const MOST_MESHED: usize = 20;
 
 /// What a node has before it has a guest.
-pub struct Setup {
+pub(crate) struct Setup {
     /// The node itself.
     pub me: Member,
     /// Its lanes.
@@ -46,7 +46,7 @@ pub struct Setup {
 }
 
 /// How a node comes by its guest.
-pub enum Origin {
+pub(crate) enum Origin {
     /// It is one of those that switch it on, with at least its own pages of the boot image.
     Boot(BootSpec, Vec<Segment>),
     /// It asks these members to let it in.
@@ -54,7 +54,7 @@ pub enum Origin {
 }
 
 /// A running guest. Its threads last as long as the process.
-pub struct Guest {
+pub(crate) struct Guest {
     engine: Arc<Engine>,
     host: Arc<NodeHost>,
     timesheet: Timesheet,

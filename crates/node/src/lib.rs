@@ -20,5 +20,4 @@ mod sampler;
 mod session;
 mod workers;
 
-pub use guest::{Guest, Origin, Setup};
 pub use process::{NodeError, NodeOptions, run_node};

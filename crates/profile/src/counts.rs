@@ -11,7 +11,7 @@ use spanvm_units::Lane;
 
 use crate::Tally;
 
-const STRIPES: usize = 64;
+const ROWS: usize = 64;
 
 macro_rules! counts {
     ($($kind:ident $name:literal $meaning:literal,)*) => {
@@ -77,18 +77,18 @@ impl Count {
 }
 
 /// Counts that any thread may add to.
-pub struct Meter(Box<[Stripe]>);
+pub struct Meter(Box<[Row]>);
 
 #[repr(align(128))]
-struct Stripe([AtomicU64; Count::ALL.len()]);
+struct Row([AtomicU64; Count::ALL.len()]);
 
 impl Meter {
     /// Counts some events.
     #[inline]
     pub fn add(&self, count: Count, amount: u64) {
         static THREADS: AtomicUsize = AtomicUsize::new(0);
-        thread_local!(static STRIPE: usize = THREADS.fetch_add(1, Relaxed) % STRIPES);
-        self.0[STRIPE.with(|&stripe| stripe)].0[count as usize].fetch_add(amount, Relaxed);
+        thread_local!(static ROW: usize = THREADS.fetch_add(1, Relaxed) % ROWS);
+        self.0[ROW.with(|&row| row)].0[count as usize].fetch_add(amount, Relaxed);
     }
 
     /// Counts a message that is sent.
@@ -100,7 +100,7 @@ impl Meter {
 
     /// One total so far.
     pub fn total(&self, count: Count) -> u64 {
-        self.0.iter().map(|stripe| stripe.0[count as usize].load(Relaxed)).sum()
+        self.0.iter().map(|row| row.0[count as usize].load(Relaxed)).sum()
     }
 
     /// The totals so far.
@@ -111,6 +111,6 @@ impl Meter {
 
 impl Default for Meter {
     fn default() -> Self {
-        Self((0..STRIPES).map(|_| Stripe(std::array::from_fn(|_| AtomicU64::new(0)))).collect())
+        Self((0..ROWS).map(|_| Row(std::array::from_fn(|_| AtomicU64::new(0)))).collect())
     }
 }

@@ -29,7 +29,7 @@ pub struct NodeProfile {
     pub cost: Cost,
 }
 
-/// Where a guest's time went. Its JSON form is described in `docs/usage.md`.
+/// Where a guest's time went. Its JSON form is described in `docs/watching.md`.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Findings {
     seconds: f64,

@@ -5,7 +5,7 @@ pub mod metrics;
 mod report;
 mod summary;
 mod top;
-pub mod words;
+mod words;
 
 pub use findings::{Findings, NodeProfile};
 pub use report::{Dials, NodeReport, Report};

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::Serialize;
-use spanvm_control::{GuestState, Roster, Seat, Usage};
+use spanvm_control::{Assignment, GuestState, Roster, Usage};
 use spanvm_profile::{Count, Doing, Tally};
 use spanvm_units::{Epoch, NodeId, PAGE_BYTES, ViewId};
 
@@ -86,7 +86,11 @@ impl Report {
             failovers: 0,
             detail: None,
             history: Vec::new(),
-            nodes: roster.seats.iter().map(|seat| NodeReport::new(seat, roster, leader)).collect(),
+            nodes: roster
+                .assignments
+                .iter()
+                .map(|assignment| NodeReport::new(assignment, roster, leader))
+                .collect(),
         }
     }
 
@@ -122,7 +126,11 @@ impl Report {
 }
 
 impl NodeReport {
-    fn new(&Seat { member, vcpus, is_hub }: &Seat, roster: &Roster, leader: Option<NodeId>) -> Self {
+    fn new(
+        &Assignment { member, vcpus, is_hub }: &Assignment,
+        roster: &Roster,
+        leader: Option<NodeId>,
+    ) -> Self {
         let roles = [
             ("leader", leader == Some(member.id)),
             ("devices", roster.devices == member.id),
@@ -221,6 +229,12 @@ impl Report {
             writeln!(
                 f,
                 "\nvCPUs have moved, to share memory faster. In brackets are those that belong to a node."
+            )?;
+        }
+        if self.nodes.iter().any(|node| node.dials.is_none()) {
+            writeln!(
+                f,
+                "\n? marks a node that did not answer, or that was not asked because the cluster is large."
             )?;
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! One screen of `spanvm top`.
 //!
-//! It wants 100 columns, and makes do with 80. Each kind of time has a shade as well as a colour, so it reads without colour too.
+//! It wants 100 columns, and makes do with 80. Each kind of time has a shade as well as a colour, so it reads
+//! without colour too.
 
 use ratatui::buffer::Buffer;
 use ratatui::layout::Constraint::{Fill, Length};

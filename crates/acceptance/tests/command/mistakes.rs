@@ -12,6 +12,7 @@ fn impossible_flags_are_refused() {
     let sandbox = Sandbox::new();
     let cases = [
         ("--frobnicate", "--frobnicate"),
+        ("minia", "goes after `--`"),
         ("--memory lots", "such as 512M"),
         ("--memory 0", "--memory from"),
         ("--memory 4", "--memory from"),

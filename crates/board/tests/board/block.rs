@@ -1,3 +1,5 @@
+//! The virtio block device, and the requests that it hands to the disks.
+
 use spanvm_board::{DiskError, DiskOp, DiskRequest, MAX_PENDING_DISK_BYTES, Mark};
 
 use crate::rig::*;

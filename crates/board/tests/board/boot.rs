@@ -1,3 +1,5 @@
+//! Loading kernels, and the device tree that they are given.
+
 use std::io::Write;
 use std::process::{Command, Stdio};
 

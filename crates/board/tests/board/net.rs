@@ -1,3 +1,5 @@
+//! The virtio network device.
+
 use spanvm_board::{MAX_FRAME_BYTES, Mark};
 
 use crate::rig::*;

@@ -1,3 +1,5 @@
+//! The platform-level interrupt controller.
+
 use spanvm_board::layout::{PLIC, RTC, RTC_IRQ, UART, UART_IRQ};
 use spanvm_board::{Event, Request};
 use spanvm_units::{MAX_VCPUS, VcpuId};
@@ -39,7 +41,6 @@ fn one_context_claims_an_interrupt_and_it_returns_while_the_level_stays() {
     let mut rig = rig_with_two_sources(MAX_VCPUS);
     [7, 4095].into_iter().for_each(|context| rig.store(enable(context), 4, 1 << UART_IRQ));
     assert_eq!(raised(&rig), [7, 4095]);
-    assert!(rig.board.external_line(VcpuId(4095)));
 
     assert_eq!([0, 4095, 7].map(|context| rig.load(claim(context), 4)), [0, UART_IRQ.into(), 0]);
     assert_eq!(raised(&rig), []);

@@ -1,3 +1,5 @@
+//! The virtio console's ports, which carry a job.
+
 use spanvm_board::{STREAM_BUFFER_BYTES, StreamId};
 
 use crate::rig::*;

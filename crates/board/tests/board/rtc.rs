@@ -1,3 +1,5 @@
+//! The real-time clock and its alarm.
+
 use spanvm_board::layout::{RTC, RTC_IRQ};
 use spanvm_units::GuestTime;
 

@@ -1,3 +1,5 @@
+//! Decoding SBI calls.
+
 use spanvm_board::sbi::{self, Call, ERR_INVALID_PARAM, ERR_NOT_SUPPORTED, Fence};
 use spanvm_board::{Request, imsic};
 use spanvm_units::{GuestTime, VcpuId};

@@ -1,0 +1,31 @@
+//! What a client's other threads tell its main one, which waits for the first reason to end.
+
+use std::sync::mpsc::{self, Receiver, Sender};
+
+use crate::Error;
+use crate::launch::Loaded;
+use crate::terminal::Escape;
+
+pub(crate) enum Notice {
+    Loaded(Loaded),
+    Signal(i32),
+    Escape(Escape),
+    /// The job has ended, or the guest has halted, with this exit status.
+    Finished(u8),
+    Failed(Error),
+}
+
+#[derive(Clone)]
+pub(crate) struct Notifier(Sender<Notice>);
+
+impl Notifier {
+    pub fn with_inbox() -> (Self, Receiver<Notice>) {
+        let (sender, inbox) = mpsc::channel();
+        (Self(sender), inbox)
+    }
+
+    pub fn send(&self, notice: Notice) {
+        // If the main thread no longer listens, it has had its reason to end.
+        let _ = self.0.send(notice);
+    }
+}
