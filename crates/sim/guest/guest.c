@@ -126,7 +126,7 @@ static void print_ticket(struct vcpu *me) {
     CHECK(sbi(SBI_DBCN, 0, sizeof record, (long)&record, 0) == sizeof record);
 }
 
-// Consecutive pages, upwards or downwards, which its node fetches ahead of it.
+// Consecutive pages, upwards or downwards, which its node fetches ahead of it. Only the build with SWEEPS has this.
 static void sweep(struct vcpu *me, uint64_t first) {
     for (uint64_t passed = 0; passed < SWEPT_PAGES; passed++) {
         uint64_t n = (first & 1 ? first + passed : first + SWEPT_PAGES - passed) % plan->shared_pages;
@@ -216,7 +216,7 @@ void run(uint64_t id) {
     for (uint64_t eie = 0xc0; eie <= 0xc2; eie += 2) __asm__ volatile("csrw 0x150, %0; csrw 0x151, %1" : : "r"(eie), "r"(-1l));
 
     for (uint64_t steps = 0; steps < plan->steps; steps++) {
-        if (steps % STEPS_PER_SWEEP == id) sweep(me, me->random >> 40);
+        if (SWEEPS && steps % STEPS_PER_SWEEP == id) sweep(me, me->random >> 40);
         plan->contends ? contend(me) : step(me);
         if (below(me, 4) == 0) sleep(me, below(me, plan->longest_sleep));
     }

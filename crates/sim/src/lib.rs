@@ -15,7 +15,7 @@ mod world;
 use std::fmt;
 use std::time::Duration;
 
-pub use scenario::{Faults, Work};
+pub use scenario::{Cores, Faults, Setup, Work};
 
 /// What went wrong in a run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -67,13 +67,8 @@ pub struct Coverage {
 }
 
 /// Runs one seed.
-pub fn run(seed: u64, faults: Faults) -> Report {
-    run_with(seed, faults, Work::Mixed)
-}
-
-/// Runs one seed, with any of the guests.
-pub fn run_with(seed: u64, faults: Faults, work: Work) -> Report {
-    world::World::new(seed, faults, work).run()
+pub fn run(seed: u64, setup: Setup) -> Report {
+    world::World::new(seed, setup).run()
 }
 
 impl fmt::Display for Report {

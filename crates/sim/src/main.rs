@@ -6,7 +6,7 @@ use std::thread;
 
 use clap::Parser;
 use parking_lot::Mutex;
-use spanvm_sim::{Coverage, Faults, Work};
+use spanvm_sim::{Coverage, Setup};
 
 /// Runs whole clusters under a seeded clock, network and faults.
 #[derive(Parser)]
@@ -17,25 +17,21 @@ struct Arguments {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1)]
     seeds: u64,
-    /// What may go wrong.
-    #[arg(long, value_enum, default_value_t = Faults::All)]
-    faults: Faults,
-    /// What the guest does.
-    #[arg(long, value_enum, default_value_t = Work::Mixed)]
-    work: Work,
+    #[command(flatten)]
+    setup: Setup,
     /// How many to run at once. The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, faults, work, threads } = Arguments::parse();
+    let Arguments { seed, seeds, setup, threads } = Arguments::parse();
     let (next, failures, coverage) = (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Coverage::default()));
     let run_seeds = || {
         while let Some(number) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&number| number < seeds) {
             // A broken invariant panics, and the message names the thread.
             let runner = thread::Builder::new().name(format!("seed {}", seed + number));
-            let running = runner.spawn(move || spanvm_sim::run_with(seed + number, faults, work));
+            let running = runner.spawn(move || spanvm_sim::run(seed + number, setup));
             let report = running.expect("the host can start a thread").join().expect("no invariant breaks");
             if report.violation.is_some() || seeds == 1 {
                 println!("{report}");

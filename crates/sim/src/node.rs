@@ -10,7 +10,7 @@ use spanvm_membership::{Member, View};
 use spanvm_memory::Pool;
 use spanvm_units::{Lane, NodeId, ViewId};
 
-use crate::ledger;
+use crate::{Cores, ledger};
 
 /// More than any guest here needs, unless frames leak.
 const POOL_PAGES: usize = 1024;
@@ -37,6 +37,7 @@ pub(crate) struct Skew {
 pub(crate) struct SimulatedHost {
     /// Every other node does, so that vCPUs move between the translator and the interpreter.
     translates: bool,
+    cores: usize,
     most_meshed: usize,
     pub now: Mutex<Duration>,
     pub effects: Mutex<Vec<Effect>>,
@@ -56,12 +57,14 @@ impl Node {
     pub fn new(
         member: Member,
         clock: Skew,
+        cores: Cores,
         most_meshed: usize,
         now: Duration,
         start: impl FnOnce(Arc<dyn Host>, Pool) -> Engine,
     ) -> Self {
         let host = Arc::new(SimulatedHost {
             translates: member.id.0 % 2 == 1,
+            cores: cores.of(member.id),
             most_meshed,
             now: Mutex::new(clock.host_time(now)),
             ..SimulatedHost::default()
@@ -103,9 +106,8 @@ impl Host for SimulatedHost {
         self.most_meshed
     }
 
-    /// Few, so that vCPUs share TLBs.
     fn cores(&self) -> usize {
-        1
+        self.cores
     }
 
     fn expect_vcpus(&self, count: usize) {

@@ -14,8 +14,23 @@ use spanvm_membership::{Member, Shape, first_view};
 use spanvm_units::{GuestTime, NodeId, PAGE_BYTES, PageNumber};
 
 const GUEST_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/guest.bin"));
+const SWEEPING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/sweeping.bin"));
 const SLAB_PAGES: u32 = 4;
 const ROOMY_BUDGET_PAGES: u32 = 4096;
+
+/// The kind of a run. Its seed chooses the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::Args)]
+pub struct Setup {
+    /// What may go wrong.
+    #[arg(long, value_enum, default_value_t = Faults::All)]
+    pub faults: Faults,
+    /// What the guest does.
+    #[arg(long, value_enum, default_value_t = Work::Mixed)]
+    pub work: Work,
+    /// How many cores the nodes take themselves to have.
+    #[arg(long, value_enum, default_value_t = Cores::Many)]
+    pub cores: Cores,
+}
 
 /// What may go wrong in a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -33,9 +48,35 @@ pub enum Work {
     Mixed,
     /// Mostly counts and ticket locks on two pages, which reaches visits and turns.
     Contended,
+    /// As `mixed`, with sweeps over consecutive pages, which are fetched ahead.
+    Sweeping,
+    /// As `contended`, with the same sweeps.
+    ContendedSweeping,
+}
+
+/// How many cores the nodes take themselves to have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Cores {
+    /// More than there are vCPUs, so that each has a TLB of its own.
+    Many,
+    /// One, so that vCPUs share TLBs.
+    One,
+    /// One, two or many, so that vCPUs move between nodes that share TLBs and nodes that do not.
+    Unequal,
+}
+
+impl Cores {
+    pub(crate) fn of(self, node: NodeId) -> usize {
+        match self {
+            Self::Many => 16,
+            Self::One => 1,
+            Self::Unequal => [1, 2, 16][node.0 as usize % 3],
+        }
+    }
 }
 
 pub(crate) struct Scenario {
+    pub cores: Cores,
     pub spec: BootSpec,
     pub segments: Vec<Segment>,
     /// The usual delay of a message, and the usual length of a worker's turn.
@@ -46,7 +87,7 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
-    pub fn choose(rng: &mut ChaCha8Rng, faults: Faults, work: Work) -> Self {
+    pub fn choose(rng: &mut ChaCha8Rng, Setup { faults, work, cores }: Setup) -> Self {
         let (nodes, protect, seconds) = match faults {
             Faults::Network => (rng.random_range(1..=6), rng.random(), 1),
             Faults::All => (rng.random_range(3..=6), true, rng.random_range(2..=8)),
@@ -66,14 +107,17 @@ impl Scenario {
         let steps = rng.random_range(50..=300);
         // The guest sleeps after one step in four, for half of the longest sleep on average.
         let longest_sleep = seconds * GuestTime::TICKS_PER_SECOND * 8 / steps;
-        let contends = work == Work::Contended;
+        let contends = matches!(work, Work::Contended | Work::ContendedSweeping);
+        let sweeps = matches!(work, Work::Sweeping | Work::ContendedSweeping);
+        let code = if sweeps { SWEEPING_CODE } else { GUEST_CODE };
         let plan = [rng.random(), vcpus.into(), shared_pages.into(), steps, longest_sleep, contends.into()];
         let segment = |page, bytes| Segment { address: PageNumber(page).address(), bytes };
         let micros =
             |choices: &[u64], rng: &mut ChaCha8Rng| Duration::from_micros(*choices.choose(rng).unwrap());
         Self {
+            cores,
             spec: boot_spec(rng, shape, nodes),
-            segments: vec![segment(0, GUEST_CODE.to_vec()), segment(1, plan.map(u64::to_le_bytes).concat())],
+            segments: vec![segment(0, code.to_vec()), segment(1, plan.map(u64::to_le_bytes).concat())],
             latency: micros(&[10, 200, 1500, 4000], rng),
             // Spinning in the shortest turns, while a node is paused, would take millions of them.
             turn: micros(&[if contends { 20 } else { 2 }, 50, 500], rng),

@@ -17,8 +17,8 @@ use crate::faults::{Fault, Nemesis};
 use crate::ledger::Ledger;
 use crate::network::{Network, Packet};
 use crate::node::{Effect, Node, Skew};
-use crate::scenario::{Scenario, Work};
-use crate::{Coverage, Faults, Report, Violation, ensure};
+use crate::scenario::{Scenario, Setup};
+use crate::{Coverage, Report, Violation, ensure};
 
 /// How long after its last fault a guest may go without finishing. The slowest network needs most of it.
 const PATIENCE: Duration = Duration::from_secs(240);
@@ -54,13 +54,13 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, faults: Faults, work: Work) -> Self {
+    pub fn new(seed: u64, setup: Setup) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let scenario = Scenario::choose(&mut rng, faults, work);
+        let scenario = Scenario::choose(&mut rng, setup);
         let view = View::clone(&scenario.spec.view);
         let (now, events, planned, nodes, held, client, fingerprint, timeline, coverage) = Default::default();
         let (network, ledger) = (Network::new(scenario.latency), Ledger::new(&view, &scenario.segments));
-        let nemesis = Nemesis::new(&mut rng, faults, &view);
+        let nemesis = Nemesis::new(&mut rng, setup.faults, &view);
         Self {
             seed,
             rng,
@@ -95,8 +95,8 @@ impl World {
             self.scenario.latency
         ));
         for member in self.view.members.clone() {
-            let (clock, Scenario { spec, segments, .. }) = (self.skewed_clock(), &self.scenario);
-            let node = Node::new(member, clock, self.most_meshed(), self.now, |host, pool| {
+            let (clock, Scenario { spec, segments, cores, .. }) = (self.skewed_clock(), &self.scenario);
+            let node = Node::new(member, clock, *cores, self.most_meshed(), self.now, |host, pool| {
                 Engine::boot(member.id, host, pool, spec, segments)
             });
             self.add(node);

@@ -1,73 +1,116 @@
-//! The simulator, over a fixed range of seeds. `spanvm-sim --seed N` replays one that fails.
+//! The simulator, over a fixed range of seeds. `spanvm-sim --seed N`, with the same setup, replays one that fails.
 
 use std::ops::Range;
 use std::thread;
 
-use spanvm_sim::{Coverage, Faults, Work, run, run_with};
+use spanvm_sim::{Cores, Coverage, Faults, Setup, Work, run};
 
-fn run_all(seeds: Range<u64>, faults: Faults) -> Coverage {
-    let mut coverage = Coverage::default();
-    for seed in seeds {
-        let report = run(seed, faults);
-        assert!(report.violation.is_none(), "{report}");
-        coverage += report.coverage;
-    }
-    println!("{faults:?}: {coverage:?}");
+fn run_one(seed: u64, setup: Setup) -> Coverage {
+    let report = run(seed, setup);
+    assert!(report.violation.is_none(), "{setup:?}\n{report}");
+    report.coverage
+}
+
+fn run_all(seeds: Range<u64>, faults: Faults, work: Work, cores: Cores) -> Coverage {
+    let (setup, mut coverage) = (Setup { faults, work, cores }, Coverage::default());
+    seeds.for_each(|seed| coverage += run_one(seed, setup));
+    println!("{setup:?}: {coverage:?}");
     coverage
 }
 
-#[test]
-fn memory_and_interrupts_are_right_on_any_network() {
-    let coverage = run_all(0..300, Faults::Network);
-    assert!(coverage.handovers > 100_000 && coverage.prefetches > 1000 && coverage.scouted_pages > 1000);
+fn on_any_network(work: Work, cores: Cores) -> Coverage {
+    let coverage = run_all(0..300, Faults::Network, work, cores);
+    assert!(coverage.handovers > 100_000);
+    coverage
 }
 
-#[test]
-fn the_guest_outlives_crashes_pauses_cuts_joins_and_drains() {
-    let coverage = run_all(0..200, Faults::All);
+fn through_all_faults(work: Work, cores: Cores) -> Coverage {
+    let coverage = run_all(0..200, Faults::All, work, cores);
     assert!(coverage.faults > 200 && coverage.views > 200 && coverage.rebuilds > 20);
-    assert!(coverage.gatherings > 20 && coverage.prefetches > 1000 && coverage.scouted_pages > 1000);
+    assert!(coverage.gatherings > 20);
     assert!(coverage.frozen_for_good < 20, "too many runs were excused from finishing");
+    coverage
 }
 
-#[test]
-fn visits_and_turns_lose_no_count_through_any_fault() {
+fn until_visits_are_many(work: Work, cores: Cores) {
     let mut coverage = Coverage::default();
     for (seed, faults) in (0..400).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
         // A few seeds make most of the visits, so how many are needed changes with the engine.
         if seed >= 100 && coverage.visits > 10_000 {
             break;
         }
-        let report = run_with(seed, faults, Work::Contended);
-        assert!(report.violation.is_none(), "{report}");
-        coverage += report.coverage;
+        coverage += run_one(seed, Setup { faults, work, cores });
     }
     assert!(coverage.visits > 10_000 && coverage.visit_waits > 1_000, "{coverage:?}");
     assert!(coverage.crossing_visits > 100 && coverage.turns > 10, "{coverage:?}");
 }
 
 #[test]
-fn all_of_that_holds_where_markers_are_counted_by_census() {
-    assert!(run_all(1_000_000..1_000_100, Faults::Network).handovers > 30_000);
-    let coverage = run_all(1_000_000..1_000_100, Faults::All);
-    assert!(coverage.views > 100 && coverage.rebuilds > 10 && coverage.gatherings > 10);
-    assert!(coverage.frozen_for_good < 10, "too many runs were excused from finishing");
-    for seed in 1_000_000..1_000_030 {
-        let report = run_with(seed, Faults::All, Work::Contended);
-        assert!(report.violation.is_none(), "{report}");
+fn memory_and_interrupts_are_right_on_any_network() {
+    on_any_network(Work::Mixed, Cores::Many);
+}
+
+#[test]
+fn the_guest_outlives_crashes_pauses_cuts_joins_and_drains() {
+    through_all_faults(Work::Mixed, Cores::Many);
+}
+
+#[test]
+fn both_hold_where_vcpus_share_tlbs() {
+    on_any_network(Work::Mixed, Cores::One);
+    through_all_faults(Work::Mixed, Cores::One);
+}
+
+#[test]
+fn both_hold_where_pages_are_fetched_ahead() {
+    for coverage in [on_any_network, through_all_faults].map(|test| test(Work::Sweeping, Cores::One)) {
+        assert!(coverage.prefetches > 1000 && coverage.scouted_pages > 1000);
     }
 }
 
 #[test]
-fn a_seed_replays_exactly_even_on_another_thread() {
+fn vcpus_move_between_shared_tlbs_and_their_own() {
+    assert!(through_all_faults(Work::Sweeping, Cores::Unequal).prefetches > 1000);
+}
+
+#[test]
+fn visits_and_turns_lose_no_count_through_any_fault() {
+    until_visits_are_many(Work::Contended, Cores::One);
+}
+
+#[test]
+fn visits_and_turns_lose_no_count_where_pages_are_fetched_ahead() {
+    until_visits_are_many(Work::ContendedSweeping, Cores::One);
+}
+
+#[test]
+fn visits_and_turns_lose_no_count_where_vcpus_have_their_own_tlbs() {
     for faults in [Faults::Network, Faults::All] {
-        let mut fingerprints = Vec::new();
-        for seed in 1000..1020 {
-            let report = run(seed, faults);
-            assert_eq!(report, thread::spawn(move || run(seed, faults)).join().unwrap());
-            fingerprints.push(report.fingerprint);
+        assert!(run_all(0..40, faults, Work::Contended, Cores::Many).visits > 0);
+    }
+}
+
+#[test]
+fn all_of_that_holds_where_markers_are_counted_by_census() {
+    assert!(run_all(1_000_000..1_000_100, Faults::Network, Work::Sweeping, Cores::One).handovers > 30_000);
+    let coverage = run_all(1_000_000..1_000_100, Faults::All, Work::Sweeping, Cores::One);
+    assert!(coverage.views > 100 && coverage.rebuilds > 10 && coverage.gatherings > 10);
+    assert!(coverage.frozen_for_good < 10, "too many runs were excused from finishing");
+    run_all(1_000_000..1_000_030, Faults::All, Work::ContendedSweeping, Cores::One);
+}
+
+#[test]
+fn a_seed_replays_exactly_even_on_another_thread() {
+    for (work, cores) in [(Work::Mixed, Cores::Many), (Work::Sweeping, Cores::One)] {
+        for setup in [Faults::Network, Faults::All].map(|faults| Setup { faults, work, cores }) {
+            let mut fingerprints = Vec::new();
+            for seed in 1000..1020 {
+                let report = run(seed, setup);
+                assert_eq!(report, thread::spawn(move || run(seed, setup)).join().unwrap());
+                fingerprints.push(report.fingerprint);
+            }
+            fingerprints.dedup();
+            assert!(fingerprints.len() > 10, "the fingerprint does not tell runs apart");
         }
-        fingerprints.dedup();
-        assert!(fingerprints.len() > 10, "the fingerprint does not tell runs apart");
     }
 }
