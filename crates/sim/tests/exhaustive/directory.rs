@@ -5,8 +5,9 @@
 //! writer writes all the time, which is the worst case for both rules. Node 0 is the home, and what it says to
 //! itself is delayed like any other message. One node may also translate code from the page, and lose its
 //! vCPUs to a move. One may be *idle*: it writes only now and then, so its write-backs matter, and its copy can return
-//! without its bytes.
+//! without its bytes. Every other writer may give up writing unasked, in each way that there is.
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::hash::{Hash, Hasher};
 use std::rc::Rc;
@@ -77,6 +78,8 @@ enum Step {
     Store { node: usize, vcpu: u16 },
     Evict { node: usize },
     EndEpoch { node: usize },
+    LoseWritingAtCut { node: usize },
+    GiveUpWriting { node: usize },
     Seal { node: usize, vcpu: u16 },
     Move { node: usize },
     Unpin { node: usize, vcpu: u16 },
@@ -89,8 +92,11 @@ struct Protocol {
     /// The node that seals the page, and whose vCPUs move.
     versatile: Option<usize>,
     loses_write_backs: bool,
+    writers_give_up: bool,
     /// How many steps have begun an eviction.
     evictions: usize,
+    /// The nodes that have lost the right to write at a cut while the page was pinned.
+    cut_while_pinned: BTreeSet<usize>,
 }
 
 impl Model for Protocol {
@@ -122,6 +128,9 @@ impl Model for Protocol {
             steps.extend(
                 (holds(Access::Write) && !(*is_idle && is_staging)).then_some(Step::EndEpoch { node }),
             );
+            if self.writers_give_up && !is_idle && holds(Access::Write) {
+                steps.extend([Step::LoseWritingAtCut { node }, Step::GiveUpWriting { node }]);
+            }
             steps.extend((node != HOME && holds(Access::Read)).then_some(Step::Evict { node }));
         }
         if let Some(node) = self.versatile {
@@ -152,10 +161,18 @@ impl Model for Protocol {
                 self.evictions += usize::from(state.nodes[node].held().is_none());
             }
             Step::EndEpoch { node } => {
-                let vcpus = state.nodes[node].vcpus.iter_mut().flatten();
-                vcpus.for_each(|vcpu| vcpu.tlb = vcpu.tlb.min(Some(Access::Read)));
+                state.nodes[node].protect_tlbs();
                 state.as_holder(node, Holdings::end_epoch)?
             }
+            Step::LoseWritingAtCut { node } => {
+                state.lose_writing_at_cut(node)?;
+                let Node { vcpus, unmapping, .. } = &state.nodes[node];
+                require(unmapping.is_some(), "a cut leaves the right to write")?;
+                self.cut_while_pinned.extend(vcpus.iter().flatten().any(|vcpu| vcpu.has_pin).then_some(node));
+            }
+            // As when it wants to translate code from the page. The bytes go with the release.
+            Step::GiveUpWriting { node } => state
+                .as_holder(node, |holdings, out| holdings.handle_recall(PAGE, Some(Access::Read), out))?,
             Step::Seal { node, vcpu } => {
                 let mut frame = None;
                 state.as_holder(node, |holdings, out| frame = holdings.seal(PAGE, User(vcpu), out))?;
@@ -223,6 +240,15 @@ impl State {
     fn with_idle(mut self, node: usize) -> Self {
         self.nodes[node].is_idle = true;
         self
+    }
+
+    /// The home loses it at any cut, and here writes to the last moment. A copy takes two, with no write between them.
+    fn lose_writing_at_cut(&mut self, node: usize) -> Result<(), Flaw> {
+        if node == HOME {
+            return self.as_holder(node, Holdings::end_epoch);
+        }
+        self.nodes[node].protect_tlbs();
+        self.as_holder(node, |holdings, out| (0..2).for_each(|_| holdings.end_epoch(out)))
     }
 
     fn frame(&mut self, node: usize) -> &mut Latest {
@@ -315,8 +341,10 @@ impl State {
                 node.copy &= keep.is_some();
                 self.send(Link::From(number), Message::Release(keep, bytes));
             }
-            // Any other node writes again at once, and so sends its bytes with its release.
-            HolderAction::WriteBack { page: PAGE, .. } if node.is_idle => {
+            // A node that writes again at once sends its bytes with its release.
+            HolderAction::WriteBack { page: PAGE, .. }
+                if node.is_idle || node.mapped() < Some(Access::Write) =>
+            {
                 let bytes = node.copy;
                 self.send(Link::From(number), Message::WriteBack(bytes))
             }
@@ -384,6 +412,10 @@ impl Node {
             || self.holdings.0.lookup(PAGE, Access::Read).is_some()
     }
 
+    fn protect_tlbs(&mut self) {
+        self.vcpus.iter_mut().flatten().for_each(|vcpu| vcpu.tlb = vcpu.tlb.min(Some(Access::Read)));
+    }
+
     fn cut_down_tlbs(&mut self) {
         let (keep, users) = self.unmapping.take().expect("an unmap is under way");
         for user in users.below(self.vcpus.len()).map(|User(number)| Waiter(number)) {
@@ -448,7 +480,14 @@ fn let_the_intruder_through(holdings: &mut Holdings<()>, out: &mut Vec<HolderAct
 
 impl Protocol {
     fn sound(versatile: Option<usize>) -> Self {
-        Self { links_keep_order: true, versatile, loses_write_backs: false, evictions: 0 }
+        Self {
+            links_keep_order: true,
+            versatile,
+            loses_write_backs: false,
+            writers_give_up: true,
+            evictions: 0,
+            cut_while_pinned: BTreeSet::new(),
+        }
     }
 }
 
@@ -458,9 +497,11 @@ fn explore(vcpus_per_node: &[usize], versatile: Option<usize>) {
 
 fn explore_from(start: State, versatile: Option<usize>) {
     let vcpus: Vec<_> = start.nodes.iter().map(|node| node.vcpus.iter().flatten().count()).collect();
+    let writers = (0..start.nodes.len()).filter(|&node| !start.nodes[node].is_idle).collect();
     let mut protocol = Protocol::sound(versatile);
     let states = search(&mut protocol, start).unwrap();
     assert!(protocol.evictions > 0, "the intruder never pushes the page out");
+    assert_eq!(protocol.cut_while_pinned, writers, "a cut never takes a pinned page from some writer");
     println!("directory, with {vcpus:?} vCPUs, sealing and moving on {versatile:?}: {states} states");
 }
 
@@ -488,8 +529,11 @@ fn a_sealed_page_at_home_is_never_written_and_a_move_strands_nobody() {
 
 #[test]
 fn the_search_finds_that_links_must_keep_order() {
-    let mut protocol = Protocol { links_keep_order: false, ..Protocol::sound(None) };
-    println!("{}", search(&mut protocol, State::new(&[1, 1, 1])).unwrap_err());
+    // A write-back that is overtaken is found first, and would hide the other messages.
+    for writers_give_up in [false, true] {
+        let mut protocol = Protocol { links_keep_order: false, writers_give_up, ..Protocol::sound(None) };
+        println!("{}", search(&mut protocol, State::new(&[1, 1, 1])).unwrap_err());
+    }
 }
 
 #[test]
