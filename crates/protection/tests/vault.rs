@@ -64,8 +64,12 @@ impl Cluster {
 
     /// Stages the oldest open epoch.
     fn stage(&mut self) {
+        self.stage_and_seed(0);
+    }
+
+    fn stage_and_seed(&mut self, pages: usize) {
         let mut actions = Vec::new();
-        self.vaults.iter_mut().for_each(|vault| assert!(vault.stage(usize::MAX, &mut actions)));
+        self.vaults.iter_mut().for_each(|vault| assert!(vault.stage(pages, &mut actions)));
         self.deliver(actions);
     }
 
@@ -91,14 +95,14 @@ impl Cluster {
 
 #[test]
 fn writes_of_every_density_are_undone_and_rebuilt_as_of_the_last_commit() {
-    for seed in 0..200 {
+    for (seed, seeded_pages) in (0..200).flat_map(|seed| [(seed, 0), (seed, usize::MAX)]) {
         let (mut rng, mut cluster) = (ChaCha8Rng::seed_from_u64(seed), Cluster::new());
         let (last_commit, mut committed) = (rng.random_range(0..5), cluster.pages.clone());
         cluster.write_at_random(1, &mut rng);
         for epoch in 1..=last_commit + 1 {
             let staged = cluster.pages.clone();
             cluster.write_at_random(epoch + 1, &mut rng);
-            cluster.stage();
+            cluster.stage_and_seed(seeded_pages);
             if epoch <= last_commit {
                 cluster.vaults.iter_mut().for_each(Vault::commit);
                 committed = staged;
@@ -149,7 +153,7 @@ fn page_that_is_cleared_after_a_cut_is_still_seeded_as_the_cut_found_it() {
     cluster.write(page, 2, true, |bytes| bytes.fill(0));
     cluster.home(page).shed_if_blank(page);
     for _ in 1..=2 {
-        cluster.stage();
+        cluster.stage_and_seed(usize::MAX);
         cluster.vaults.iter_mut().for_each(Vault::commit);
     }
     cluster.fail_over(2);
