@@ -31,8 +31,11 @@ struct Arguments {
     /// Keep starting runs, with new seeds, until this many faults were injected
     #[arg(long, default_value_t = 0)]
     faults: usize,
+    /// Keep the vCPUs spread in every scenario that can do without gathering them
+    #[arg(long)]
+    spread: bool,
     /// Instead, show that these planted bugs are caught [default: all]. Run `make planted` first
-    #[arg(long, value_name = "BUG", num_args = 0.., conflicts_with_all = ["scenarios", "minutes", "faults"])]
+    #[arg(long, value_name = "BUG", num_args = 0.., conflicts_with_all = ["scenarios", "minutes", "faults", "spread"])]
     #[arg(value_parser = PossibleValuesParser::new(PLANTS.iter().map(|plant| plant.0)))]
     planted: Option<Vec<String>>,
     /// How many runs go on at once [default: one for every six cores]
@@ -90,8 +93,10 @@ fn verify(arguments: Arguments) -> Result<bool> {
     }
 
     let scenarios = if arguments.scenarios.is_empty() { SCENARIOS } else { &arguments.scenarios };
+    let spread = |&scenario: &Scenario| if arguments.spread { scenario.kept_spread() } else { scenario };
+    let scenarios: Vec<_> = scenarios.iter().map(spread).collect();
     let time = Duration::try_from_secs_f64(arguments.minutes * 60.0).context("--minutes")?;
-    let totals = campaign.verify(scenarios, time, arguments.faults);
+    let totals = campaign.verify(&scenarios, time, arguments.faults);
     println!("{totals}");
     Ok(totals.failures == 0)
 }

@@ -152,6 +152,11 @@ impl Scenario {
         Self { paths, ..self }
     }
 
+    /// The same with no gathering, unless that is what it is for.
+    pub fn kept_spread(self) -> Self {
+        if self.paths.contains(&"gatherings") { self } else { Self { shape: spread(self.shape), ..self } }
+    }
+
     /// The scenario of that name.
     pub fn named(name: &str) -> Option<Self> {
         SCENARIOS.iter().find(|scenario| scenario.name == name).copied()
