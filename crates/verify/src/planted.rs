@@ -17,6 +17,7 @@ const SEEDS: u64 = 4;
 pub const PLANTS: &[(&str, &str, &[Check])] = &[
     ("skipped-invalidation", "memory", &[Guest]),
     ("two-writers", "spread-race", &[OneWriter, Tso]),
+    ("missing-fence", "hot-litmus", &[Guest]),
     ("stale-tlb-entry", "shootdown", &[Guest]),
     ("unheard-fence", "gathered", &[Guest]),
     ("repeated-interrupt", "interrupts", &[Guest]),

@@ -66,6 +66,8 @@ const MEMORY: Workload = Toy("test=memory rounds=1 bytes=128K");
 const INTERRUPTS: Workload = Toy("test=interrupts rounds=1 queued=1 burst=8");
 
 const LITMUS: Workload = Toy("test=litmus rounds=1 placement=far layout=homes");
+/// Pairs of neighbours race in code that is translated, where only a fence keeps a store from lingering in a core.
+const HOT_LITMUS: Workload = Toy("test=litmus rounds=4 hot=1 team=2 placement=near flavour=fenced");
 const SHOOTDOWN: Workload = Toy("test=shootdown rounds=4");
 const HOT_PAGE: Workload = Toy("test=counter rounds=20000 method=atomic");
 const MUCH_MEMORY: Workload = Toy("test=memory rounds=1 bytes=4M");
@@ -118,6 +120,7 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("spread-linux", Linux, spread(SMALL_LINUX), Listed(&[Kill, Silence, Drain, Isolate]))
             .reaching(&["visits", "write_backs", "prefetches", "shed_frames", "fence_messages"]),
         scenario("spread-litmus", LITMUS, spread(MIRRORED), Mixed(4)),
+        scenario("hot-litmus", HOT_LITMUS, spread(Shape { cores: Some(2), ..MIRRORED }), Mixed(4)),
         scenario("spread-race", RACE, spread(STRIPED), Mixed(4)),
         scenario("spread-memory", MEMORY, spread(STRIPED), Listed(&[Kill, Wipe, Bounce, Silence]))
             .reaching(&["write_backs", "prefetches"]),

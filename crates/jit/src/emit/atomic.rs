@@ -3,6 +3,7 @@
 use dynasmrt::{DynasmApi, DynasmLabelApi};
 use spanvm_cpu::assist::{instruction_bits, layout, leads_to_store_conditional};
 use spanvm_cpu::instruction::{Atomic, AtomicOp, RType, Width};
+use spanvm_planted::planted;
 use spanvm_units::PAGE_BYTES;
 
 use super::Emitter;
@@ -27,7 +28,9 @@ macro_rules! at_width {
 impl Emitter<'_> {
     /// A locked instruction is a full fence, and cheaper than `mfence`.
     pub(super) fn fence(&mut self) {
-        x64!(self.ops; lock or DWORD [rsp - 8], 0);
+        if !planted("missing-fence") {
+            x64!(self.ops; lock or DWORD [rsp - 8], 0);
+        }
     }
 
     pub(super) fn atomic(&mut self, op: &Op, Atomic { op: kind, width, release, operands }: Atomic) {

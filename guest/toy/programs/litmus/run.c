@@ -1,6 +1,6 @@
 // litmus: makes the threads of each test race.
 //
-// vCPUs work in teams of four, all teams at once. A team's round is a few runs of one test, each on
+// vCPUs work in teams, usually of four, all teams at once. A team's round is a few runs of one test, each on
 // pages of its own. Who plays which thread, who holds each page beforehand, and when each thread
 // starts are all random. Threads start by the clock, because a barrier releases them one by one.
 // The clock only decides which outcome comes up, never whether it is allowed.
@@ -18,6 +18,7 @@ struct results {
 
 struct worker {
     u32 *code;      // MAX_CODE_WORDS for each run of a round.
+    const u32 *threads[RUNS];
     u64 lead_ticks; // How far ahead a start must be set for the whole team to hear of it in time.
     struct operands operands[RUNS];
 };
@@ -37,6 +38,20 @@ static enum placement chosen_placement;
 static enum layout chosen_layout;
 static bool reversed;
 
+// Code that is written anew for every round never gets hot, so a translator leaves it alone. With
+// `hot=1` every thread of every test is emitted once, here, and then one that does nothing.
+static u32 (*hot_code)[MAX_CODE_WORDS];
+static const struct operation idle = {END};
+
+static void emit_hot_code(void)
+{
+    u32 threads = test_count * MAX_THREADS;
+    hot_code = pages_reserve(0, ROUND_UP((threads + 1) * sizeof(*hot_code), PAGE_BYTES) / PAGE_BYTES);
+    for (u32 i = 0; i < threads; i++)
+        emit_thread(hot_code[i], tests[i / MAX_THREADS].threads[i % MAX_THREADS], false, reversed);
+    emit_thread(hot_code[threads], &idle, false, false);
+}
+
 static void setup(void)
 {
     rounds = option("rounds", 4);
@@ -44,9 +59,11 @@ static void setup(void)
     chosen_placement = option_choice("placement", placement_names, PLACEMENTS + 1, PLACEMENTS);
     chosen_layout = option_choice("layout", layout_names, LAYOUTS + 1, LAYOUTS);
     reversed = option_in("reversed", 0, 0, 1);
-    team_size = MIN(machine.cpus, (u32)MAX_THREADS);
+    team_size = MIN(machine.cpus, (u32)option_in("team", MAX_THREADS, 1, MAX_THREADS));
     tests_choose(team_size);
     tally_setup();
+    if (option_in("hot", 0, 0, 1))
+        emit_hot_code();
     for (u32 id = 0; id < machine.cpus; id++)
         pages[id] = pages_reserve(cpu_table[id].node, RUNS);
 }
@@ -64,7 +81,7 @@ static u64 choose(const struct round *round, u32 run, enum choice choice)
 // A tight round has no delays and no pauses, to catch stores that are still in a host's buffer.
 static bool is_tight(const struct round *round)
 {
-    return choose(round, 0, TIGHT) % 4 == 0;
+    return hot_code || choose(round, 0, TIGHT) % 4 == 0;
 }
 
 static u32 member(const struct round *round, u64 rank)
@@ -107,12 +124,15 @@ static void disturb_caches(const struct round *round, u32 run)
 
 static void prepare_thread(const struct round *round, u32 run)
 {
-    static const struct operation idle = {END};
     const struct test *test = &tests[round->conditions.test];
     const struct operation *operations = &idle;
-    for (u32 thread = 0; thread < test->thread_count; thread++)
-        if (player(round, run, thread) == self->id)
+    u32 hot_number = test_count * MAX_THREADS;
+    for (u32 thread = 0; thread < test->thread_count; thread++) {
+        if (player(round, run, thread) == self->id) {
             operations = test->threads[thread];
+            hot_number = round->conditions.test * MAX_THREADS + thread;
+        }
+    }
 
     struct worker *worker = PRIVATE(struct worker);
     for (u32 i = 0; operations[i].access != END; i++) {
@@ -120,12 +140,15 @@ static void prepare_thread(const struct round *round, u32 run)
         worker->operands[run].address[i] = address;
         worker->operands[run].value[i] = EVERY_BYTE(operations[i].number) ^ salt(round, run);
     }
-    emit_thread(worker->code + run * MAX_CODE_WORDS, operations, !is_tight(round), reversed);
+    u32 *fresh = worker->code + run * MAX_CODE_WORDS;
+    if (!hot_code)
+        emit_thread(fresh, operations, !is_tight(round), reversed);
+    worker->threads[run] = hot_code ? hot_code[hot_number] : fresh;
 }
 
 static void call_thread(u32 run, struct operands *operands)
 {
-    ((void (*)(struct operands *))(PRIVATE(struct worker)->code + run * MAX_CODE_WORDS))(operands);
+    ((void (*)(struct operands *))PRIVATE(struct worker)->threads[run])(operands);
 }
 
 // A machine that translates code does so on first use, which must not be during the race.
