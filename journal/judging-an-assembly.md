@@ -44,6 +44,12 @@ genome gave four answers (16, 7, 5 and 2 times), which differ in the same 178 31
 So today a minia run can have a wrong base and pass. The last rule would close that at almost no cost. It is not adopted yet, and has not been
 tried on QEMU's answers. On one set of reads they turned out to vary in fewer places than native ones (`cpu-benchmark.md`), so with QEMU as its only reference it would fail right answers too.
 
+**A doubt leaves evidence.** One run of abyss was 6 31-mers from eight runs of QEMU, and by then QEMU's runs had overwritten its contigs. Now the first
+doubt copies the reads, both sides' contigs and the 31-mers that differ to a folder of their own, which stays even if later samples clear the run.
+
+**Figures that do not compare with QEMU** no longer time it in each round. It runs once, for the peak and as a reference, and more only after a doubt.
+That changes no verdict, since more samples can only clear a run.
+
 **The clock** runs in the client, from the runner's `Start` record to the synced results, by the same code on both sides. Under protection
 `Start` is held until its epoch commits, so spanvm's time is short by up to one commit.
 

@@ -34,15 +34,20 @@ impl Agreement {
         }
     }
 
+    /// Whether the contigs are farther off than the samples so far allow.
+    pub fn is_in_doubt(&self) -> bool {
+        self.difference > self.allowed
+    }
+
     /// Whether the contigs of `run` are right. If not, QEMU needs one more sample, or else they are wrong.
     pub fn is_reached(&self, run: impl Display) -> Result<bool> {
         let Self { difference, allowed, samples } = *self;
-        if difference > allowed {
+        if self.is_in_doubt() {
             let finding =
                 format!("{run} is {difference} 31-mers from QEMU, whose {samples} runs differ by {allowed}");
             ensure!(samples < MAX_QEMU_SAMPLES, "WRONG contigs: {finding}");
             eprintln!("{finding}");
         }
-        Ok(difference <= allowed)
+        Ok(!self.is_in_doubt())
     }
 }

@@ -31,7 +31,7 @@ pub fn read_fasta(path: &Path) -> Result<Vec<Vec<u8>>> {
     Ok(parse_fasta(&fs::read(path).with_context(|| format!("cannot read {}", path.display()))?))
 }
 
-fn parse_fasta(text: &[u8]) -> Vec<Vec<u8>> {
+pub(crate) fn parse_fasta(text: &[u8]) -> Vec<Vec<u8>> {
     let mut sequences: Vec<Vec<u8>> = Vec::new();
     for line in text.split(|&byte| byte == b'\n') {
         if line.starts_with(b">") {

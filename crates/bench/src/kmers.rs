@@ -46,6 +46,18 @@ impl KmerSet {
         self.0.len() + other.0.len() - 2 * self.shared(other)
     }
 
+    /// The 31-mers that are in this set and not in the other.
+    pub fn without(&self, other: &Self) -> Self {
+        Self(self.0.iter().copied().filter(|kmer| other.0.binary_search(kmer).is_err()).collect())
+    }
+
+    /// Each 31-mer in letters, and whether the genome has it.
+    pub fn spelled(&self, genome: &Self) -> impl Iterator<Item = (String, bool)> {
+        let letter = |kmer: u64, place: usize| char::from(b"ACGT"[(kmer >> (2 * place)) as usize % 4]);
+        let spell = move |kmer| (0..K).rev().map(|place| letter(kmer, place)).collect();
+        self.0.iter().map(move |kmer| (spell(*kmer), genome.0.binary_search(kmer).is_ok()))
+    }
+
     /// Checks that these contigs hold at least 98% of the genome.
     pub fn check_covers(&self, genome: &Self) -> Result<Coverage> {
         let found = self.shared(genome);

@@ -102,8 +102,8 @@ pub struct Answer {
 
 /// Reads on disk, and the truth about them.
 pub struct Sample {
-    reads: PathBuf,
-    genome: KmerSet,
+    pub(crate) reads: PathBuf,
+    pub(crate) genome: KmerSet,
     census: OnceCell<String>,
 }
 

@@ -1,8 +1,10 @@
 //! The data is what the benchmark says it is, and the checks can fail.
 
 use spanvm_bench::agreement::{Agreement, MAX_QEMU_SAMPLES};
+use spanvm_bench::assemble::evidence::{self, Contigs};
 use spanvm_bench::genome::{self, reverse_complement};
 use spanvm_bench::kmers::{KmerSet, census};
+use spanvm_bench::workload::Sample;
 use spanvm_bench::{kernel_log, reads};
 
 const BASES: usize = 50_000;
@@ -55,6 +57,26 @@ fn contigs_are_wrong_if_they_stay_farther_from_qemus_than_those_are_from_each_ot
         [verdict(20, 2), verdict(21, 2), verdict(21, MAX_QEMU_SAMPLES)],
         [Some(true), Some(false), None]
     );
+}
+
+#[test]
+fn a_doubted_run_is_kept_with_its_reads_and_the_kmers_that_differ() {
+    let [scratch, kept] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let sample = Sample::new(Some(BASES), 1, scratch.path()).unwrap();
+    let run = |name: &str, bases: &[u8]| Contigs { name: name.into(), fasta: [b">1\n", bases].concat() };
+    let (right, mut misread) = (genome(), genome());
+    misread[999] = reverse_complement(&right[999..1000])[0];
+
+    let qemu = [run("far", &right[500..]), run("near", &right)];
+    let words = evidence::keep(&run("ours", &misread), &qemu, &sample, kept.path()).unwrap();
+    assert!(
+        words.contains("31 extra 31-mers, 0 of them in the genome, and 31 missing 31-mers, 31 of"),
+        "{words}"
+    );
+    let read = |name| genome::read_fasta(&kept.path().join(name)).unwrap();
+    assert!(read("ours.fa")[0] == misread && read("near.fa")[0] == right && read("reads.fa") == reads(1));
+    let listed = std::fs::read(kept.path().join("ours.difference")).unwrap();
+    assert_eq!(KmerSet::new(&[listed]), KmerSet::new(&[&right[969..1030], &misread[969..1030]]));
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! `spanvm-bench assemble`: the main job, on spanvm and on QEMU, turn about.
 //!
 //! Each job first runs on QEMU with RAM to spare. That run is not timed. Its peak sets the guest's RAM for the
-//! rest, and its contigs are one more sample of how much right answers differ.
+//! rest, and its contigs are one more sample of how much right answers differ. QEMU is timed only for the
+//! figures that compare with it.
 
+pub mod evidence;
 mod options;
 mod trial;
 

@@ -46,7 +46,7 @@ pub struct Options {
 /// A figure that can be asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Figure {
-    /// `worst_vs_qemu`. QEMU runs for the other figures too, since it gives the right answer
+    /// `worst_vs_qemu`. QEMU runs once, untimed, for the other figures too, since it gives the right answer
     #[value(alias = "worst_vs_qemu")]
     VsQemu,
     /// `worst_speedup_vs_one_node`
@@ -106,6 +106,10 @@ impl Options {
         let wanted =
             others.into_iter().filter(|(figure, _, possible)| *possible && self.figures.contains(figure));
         [self.main_setup()].into_iter().chain(wanted.map(|(_, setup, _)| setup)).collect()
+    }
+
+    pub(super) fn times_qemu(&self) -> bool {
+        self.figures.iter().any(|figure| matches!(figure, Figure::VsQemu | Figure::Delayed))
     }
 
     pub(super) fn protects(&self, setup: Setup) -> bool {

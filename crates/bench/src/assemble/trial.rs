@@ -1,12 +1,15 @@
 //! All the runs of one job, and the figures that come of them.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tempfile::TempDir;
 
+use super::evidence::{self, Contigs};
 use super::options::{Options, Setup};
 use crate::agreement::Agreement;
 use crate::figures::{Figures, median};
@@ -30,7 +33,10 @@ pub(super) struct Trial<'a> {
     qemu_seconds: Vec<f64>,
     qemu_contigs: Vec<KmerSet>,
     summaries: BTreeMap<Setup, Vec<Summary>>,
-    contigs: Vec<(Setup, KmerSet)>,
+    qemu_files: Vec<Contigs>,
+    contigs: Vec<(KmerSet, Contigs)>,
+    /// Where doubted runs are kept, once there is one.
+    evidence: Option<PathBuf>,
 }
 
 impl<'a> Trial<'a> {
@@ -50,7 +56,9 @@ impl<'a> Trial<'a> {
             qemu_seconds: Vec::new(),
             qemu_contigs: Vec::new(),
             summaries: BTreeMap::new(),
+            qemu_files: Vec::new(),
             contigs: Vec::new(),
+            evidence: None,
         };
         let (_, answer) = trial.run_on_qemu()?;
         trial.guest_mib = (answer.peak_mib * 5).div_ceil(4).next_multiple_of(64).max(LEAST_MIB);
@@ -58,27 +66,33 @@ impl<'a> Trial<'a> {
             "{workload:<5} peaks at {} MiB, so the guest gets {} MiB",
             answer.peak_mib, trial.guest_mib
         );
-        trial.qemu_contigs.extend(answer.contigs);
         Ok(trial)
     }
 
-    /// Runs the job once on QEMU, and once in each setup.
+    /// Runs the job once on QEMU, if its time is wanted, and once in each setup.
     pub(super) fn run_round(&mut self, seed: u64) -> Result<()> {
-        let (seconds, answer) = self.run_on_qemu()?;
-        eprintln!("{:<5} {:<11} {seconds:7.1} s; {}", self.workload, "qemu", answer.verdict);
-        self.qemu_seconds.push(seconds);
-        self.qemu_contigs.extend(answer.contigs);
+        if self.options.times_qemu() {
+            let (seconds, answer) = self.run_on_qemu()?;
+            eprintln!("{:<5} {:<11} {seconds:7.1} s; {}", self.workload, "qemu", answer.verdict);
+            self.qemu_seconds.push(seconds);
+        }
         self.options.setups().into_iter().try_for_each(|setup| self.run_on_spanvm(setup, seed))
     }
 
-    fn run_on_qemu(&self) -> Result<(f64, Answer)> {
+    /// Every run is a sample of the right answer.
+    fn run_on_qemu(&mut self) -> Result<(f64, Answer)> {
         let Options { cpus, flags, .. } = self.options;
         let (image, timeout) = (flags.image.clone(), flags.timeout());
         let qemu = Qemu { image, cpus: *cpus, memory_mib: self.guest_mib, disk: None, timeout };
         let out = self.fresh_out_folder();
         let outcome = qemu.run(&self.workload.request(self.sample, *cpus, &out), &[], &self.folder)?;
         ensure!(outcome.status == 0, "{} exited with status {} on QEMU", self.workload, outcome.status);
-        Ok((outcome.job_seconds, self.workload.check(self.sample, &out)?))
+        let mut answer = self.workload.check(self.sample, &out)?;
+        if let Some(kmers) = answer.contigs.take() {
+            self.qemu_contigs.push(kmers);
+            self.qemu_files.push(self.file("qemu", self.qemu_contigs.len(), &out)?);
+        }
+        Ok((outcome.job_seconds, answer))
     }
 
     fn run_on_spanvm(&mut self, setup: Setup, seed: u64) -> Result<()> {
@@ -97,8 +111,15 @@ impl<'a> Trial<'a> {
         );
         guest.check_kernel_log(&self.folder)?;
         self.summaries.entry(setup).or_default().push(summary);
-        self.contigs.extend(answer.contigs.map(|contigs| (setup, contigs)));
+        if let Some(kmers) = answer.contigs {
+            self.contigs.push((kmers, self.file(setup, self.summaries[&setup].len(), &out)?));
+        }
         Ok(())
+    }
+
+    fn file(&self, machine: impl Display, number: usize, out: &Path) -> Result<Contigs> {
+        let name = format!("{}-{machine}-{number}", self.workload);
+        Ok(Contigs { name, fasta: fs::read(out.join("answer"))? })
     }
 
     fn guest(&self, setup: Setup, seed: u64) -> Spanvm {
@@ -128,30 +149,42 @@ impl<'a> Trial<'a> {
     /// Samples QEMU until every run on spanvm is in [`Agreement`] with it.
     pub(super) fn check_against_qemu(&mut self, figures: &mut Figures) -> Result<()> {
         let job = self.workload;
-        while let Some((setup, agreement)) = self.farthest_from_qemu() {
-            if agreement.is_reached(format_args!("{job} {setup}"))? {
+        while let Some((run, agreement)) = self.farthest_from_qemu() {
+            self.keep_doubted_runs()?;
+            if agreement.is_reached(run)? {
                 figures.set(format!("{job}_kmer_difference"), agreement.difference);
                 figures.set(format!("{job}_qemu_kmer_difference"), agreement.allowed);
                 figures.set(format!("{job}_qemu_samples"), agreement.samples);
                 break;
             }
-            let (_, answer) = self.run_on_qemu()?;
-            self.qemu_contigs.extend(answer.contigs);
+            self.run_on_qemu()?;
         }
         Ok(())
     }
 
-    fn farthest_from_qemu(&self) -> Option<(Setup, Agreement)> {
-        let runs =
-            self.contigs.iter().map(|(setup, contigs)| (*setup, Agreement::of(contigs, &self.qemu_contigs)));
+    fn farthest_from_qemu(&self) -> Option<(String, Agreement)> {
+        let runs = self.contigs.iter();
+        let runs = runs.map(|(kmers, file)| (file.name.clone(), Agreement::of(kmers, &self.qemu_contigs)));
         runs.max_by_key(|(_, agreement)| agreement.difference)
+    }
+
+    fn keep_doubted_runs(&mut self) -> Result<()> {
+        for (kmers, file) in &self.contigs {
+            if Agreement::of(kmers, &self.qemu_contigs).is_in_doubt() {
+                let folder = match &self.evidence {
+                    Some(folder) => folder,
+                    None => self.evidence.insert(TempDir::with_prefix("spanvm-doubt-")?.keep()),
+                };
+                eprintln!("{}", evidence::keep(file, &self.qemu_files, self.sample, folder)?);
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn report(&self, figures: &mut Figures) {
         let job = self.workload;
         figures.set(format!("{job}_guest_mib"), self.guest_mib);
         figures.set(format!("{job}_node_memory_mib"), self.options.node_memory_mib(self.guest_mib));
-        figures.measure_times(&format!("{job}_qemu"), &self.qemu_seconds);
         for (setup, runs) in &self.summaries {
             let name = format!("{job}_{setup}");
             figures.measure_times(&name, &runs.iter().map(|run| run.job_seconds).collect::<Vec<_>>());
@@ -161,11 +194,16 @@ impl<'a> Trial<'a> {
                 .set(format!("{name}_peak_resident_mib"), runs.iter().flat_map(Summary::resident_mib).max());
         }
         let main = self.seconds(self.options.main_setup()).expect("the main setup has run");
-        let vs_qemu = self.over_qemu(main);
-        figures.measure(format!("{job}_vs_qemu"), vs_qemu);
         // The counter is there to be right. The worst of the three assemblers is what counts.
-        if job != Workload::Kmers {
-            figures.keep_worst("worst_vs_qemu", vs_qemu, f64::max);
+        let counts = job != Workload::Kmers;
+        if self.options.times_qemu() {
+            figures.measure_times(&format!("{job}_qemu"), &self.qemu_seconds);
+            figures.measure(format!("{job}_vs_qemu"), self.over_qemu(main));
+            if counts {
+                figures.keep_worst("worst_vs_qemu", self.over_qemu(main), f64::max);
+            }
+        }
+        if counts {
             self.report_comparisons(main, figures);
         }
     }
