@@ -9,7 +9,7 @@ use std::process::Command;
 use std::sync::LazyLock;
 
 use damage::{Edit, damaged};
-use spanvm_profile::Code;
+use spanvm_profile::{Code, CodePage};
 use spanvm_symbols::{Sources, Symbols};
 use spanvm_units::PageNumber;
 
@@ -35,5 +35,9 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u16, Vec<Edit>)| {
     let (kernel, disk) = (folder.path().join("kernel"), folder.path().join("disk"));
     let symbols = Symbols::load(&Sources { inputs: vec![kernel.clone()], kernel, root_disk: Some(disk) });
     let code = Code { pc: pc.into(), is_user: false, page: None };
-    let _ = (symbols.of_code(code), symbols.of_data(PageNumber(pc.into()), code, Some(pc.into())));
+    // A user's code is known by its page, which the damage has mostly missed.
+    let word_at = |offset| u64::from_le_bytes(PROGRAM[offset..][..8].try_into().unwrap());
+    for code in [code, Code { is_user: true, page: Some(CodePage::of(word_at)), ..code }] {
+        let _ = (symbols.of_code(code), symbols.of_data(PageNumber(pc.into()), code, Some(pc.into())));
+    }
 });

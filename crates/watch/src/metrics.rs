@@ -3,6 +3,7 @@
 //! A node's series are labelled with its address, which outlasts a restart. Its id does not, and would make new
 //! series for ever. A member that does not answer has `spanvm_node_up` 0, and no dials.
 
+use std::io::{self, BufRead, BufReader, Read};
 use std::sync::atomic::AtomicU64;
 
 use prometheus_client::encoding::text::encode;
@@ -15,8 +16,8 @@ use spanvm_profile::{Count, Doing};
 
 use crate::{Dials, NodeReport, Report};
 
-/// The media type of the text.
-pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const MOST_REQUEST_BYTES: u64 = 16 << 10;
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -31,6 +32,21 @@ pub fn text(report: &Report) -> String {
     let mut text = String::new();
     encode(&mut text, &page.0).expect("a string takes any text");
     text
+}
+
+/// Reads the head of an HTTP request, which anyone may have sent, and makes the whole response.
+pub fn respond(caller: impl Read, page: &str) -> io::Result<String> {
+    let lines = BufReader::new(caller.take(MOST_REQUEST_BYTES)).lines();
+    let head = lines
+        .take_while(|line| !line.as_ref().is_ok_and(String::is_empty))
+        .collect::<io::Result<Vec<_>>>()?;
+    let words: Vec<_> = head.iter().take(1).flat_map(|line| line.split([' ', '?'])).collect();
+    let (status, kind, body) = match words[..] {
+        ["GET", "/metrics", ..] => ("200 OK", CONTENT_TYPE, page),
+        _ => ("404 Not Found", "text/plain", "GET /metrics\n"),
+    };
+    let head = format!("Content-Type: {kind}\r\nContent-Length: {}\r\nConnection: close", body.len());
+    Ok(format!("HTTP/1.1 {status}\r\n{head}\r\n\r\n{body}"))
 }
 
 impl Page {

@@ -4,21 +4,20 @@
 //! a bounded time and a bounded request, and when there are too many, the oldest is turned out.
 
 use std::collections::VecDeque;
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use spanvm_watch::metrics::{CONTENT_TYPE, text};
+use spanvm_watch::metrics::{respond, text};
 
 use super::monitor::Monitor;
 use super::profile::PIECE;
 use crate::{Error, Subject, say};
 
 const MOST_CALLERS: usize = 64;
-const MOST_REQUEST_BYTES: u64 = 16 << 10;
 const CALLER_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The metrics as they are now.
@@ -66,16 +65,6 @@ fn admit_callers(listener: &TcpListener, page: &Mutex<Arc<String>>) {
 fn answer(mut caller: &TcpStream, page: &str) -> io::Result<()> {
     caller.set_read_timeout(Some(CALLER_PATIENCE))?;
     caller.set_write_timeout(Some(CALLER_PATIENCE))?;
-    let lines = BufReader::new(caller.take(MOST_REQUEST_BYTES)).lines();
-    let head = lines
-        .take_while(|line| !line.as_ref().is_ok_and(String::is_empty))
-        .collect::<io::Result<Vec<_>>>()?;
-    let words: Vec<_> = head.iter().take(1).flat_map(|line| line.split([' ', '?'])).collect();
-    let (status, kind, body) = match words[..] {
-        ["GET", "/metrics", ..] => ("200 OK", CONTENT_TYPE, page),
-        _ => ("404 Not Found", "text/plain", "GET /metrics\n"),
-    };
-    let head = format!("Content-Type: {kind}\r\nContent-Length: {}\r\nConnection: close", body.len());
-    caller.write_all(format!("HTTP/1.1 {status}\r\n{head}\r\n\r\n").as_bytes())?;
-    caller.write_all(body.as_bytes())
+    let response = respond(caller, page)?;
+    caller.write_all(response.as_bytes())
 }
