@@ -15,11 +15,11 @@ use damage::{Edit, damaged};
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use rustls::pki_types::PrivateKeyDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore};
-use spanvm_transport::{ClientStream, Keys, Transport};
+use spanvm_transport::{ClientStream, Keys, Transport, VERSION};
 use spanvm_units::NodeId;
 
-/// Hellos that are sound: of a client, and of node 2's urgent lane to node 1.
-const HELLOS: [&[u8]; 3] = [&[], &[1, 0, 1], &[1, 0, 2, 2, 1, 0, 1, 0]];
+/// Hellos that are sound, after the version: of a client, and of node 2's urgent lane to node 1.
+const HELLOS: [&[u8]; 3] = [&[], &[1], &[2, 2, 1, 0, 1, 0]];
 
 #[derive(Arbitrary, Debug)]
 enum Call<'a> {
@@ -46,7 +46,9 @@ libfuzzer_sys::fuzz_target!(|call: Call| {
         Call::Stranger(edits) => edits,
         Call::WithKey { hello, records, edits } => {
             tls.complete_io(&mut socket).unwrap();
-            for record in [&HELLOS[usize::from(hello % 3)]].into_iter().chain(records) {
+            let hello = HELLOS[usize::from(hello % 3)];
+            let hello = if hello.is_empty() { Vec::new() } else { [&VERSION.to_le_bytes(), hello].concat() };
+            for record in [&&hello[..]].into_iter().chain(records) {
                 let _ = tls.writer().write(record);
             }
             edits

@@ -81,7 +81,13 @@ pub(crate) fn stop_nodes(state: &StateFolder, nodes: &mut LocalNodes, status: u8
     }
     if !elsewhere.is_empty() {
         let keys = load_keys(&run.keys)?;
-        let outcomes = fan_out(elsewhere, |address| (address, dismiss(address, &keys, run.id)));
+        let mut outcomes = fan_out(elsewhere, |address| (address, dismiss(address, &keys, run.id)));
+        // If no node could understand, the guest runs on, and the run has not ended.
+        if outcomes.iter().all(|(_, outcome)| outcome.as_ref().is_err_and(CallError::is_another_build))
+            && let Some((address, Err(reason))) = outcomes.pop()
+        {
+            return Err(Error::Unreachable { address, reason });
+        }
         for (address, _) in
             outcomes.iter().filter(|(_, outcome)| outcome.is_err() && run.stage == Stage::Started)
         {

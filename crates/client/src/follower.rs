@@ -155,7 +155,9 @@ impl Follower {
         &mut self,
         Sighting { address, answer }: Sighting,
     ) -> Result<Option<Description>, Error> {
-        let Ok(node) = answer else { return Ok(None) };
+        let Ok(node) = answer.inspect_err(|error| self.narrator.handle_refusal(address, error)) else {
+            return Ok(None);
+        };
         if let Some(status) = node.guest(self.run.id) {
             self.learn_view(status)?;
         }

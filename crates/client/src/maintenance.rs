@@ -90,7 +90,8 @@ impl<'a> Watch<'a> {
     /// Waits until a member answers, or the guest is gone.
     fn status(&mut self) -> Result<GuestStatus, Error> {
         loop {
-            let survey = Survey::take(&self.keys, self.state.addresses(&self.run), Some(self.run.id));
+            let survey =
+                Survey::take(&self.keys, self.state.addresses(&self.run), Some(self.run.id)).understood()?;
             match survey.best {
                 Some(status) if !status.roster.protect => return Err(Error::FixedMembers),
                 Some(status) if status.state == GuestState::Stopped => return Err(Error::Ended),

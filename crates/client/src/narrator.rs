@@ -7,9 +7,10 @@
 use std::collections::HashSet;
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use spanvm_control::{GuestState, GuestStatus};
+use spanvm_control::{CallError, GuestState, GuestStatus};
 use spanvm_membership::MIN_PROTECTED_MEMBERS;
 use spanvm_units::ViewId;
 
@@ -79,6 +80,14 @@ impl Narrator {
             }
         } else {
             self.troubled_since = None;
+        }
+    }
+
+    /// A node of another build would otherwise seem only silent.
+    pub fn handle_refusal(&mut self, address: SocketAddr, error: &CallError) {
+        let line = format!("the node at {address}: {error}");
+        if error.is_another_build() && self.told.insert(line.clone()) {
+            say(line);
         }
     }
 

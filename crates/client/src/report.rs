@@ -70,9 +70,9 @@ impl Subject {
         let run = state.run()?;
         Ok(match run.stage {
             Stage::Loading if state.has_client() => Report::new(GuestState::Booting, &state.roster(), None),
-            Stage::Started => {
-                survey(&load_keys(&run.keys)?, state.addresses(&run), Some(run.id)).report(&state.roster())
-            }
+            Stage::Started => survey(&load_keys(&run.keys)?, state.addresses(&run), Some(run.id))
+                .understood()?
+                .report(&state.roster()),
             _ => stopped(),
         })
     }
@@ -102,6 +102,16 @@ impl Survey {
             }
         }
         survey
+    }
+
+    /// A guest has not stopped just because this program is too old or too new to ask.
+    pub fn understood(self) -> Result<Self, Error> {
+        match self.wrong_peer {
+            Some((address, reason)) if self.best.is_none() && reason.is_another_build() => {
+                Err(Error::Unreachable { address, reason })
+            }
+            _ => Ok(self),
+        }
     }
 
     pub fn may_have_members(&self) -> bool {

@@ -37,6 +37,11 @@ impl CallError {
     pub fn is_nobody_there(&self) -> bool {
         matches!(self, Self::Connect(ConnectionError::Io(error)) if error.kind() == ErrorKind::ConnectionRefused)
     }
+
+    /// Whether a node has the key, but was built from other sources. It may well be running the guest.
+    pub fn is_another_build(&self) -> bool {
+        matches!(self, Self::Connect(ConnectionError::WrongVersion { .. }))
+    }
 }
 
 impl Connection {

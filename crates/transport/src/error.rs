@@ -26,13 +26,16 @@ pub enum ConnectionError {
     /// The other side belongs to another cluster, or to none.
     #[error("the other side does not have this cluster's key")]
     WrongKey,
-    /// The other side runs another release.
-    #[error("the other side speaks version {theirs} of the protocol, and this one speaks {ours}")]
+    /// The other side was built from other sources.
+    #[error(
+        "the other side is another build of spanvm: it speaks version {theirs:08x} of the protocol, and this one \
+         {ours:08x}; use the same program on every server and on the client"
+    )]
     WrongVersion {
         /// Our version.
-        ours: u16,
+        ours: u32,
         /// Its version.
-        theirs: u16,
+        theirs: u32,
     },
     /// Another process listens at the address now.
     #[error("node {0} answered instead")]

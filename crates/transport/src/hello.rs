@@ -7,8 +7,11 @@ use spanvm_units::{Lane, NodeId};
 
 use crate::ConnectionError;
 
-/// Nodes and clients talk only to their own version.
-const VERSION: u16 = 1;
+/// Nodes and clients talk only to their own version. It is a hash of the sources, which `build.rs` works out.
+pub const VERSION: u32 = match u32::from_str_radix(env!("PROTOCOL_VERSION"), 16) {
+    Ok(version) => version,
+    Err(_) => panic!("the build script gives a number"),
+};
 
 /// What one side says first.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -34,7 +37,7 @@ impl Hello {
     pub fn decode(bytes: &[u8]) -> Result<Self, ConnectionError> {
         let junk = ConnectionError::Junk("a malformed hello");
         let Some((&version, rest)) = bytes.split_first_chunk() else { return Err(junk) };
-        match u16::from_le_bytes(version) {
+        match u32::from_le_bytes(version) {
             VERSION => postcard::from_bytes(rest).map_err(|_| junk),
             theirs => Err(ConnectionError::WrongVersion { ours: VERSION, theirs }),
         }

@@ -31,6 +31,7 @@ mod watch;
 
 pub use client::{ClientReader, ClientStream, ClientWriter, connect_client, identify};
 pub use error::{ConnectionError, Refused};
+pub use hello::VERSION;
 pub use keys::{KeyError, Keys};
 pub use stream::MAX_FRAME_BYTES;
 pub use transport::Transport;

@@ -13,7 +13,7 @@ use common::proxy::{Harm, Proxy};
 use common::{DEADLINE, Node, greet, settle, transport, wait_until};
 use parking_lot::Mutex;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
-use spanvm_transport::{ConnectionError, Keys, MAX_FRAME_BYTES, connect_client, identify};
+use spanvm_transport::{ConnectionError, Keys, MAX_FRAME_BYTES, VERSION, connect_client, identify};
 use spanvm_units::{Lane, NodeId};
 
 static LOG: Mutex<String> = Mutex::new(String::new());
@@ -83,11 +83,17 @@ fn tls(address: SocketAddr, cluster: &Keys, own: Option<&Keys>) -> StreamOwned<C
     StreamOwned::new(connection, socket)
 }
 
-const CLIENT_HELLO: &[u8] = &[1, 0, 1];
+fn hello(version: u32, rest: &[u8]) -> Vec<u8> {
+    [&version.to_le_bytes(), rest].concat()
+}
+
+fn client_hello(version: u32) -> Vec<u8> {
+    hello(version, &[1])
+}
 
 /// Offers node 1 the urgent lane from node `from`.
-fn lane_hello(from: u8) -> [u8; 8] {
-    [1, 0, 2, from, 1, 0, 1, 0]
+fn lane_hello(from: u8) -> Vec<u8> {
+    hello(VERSION, &[2, from, 1, 0, 1, 0])
 }
 
 fn segment(offset: u64, received: u64, data: &[u8]) -> Vec<u8> {
@@ -99,7 +105,7 @@ fn stock_tls_client_understands_our_records_and_key_updates() {
     attack(|victim, keys| {
         let mut stream = tls(victim.address(), keys, Some(keys));
         stream.sock.set_nodelay(true).unwrap();
-        stream.write_all(CLIENT_HELLO).and_then(|()| stream.read_exact(&mut [0; 4])).unwrap();
+        stream.write_all(&client_hello(VERSION)).and_then(|()| stream.read_exact(&mut [0; 6])).unwrap();
         // The node echoes each record as one, so it updates its key on the way.
         for round in 0..70u8 {
             (0..1000).for_each(|_| stream.write_all(&[round]).unwrap());
@@ -136,10 +142,10 @@ fn wrong_key_is_refused_at_both_ends() {
 #[test]
 fn wrong_version_is_refused_and_told_ours() {
     attack(|victim, keys| {
-        let (mut stream, mut version) = (tls(victim.address(), keys, Some(keys)), [0; 2]);
-        stream.write_all(&[99, 0, 1]).and_then(|()| stream.read_exact(&mut version)).unwrap();
-        assert_eq!(version, [1, 0]);
-        expect_refusal(&stream.sock, "version 99");
+        let (mut stream, mut version) = (tls(victim.address(), keys, Some(keys)), [0; 4]);
+        stream.write_all(&client_hello(0x99)).and_then(|()| stream.read_exact(&mut version)).unwrap();
+        assert_eq!(version, VERSION.to_le_bytes());
+        expect_refusal(&stream.sock, "version 00000099");
     });
 }
 
@@ -174,14 +180,14 @@ fn junk_from_a_holder_of_the_key_is_refused() {
         ];
         for (from, (junk, reason)) in (10..).zip(cases) {
             let mut stream = tls(victim.address(), keys, Some(keys));
-            stream.write_all(&lane_hello(from)).and_then(|()| stream.read_exact(&mut [0; 4])).unwrap();
+            stream.write_all(&lane_hello(from)).and_then(|()| stream.read_exact(&mut [0; 6])).unwrap();
             stream.write_all(&junk).unwrap();
             assert!(stream.read(&mut [0]).is_err());
             expect_log(&[&format!("peer={from}"), reason]);
             assert_eq!(victim.received(NodeId(from.into()), Lane::Urgent), 0);
         }
         let mut stream = tls(victim.address(), keys, Some(keys));
-        stream.write_all(&[1, 0, 77]).unwrap();
+        stream.write_all(&hello(VERSION, &[77])).unwrap();
         expect_refusal(&stream.sock, "malformed hello");
     });
 }

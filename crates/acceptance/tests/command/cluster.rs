@@ -12,6 +12,7 @@ use std::time::Duration;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use spanvm_acceptance::{Process, Sandbox, Signal, program, signal};
+use spanvm_transport::VERSION;
 
 use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
 use crate::{ENDLESS, LIMIT, assert_progress_is_whole, blank_disk, noise, protected_on, refused, succeed};
@@ -112,11 +113,11 @@ fn strangers_are_refused_and_logged_while_the_guest_runs_on() {
         let _ = TcpStream::connect(target).unwrap().write_all(junk);
         logged(words);
     }
-    say_with_key(&sandbox, target, &[&[99, 0, 1]]);
-    logged("version 99");
-    say_with_key(&sandbox, target, &[CLIENT_HELLO, &[255; 4]]);
+    say_with_key(&sandbox, target, &[&client_hello(0x99)]);
+    logged("version 00000099");
+    say_with_key(&sandbox, target, &[&client_hello(VERSION), &[255; 4]]);
     logged("too long");
-    say_with_key(&sandbox, target, &[CLIENT_HELLO, &[2, 0, 0, 0, 99, 99]]);
+    say_with_key(&sandbox, target, &[&client_hello(VERSION), &[2, 0, 0, 0, 99, 99]]);
     logged("not a message");
     succeed(&sandbox, Command::new(program("spanvm")).args(["keygen", "other"]));
     let mut status = Command::new(program("spanvm"));
@@ -228,7 +229,9 @@ fn carry(mut from: TcpStream, mut to: TcpStream, is_cut: Arc<AtomicBool>) {
     });
 }
 
-const CLIENT_HELLO: &[u8] = &[1, 0, 1];
+fn client_hello(version: u32) -> Vec<u8> {
+    [&version.to_le_bytes()[..], &[1]].concat()
+}
 
 /// Sends records over stock TLS with the cluster's key, and waits for the node to hang up.
 fn say_with_key(sandbox: &Sandbox, address: &str, records: &[&[u8]]) {
