@@ -86,22 +86,28 @@ pub(crate) fn begin(state: &StateFolder, first: &Event) -> Result<(), Error> {
     file.map(|_| record(state, first)).map_err(Error::file("write", &path))
 }
 
-/// It never makes the file, so a straggling thread leaves nothing in a folder that is being removed.
 pub(crate) fn record(state: &StateFolder, event: &Event) {
     let line = Line { time: humantime::format_rfc3339_millis(SystemTime::now()).to_string(), event };
-    let line = serde_json::to_string(&line).expect("an event is plain data") + "\n";
+    append(state, &(serde_json::to_string(&line).expect("an event is plain data") + "\n"));
+}
+
+/// It never makes the file, so a straggling thread leaves nothing in a folder that is being removed.
+fn append(state: &StateFolder, text: &str) {
     let _ = File::options()
         .append(true)
         .open(state.event_log())
-        .and_then(|mut log| log.write_all(line.as_bytes()));
+        .and_then(|mut log| log.write_all(text.as_bytes()));
 }
 
 impl Chronicle {
-    /// Goes on from where the log ends.
+    /// Goes on from where the log ends. A damaged line is passed over, and a torn one is ended.
     pub fn resume(state: &StateFolder) -> Self {
-        let mut chronicle = Self::default();
-        for line in fs::read_to_string(state.event_log()).unwrap_or_default().lines() {
-            serde_json::from_str(line).into_iter().for_each(|event| _ = chronicle.is_new(&event));
+        let (mut chronicle, log) = (Self::default(), fs::read(state.event_log()).unwrap_or_default());
+        for line in log.split(|&byte| byte == b'\n') {
+            serde_json::from_slice(line).into_iter().for_each(|event| _ = chronicle.is_new(&event));
+        }
+        if log.last().is_some_and(|&byte| byte != b'\n') {
+            append(state, "\n");
         }
         chronicle
     }
