@@ -32,7 +32,7 @@ fn execute(command: Command) -> Result<u8> {
     match command {
         Command::Run(run) => return Ok(client::run(&(*run).into())?),
         Command::Attach(state) => return Ok(client::attach(&find(state)?)?),
-        Command::Status { state, cluster, json } => print(&client::status(&subject(state, cluster)?)?, json)?,
+        Command::Status { state, cluster, json } => status(&subject(state, cluster)?, json)?,
         Command::Top { state, cluster } => client::top(subject(state, cluster)?)?,
         Command::Metrics { state, cluster, print: true, .. } => {
             print(&client::metrics(subject(state, cluster)?)?, false)?;
@@ -70,6 +70,13 @@ fn execute(command: Command) -> Result<u8> {
         }
     }
     Ok(0)
+}
+
+fn status(subject: &Subject, json: bool) -> Result<()> {
+    let report = client::status(subject)?;
+    print(&report, json)?;
+    subject.readiness(&report).filter(|_| !json).into_iter().for_each(say);
+    Ok(())
 }
 
 /// A state folder knows all that a cluster file does, and the guest's files too.

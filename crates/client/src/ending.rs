@@ -27,7 +27,9 @@ const LEAVING_PATIENCE: Duration = Duration::from_secs(20);
 pub(crate) fn end(state: &StateFolder, nodes: &mut LocalNodes, status: u8) -> Result<(), Error> {
     let run = stop_nodes(state, nodes, status)?;
     conclude(state, &run)?;
-    events::record(state, &Event::Ended { status });
+    if run.stage != Stage::Ended {
+        events::record(state, &Event::Ended { status });
+    }
     if run.temporary {
         fs::remove_dir_all(state.path()).map_err(Error::file("remove", state.path()))?;
     }

@@ -123,8 +123,7 @@ impl Follower {
 
     fn handle_heartbeat(&mut self, status: &GuestStatus) -> Result<(), Error> {
         self.learn_view(status)?;
-        self.narrator.handle_status(status);
-        self.chronicle.handle_status(&self.state, status);
+        self.tell(status);
         if matches!(status.state, GuestState::Running | GuestState::Booting) {
             self.canvass = None;
             return Ok(());
@@ -135,6 +134,11 @@ impl Follower {
         Ok(())
     }
 
+    fn tell(&mut self, status: &GuestStatus) {
+        self.narrator.handle_status(status);
+        self.chronicle.handle_status(&self.state, status);
+    }
+
     /// Waits until the node that runs the devices in the newest view says so itself.
     fn find_devices(&mut self) -> Result<(), Error> {
         let began = Instant::now();
@@ -142,9 +146,7 @@ impl Follower {
             let sighting = self.canvass().poll(SILENCE);
             match sighting.map(|sighting| self.handle_sighting(sighting)).transpose()?.flatten() {
                 Some(node) if node.member.id == self.roster.devices => return Ok(()),
-                Some(node) => {
-                    node.guest(self.run.id).into_iter().for_each(|status| self.narrator.handle_status(status))
-                }
+                Some(node) => node.guest(self.run.id).into_iter().for_each(|status| self.tell(status)),
                 None => self.narrator.handle_silence(began),
             }
         }

@@ -36,7 +36,7 @@ pub(crate) struct Narrator {
 pub fn say(message: impl Display) {
     // One write, so that it is not torn by other output; and if stderr has gone, there is nobody to tell.
     let write = || drop(io::stderr().write_all(format!("spanvm: {message}\n").as_bytes()));
-    if io::stderr().is_terminal() { progress::make_way(b"\n", write) } else { write() }
+    if io::stderr().is_terminal() { progress::on_own_line(write) } else { write() }
 }
 
 impl Narrator {

@@ -40,6 +40,7 @@ pub(crate) struct Survey {
     witness: NodeId,
     usages: HashMap<NodeId, Usage>,
     is_loading: bool,
+    idle: Vec<SocketAddr>,
     /// Whether some node may be a member, but did not say.
     pub has_silence: bool,
     wrong_peer: Option<(SocketAddr, CallError)>,
@@ -51,6 +52,18 @@ pub fn status(subject: &Subject) -> Result<Report, Error> {
 }
 
 impl Subject {
+    /// For a cluster in which no guest was found, a sentence on whether its nodes are ready for one.
+    pub fn readiness(&self, report: &Report) -> Option<String> {
+        let Self::Cluster { addresses, .. } = self else { return None };
+        let missing = addresses.iter().filter(|address| !report.idle.contains(address));
+        let missing: Vec<_> = missing.map(SocketAddr::to_string).collect();
+        match &missing[..] {
+            _ if !report.nodes.is_empty() || report.state == GuestState::Booting => None,
+            [] => Some("every node is idle, and ready for a guest".into()),
+            _ => Some(format!("no idle node answers at {}", missing.join(", "))),
+        }
+    }
+
     /// `survey` asks nodes about one guest, or about any.
     pub(crate) fn report(
         &self,
@@ -63,7 +76,10 @@ impl Subject {
                     Survey { best: None, wrong_peer: Some((address, reason)), .. } => {
                         Err(Error::Unreachable { address, reason })
                     }
-                    survey => Ok(survey.report(&Roster::default())),
+                    mut survey => {
+                        let idle = std::mem::take(&mut survey.idle);
+                        Ok(Report { idle, ..survey.report(&Roster::default()) })
+                    }
                 };
             }
         };
@@ -129,7 +145,8 @@ impl Survey {
                 self.usages.insert(node.member.id, node.usage);
             }
             Activity::Loading(_) => self.is_loading = true,
-            Activity::Idle | Activity::Joining(_) => {}
+            Activity::Idle => self.idle.push(node.member.address),
+            Activity::Joining(_) => {}
         }
     }
 
@@ -155,7 +172,7 @@ impl Survey {
             }
             None if self.is_loading => Report::new(GuestState::Booting, last_known, None),
             None if self.has_silence => {
-                frozen("no node answers: check that they run, and the network to them")
+                frozen("no member of a guest answers: check that the nodes run, and the network to them")
             }
             None => stopped(),
         }

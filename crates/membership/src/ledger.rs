@@ -269,10 +269,13 @@ impl Ledger {
 
     fn evict(&mut self, node: NodeId, changes: &mut Vec<Change>) {
         let (mut rest, epoch) = (self.view.successor(self.whole), self.epoch);
+        let address = self.view.member(node).expect("only a member is evicted").address;
         rest.members.retain(|member| member.id != node);
         // From here on the ledger speaks of the new view, so that a drain is judged by who is left.
         self.view = Arc::new(rest.clone());
-        self.record(format!("node {node} was lost, and the guest went back to the commit of epoch {epoch}"));
+        self.record(format!(
+            "node {node} was lost at {address}, and the guest went back to the commit of epoch {epoch}"
+        ));
         self.planner.leaving.take_if(|leaving| *leaving == node);
         self.review_drain();
         let view = self.planner.fail_over(rest, node);

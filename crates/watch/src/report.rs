@@ -32,6 +32,8 @@ pub struct Report {
     pub history: Vec<String>,
     /// The members of the current view.
     pub nodes: Vec<NodeReport>,
+    /// Those of a cluster's nodes that said that they have no guest.
+    pub idle: Vec<SocketAddr>,
 }
 
 /// One member in a [`Report`].
@@ -86,6 +88,7 @@ impl Report {
             failovers: 0,
             detail: None,
             history: Vec::new(),
+            idle: Vec::new(),
             nodes: roster
                 .assignments
                 .iter()

@@ -35,6 +35,10 @@ fn nodes_and_clients_all_start_from_the_file_that_init_made() {
     };
     let _nodes: Vec<_> = addresses.iter().enumerate().map(start).collect();
     refused(&sandbox, &mut spanvm("node --config lab/cluster.toml --state spare"), "--listen");
+    let readiness =
+        |flags| succeed(&sandbox, &mut spanvm(&format!("status --config lab/cluster.toml {flags}"))).stderr;
+    assert!(readiness("").contains("every node is idle"));
+    assert!(readiness("--cluster 127.0.0.1:1").contains("no idle node answers at 127.0.0.1:1"));
     let finished = succeed(&sandbox, &mut toy(&sandbox, "--config lab/cluster.toml", "test=hello"));
     assert_eq!(finished.last_line(), "ok hello cpus=2");
 }

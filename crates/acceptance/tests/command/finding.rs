@@ -26,17 +26,22 @@ fn state_folder_beats_the_cluster_file() {
 }
 
 #[test]
-fn status_tells_the_history_in_the_order_of_its_views() {
+fn status_tells_the_history_in_order_and_says_where_a_lost_node_was() {
     let sandbox = Sandbox::new();
     let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 4", ENDLESS));
     run.wait_for("progress 1 ", LIMIT);
-    signal(pid(&protected_on(&sandbox, 4)[3]), Signal::KILL);
+    let victim = protected_on(&sandbox, 4).remove(3);
+    signal(pid(&victim), Signal::KILL);
     protected_on(&sandbox, 3);
     succeed(&sandbox, &mut sandbox.spanvm("add-node"));
     let history = sandbox.status()["history"].take();
     let lines = history.as_array().unwrap().iter().map(|line| line.as_str().unwrap());
     let views = lines.filter_map(|line| line.strip_prefix("view ")?.split_once(':')?.0.parse::<u32>().ok());
     assert!(views.is_sorted() && history.to_string().contains("joined"), "{history}");
+    assert!(
+        history.to_string().contains(&format!("lost at {}", victim["address"].as_str().unwrap())),
+        "{history}"
+    );
 }
 
 #[test]

@@ -8,7 +8,7 @@ use serde_json::Value;
 use spanvm_acceptance::{Sandbox, Signal, signal};
 
 use crate::terminal::Terminal;
-use crate::{ENDLESS, LIMIT, pid, protected_on, script, succeed, toy, wait_until};
+use crate::{ENDLESS, LIMIT, pid, protected_on, script, succeed, toy, wait_until, with_role};
 
 fn events(sandbox: &Sandbox, kind: &str) -> Vec<Value> {
     let log = fs::read_to_string(sandbox.path("state/events.jsonl")).unwrap();
@@ -51,6 +51,14 @@ fn summary_follows_a_job_on_a_terminal_and_never_in_a_file() {
         assert!(summary["counts"][count].as_u64() > Some(0), "no {count}: {summary}");
     }
     assert_eq!([events(&sandbox, "job_started").len(), events(&sandbox, "ended").len()], [1, 1]);
+}
+
+#[test]
+fn summary_does_not_go_on_a_line_that_the_job_began() {
+    let (sandbox, terminal) = (Sandbox::new(), Terminal::new());
+    let run = terminal.start_wholly(&sandbox, &script(&sandbox, "", "printf $((6 * 7))nd >&2"));
+    assert_eq!(run.finish(LIMIT).code, Some(0));
+    terminal.expect("42nd\r\n");
 }
 
 #[test]
@@ -98,6 +106,24 @@ fn metrics_are_served_beside_silent_callers_and_outlive_the_guest() {
     wait_until("it says so", || {
         get(&address, "/metrics").contains("spanvm_state{state=\"stopped\"} 1").then_some(())
     });
+}
+
+#[test]
+fn event_log_has_a_freeze_that_silenced_the_devices_and_has_one_end() {
+    let sandbox = Sandbox::new();
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 4", ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    let nodes = protected_on(&sandbox, 4);
+    let devices = pid(with_role(&nodes, "devices"));
+    let other = nodes.iter().map(pid).find(|&other| other != devices).unwrap();
+    [devices, other].into_iter().for_each(|node| signal(node, Signal::STOP));
+    wait_until("the freeze is logged", || {
+        events(&sandbox, "state").pop().filter(|last| last["state"] == "frozen")
+    });
+    signal(run.id(), Signal::TERM);
+    run.finish(LIMIT);
+    succeed(&sandbox, &mut sandbox.spanvm("stop"));
+    assert_eq!(events(&sandbox, "ended").len(), 1);
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! this state is global.
 
 use std::collections::BTreeMap;
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::Duration;
@@ -70,6 +70,16 @@ pub(crate) fn make_way<R>(bytes: &[u8], write: impl FnOnce() -> R) -> R {
     screen.wipe();
     screen.is_line_begun = bytes.last().map_or(screen.is_line_begun, |&last| last != b'\n');
     write()
+}
+
+/// Has `write` write a whole line to the terminal, below any that the job has begun.
+pub(crate) fn on_own_line(write: impl FnOnce()) {
+    let mut screen = SCREEN.lock();
+    screen.wipe();
+    if std::mem::take(&mut screen.is_line_begun) {
+        let _ = io::stderr().write_all(b"\n");
+    }
+    write();
 }
 
 impl Painter {

@@ -1,3 +1,5 @@
+//! The judges of pauses, freezes and reports, on made-up histories.
+
 use spanvm_verify::history::Record;
 
 use super::*;

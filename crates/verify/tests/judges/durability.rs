@@ -1,3 +1,5 @@
+//! The judge of confirmed writes, on made-up histories.
+
 use spanvm_verify::history::Record;
 
 use super::*;

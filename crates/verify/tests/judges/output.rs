@@ -1,3 +1,5 @@
+//! The judges of output and input, on made-up histories.
+
 use super::*;
 
 #[test]
