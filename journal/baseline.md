@@ -1,5 +1,7 @@
 # The baseline
 
+> **Later.** These figures are for one early commit. [docs/performance.md](../docs/performance.md) has the present ones.
+
 The first version that runs the main job on many nodes is commit `1a7fa673fc273aa1db4a8e801508e3aa4b68cf01`. Later versions are measured
 against it. It is far from the bar of three times QEMU's time, and **only one of the three assemblers finished** in the time that we had.
 

@@ -1,5 +1,8 @@
 # Epochs: give every page back at the cut
 
+> **Later.** The title no longer holds. A copy that the epoch wrote is sent home and kept: see the
+> [second part](#option-1-after-all-in-part).
+
 **Problem.** A checkpoint needs each page as one epoch left it, at its home, while the guest runs on in the next.
 
 **Options.**

@@ -29,7 +29,7 @@ its frames, which the leak check reported at exit.
 
 ## The runs
 
-With AddressSanitizer, on an 8-core test machine that at times ran more targets than it has cores. Each is the last run of its target. Only `engine` found something new,
+With AddressSanitizer, on an 8-core machine that at times ran more targets than it has cores. Each is the last run of its target. Only `engine` found something new,
 which is the request to read, above.
 The targets that take edits had `-len_control=0 -max_len=600`, as did `gateway` and `job_records`; `engine` had 300.
 

@@ -46,7 +46,7 @@ Each of these was the bottleneck in its turn.
 4. vCPUs wandered between cores, and all twenty wanted their data at once: `favourites.md`.
 5. A socket write for every miss: `message-cost.md`.
 
-**What it does not solve.** The user's real job has 384 vCPUs and a cache of about 1% of memory. A node of 48 cores can hold none of its tables, so gathering would save it the
+**What it does not solve.** The full-size job has 384 vCPUs and a cache of about 1% of memory. A node of 48 cores can hold none of its tables, so gathering would save it the
 misses on locks and not those on data. Nothing here makes that job fast: see `docs/performance.md`.
 
 **Wrong guesses.** That abyss's 870 MB were zeros, which a node need not keep: they are at the start, and its heaps then fill them. Blank frames are given back all the same. That the machine's

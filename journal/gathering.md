@@ -1,5 +1,8 @@
 # Gathering the vCPUs on a slow link
 
+> **Later.** Moving at a cut has stayed. The rules for when and where have not: gathering is now tried on any link, with or without
+> protection, and `spanvm status` shows it. See [gather-or-spread.md](gather-or-spread.md).
+
 **Problem.** After everything in `slow-links.md`, `spanvm-verify` still failed Linux on 3 ms links in five of seven runs, with pauses of 6 to
 25 s. Its author was asked whether the check measured the promise or its own lock, tried a load with no output lock, still saw 7.7 to 16 s
 after a loss, and kept the check as it was.
@@ -46,5 +49,3 @@ and halves after a long one, between 50 µs and 1.6 ms. The same scenarios went 
 
 **On separate machines.** Four nodes on four machines about 3 ms apart ran minia with 4 vCPUs, and gathered by themselves. The machine with the devices
 was then destroyed. The longest gap in a line printed five times a second was 3.9 s, in one run, and no line was lost or repeated.
-
-**Since then** the rule for when to gather has been replaced by a trial, on any link: see `gather-or-spread.md`.

@@ -14,7 +14,7 @@ fall from 7.3 million to 0.1 million between caches of 16 and 32 MiB on the shor
 - **Never give it any.** Chosen. The other nine hold everything, in stripes of 8+1.
 
 It costs the others little: 32 MiB to spare in place of 38. It costs spread guests nothing that we found, since the hub's own vCPUs have a cache larger than their NUMA range. The guest sees the same
-NUMA ranges either way. There is a hub only when no node could cache a fifth of the guest, and the others keep half of their room. The user's ten servers are too full to have one.
+NUMA ranges either way. There is a hub only when no node could cache a fifth of the guest, and the others keep half of their room. The ten servers of the full-size job are too full to have one.
 
 | idba, first phase, gathered; one run each, on a loaded machine | Million instructions a second | Epochs a second |
 |---|---|---|

@@ -1,5 +1,7 @@
 # The interpreter's shape
 
+> **Later.** There is now a [translator](translator.md). The interpreter runs cold code, and is still its oracle.
+
 ## The problem
 
 Whole Linux jobs run on the interpreter until there is a translator, so the aim was 250 MIPS. But it is also the

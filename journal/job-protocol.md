@@ -1,5 +1,7 @@
 # The job protocol
 
+> **Later.** The two gaps under "What is left" were closed for pipes and files: see [killed-client.md](killed-client.md).
+
 **The problem.** `spanvm run -- COMMAND` must act like a local command, over byte pipes that can be rolled back, to a client that can be
 killed at any moment, from a guest that may be hostile. The same code has to drive QEMU, or the benchmark would time two different things.
 The options below were weighed by reasoning, and only the chosen one was built.

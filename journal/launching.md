@@ -1,6 +1,6 @@
 # Launching on real servers
 
-The user has ten servers and a batch scheduler. Until now each node needed five flags, one of which differed from server to server.
+The team that this is for has ten servers and a batch scheduler. Until now each node needed five flags, one of which differed from server to server.
 
 ## The cluster file has no schema
 
@@ -33,9 +33,16 @@ Tried on Slurm 22.05, with four `slurmd` on one machine in a network namespace, 
 | Plain `scancel` | The nodes die with the client, so `--disk` was left as it was. `recover-disk --from` the scratch folders had the write. |
 | Under `salloc`, the first server killed | Exit 0, with all 50 numbers once. |
 
+The script then learnt to leave room beside a node's budget, and was tried again, on servers that Slurm gave 2,000 and 6,000 MiB. Their
+nodes took budgets of 0.98 and 3.24 GiB. `minia` lost a node, which came back and joined, and the job COMPLETED with 99.73% of the 31-mers.
+`scancel --batch --signal TERM` gave 143 and kept `--disk`, and a run under `salloc` gave 0.
+
 What was not tried: separate machines, cgroups, and the loss of a batch job's first server, where we take Slurm's word that the job ends.
-The systemd unit passes `systemd-analyze verify`, and its command was run as its user with no capabilities. It has not run under systemd, which
-this machine does not boot.
+
+## systemd
+
+**The unit has never run under systemd.** This machine does not boot it, and `systemd --user` exits at once. `systemd-analyze verify` finds
+no fault in the unit, `systemd-analyze security` rates its exposure at 1.7 of 10, and its command was run as its user with no capabilities.
 
 ## What was found by checking the claims
 
@@ -54,3 +61,15 @@ this machine does not boot.
 
   No node was dropped. The guest went at half speed; we did not separate the nodes' cost from the attackers' own. A first attempt showed no effect at all,
   and was worthless: the attackers also called the `--forward` port, filled its queue, and spent their time waiting there.
+
+## What was found by following the guide
+
+Every step of `docs/operating.md` but those for systemd was typed as it stands, against nodes on 10.0.0.x in a network namespace. Each
+of these now has a test.
+
+- The guide said that the client names a lost node. It gave an id, which nothing connects to a server once the node has left the view.
+  It now gives the address too.
+- Nothing told whether freshly started nodes could be reached. `status` called an idle cluster `stopped`, and now adds which nodes are ready.
+- `recover-disk --from` asked which run was meant, and had no flag with which to answer.
+- With both `--state` and `--config`, the file's cluster won, and the state folder was ignored.
+- The event log missed a freeze if the node with the devices was one of the silent ones, and could end twice.

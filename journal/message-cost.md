@@ -1,5 +1,8 @@
 # What a message costs
 
+> **Later.** The fixed threshold for `mmap`, which is turned down here, was adopted after all: see
+> [memory-outside-the-budget.md](memory-outside-the-budget.md).
+
 Two virtual machines gave these figures, both AMD EPYC. The *quiet* one has 8 cores and ran nothing else. The *busy* one has 32,
 at load averages of 30 to 60. Even the quiet one has two speeds: a loop that sent nothing ran at 54 and at 27 million accesses a
 second in two runs, and a bare round trip takes either 9 or 15 µs. We think that is where its host puts the cores, and could not

@@ -1,5 +1,7 @@
 # One process, one life
 
+> **Later.** For why 256 nodes were slow to start, see [markers.md](markers.md).
+
 A node must become idle after a guest, come back after it was dropped, and join after a restart with any folder. Each needs a new
 identity and no trace of the old view.
 

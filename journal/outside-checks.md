@@ -1,6 +1,9 @@
 # Checking from outside
 
-`spanvm-verify` was written from the brief and the documents, by someone who did not read the hypervisor. `docs/promises.md` says
+> **Later.** The failure on slow links, with which this ends, was mended by [gathering](gathering.md). The check was repeated a
+> [second](second-check.md) and a [third](third-check.md) time.
+
+`spanvm-verify` was written from the requirements and the documents, by someone who did not read the hypervisor. `docs/promises.md` says
 what it checks. This is why it works as it does, and what it found.
 
 ## Which output is new?

@@ -1,5 +1,8 @@
 # The page directory: four messages on one lane
 
+> **Later.** The known costs were taken up in [metadata.md](metadata.md) and [eviction.md](eviction.md).
+> [slow-links.md](slow-links.md) adds a longer hold for written pages, and asks to write on loads that lead to stores.
+
 **Problem.** Keep one writer or many readers for every page, in a way that epochs and rollback can be added to without new races.
 
 **What the design proposed, and what was built.**
@@ -24,5 +27,3 @@ want the same two pages in opposite orders, and keeping none can livelock.
 
 **Known costs.** A touched page has an entry in the directory and one in its holder's table, about 100 bytes with the hash tables'
 slack by arithmetic, which is above the 1% allowed for metadata. Eviction goes round the cache in turn, with no notion of use.
-
-**Later.** `slow-links.md` adds a longer hold for written pages, and asks to write on loads that lead to stores.

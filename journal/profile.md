@@ -14,7 +14,7 @@ slice can be a microsecond long, so whatever is added to each one is paid a mill
 The same sampler runs always, at 20 Hz, for the metrics and the summary.
 
 **Is it right?** The doubt was that a sampler which shares its cores with workers would get to run only when they yield, and so see too
-much waiting. Two toy programs know the answer. On a quiet 8-core test machine, sampling at 1 kHz:
+much waiting. Two toy programs know the answer. On a quiet 8-core machine, sampling at 1 kHz:
 
 | | The guest's own figure | The profile |
 |---|---|---|

@@ -1,7 +1,7 @@
 # What the fault tests reach
 
 Gathering became the default, and `spanvm-verify` went on passing. That proved less than it seemed: a race between vCPUs on one node is no
-race between nodes. Nothing said where the vCPUs had been. All runs below were on two 8-core test machines, with a cluster on each.
+race between nodes. Nothing said where the vCPUs had been. All runs below were on two 8-core machines, with a cluster on each.
 
 ## How it showed
 

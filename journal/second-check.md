@@ -1,5 +1,7 @@
 # The second outside check
 
+> **Later.** `spanvm plan` now exists, and there has been a [third check](third-check.md).
+
 The [first outside check](outside-checks.md) passed before the translator became the default and was tuned. A second person, who wrote
 none of spanvm and did not read the hypervisor's code, listed the promises afresh, held them against
 [docs/promises.md](../docs/promises.md) and the checker's source, and repeated the check on commit `5476ad1` with new seeds.
@@ -49,8 +51,8 @@ A workload with much memory and no barriers would settle it.
 ## Gaps
 
 Promised, and not checked:
-- The brief's sizes: 1.5 TB, hundreds of nodes, 20 GB dirty, and how often a hot page moves. The table above is one run each, and falls short of them.
-- `spanvm plan` is in the agreed interface, and does not exist.
+- The required sizes: 1.5 TB, hundreds of nodes, 20 GB dirty, and how often a hot page moves. The table above is one run each, and falls short of them.
+- `spanvm plan` is in the design, and does not exist.
 - Syncing, skewed host clocks on real nodes, and that a drain undoes no work, as `docs/promises.md` says.
 
 Checked more weakly than promised:

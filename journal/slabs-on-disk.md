@@ -1,9 +1,12 @@
 # A guest that does not fit in RAM
 
+> **Later.** The memory beside the pool, which is only guessed at here, was traced in
+> [memory-outside-the-budget.md](memory-outside-the-budget.md).
+
 **The problem.** On eight or nine servers the full-size guest and its parity exceed the nodes' budgets. The pool could already overflow
 to a mapped file after a loss, but such a guest was refused at the start.
 
-**Refuse, or run?** A flag that must be given would make the user's own cases fail by default. No limit would turn a mistyped size into a
+**Refuse, or run?** A flag that must be given would make those very cases fail by default. No limit would turn a mistyped size into a
 run that crawls. So a node may start with half of its budget on disk, which admits eight servers and refuses seven, and `--node-disk`
 changes that. The half is a judgement.
 

@@ -1,5 +1,7 @@
 # A TLB that is emptied from both ends
 
+> **Later.** vCPUs now borrow their TLBs from a pool: see [shared-tlbs.md](shared-tlbs.md).
+
 ## The problem
 
 The guest ends entries by *virtual* address, with fences. Coherence ends them by *physical* page, once per transfer and

@@ -1,5 +1,7 @@
 # The third outside check
 
+> **Later.** The examples that gave 184G now give 177G.
+
 Since the [second check](second-check.md), spanvm has gained the hub, write-backs, prefetching, scouts, visits, turns, undo by the byte and new
 rules for gathering. A third person, who wrote none of it and did not read the hypervisor's code, listed the promises afresh and repeated the check on
 commit `efc6e57`, with new seeds.
@@ -14,18 +16,18 @@ and no seed ran twice on one commit.
 
 | Promise | From | Held by |
 |---|---|---|
-| x86-TSO, through transfers and failover | Brief | `Tso`, `Guest` |
-| Each interrupt once, at the right vCPU, in order; no mapping outlives its shootdown | Brief | `Guest`, `Liveness` |
-| What the guest has shown survives any one node | Brief | `Output`, `Durability`, the runs below |
-| Never two writers; a freeze on a partition or a second loss | Brief | `OneWriter`, `Freeze` |
-| A pause of at most 5 s, and no dropped write | Brief | `Pause`, `Guest`, the runs below |
-| An untouched assembler gives the right contigs | Brief | Under faults, not `spanvm-verify`: the runs below |
+| x86-TSO, through transfers and failover | Requirements | `Tso`, `Guest` |
+| Each interrupt once, at the right vCPU, in order; no mapping outlives its shootdown | Requirements | `Guest`, `Liveness` |
+| What the guest has shown survives any one node | Requirements | `Output`, `Durability`, the runs below |
+| Never two writers; a freeze on a partition or a second loss | Requirements | `OneWriter`, `Freeze` |
+| A pause of at most 5 s, and no dropped write | Requirements | `Pause`, `Guest`, the runs below |
+| An untouched assembler gives the right contigs | Requirements | Under faults, not `spanvm-verify`: the runs below |
 | Input is seen once, time never runs back, connections live on, a new client goes on from the next byte | Usage | `Input`, `Time`, `Connection`, `Output` |
 | The disk outlives two losses, a power cut and a full disk | Usage | `Durability` |
 | Nodes rejoin, protection returns, a drain is safe, and every rollback is reported | Operating | `Liveness`, `Membership`, `Reporting` |
 | `add-node` replaces a lost node | Usage | The runs below |
 | A guest that is partly on disk is protected; `status`, `profile` and the event log do no harm; strangers are refused | Scale, watching, security | Acceptance tests, which this check did not run |
-| 384 vCPUs and 1.5 TB, hundreds of nodes, 20 GB dirty, a page that 128 vCPUs fight for | Brief | Not this check: see [scale.md](../docs/scale.md) and [hot-page.md](hot-page.md) |
+| 384 vCPUs and 1.5 TB, hundreds of nodes, 20 GB dirty, a page that 128 vCPUs fight for | Requirements | Not this check: see [scale.md](../docs/scale.md) and [hot-page.md](hot-page.md) |
 
 ## `spanvm-verify`
 
@@ -81,7 +83,7 @@ Also seen: on the whole genome the counter took 286 s with no fault, on these cr
 Promised, and with no check in `spanvm-verify`:
 - An assembly or a census under faults, and Linux under a working set that overflows the hub. The script above is not kept.
 - An assembly that stays spread. This check has no answer from one either.
-- The brief's sizes, syncing, skewed clocks on real nodes, separate servers, and that a drain undoes no work.
+- The required sizes, syncing, skewed clocks on real nodes, separate servers, and that a drain undoes no work.
 - That a node keeps within its memory. `docs/operating.md` and `docs/usage.md` give 184G as their example, which `docs/scale.md` says may leave too little.
 
 Checked more weakly than promised:

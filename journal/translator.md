@@ -1,5 +1,8 @@
 # The translator
 
+> **Later.** The last two ideas under "What is left" were built. [Run-ahead](run-ahead.md) was kept, and
+> [split pages](split-pages.md) were not.
+
 ## The problem
 
 Every instruction of an assembly runs through the emulated CPU, and the interpreter took 6 times as long as the translator

@@ -1,0 +1,104 @@
+# The journal
+
+Each entry records one decision: the problem, the options, the measurements, and the guesses that were wrong. An entry describes
+spanvm as it was when the entry was written. Where later work overturned it, a note at its top says so.
+[docs/architecture.md](../docs/architecture.md) describes spanvm as it is, and explains the words.
+
+If you read only four, read [engine](engine.md), [page-directory](page-directory.md), [epochs](epochs.md) and
+[gather-or-spread](gather-or-spread.md).
+
+## The CPU
+
+| | |
+|---|---|
+| [interpreter](interpreter.md) | An interpreter that is fast, and can stop at any access. |
+| [software-tlb](software-tlb.md) | A TLB whose entries end by virtual address and by physical page. |
+| [translator](translator.md) | Translating guest code to x86-64. |
+| [shared-tlbs](shared-tlbs.md) | Why vCPUs borrow their TLBs from a pool. |
+| [cpu-benchmark](cpu-benchmark.md) | One node against QEMU. |
+
+## Shared memory
+
+| | |
+|---|---|
+| [engine](engine.md) | One body of code for the node and the simulator. |
+| [page-directory](page-directory.md) | One writer or many readers, with four messages. |
+| [metadata](metadata.md) | What a touched page costs its home. |
+| [eviction](eviction.md) | Which copy leaves a full cache. |
+| [run-ahead](run-ahead.md) | Having several misses in flight. |
+| [hot-page](hot-page.md) | A page that 128 vCPUs fight for. |
+| [delegation](delegation.md) | Sending the vCPU to the page. |
+| [split-pages](split-pages.md) | Sharing by the cache line: built, measured, and not kept. |
+| [shootdowns](shootdowns.md) | Keeping interrupts quick behind page traffic. |
+| [fault-benchmark](fault-benchmark.md) | How the cost of one miss is measured. |
+
+## Making the assemblers fast
+
+| | |
+|---|---|
+| [baseline](baseline.md) | The first version that ran them on many nodes. |
+| [slow-links](slow-links.md) | Why Linux all but stopped on a 3 ms link. |
+| [gathering](gathering.md) | Moving every vCPU to one node. |
+| [gather-or-spread](gather-or-spread.md) | Deciding when to do so, by trial. |
+| [hub](hub.md) | A node whose memory is all cache. |
+| [favourites](favourites.md) | Twenty vCPUs on three cores. |
+| [profile](profile.md) | Making the time visible. |
+| [judging-an-assembly](judging-an-assembly.md) | Choosing reads, and deciding that contigs are right. |
+
+## Surviving a loss
+
+| | |
+|---|---|
+| [epochs](epochs.md) | Taking a checkpoint while the guest runs. |
+| [protection-cost](protection-cost.md) | Undo by the byte, and parity against a mirror. |
+| [undo-room](undo-room.md) | A store across two pages that could starve. |
+| [placement](placement.md) | Where slabs and parity go. |
+| [rebuild](rebuild.md) | One mechanism for rebuilding, moving and reseeding. |
+| [views-and-the-log](views-and-the-log.md) | Agreeing on commits and views, with Raft. |
+| [failure-detection](failure-detection.md) | Telling a crash from a cut. |
+| [storm](storm.md) | Losing a node that has written 20 GB. |
+
+## The network, and size
+
+| | |
+|---|---|
+| [transport](transport.md) | Three encrypted lanes between each pair of nodes. |
+| [message-cost](message-cost.md) | What one message costs. |
+| [markers](markers.md) | Epochs and lanes with hundreds of nodes. |
+| [sharing-a-host](sharing-a-host.md) | Hundreds of nodes on 32 cores. |
+| [slabs-on-disk](slabs-on-disk.md) | A guest that does not fit in RAM. |
+| [memory-outside-the-budget](memory-outside-the-budget.md) | What a node holds beside its pool. |
+
+## Devices and disks
+
+| | |
+|---|---|
+| [resumable-dma](resumable-dma.md) | Devices that can stop at any access. |
+| [disk-completion](disk-completion.md) | When the guest sees a write complete. |
+| [disk-replication](disk-replication.md) | Two replicas, failing disks, and recovery. |
+| [console](console.md) | A client that is slow, gone or early. |
+| [forwarding](forwarding.md) | Connections that outlive any node. |
+
+## The client and the guests
+
+| | |
+|---|---|
+| [job-protocol](job-protocol.md) | Making `-- COMMAND` act like a local command. |
+| [killed-client](killed-client.md) | A client that is killed in the middle of a write. |
+| [node-lives](node-lives.md) | How a node starts, ends and comes back. |
+| [launching](launching.md) | The cluster file, Slurm and systemd. |
+| [linux-image](linux-image.md) | Building a stock Debian guest without root. |
+| [toy-guest](toy-guest.md) | A small kernel for more vCPUs than cores. |
+
+## Checking it
+
+| | |
+|---|---|
+| [bugs](bugs.md) | What the fault tests found. |
+| [testing-against-qemu](testing-against-qemu.md) | Judging the interpreter by QEMU. |
+| [testing-the-translator](testing-the-translator.md) | Judging the translator by the interpreter. |
+| [litmus](litmus.md) | Making tests of memory ordering race. |
+| [exhaustive-checks](exhaustive-checks.md) | Visiting every state of the protocols. |
+| [fuzzing](fuzzing.md) | Everything that reads input. |
+| [reach](reach.md) | Showing that the fault tests reach what they claim to. |
+| [outside-checks](outside-checks.md), [second-check](second-check.md), [third-check](third-check.md) | The promises, checked by people who did not write the code. |
