@@ -29,8 +29,8 @@ is suspected.
 ## How many heartbeats
 
 A single cut link must freeze everyone, so every link needs some. At the full rate that is 311 messages per node and
-second at 64 nodes, and it grows with the cluster. Instead, only the links of the six oldest members, the hubs, keep the
-full rate, and every other node spreads 50 a second over its other links. Hubs pass on what they are told.
+second at 64 nodes, and it grows with the cluster. Instead, only the links of the six oldest members, the relays, keep the
+full rate, and every other node spreads 50 a second over its other links. Relays pass on what they are told.
 
 | Nodes | Messages per node and second, Raft's included | Failover of the leader |
 |---|---|---|

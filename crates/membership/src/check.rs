@@ -32,12 +32,12 @@ impl View {
         if let Some(stranger) = self.named_nodes().find(|node| !members.contains(node)) {
             return Err(Violation(format!("node {stranger} has a part, but is no member")));
         }
-        let keepers: BTreeSet<NodeId> = self.replicas.iter().map(|replica| replica.node).collect();
-        require!(keepers.len() == self.replicas.len(), "two replicas are on one node");
+        let replicas: BTreeSet<NodeId> = self.replicas.iter().map(|replica| replica.node).collect();
+        require!(replicas.len() == self.replicas.len(), "two replicas are on one node");
         let has_disk = self.replicas.iter().any(|replica| replica.node == self.devices && replica.seeded);
         require!(has_disk, "the devices have no seeded replica");
         if self.shape.protect && members.len() > 1 {
-            require!(keepers.len() >= 2, "the disks have one replica");
+            require!(replicas.len() >= 2, "the disks have one replica");
             let has_second = |node| self.seconds.get(node).is_some_and(|second| second != node);
             require!(members.iter().all(has_second), "a member has no second");
             self.check_stripes()?;
@@ -92,14 +92,14 @@ impl View {
         let sources = self.resume.iter().flat_map(|r| r.vcpu_sources.iter().chain([&r.devices_source]));
         let seconds = self.seconds.keys().chain(self.seconds.values());
         let holders = self.stripes.iter().map(|stripe| &stripe.holder);
-        let keepers = self.replicas.iter().map(|replica| &replica.node);
+        let replicas = self.replicas.iter().map(|replica| &replica.node);
         self.homes
             .iter()
             .chain(&self.hosts)
             .chain(sources)
             .chain(seconds)
             .chain(holders)
-            .chain(keepers)
+            .chain(replicas)
             .copied()
     }
 

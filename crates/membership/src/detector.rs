@@ -1,7 +1,7 @@
 //! Heartbeats: who is silent, to this node or to any that it hears, and whether its lease holds.
 //!
-//! Every pair of nodes exchanges heartbeats, but only the links to a few hubs, which include the voters,
-//! keep the full rate in a large cluster. Hubs pass on what they are told, so one cut link freezes everyone.
+//! Every pair of nodes exchanges heartbeats, but only the links to a few relays, which include the voters,
+//! keep the full rate in a large cluster. Relays pass on what they are told, so one cut link freezes everyone.
 //! Silence is measured in time that this node was awake for: one that was paused or starved blames nobody.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,14 +23,14 @@ pub(crate) const SILENCE: Duration = Duration::from_millis(1600);
 const LEASE: Duration = Duration::from_millis(3500);
 /// The most that counts as awake between two calls.
 const MAX_STEP: Duration = Duration::from_millis(250);
-/// A node that is no hub sends one heartbeat to another such node this often, however many there are.
+/// A node that is no relay sends one heartbeat to another such node this often, however many there are.
 const FAR_SPACING: Duration = Duration::from_millis(20);
 /// How long the last silent member is waited for after wider trouble, since cuts heal in stages.
 const HEALING_GRACE: Duration = Duration::from_secs(4);
 /// How long a far suspect has to answer a roll call, since its usual silence says little.
 const FAR_PROBE: Duration = Duration::from_millis(250);
-/// The oldest members are hubs: the voters, and one to stand in for a voter that is drained.
-const HUBS: usize = MAX_VOTERS + 1;
+/// The oldest members are relays: the voters, and one to stand in for a voter that is drained.
+const RELAYS: usize = MAX_VOTERS + 1;
 const MAX_NAMED: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ pub(crate) struct Heartbeat {
 struct Report {
     /// The members that the sender does not hear.
     silent: Vec<NodeId>,
-    /// From a hub: those that others say they do not hear. It is never passed on, so it ends with its cause.
+    /// From a relay: those that others say they do not hear. It is never passed on, so it ends with its cause.
     hearsay: Vec<NodeId>,
 }
 
@@ -73,7 +73,7 @@ pub(crate) struct Detector {
     me: NodeId,
     view: ViewId,
     is_member: bool,
-    is_hub: bool,
+    is_relay: bool,
     links: BTreeMap<NodeId, Link>,
     member_links: usize,
     now: Duration,
@@ -107,7 +107,7 @@ impl Detector {
             me,
             view: ViewId(0),
             is_member: false,
-            is_hub: false,
+            is_relay: false,
             links: BTreeMap::new(),
             member_links: 0,
             now,
@@ -125,8 +125,9 @@ impl Detector {
 
     /// Watches the members of a view, and keeps in touch with the applicants.
     pub fn watch(&mut self, view: &View, applicants: impl Iterator<Item = NodeId>) {
-        let is_hub = |node| view.members.iter().take(HUBS).any(|member| member.id == node);
-        (self.view, self.is_member, self.is_hub) = (view.id, view.member(self.me).is_some(), is_hub(self.me));
+        let is_relay = |node| view.members.iter().take(RELAYS).any(|member| member.id == node);
+        (self.view, self.is_member, self.is_relay) =
+            (view.id, view.member(self.me).is_some(), is_relay(self.me));
         self.member_links = view.peers_of(self.me).count();
         let far_period = HEARTBEAT.max(FAR_SPACING * view.members.len() as u32);
         let peers =
@@ -140,7 +141,7 @@ impl Detector {
         };
         let my_rank = view.members.iter().position(|member| member.id == self.me).unwrap_or(0);
         for (rank, (node, is_member)) in peers.filter(|&(node, _)| node != self.me).enumerate() {
-            let period = if self.is_hub || is_hub(node) { HEARTBEAT } else { far_period };
+            let period = if self.is_relay || is_relay(node) { HEARTBEAT } else { far_period };
             let turn = (rank + view.members.len() - my_rank) % view.members.len();
             let next_beat_at =
                 if period == HEARTBEAT { Duration::ZERO } else { self.now + spacing * turn as u32 };
@@ -197,7 +198,11 @@ impl Detector {
 
     /// Answers a roll call, to everyone, unless it is an old one. Says whether it was new.
     pub fn join_call(&mut self, call: Call) -> bool {
-        self.roll.join(call, self.awake).then(|| self.hurry(|_, _| true)).is_some()
+        let is_new = self.roll.join(call, self.awake);
+        if is_new {
+            self.hurry(|_, _| true);
+        }
+        is_new
     }
 
     /// Works out who is silent, and sends the heartbeats that are due.
@@ -292,7 +297,7 @@ impl Detector {
         self.troubled = troubled;
         silent.truncate(MAX_NAMED);
         let report =
-            Report { silent, hearsay: told.into_iter().filter(|_| self.is_hub).take(MAX_NAMED).collect() };
+            Report { silent, hearsay: told.into_iter().filter(|_| self.is_relay).take(MAX_NAMED).collect() };
         // Only the start and the end of trouble are urgent. The names can wait for the next heartbeat.
         let gist = |report: &Report| (report.silent.len().min(2), report.hearsay.len().min(2));
         if gist(&report) != gist(&self.report) {

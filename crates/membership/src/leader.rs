@@ -12,7 +12,7 @@ use crate::detector::Detector;
 use crate::ledger::{Command, Ledger};
 use crate::log::{Log, Role};
 use crate::roll_call::Call;
-use crate::tally::Tally;
+use crate::stagings::Stagings;
 
 /// How long a silent applicant is waited for. It holds up nothing but the compaction of the log.
 const APPLICANT_PATIENCE: Duration = Duration::from_secs(5);
@@ -52,11 +52,13 @@ impl Leader {
     }
 
     /// Proposes the next change of role, or else every epoch that all have staged.
-    pub fn keep_log(&mut self, log: &mut Log, tally: &Tally) {
+    pub fn keep_log(&mut self, log: &mut Log, stagings: &Stagings) {
         if !self.roles_are_right {
             self.assign_roles(log);
         }
-        while let Some(command @ Command::Commit { view, epoch, .. }) = self.next_commit(ledger(log), tally) {
+        while let Some(command @ Command::Commit { view, epoch, .. }) =
+            self.next_commit(ledger(log), stagings)
+        {
             if !log.propose(command) {
                 break;
             }
@@ -88,9 +90,9 @@ impl Leader {
         }
     }
 
-    fn next_commit(&self, ledger: &Ledger, tally: &Tally) -> Option<Command> {
+    fn next_commit(&self, ledger: &Ledger, stagings: &Stagings) -> Option<Command> {
         let (view, last) = self.proposed.max((ledger.view.id, ledger.epoch));
-        let staged = tally.unanimous(&ledger.view, last.next()).filter(|_| self.voters_are_right)?;
+        let staged = stagings.unanimous(&ledger.view, last.next()).filter(|_| self.voters_are_right)?;
         Some(Command::Commit { view, epoch: last.next(), staged })
     }
 

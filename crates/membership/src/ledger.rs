@@ -279,7 +279,7 @@ impl Ledger {
         self.planner.leaving.take_if(|leaving| *leaving == node);
         self.review_drain();
         let view = self.planner.fail_over(rest, node);
-        self.unsettled |= view.members.iter().any(|member| !self.planner.seats.contains(&member.id));
+        self.unsettled |= view.members.iter().any(|member| !self.planner.owners.contains(&member.id));
         (self.exposed, self.failovers) = (true, self.failovers + 1);
         self.enter(view, changes);
         self.depart(node, Departure::Evicted, changes);

@@ -6,6 +6,7 @@
 //! on: whether a commit or a view stands is decided by its place in the log.
 
 mod check;
+mod connections;
 mod detector;
 mod event;
 mod failover;
@@ -20,11 +21,10 @@ mod placement;
 mod planner;
 mod roll_call;
 mod room;
-mod roster;
+mod stagings;
 mod status;
 mod store;
 mod stripes;
-mod tally;
 mod view;
 
 pub use check::Violation;

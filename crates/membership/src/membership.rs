@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use spanvm_units::{Epoch, NodeId, ViewId};
 
+use crate::connections::Connections;
 use crate::detector::{Detector, HEARTBEAT};
 use crate::event::{Departure, Event, Staged};
 use crate::leader::Leader;
 use crate::ledger::{Change, Command, DrainRefused, Ledger};
 use crate::log::Log;
 use crate::message::{Body, Message, Outbox};
-use crate::roster::Roster;
-use crate::tally::Tally;
+use crate::stagings::Stagings;
 use crate::view::{Member, View};
 
 /// One node's part in agreeing on commits and views.
@@ -31,8 +31,8 @@ pub struct Membership {
     pub(crate) detector: Detector,
     pub(crate) departure: Option<Departure>,
     leader: Leader,
-    tally: Tally,
-    roster: Roster,
+    stagings: Stagings,
+    connections: Connections,
     /// Whom a joiner asks to be let in, the next one first.
     contacts: Vec<NodeId>,
     /// The drain that this node has asked for, until the log has an answer.
@@ -52,7 +52,7 @@ impl Membership {
         let first = first.into();
         let log = first.shape.protect.then(|| Log::found(me, Ledger::new(first.clone())));
         let mut this = Self::new(*first.member(me).expect("a founder is in the first view"), log, now);
-        this.roster = Roster::of_founders(me, &first.members);
+        this.connections = Connections::of_founders(me, &first.members);
         this.detector.watch(&first, std::iter::empty());
         this.view = Some(first);
         this.handle_tick(now);
@@ -63,7 +63,7 @@ impl Membership {
     pub fn join(me: Member, contacts: impl IntoIterator<Item = Member>, now: Duration) -> Self {
         let mut this = Self::new(me, Some(Log::empty(me.id)), now);
         for contact in contacts.into_iter().filter(|contact| contact.id != me.id) {
-            this.roster.connect(contact, &mut this.out);
+            this.connections.connect(contact, &mut this.out);
             this.contacts.push(contact.id);
         }
         this.handle_tick(now);
@@ -78,8 +78,8 @@ impl Membership {
             detector: Detector::new(me.id, now),
             departure: None,
             leader: Leader::default(),
-            tally: Tally::default(),
-            roster: Roster::default(),
+            stagings: Stagings::default(),
+            connections: Connections::default(),
             contacts: Vec::new(),
             drain: None,
             asked: None,
@@ -98,7 +98,7 @@ impl Membership {
         self.detector.advance(now);
         if let Some(departure) = self.departure_of(from) {
             match body {
-                Body::Farewell => self.roster.disconnect(from, &mut self.out),
+                Body::Farewell => self.connections.disconnect(from, &mut self.out),
                 Body::Heartbeat(_) | Body::Apply(_) => self.out.send(from, Body::Dropped(departure)),
                 _ => {}
             }
@@ -131,7 +131,7 @@ impl Membership {
     pub fn handle_staged(&mut self, view: ViewId, epoch: Epoch, staged: Staged) {
         let is_open = self.ledger().is_some_and(|ledger| view == ledger.view.id && epoch > ledger.epoch);
         if is_open && self.departure.is_none() {
-            self.tally.own.insert((view, epoch), staged);
+            self.stagings.own.insert((view, epoch), staged);
             self.ask_leader(Body::Staged(view, epoch, staged));
             self.settle(false);
         }
@@ -166,7 +166,7 @@ impl Membership {
     }
 
     fn departure_of(&self, node: NodeId) -> Option<Departure> {
-        self.roster.departure_of(node).or_else(|| self.ledger()?.departed.get(&node).copied())
+        self.connections.departure_of(node).or_else(|| self.ledger()?.departed.get(&node).copied())
     }
 
     /// Says whether the detector has news.
@@ -180,7 +180,7 @@ impl Membership {
             }
             Body::Staged(view, epoch, staged) => {
                 if self.ledger().is_some_and(|ledger| (view, epoch) > (ledger.view.id, ledger.epoch)) {
-                    self.tally.record(from, view, epoch, staged);
+                    self.stagings.record(from, view, epoch, staged);
                 }
             }
             Body::Apply(member) => self.handle_application(from, member),
@@ -204,8 +204,8 @@ impl Membership {
             Some(_) => {}
             None if self.view.as_ref().is_some_and(|view| view.member(member.id).is_some()) => {}
             None => {
-                self.roster.connect(member, &mut self.out);
-                self.roster.dismiss(member.id, Departure::Refused, &mut self.out);
+                self.connections.connect(member, &mut self.out);
+                self.connections.dismiss(member.id, Departure::Refused, &mut self.out);
             }
         }
     }
@@ -231,7 +231,8 @@ impl Membership {
         if leader.is_none() || std::mem::replace(&mut self.asked, leader) == leader {
             return;
         }
-        let staged = self.tally.own.iter().map(|(&(view, epoch), &staged)| Body::Staged(view, epoch, staged));
+        let staged =
+            self.stagings.own.iter().map(|(&(view, epoch), &staged)| Body::Staged(view, epoch, staged));
         let mut requests: Vec<Body> = staged.chain(self.drain.map(Body::Drain)).collect();
         if self.view.is_none() && self.ledger().is_some() && self.detector.is_answered_by_all() {
             requests.push(Body::Ready);
@@ -239,12 +240,12 @@ impl Membership {
         requests.into_iter().for_each(|request| self.ask_leader(request));
     }
 
-    fn leading(&mut self) -> Option<(&mut Leader, &mut Log, &mut Detector, &Tally)> {
+    fn leading(&mut self) -> Option<(&mut Leader, &mut Log, &mut Detector, &Stagings)> {
         let log = self.log.as_mut().filter(|log| log.is_leader())?;
         if self.leader.term != log.term() {
             self.leader = Leader::new(log.term());
         }
-        Some((&mut self.leader, log, &mut self.detector, &self.tally))
+        Some((&mut self.leader, log, &mut self.detector, &self.stagings))
     }
 
     fn propose(&mut self, command: Command) {
@@ -265,8 +266,8 @@ impl Membership {
                 }
             }
             self.repeat_requests();
-            if let Some((leader, log, _, tally)) = self.leading() {
-                leader.keep_log(log, tally);
+            if let Some((leader, log, _, stagings)) = self.leading() {
+                leader.keep_log(log, stagings);
             }
             let Some(log) = self.log.as_mut().filter(|log| log.has_work()) else {
                 return self.announce_pauses();
@@ -286,15 +287,17 @@ impl Membership {
             _ if self.departure.is_some() => {}
             Change::Committed(epoch) => {
                 if let Some(view) = &self.view {
-                    self.tally.forget_through(view.id, epoch);
+                    self.stagings.forget_through(view.id, epoch);
                     self.out.emit(Event::Committed(epoch));
                 }
             }
             Change::Entered(view) => self.enter(view),
-            Change::Applied(member) if member.id != self.me.id => self.roster.connect(member, &mut self.out),
+            Change::Applied(member) if member.id != self.me.id => {
+                self.connections.connect(member, &mut self.out)
+            }
             Change::Applied(_) => {}
             Change::Departed(node, departure) if node == self.me.id => self.leave(departure),
-            Change::Departed(node, departure) => self.roster.dismiss(node, departure, &mut self.out),
+            Change::Departed(node, departure) => self.connections.dismiss(node, departure, &mut self.out),
             Change::DrainAnswered(node) => _ = self.drain.take_if(|asked| *asked == node),
             Change::Restored(ledger) => self.catch_up(&ledger),
         }
@@ -305,11 +308,11 @@ impl Membership {
         assert!(self.view.is_none(), "a member has missed part of the log");
         self.contacts.clear();
         let is_stranger = |&node: &NodeId| ledger.followers().all(|member| member.id != node);
-        for stranger in self.roster.nodes().filter(is_stranger).collect::<Vec<_>>() {
-            self.roster.disconnect(stranger, &mut self.out);
+        for stranger in self.connections.nodes().filter(is_stranger).collect::<Vec<_>>() {
+            self.connections.disconnect(stranger, &mut self.out);
         }
         for member in ledger.followers().filter(|member| member.id != self.me.id) {
-            self.roster.connect(member, &mut self.out);
+            self.connections.connect(member, &mut self.out);
         }
         match ledger.departed.get(&self.me.id) {
             Some(&departure) => self.leave(departure),
@@ -319,7 +322,7 @@ impl Membership {
 
     fn enter(&mut self, view: Arc<View>) {
         if view.member(self.me.id).is_some() {
-            self.tally.forget_through(view.id, Epoch(0));
+            self.stagings.forget_through(view.id, Epoch(0));
             self.is_quiescing = false;
             self.view = Some(view.clone());
             self.out.emit(Event::Enter(view));
@@ -328,7 +331,7 @@ impl Membership {
 
     fn leave(&mut self, departure: Departure) {
         self.departure = Some(departure);
-        self.roster.nodes().for_each(|node| self.out.send(node, Body::Farewell));
+        self.connections.nodes().for_each(|node| self.out.send(node, Body::Farewell));
         self.out.emit(Event::Dropped(departure));
     }
 

@@ -17,8 +17,8 @@ use crate::view::{Inheritance, Member, Replica, Stripe, View};
 /// What has to be remembered from one view to the next in order to make it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Planner {
-    /// For each of the guest's NUMA nodes, the node that holds it or last did.
-    pub seats: Vec<NodeId>,
+    /// For each of the guest's NUMA nodes, the member that owns it or last did.
+    pub owners: Vec<NodeId>,
     pub next_stripe: StripeId,
     /// The member that is being drained.
     pub leaving: Option<NodeId>,
@@ -40,7 +40,7 @@ pub(crate) struct Move {
 impl Planner {
     pub fn new(first: &View) -> Self {
         let next_stripe = first.stripes.iter().map(|stripe| stripe.id.next()).max().unwrap_or_default();
-        Self { seats: ids(&first.members), next_stripe, leaving: None, moving: None }
+        Self { owners: ids(&first.members), next_stripe, leaving: None, moving: None }
     }
 
     /// Turns a copy of a whole view into the next planned one, unless nothing is left to do.
@@ -109,16 +109,16 @@ impl Planner {
         Some(next)
     }
 
-    /// Gives empty seats to members that have none, and says where each slab and each vCPU belongs.
+    /// Finds new owners for NUMA nodes that have lost theirs, and says where each slab and each vCPU belongs.
     fn targets(&mut self, view: &View, members: &[Member]) -> (Vec<NodeId>, Vec<NodeId>) {
         let staying = &ids(members);
-        let unseated: Vec<NodeId> =
-            staying.iter().copied().filter(|node| !self.seats.contains(node)).collect();
-        for (seat, node) in self.seats.iter_mut().filter(|seat| !staying.contains(seat)).zip(unseated) {
-            *seat = node;
+        let newcomers: Vec<NodeId> =
+            staying.iter().copied().filter(|node| !self.owners.contains(node)).collect();
+        for (owner, node) in self.owners.iter_mut().filter(|owner| !staying.contains(owner)).zip(newcomers) {
+            *owner = node;
         }
-        let keepers = ids(&hub::keepers(view.shape, members, self.seats.iter().copied()));
-        (spread(&view.homes, &self.seats, &keepers), spread(&view.hosts, &self.seats, staying))
+        let keepers = ids(&hub::keepers(view.shape, members, self.owners.iter().copied()));
+        (spread(&view.homes, &self.owners, &keepers), spread(&view.hosts, &self.owners, staying))
     }
 
     /// Keeps the stripes that still hold after the move, unless starting afresh frees room that is needed.
@@ -169,10 +169,10 @@ pub(crate) fn target_replicas(view: &View, staying: &[NodeId]) -> Vec<NodeId> {
     nodes
 }
 
-/// Shares slabs or vCPUs evenly. Each goes to its seat if it can, else stays put if it can.
+/// Shares slabs or vCPUs evenly. Each goes to the owner of its NUMA node if it can, else stays put if it can.
 ///
 /// Spreading what was spread changes nothing, so planning comes to an end.
-pub(crate) fn spread(current: &[NodeId], seats: &[NodeId], nodes: &[NodeId]) -> Vec<NodeId> {
+pub(crate) fn spread(current: &[NodeId], owners: &[NodeId], nodes: &[NodeId]) -> Vec<NodeId> {
     let (share, mut odd_ones) = (current.len() / nodes.len(), current.len() % nodes.len());
     let mut counts: BTreeMap<NodeId, usize> = nodes.iter().map(|&node| (node, 0)).collect();
     let mut claim = |node: &NodeId| {
@@ -181,7 +181,7 @@ pub(crate) fn spread(current: &[NodeId], seats: &[NodeId], nodes: &[NodeId]) -> 
         *count += 1;
         Some(*node)
     };
-    let mut placed: Vec<Option<NodeId>> = deal(current.len() as u32, seats).iter().map(&mut claim).collect();
+    let mut placed: Vec<Option<NodeId>> = deal(current.len() as u32, owners).iter().map(&mut claim).collect();
     for (place, node) in placed.iter_mut().zip(current) {
         *place = place.or_else(|| claim(node));
     }

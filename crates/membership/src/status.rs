@@ -135,7 +135,7 @@ impl Membership {
             (_, _, Some(ledger)) if !ledger.is_protected() => {
                 Some("The guest is not protected until its parity is made anew. Keep every node up.".into())
             }
-            (_, _, Some(ledger)) => (ledger.view.members.len() < ledger.planner.seats.len()).then(|| {
+            (_, _, Some(ledger)) => (ledger.view.members.len() < ledger.planner.owners.len()).then(|| {
                 "The guest has fewer nodes than it started on. Add a node to give it the room back.".into()
             }),
         }

@@ -15,13 +15,13 @@ use crate::view::Member;
 const MAX_UNTOLD: usize = 8;
 
 #[derive(Default)]
-pub(crate) struct Roster {
+pub(crate) struct Connections {
     connected: BTreeMap<NodeId, SocketAddr>,
     /// The connected nodes that are out, oldest first.
     untold: VecDeque<(NodeId, Departure)>,
 }
 
-impl Roster {
+impl Connections {
     /// The founders' lanes are open from the start.
     pub fn of_founders(me: NodeId, members: &[Member]) -> Self {
         let peers = members.iter().filter(|member| member.id != me);

@@ -13,12 +13,12 @@ use crate::view::View;
 const MAX_OPEN_EPOCHS: usize = 64;
 
 #[derive(Default)]
-pub(crate) struct Tally {
+pub(crate) struct Stagings {
     pub own: BTreeMap<(ViewId, Epoch), Staged>,
     all: BTreeMap<(ViewId, Epoch), BTreeMap<NodeId, Staged>>,
 }
 
-impl Tally {
+impl Stagings {
     pub fn record(&mut self, from: NodeId, view: ViewId, epoch: Epoch, staged: Staged) {
         self.all.entry((view, epoch)).or_default().insert(from, staged);
         if self.all.len() > MAX_OPEN_EPOCHS {
