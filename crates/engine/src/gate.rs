@@ -81,11 +81,12 @@ impl Gate {
         let legacy = match self.machine.take() {
             Some(machine) => {
                 machine.commit(epoch);
-                if let Some(work_lost) = machine.uncommitted_work(self.frozen_at) {
+                let work_lost = machine.uncommitted_work(self.frozen_at);
+                if let Some(work_lost) = work_lost {
                     tracing::warn!("view {} undoes the {work_lost:.2?} of work since epoch {epoch}", view.id);
                     self.rollback = Some(Rollback { view: view.id, epoch, work_lost });
                 }
-                machine.leave()
+                machine.leave(work_lost.is_some())
             }
             None => Legacy::empty(cx, view.shape),
         };

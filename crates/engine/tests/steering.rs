@@ -54,3 +54,16 @@ fn a_new_program_after_a_lull_is_soon_spread() {
     assert_eq!(windows_gathered(steering, 50, window(1, 0, 1, 1), idle), 50);
     assert!(windows_gathered(steering, 100, window(20, 19, 0, 2000), crowded) < 15);
 }
+
+#[test]
+fn a_new_view_gathers_at_once_if_that_had_won_and_tries_again_later() {
+    let (spread, gathered) = (window(20, 1, 18, 10), window(20, 3, 0, 300));
+    let (before, after) = (&mut Steering::default(), &mut Steering::default());
+    windows_gathered(before, 20, spread, gathered);
+    // A newcomer's tally has no lesson.
+    let mut first = Tally { offer: spread.offer, ..Tally::default() };
+    first.merge(Tally { lesson: before.lesson(), ..Tally::default() });
+    assert_eq!(after.handle_tally(first), Some(HUB));
+    assert_eq!(windows_gathered(after, 50, spread, gathered), 50);
+    assert!(windows_gathered(after, 400, window(20, 19, 0, 2000), gathered) < 100);
+}

@@ -29,7 +29,13 @@ impl Seeding {
         self.pages
     }
 
-    /// An epoch that used its quota up has committed, so long after its cut. The guest's own writes can make
+    /// Whether an epoch with so many seeds says anything about the quota. While slabs are being rebuilt there may be
+    /// none to send, and a quota that grew meanwhile would meet all of them at once.
+    pub fn is_tried_by(&self, seeds: usize) -> bool {
+        2 * seeds >= self.pages
+    }
+
+    /// An epoch that tried the quota has committed, so long after its cut. The guest's own writes can make
     /// commits slow, so the quota stays at least as large as their limit.
     pub fn handle_commit(&mut self, took: Duration, write_limit_pages: usize) {
         if took < QUICK_COMMIT {

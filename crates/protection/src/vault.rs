@@ -59,6 +59,8 @@ pub struct Vault {
     /// Where the changes of each of our slabs go.
     sinks: BTreeMap<SlabId, Vec<Sink>>,
     heritages: BTreeMap<SlabId, Heritage>,
+    /// Whether only pages that are demanded are rebuilt.
+    is_background_held: bool,
     debts: FxHashMap<SlabId, Vec<Debt>>,
     discarded: Vec<Column>,
 }
@@ -85,9 +87,20 @@ impl Message {
 impl Vault {
     /// An empty vault, which is in no view yet.
     pub fn new(me: NodeId, shape: Shape, shard: Shard, pool: Arc<Pool>) -> Self {
-        let (sinks, heritages, debts, discarded) = Default::default();
+        let (sinks, heritages, is_background_held, debts, discarded) = Default::default();
         let (store, parities) = (Store::new(shape, shard, pool.clone()), Parities::new(pool.clone()));
-        Self { me, protect: shape.protect, pool, store, parities, sinks, heritages, debts, discarded }
+        Self {
+            me,
+            protect: shape.protect,
+            pool,
+            store,
+            parities,
+            sinks,
+            heritages,
+            is_background_held,
+            debts,
+            discarded,
+        }
     }
 
     /// A page's frame, unless it is untouched.
@@ -242,6 +255,17 @@ impl Vault {
         self.continue_background_rebuild(out);
     }
 
+    /// From now on, rebuilds only the pages that are demanded.
+    pub fn hold_background_rebuild(&mut self) {
+        self.is_background_held = true;
+    }
+
+    /// Goes on to rebuild all the others.
+    pub fn resume_background_rebuild(&mut self, out: &mut Vec<Action>) {
+        self.is_background_held = false;
+        self.continue_background_rebuild(out);
+    }
+
     /// The most rows that are still to be rebuilt or seeded, for showing progress.
     pub fn rows_left(&self) -> usize {
         let sinks = self.sinks.iter().filter(|(slab, _)| !self.heritages.contains_key(slab));
@@ -313,7 +337,7 @@ impl Vault {
 
     /// Asks for one more page, unless any is being asked for, so that it yields to pages that vCPUs need.
     fn continue_background_rebuild(&mut self, out: &mut Vec<Action>) {
-        if self.heritages.values().any(Heritage::is_asking) {
+        if self.is_background_held || self.heritages.values().any(Heritage::is_asking) {
             return;
         }
         while let Some(mut first) = self.heritages.first_entry() {

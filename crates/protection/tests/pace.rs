@@ -1,8 +1,8 @@
-//! The size of an epoch follows what its pages really cost.
+//! The size of an epoch follows what its pages really cost, and its length who waits for it.
 
 use std::time::Duration;
 
-use spanvm_protection::Pace;
+use spanvm_protection::{Awaited, Pace};
 use spanvm_units::PAGE_BYTES;
 
 const ROOM_PAGES: usize = 1000;
@@ -40,4 +40,23 @@ fn limit_that_is_not_needed_is_given_up() {
     let mut pace = after_sparse_writes();
     run(&mut pace, 100, 1, 400);
     assert_eq!(pace.limit_pages(), ROOM_PAGES);
+}
+
+/// How long an epoch lasts that begins so long into its view, after one that wrote widely.
+fn busy_epoch(view_age: Duration, awaited: Awaited) -> Duration {
+    let mut pace = Pace::new(ROOM_PAGES, Duration::ZERO);
+    pace.handle_cut(0, view_age);
+    pace.handle_busiest_writer(20_000);
+    pace.cut_due_at(false, awaited) - view_age
+}
+
+#[test]
+fn output_waits_for_a_busy_epoch_only_in_an_old_view() {
+    assert_eq!(busy_epoch(Duration::from_secs(60), Awaited::InPassing), Duration::from_secs(1));
+    assert!(busy_epoch(Duration::from_secs(2), Awaited::InPassing) <= Duration::from_millis(250));
+}
+
+#[test]
+fn guest_that_has_stopped_for_a_view_does_not_wait_out_its_epoch() {
+    assert!(busy_epoch(Duration::from_secs(60), Awaited::AtStandstill) < Duration::from_millis(10));
 }

@@ -17,3 +17,9 @@ fn seeding_fills_a_fast_link_up_to_its_room_and_never_stops_on_a_slow_one() {
     assert_eq!(quota_after(&mut seeding, 10), ROOM_PAGES);
     assert!((1..ROOM_PAGES / 10).contains(&quota_after(&mut seeding, 1000)));
 }
+
+#[test]
+fn quota_is_judged_only_by_epochs_that_use_it() {
+    let seeding = Seeding::new(ROOM_PAGES);
+    assert!(seeding.is_tried_by(seeding.pages()) && !seeding.is_tried_by(seeding.pages() / 10));
+}

@@ -183,3 +183,26 @@ fn mangled_deltas_from_a_peer_are_refused_or_harmless() {
     }
     cluster.vaults[HOLDER].commit();
 }
+
+#[test]
+fn held_rebuild_brings_back_only_what_is_demanded_until_it_is_resumed() {
+    let (mut cluster, mut actions) = (Cluster::new(), Vec::new());
+    let pages = [PageNumber(0), PageNumber(1)];
+    for page in pages {
+        cluster.home(page).take_back(page, Epoch(1), &[7; PAGE_BYTES]);
+    }
+    cluster.stage();
+    cluster.vaults.iter_mut().for_each(Vault::commit);
+    cluster.vaults[HOLDER].hold_background_rebuild();
+    cluster.fail_over(1);
+
+    cluster.vaults[HOLDER].demand(pages[1], &mut actions);
+    cluster.deliver(std::mem::take(&mut actions));
+    assert_eq!(pages.map(|page| cluster.home(page).is_lost(page)), [true, false]);
+    cluster.vaults[HOLDER].resume_background_rebuild(&mut actions);
+    cluster.deliver(actions);
+    assert_eq!(
+        pages.map(|page| cluster.home(page).frame(page).map(Frame::to_bytes)),
+        [Some([7; PAGE_BYTES]); 2]
+    );
+}

@@ -94,7 +94,7 @@ fn play(
     nemesis.await_nodes()?;
     nemesis.client.start(command)?;
     nemesis.await_boot()?;
-    if workload == Workload::Linux {
+    if workload.is_linux() {
         nemesis.ledger = Some(Ledger::start(nemesis.cluster.forwarded_port, &nemesis.recorder));
     }
     plan.iter().try_for_each(|&fault| nemesis.inflict(fault))?;

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 
 use crate::fault::Kind::{self, *};
 use crate::fault::{Fault, Target};
-use crate::workload::Workload::{self, Linux, Toy, ToyDisk};
+use crate::workload::Workload::{self, Linux, ThrashingLinux, Toy, ToyDisk};
 
 /// A cluster, a workload and the faults that it meets.
 #[derive(Debug, Clone, Copy)]
@@ -58,6 +58,8 @@ const TEN_CAPPED: Shape = shape(10, 10, "1G", "180M");
 const CROWDED: Shape = Shape { cores: Some(2), ..shape(4, 16, "128M", "1G") };
 /// So tight that one node is left as a hub, and that copies are evicted.
 const WITH_HUB: Shape = shape(8, 8, "64M", "16M");
+/// The same for Linux, with more vCPUs than the hub has cores.
+const LINUX_WITH_HUB: Shape = Shape { cores: Some(2), ..shape(8, 8, "256M", "56M") };
 
 const RACE: Workload = Toy("test=race");
 /// Its vCPUs seldom need each other, so it would run on across a cut unless it is frozen.
@@ -91,6 +93,8 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("each-node", Linux, TEN_CAPPED, EachNode),
         scenario("cut-links", LONERS, STRIPED, Listed(&[CutLink, CutOneWay, CutLink])),
         scenario("long-freeze", Linux, SMALL_LINUX, Listed(&[LongSplit])),
+        scenario("thrashing", ThrashingLinux, LINUX_WITH_HUB, Against("hub", &[Bounce, Silence, Bounce]))
+            .reaching(&["hub", "evictions", "gatherings"]),
         scenario("linux", Linux, SMALL_LINUX, Mixed(8)),
         scenario(
             "connection",

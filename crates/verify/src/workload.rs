@@ -8,6 +8,13 @@ pub const DISK_BYTES: u64 = 8 << 20;
 /// How many blocks of 4 KiB the toy's `disk` program writes.
 pub const TOY_DISK_BLOCKS: u64 = 16;
 const GUEST_PORT: u16 = 7000;
+/// Runs its arguments while eight threads count k-mers, again and again, all over a table of 64 MiB.
+const BESIDE_COUNTER: &str = r"
+head -c 1M /dev/urandom | tr '\000-\377' '[A*64][C*64][G*64][T*64]' | fold -w 100 >part
+for _ in {1..12}; do cat part; done >reads
+while ./kmers reads 8 census; do :; done &>/dev/null &
+$@
+";
 
 /// A guest and its program.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -18,6 +25,8 @@ pub enum Workload {
     ToyDisk,
     /// `guest/witness` under Linux, and a client that stores records in it.
     Linux,
+    /// The same, beside `guest/kmers`, which keeps every vCPU missing.
+    ThrashingLinux,
 }
 
 impl Workload {
@@ -26,15 +35,30 @@ impl Workload {
         !matches!(self, Self::Toy(_))
     }
 
+    /// Whether the guest is Linux, with the witness.
+    pub fn is_linux(self) -> bool {
+        matches!(self, Self::Linux | Self::ThrashingLinux)
+    }
+
     /// Completes a `spanvm run` command. `guests` is `build/guest`.
     pub fn add_arguments(self, run: &mut Command, guests: &Path, seed: u64, host_port: u16) {
         let toy_keys = match self {
             Self::Toy(keys) => keys.to_owned(),
             Self::ToyDisk => format!("test=disk rounds=1 blocks={TOY_DISK_BLOCKS} announce=1"),
-            Self::Linux => {
+            Self::Linux | Self::ThrashingLinux => {
                 run.arg("--image").arg(guests.join("linux")).arg("--in").arg(guests.join("witness"));
                 run.args(["--forward", &format!("{host_port}:{GUEST_PORT}")]);
-                run.args(["--", "./witness", "/dev/vdb", &GUEST_PORT.to_string()]);
+                match self {
+                    Self::Linux => run.arg("--"),
+                    _ => run.arg("--in").arg(guests.join("kmers")).args([
+                        "--",
+                        "bash",
+                        "-c",
+                        BESIDE_COUNTER,
+                        "job",
+                    ]),
+                };
+                run.args(["./witness", "/dev/vdb", &GUEST_PORT.to_string()]);
                 return;
             }
         };

@@ -10,7 +10,7 @@ use spanvm_cpu::Progress;
 use spanvm_interrupts::{Letter, Part, Vcpu};
 use spanvm_membership::Staged;
 use spanvm_profile::Count;
-use spanvm_protection::{Awaited, Checkpoints, Epochs, Pace, Seeding, Step};
+use spanvm_protection::{self as protection, Action, Awaited, Checkpoints, Epochs, Pace, Seeding, Step};
 use spanvm_units::{Epoch, GuestTime, Lane, VcpuId};
 
 use super::Machine;
@@ -34,6 +34,8 @@ pub(super) struct Staging {
     pub committed_at: Duration,
     /// How many pages each shard may seed in this epoch.
     seeds: usize,
+    /// How many they have all sent.
+    sent_seeds: usize,
     /// Whether this node had nothing left to seed or rebuild when it last staged.
     whole: bool,
     /// Whether the guest has done nothing here since the cut.
@@ -66,7 +68,7 @@ impl Staging {
         checkpoints: Checkpoints<Part>,
         now: Duration,
     ) -> Self {
-        let (censuses, saving, seeds, whole, quiesced, reports) = Default::default();
+        let (censuses, saving, seeds, sent_seeds, whole, quiesced, reports) = Default::default();
         Self {
             epochs,
             pace,
@@ -77,6 +79,7 @@ impl Staging {
             cut_at: now,
             committed_at: now,
             seeds,
+            sent_seeds,
             whole,
             quiesced,
             reports,
@@ -89,7 +92,7 @@ impl Machine {
     pub(super) fn cut_due_at(&self) -> Option<Duration> {
         let staging = self.staging.lock();
         let output_waits = self.devices.as_ref().is_some_and(|devices| devices.output_waits());
-        let awaited = match (self.quiescing, output_waits || !staging.whole) {
+        let awaited = match (self.is_quiescing(), output_waits || !staging.whole) {
             (true, _) => Awaited::AtStandstill,
             (false, true) => Awaited::InPassing,
             (false, false) => Awaited::No,
@@ -127,12 +130,10 @@ impl Machine {
         if is_moving {
             self.forget_seats();
         }
-        let staging = self.staging.get_mut();
-        // The first commit of a view ends a failover's pause, so seeding does not hold it up.
-        let is_first =
-            self.view.resume.as_ref().is_some_and(|resume| resume.epoch == staging.epochs.committed());
-        staging.seeds = if is_first { 0 } else { staging.seeding.pages().div_ceil(self.shards.len()) };
-        (staging.saving, staging.cut_at, staging.quiesced) = (saving, now, self.quiescing);
+        let (quiesced, staging) = (self.is_quiescing(), self.staging.get_mut());
+        staging.seeds =
+            if self.has_respite { 0 } else { staging.seeding.pages().div_ceil(self.shards.len()) };
+        (staging.saving, staging.cut_at, staging.quiesced) = (saving, now, quiesced);
         staging.pace.handle_cut(std::mem::take(self.written_pages.get_mut()), now);
         staging.epochs.cut();
         self.epoch = staging.epochs.running();
@@ -189,13 +190,19 @@ impl Machine {
 
     pub(super) fn stage_shard(&self, number: usize) {
         let seeds = self.staging.lock().seeds;
-        let whole = {
+        let (whole, sent_seeds) = {
             let shard = &mut *self.shard_numbered(number);
             let whole = shard.vault.stage(seeds, &mut shard.vault_actions);
+            let is_seed =
+                |action: &&Action| matches!(action, Action::Send(_, _, protection::Message::Seed(..)));
+            let sent_seeds = shard.vault_actions.iter().filter(is_seed).count();
             self.settle(shard);
-            whole
+            (whole, sent_seeds)
         };
-        self.in_staging(|staging| staging.epochs.handle_shard_staged(whole));
+        self.in_staging(|staging| {
+            staging.sent_seeds += sent_seeds;
+            staging.epochs.handle_shard_staged(whole)
+        });
     }
 
     /// Changes the state of staging, and takes the steps that this allows.
@@ -286,7 +293,8 @@ impl Machine {
         staging.checkpoints.commit();
         staging.pace.handle_commit(self.undo.close(epoch), self.cx.host.now());
         let took = self.cx.host.now() - staging.cut_at;
-        if staging.seeds > 0 && !staging.whole {
+        let seeds = std::mem::take(&mut staging.sent_seeds);
+        if staging.seeding.is_tried_by(seeds) {
             staging.seeding.handle_commit(took, staging.pace.limit_pages());
         }
         self.cx.meter.add(Count::CommitMicros, took.as_micros() as u64);
@@ -294,7 +302,7 @@ impl Machine {
             lasted = ?staging.cut_at - staging.committed_at,
             ?took,
             limit_pages = staging.pace.limit_pages(),
-            seeds = staging.seeds * self.shards.len(),
+            seeds,
             whole = staging.whole,
             instructions = self.cx.meter.total(Count::Instructions),
             misses = self.cx.meter.total(Count::Misses),

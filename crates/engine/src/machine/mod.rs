@@ -14,6 +14,7 @@ mod markers;
 mod pages;
 mod planted;
 mod residence;
+mod respite;
 mod room;
 mod running;
 mod sampling;
@@ -60,6 +61,7 @@ pub(crate) struct Machine {
     cx: Arc<Context>,
     pub view: Arc<View>,
     entered_at: Duration,
+    has_respite: bool,
     /// The epoch that the guest runs in.
     pub epoch: Epoch,
     clock: Clock,
@@ -88,7 +90,7 @@ pub(crate) struct Machine {
     written_pages: AtomicUsize,
     write_limit_pages: usize,
     undo: UndoMeter,
-    /// A planned view is coming, so the guest must not run.
+    /// A planned view is coming, so the guest must not run, once its [respite] is over.
     quiescing: bool,
     /// The parts that have yet to be restored in this view, and the letters saved with those that have.
     missing: BTreeSet<Part>,
@@ -164,19 +166,22 @@ impl Machine {
                 Err(next) => break next,
             }
         };
-        let cut_due_at = self.cut_due_at();
+        let due_at = self.cut_due_at().into_iter().chain(self.respite_ends_at()).min();
         self.sweep_if_due(now);
         next.map(|time| self.clock.host_time_of(time))
             .into_iter()
-            .chain(cut_due_at)
+            .chain(due_at)
             .for_each(|time| self.cx.alarm.ring_by(time));
-        cut_due_at.is_some_and(|due| due <= now)
+        due_at.is_some_and(|due| due <= now)
     }
 
     pub fn handle_time_exclusively(&mut self) {
         let now = self.cx.host.now();
         if !self.clock.renew(now) {
             self.clock = Clock::starting_at(self.clock.now(now), now);
+        }
+        if self.respite_ends_at().is_some_and(|end| end <= now) {
+            self.end_respite();
         }
         if self.cut_due_at().is_some_and(|due| due <= now) {
             self.cut();
@@ -190,7 +195,11 @@ impl Machine {
 
     fn guest_may_run(&self) -> bool {
         let frozen = self.is_frozen() && !planted("no-freeze");
-        !(frozen || self.quiescing || self.is_restoring() || self.gathering.is_arriving() || self.dawdles())
+        !(frozen
+            || self.is_quiescing()
+            || self.is_restoring()
+            || self.gathering.is_arriving()
+            || self.dawdles())
     }
 
     fn is_frozen(&self) -> bool {

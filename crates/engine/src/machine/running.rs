@@ -198,7 +198,8 @@ impl Machine {
 
         let instructions = hart.retired().wrapping_sub(before);
         self.cx.meter.add(Count::Instructions, instructions);
-        let is_short_of_room = exit != Exit::Spin && self.gathering.is_gathered() && self.cx.pool.is_full();
+        let is_short_of_room =
+            exit != Exit::Spin && self.gathering.is_gathered() && !self.has_respite && self.cx.pool.is_full();
         self.schedule.handle_slice(
             worker,
             seat,

@@ -47,6 +47,8 @@ pub(crate) struct Legacy {
     /// The copies that were used most.
     favourites: Vec<PageNumber>,
     lesson: Option<Lesson>,
+    /// Whether work was undone, so that the guest has [paused](super::respite).
+    has_rolled_back: bool,
 }
 
 /// How a node shares out the memory that its homes and parity leave.
@@ -78,6 +80,7 @@ impl Legacy {
             clock,
             favourites: Vec::new(),
             lesson: None,
+            has_rolled_back: false,
         }
     }
 }
@@ -139,7 +142,7 @@ impl Machine {
     fn new(
         cx: Arc<Context>,
         view: Arc<View>,
-        Legacy { vaults, checkpoints, clock, favourites, lesson }: Legacy,
+        Legacy { vaults, checkpoints, clock, favourites, lesson, has_rolled_back }: Legacy,
     ) -> Self {
         let room = view.room(cx.me).expect("a node enters only its own views");
         if let Some(lasting_pages) = room.lasting_pages {
@@ -169,6 +172,7 @@ impl Machine {
         let may_gather = cx.host.may_gather() && view.members.len() > 1 && has_cores;
         let machine = Self {
             entered_at: now,
+            has_respite: has_rolled_back,
             epoch: epochs.running(),
             tlbs: Tlbs::new(seats.len(), &cx, &view),
             contested: Contested::default(),
@@ -210,6 +214,9 @@ impl Machine {
         };
         for shard in &machine.shards {
             let shard = &mut *shard.lock();
+            if has_rolled_back {
+                shard.vault.hold_background_rebuild();
+            }
             shard.vault.enter_view(&machine.view, &mut shard.vault_actions);
             machine.settle(shard);
         }
@@ -266,7 +273,7 @@ impl Machine {
     }
 
     /// Ends the view, and drops every copy.
-    pub fn leave(self) -> Legacy {
+    pub fn leave(self, has_rolled_back: bool) -> Legacy {
         self.shards.iter().for_each(|shard| self.apply_commits(&mut shard.lock()));
         let lesson = self.gathering.lesson();
         let (mut vaults, mut favourites, mut debris) = (Vec::new(), Vec::new(), self.cx.debris.lock());
@@ -283,6 +290,6 @@ impl Machine {
         } else {
             self.clock
         };
-        Legacy { vaults, checkpoints, clock, favourites, lesson }
+        Legacy { vaults, checkpoints, clock, favourites, lesson, has_rolled_back }
     }
 }

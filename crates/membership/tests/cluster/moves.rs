@@ -58,6 +58,27 @@ fn a_replacement_gets_the_lost_nodes_numa_range_and_the_next_loss_is_survived() 
 }
 
 #[test]
+fn a_hub_keeps_its_whole_cache_while_another_node_is_lost_and_replaced() {
+    let mut world = World::start(Setup { budget_pages: RAM_PAGES / 8 + RAM_PAGES / 28, ..Setup::new(10, 1) });
+    let (first, victim) = (world.view(), world.members()[5]);
+    let hub = first.hub().expect("memory is short");
+    let has_nothing =
+        |view: &View| view.hub() == Some(hub) && view.spare_pages(hub) == first.spare_pages(hub);
+    world.crash(victim);
+    world.settle();
+    assert!(has_nothing(&world.view()) && world.view().members.len() == 9);
+    let joiner = world.add_node();
+    world.settle();
+    assert!(has_nothing(&world.view()));
+    // The hub's own range is nobody's, so it may be dealt out differently.
+    let (hubs_slabs, mut expected) = (first.numa()[1].pages.start / first.shape.slab_pages, (*first).clone());
+    expected.homes.splice(..hubs_slabs as usize, world.view().homes[..hubs_slabs as usize].to_vec());
+    assert_replaced(&expected, &world.view(), victim, joiner);
+    assert_even(&world.view());
+    assert_eq!(world.view().id.0 - first.id.0, 3, "each view empties the cache");
+}
+
+#[test]
 fn extra_nodes_take_an_even_share() {
     let mut world = World::start(Setup::new(4, 2));
     world.add_node();
