@@ -26,6 +26,8 @@ pub(crate) struct Narrator {
     how_to_give_up: String,
     told: HashSet<String>,
     rollback_told: ViewId,
+    /// How many failovers there had been when the guest was last seen to be protected.
+    failovers_made_good: u32,
     last_heard: Instant,
     troubled_since: Option<Instant>,
     /// The guest's state, and what was wrong, when that was last told.
@@ -49,6 +51,7 @@ impl Narrator {
             ),
             told: HashSet::new(),
             rollback_told: ViewId::default(),
+            failovers_made_good: 0,
             last_heard: Instant::now(),
             troubled_since: None,
             trouble_told: None,
@@ -73,6 +76,10 @@ impl Narrator {
         }
         if status.state == GuestState::Running && self.trouble_told.take_if(is_freeze).is_some() {
             say("the guest is running again");
+        }
+        if status.protected && status.failovers > self.failovers_made_good {
+            say("the guest is protected again");
+            self.failovers_made_good = status.failovers;
         }
         if status.state == GuestState::Frozen || status.detail.is_some() {
             if self.troubled_since.get_or_insert_with(Instant::now).elapsed() >= LASTING {

@@ -62,6 +62,16 @@ fn summary_does_not_go_on_a_line_that_the_job_began() {
 }
 
 #[test]
+fn client_says_when_a_loss_has_been_made_good() {
+    let sandbox = Sandbox::new();
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 4", ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    signal(pid(&protected_on(&sandbox, 4)[3]), Signal::KILL);
+    let story = wait_until("it is told", || Some(run.stderr()).filter(|it| it.contains("protected again")));
+    assert!(story.find("was lost").is_some_and(|lost| Some(lost) < story.find("protected again")), "{story}");
+}
+
+#[test]
 fn top_shows_every_node_and_gives_the_terminal_back() {
     let (sandbox, mut terminal) = (Sandbox::new(), Terminal::new());
     with_guest(&sandbox, |addresses| {
