@@ -5,7 +5,7 @@ use std::mem::offset_of;
 use std::num::NonZeroU64;
 use std::sync::atomic::AtomicBool;
 
-use spanvm_memory::{Frame, PageBytes};
+use spanvm_memory::PageBytes;
 use spanvm_units::{PAGE_BYTES, PageNumber};
 
 use crate::bus::{Bus, Exit};
@@ -13,13 +13,13 @@ use crate::csr::status;
 use crate::hart::{Hart, Privilege};
 use crate::interpreter;
 use crate::mmu::Mmu;
-use crate::tlb::{Line, Tlb, Window};
+use crate::tlb::{Tlb, code_window};
 use crate::trap::Purpose;
 
 pub use crate::csr::PlainCsr;
 pub use crate::interpreter::leads_to_store_conditional;
 
-/// Offsets within a [`Hart`], and within a line of a window.
+/// Offsets within a [`Hart`], and within a window for code.
 #[expect(missing_docs, reason = "each is named after its field")]
 pub mod layout {
     use super::*;
@@ -32,13 +32,15 @@ pub mod layout {
     /// It holds only the writable fields.
     pub const SSTATUS: usize = offset_of!(Hart, csrs.sstatus);
 
-    /// A line shows one virtual page. An address is in it if, less the tag, it is an offset within a page.
-    pub const LINE_BYTES: usize = size_of::<Line<Frame>>();
-    pub const READ_TAG: usize = offset_of!(Line<Frame>, read_tag);
-    pub const WRITE_TAG: usize = offset_of!(Line<Frame>, write_tag);
-    /// The frame's host address, or the page's [`Code`].
-    pub const TARGET: usize = offset_of!(Line<Frame>, target);
-    pub const PHYSICAL: usize = offset_of!(Line<Frame>, physical);
+    /// An item is a key, which is one more than a virtual address, and then its target. Jumps come first.
+    pub const ITEM_BYTES: usize = size_of::<code_window::Item>();
+    pub const TARGET: usize = offset_of!(code_window::Item, target);
+    pub const JUMP_COUNT: usize = code_window::JUMPS;
+    pub const LINES: usize = JUMP_COUNT * ITEM_BYTES;
+    pub const LINE_COUNT: usize = code_window::LINES;
+    /// Whoever fills an item whose key was zero adds its number to this list, of 16 bits each. The count has 32.
+    pub const FILLED: usize = offset_of!(code_window::Items, filled);
+    pub const FILLED_COUNT: usize = offset_of!(code_window::Items, filled_count);
 }
 
 /// A translator's handle to its code for one page. A TLB keeps it for as long as it keeps the frame.
@@ -46,24 +48,13 @@ pub mod layout {
 #[repr(transparent)]
 pub struct Code(pub NonZeroU64);
 
-/// The lines of a window, indexed by the low bits of the virtual page's number.
-#[derive(Clone, Copy, Debug, Default)]
-#[repr(C)]
-pub struct Lines {
-    /// The host address of the first.
-    pub address: usize,
-    /// The offset of the last.
-    pub mask: usize,
-}
-
-impl Lines {
-    fn of<T: Copy>(window: &Window<T>) -> Self
-    where
-        Option<T>: bytemuck::Zeroable,
-    {
-        let lines = window.lines();
-        Self { address: lines.as_ptr().expose_provenance(), mask: size_of_val(lines) - layout::LINE_BYTES }
-    }
+/// The host addresses of a hart's windows. They last until its TLB or its regime next changes.
+#[derive(Clone, Copy, Debug)]
+pub struct Windows {
+    /// That of some [`Lines`](spanvm_memory::Lines).
+    pub data: usize,
+    /// See [`layout`]. Translated code may fill in any jump, to an address in a page that one of the lines shows.
+    pub code: usize,
 }
 
 /// What is known about the page that a hart is about to fetch from.
@@ -104,26 +95,33 @@ impl Assist<'_> {
         interpreter::run_stretch(self.hart, self.tlb, self.bus, limit, stop)
     }
 
-    /// Executes `count` instructions that do not jump, from a copy of the page that `pc` is in.
+    /// Executes an instruction that does not jump, from a copy of the page that `pc` is in.
     ///
     /// Fails if the hart cannot simply go on with the next one: it has trapped, has changed its privilege,
     /// its address space or its translations, has an interrupt due, or has an exit.
-    pub fn execute(&mut self, source: &PageBytes, count: u8) -> Result<(), Option<Exit>> {
-        interpreter::run_from_copy(self.hart, self.tlb, self.bus, source, count)
+    pub fn execute(&mut self, source: &PageBytes) -> Result<(), Option<Exit>> {
+        interpreter::run_from_copy(self.hart, self.tlb, self.bus, source)
     }
 
-    /// The windows for data and for code. They last until the TLB or the hart's regime next changes.
+    /// The windows that the hart may use now.
     #[inline]
-    pub fn windows(&mut self) -> [Lines; 2] {
+    pub fn windows(&mut self) -> Windows {
         let mmu = Mmu::new(self.hart, self.tlb, self.bus);
-        [Lines::of(mmu.tlb.data_window(mmu.reach)), Lines::of(mmu.tlb.code_window(mmu.regime.is_user))]
+        let (data, code) = mmu.tlb.windows(mmu.reach, mmu.regime.is_user);
+        Windows { data: data.lines().address(), code: std::ptr::from_mut(code.items()).expose_provenance() }
     }
 
     /// The code that the window shows for `pc`.
     #[inline]
     pub fn shown_code(&mut self) -> Option<Code> {
         let mmu = Mmu::new(self.hart, self.tlb, self.bus);
-        mmu.tlb.code_window(mmu.regime.is_user).hit(self.hart.pc, 1, false).map(Code)
+        mmu.tlb.windows(mmu.reach, mmu.regime.is_user).1.hit(self.hart.pc)
+    }
+
+    /// Says where the last LR read, by a virtual address that the window shows.
+    pub fn locate_reservation(&mut self, address: u64) {
+        let translation = self.tlb.translation(self.tlb.shown(), address).expect("a line repeats an entry");
+        self.hart.reservation.address = translation.base + address % PAGE_BYTES as u64;
     }
 
     /// Prepares to fetch from `pc`. If that fails, the interpreter will find out why.

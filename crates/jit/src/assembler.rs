@@ -1,8 +1,8 @@
 //! The host's registers, and what the assembler library lacks.
 //!
-//! The guest's ten busiest registers live in the same host registers in all translated code, so any block can
-//! jump to any other. The rest stay in the hart. `rbp` points into the context, and `r15` is the budget.
-//! `rax`, `rcx` and `rdx` are scratch.
+//! The guest's nine busiest registers live in the same host registers in all translated code, so any block can
+//! jump to any other. The rest stay in the hart. `rbp` points into the context, `r11` to the window for data,
+//! and `r15` is the budget. `rax`, `rcx` and `rdx` are scratch.
 
 use dynasmrt::x64::X64Relocation;
 use dynasmrt::{DynasmApi, VecAssembler};
@@ -19,9 +19,9 @@ pub(crate) const RAX: Host = 0;
 pub(crate) const RCX: Host = 1;
 pub(crate) const RDX: Host = 2;
 
-/// `sp`, `s0`, `s1`, and `a0` to `a6`.
-pub(crate) const RESIDENTS: [(usize, Host); 10] =
-    [(2, 12), (8, 13), (9, 14), (10, 7), (11, 8), (12, 9), (13, 10), (14, 6), (15, 3), (16, 11)];
+/// `sp`, `s0`, `s1`, and `a0` to `a5`.
+pub(crate) const RESIDENTS: [(usize, Host); 9] =
+    [(2, 12), (8, 13), (9, 14), (10, 7), (11, 8), (12, 9), (13, 10), (14, 6), (15, 3)];
 
 /// An operand: a host register, or memory at a displacement from `rbp`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,16 +62,6 @@ macro_rules! with_place {
     };
 }
 
-/// One instruction with the memory operand `[base + displacement]`, in its shortest form.
-macro_rules! with_memory {
-    ($ops:expr; [$($before:tt)*] ($base:expr, $displacement:expr) [$($after:tt)*]) => {
-        match i8::try_from($displacement) {
-            Ok(near) => x64!($ops; $($before)* [BYTE Rq($base) + near] $($after)*),
-            Err(_) => x64!($ops; $($before)* [Rq($base) + $displacement] $($after)*),
-        }
-    };
-}
-
 /// A condition of the host, by its number in the opcodes.
 #[derive(Clone, Copy)]
 pub(crate) enum Condition {
@@ -81,6 +71,19 @@ pub(crate) enum Condition {
     NotEqual = 5,
     Less = 12,
     GreaterOrEqual = 13,
+}
+
+impl Condition {
+    pub fn opposite(self) -> Self {
+        match self {
+            Self::Below => Self::AboveOrEqual,
+            Self::AboveOrEqual => Self::Below,
+            Self::Equal => Self::NotEqual,
+            Self::NotEqual => Self::Equal,
+            Self::Less => Self::GreaterOrEqual,
+            Self::GreaterOrEqual => Self::Less,
+        }
+    }
 }
 
 /// A way to reach code that is in the arena already, which the library has no syntax for.

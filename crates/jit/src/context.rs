@@ -8,7 +8,7 @@ use std::arch::asm;
 use std::mem::{self, offset_of};
 use std::sync::atomic::AtomicBool;
 
-use spanvm_cpu::assist::{Assist, Lines};
+use spanvm_cpu::assist::{Assist, Windows};
 use spanvm_cpu::{Bus, Exit, Hart, Privilege, Tlb};
 use spanvm_units::PAGE_BYTES;
 
@@ -18,6 +18,12 @@ use crate::stubs::Stubs;
 
 /// The budget is given out this much at a time, and `attention` is looked at in between.
 pub(crate) const QUANTUM_INSTRUCTIONS: u64 = 2048;
+/// How many groups of accesses can keep their pointers here at once.
+pub(crate) const SPARE_POINTERS: usize = 3;
+/// The pointer to the window for data is so far beyond it. Its low bits then say which bits choose a line.
+pub(crate) const DATA_BIAS: usize = PAGE_BYTES.ilog2() as usize;
+/// No LR can use an odd address.
+pub(crate) const UNRESERVED: u64 = 1;
 
 /// The most used fields come last, next to the registers, where a one-byte displacement reaches them.
 #[repr(C)]
@@ -40,8 +46,11 @@ pub(crate) struct Context<'a> {
     is_user: bool,
     /// Whether the host's floating point may stand in for the hart's. If so, its flags are the hart's too.
     is_float_lent: bool,
-    code: Lines,
-    data: Lines,
+    /// The virtual address of an LR, if translated code has run it since the hart was last exact.
+    reserved: u64,
+    data: usize,
+    pointers: [usize; SPARE_POINTERS],
+    code: usize,
     /// The virtual address of the page that is being executed.
     page: u64,
     hart: Hart,
@@ -52,7 +61,7 @@ pub(crate) mod at {
     use super::*;
 
     /// Where in the context it points.
-    pub const ORIGIN: i32 = offset_of!(Context, data) as i32 + 128;
+    pub const ORIGIN: i32 = offset_of!(Context, code) as i32 + 128;
 
     const fn field(offset: usize) -> i32 {
         offset as i32 - ORIGIN
@@ -70,32 +79,28 @@ pub(crate) mod at {
     pub const STATUS_GUARD: i32 = field(offset_of!(Context, status_guard));
     pub const IS_USER: i32 = field(offset_of!(Context, is_user));
     pub const IS_FLOAT_LENT: i32 = field(offset_of!(Context, is_float_lent));
-    pub const CODE_LINES: i32 = field(offset_of!(Context, code.address));
-    pub const CODE_MASK: i32 = field(offset_of!(Context, code.mask));
-    pub const DATA_LINES: i8 = field(offset_of!(Context, data.address)) as i8;
-    pub const DATA_MASK: i8 = field(offset_of!(Context, data.mask)) as i8;
+    pub const RESERVED: i32 = field(offset_of!(Context, reserved));
+    pub const DATA: i32 = field(offset_of!(Context, data));
+    pub const POINTERS: i32 = field(offset_of!(Context, pointers));
+    pub const CODE: i8 = field(offset_of!(Context, code)) as i8;
     pub const PAGE: i8 = field(offset_of!(Context, page)) as i8;
 }
 
-/// Instructions that translated code hands to the interpreter. It fits a register.
+/// An instruction that translated code hands to the interpreter. It fits a register.
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub(crate) struct Errand {
-    /// Their page's record, from the start of the arena.
+    /// Its page's record, from the start of the arena.
     pub record: u32,
-    /// Where in the page they start. The lowest bit says that they want floating point.
+    /// Where in the page it starts. The lowest bit says that it wants floating point.
     pub offset: u16,
-    pub count: u8,
-    /// How many instructions, from the first of them on, have been taken from the budget already.
-    pub prepaid: u8,
+    /// How many instructions, from this one on, have been taken from the budget already.
+    pub prepaid: u16,
 }
 
 impl Errand {
     pub fn to_bits(self) -> i64 {
-        i64::from(self.record)
-            | i64::from(self.offset) << 32
-            | i64::from(self.count) << 48
-            | i64::from(self.prepaid) << 56
+        i64::from(self.record) | i64::from(self.offset) << 32 | i64::from(self.prepaid) << 48
     }
 }
 
@@ -130,8 +135,10 @@ impl Context<'_> {
             status_guard: 0,
             is_user: false,
             is_float_lent: false,
-            code: Lines::default(),
-            data: Lines::default(),
+            reserved: UNRESERVED,
+            data: 0,
+            pointers: [0; _],
+            code: 0,
             page: 0,
             hart: mem::replace(hart, Hart::new(hart.id())),
         };
@@ -174,7 +181,7 @@ impl Context<'_> {
         self.catch_up(budget + i64::from(errand.prepaid), (errand.offset & !1).into());
         // SAFETY: the record is that of the running code.
         let page = unsafe { Page::at(self.arena_start + errand.record as usize) };
-        self.stopped = self.assist().execute(&page.source, errand.count).err();
+        self.stopped = self.assist().execute(&page.source).err();
         if self.stopped.is_some() {
             return false;
         }
@@ -190,13 +197,18 @@ impl Context<'_> {
     fn catch_up(&mut self, budget: i64, offset: u64) {
         self.hart.pc = self.page.wrapping_add(offset);
         self.hart.set_retired(self.horizon.wrapping_sub(budget as u64));
+        match mem::replace(&mut self.reserved, UNRESERVED) {
+            UNRESERVED => {}
+            address => self.assist().locate_reservation(address),
+        }
         if mem::take(&mut self.is_float_lent) {
             self.hart.accrue_float_flags(host_flags());
         }
     }
 
     fn refresh(&mut self) {
-        [self.data, self.code] = self.assist().windows();
+        let Windows { data, code } = self.assist().windows();
+        (self.data, self.code) = (data + DATA_BIAS, code);
         self.is_user = self.hart.privilege() == Privilege::User;
         if !self.is_user {
             (self.status_extras, self.status_guard) = (self.hart.status_extras(), self.hart.status_guard());

@@ -5,11 +5,13 @@
 //! Mappings change only outside translated code, so whatever is on it is still valid.
 
 use dynasmrt::{DynasmApi, DynasmLabelApi};
+use spanvm_cpu::assist::layout;
+use spanvm_units::PAGE_BYTES;
 
 use crate::arena::Arena;
-use crate::assembler::{Ops, Place, RESIDENTS};
+use crate::assembler::{Ops, Place, RESIDENTS, Transfer};
 use crate::context::{Context, QUANTUM_INSTRUCTIONS, at};
-use crate::emit::find_entry;
+use crate::emit::{enter_page, find_jump, find_line};
 
 /// The depth of calls at which the stack is dropped. A quantum can add 16 bytes for each instruction.
 const MOST_STACK_BYTES: i32 = 16 << 10;
@@ -22,6 +24,8 @@ pub(crate) struct Stubs {
     pub leave: usize,
     /// Jumps to the guest address in `rdx`, less its lowest bit.
     pub jump: usize,
+    /// Is called to fill in the jump at `rcx` for the key in `rdx`. Keeps both, or else ends the run there.
+    pub link: usize,
     /// Is called with an errand in `rax`. Keeps `rdx`, and returns only if the code may go on.
     pub errand: usize,
     /// Is called when a block has overdrawn the budget, with the block's offset in `dx` and its length above.
@@ -38,8 +42,9 @@ impl Stubs {
             address
         };
         let leave = add(&leave);
-        let jump = add(&|ops| jump(ops, origin, leave));
-        let stubs = Self { leave, jump, enter: add(&enter), errand: add(&errand), refuel: add(&refuel) };
+        let (jump, link) = (add(&jump), add(&link));
+        let stubs =
+            Self { leave, jump, link, enter: add(&enter), errand: add(&errand), refuel: add(&refuel) };
         arena.push_code(&ops.finalize().expect("every label is defined")).expect("the stubs fit any arena");
         arena.keep();
         stubs
@@ -78,10 +83,47 @@ fn leave(ops: &mut Ops) {
     );
 }
 
-fn jump(ops: &mut Ops, origin: usize, leave: usize) {
-    x64!(ops; ->jump: ; and rdx, -2);
-    find_entry(ops, origin, leave);
-    x64!(ops; jmp rax);
+fn jump(ops: &mut Ops) {
+    x64!(ops; ->jump:);
+    find_jump(ops);
+    x64!(ops; cmp rdx, [rcx]; je >found; call ->link; found:);
+    enter_page(ops, Transfer::Jump);
+}
+
+fn link(ops: &mut Ops) {
+    x64!(ops; ->link: ; push rcx; mov rax, rdx; and rax, -(PAGE_BYTES as i32); inc rax);
+    find_line(ops);
+    x64!(ops
+        ; jne >absent
+        ; mov rcx, [rcx + (layout::LINES + layout::TARGET) as i32]
+        ; mov eax, edx
+        ; and eax, PAGE_BYTES as i32 - 2
+        ; movsxd rax, DWORD [rcx + rax * 2]
+        ; add rax, rcx
+        ; lea rcx, [->leave]
+        ; cmp rax, rcx
+        ; je >absent
+        ; pop rcx
+        ; mov [rcx + layout::TARGET as i32], rax
+        ; cmp QWORD [rcx], 0
+        ; mov [rcx], rdx
+        ; jne >listed
+        ; mov rax, [BYTE rbp + at::CODE]
+        ; push rcx
+        ; sub rcx, rax
+        ; shr ecx, layout::ITEM_BYTES.ilog2() as i8
+        ; mov edx, [rax + layout::FILLED_COUNT as i32]
+        ; mov [rax + rdx * 2 + layout::FILLED as i32], cx
+        ; inc DWORD [rax + layout::FILLED_COUNT as i32]
+        ; pop rcx
+        ; mov rdx, [rcx]
+        ; listed:
+        ; ret
+        ; absent:
+        ; dec rdx
+        ; sub rdx, [BYTE rbp + at::PAGE]
+        ; jmp ->leave
+    );
 }
 
 fn errand(ops: &mut Ops) {
@@ -127,6 +169,7 @@ fn refuel(ops: &mut Ops) {
 }
 
 fn load_residents(ops: &mut Ops) {
+    x64!(ops; mov r11, [rbp + at::DATA]);
     for (guest, host) in RESIDENTS {
         with_place!(ops; [mov Rq(host),] q(Place::in_hart(guest)) []);
     }

@@ -50,7 +50,7 @@ impl Options {
 #[derive(Debug, thiserror::Error)]
 pub enum Unavailable {
     /// The processor is older than about 2013.
-    #[error("the processor lacks AVX, FMA or BMI2")]
+    #[error("the processor lacks AVX, FMA, BMI1 or BMI2")]
     Processor,
     /// The system refuses memory that is both writable and executable.
     #[error("cannot map memory for code: {0}")]
@@ -88,7 +88,7 @@ impl Translator {
     /// A translator with nothing translated.
     pub fn new(options: Options) -> Result<Self, Unavailable> {
         use std::arch::is_x86_feature_detected as has;
-        if !(has!("avx") && has!("fma") && has!("bmi2")) {
+        if !(has!("avx") && has!("fma") && has!("bmi1") && has!("bmi2")) {
             return Err(Unavailable::Processor);
         }
         let mut arena = Arena::new(options.arena_bytes)?;

@@ -4,12 +4,14 @@
 
 mod frame;
 mod heap;
+mod lines;
 mod pool;
 mod region;
 mod table;
 
 pub use frame::Frame;
 pub use heap::return_large_blocks;
+pub use lines::Lines;
 pub use pool::{Pool, Usage};
 pub use table::{huge_table, sparse_table};
 

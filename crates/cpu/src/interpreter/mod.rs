@@ -87,25 +87,22 @@ pub(crate) fn run_stretch(
     }
 }
 
-/// See [`Assist::execute`](crate::assist::Assist::execute). Only the last may be a system instruction.
+/// See [`Assist::execute`](crate::assist::Assist::execute).
 pub(crate) fn run_from_copy(
     hart: &mut Hart,
     tlb: &mut Tlb,
     bus: &mut dyn Bus,
     source: &PageBytes,
-    count: u8,
 ) -> Result<(), Option<Exit>> {
     let page = hart.pc - offset_of(hart.pc) as u64;
     let code = |pc: u64| instruction_bits(source, pc.wrapping_sub(page) as usize);
     let mut stretch = Stretch { mmu: Mmu::new(hart, tlb, bus), hart };
-    for _ in 0..count {
-        let pc = stretch.hart.pc;
-        let bits = code(pc).expect("the instruction is within the page");
-        let length = decode::length(bits);
-        match stretch.execute(&decode::decode(bits), code, pc, pc.wrapping_add(length.into())) {
-            Ok(_) => stretch.hart.retire(length),
-            Err(stop) => return settle_in_place(hart, tlb, bus, stop, bits),
-        }
+    let pc = stretch.hart.pc;
+    let bits = code(pc).expect("the instruction is within the page");
+    let length = decode::length(bits);
+    match stretch.execute(&decode::decode(bits), code, pc, pc.wrapping_add(length.into())) {
+        Ok(_) => stretch.hart.retire(length),
+        Err(stop) => return settle_in_place(hart, tlb, bus, stop, bits),
     }
     Ok(())
 }

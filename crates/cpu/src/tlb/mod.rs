@@ -7,11 +7,11 @@
 //! The table starts small, since there may be thousands, and grows when it thrashes.
 //! Accesses look only at its *windows*, which show the entries that the hart can use as it is now.
 
+pub(crate) mod code_window;
 mod spaces;
 mod table;
 mod window;
 
-use std::num::NonZeroU64;
 use std::ops::Range;
 
 use spanvm_memory::Frame;
@@ -19,10 +19,11 @@ use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
 use crate::assist::Code;
 use crate::walk::{Regime, Translation, span_bits};
+use code_window::CodeWindow;
 pub(crate) use spaces::Space;
 use spaces::Spaces;
 use table::{Key, Table};
-pub(crate) use window::{Line, Window};
+use window::Window;
 
 const FIRST_ENTRIES: usize = 128;
 const GROWTH: usize = 4;
@@ -72,10 +73,10 @@ impl Default for Tlb {
 impl Tlb {
     /// The most that an entry costs, with its lines in the windows.
     pub const ENTRY_BYTES: usize = 180;
-    /// No table or window is ever larger.
+    /// No table is ever larger.
     pub const MOST_ENTRIES: usize = 1 << 20;
 
-    /// An empty TLB, of about 30 KiB. It can grow to about 3 MiB.
+    /// An empty TLB, whose table can grow from 25 KiB to about 3 MiB.
     pub fn new() -> Self {
         Self::with_most_entries(USUAL_MOST_ENTRIES)
     }
@@ -150,12 +151,14 @@ impl Tlb {
     }
 
     #[inline(always)]
-    pub(crate) fn data_window(&self, reach: Reach) -> &Window<Frame> {
+    pub(crate) fn data_window(&self, reach: Reach) -> &Window {
         &self.table.data[reach as usize]
     }
 
-    pub(crate) fn code_window(&self, is_user: bool) -> &Window<NonZeroU64> {
-        &self.table.code[usize::from(is_user)]
+    /// The windows for data and for code.
+    #[inline]
+    pub(crate) fn windows(&mut self, reach: Reach, is_user: bool) -> (&mut Window, &mut CodeWindow) {
+        (&mut self.table.data[reach as usize], &mut self.table.code[usize::from(is_user)])
     }
 
     /// Lets later loads and stores skip the checks that one has just passed.

@@ -6,11 +6,10 @@
 //! chains as entries, so forgetting a page takes constant time for each entry that it ends. An entry leaves
 //! every window before it changes.
 
-use std::num::NonZeroU64;
-
 use spanvm_memory::{Frame, huge_table, sparse_table};
 use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
+use super::code_window::CodeWindow;
 use super::window::Window;
 use super::{Reach, Space, Tlb};
 use crate::assist::Code;
@@ -67,14 +66,14 @@ pub(super) struct Table {
     /// Every slot that has had write access since writes were last forgotten, once.
     written: Vec<Slot>,
     /// For each [`Reach`].
-    pub data: [Window<Frame>; 3],
+    pub data: [Window; 3],
     /// For the supervisor, and for the user.
-    pub code: [Window<NonZeroU64>; 2],
+    pub code: [CodeWindow; 2],
 }
 
 impl Table {
     pub fn new(entries: usize) -> Self {
-        let (data, code) = (std::array::from_fn(|_| Window::new()), std::array::from_fn(|_| Window::new()));
+        let (data, code) = Default::default();
         let mut table = Self {
             entries: [].into(),
             places: [].into(),
@@ -209,6 +208,7 @@ impl Table {
     }
 
     pub fn forget_frames(&mut self) {
+        self.code.iter_mut().for_each(CodeWindow::clear);
         for chain in 0..self.chains.len() {
             while self.chains[chain] != END {
                 self.detach(self.chains[chain] as usize);
@@ -256,41 +256,33 @@ impl Table {
 /// The windows. Whoever shows an entry has checked that the page is the user's, or not, as it must be.
 impl Table {
     pub fn show_data(&mut self, key: Key, reach: Reach) {
-        let entries = self.len();
         let Some(slot) = self.find(key) else { return };
         let entry = &mut self.entries[slot];
-        let Translation { base, flags, .. } = entry.translation;
+        let flags = entry.translation.flags;
         let passes = |purpose: Purpose| {
             entry.access >= Some(purpose.access()) && flags.allow(purpose) && flags.record(purpose)
         };
         if let Some(frame) = entry.frame.filter(|_| passes(Purpose::Load)) {
-            self.data[reach as usize].show(key.page, base, frame, passes(Purpose::Store), entries);
+            self.data[reach as usize].show(key.page, frame, passes(Purpose::Store));
             entry.shown_in |= 1 << reach as usize;
         }
     }
 
     /// Shows the code that an entry has, or is now given with its frame.
     pub fn show_code(&mut self, key: Key, is_user: bool, new: Option<Code>) -> Option<Code> {
-        const MOST_CODE_PAGES: usize = 512;
         let entry = &mut self.entries[self.find(key)?];
         entry.code = entry.frame.and(new.or(entry.code));
-        self.code[usize::from(is_user)].show(
-            key.page,
-            entry.translation.base,
-            entry.code?.0,
-            false,
-            MOST_CODE_PAGES,
-        );
+        self.code[usize::from(is_user)].show(key.page, entry.code?);
         entry.shown_in |= 1 << (self.data.len() + usize::from(is_user));
         entry.code
     }
 
     pub fn clear_windows(&mut self) {
-        if self.data.iter().any(Window::has_lost_count) || self.code.iter().any(Window::has_lost_count) {
+        self.code.iter_mut().for_each(CodeWindow::clear);
+        if self.data.iter().any(Window::has_lost_count) {
             (0..self.len()).for_each(|slot| self.hide(slot));
         }
         self.data.iter_mut().for_each(Window::clear);
-        self.code.iter_mut().for_each(Window::clear);
     }
 
     fn hide(&mut self, slot: usize) {

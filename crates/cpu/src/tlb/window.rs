@@ -1,111 +1,92 @@
-//! Windows: what a hart may touch at once, with no question left to ask.
+//! Windows for data: what a hart may touch at once, with no question left to ask.
 //!
 //! A window serves one address space and one kind of privilege, so its lines name neither, and a lookup is a
 //! subtraction and a comparison. Translated code does that inline. Every line repeats an entry of the table,
 //! and ends no later than that entry does.
 //!
-//! The lookup has no time for a hash, and the heaps of threads start at multiples of 64 MiB. So a window may have
-//! many more lines than the table has entries. Those that are never filled cost nothing.
+//! The lookup has no time for a hash, and heaps lie far apart. So a window has many more lines than the table has
+//! entries. They take memory a *patch* at a time, as they are filled, and a window that takes too much gets fewer.
 
-use bytemuck::Zeroable;
-use spanvm_memory::{huge_table, sparse_table};
+use rustc_hash::FxHashMap;
+use spanvm_memory::{Frame, Lines};
 use spanvm_units::PAGE_BYTES;
-
-use super::{FIRST_ENTRIES, GROWTH, Tlb};
 
 /// A window that has had more lines filled is cleared by way of the table.
 const MOST_LINES_CLEARED: usize = 16_384;
+const PATCH_LINES: usize = PAGE_BYTES / size_of::<u64>();
+const MOST_PATCHES: usize = 2048;
+/// Each process uses other patches. All are given back after an *era* that has left many of them idle.
+const ERA_CLEARINGS: u32 = 64;
+const MOST_IDLE_PATCHES: usize = 128;
 
-/// One virtual page. An address is in it if, less the tag, it is an offset within a page.
-#[derive(Clone, Copy, Zeroable)]
-#[zeroable(bound = "Option<T>: Zeroable")]
-#[repr(C, align(32))]
-pub(crate) struct Line<T> {
-    /// The page's virtual address, for loads or fetches. If they may not pass, a page of another line.
-    pub read_tag: u64,
-    /// The same for stores.
-    pub write_tag: u64,
-    pub target: Option<T>,
-    /// The page's guest-physical address.
-    pub physical: u64,
+#[derive(Default)]
+pub(crate) struct Window {
+    lines: Option<Lines>,
+    /// The pages that were shown since the last clearing. Once it is full, any may have been.
+    shown: Vec<u64>,
+    /// Each patch that has been filled, and whether it has in this era.
+    patches: FxHashMap<u16, bool>,
+    clearings: u32,
 }
 
-impl<T> Line<T> {
-    /// All but the first line are empty when they are zero.
-    fn empty(index: usize) -> Self {
-        let never = if index == 0 { PAGE_BYTES as u64 } else { 0 };
-        Self { read_tag: never, write_tag: never, target: None, physical: 0 }
-    }
-}
-
-pub(crate) struct Window<T> {
-    /// A power of two of them.
-    lines: Box<[Line<T>]>,
-    /// The lines that were filled since the last clearing. Once it is full, any may have been.
-    filled: Vec<u32>,
-    evictions: usize,
-}
-
-impl<T: Copy> Window<T>
-where
-    Option<T>: Zeroable,
-{
-    pub fn new() -> Self {
-        Self::with_lines(FIRST_ENTRIES / GROWTH, false)
+impl Window {
+    pub fn lines(&mut self) -> &mut Lines {
+        self.lines.get_or_insert_with(|| Lines::new(Lines::most_bits()))
     }
 
-    fn with_lines(count: usize, is_sparse: bool) -> Self {
-        let mut lines = if is_sparse { sparse_table(count) } else { huge_table(count, Line::empty) };
-        lines[0] = Line::empty(0);
-        Self { lines, filled: Vec::new(), evictions: 0 }
-    }
-
-    pub fn lines(&self) -> &[Line<T>] {
-        &self.lines
-    }
-
+    /// The frame for so many bytes, if they are all in one page that is here.
     #[inline(always)]
-    fn index_of(&self, address: u64) -> usize {
-        (address / PAGE_BYTES as u64) as usize & self.lines.len().wrapping_sub(1)
+    pub fn hit(&self, address: u64, bytes: usize, writes: bool) -> Option<Frame> {
+        self.lines.as_ref()?.hit(address, bytes, writes)
     }
 
-    /// The target for so many bytes, if they are all in one page that is here.
-    #[inline(always)]
-    pub fn hit(&self, address: u64, bytes: usize, writes: bool) -> Option<T> {
-        let line = &self.lines[self.index_of(address)];
-        let tag = if writes { line.write_tag } else { line.read_tag };
-        line.target.filter(|_| address.wrapping_sub(tag) <= (PAGE_BYTES - bytes) as u64)
-    }
-
-    /// Shows a page. A window that thrashes starts again with more lines, for the table's `entries`.
-    pub fn show(&mut self, page: u64, physical: u64, target: T, is_writable: bool, entries: usize) {
-        if self.evictions > self.lines.len().min(entries) / 2 && self.lines.len() < Tlb::places_for(entries) {
-            let count = Tlb::places_for(entries).min(GROWTH * self.lines.len());
-            *self = Self::with_lines(count, count > GROWTH * entries);
+    pub fn show(&mut self, page: u64, frame: Frame, is_writable: bool) {
+        if self.patches.len() > MOST_PATCHES {
+            let bits = (MOST_PATCHES * PATCH_LINES).ilog2() as u8;
+            *self = Self { lines: Some(Lines::new(bits)), ..Self::default() };
         }
-        let index = self.index_of(page);
-        if self.lines[index].target.is_some() {
-            self.evictions += usize::from(self.lines[index].read_tag != page);
-        } else if !self.has_lost_count() {
-            self.filled.push(index as u32);
+        self.lines().show(page, frame, is_writable);
+        if !self.has_lost_count() {
+            self.shown.push(page);
         }
-        let write_tag = if is_writable { page } else { Line::<T>::empty(index).write_tag };
-        self.lines[index] = Line { read_tag: page, write_tag, target: Some(target), physical };
+        let patch = patch_of(self.lines(), page);
+        if self.patches.get(&patch) != Some(&true) {
+            self.patches.insert(patch, true);
+        }
     }
 
     pub fn hide(&mut self, page: u64) {
-        let index = self.index_of(page);
-        if self.lines[index].read_tag == page {
-            self.lines[index] = Line::empty(index);
+        // The page may have been shown in lines that have since been given back, and hiding it must take no memory.
+        if let Some(lines) = &mut self.lines
+            && self.patches.contains_key(&patch_of(lines, page))
+        {
+            lines.hide(page);
         }
     }
 
     /// Hides every line, unless the window [has lost count](Self::has_lost_count).
     pub fn clear(&mut self) {
-        self.filled.drain(..).for_each(|index| self.lines[index as usize] = Line::empty(index as usize));
+        let Some(lines) = self.lines.as_mut().filter(|_| !self.shown.is_empty()) else { return };
+        self.shown.drain(..).for_each(|page| lines.hide(page));
+        self.clearings += 1;
+        if self.clearings == ERA_CLEARINGS {
+            self.end_era();
+        }
+    }
+
+    fn end_era(&mut self) {
+        self.clearings = 0;
+        let used = self.patches.values_mut().map(std::mem::take).filter(|&is_used| is_used).count();
+        if self.patches.len() > MOST_IDLE_PATCHES + 2 * used {
+            *self = Self::default();
+        }
     }
 
     pub fn has_lost_count(&self) -> bool {
-        self.filled.len() == MOST_LINES_CLEARED
+        self.shown.len() == MOST_LINES_CLEARED
     }
+}
+
+fn patch_of(lines: &Lines, page: u64) -> u16 {
+    (lines.index_of(page) / PATCH_LINES) as u16
 }

@@ -4,11 +4,10 @@ use dynasmrt::{DynasmApi, DynasmLabelApi};
 use spanvm_cpu::assist::{instruction_bits, layout, leads_to_store_conditional};
 use spanvm_cpu::instruction::{Atomic, AtomicOp, RType, Width};
 use spanvm_planted::planted;
-use spanvm_units::PAGE_BYTES;
 
 use super::Emitter;
 use crate::assembler::{Place, RAX, RCX, RDX};
-use crate::context::at;
+use crate::context::{UNRESERVED, at};
 use crate::region::Op;
 
 const RESERVED_ADDRESS: i32 = at::hart(layout::RESERVED_ADDRESS);
@@ -41,13 +40,16 @@ impl Emitter<'_> {
         let slow = self.slow(op);
         self.copy(RDX, rs1);
         x64!(self.ops; test dl, bytes - 1; jnz =>slow);
-        self.look_up(RDX, bytes.into(), writes, slow);
+        self.look_up(bytes.into(), writes, slow);
         match kind {
-            AtomicOp::Lr => self.load_reserved(width, bytes, release),
+            AtomicOp::Lr => {
+                self.copy(RAX, rs1);
+                self.load_reserved(width, bytes, release)
+            }
             AtomicOp::Sc => {
-                self.physical_address();
+                self.copy(RAX, rs1);
                 x64!(self.ops
-                    ; cmp rax, [rbp + RESERVED_ADDRESS]
+                    ; cmp rax, [rbp + at::RESERVED]
                     ; jne =>slow
                     ; cmp BYTE [rbp + RESERVED_BYTES], bytes
                     ; jne =>slow
@@ -71,14 +73,9 @@ impl Emitter<'_> {
         self.write(rd, RAX);
     }
 
-    /// Sets `rax` to the guest-physical address of what has just been looked up.
-    fn physical_address(&mut self) {
-        x64!(self.ops; mov eax, edx; and eax, PAGE_BYTES as i32 - 1; add rax, [BYTE rcx + layout::PHYSICAL as i8]);
-    }
-
+    /// The virtual address is in `rax`. The physical one is worked out only if the SC is left to the interpreter.
     fn load_reserved(&mut self, width: Width, bytes: i8, release: bool) {
-        self.physical_address();
-        x64!(self.ops; mov [rbp + RESERVED_ADDRESS], rax; mov BYTE [rbp + RESERVED_BYTES], bytes);
+        x64!(self.ops; mov [rbp + at::RESERVED], rax; mov BYTE [rbp + RESERVED_BYTES], bytes);
         if release {
             self.fence();
         }
@@ -91,6 +88,7 @@ impl Emitter<'_> {
         at_width!(self.ops, width; lock cmpxchg [rdx], new);
         x64!(self.ops
             ; mov eax, 0
+            ; mov QWORD [rbp + at::RESERVED], UNRESERVED as i32
             ; mov [rbp + RESERVED_ADDRESS], rax
             ; mov [rbp + RESERVED_BYTES], al
             ; mov [rbp + RESERVED_VALUE], rax

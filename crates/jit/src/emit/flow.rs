@@ -1,40 +1,53 @@
 //! Branches, jumps, calls and returns.
 //!
-//! Within a page they are direct. To any other page they go through the TLB's window for code, and then the
-//! page's entries, so no code is ever patched, and none needs to be unlinked.
+//! They are direct to code of the same page that is translated already. Any other goes through one of the *jumps* in
+//! the TLB's window for code, which is filled in from the page's entries. So no code is patched, or has to be unlinked.
+
+use std::hash::BuildHasher;
 
 use dynasmrt::{DynasmApi, DynasmLabelApi};
+use rustc_hash::FxBuildHasher;
 use spanvm_cpu::assist::layout;
 use spanvm_cpu::instruction::Instruction::*;
 use spanvm_cpu::instruction::{IType, Register};
 use spanvm_units::PAGE_BYTES;
 
-use super::memory::LINE_SHIFT;
 use super::{Detour, Emitter};
 use crate::assembler::{Condition, Host, Ops, Place, RAX, RDX, Transfer};
 use crate::context::at;
 use crate::region::Op;
 
-/// Turns the even guest address in `rdx` into its code in `rax`, and makes its page the present one.
-/// Either way out of a failure leaves `rdx` as the stub `leave` wants it.
-pub(crate) fn find_entry(ops: &mut Ops, origin: usize, leave: usize) {
+const ITEM_BYTES: i32 = layout::ITEM_BYTES as i32;
+
+/// Turns the guest address in `rdx` into its key, and points `rcx` to the jump that may have that.
+pub(crate) fn find_jump(ops: &mut Ops) {
     x64!(ops
-        ; rorx ecx, edx, LINE_SHIFT
-        ; and ecx, [rbp + at::CODE_MASK]
-        ; add rcx, [rbp + at::CODE_LINES]
-        ; mov rax, [BYTE rcx + layout::READ_TAG as i8]
-        ; mov [BYTE rbp + at::PAGE], rax
-        ; sub rdx, rax
-        ; cmp rdx, PAGE_BYTES as i32
+        ; or rdx, 1
+        ; rorx ecx, edx, 2 + layout::JUMP_COUNT.ilog2() as i8 - 4
+        ; lea eax, [rdx * 4]
+        ; xor ecx, eax
+        ; and ecx, (layout::JUMP_COUNT as i32 - 1) * ITEM_BYTES
+        ; add rcx, [BYTE rbp + at::CODE]
     );
-    Transfer::If(Condition::AboveOrEqual).emit(ops, origin, leave);
-    x64!(ops; mov rcx, [BYTE rcx + layout::TARGET as i8]);
-    read_entry(ops);
 }
 
-/// From a page's record in `rcx` and an offset in `rdx` to the code in `rax`.
-fn read_entry(ops: &mut Ops) {
-    x64!(ops; movsxd rax, DWORD [rcx + rdx * 2]; add rax, rcx);
+/// Compares the key of a page in `rax` with that of its line, which is [`layout::LINES`] beyond `rcx`.
+pub(crate) fn find_line(ops: &mut Ops) {
+    x64!(ops
+        ; rorx ecx, eax, (PAGE_BYTES / layout::ITEM_BYTES).ilog2() as i8
+        ; and ecx, (layout::LINE_COUNT as i32 - 1) * ITEM_BYTES
+        ; add rcx, [BYTE rbp + at::CODE]
+        ; cmp rax, [rcx + layout::LINES as i32]
+    );
+}
+
+/// Takes the jump at `rcx`, whose key is in `rdx`.
+pub(crate) fn enter_page(ops: &mut Ops, how: Transfer) {
+    x64!(ops; and rdx, -(PAGE_BYTES as i32); mov [BYTE rbp + at::PAGE], rdx);
+    match how {
+        Transfer::Call => x64!(ops; call QWORD [BYTE rcx + layout::TARGET as i8]),
+        _ => x64!(ops; jmp QWORD [BYTE rcx + layout::TARGET as i8]),
+    }
 }
 
 impl Emitter<'_> {
@@ -91,14 +104,13 @@ impl Emitter<'_> {
             }
             Jalr(IType { rd, rs1, imm }) => {
                 self.sum(RDX, rs1, imm.into());
-                x64!(self.ops; and rdx, -2);
                 self.link(rd, op);
-                find_entry(&mut self.ops, self.origin, self.stubs.leave);
+                find_jump(&mut self.ops);
                 if rd != Register::RA {
-                    x64!(self.ops; jmp rax);
+                    self.take_jump(Transfer::Jump);
                     return None;
                 }
-                x64!(self.ops; call rax);
+                self.take_jump(Transfer::Call);
             }
             // Its errand never comes back.
             _ => return None,
@@ -148,14 +160,18 @@ impl Emitter<'_> {
         }
     }
 
+    /// Any jump would do for any target, so the choice is made now.
     fn transfer_indirectly(&mut self, how: Transfer, target: i32) {
-        if (0..PAGE_BYTES as i32).contains(&target) {
-            x64!(self.ops; mov edx, target; mov rcx, QWORD self.page.address() as i64);
-            read_entry(&mut self.ops);
-        } else {
-            self.address_in_page(RDX, target.into());
-            find_entry(&mut self.ops, self.origin, self.stubs.leave);
-        }
-        if matches!(how, Transfer::Call) { x64!(self.ops; call rax) } else { x64!(self.ops; jmp rax) }
+        let jump = FxBuildHasher.hash_one((self.record, target)) as usize % layout::JUMP_COUNT;
+        self.address_in_page(RDX, i64::from(target) + 1);
+        x64!(self.ops; mov rcx, [BYTE rbp + at::CODE]; add rcx, jump as i32 * ITEM_BYTES);
+        self.take_jump(how);
+    }
+
+    fn take_jump(&mut self, how: Transfer) {
+        let resume = self.ops.new_dynamic_label();
+        let link = self.detour(Detour::Link { resume });
+        x64!(self.ops; cmp rdx, [rcx]; jne =>link; =>resume);
+        enter_page(&mut self.ops, how);
     }
 }

@@ -6,6 +6,7 @@ use spanvm_cpu::instruction::{IType, RType, Register};
 
 use super::Emitter;
 use crate::assembler::{Host, Place, RAX, RCX, RDX};
+use crate::operand::{Address, Operation};
 use crate::region::Op;
 
 /// The register that an integer computation writes.
@@ -16,6 +17,15 @@ pub(super) fn destination(instruction: &Instruction) -> Option<Register> {
         Addiw(i) | Slliw(i) | Srliw(i) | Sraiw(i) => Some(i.rd),
         Add(r) | Sub(r) | Slt(r) | Sltu(r) | Xor(r) | Or(r) | And(r) | Sll(r) | Srl(r) | Sra(r) => Some(r.rd),
         Addw(r) | Subw(r) | Sllw(r) | Srlw(r) | Sraw(r) | Mul(r) | Mulw(r) => Some(r.rd),
+        _ => None,
+    }
+}
+
+/// The operands of a high product, a quotient or a remainder.
+pub(super) fn wide_operands(instruction: &Instruction) -> Option<RType> {
+    match *instruction {
+        Mulh(r) | Mulhu(r) | Mulhsu(r) | Rem(r) | Remu(r) | Remw(r) | Remuw(r) => Some(r),
+        Div(r) | Divu(r) | Divw(r) | Divuw(r) => Some(r),
         _ => None,
     }
 }
@@ -85,7 +95,13 @@ impl Emitter<'_> {
             Srai(i) => shift_by_constant!(sar Rq, i),
             Srliw(i) => shift_by_constant!(shr Rd, i),
             Sraiw(i) => shift_by_constant!(sar Rd, i),
-            Add(r) | Addw(r) => commuting!(add Rq q, r),
+            Add(r) | Addw(r) => {
+                match (Place::of(r.rs1), Place::of(r.rs2)) {
+                    (Place::Host(base), Place::Host(index)) if to != base && to != index => Operation::Sum
+                        .emit(&mut self.ops, to, Address { base, index: Some(index), displacement: 0 }),
+                    _ => commuting!(add Rq q, r),
+                }
+            }
             And(r) => commuting!(and Rq q, r),
             Or(r) => commuting!(or Rq q, r),
             Xor(r) => commuting!(xor Rq q, r),
@@ -138,11 +154,8 @@ impl Emitter<'_> {
     }
 
     fn compute_wide(&mut self, op: &Op) {
-        let (r, result) = match op.instruction {
-            Mulh(r) | Mulhu(r) | Mulhsu(r) | Rem(r) | Remu(r) | Remw(r) | Remuw(r) => (r, RDX),
-            Div(r) | Divu(r) | Divw(r) | Divuw(r) => (r, RAX),
-            _ => unreachable!("every other instruction has its own code"),
-        };
+        let r = wide_operands(&op.instruction).expect("every other instruction has its own code");
+        let result = if matches!(op.instruction, Div(_) | Divu(_) | Divw(_) | Divuw(_)) { RAX } else { RDX };
         self.copy(RAX, r.rs1);
         self.copy(RCX, r.rs2);
         match op.instruction {

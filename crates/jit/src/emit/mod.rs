@@ -1,15 +1,16 @@
 //! Writing a region's code.
 //!
-//! A *block* is a part of a run that ends with a branch. It takes all of its instructions from the budget
-//! before the first. The code in line covers only what is usual. Anything else is found out before the
-//! instruction has changed anything, and jumps to an *errand* out of line, which has it interpreted.
+//! The code in line covers only what is usual. Anything else is found out before the instruction has changed
+//! anything, and jumps to an *errand* out of line, which has it interpreted.
 
 mod atomic;
 mod float;
 mod flow;
 mod fusion;
+mod groups;
 mod integer;
 mod memory;
+mod run;
 mod select;
 mod straddle;
 mod system;
@@ -23,12 +24,12 @@ use spanvm_units::PAGE_BYTES;
 use crate::arena::{Arena, Full};
 use crate::assembler::{Host, Ops, Place, RAX, Transfer};
 use crate::context::Errand;
+use crate::operand::{Address, Operation};
 use crate::page::Page;
 use crate::region::{self, Op};
 use crate::stubs::Stubs;
-pub(crate) use flow::find_entry;
-use memory::Group;
-use select::Skipped;
+pub(crate) use flow::{enter_page, find_jump, find_line};
+use run::Run;
 pub(crate) use straddle::{STRADDLE, translate_straddle};
 
 /// Translates the region that starts at an offset, unless it is translated already, and enters its heads.
@@ -56,24 +57,26 @@ struct Emitter<'a> {
     prepaid: usize,
     /// Where the present instruction's errand starts, and where it comes back to, if it has one.
     pending: Option<[DynamicLabel; 2]>,
-    group: Option<Group>,
+    runs: Vec<Run>,
 }
 
 /// Code that goes after the region's last run.
 enum Detour {
     Errand { errand: Errand, resume: DynamicLabel },
     Refuel { offset: i32, instructions: usize, resume: DynamicLabel },
+    Link { resume: DynamicLabel },
     Jump(i32),
 }
 
 impl<'a> Emitter<'a> {
     fn new(arena: &Arena, stubs: &'a Stubs, page: &'a Page) -> Self {
         let (origin, record) = (arena.next_code(), (page.address() - arena.start()) as u32);
-        let (heads, detours, prepaid, pending, group) = Default::default();
-        Self { ops: Ops::new(origin), origin, stubs, page, record, heads, detours, prepaid, pending, group }
+        let (heads, detours, prepaid, pending, runs) = Default::default();
+        Self { ops: Ops::new(origin), origin, stubs, page, record, heads, detours, prepaid, pending, runs }
     }
 
     fn finish(mut self, arena: &mut Arena) -> Result<(), Full> {
+        std::mem::take(&mut self.runs).iter().for_each(|run| self.copies(run));
         self.detours();
         arena.push_code(&self.ops.finalize().expect("every label is defined"))
     }
@@ -89,58 +92,12 @@ impl<'a> Emitter<'a> {
             goes_on.then(|| Op::at(&self.page.source, op.next))?
         };
         let run: Vec<Op> = std::iter::successors(Op::at(&self.page.source, head), follow).collect();
-        self.run(&run, self.heads.get(number + 1).map(|&(next, _)| next));
+        self.run(run, self.heads.get(number + 1).map(|&(next, _)| next));
         address
     }
 
-    /// Writes a run, which the code for `next_head` will follow.
-    fn run(&mut self, run: &[Op], next_head: Option<i32>) {
-        let skipped = Skipped::ending(run);
-        let paid = &run[..run.len() - skipped.as_ref().map_or(0, |skipped| skipped.ops.len())];
-        for block in paid.split_inclusive(|op| op.branch().is_some()) {
-            self.pay(block, block[0].offset == run[0].offset);
-            self.block(block, skipped.as_ref());
-        }
-        let last = run.last().expect("a head has an instruction");
-        let onward = if last.ends_run() { self.end_run(last) } else { Some(last.next) };
-        if let Some(target) = onward.filter(|_| onward != next_head) {
-            self.transfer(Transfer::Jump, target);
-        }
-    }
-
-    fn pay(&mut self, block: &[Op], is_head: bool) {
-        x64!(self.ops; sub r15, BYTE block.len() as i8);
-        if is_head {
-            let resume = self.ops.new_dynamic_label();
-            let refuel =
-                self.detour(Detour::Refuel { offset: block[0].offset, instructions: block.len(), resume });
-            x64!(self.ops; jl =>refuel; =>resume);
-        }
-    }
-
-    fn block(&mut self, mut rest: &[Op], skipped: Option<&Skipped>) {
-        while let [op, ..] = rest {
-            self.prepaid = rest.len();
-            self.open_group(rest);
-            let count = self.fuse(rest).unwrap_or_else(|| {
-                match skipped.filter(|skipped| skipped.ops[0].offset == op.next) {
-                    Some(skipped) => self.select(op, skipped),
-                    None => self.instruction(op),
-                }
-                1
-            });
-            if let Some([_, resume]) = self.pending.take() {
-                x64!(self.ops; =>resume);
-            }
-            self.close_group(op);
-            rest = &rest[count..];
-        }
-    }
-
+    /// Writes any instruction but a load or a store.
     fn instruction(&mut self, op: &Op) {
-        if let Some(access) = memory::Access::of(op) {
-            return self.access(op, access);
-        }
         match op.instruction {
             Beq(_) | Bne(_) | Blt(_) | Bge(_) | Bltu(_) | Bgeu(_) => self.branch(op),
             Fence { store_to_load: true } => self.fence(),
@@ -174,6 +131,10 @@ impl<'a> Emitter<'a> {
                     Transfer::Call.emit(&mut self.ops, self.origin, self.stubs.refuel);
                     x64!(self.ops; jmp =>resume);
                 }
+                Detour::Link { resume } => {
+                    Transfer::Call.emit(&mut self.ops, self.origin, self.stubs.link);
+                    x64!(self.ops; jmp =>resume);
+                }
                 Detour::Jump(target) => self.transfer(Transfer::Jump, target),
             }
         }
@@ -192,10 +153,10 @@ impl<'a> Emitter<'a> {
 
 /// Errands.
 impl Emitter<'_> {
-    fn errand(&self, op: &Op, count: usize) -> Errand {
+    fn errand(&self, op: &Op) -> Errand {
         let wants_float = matches!(op.instruction, Float(_) | Flw(_) | Fld(_) | Fsw(_) | Fsd(_));
         let offset = op.offset as u16 | u16::from(wants_float);
-        Errand { record: self.record, offset, count: count as u8, prepaid: self.prepaid as u8 }
+        Errand { record: self.record, offset, prepaid: self.prepaid as u16 }
     }
 
     fn call_errand(&mut self, errand: Errand) {
@@ -208,7 +169,7 @@ impl Emitter<'_> {
 
     /// Always has the present instruction interpreted.
     fn interpret(&mut self, op: &Op) {
-        self.call_errand(self.errand(op, 1));
+        self.call_errand(self.errand(op));
     }
 
     /// Where to jump to have the present instruction interpreted.
@@ -217,7 +178,7 @@ impl Emitter<'_> {
             return start;
         }
         let resume = self.ops.new_dynamic_label();
-        let start = self.detour(Detour::Errand { errand: self.errand(op, 1), resume });
+        let start = self.detour(Detour::Errand { errand: self.errand(op), resume });
         self.pending = Some([start, resume]);
         start
     }
@@ -255,6 +216,6 @@ impl Emitter<'_> {
             return self.copy(to, register);
         }
         let base = self.read(register, to);
-        with_memory!(self.ops; [lea Rq(to),] (base, constant) []);
+        Operation::Sum.emit(&mut self.ops, to, Address::at(base, constant));
     }
 }

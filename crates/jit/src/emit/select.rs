@@ -4,11 +4,12 @@
 //! overlap the cache misses on either side.
 
 use dynasmrt::DynasmApi;
-use spanvm_cpu::instruction::Register;
+use spanvm_cpu::instruction::Instruction::{Add, Addi};
+use spanvm_cpu::instruction::{IType, RType, Register};
 
 use super::Emitter;
 use super::integer::destination;
-use crate::assembler::{Condition, RAX};
+use crate::assembler::{Condition, Host, Place, RAX};
 use crate::context::at;
 use crate::region::Op;
 
@@ -40,7 +41,8 @@ impl Emitter<'_> {
     /// block's check would wait for a cache miss.
     pub(super) fn select(&mut self, branch: &Op, Skipped { ops, rd }: &Skipped) {
         x64!(self.ops; xor edx, edx);
-        match self.compare(branch) {
+        let taken = self.compare(branch);
+        match taken {
             Condition::Below => x64!(self.ops; setb dl),
             Condition::AboveOrEqual => x64!(self.ops; setae dl),
             Condition::Equal => x64!(self.ops; sete dl),
@@ -48,16 +50,37 @@ impl Emitter<'_> {
             Condition::Less => x64!(self.ops; setl dl),
             Condition::GreaterOrEqual => x64!(self.ops; setge dl),
         }
-        let old = self.read(*rd, RAX);
-        x64!(self.ops; mov [rsp - 8], Rq(old));
-        ops.iter().for_each(|op| self.integer(op));
-        let new = self.read(*rd, RAX);
-        x64!(self.ops; test edx, edx; cmovnz Rq(new), [rsp - 8]);
+        let new = if let [Op { instruction, .. }] = ops
+            && let Addi(IType { rs1: source, imm: 0, .. })
+            | Add(RType { rs1: Register::ZERO, rs2: source, .. }) = *instruction
+        {
+            let new = self.read(*rd, RAX);
+            self.move_if(taken.opposite(), new, Place::of(source));
+            new
+        } else {
+            let old = self.read(*rd, RAX);
+            x64!(self.ops; mov [rsp - 8], Rq(old));
+            ops.iter().for_each(|op| self.integer(op));
+            let new = self.read(*rd, RAX);
+            x64!(self.ops; test edx, edx; cmovnz Rq(new), [rsp - 8]);
+            new
+        };
         self.write(*rd, new);
         let count = ops.len() as i8;
         if count > 1 {
             x64!(self.ops; imul edx, edx, BYTE count);
         }
-        x64!(self.ops; sub r15, BYTE count; sub [rbp + at::HORIZON], rdx);
+        x64!(self.ops; sub [rbp + at::HORIZON], rdx);
+    }
+
+    fn move_if(&mut self, condition: Condition, to: Host, from: Place) {
+        match condition {
+            Condition::Below => with_place!(self.ops; [cmovb Rq(to),] q(from) []),
+            Condition::AboveOrEqual => with_place!(self.ops; [cmovae Rq(to),] q(from) []),
+            Condition::Equal => with_place!(self.ops; [cmove Rq(to),] q(from) []),
+            Condition::NotEqual => with_place!(self.ops; [cmovne Rq(to),] q(from) []),
+            Condition::Less => with_place!(self.ops; [cmovl Rq(to),] q(from) []),
+            Condition::GreaterOrEqual => with_place!(self.ops; [cmovge Rq(to),] q(from) []),
+        }
     }
 }

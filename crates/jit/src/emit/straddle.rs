@@ -9,10 +9,9 @@ use spanvm_cpu::assist::layout;
 use spanvm_units::PAGE_BYTES;
 
 use super::Emitter;
-use super::memory::LINE_SHIFT;
+use super::flow::find_line;
 use crate::arena::{Arena, Full};
 use crate::assembler::{Condition, RAX, Transfer};
-use crate::context::at;
 use crate::page::Page;
 use crate::region::Op;
 use crate::stubs::Stubs;
@@ -32,7 +31,7 @@ pub(crate) fn translate_straddle(
         let mut emitter = Emitter::new(arena, stubs, page);
         let entry = emitter.origin;
         emitter.check_overhang(overhang);
-        emitter.run(&[Op::new(u32::from(overhang) << 16 | high << 8 | low, STRADDLE as i32)], None);
+        emitter.run(vec![Op::new(u32::from(overhang) << 16 | high << 8 | low, STRADDLE as i32)], None);
         emitter.finish(arena)?;
         page.set_entry(STRADDLE, entry);
     }
@@ -41,17 +40,12 @@ pub(crate) fn translate_straddle(
 
 impl Emitter<'_> {
     fn check_overhang(&mut self, overhang: u16) {
-        self.address_in_page(RAX, PAGE_BYTES as i64);
-        x64!(self.ops
-            ; mov edx, STRADDLE as i32
-            ; rorx ecx, eax, LINE_SHIFT
-            ; and ecx, [rbp + at::CODE_MASK]
-            ; add rcx, [rbp + at::CODE_LINES]
-            ; cmp rax, [BYTE rcx + layout::READ_TAG as i8]
-        );
+        self.address_in_page(RAX, PAGE_BYTES as i64 + 1);
+        x64!(self.ops; mov edx, STRADDLE as i32);
+        find_line(&mut self.ops);
         Transfer::If(Condition::NotEqual).emit(&mut self.ops, self.origin, self.stubs.leave);
         x64!(self.ops
-            ; mov rcx, [BYTE rcx + layout::TARGET as i8]
+            ; mov rcx, [rcx + (layout::LINES + layout::TARGET) as i32]
             ; movzx eax, WORD [rcx + Page::SOURCE]
             ; cmp eax, overhang.into()
         );

@@ -8,7 +8,7 @@ use spanvm_cpu::decode::{decode, length};
 use spanvm_cpu::instruction::Instruction::{self, *};
 use spanvm_cpu::instruction::{self, AtomicOp, FloatOp, Register, Width};
 
-use super::{Generator, i_type, s_type};
+use super::{Generator, branch, i_type, s_type};
 use crate::random::code::COMPRESSED_NOP;
 use crate::random::data::Operand;
 use crate::random::opcodes::{self, Opcode};
@@ -76,6 +76,7 @@ impl Generator {
             26..28 => self.draw(Kind::Atomic),
             28..33 => self.idiom(),
             33 => self.frame(),
+            34 => self.woven_frames(),
             _ => {
                 let register = self.destination();
                 self.fetch_operand(register, Operand::Integer);
@@ -263,5 +264,31 @@ impl Generator {
                 this.code.emit(access);
             }
         });
+    }
+
+    /// Accesses off several bases in turn, while the bases move and are copied, and branches lead out of their midst.
+    fn woven_frames(&mut self) {
+        let count = self.random.random_range(1..6).min(self.free.len().saturating_sub(1));
+        let bases: Vec<u32> = self.free.choose_multiple(&mut self.random, count).copied().collect();
+        bases.iter().for_each(|&base| self.aim(Register::new(base), false).unwrap());
+        self.free.retain(|register| !bases.contains(register));
+        let mut exits = Vec::new();
+        for _ in 0..self.random.random_range(2..24) {
+            let Some([base, other]) = (count > 0).then(|| [(); 2].map(|()| self.pick(&bases))) else { break };
+            let (offset, width) = (self.random.random_range(-100..100), self.random.random_range(0..4));
+            let (loaded, stored) = (self.destination(), self.source());
+            match self.random.random_range(0..14) {
+                0 => self.code.addi(base, other, offset),
+                1 => self.code.add(base, 0, other),
+                2 => exits.push((self.gap(), self.pick(&[0, 4, 7]), loaded, stored)),
+                3 => self.code.emit(i_type(0x33, 2 * width + 1, loaded, stored, 32 | base as i32)),
+                4..9 => self.code.emit(i_type(0x03, width, loaded, base, offset)),
+                _ => self.code.emit(s_type(0x23, width, base, stored, offset)),
+            }
+        }
+        for (gap, condition, left, right) in exits {
+            self.fill(gap, branch(condition, left, right, (self.code.here() - gap) as i32));
+        }
+        self.free.extend(bases);
     }
 }
