@@ -16,7 +16,6 @@ mod straddle;
 mod system;
 
 use dynasmrt::{DynamicLabel, DynasmApi, DynasmLabelApi};
-use spanvm_cpu::assist::instruction_bits;
 use spanvm_cpu::instruction::Instruction::*;
 use spanvm_cpu::instruction::{Register, System};
 use spanvm_units::PAGE_BYTES;
@@ -62,7 +61,7 @@ struct Emitter<'a> {
 
 /// Code that goes after the region's last run.
 enum Detour {
-    Errand { errand: Errand, resume: DynamicLabel },
+    Errand { op: Op, prepaid: usize, resume: DynamicLabel },
     Refuel { offset: i32, instructions: usize, resume: DynamicLabel },
     Link { resume: DynamicLabel },
     Jump(i32),
@@ -122,8 +121,9 @@ impl<'a> Emitter<'a> {
         while let Some((label, detour)) = self.detours.pop() {
             x64!(self.ops; =>label);
             match detour {
-                Detour::Errand { errand, resume } => {
-                    self.call_errand(errand);
+                Detour::Errand { op, prepaid, resume } => {
+                    self.prepaid = prepaid;
+                    self.interpret(&op);
                     x64!(self.ops; jmp =>resume);
                 }
                 Detour::Refuel { offset, instructions, resume } => {
@@ -153,23 +153,16 @@ impl<'a> Emitter<'a> {
 
 /// Errands.
 impl Emitter<'_> {
-    fn errand(&self, op: &Op) -> Errand {
+    /// Has the present instruction interpreted.
+    fn interpret(&mut self, op: &Op) {
+        if op.next > PAGE_BYTES as i32 {
+            return self.leave_straddle(op);
+        }
         let wants_float = matches!(op.instruction, Float(_) | Flw(_) | Fld(_) | Fsw(_) | Fsd(_));
         let offset = op.offset as u16 | u16::from(wants_float);
-        Errand { record: self.record, offset, prepaid: self.prepaid as u16 }
-    }
-
-    fn call_errand(&mut self, errand: Errand) {
-        if instruction_bits(&self.page.source, (errand.offset & !1).into()).is_none() {
-            return self.leave_straddle();
-        }
+        let errand = Errand { record: self.record, offset, prepaid: self.prepaid as u16 };
         x64!(self.ops; mov rax, QWORD errand.to_bits());
         Transfer::Call.emit(&mut self.ops, self.origin, self.stubs.errand);
-    }
-
-    /// Always has the present instruction interpreted.
-    fn interpret(&mut self, op: &Op) {
-        self.call_errand(self.errand(op));
     }
 
     /// Where to jump to have the present instruction interpreted.
@@ -178,7 +171,7 @@ impl Emitter<'_> {
             return start;
         }
         let resume = self.ops.new_dynamic_label();
-        let start = self.detour(Detour::Errand { errand: self.errand(op), resume });
+        let start = self.detour(Detour::Errand { op: *op, prepaid: self.prepaid, resume });
         self.pending = Some([start, resume]);
         start
     }

@@ -6,6 +6,7 @@
 
 use dynasmrt::DynasmApi;
 use spanvm_cpu::assist::layout;
+use spanvm_cpu::instruction::Instruction::Float;
 use spanvm_units::PAGE_BYTES;
 
 use super::Emitter;
@@ -31,7 +32,11 @@ pub(crate) fn translate_straddle(
         let mut emitter = Emitter::new(arena, stubs, page);
         let entry = emitter.origin;
         emitter.check_overhang(overhang);
-        emitter.run(vec![Op::new(u32::from(overhang) << 16 | high << 8 | low, STRADDLE as i32)], None);
+        let op = Op::new(u32::from(overhang) << 16 | high << 8 | low, STRADDLE as i32);
+        if matches!(op.instruction, Float(_)) {
+            x64!(emitter.ops; stmxcsr [rsp - 8]);
+        }
+        emitter.run(vec![op], None);
         emitter.finish(arena)?;
         page.set_entry(STRADDLE, entry);
     }
@@ -52,8 +57,11 @@ impl Emitter<'_> {
         Transfer::If(Condition::NotEqual).emit(&mut self.ops, self.origin, self.stubs.leave);
     }
 
-    /// Gives the instruction back to the budget, and leaves.
-    pub(super) fn leave_straddle(&mut self) {
+    /// Gives the instruction back to the budget, takes back any flag that it has raised, and leaves.
+    pub(super) fn leave_straddle(&mut self, op: &Op) {
+        if matches!(op.instruction, Float(_)) {
+            x64!(self.ops; ldmxcsr [rsp - 8]);
+        }
         x64!(self.ops; inc r15; mov edx, STRADDLE as i32);
         Transfer::Jump.emit(&mut self.ops, self.origin, self.stubs.leave);
     }
