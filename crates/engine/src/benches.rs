@@ -139,6 +139,12 @@ impl Benches {
         own.is_empty()
     }
 
+    /// How many tasks are on a worker's bench, unless one is in a hurry.
+    pub fn only_ordinary(&self, place: &Place) -> Option<usize> {
+        let own = &self.all[self.own(place)];
+        (own.favoured.is_empty() && own.pinning.is_empty()).then(|| own.ordinary.len())
+    }
+
     pub fn pop(&self, place: &mut Place) -> Option<Task> {
         let own = &self.all[self.own(place)];
         let keeps_core = place.is_awaiting_favourite

@@ -27,6 +27,7 @@ mod seat;
 mod sharing;
 mod status;
 mod steering;
+mod stint;
 mod timesheet;
 mod tlbs;
 mod turnover;

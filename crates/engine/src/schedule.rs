@@ -15,6 +15,7 @@ use crate::benches::{Benches, Place};
 use crate::context::Context;
 use crate::patience::Mutex;
 use crate::scouting::Scout;
+use crate::stint::Stint;
 use crate::waiting::Effort;
 
 /// A vCPU that spins gets a turn after this much work, of which every slice counts as a sixteenth at least.
@@ -56,6 +57,7 @@ pub struct Worker {
     /// The TLB that is in its caches.
     pub(crate) tlb: User,
     pub(crate) scout: Scout,
+    pub(crate) stint: Stint,
 }
 
 impl Worker {
@@ -173,11 +175,15 @@ impl Schedule {
         let is_bench_empty = self.benches.begin_turn(&mut worker.place);
         if let Some(Kept { task, rank, .. }) = worker.kept.take() {
             self.benches.adopt(&worker.place, task);
-            if is_guests_turn && is_bench_empty && self.hasty.is_empty() {
+            let has_stint = || {
+                self.benches.only_ordinary(&worker.place).is_some_and(|waiting| worker.stint.goes_on(waiting))
+            };
+            if is_guests_turn && (is_bench_empty || has_stint()) && self.hasty.is_empty() {
                 return Some(task);
             }
             self.push(task, rank);
         }
+        worker.stint = Stint::default();
         let staging = self.staging.pop();
         if staging.is_some() || !guest_may_run {
             return staging;

@@ -200,6 +200,7 @@ impl Machine {
         self.cx.meter.add(Count::Instructions, instructions);
         let is_short_of_room =
             exit != Exit::Spin && self.gathering.is_gathered() && !self.has_respite && self.cx.pool.is_full();
+        worker.stint.handle_slice(instructions, hart.privilege());
         self.schedule.handle_slice(
             worker,
             seat,
