@@ -41,6 +41,8 @@ pub struct Doorman {
     /// The oldest first, since tokens only grow.
     callers: BTreeMap<Token, Caller>,
     max_callers: usize,
+    /// Whether the last accept failed, and may have left a caller waiting.
+    pub has_failed: bool,
     /// How many were refused since `counted_since`.
     refusals: u32,
     counted_since: Instant,
@@ -55,6 +57,7 @@ impl Doorman {
             on_client,
             callers: BTreeMap::new(),
             max_callers,
+            has_failed: false,
             refusals: 0,
             counted_since: Instant::now(),
         }
@@ -70,7 +73,8 @@ impl Doorman {
                     }
                 }
                 Err(error) => {
-                    if error.kind() != io::ErrorKind::WouldBlock && self.may_log() {
+                    self.has_failed = error.kind() != io::ErrorKind::WouldBlock;
+                    if self.has_failed && self.may_log() {
                         tracing::warn!(%error, "cannot accept a connection");
                     }
                     return false;
@@ -143,6 +147,8 @@ impl Doorman {
         match hello {
             Hello::Lane { from, to, lane, attempt, received } if to == me && from != me => {
                 let link = context.shared.peers.link(LinkId { peer: from, lane });
+                // The caller may be holding this lane until it hears that its riders have arrived.
+                context.shared.peers.find_or_insert(from).urgent().acknowledge();
                 secured.writer.seal(|out| Hello::Resume { received: link.received() }.encode(out));
                 link.attach(secured, Rank { attempt, dialer: from }, received)
             }

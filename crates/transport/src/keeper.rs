@@ -4,7 +4,8 @@
 //! that are up.
 //!
 //! With many peers most lanes are at rest, or never used. Then only those with traffic are looked at in every
-//! tick, the others once a second, and a lane is dialed only when it has something to send.
+//! tick, the others every few seconds, and a lane is dialed only when it has something to send. Ticks are then taken several
+//! at a time, since hundreds of nodes may share a host, and the first frame for a lane without a connection rings a bell.
 
 use std::collections::HashMap;
 use std::io;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use mio::{Events, Interest, Poll, Registry, Token};
+use mio::{Events, Interest, Poll, Registry, Token, Waker};
 
 use crate::dialer::Dialer;
 use crate::doorman::{Doorman, OnClient};
@@ -22,13 +23,14 @@ use crate::transport::Shared;
 use crate::watch::{Dialing, TICK, Watch};
 use crate::{Keys, backlog, sys};
 
-const LISTENER: Token = Token(0);
+const BELL: Token = Token(0);
+const LISTENER: Token = Token(1);
 /// Few enough that handshakes do not hold up a tick for long.
 const EVENTS_PER_ROUND: usize = 128;
 /// Longer than an epoch, so that the chunks of one burst are there for the next.
 const STOCK_TRIM_INTERVAL: Duration = Duration::from_secs(3);
-const MANY_PEERS: usize = 32;
-const TICKS_PER_SWEEP: usize = 50;
+const TICKS_PER_SWEEP: usize = 250;
+const MOST_TICKS_AT_ONCE: u32 = 5;
 
 /// What the dialer and the doorman work with.
 pub struct Context {
@@ -55,6 +57,8 @@ pub struct Keeper {
     dialer: Dialer,
     watches: HashMap<LinkId, Watch>,
     ticks: usize,
+    /// Whether some link needs the very next tick.
+    is_hurried: bool,
 }
 
 impl Keeper {
@@ -70,6 +74,7 @@ impl Keeper {
         let poll = Poll::new()?;
         let registry = poll.registry().try_clone()?;
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        shared.peers.install_bell(Waker::new(&registry, BELL)?);
         Ok(Self {
             context: Context { shared, keys, registry },
             poll,
@@ -78,58 +83,80 @@ impl Keeper {
             dialer: Dialer::default(),
             watches: HashMap::new(),
             ticks: 0,
+            is_hurried: false,
         })
     }
 
     pub fn run(mut self) {
         let mut events = Events::with_capacity(EVENTS_PER_ROUND);
-        let mut next_tick = Instant::now();
-        let mut next_trim = next_tick + STOCK_TRIM_INTERVAL;
+        let mut ticked_at = Instant::now();
+        let mut next_trim = ticked_at + STOCK_TRIM_INTERVAL;
         let mut may_accept = true;
         while !self.context.shared.stopping.load(Ordering::Acquire) {
-            let wait = if may_accept { Duration::ZERO } else { next_tick - Instant::now() };
+            let wait = if may_accept { Duration::ZERO } else { self.tick_due(ticked_at) - Instant::now() };
             if let Err(error) = self.poll.poll(&mut events, Some(wait)) {
                 assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot wait for sockets: {error}");
             }
             for token in events.iter().map(|event| event.token()) {
                 may_accept |= token == LISTENER;
+                self.is_hurried |= token == BELL;
                 self.doorman.handle_ready(token, &self.context);
                 self.dialer.handle_ready(token, &self.context);
             }
-            if Instant::now() >= next_tick {
-                self.handle_tick();
-                next_tick = Instant::now() + TICK;
+            if Instant::now() >= self.tick_due(ticked_at) {
+                self.handle_ticks(self.ticks_at_once());
+                ticked_at = Instant::now();
                 // An accept that failed for lack of files brings no second event.
-                may_accept = true;
+                may_accept |= self.doorman.has_failed;
             }
-            if next_tick >= next_trim {
+            if ticked_at >= next_trim {
                 backlog::trim_stock();
-                next_trim = next_tick + STOCK_TRIM_INTERVAL;
+                next_trim = ticked_at + STOCK_TRIM_INTERVAL;
             }
             may_accept = may_accept && self.doorman.accept(&self.context, &mut self.tokens);
         }
     }
 
-    fn handle_tick(&mut self) {
+    fn ticks_at_once(&self) -> u32 {
+        if self.is_hurried || !self.context.shared.peers.are_many() { 1 } else { MOST_TICKS_AT_ONCE }
+    }
+
+    fn tick_due(&self, ticked_at: Instant) -> Instant {
+        ticked_at + TICK * self.ticks_at_once()
+    }
+
+    fn handle_ticks(&mut self, ticks: u32) {
         let shared = self.context.shared.clone();
         let peers = &shared.peers;
-        self.ticks += 1;
-        if peers.count() < MANY_PEERS {
-            peers.links().for_each(|link| self.look_after(link, Dialing::Always));
+        self.is_hurried = false;
+        if peers.are_many() {
+            (0..ticks).for_each(|_| self.sweep());
+            peers.take_stirred().into_iter().for_each(|link| self.look_after(link, ticks, Dialing::OnDemand));
         } else {
-            for link in peers.some_links(self.ticks % TICKS_PER_SWEEP, TICKS_PER_SWEEP) {
-                link.trim();
-                peers.stir(link);
-            }
-            peers.take_stirred().into_iter().for_each(|link| self.look_after(link, Dialing::OnDemand));
+            peers.links().for_each(|link| self.look_after(link, ticks, Dialing::Always));
         }
         self.doorman.handle_tick();
         self.dialer.handle_tick();
     }
 
-    fn look_after(&mut self, link: &Link, dialing: Dialing) {
-        let dials_first = self.context.shared.me < link.id.peer;
-        let needs = self.watches.entry(link.id).or_default().handle_tick(link.sample(), dials_first, dialing);
+    /// Has a few of the links that may be at rest looked at.
+    fn sweep(&mut self) {
+        let peers = &self.context.shared.peers;
+        self.ticks += 1;
+        for link in peers.some_links(self.ticks % TICKS_PER_SWEEP, TICKS_PER_SWEEP) {
+            link.trim();
+            peers.stir(link);
+        }
+    }
+
+    fn look_after(&mut self, link: &Link, ticks: u32, dialing: Dialing) {
+        let (sample, dials_first) = (link.sample(), self.context.shared.me < link.id.peer);
+        if sample.is_held {
+            self.context.shared.peers.release(link);
+        }
+        let needs =
+            self.watches.entry(link.id).or_default().handle_ticks(sample, ticks, dials_first, dialing);
+        self.is_hurried |= sample.is_held && sample.connection.is_some();
         if needs.next_tick {
             self.context.shared.peers.stir(link);
         }

@@ -6,6 +6,7 @@
 //!
 //! From the bottom up: `keys` and `record` are the cryptography, `opening` and `hello` start a connection,
 //! [`stream`] numbers the bytes, `link` joins a stream to its connection, and `watch` says when to replace it.
+//! Among many peers, `ride` saves most connections.
 
 mod backlog;
 mod client;
@@ -22,6 +23,7 @@ mod outbox;
 mod peers;
 mod poller;
 mod record;
+mod ride;
 mod socket;
 pub mod stream;
 mod sys;

@@ -6,6 +6,7 @@
 
 use std::io::{self, Read};
 use std::net::{Shutdown, TcpStream};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -19,7 +20,7 @@ use crate::peers::Contact;
 use crate::poller::{LinkId, Poller};
 use crate::record::{BATCH_BYTES, MAX_CONTENT_BYTES, RecordReader, RecordWriter};
 use crate::socket::{Socket, briefly};
-use crate::stream::{Feedback, Receiver, Segment, Sender};
+use crate::stream::{Feedback, Receiver, SEGMENT_HEADER_BYTES, Segment, Sender};
 use crate::turn::Turn;
 use crate::watch::Sample;
 
@@ -55,6 +56,8 @@ struct State {
     listed: [bool; 3],
     /// Whether the next write must acknowledge, even with no frame to send.
     must_acknowledge: bool,
+    /// Whether its frames must wait for earlier ones, which [ride](crate::ride) on another lane.
+    is_held: bool,
 }
 
 /// Aligned, so that threads at work on different lanes share no cache line.
@@ -186,8 +189,9 @@ impl Link {
         let can_dial = self.contact.can_dial.load(Ordering::Relaxed);
         let feedback = Feedback { received: self.received(), can_dial };
         let must_acknowledge = std::mem::take(&mut state.must_acknowledge);
-        state.sender.poll_segment(feedback, must_acknowledge, MAX_CONTENT_BYTES, out);
-        state.sender.has_unsent()
+        let most_bytes = if state.is_held { SEGMENT_HEADER_BYTES } else { MAX_CONTENT_BYTES };
+        state.sender.poll_segment(feedback, must_acknowledge, most_bytes, out);
+        state.sender.has_unsent() && !state.is_held
     }
 
     /// Delivers what has come, or leaves that to the thread that is reading now. True if anything had.
@@ -310,11 +314,26 @@ impl Link {
         self.state().sender.backlog_bytes()
     }
 
+    /// The offsets of the backlog.
+    pub fn unacknowledged(&self) -> Range<u64> {
+        let sender = &self.state().sender;
+        sender.acknowledged()..sender.acknowledged() + sender.backlog_bytes() as u64
+    }
+
+    pub fn is_unconnected(&self) -> bool {
+        self.state().connection.is_none()
+    }
+
+    pub fn set_held(&self, is_held: bool) {
+        self.state().is_held = is_held;
+    }
+
     pub fn sample(&self) -> Sample {
         let state = self.state();
         Sample {
             connection: state.connection.as_ref().map(|connection| connection.rank),
             backlog_bytes: state.sender.backlog_bytes(),
+            is_held: state.is_held,
             has_unsent: state.sender.has_unsent(),
             acknowledged: state.sender.acknowledged(),
             received: self.received(),

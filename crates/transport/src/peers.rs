@@ -7,13 +7,16 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use mio::Waker;
 use parking_lot::Mutex;
 use spanvm_units::{Lane, NodeId};
 
 use crate::link::Link;
 use crate::poller::{LinkId, Poller};
+use crate::ride::Ride;
 
 const BUCKETS: usize = 1024;
+const MANY_PEERS: usize = 32;
 
 /// What a peer's three links have in common.
 #[derive(Default)]
@@ -44,8 +47,16 @@ pub struct Peer {
     pub id: NodeId,
     pub contact: Arc<Contact>,
     pub links: [Link; 3],
+    /// The urgent lane's is never used.
+    rides: [Ride; 3],
     /// The next peer in the same bucket.
     next: Slot,
+}
+
+impl Peer {
+    pub fn urgent(&self) -> &Link {
+        &self.links[Lane::Urgent as usize]
+    }
 }
 
 type Slot = OnceLock<Box<Peer>>;
@@ -56,6 +67,7 @@ pub struct Peers {
     count: AtomicUsize,
     /// The links that have had traffic since the keeper last found them at rest.
     stirred: Mutex<Vec<LinkId>>,
+    bell: OnceLock<Waker>,
 }
 
 impl Peers {
@@ -65,6 +77,7 @@ impl Peers {
             poller,
             count: 0.into(),
             stirred: Mutex::default(),
+            bell: OnceLock::new(),
         }
     }
 
@@ -96,8 +109,29 @@ impl Peers {
         self.buckets.iter().skip(part).step_by(parts).flat_map(chain).flat_map(|peer| &peer.links)
     }
 
-    pub fn count(&self) -> usize {
-        self.count.load(Ordering::Relaxed)
+    /// Whether there are so many that most lanes are hardly used.
+    pub fn are_many(&self) -> bool {
+        self.count.load(Ordering::Relaxed) >= MANY_PEERS
+    }
+
+    /// Calls `push` with the link that is to take a frame of so many bytes for a lane.
+    pub fn route<R>(&self, id: LinkId, bytes: usize, push: impl FnOnce(&Link) -> R) -> R {
+        let (peer, lane) = (self.find_or_insert(id.peer), id.lane as usize);
+        match id.lane {
+            Lane::Urgent => push(peer.urgent()),
+            _ => peer.rides[lane].route(
+                &peer.links[lane],
+                peer.urgent(),
+                self.are_many().then_some(bytes),
+                push,
+            ),
+        }
+    }
+
+    /// Lets a link that is held go, if it may.
+    pub fn release(&self, link: &Link) {
+        let peer = self.find_or_insert(link.id.peer);
+        peer.rides[link.id.lane as usize].release(link, peer.urgent());
     }
 
     /// Has the keeper look at a link in its next tick.
@@ -105,6 +139,15 @@ impl Peers {
         if !link.is_stirred.load(Ordering::Relaxed) && !link.is_stirred.swap(true, Ordering::Relaxed) {
             self.stirred.lock().push(link.id);
         }
+    }
+
+    pub fn install_bell(&self, bell: Waker) {
+        self.bell.get_or_init(|| bell);
+    }
+
+    /// Has the keeper take its next tick soon.
+    pub fn ring_keeper(&self) {
+        self.bell.get().and_then(|bell| bell.wake().ok());
     }
 
     /// The links must be sampled afterwards. That takes their locks, so a frame is either seen or stirs anew.
@@ -118,7 +161,13 @@ impl Peers {
         self.count.fetch_add(1, Ordering::Relaxed);
         let contact = Arc::<Contact>::default();
         let link = |lane| Link::new(LinkId { peer: id, lane }, contact.clone(), self.poller.clone());
-        Box::new(Peer { id, links: Lane::ALL.map(link), contact, next: Slot::new() })
+        Box::new(Peer {
+            id,
+            links: Lane::ALL.map(link),
+            rides: Default::default(),
+            contact,
+            next: Slot::new(),
+        })
     }
 }
 

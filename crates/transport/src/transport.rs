@@ -88,7 +88,8 @@ impl Transport {
 
     /// Keeps the lanes to `peer` connected, by dialing `address`: its own, or anything that leads to it.
     ///
-    /// With many peers, a lane is dialed only when it has something to send.
+    /// With many peers, a lane is dialed only when it has something to send. Light traffic then rides on the
+    /// urgent lane, which is the lane that the peer's handler is told.
     ///
     /// A later call changes the address for later connections. Adding this node itself does nothing.
     pub fn add_peer(&self, peer: NodeId, address: SocketAddr) {
@@ -127,14 +128,17 @@ impl Transport {
 
     fn append(&self, to: NodeId, lane: Lane, frame: &[u8], haste: Haste) -> usize {
         assert_ne!(to, self.me(), "a node has no lane to itself");
-        let id = LinkId { peer: to, lane };
-        let link = self.shared.peers.link(id);
-        let (backlog_bytes, listing) = link.push(frame, haste);
-        if let Some(haste) = listing {
-            self.outbox[haste as usize].push(id, self.started.elapsed());
-        }
-        self.shared.peers.stir(link);
-        backlog_bytes
+        self.shared.peers.route(LinkId { peer: to, lane }, frame.len(), |link| {
+            let (backlog_bytes, listing) = link.push(frame, haste);
+            if let Some(haste) = listing {
+                self.outbox[haste as usize].push(link.id, self.started.elapsed());
+            }
+            self.shared.peers.stir(link);
+            if listing.is_some() && self.shared.peers.are_many() && link.is_unconnected() {
+                self.shared.peers.ring_keeper();
+            }
+            backlog_bytes
+        })
     }
 
     /// Writes every lane that has something to send. Beyond 256 KiB, or a full socket, polls write the rest.
@@ -263,7 +267,7 @@ impl Transport {
 
     /// How much of a lane the peer has not yet taken: what a sender compares with its credit.
     ///
-    /// The last 128 KiB may be acknowledged 140 ms late, so a credit should be well above that.
+    /// The last 128 KiB may be acknowledged 140 ms late, or 400 among many peers, so a credit should be well above that.
     pub fn backlog_bytes(&self, to: NodeId, lane: Lane) -> usize {
         self.shared.peers.find(to).map_or(0, |peer| peer.links[lane as usize].backlog_bytes())
     }

@@ -12,6 +12,8 @@ pub const TICK: Duration = Duration::from_millis(20);
 
 /// Longer than the gap between heartbeats, so that most acknowledgments find a ride.
 const ACKNOWLEDGE_TICKS: u32 = ticks(120);
+/// The same among many peers, where a bare acknowledgment for every message would double the traffic.
+const UNHURRIED_ACKNOWLEDGE_TICKS: u32 = ticks(300);
 /// How often an idle link is probed when the peer cannot dial, and so relies on us to notice a failure.
 const PROBE_TICKS: u32 = ticks(500);
 /// How long data may go unacknowledged before a new connection is tried. TCP's own wait doubles with every
@@ -38,6 +40,7 @@ pub struct Sample {
     pub connection: Option<Rank>,
     pub backlog_bytes: usize,
     pub has_unsent: bool,
+    pub is_held: bool,
     pub acknowledged: u64,
     pub received: u64,
     pub announced: u64,
@@ -80,7 +83,7 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn handle_tick(&mut self, now: Sample, dials_first: bool, dialing: Dialing) -> Needs {
+    pub fn handle_ticks(&mut self, now: Sample, ticks: u32, dials_first: bool, dialing: Dialing) -> Needs {
         let last = std::mem::replace(&mut self.last, now);
         let connected = now.connection.is_some();
         let reconnected = now.connection != last.connection;
@@ -93,7 +96,8 @@ impl Watch {
         } else if reconnected && last.connection.is_some() && self.is_stalled() {
             self.doublings = MAX_DOUBLINGS.min(self.doublings + 1);
         }
-        self.age_ticks = self.age_ticks.wrapping_add(1);
+        let count = |sum: &mut u32, goes_on: bool| *sum = if goes_on { sum.saturating_add(ticks) } else { 0 };
+        self.age_ticks = self.age_ticks.wrapping_add(ticks);
         count(&mut self.down_ticks, !connected);
         count(&mut self.stalled_ticks, waiting && !advanced && !busy && !reconnected);
         count(&mut self.owing_ticks, now.received > now.announced && now.announced == last.announced);
@@ -101,18 +105,18 @@ impl Watch {
         count(&mut self.quiet_ticks, quiet && (connected || waiting));
 
         let courtesy = if dials_first { 0 } else { COURTESY_TICKS };
-        let is_missed = match dialing {
-            Dialing::Always => self.down_ticks > courtesy,
-            Dialing::OnDemand => waiting && !connected,
+        let (is_missed, acknowledge_ticks) = match dialing {
+            Dialing::Always => (self.down_ticks > courtesy, ACKNOWLEDGE_TICKS),
+            Dialing::OnDemand => (waiting && !connected, UNHURRIED_ACKNOWLEDGE_TICKS),
         };
         let is_mutual = now.can_dial && now.can_dial_back;
         Needs {
             next_tick: waiting || connected && (now.received > now.announced || !is_mutual),
             dial: now.can_dial && (is_missed || self.is_stalled()),
-            acknowledge: connected && self.owing_ticks >= ACKNOWLEDGE_TICKS,
+            acknowledge: connected && self.owing_ticks >= acknowledge_ticks,
             write: connected && now.has_unsent && last.has_unsent,
             probe: now.can_dial && !now.can_dial_back && !waiting && self.quiet_ticks >= PROBE_TICKS,
-            trim: self.age_ticks.is_multiple_of(TRIM_TICKS),
+            trim: self.age_ticks % TRIM_TICKS < ticks,
             abandon: !now.can_dial && self.quiet_ticks >= VISITOR_TICKS,
         }
     }
@@ -120,8 +124,4 @@ impl Watch {
     fn is_stalled(&self) -> bool {
         self.stalled_ticks >= PATIENCE_TICKS << self.doublings
     }
-}
-
-fn count(ticks: &mut u32, condition: bool) {
-    *ticks = if condition { ticks.saturating_add(1) } else { 0 };
 }
