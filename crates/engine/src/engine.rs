@@ -126,6 +126,11 @@ impl Engine {
         self.with_machine(Machine::has_work) == Some(true)
     }
 
+    /// Whether an epoch's work is waiting for a worker, and so every other node for this one.
+    pub fn has_staging(&self) -> bool {
+        self.with_machine(Machine::has_staging) == Some(true)
+    }
+
     /// Lends the board, with the mark up to which its output may leave, if this node runs it in `view`.
     pub fn with_board<R>(&self, view: ViewId, use_board: impl FnOnce(&mut Board, &Mark) -> R) -> Option<R> {
         self.gate.read().machine.as_ref().filter(|machine| machine.view.id == view)?.with_board(use_board)

@@ -137,6 +137,10 @@ impl Schedule {
         !self.staging.is_empty() || guest_may_run && (self.has_guest_work() || !self.spinning.is_empty())
     }
 
+    pub fn has_staging(&self) -> bool {
+        !self.staging.is_empty()
+    }
+
     /// Whether nothing waits for a worker, but for vCPUs that spin.
     pub fn is_slack(&self) -> bool {
         self.staging.is_empty() && !self.has_guest_work()

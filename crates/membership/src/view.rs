@@ -130,6 +130,15 @@ impl Shape {
 }
 
 impl View {
+    /// The view with only the stripes that a member has a part in, which in a large cluster are few.
+    #[must_use]
+    pub fn with_stripes_of(&self, node: NodeId) -> Self {
+        let is_home = |slab: &SlabId| self.homes[slab.index()] == node;
+        let mut view = self.clone();
+        view.stripes.retain(|stripe| stripe.holder == node || stripe.slabs.iter().any(is_home));
+        view
+    }
+
     /// The node that keeps a page's frame and its directory entry.
     pub fn home_of(&self, page: PageNumber) -> NodeId {
         self.homes[self.shape.locate(page).0.index()]

@@ -117,12 +117,14 @@ impl WorkerThread {
         }
     }
 
-    /// Answers all who wait, and lets the other nodes have the core.
+    /// Answers all who wait, and lets the other nodes have the core unless they wait for an epoch here.
     fn end_turn(&self) {
         let _ = (0..POLLS_PER_TURN).all(|_| self.poll(None));
         self.engine.handle_time();
         self.crew.transport.flush();
-        thread::yield_now();
+        if !self.engine.has_staging() {
+            thread::yield_now();
+        }
     }
 
     fn drain(&mut self, peer: NodeId) {

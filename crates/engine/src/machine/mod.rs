@@ -120,6 +120,10 @@ impl Machine {
         self.schedule.has_work(self.guest_may_run())
     }
 
+    pub fn has_staging(&self) -> bool {
+        self.schedule.has_staging()
+    }
+
     /// Takes a message of this view, from this epoch or the one before.
     pub fn handle_message(&self, from: NodeId, stamp: Stamp, message: Message) -> Result<(), Refused> {
         self.clock.observe(stamp.time, self.cx.host.now());

@@ -212,12 +212,13 @@ impl Machine {
             view,
             cx,
         };
+        let own_part = machine.view.with_stripes_of(machine.cx.me);
         for shard in &machine.shards {
             let shard = &mut *shard.lock();
             if has_rolled_back {
                 shard.vault.hold_background_rebuild();
             }
-            shard.vault.enter_view(&machine.view, &mut shard.vault_actions);
+            shard.vault.enter_view(&own_part, &mut shard.vault_actions);
             machine.settle(shard);
         }
         machine
