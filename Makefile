@@ -9,7 +9,7 @@ all: programs guests
 programs: packages
 	cargo build --release --locked --workspace
 
-guests: toy linux stock-linux $(GUESTS)/kmers $(GUESTS)/witness
+guests: toy linux stock-linux $(GUESTS)/kmers $(GUESTS)/witness $(GUESTS)/ballast
 
 packages:
 	@scripts/install-packages
@@ -33,6 +33,10 @@ planted: packages
 	install -D target/debug/spanvm target/planted/spanvm
 
 $(GUESTS)/witness: guest/witness/witness.c | packages
+	@mkdir -p $(@D)
+	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
+
+$(GUESTS)/ballast: guest/ballast/ballast.c | packages
 	@mkdir -p $(@D)
 	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
 

@@ -1,6 +1,6 @@
 //! A child process that cannot outlive its use, or run for ever.
 
-use std::process::{Child, ChildStdin, Command, ExitStatus};
+use std::process::{Child, ChildStdin, ChildStdout, Command, ExitStatus};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -27,6 +27,11 @@ impl Process {
     /// The command must have asked for a pipe.
     pub(crate) fn take_stdin(&mut self) -> ChildStdin {
         self.child.stdin.take().expect("stdin is a pipe")
+    }
+
+    /// The same.
+    pub(crate) fn take_stdout(&mut self) -> ChildStdout {
+        self.child.stdout.take().expect("stdout is a pipe")
     }
 
     /// Asks `probe` until it has something. It is an error if the process ends first.

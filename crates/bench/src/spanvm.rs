@@ -114,7 +114,7 @@ impl Spanvm {
         Ok(serde_json::from_slice(&fs::read(folder.join("summary.json"))?)?)
     }
 
-    fn command(&self, request: &Request, folder: &Path) -> Command {
+    pub(crate) fn command(&self, request: &Request, folder: &Path) -> Command {
         let mut command = self.state(folder).command("run");
         command.arg("--image").arg(&self.image).arg("--summary").arg(folder.join("summary.json"));
         command.args([format!("--nodes={}", self.nodes), format!("--cpus={}", self.cpus)]);

@@ -1,7 +1,8 @@
 //! `spanvm-bench scale`: hundreds of nodes, and a guest of 1.5 TB, on one machine.
 
 mod crowd;
-mod size;
+mod linux;
+mod metadata;
 
 use std::path::{Path, PathBuf};
 
@@ -10,6 +11,7 @@ use clap::{Args, ValueEnum};
 
 use crate::figures::{Figures, median};
 use crate::toy::Flags;
+use crate::workload::Workload;
 use crate::{built_guest, in_scratch_folder};
 
 /// What messages per fault are compared with.
@@ -24,7 +26,10 @@ pub struct Options {
     /// The numbers of nodes. The last is the one that the figures are named for
     #[arg(long, value_delimiter = ',', default_value = "256")]
     pub nodes: Vec<usize>,
-    /// The vCPUs that Linux is booted with
+    /// The nodes that Linux is booted on
+    #[arg(long, default_value_t = 10, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(3..))]
+    pub linux_nodes: usize,
+    /// Its vCPUs
     #[arg(long, default_value_t = 384)]
     pub linux_cpus: usize,
     /// Its RAM
@@ -33,6 +38,12 @@ pub struct Options {
     /// Its image
     #[arg(long, default_value_os_t = built_guest("linux"))]
     pub image: PathBuf,
+    /// What it fills before `full-size` silences a node. Linux has touched 21 GiB of 1,536 by itself
+    #[arg(long, default_value_t = 40)]
+    pub ballast_gib: u64,
+    /// What it runs after that, with a thread for each vCPU
+    #[arg(long, default_value = "minia")]
+    pub job: Workload,
     /// How much memory is touched to weigh the metadata. Parity takes as much again
     #[arg(long, default_value_t = 24)]
     pub touched_gib: u64,
@@ -52,6 +63,8 @@ pub enum Part {
     Messages,
     /// `full_size_boot_s`
     Boot,
+    /// The same guest loses a node and then assembles. It needs 100 GB of RAM, and is not run unless it is named
+    FullSize,
     /// `metadata_percent`
     Metadata,
 }
@@ -67,17 +80,21 @@ pub fn run(options: &Options) -> Result<Figures> {
 fn measure(options: &Options, folder: &Path) -> Result<Figures> {
     let (flags, mut figures) = (&options.flags, options.flags.announce());
     for &part in &options.parts {
-        let sizes = if matches!(part, Part::Boot | Part::Metadata) { &[0][..] } else { &options.nodes };
+        let sizes = match part {
+            Part::Checks | Part::Pause | Part::Messages => &options.nodes[..],
+            Part::Boot | Part::FullSize | Part::Metadata => std::slice::from_ref(&options.linux_nodes),
+        };
         for (at, &nodes) in sizes.iter().enumerate() {
             let run_once = |(run, seed): (usize, u64)| {
                 // The first node has the devices and leads the log, so its loss is the hardest.
-                let victim = seed as usize * run % nodes.max(1);
+                let victim = seed as usize * run % nodes;
                 let measured = match part {
                     Part::Checks => crowd::check_through_kill(flags, nodes, victim, seed, folder),
                     Part::Pause => crowd::time_pause(flags, nodes, victim, seed, folder),
                     Part::Messages => crowd::compare_messages(flags, [FEW_NODES, nodes], seed, folder),
-                    Part::Boot => size::boot_linux(options, folder),
-                    Part::Metadata => size::weigh_metadata(options, seed, folder),
+                    Part::Boot => linux::boot(options, folder),
+                    Part::FullSize => linux::lose_and_assemble(options, victim, seed, folder),
+                    Part::Metadata => metadata::weigh_metadata(options, seed, folder),
                 };
                 measured.inspect(|measured| eprintln!("{measured:.2?}"))
             };
@@ -97,7 +114,7 @@ fn report(runs: &[Measured], suffix: &str, figures: &mut Figures) {
     for (at, &(name, _)) in runs[0].iter().enumerate() {
         let values = runs.iter().map(|run| run[at].1);
         let (middle, worst) = (median(values.clone()), values.fold(f64::MIN, f64::max));
-        if matches!(name, "pause_s" | "false_evictions") {
+        if matches!(name, "pause_s" | "full_size_pause_s" | "false_evictions") {
             figures.measure(format!("{name}{suffix}"), worst);
             figures.measure(format!("{name}{suffix}_median"), middle);
         } else {

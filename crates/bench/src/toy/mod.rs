@@ -8,7 +8,7 @@ mod outcome;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
-use std::process::{ChildStdin, Stdio};
+use std::process::{ChildStdin, Command, Stdio};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -69,21 +69,30 @@ impl Toy {
         command.args([format!("--memory={}M", self.memory_mib), format!("--append={append}")]);
         command.args((self.pin_cores > 0).then(|| format!("--pin-cores={}", self.pin_cores)));
         command.envs(self.spread.then_some(("SPANVM_NO_GATHER", "1")));
-        let (console, writer) = std::io::pipe()?;
-        command.args(&self.arguments).stdin(Stdio::piped()).stdout(writer);
-        let mut client = Process::spawn(command.stderr(File::create(folder.join("stderr"))?), self.timeout)?;
-
-        let (sender, lines) = mpsc::channel();
-        let texts = BufReader::new(console).lines().map_while(Result::ok);
-        let (mut log, started) = (File::create(folder.join("stdout"))?, Instant::now());
-        let note = move |line: &Line| drop(writeln!(log, "{:.3?} {}", line.at - started, line.text));
-        thread::spawn(move || texts.map(Line::new).inspect(note).try_for_each(|line| sender.send(line)));
-        let (keyboard, deadline) = (client.take_stdin(), Instant::now() + self.timeout);
-        Ok(Guest { state, client, keyboard, lines, seen: Vec::new(), deadline, folder })
+        Guest::start(command.args(&self.arguments), state, folder, self.timeout)
     }
 }
 
 impl Guest {
+    /// Starts and follows a `spanvm run` that writes its summary in `folder`.
+    pub(crate) fn start(
+        command: &mut Command,
+        state: State,
+        folder: PathBuf,
+        timeout: Duration,
+    ) -> Result<Self> {
+        command.stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut client = Process::spawn(command.stderr(File::create(folder.join("stderr"))?), timeout)?;
+
+        let (sender, lines) = mpsc::channel();
+        let texts = BufReader::new(client.take_stdout()).lines().map_while(Result::ok);
+        let (mut log, started) = (File::create(folder.join("stdout"))?, Instant::now());
+        let note = move |line: &Line| drop(writeln!(log, "{:.3?} {}", line.at - started, line.text));
+        thread::spawn(move || texts.map(Line::new).inspect(note).try_for_each(|line| sender.send(line)));
+        let (keyboard, deadline) = (client.take_stdin(), Instant::now() + timeout);
+        Ok(Self { state, client, keyboard, lines, seen: Vec::new(), deadline, folder })
+    }
+
     /// The next line, or `None` once the guest has ended.
     pub fn next_line(&mut self) -> Result<Option<Line>> {
         match self.lines.recv_timeout(self.deadline.saturating_duration_since(Instant::now())) {

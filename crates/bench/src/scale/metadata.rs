@@ -1,55 +1,19 @@
-//! A guest with a great deal of memory: how long it takes to boot, and what it costs to keep track of.
+//! What it costs to keep track of a great deal of memory.
 
 use std::fs;
 use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use spanvm_job::Request;
+use anyhow::{Context, Result};
 
 use super::{Measured, Options};
-use crate::spanvm::Spanvm;
 use crate::toy::Toy;
 
-const LINUX_NODES: usize = 10;
 /// The fewest that are protected, so that each holds as much as this machine allows.
 const WEIGHED_NODES: usize = 3;
 const SETTLING: Duration = Duration::from_secs(4);
 const GIB: f64 = (1u64 << 30) as f64;
-
-/// From the `spanvm` command until the job starts. The job must see every vCPU and all the RAM.
-pub fn boot_linux(options: &Options, folder: &Path) -> Result<Measured> {
-    let guest = Spanvm {
-        program: options.flags.spanvm.clone(),
-        image: options.image.clone(),
-        nodes: LINUX_NODES,
-        cpus: options.linux_cpus,
-        memory_mib: options.linux_gib << 10,
-        node_memory_mib: None,
-        pin_cores: Some(options.flags.machine(LINUX_NODES, 1).pin_cores).filter(|&cores| cores > 0),
-        added_round_trip_us: 0,
-        protect: true,
-        crash: None,
-        timeout: Duration::from_secs(options.flags.timeout),
-    };
-    let command = ["sh", "-c", "nproc; grep MemTotal /proc/meminfo"].map(Into::into).into();
-    let folder = folder.join("linux");
-    let summary = guest.run(&Request { command, ..Request::default() }, &folder)?;
-    let boot_s = summary.seconds - summary.job_seconds;
-
-    let answer = fs::read_to_string(folder.join("stdout"))?;
-    let numbers: Vec<u64> = answer.split_whitespace().filter_map(|word| word.parse().ok()).collect();
-    // Linux keeps a sixty-fourth for its own record of the pages.
-    let is_all = |kib| kib >= (options.linux_gib << 20) * 97 / 100;
-    ensure!(
-        matches!(numbers[..], [cpus, kib] if cpus == guest.cpus as u64 && is_all(kib)),
-        "it saw {answer}"
-    );
-    fs::remove_dir_all(folder)?;
-    let resident_gib = summary.resident_mib().iter().sum::<u64>() as f64 / 1024.0;
-    Ok(vec![("full_size_boot_s", boot_s), ("full_size_resident_gib", resident_gib)])
-}
 
 /// What the nodes have resident once the guest has come to rest, less the frames that `--node-memory` bounds: the
 /// guest's, parity, copies and undo. Runs of two sizes tell what a byte costs from what a node costs.
