@@ -8,6 +8,7 @@
 //! Accesses look only at its *windows*, which show the entries that the hart can use as it is now.
 
 pub(crate) mod code_window;
+mod growth;
 mod spaces;
 mod table;
 mod window;
@@ -20,6 +21,7 @@ use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 use crate::assist::Code;
 use crate::walk::{Regime, Translation, span_bits};
 use code_window::CodeWindow;
+use growth::Growth;
 pub(crate) use spaces::Space;
 use spaces::Spaces;
 use table::{Key, Table};
@@ -40,8 +42,7 @@ pub struct Tlb {
     /// The space that the windows show.
     shown: Space,
     most_entries: usize,
-    /// How many useful translations have been pushed out since the table last grew.
-    evictions: usize,
+    growth: Growth,
     /// What all of its [`Code`] belongs to.
     code_generation: u64,
 }
@@ -88,7 +89,7 @@ impl Tlb {
             spaces: Spaces::new(),
             shown: Space::NONE,
             most_entries: 1 << entries.clamp(FIRST_ENTRIES, Self::MOST_ENTRIES).ilog2(),
-            evictions: 0,
+            growth: Growth::default(),
             code_generation: 0,
         }
     }
@@ -182,7 +183,7 @@ impl Tlb {
     pub(crate) fn insert(&mut self, space: Space, address: u64, translation: Translation) {
         let key = Key::new(address, space);
         if self.table.rival(key).is_some_and(|rival| self.spaces.is_live(rival)) {
-            self.note_eviction();
+            self.note_eviction(address);
         }
         self.spaces.note_leaf(address, translation.level);
         self.table.insert(key, translation);
@@ -197,12 +198,11 @@ impl Tlb {
         Self::MOST_ENTRIES.min(entries * PLACES_PER_ENTRY)
     }
 
-    fn note_eviction(&mut self) {
+    fn note_eviction(&mut self, address: u64) {
         let entries = self.table.len();
-        self.evictions += 1;
-        if entries < self.most_entries && self.evictions > 2 * entries {
+        if entries < self.most_entries && self.growth.handle_eviction(address, entries) {
             self.table.start_again(self.most_entries.min(GROWTH * entries));
-            self.evictions = 0;
+            self.growth = Growth::default();
         }
     }
 }
