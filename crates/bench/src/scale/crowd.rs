@@ -58,8 +58,8 @@ pub fn time_pause(flags: &Flags, nodes: usize, victim: usize, seed: u64, folder:
     let (homes, flags) = (Vec::new(), flags.clone());
     let options = storm::Options { homes, gigabytes, nodes, cpus, tight: false, victim: None, flags };
     let mut measured = storm::run_once(&options, Home::Elsewhere, victim, seed, folder)?;
-    measured
-        .retain(|(name, _)| ["pause_s", "false_evictions", "fault_p50_ms", "fault_p99_ms"].contains(name));
+    let kept = ["pause_s", "false_evictions", "fault_p50_ms", "fault_p99_ms", "start_s", "mean_commit_ms"];
+    measured.retain(|(name, _)| kept.contains(name));
     Ok(measured)
 }
 

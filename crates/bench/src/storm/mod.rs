@@ -58,6 +58,7 @@ pub(crate) fn run_once(
     seed: u64,
     folder: &Path,
 ) -> Result<Vec<(&'static str, f64)>> {
+    let started = Instant::now();
     let mut guest = options.machine(home).start(&options.command_line(home, victim, seed), folder)?;
     let mut lines = Vec::new();
     read_until(&mut guest, "calm", &mut lines)?;
@@ -81,8 +82,11 @@ pub(crate) fn run_once(
     record.survivors = guest.state.members()?.len();
     guest.type_in("q")?;
     read_until(&mut guest, "ok", &mut record.lines)?;
-    guest.finish()?;
-    record.figures()
+    let outcome = guest.finish()?;
+    let mut figures = record.figures()?;
+    figures.push(("start_s", (record.lines[0].at - started).as_secs_f64()));
+    figures.push(("mean_commit_ms", outcome.counter("commit_micros")? / outcome.counter("epochs")? / 1000.0));
+    Ok(figures)
 }
 
 /// Keeps every line up to the next that begins with `word`, and says when that one came.
