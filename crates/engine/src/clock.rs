@@ -3,6 +3,7 @@
 //! It follows the host's monotonic clock, and jumps forward to any later time that a message brings. So it
 //! never runs backwards between vCPUs that communicate, however the hosts' clocks drift. It also runs on a
 //! lease: a node that is frozen or paused stops its clock, and the guest does not see the time that it lost.
+//! Nor does it see the time of work that a failover undid.
 
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::SeqCst;

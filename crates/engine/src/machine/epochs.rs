@@ -32,6 +32,10 @@ pub(super) struct Staging {
     cut_at: Duration,
     /// When the last committed epoch was cut.
     pub committed_at: Duration,
+    /// The guest's time once every node had cut that epoch, and the one that is being staged. Nothing in an epoch
+    /// can have seen a later one.
+    pub committed_time: GuestTime,
+    staged_time: GuestTime,
     /// How many pages each shard may seed in this epoch.
     seeds: usize,
     /// How many they have all sent.
@@ -66,7 +70,7 @@ impl Staging {
         pace: Pace,
         seeding: Seeding,
         checkpoints: Checkpoints<Part>,
-        now: Duration,
+        (now, time): (Duration, GuestTime),
     ) -> Self {
         let (censuses, saving, seeds, sent_seeds, whole, quiesced, reports) = Default::default();
         Self {
@@ -78,6 +82,8 @@ impl Staging {
             saving,
             cut_at: now,
             committed_at: now,
+            committed_time: time,
+            staged_time: time,
             seeds,
             sent_seeds,
             whole,
@@ -220,6 +226,7 @@ impl Machine {
                     (0..self.shards.len()).for_each(|shard| self.enqueue(Task::Stage(shard), true))
                 }
                 Step::SendCheckpoint => {
+                    staging.staged_time = self.now();
                     let tally = self.gathering.decide(staging.epochs.committed().next());
                     staging.pace.handle_busiest_writer(tally.written_pages);
                     self.send_checkpoint(staging);
@@ -308,7 +315,7 @@ impl Machine {
             misses = self.cx.meter.total(Count::Misses),
             "epoch {epoch} commits"
         );
-        staging.committed_at = staging.cut_at;
+        (staging.committed_at, staging.committed_time) = (staging.cut_at, staging.staged_time);
         self.cx.alarm.ring_now();
     }
 }

@@ -1,8 +1,11 @@
 //! Starting a view: from power-on, or from the last commit.
 //!
-//! A new view keeps the vaults, the committed checkpoints and the clock, and otherwise only hints. Every part is
+//! A new view keeps the vaults, the committed checkpoints and the time of their commit, and otherwise only hints. Every part is
 //! restored from its checkpoint, even one that stays where it was, so a failover, a join and a drain all
 //! take the same path. Nothing here takes time in proportion to the guest's memory.
+//!
+//! The clock goes back with everything else. If it ran on, a kernel would charge the time that was undone to whichever
+//! tasks were running at the commit, and then keep each of them waiting for as long.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,7 +46,7 @@ const FAVOURITES_PER_SHARD: usize = 24;
 pub(crate) struct Legacy {
     vaults: Vec<Vault>,
     checkpoints: Checkpoints<Part>,
-    clock: Clock,
+    time: GuestTime,
     /// The copies that were used most.
     favourites: Vec<PageNumber>,
     lesson: Option<Lesson>,
@@ -73,11 +76,10 @@ impl Legacy {
     pub fn empty(cx: &Context, shape: Shape) -> Self {
         let count = MOST_SHARDS.min(shape.slab_pages);
         let vault = |number| Vault::new(cx.me, shape, protection::Shard { number, count }, cx.pool.clone());
-        let clock = Clock::starting_at(GuestTime(0), cx.host.now());
         Self {
             vaults: (0..count).map(vault).collect(),
             checkpoints: Checkpoints::default(),
-            clock,
+            time: GuestTime(0),
             favourites: Vec::new(),
             lesson: None,
             has_rolled_back: false,
@@ -142,7 +144,7 @@ impl Machine {
     fn new(
         cx: Arc<Context>,
         view: Arc<View>,
-        Legacy { vaults, checkpoints, clock, favourites, lesson, has_rolled_back }: Legacy,
+        Legacy { vaults, checkpoints, time, favourites, lesson, has_rolled_back }: Legacy,
     ) -> Self {
         let room = view.room(cx.me).expect("a node enters only its own views");
         if let Some(lasting_pages) = room.lasting_pages {
@@ -177,11 +179,11 @@ impl Machine {
             tlbs: Tlbs::new(seats.len(), &cx, &view),
             contested: Contested::default(),
             gathering: Gathering::new(
-                clock.now(now),
+                time,
                 may_gather.then(|| Offer { room_pages: 0, node: cx.me, cores: cx.host.cores() as u64 }),
                 lesson,
             ),
-            clock,
+            clock: Clock::starting_at(time, now),
             schedule: Schedule::new(&cx, &view, epochs.running(), seats.len()),
             lobbies: Default::default(),
             crowds: Default::default(),
@@ -202,7 +204,7 @@ impl Machine {
                 pace,
                 Seeding::new(shares.undo_pages),
                 checkpoints,
-                now,
+                (now, time),
             )),
             audience,
             quiescing: false,
@@ -284,13 +286,9 @@ impl Machine {
             debris.add(self.view.clone(), holdings, directory);
         }
         debris.clear_some(&self.cx);
-        let mut checkpoints = self.staging.into_inner().checkpoints;
+        let Staging { mut checkpoints, committed_time, .. } = self.staging.into_inner();
         checkpoints.roll_back();
-        let clock = if planted("rewound-clock") {
-            Clock::starting_at(GuestTime(0), self.cx.host.now())
-        } else {
-            self.clock
-        };
-        Legacy { vaults, checkpoints, clock, favourites, lesson, has_rolled_back }
+        let time = if planted("rewound-clock") { GuestTime(0) } else { committed_time };
+        Legacy { vaults, checkpoints, time, favourites, lesson, has_rolled_back }
     }
 }
