@@ -13,6 +13,7 @@ use spanvm_units::{Epoch, GuestTime, ViewId};
 
 use crate::benches::{Benches, Place};
 use crate::context::Context;
+use crate::machine::Loans;
 use crate::patience::Mutex;
 use crate::scouting::Scout;
 use crate::stint::Stint;
@@ -58,6 +59,8 @@ pub struct Worker {
     pub(crate) tlb: User,
     pub(crate) scout: Scout,
     pub(crate) stint: Stint,
+    pub(crate) loans: Loans,
+    pub(crate) trimmed_shard: usize,
 }
 
 impl Worker {

@@ -9,7 +9,7 @@ use std::io::{self, BufWriter, Write};
 use serde::{Deserialize, Serialize};
 use spanvm_board::sbi::{Fence, HartSet};
 use spanvm_interrupts::{Letter, Part};
-use spanvm_memory::{Frame, PageBytes};
+use spanvm_memory::{Frame, Packed, Packer, PageBytes, Pool};
 use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId};
 
 use crate::machine::Errand;
@@ -114,7 +114,7 @@ pub(crate) enum Content<'a> {
     /// The receiver has them.
     Unchanged,
     Zero,
-    Bytes(#[serde(with = "serde_bytes", borrow)] &'a PageBytes),
+    Packed(#[serde(with = "packed_bytes", borrow)] Packed<'a>),
 }
 
 impl Message<'_> {
@@ -133,25 +133,44 @@ impl Message<'_> {
 }
 
 impl<'a> Content<'a> {
-    pub fn of(bytes: &'a PageBytes) -> Self {
-        if *bytes == [0; PAGE_BYTES] { Self::Zero } else { Self::Bytes(bytes) }
+    /// Of a frame that nothing is writing. A missing one is zero.
+    pub fn of(frame: Option<Frame>, packer: &'a mut Packer) -> Self {
+        frame
+            .map(|frame| packer.pack(frame))
+            .filter(|packed| !packed.is_blank())
+            .map_or(Self::Zero, Self::Packed)
     }
 
     /// The bytes, unless the receiver has them.
-    pub fn bytes(self) -> Option<&'a PageBytes> {
+    pub fn bytes(self) -> Option<PageBytes> {
         match self {
             Self::Unchanged => None,
-            Self::Zero => Some(&[0; PAGE_BYTES]),
-            Self::Bytes(bytes) => Some(bytes),
+            Self::Zero => Some([0; PAGE_BYTES]),
+            Self::Packed(packed) => Some(packed.to_page()),
         }
     }
 
-    /// Puts the bytes, if there are any, in the frame that `frame` provides.
-    pub fn store(self, frame: impl FnOnce() -> Frame) -> Option<Frame> {
-        let bytes = self.bytes()?;
-        let frame = frame();
-        frame.write(0, bytes);
-        Some(frame)
+    /// Puts the bytes, if there are any, in a new frame.
+    pub fn store(self, pool: &Pool) -> Option<Frame> {
+        match self {
+            Self::Unchanged => None,
+            Self::Zero => Some(pool.allocate_zeroed()),
+            Self::Packed(packed) => Some(pool.allocate()).inspect(|&frame| packed.unpack(frame)),
+        }
+    }
+}
+
+mod packed_bytes {
+    use serde::de::Error;
+    use serde::{Deserializer, Serializer};
+    use spanvm_memory::Packed;
+
+    pub fn serialize<S: Serializer>(packed: &Packed, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(packed.bytes())
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Packed<'a>, D::Error> {
+        Packed::parse(serde_bytes::deserialize(from)?).ok_or_else(|| D::Error::custom("not a packed page"))
     }
 }
 

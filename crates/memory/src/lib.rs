@@ -2,16 +2,21 @@
 
 #![allow(unsafe_code)]
 
+mod attic;
+mod bank;
 mod frame;
 mod heap;
 mod lines;
+mod packed;
 mod pool;
 mod region;
 mod table;
 
+pub use attic::Attic;
 pub use frame::Frame;
 pub use heap::return_large_blocks;
 pub use lines::Lines;
+pub use packed::{Packed, Packer};
 pub use pool::{Pool, Usage};
 pub use table::{huge_table, sparse_table};
 

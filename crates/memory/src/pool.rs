@@ -12,10 +12,10 @@ use std::fs::File;
 use std::sync::OnceLock;
 use std::{fmt, io};
 
-use crossbeam_queue::SegQueue;
 use parking_lot::Mutex;
 
 use crate::Frame;
+use crate::bank::Bank;
 use crate::region::Region;
 
 /// The file grows by an eighth at a time, and by at least this much.
@@ -35,12 +35,6 @@ pub struct Pool {
 struct Division {
     lasting: Bank,
     working: Bank,
-}
-
-/// Some RAM, and those of its frames that have come back.
-struct Bank {
-    region: Region,
-    free: SegQueue<Frame>,
 }
 
 struct Spill {
@@ -126,15 +120,14 @@ impl Pool {
     /// Takes a frame back. No TLB may still have it.
     pub fn free(&self, frame: Frame) {
         match self.banks().find(|bank| bank.region.contains(frame)) {
-            Some(bank) => bank.free.push(frame),
+            Some(bank) => bank.give_back(frame),
             None => self.spill.lock().free.push(frame),
         }
     }
 
     /// How much of the budget is there for more copies or undo.
     pub fn free_pages(&self) -> usize {
-        let bank = self.working();
-        bank.region.pages() - bank.region.taken() + bank.free.len()
+        self.working().free_pages()
     }
 
     /// Whether frames that are only kept in case should be given back, so that a burst need not spill.
@@ -142,9 +135,19 @@ impl Pool {
         self.free_pages() < self.slack_pages()
     }
 
+    /// Whether giving them back cannot wait.
+    pub fn is_nearly_empty(&self) -> bool {
+        self.free_pages() < self.slack_pages().div_ceil(2)
+    }
+
     /// Whether it is short, or has been and has only just been relieved.
     pub fn is_full(&self) -> bool {
         self.free_pages() < 2 * self.slack_pages()
+    }
+
+    /// Whether it has more free than a burst of evictions can have left.
+    pub fn is_roomy(&self) -> bool {
+        self.free_pages() > 4 * self.slack_pages()
     }
 
     fn slack_pages(&self) -> usize {
@@ -155,7 +158,7 @@ impl Pool {
     pub fn usage(&self) -> Usage {
         let spill = self.spill.lock();
         Usage {
-            ram_pages: self.banks().map(|bank| bank.region.taken().saturating_sub(bank.free.len())).sum(),
+            ram_pages: self.banks().map(Bank::used_pages).sum(),
             peak_ram_pages: self.banks().map(|bank| bank.region.taken()).sum(),
             spilled_pages: spill.taken() - spill.free.len(),
             peak_spilled_pages: spill.taken(),
@@ -163,7 +166,7 @@ impl Pool {
     }
 
     fn allocate_from(&self, bank: &Bank) -> Frame {
-        bank.free.pop().or_else(|| bank.region.take()).unwrap_or_else(|| {
+        bank.take().unwrap_or_else(|| {
             let spilled = self.spill.lock().allocate();
             spilled.unwrap_or_else(|error| {
                 panic!("--node-memory is used up, and spilling to disk failed: {error}")
@@ -181,18 +184,6 @@ impl Pool {
 
     fn banks(&self) -> impl Iterator<Item = &Bank> {
         std::iter::once(self.working()).chain(self.division.get().map(|division| &division.lasting))
-    }
-}
-
-impl Bank {
-    fn new(pages: usize) -> io::Result<Self> {
-        Ok(Self { region: Region::in_ram(pages.max(1))?, free: SegQueue::new() })
-    }
-}
-
-impl Drop for Bank {
-    fn drop(&mut self) {
-        self.region.retire();
     }
 }
 

@@ -46,6 +46,8 @@ counts! {
     ScoutMicros "scout_micros" "Microseconds that such copies ran for",
     OwnerChanges "owner_changes" "Pages that a recall took from their writer, for another node",
     Evictions "evictions" "Copies that were given up to make room",
+    Loans "loans" "Packed copies that were unpacked for one slice",
+    Promotions "promotions" "Packed copies that were unpacked to stay",
     WriteBacks "write_backs" "Copies that were sent home at a cut, and kept",
     ShedFrames "shed_frames" "Frames of home pages that were freed because they held only zeros",
     Gatherings "gatherings" "Times that every vCPU moved to this node",

@@ -62,6 +62,10 @@ pub struct Coverage {
     pub prefetches: u64,
     /// The same for pages that scouts found.
     pub scouted_pages: u64,
+    /// Packed copies that were unpacked for a slice.
+    pub loans: u64,
+    /// And for good.
+    pub promotions: u64,
     /// Runs that lost two nodes at once, and rightly never finished.
     pub frozen_for_good: u64,
 }
@@ -95,6 +99,8 @@ impl std::ops::AddAssign for Coverage {
         self.crossing_visits += other.crossing_visits;
         self.turns += other.turns;
         self.scouted_pages += other.scouted_pages;
+        self.loans += other.loans;
+        self.promotions += other.promotions;
         self.prefetches += other.prefetches;
         self.frozen_for_good += other.frozen_for_good;
     }

@@ -116,6 +116,8 @@ impl World {
             self.coverage.visit_waits += counts.get(Count::VisitWaits);
             self.coverage.crossing_visits += counts.get(Count::CrossingVisits);
             self.coverage.turns += counts.get(Count::Turns);
+            self.coverage.loans += counts.get(Count::Loans);
+            self.coverage.promotions += counts.get(Count::Promotions);
             self.coverage.prefetches += counts.get(Count::Prefetches);
             self.coverage.scouted_pages += counts.get(Count::ScoutedPages);
         }

@@ -58,7 +58,7 @@ impl Machine {
         let shard = &mut *self.shard(page);
         if shard.holdings.lookup(page, access).is_none() {
             self.lately.note(page, access, self.epoch);
-            shard.holdings.handle_miss(page, access, NOBODY, &mut shard.holder_actions);
+            self.wait_for(shard, page, access, NOBODY);
             self.settle(shard);
         }
         shard.holdings.lookup(page, access).is_none()

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use spanvm_coherence::{Directory, Holdings};
 use spanvm_membership::View;
-use spanvm_memory::Frame;
+use spanvm_memory::{Attic, Frame};
 
 use crate::context::Context;
 
@@ -15,21 +15,22 @@ use crate::context::Context;
 const PAGES_PER_TURN: usize = 65_536;
 
 #[derive(Default)]
-pub(crate) struct Debris(Vec<(Arc<View>, Holdings<Frame>, Directory)>);
+pub(crate) struct Debris(Vec<(Arc<View>, Holdings<Frame>, Attic, Directory)>);
 
 impl Debris {
     /// No TLB may have any of the frames.
-    pub fn add(&mut self, view: Arc<View>, holdings: Holdings<Frame>, directory: Directory) {
-        self.0.push((view, holdings, directory));
+    pub fn add(&mut self, view: Arc<View>, holdings: Holdings<Frame>, attic: Attic, directory: Directory) {
+        self.0.push((view, holdings, attic, directory));
     }
 
     pub fn clear_some(&mut self, cx: &Context) {
         let mut pages = 0;
-        while let Some((view, holdings, directory)) = self.0.pop_if(|_| pages < PAGES_PER_TURN) {
+        while let Some((view, holdings, attic, directory)) = self.0.pop_if(|_| pages < PAGES_PER_TURN) {
             pages += directory.pages();
+            attic.empty(&cx.pool);
             for (page, _, frame) in holdings.pages() {
                 pages += 1;
-                if view.home_of(page) != cx.me {
+                if let Some(frame) = frame.filter(|_| view.home_of(page) != cx.me) {
                     cx.pool.free(frame);
                 }
             }

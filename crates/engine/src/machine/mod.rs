@@ -11,6 +11,7 @@ mod epochs;
 mod gathering;
 mod letters;
 mod markers;
+mod packing;
 mod pages;
 mod planted;
 mod residence;
@@ -40,6 +41,7 @@ use self::devices::Devices;
 use self::epochs::Staging;
 use self::gathering::Gathering;
 use self::markers::Audience;
+pub(crate) use self::packing::Loans;
 use self::pages::Shard;
 use self::room::UndoMeter;
 use self::turns::Crowds;
@@ -102,6 +104,7 @@ pub(crate) struct Machine {
 impl Machine {
     /// Does one task.
     pub fn work(&self, worker: &mut Worker) -> Worked {
+        self.make_room(&mut worker.trimmed_shard);
         if self.scout(worker) {
             return Worked::Yes;
         }

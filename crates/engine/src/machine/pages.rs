@@ -12,13 +12,14 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use spanvm_coherence::{
     Directory, HolderAction, Holdings, HomeAction, Place, Reason, User, Users, Violation, Waiter,
 };
-use spanvm_memory::Frame;
+use spanvm_memory::{Frame, Packer};
 use spanvm_planted::strikes;
 use spanvm_profile::Count;
 use spanvm_protection::{self as protection, Vault};
 use spanvm_units::{Access, Epoch, NodeId, PageNumber};
 
 use super::Machine;
+use super::packing::Packing;
 use super::residence::Newcomers;
 use super::visits::VISITORS;
 use crate::Handover;
@@ -39,9 +40,10 @@ pub(super) struct Shard {
     pub vault: Vault,
     pub newcomers: Newcomers,
     pub holdings: Holdings<Frame>,
+    pub packing: Packing,
     pub directory: Directory,
     /// How many TLBs that are lent out still have a page.
-    unmapping: FxHashMap<PageNumber, usize>,
+    pub unmapping: FxHashMap<PageNumber, usize>,
     /// Requests for pages that are being rebuilt.
     awaiting_rebuild: FxHashMap<PageNumber, Vec<(NodeId, Request)>>,
     /// The home pages that this epoch has room to change.
@@ -67,6 +69,7 @@ impl Shard {
             vault,
             newcomers: Newcomers::default(),
             holdings,
+            packing: Packing::default(),
             directory: Directory::new(me),
             unmapping,
             awaiting_rebuild,
@@ -100,10 +103,6 @@ impl Machine {
         shard
     }
 
-    pub(super) fn map(&self, page: PageNumber, access: Access, user: User) -> Option<(Frame, Access)> {
-        self.shard(page).holdings.map(page, access, user)
-    }
-
     pub(super) fn seal(&self, page: PageNumber, user: User) -> Option<Frame> {
         let shard = &mut *self.shard(page);
         let frame = shard.holdings.seal(page, user, &mut shard.holder_actions);
@@ -113,11 +112,17 @@ impl Machine {
 
     pub(super) fn handle_miss(&self, page: PageNumber, access: Access, waiter: Waiter) {
         let shard = &mut *self.shard(page);
-        shard.holdings.handle_miss(page, access, waiter, &mut shard.holder_actions);
+        self.wait_for(shard, page, access, waiter);
         self.settle(shard);
         if shard.holdings.lookup(page, access).is_none() {
             self.cx.meter.add(Count::Misses, 1);
         }
+    }
+
+    /// The waiter is woken when the shard is settled, if the page is here by then.
+    pub(super) fn wait_for(&self, shard: &mut Shard, page: PageNumber, access: Access, waiter: Waiter) {
+        self.promote_if_packed(shard, page);
+        shard.holdings.handle_miss(page, access, waiter, &mut shard.holder_actions);
     }
 
     /// Ends the seats, with their waits and their pins.
@@ -205,7 +210,7 @@ impl Machine {
                 self.reserve_undo(page, Claim::Overdraft, &mut shard.reserved);
             }
             Coherence::Grant(access, content) => {
-                let place = content.store(|| self.cx.pool.allocate()).map_or(Place::Unchanged, Place::Copy);
+                let place = content.store(&self.cx.pool).map_or(Place::Unchanged, Place::Copy);
                 self.take_grant(shard, page, access, place)?;
             }
         }
@@ -216,7 +221,7 @@ impl Machine {
     fn take_content(&self, shard: &mut Shard, page: PageNumber, written_in: Epoch, content: Content) {
         let stays_untouched = matches!(content, Content::Zero) && shard.vault.frame(page).is_none();
         if let Some(bytes) = content.bytes().filter(|_| !stays_untouched) {
-            self.take_back(&mut shard.vault, page, written_in, bytes);
+            self.take_back(&mut shard.vault, page, written_in, &bytes);
         }
     }
 
@@ -256,7 +261,13 @@ impl Machine {
 /// Doing what the state machines ask.
 impl Machine {
     pub(super) fn settle(&self, shard: &mut Shard) {
-        self.make_room(shard);
+        if self.cx.pool.is_nearly_empty() {
+            self.trim(shard);
+        }
+        self.act(shard);
+    }
+
+    pub(super) fn act(&self, shard: &mut Shard) {
         while !(shard.holder_actions.is_empty()
             && shard.home_actions.is_empty()
             && shard.vault_actions.is_empty())
@@ -284,6 +295,7 @@ impl Machine {
                     self.release(shard, page, is_written, keep, frame, reason)
                 }
                 HolderAction::WriteBack { page, frame } => self.write_back(shard, page, frame),
+                HolderAction::Pack { page, frame } => self.pack(shard, page, frame),
                 HolderAction::Wake { page, waiter: NOBODY } => {
                     shard.holdings.unpin(page, &mut shard.holder_actions)
                 }
@@ -349,9 +361,10 @@ impl Machine {
         page: PageNumber,
         is_written: bool,
         keep: Option<Access>,
-        frame: Frame,
+        own_frame: Option<Frame>,
         reason: Reason,
     ) {
+        let frame = Self::frame_to_read(shard, page, own_frame);
         self.record(shard.epoch, page, keep, frame);
         let home = self.view.home_of(page);
         if home == self.cx.me {
@@ -363,29 +376,29 @@ impl Machine {
                 .handle_release(page, home, keep, &mut shard.home_actions)
                 .expect(OWN_MESSAGE);
         }
-        let written = is_written.then(|| frame.to_bytes());
-        let content = written.as_ref().map_or(Content::Unchanged, Content::of);
+        let packer = &mut Packer::default();
+        let content = if is_written { Content::of(Some(frame), packer) } else { Content::Unchanged };
         self.tell_home(shard, page, Coherence::Release(keep, content), reason != Reason::Eviction);
         if reason == Reason::Eviction {
             self.cx.meter.add(Count::Evictions, 1);
         }
         if keep.is_none() {
-            self.cx.pool.free(frame);
+            own_frame.into_iter().for_each(|frame| self.cx.pool.free(frame));
+            shard.packing.attic.remove(page, &self.cx.pool);
         }
     }
 
-    fn write_back(&self, shard: &Shard, page: PageNumber, frame: Frame) {
+    fn write_back(&self, shard: &Shard, page: PageNumber, frame: Option<Frame>) {
+        let frame = Self::frame_to_read(shard, page, frame);
         self.record(shard.epoch, page, Some(Access::Read), frame);
         self.record(self.epoch, page, Some(Access::Write), frame);
         self.cx.meter.add(Count::WriteBacks, 1);
         if strikes("dropped-write-back", 10) {
             return;
         }
-        let bytes = frame.to_bytes();
-        self.send(
-            self.view.home_of(page),
-            Message::Coherence(page, Coherence::WriteBack(Content::of(&bytes))),
-        );
+        let packer = &mut Packer::default();
+        let message = Coherence::WriteBack(Content::of(Some(frame), packer));
+        self.send(self.view.home_of(page), Message::Coherence(page, message));
     }
 
     fn tell_home(&self, shard: &Shard, page: PageNumber, message: Coherence, is_awaited: bool) {
@@ -421,12 +434,9 @@ impl Machine {
                 self.take_grant(shard, page, access, place).expect(OWN_MESSAGE);
             }
             HomeAction::Grant { page, to, access, upgrade } => {
-                let bytes = shard.vault.frame(page).filter(|_| !upgrade).map(Frame::to_bytes);
-                let content = if upgrade {
-                    Content::Unchanged
-                } else {
-                    bytes.as_ref().map_or(Content::Zero, Content::of)
-                };
+                let packer = &mut Packer::default();
+                let content =
+                    if upgrade { Content::Unchanged } else { Content::of(shard.vault.frame(page), packer) };
                 self.send(to, Message::Coherence(page, Coherence::Grant(access, content)));
             }
         }

@@ -40,7 +40,7 @@ impl Machine {
             && self.view.home_of(page) == self.cx.me
         {
             let vault = &mut self.shard(page).vault;
-            content.store(|| vault.frame_to_write(page, self.epoch));
+            content.bytes().inspect(|bytes| vault.frame_to_write(page, self.epoch).write(0, bytes));
         }
     }
 

@@ -14,9 +14,6 @@ use super::pages::Shard;
 /// A page is looked at once, between one and two of these after it got its frame.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Each eviction touches what other cores have in their caches, and several can share that cost.
-const EVICTIONS_AT_ONCE: usize = 8;
-
 /// The home pages that got their frames lately, by age.
 #[derive(Default)]
 pub(super) struct Newcomers {
@@ -31,20 +28,10 @@ impl Newcomers {
 }
 
 impl Machine {
-    /// Starts to evict some copies, if the pool is short of frames.
-    pub(super) fn make_room(&self, shard: &mut Shard) {
-        if shard.holdings.has_surplus() && self.cx.pool.is_short() {
-            for _ in 0..EVICTIONS_AT_ONCE {
-                if shard.holdings.has_surplus() {
-                    shard.holdings.evict(&mut shard.holder_actions);
-                }
-            }
-        }
-    }
-
     /// The pages that this node could keep for vCPUs that were gathered on it.
     pub(super) fn room_pages(&mut self) -> usize {
-        let copies: usize = self.shards.iter_mut().map(|shard| shard.get_mut().holdings.copies()).sum();
+        let frames = |shard: &mut Shard| shard.holdings.copies() + shard.packing.attic.frames();
+        let copies: usize = self.shards.iter_mut().map(|shard| frames(shard.get_mut())).sum();
         self.cx.pool.free_pages() + copies
     }
 

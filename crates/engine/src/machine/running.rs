@@ -15,8 +15,8 @@ use spanvm_memory::Frame;
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, Lane, PageNumber};
 
-use super::Machine;
 use super::turns::Turn;
+use super::{Loans, Machine};
 use crate::foresight::RecentLoads;
 use crate::runs::Runs;
 use crate::schedule::Task;
@@ -49,6 +49,8 @@ pub(super) struct SeatBus<'a> {
     recent_loads: &'a mut RecentLoads,
     missed_load: bool,
     runs: &'a mut Runs,
+    loans: &'a mut Loans,
+    attention: &'a AtomicBool,
 }
 
 impl SeatBus<'_> {
@@ -71,7 +73,11 @@ impl Bus for SeatBus<'_> {
             );
         }
         self.machine.note_use(self.runs, page, access);
-        match self.machine.map(page, access, self.user) {
+        let mapped = self.machine.map(page, access, self.user, self.loans);
+        if self.loans.are_many() {
+            self.attention.store(true, Relaxed);
+        }
+        match mapped {
             Some((frame, Access::Read)) => Lookup::Present(frame),
             Some((frame, Access::Write)) => Lookup::Writable(frame),
             None => Lookup::Missing,
@@ -151,6 +157,7 @@ impl Machine {
             );
         }
         let (user, mut tlb) = self.tlbs.lend(seat, hart, fenced, worker.tlb);
+        let attention = &self.seats[seat].attention;
         let mut bus = SeatBus {
             machine: self,
             user,
@@ -159,6 +166,8 @@ impl Machine {
             recent_loads,
             missed_load: false,
             runs,
+            loans: &mut worker.loans,
+            attention,
         };
         let limit = if *last_exit == Exit::Spin {
             Some(SPINNERS_SLICE_INSTRUCTIONS)
@@ -168,7 +177,6 @@ impl Machine {
                 .filter(|_| !self.gathering.is_gathered())
                 .or(haste.instructions_left(hart))
         };
-        let attention = &self.seats[seat].attention;
         let mut exit = match habits.turn_on.take() {
             Some(page) => self.take_turn(Turn { page, hart, tlb: &mut tlb, bus: &mut bus, attention }),
             None => self.execute_watching(hart, &mut tlb, &mut bus, limit, attention),
@@ -195,6 +203,7 @@ impl Machine {
         *clues = self.clues_to(hart, &tlb, exit);
         self.tlbs.take_back(user, tlb, |page| self.handle_unmapped(page));
         worker.tlb = user;
+        self.return_loans(&mut worker.loans);
 
         let instructions = hart.retired().wrapping_sub(before);
         self.cx.meter.add(Count::Instructions, instructions);

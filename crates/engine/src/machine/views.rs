@@ -280,10 +280,12 @@ impl Machine {
         self.shards.iter().for_each(|shard| self.apply_commits(&mut shard.lock()));
         let lesson = self.gathering.lesson();
         let (mut vaults, mut favourites, mut debris) = (Vec::new(), Vec::new(), self.cx.debris.lock());
-        for Shard { vault, holdings, directory, .. } in self.shards.into_iter().map(Mutex::into_inner) {
+        for Shard { vault, holdings, packing, directory, .. } in
+            self.shards.into_iter().map(Mutex::into_inner)
+        {
             vaults.push(vault);
             favourites.extend(holdings.favourites(FAVOURITES_PER_SHARD));
-            debris.add(self.view.clone(), holdings, directory);
+            debris.add(self.view.clone(), holdings, packing.attic, directory);
         }
         debris.clear_some(&self.cx);
         let Staging { mut checkpoints, committed_time, .. } = self.staging.into_inner();

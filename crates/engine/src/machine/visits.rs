@@ -240,7 +240,7 @@ impl Machine {
             if needs == Access::Write {
                 shard.raise_claim(page, Claim::Hasty);
             }
-            shard.holdings.handle_miss(page, needs, VISITORS, &mut shard.holder_actions);
+            self.wait_for(shard, page, needs, VISITORS);
         }
         self.lobbies.put(page, visitors);
         self.cx.alarm.ring_by(now + LOOK_EVERY);

@@ -5,7 +5,8 @@
 //! writer writes all the time, which is the worst case for both rules. Node 0 is the home, and what it says to
 //! itself is delayed like any other message. One node may also translate code from the page, and lose its
 //! vCPUs to a move. One may be *idle*: it writes only now and then, so its write-backs matter, and its copy can return
-//! without its bytes. Every other writer may give up writing unasked, in each way that there is.
+//! without its bytes. Every other writer may give up writing unasked, in each way that there is. One may pack its copy,
+//! and unpack it for good or on loan.
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;
@@ -46,6 +47,7 @@ struct Node {
     vcpus: [Option<Vcpu>; 2],
     unmapping: Option<(Keep, Users)>,
     is_idle: bool,
+    has_loan: bool,
 }
 
 #[derive(Clone, Copy, Default, Hash)]
@@ -80,6 +82,10 @@ enum Step {
     EndEpoch { node: usize },
     LoseWritingAtCut { node: usize },
     GiveUpWriting { node: usize },
+    Pack { node: usize },
+    Borrow { node: usize },
+    Promote { node: usize },
+    EvictPacked { node: usize },
     Seal { node: usize, vcpu: u16 },
     Move { node: usize },
     Unpin { node: usize, vcpu: u16 },
@@ -91,6 +97,9 @@ struct Protocol {
     links_keep_order: bool,
     /// The node that seals the page, and whose vCPUs move.
     versatile: Option<usize>,
+    /// The node that packs its copy, and how often that has left it without a frame.
+    packer: Option<usize>,
+    packings: usize,
     loses_write_backs: bool,
     writers_give_up: bool,
     /// How many steps have begun an eviction.
@@ -139,6 +148,9 @@ impl Model for Protocol {
             steps.extend(running.map(|(vcpu, _)| Step::Seal { node, vcpu }));
             steps.extend(unmapping.is_none().then_some(Step::Move { node }));
         }
+        if let Some(node) = self.packer {
+            state.adjust_for_packing(node, &mut steps);
+        }
         for (position, &(link, _)) in state.in_flight.iter().enumerate() {
             let is_oldest = position == 0 || state.in_flight[position - 1].0 != link;
             steps.extend((is_oldest || !self.links_keep_order).then_some(Step::Deliver { link, position }));
@@ -173,6 +185,19 @@ impl Model for Protocol {
             // As when it wants to translate code from the page. The bytes go with the release.
             Step::GiveUpWriting { node } => state
                 .as_holder(node, |holdings, out| holdings.handle_recall(PAGE, Some(Access::Read), out))?,
+            Step::Pack { node } => {
+                state.nodes[node].has_loan = false;
+                state.as_holder(node, |holdings, out| holdings.pack(PAGE, out))?;
+            }
+            Step::Borrow { node } => {
+                (state.nodes[node].has_loan, self.packings) = (true, self.packings + 1);
+                state.as_holder(node, |holdings, _| holdings.handle_unpacked(PAGE, ()))?;
+            }
+            Step::Promote { node } => state.as_holder(node, |holdings, _| {
+                holdings.handle_unpacked(PAGE, ());
+                holdings.keep_unpacked(PAGE);
+            })?,
+            Step::EvictPacked { node } => state.as_holder(node, |holdings, out| holdings.evict(PAGE, out))?,
             Step::Seal { node, vcpu } => {
                 let mut frame = None;
                 state.as_holder(node, |holdings, out| frame = holdings.seal(PAGE, User(vcpu), out))?;
@@ -227,6 +252,7 @@ impl State {
             vcpus: [0, 1].map(|vcpu| (vcpu < vcpus).then(Vcpu::default)),
             unmapping: None,
             is_idle: false,
+            has_loan: false,
         };
         let nodes = vcpus_per_node.iter().map(node).collect();
         Self {
@@ -235,6 +261,27 @@ impl State {
             nodes,
             in_flight: Vec::new(),
         }
+    }
+
+    /// Nothing waits for a packed page, and no epoch ends during a loan.
+    fn adjust_for_packing(&self, node: usize, steps: &mut Vec<Step>) {
+        let Node { has_loan, unmapping, .. } = self.nodes[node];
+        let packed = self.nodes[node].packed();
+        steps.retain(|step| match *step {
+            Step::Miss { node: other, .. } => other != node || packed.is_none(),
+            Step::EndEpoch { node: other } | Step::LoseWritingAtCut { node: other } => {
+                other != node || !has_loan
+            }
+            _ => true,
+        });
+        if packed.is_none() {
+            return steps
+                .extend((has_loan || self.nodes[node].held().is_some()).then_some(Step::Pack { node }));
+        }
+        steps.extend([Step::Borrow { node }, Step::Promote { node }, Step::EvictPacked { node }]);
+        let is_staging = self.in_flight.iter().any(|(_, message)| matches!(message, Message::WriteBack(_)));
+        let can_cut = packed == Some(Access::Write) && unmapping.is_none() && !has_loan && !is_staging;
+        steps.extend(can_cut.then_some(Step::EndEpoch { node }));
     }
 
     fn with_idle(mut self, node: usize) -> Self {
@@ -390,7 +437,11 @@ impl Node {
 
     /// An idle node has rights that it has not yet put in a TLB.
     fn access(&self) -> Option<Access> {
-        self.mapped().max(self.held().filter(|_| self.is_idle))
+        self.mapped().max(self.held().filter(|_| self.is_idle)).max(self.packed())
+    }
+
+    fn packed(&self) -> Option<Access> {
+        self.holdings.0.pages().find(|(_, _, frame)| frame.is_none()).map(|(_, access, _)| access)
     }
 
     fn held(&self) -> Option<Access> {
@@ -469,8 +520,10 @@ fn let_the_intruder_through(holdings: &mut Holdings<()>, out: &mut Vec<HolderAct
     holdings.handle_grant(INTRUDER, Access::Read, Place::Copy(()), out).expect("it was requested");
     // Often, since the turn mostly falls on the intruder, which is pinned.
     for _ in 0..600 {
-        if holdings.has_surplus() {
-            holdings.evict(out);
+        if holdings.has_surplus()
+            && let Some(page) = holdings.choose_copy()
+        {
+            holdings.evict(page, out);
         }
     }
     holdings.unpin(INTRUDER, out);
@@ -483,6 +536,8 @@ impl Protocol {
         Self {
             links_keep_order: true,
             versatile,
+            packer: None,
+            packings: 0,
             loses_write_backs: false,
             writers_give_up: true,
             evictions: 0,
@@ -540,6 +595,16 @@ fn the_search_finds_that_links_must_keep_order() {
 fn a_copy_that_returns_without_its_bytes_has_lost_no_write() {
     explore_from(State::new(&[1, 1, 1]).with_idle(1), None);
     explore_from(State::new(&[1, 2]).with_idle(1), Some(1));
+}
+
+#[test]
+fn a_packed_copy_keeps_its_rights_and_its_writes() {
+    for (vcpus, versatile) in [([1, 1], Some(1)), ([1, 2], None)] {
+        let mut protocol = Protocol { packer: Some(1), ..Protocol::sound(versatile) };
+        let states = search(&mut protocol, State::new(&vcpus).with_idle(1)).unwrap();
+        assert!(protocol.packings > 0, "the page is never packed");
+        println!("directory, with {vcpus:?} vCPUs and packing: {states} states");
+    }
 }
 
 #[test]

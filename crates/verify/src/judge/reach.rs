@@ -17,6 +17,8 @@ const COUNTS: &[&str] = &[
     "write_backs",
     "evictions",
     "shed_frames",
+    "loans",
+    "promotions",
     "prefetches",
     "scouted_pages",
     "fence_messages",

@@ -6,9 +6,8 @@
 //! - A page leaves the TLBs before it is released. No request is sent meanwhile, and a page with a request
 //!   in flight is never evicted, so the home always knows whether a grant needs the bytes.
 //! - A page that code is translated from is *sealed*: it is only read, and leaves every TLB before it is written.
-//! - Copies of other homes' pages are evicted when the node needs their room.
 
-use std::cmp::Reverse;
+mod copies;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -47,6 +46,8 @@ pub enum Reason {
     Recall,
     /// To make room, for which there is no hurry.
     Eviction,
+    /// To be packed, unless something wants it by then.
+    Packing,
     /// The epoch has ended, and no TLB can write any more.
     Cut,
 }
@@ -60,9 +61,11 @@ pub enum HolderAction<F> {
     /// Cut the users' TLB entries down to `keep`, then call [`Holdings::handle_unmapped`].
     Unmap { page: PageNumber, keep: Option<Access>, users: Users, reason: Reason },
     /// Tell the home. A copy that `is_written` goes with the message; one that keeps no access is freed.
-    Release { page: PageNumber, is_written: bool, keep: Option<Access>, frame: F, reason: Reason },
+    Release { page: PageNumber, is_written: bool, keep: Option<Access>, frame: Option<F>, reason: Reason },
     /// Send the home a copy as the epoch has left it. It stays exclusive, and counts as not yet written.
-    WriteBack { page: PageNumber, frame: F },
+    WriteBack { page: PageNumber, frame: Option<F> },
+    /// Keep a copy's bytes, and free its frame.
+    Pack { page: PageNumber, frame: F },
     /// Let a waiter try again. It must call [`Holdings::unpin`] soon.
     Wake { page: PageNumber, waiter: Waiter },
 }
@@ -81,7 +84,8 @@ pub struct Holdings<F> {
 /// Sixteen bytes, which is half of all that a touched page costs its home.
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Held<F> {
-    frame: F,
+    /// Unless it is packed.
+    frame: Option<F>,
     access: Access,
     users: Users,
     /// How often it has been asked for.
@@ -126,12 +130,12 @@ impl<F: Copy> Holdings<F> {
         self.held
             .get(&page)
             .filter(|held| held.access >= access && self.is_staying(page, access))
-            .map(|held| held.frame)
+            .and_then(|held| held.frame)
     }
 
     /// A page's frame, for use before any other call.
     pub fn access(&mut self, page: PageNumber, access: Access) -> Option<F> {
-        self.note_use(page, access).map(|held| held.frame)
+        self.note_use(page, access)?.frame
     }
 
     /// A page's frame, for a TLB to keep until [`HolderAction::Unmap`] names the user, and what it may do with it.
@@ -140,12 +144,15 @@ impl<F: Copy> Holdings<F> {
         let is_idle = !self.busy.contains_key(&page);
         let held = self.note_use(page, access)?;
         held.users.0 |= 1 << (user.0 % 32);
-        Some((held.frame, if held.written && is_idle { Access::Write } else { access }))
+        Some((held.frame?, if held.written && is_idle { Access::Write } else { access }))
     }
 
     fn note_use(&mut self, page: PageNumber, access: Access) -> Option<&mut Held<F>> {
         let is_staying = self.is_staying(page, access);
-        let held = self.held.get_mut(&page).filter(|held| held.access >= access && is_staying)?;
+        let held = self
+            .held
+            .get_mut(&page)
+            .filter(|held| held.access >= access && is_staying && held.frame.is_some())?;
         held.uses = held.uses.saturating_add(1);
         held.written |= access == Access::Write;
         Some(held)
@@ -185,39 +192,13 @@ impl<F: Copy> Holdings<F> {
     }
 
     /// Every page, with the most that a TLB may still be doing with it.
-    pub fn pages(&self) -> impl Iterator<Item = (PageNumber, Access, F)> {
+    pub fn pages(&self) -> impl Iterator<Item = (PageNumber, Access, Option<F>)> {
         self.held.iter().map(|(page, held)| (page, held.access, held.frame))
     }
 
-    /// Up to `count` of the copies, the most used ones.
-    pub fn favourites(&self, count: usize) -> Vec<PageNumber> {
-        let mut copies: Vec<PageNumber> = self.cache.sample().collect();
-        if copies.len() > count {
-            copies.select_nth_unstable_by_key(count, |page| Reverse(self.held[page].uses));
-            copies.truncate(count);
-        }
-        copies
-    }
-
-    /// How many copies there are, besides those on their way out.
-    pub fn copies(&self) -> usize {
-        self.cache.len()
-    }
-
-    /// Whether any copy could be evicted.
-    pub fn has_surplus(&self) -> bool {
-        self.cache.len() > self.least_copies
-    }
-
-    /// Starts to give up one copy, unless the one whose turn it is is busy.
-    pub fn evict(&mut self, out: &mut Out<F>) {
-        if let Some(page) = self.cache.choose(|page| self.busy.contains_key(&page)) {
-            self.start_unmapping(page, None, Reason::Eviction, out);
-        }
-    }
-
-    /// A waiter needs a page. It is woken when the page is here, which may be at once.
+    /// A waiter needs a page that is not packed. It is woken when the page is here, which may be at once.
     pub fn handle_miss(&mut self, page: PageNumber, access: Access, waiter: Waiter, out: &mut Out<F>) {
+        assert!(!self.is_packed(page), "nothing waits for a packed page");
         let waiters = &mut self.busy.entry(page).or_default().waiters;
         if !waiters.contains(&(waiter, access)) {
             waiters.push((waiter, access));
@@ -249,7 +230,7 @@ impl<F: Copy> Holdings<F> {
             self.busy.get_mut(&page).filter(|busy| busy.requested).ok_or(Violation::NotRequested(page))?;
         busy.requested = false;
         let fresh = |frame| Held {
-            frame,
+            frame: Some(frame),
             access,
             users: Users::default(),
             uses: 0,
@@ -269,7 +250,7 @@ impl<F: Copy> Holdings<F> {
             self.writable.insert(page);
         }
         self.advance(page, out);
-        Ok(self.held[&page].frame)
+        Ok(self.held[&page].frame.expect("a page that was asked for is not packed"))
     }
 
     /// The home wants a page back. If a release crossed this recall, there may be nothing left to do.
@@ -289,6 +270,9 @@ impl<F: Copy> Holdings<F> {
     pub fn handle_unmapped(&mut self, page: PageNumber, out: &mut Out<F>) {
         let (keep, reason) =
             self.busy.get_mut(&page).and_then(|busy| busy.unmapping.take()).expect("an unmap was asked for");
+        if reason == Reason::Packing {
+            return self.finish_packing(page, out);
+        }
         let held = self.held.get_mut(&page).expect("a page is held until it is released");
         out.push(HolderAction::Release { page, is_written: held.written, keep, frame: held.frame, reason });
         self.writable.remove(&page);
@@ -309,7 +293,7 @@ impl<F: Copy> Holdings<F> {
     pub fn end_epoch(&mut self, out: &mut Out<F>) {
         for page in std::mem::take(&mut self.writable) {
             let held = self.held.get_mut(&page).expect("a writable page is held");
-            if held.written && self.cache.contains(page) {
+            if held.written && (held.frame.is_none() || self.cache.contains(page)) {
                 held.written = false;
                 self.writable.insert(page);
                 out.push(HolderAction::WriteBack { page, frame: held.frame });
