@@ -151,7 +151,7 @@ impl Pool {
     }
 
     fn slack_pages(&self) -> usize {
-        MOST_SLACK_PAGES.min(self.whole.region.pages() / BUDGET_PER_SLACK_PAGE)
+        MOST_SLACK_PAGES.min(self.whole.region.pages().div_ceil(BUDGET_PER_SLACK_PAGE))
     }
 
     /// How much is in use.

@@ -15,7 +15,7 @@ mod world;
 use std::fmt;
 use std::time::Duration;
 
-pub use scenario::{Cores, Faults, Setup, Work};
+pub use scenario::{Cores, Faults, Frames, Setup, Work};
 
 /// What went wrong in a run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,6 +62,8 @@ pub struct Coverage {
     pub prefetches: u64,
     /// The same for pages that scouts found.
     pub scouted_pages: u64,
+    /// Copies that were given up to make room.
+    pub evictions: u64,
     /// Packed copies that were unpacked for a slice.
     pub loans: u64,
     /// And for good.
@@ -99,6 +101,7 @@ impl std::ops::AddAssign for Coverage {
         self.crossing_visits += other.crossing_visits;
         self.turns += other.turns;
         self.scouted_pages += other.scouted_pages;
+        self.evictions += other.evictions;
         self.loans += other.loans;
         self.promotions += other.promotions;
         self.prefetches += other.prefetches;

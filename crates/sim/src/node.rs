@@ -10,10 +10,7 @@ use spanvm_membership::{Member, View};
 use spanvm_memory::Pool;
 use spanvm_units::{Lane, NodeId, ViewId};
 
-use crate::{Cores, ledger};
-
-/// More than any guest here needs, unless frames leak.
-const POOL_PAGES: usize = 1024;
+use crate::{Setup, ledger};
 
 pub(crate) struct Node {
     pub member: Member,
@@ -57,19 +54,22 @@ impl Node {
     pub fn new(
         member: Member,
         clock: Skew,
-        cores: Cores,
+        setup: Setup,
         most_meshed: usize,
         now: Duration,
         start: impl FnOnce(Arc<dyn Host>, Pool) -> Engine,
     ) -> Self {
         let host = Arc::new(SimulatedHost {
             translates: member.id.0 % 2 == 1,
-            cores: cores.of(member.id),
+            cores: setup.cores.of(member.id),
             most_meshed,
             now: Mutex::new(clock.host_time(now)),
             ..SimulatedHost::default()
         });
-        let engine = start(host.clone(), Pool::new(POOL_PAGES, None).expect("the host has a few megabytes"));
+        let engine = start(
+            host.clone(),
+            Pool::new(setup.frames.of(member.id), None).expect("the host has a few megabytes"),
+        );
         Self { member, engine, host, workers: Default::default(), clock, paused: false, turn_at: None }
     }
 }

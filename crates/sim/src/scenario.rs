@@ -30,6 +30,9 @@ pub struct Setup {
     /// How many cores the nodes take themselves to have.
     #[arg(long, value_enum, default_value_t = Cores::Many)]
     pub cores: Cores,
+    /// How many frames the nodes have.
+    #[arg(long, value_enum, default_value_t = Frames::Plenty)]
+    pub frames: Frames,
 }
 
 /// What may go wrong in a run.
@@ -65,6 +68,26 @@ pub enum Cores {
     Unequal,
 }
 
+/// How many frames the nodes have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Frames {
+    /// More than any guest here needs, unless frames leak.
+    Plenty,
+    /// Too few, so that copies are packed and evicted all the time.
+    Few,
+}
+
+impl Frames {
+    pub(crate) const PLENTY: usize = 1024;
+
+    pub(crate) fn of(self, node: NodeId) -> usize {
+        match self {
+            Self::Plenty => Self::PLENTY,
+            Self::Few => [8, 24, 48, 80][node.0 as usize % 4],
+        }
+    }
+}
+
 impl Cores {
     pub(crate) fn of(self, node: NodeId) -> usize {
         match self {
@@ -76,7 +99,7 @@ impl Cores {
 }
 
 pub(crate) struct Scenario {
-    pub cores: Cores,
+    pub setup: Setup,
     pub spec: BootSpec,
     pub segments: Vec<Segment>,
     /// The usual delay of a message, and the usual length of a worker's turn.
@@ -87,7 +110,8 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
-    pub fn choose(rng: &mut ChaCha8Rng, Setup { faults, work, cores }: Setup) -> Self {
+    pub fn choose(rng: &mut ChaCha8Rng, setup: Setup) -> Self {
+        let Setup { faults, work, .. } = setup;
         let (nodes, protect, seconds) = match faults {
             Faults::Network => (rng.random_range(1..=6), rng.random(), 1),
             Faults::All => (rng.random_range(3..=6), true, rng.random_range(2..=8)),
@@ -115,7 +139,7 @@ impl Scenario {
         let micros =
             |choices: &[u64], rng: &mut ChaCha8Rng| Duration::from_micros(*choices.choose(rng).unwrap());
         Self {
-            cores,
+            setup,
             spec: boot_spec(rng, shape, nodes),
             segments: vec![segment(0, code.to_vec()), segment(1, plan.map(u64::to_le_bytes).concat())],
             latency: micros(&[10, 200, 1500, 4000], rng),
@@ -137,7 +161,7 @@ fn boot_spec(rng: &mut ChaCha8Rng, shape: Shape, nodes: u32) -> BootSpec {
     let least = if rng.random_ratio(1, 4) { ROOMY_BUDGET_PAGES } else { rng.random_range(1..60) };
     let mut view = (least..).step_by(4).find_map(|pages| first_view(shape, with_budget(pages)).ok()).unwrap();
     if rng.random() {
-        // So little room that copies are evicted, and epochs fill up, all the time.
+        // So little room that epochs fill up all the time.
         for index in 0..view.members.len() {
             let spare = view.spare_pages(view.members[index].id);
             view.members[index].budget_pages -= spare.saturating_sub(rng.random_range(8..40));

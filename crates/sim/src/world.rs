@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxBuildHasher;
-use spanvm_engine::{Engine, Worked};
+use spanvm_engine::{Counters, Engine, Worked};
 use spanvm_membership::{Departure, View};
 use spanvm_profile::Count;
 use spanvm_units::NodeId;
@@ -17,7 +17,7 @@ use crate::faults::{Fault, Nemesis};
 use crate::ledger::Ledger;
 use crate::network::{Network, Packet};
 use crate::node::{Effect, Node, Skew};
-use crate::scenario::{Scenario, Setup};
+use crate::scenario::{Frames, Scenario, Setup};
 use crate::{Coverage, Report, Violation, ensure};
 
 /// How long after its last fault a guest may go without finishing. The slowest network needs most of it.
@@ -95,8 +95,8 @@ impl World {
             self.scenario.latency
         ));
         for member in self.view.members.clone() {
-            let (clock, Scenario { spec, segments, cores, .. }) = (self.skewed_clock(), &self.scenario);
-            let node = Node::new(member, clock, *cores, self.most_meshed(), self.now, |host, pool| {
+            let (clock, Scenario { spec, segments, setup, .. }) = (self.skewed_clock(), &self.scenario);
+            let node = Node::new(member, clock, *setup, self.most_meshed(), self.now, |host, pool| {
                 Engine::boot(member.id, host, pool, spec, segments)
             });
             self.add(node);
@@ -116,6 +116,7 @@ impl World {
             self.coverage.visit_waits += counts.get(Count::VisitWaits);
             self.coverage.crossing_visits += counts.get(Count::CrossingVisits);
             self.coverage.turns += counts.get(Count::Turns);
+            self.coverage.evictions += counts.get(Count::Evictions);
             self.coverage.loans += counts.get(Count::Loans);
             self.coverage.promotions += counts.get(Count::Promotions);
             self.coverage.prefetches += counts.get(Count::Prefetches);
@@ -144,7 +145,9 @@ impl World {
             }
             ensure!(quiet_for < PATIENCE, "the guest has not finished {PATIENCE:?} after the last fault");
         }
-        let leak = self.nodes.iter().find(|(_, node)| node.engine.status().counters.peak_spilled_pages > 0);
+        let peak = |counters: Counters| counters.peak_ram_pages + counters.peak_spilled_pages;
+        let leak =
+            self.nodes.iter().find(|(_, node)| peak(node.engine.status().counters) > Frames::PLENTY as u64);
         ensure!(leak.is_none(), "node {:?} leaks frames", leak.map(|(id, _)| id));
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::thread;
 
-use spanvm_sim::{Cores, Coverage, Faults, Setup, Work, run};
+use spanvm_sim::{Cores, Coverage, Faults, Frames, Setup, Work, run};
 
 fn run_one(seed: u64, setup: Setup) -> Coverage {
     let report = run(seed, setup);
@@ -12,7 +12,7 @@ fn run_one(seed: u64, setup: Setup) -> Coverage {
 }
 
 fn run_all(seeds: Range<u64>, faults: Faults, work: Work, cores: Cores) -> Coverage {
-    let (setup, mut coverage) = (Setup { faults, work, cores }, Coverage::default());
+    let (setup, mut coverage) = (Setup { faults, work, cores, frames: Frames::Plenty }, Coverage::default());
     seeds.for_each(|seed| coverage += run_one(seed, setup));
     println!("{setup:?}: {coverage:?}");
     coverage
@@ -39,7 +39,7 @@ fn until_visits_are_many(work: Work, cores: Cores) {
         if seed >= 100 && coverage.visits > 10_000 {
             break;
         }
-        coverage += run_one(seed, Setup { faults, work, cores });
+        coverage += run_one(seed, Setup { faults, work, cores, frames: Frames::Plenty });
     }
     assert!(coverage.visits > 10_000 && coverage.visit_waits > 1_000, "{coverage:?}");
     assert!(coverage.crossing_visits > 100 && coverage.turns > 10, "{coverage:?}");
@@ -100,9 +100,25 @@ fn all_of_that_holds_where_markers_are_counted_by_census() {
 }
 
 #[test]
+fn all_of_that_holds_where_copies_are_packed_and_evicted() {
+    let mut coverage = Coverage::default();
+    for (work, cores) in
+        [(Work::Sweeping, Cores::Unequal), (Work::Mixed, Cores::Many), (Work::Contended, Cores::One)]
+    {
+        for (seed, faults) in (0..60).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
+            coverage += run_one(seed, Setup { faults, work, cores, frames: Frames::Few });
+        }
+    }
+    assert!(coverage.evictions > 1000 && coverage.loans > 1000 && coverage.promotions > 1000, "{coverage:?}");
+    assert!(coverage.views > 100 && coverage.rebuilds > 10, "{coverage:?}");
+}
+
+#[test]
 fn a_seed_replays_exactly_even_on_another_thread() {
     for (work, cores) in [(Work::Mixed, Cores::Many), (Work::Sweeping, Cores::One)] {
-        for setup in [Faults::Network, Faults::All].map(|faults| Setup { faults, work, cores }) {
+        for setup in
+            [Faults::Network, Faults::All].map(|faults| Setup { faults, work, cores, frames: Frames::Plenty })
+        {
             let mut fingerprints = Vec::new();
             for seed in 1000..1020 {
                 let report = run(seed, setup);

@@ -94,7 +94,7 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("cut-links", LONERS, STRIPED, Listed(&[CutLink, CutOneWay, CutLink])),
         scenario("long-freeze", Linux, SMALL_LINUX, Listed(&[LongSplit])),
         scenario("thrashing", ThrashingLinux, LINUX_WITH_HUB, Against("hub", &[Bounce, Silence, Bounce]))
-            .reaching(&["hub", "evictions", "gatherings"]),
+            .reaching(&["hub", "evictions", "loans", "promotions", "gatherings"]),
         scenario("linux", Linux, SMALL_LINUX, Mixed(8)),
         scenario(
             "connection",
