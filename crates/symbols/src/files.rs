@@ -12,16 +12,20 @@ use crate::Sources;
 use crate::elf::MAGIC;
 
 const MOST_FILE_BYTES: u64 = 1 << 30;
-/// A damaged file system may have folders that contain themselves.
-const MOST_DISK_ENTRIES: usize = 1 << 20;
+const MOST_DISK_ENTRIES: u64 = 1 << 20;
+/// The library walks each path from the root.
+const MOST_DEPTH: u32 = 32;
+const LEAST_INODE_BYTES: u64 = 128;
+/// A file is read once for each of its names. This many are allowed on average.
+const MOST_LINKS: u64 = 4;
 
 /// Takes a file's name and its bytes.
 type Visit<'a> = &'a mut dyn FnMut(&str, &[u8]);
 
 pub(crate) fn for_each_elf(sources: &Sources, visit: Visit) {
     sources.inputs.iter().for_each(|path| _ = on_host(&fs::canonicalize(path).unwrap_or_default(), visit));
-    if let Some(disk) = sources.root_disk.as_deref().and_then(open_disk) {
-        on_disk(&disk, visit);
+    if let Some((disk, bytes)) = sources.root_disk.as_deref().and_then(open_disk) {
+        on_disk(&disk, bytes, visit);
     }
     // Linux carries the library that it maps into every process.
     let kernel = fs::read(&sources.kernel).unwrap_or_default();
@@ -40,7 +44,7 @@ fn on_host(path: &Path, visit: Visit) -> Option<()> {
 }
 
 /// The library takes memory on the superblock's word, so that must first claim no more blocks than the file has.
-fn open_disk(path: &Path) -> Option<Ext4> {
+fn open_disk(path: &Path) -> Option<(Ext4, u64)> {
     const BLOCKS_LOW_AT: u64 = 0x404;
     const BLOCKS_HIGH_AT: u64 = 0x550;
     const LEAST_BLOCK_BYTES: u64 = 1024;
@@ -50,23 +54,28 @@ fn open_disk(path: &Path) -> Option<Ext4> {
         file.read_exact_at(&mut bytes, offset).ok().map(|()| u64::from(u32::from_le_bytes(bytes)))
     };
     let blocks = word(BLOCKS_HIGH_AT)? << 32 | word(BLOCKS_LOW_AT)?;
-    (blocks <= file.metadata().ok()?.len() / LEAST_BLOCK_BYTES).then(|| Ext4::load_from_path(path).ok())?
+    let bytes = file.metadata().ok()?.len();
+    (blocks <= bytes / LEAST_BLOCK_BYTES).then(|| Some((Ext4::load_from_path(path).ok()?, bytes)))?
 }
 
-fn on_disk(disk: &Ext4, visit: Visit) {
-    let (mut folders, mut entries_left) = (vec![ext4_view::PathBuf::new("/")], 0..MOST_DISK_ENTRIES);
-    while let Some(folder) = folders.pop() {
+/// Folders may contain themselves, and files may claim any size. So the work is held to what the disk has room for.
+fn on_disk(disk: &Ext4, disk_bytes: u64, visit: Visit) {
+    let mut folders = vec![(ext4_view::PathBuf::new("/"), 0)];
+    let mut entries_left = 0..MOST_DISK_ENTRIES.min(disk_bytes / LEAST_INODE_BYTES);
+    let mut bytes_left = disk_bytes.saturating_mul(MOST_LINKS);
+    while let Some((folder, depth)) = folders.pop() {
         for (entry, _) in
             disk.read_dir(&folder).into_iter().flatten().map_while(Result::ok).zip(&mut entries_left)
         {
             let (name, path) = (entry.file_name().display().to_string(), entry.path());
             let Ok(metadata) = entry.metadata() else { continue };
             if metadata.is_dir() && name != "." && name != ".." {
-                folders.push(path);
+                folders.extend((depth < MOST_DEPTH).then_some((path, depth + 1)));
             } else if metadata.file_type().is_regular_file()
-                && metadata.len() <= MOST_FILE_BYTES
+                && metadata.len() <= MOST_FILE_BYTES.min(bytes_left)
                 && disk.open(&path).is_ok_and(is_elf)
             {
+                bytes_left -= metadata.len();
                 visit(&name, &disk.read(&path).unwrap_or_default());
             }
         }
