@@ -199,7 +199,7 @@ impl Findings {
                 named[0],
                 named[1],
                 named[2],
-                cost.nanos.total() - named.iter().sum::<u64>(),
+                named.into_iter().fold(cost.nanos.total(), u64::saturating_sub),
             ]
             .map(|nanos| self.share(nanos));
             writeln!(f, "{all:>7}{running:>8}{spinning:>9}{page:>8}{other:>8}{}  {name}", self.misses(cost))?;

@@ -99,7 +99,11 @@ impl Report {
 
     /// What is left to do before the guest is protected, on the nodes that answered.
     pub fn rebuild_bytes(&self) -> u64 {
-        self.nodes.iter().flat_map(|node| &node.dials).map(|dials| dials.rebuild_bytes).sum()
+        self.nodes
+            .iter()
+            .flat_map(|node| &node.dials)
+            .map(|dials| dials.rebuild_bytes)
+            .fold(0, u64::saturating_add)
     }
 
     /// The state, and the protection.
@@ -115,7 +119,7 @@ impl Report {
 
     /// The size of the guest, and its last commit.
     pub(crate) fn subline(&self) -> String {
-        let vcpus = plural(self.nodes.iter().map(|node| node.vcpus).sum(), "vCPU");
+        let vcpus = plural(self.nodes.iter().map(|node| node.vcpus).fold(0, usize::saturating_add), "vCPU");
         let mut line = format!("{vcpus} on {}, view {}", plural(self.nodes.len(), "node"), self.view);
         if let Some(age) = self.checkpoint_age_seconds {
             let age = duration(Duration::try_from_secs_f64(age).unwrap_or(Duration::MAX));
