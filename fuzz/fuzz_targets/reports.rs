@@ -24,7 +24,7 @@ type Reply = (Roster, Usage, Profile, Option<String>);
 static REPLY: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let (mut roster, mut usage, mut profile) =
         (Roster::from(&small_guest::view()), Usage::default(), Profile::default());
-    roster.seats[0].vcpus = MUCH as usize;
+    roster.assignments[0].vcpus = MUCH as usize;
     usage.readings.counts.add(Count::Instructions, MUCH);
     usage.readings.rebuild_pages = MUCH >> 12;
     usage.readings.checkpoint_age = Some(Duration::from_secs(1));

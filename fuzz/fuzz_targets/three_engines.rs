@@ -1,0 +1,160 @@
+//! Three engines run a guest, and one message between them is damaged. Its receiver takes it or refuses it.
+//!
+//! A peer that lies can lead others into breaking their invariants later. That is not a parser's affair, so the
+//! run ends with the receiver's own next steps, and the receiver may stop on [`DELIBERATE_STOP`].
+
+use std::collections::{BTreeMap, VecDeque};
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use spanvm_board::DiskRequest;
+use spanvm_board::boot::Segment;
+use spanvm_engine::{BootSpec, Engine, Handover, Host, Translation, Worker};
+use spanvm_membership::{Member, View};
+use spanvm_memory::Pool;
+use spanvm_units::{Lane, NodeId, RAM_BASE, ViewId};
+
+use crate::damage::{Edit, damaged};
+use crate::small_guest;
+
+/// `auipc t0, 0; lui t1, 4`, five times `add t0, t0, t1; sd t0, 0(t0)`, and then `wfi` for ever.
+const PROLOGUE: [u32; 2] = [0x0000_0297, 0x0000_4337];
+const STORE: [u32; 2] = [0x0062_82b3, 0x0052_b023];
+const IDLE: [u32; 2] = [0x1050_0073, 0xffdf_f06f];
+/// A reply out of turn means that a letter was lost or repeated, and so it is safer to stop than to refuse it.
+const DELIBERATE_STOP: &str = "a reply that it did not ask for";
+const TURN: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+struct Network {
+    now: Duration,
+    /// The newest that any node has entered.
+    view: ViewId,
+    /// From, to, and the bytes.
+    messages: VecDeque<(NodeId, NodeId, Vec<u8>)>,
+}
+
+struct Node(NodeId, Arc<Mutex<Network>>);
+
+pub struct Cluster {
+    network: Arc<Mutex<Network>>,
+    engines: BTreeMap<NodeId, (Engine, Worker)>,
+}
+
+impl Cluster {
+    pub fn boot() -> Self {
+        let network = Arc::<Mutex<Network>>::default();
+        let engines = [1, 2, 3].map(NodeId).map(|id| (id, (boot(id, &network), Worker::default()))).into();
+        Self { network, engines }
+    }
+
+    /// Passes on so many messages unharmed.
+    pub fn pass(&mut self, count: usize) {
+        for _ in 0..count {
+            let (from, receiver, bytes) = self.next_message();
+            receiver.0.handle_message(from, &bytes).expect("it is sound");
+            take_turn(receiver);
+        }
+    }
+
+    /// Stops a node, and goes on until one of the others enters the next view.
+    pub fn lose(&mut self, node: NodeId) {
+        self.engines.remove(&node);
+        let view = self.network.lock().unwrap().view;
+        while self.network.lock().unwrap().view == view {
+            self.pass(1);
+        }
+    }
+
+    pub fn damage_next(mut self, edits: &[Edit]) {
+        let (from, receiver, bytes) = self.next_message();
+        drop(panic::catch_unwind(AssertUnwindSafe(|| {
+            let _ = receiver.0.handle_message(from, &damaged(&bytes, edits));
+            take_turn(receiver);
+        })));
+    }
+
+    fn next_message(&mut self) -> (NodeId, &mut (Engine, Worker), Vec<u8>) {
+        loop {
+            let next = self.network.lock().unwrap().messages.pop_front();
+            match next {
+                Some((from, to, bytes)) if self.engines.contains_key(&to) => {
+                    return (from, self.engines.get_mut(&to).unwrap(), bytes);
+                }
+                Some(_) => {}
+                None => {
+                    self.network.lock().unwrap().now += TURN;
+                    self.engines.values_mut().for_each(take_turn);
+                }
+            }
+        }
+    }
+}
+
+/// Any other panic goes to the fuzzer's own hook, which ends the process.
+pub fn allow_deliberate_stop() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        if !panic.payload_as_str().is_some_and(|text| text.contains(DELIBERATE_STOP)) {
+            report(panic);
+        }
+    }));
+}
+
+fn boot(id: NodeId, network: &Arc<Mutex<Network>>) -> Engine {
+    let (view, board) = (Arc::new(small_guest::view()), small_guest::board());
+    let code = [&PROLOGUE[..], &STORE.repeat(5), &IDLE].concat();
+    let segment = Segment { address: RAM_BASE, bytes: code.into_iter().flat_map(u32::to_le_bytes).collect() };
+    let spec = BootSpec { view, board, entry: RAM_BASE, device_tree: 0 };
+    Engine::boot(id, Arc::new(Node(id, network.clone())), Pool::new(256, None).unwrap(), &spec, &[segment])
+}
+
+fn take_turn((engine, worker): &mut (Engine, Worker)) {
+    engine.work(worker);
+    engine.handle_time();
+}
+
+impl Host for Node {
+    fn now(&self) -> Duration {
+        self.1.lock().unwrap().now
+    }
+
+    fn send(&self, to: NodeId, _: Lane, message: &[u8]) {
+        self.1.lock().unwrap().messages.push_back((self.0, to, message.to_vec()));
+    }
+
+    fn has_credit(&self, _: NodeId, _: Lane) -> bool {
+        true
+    }
+
+    fn most_meshed(&self) -> usize {
+        usize::MAX
+    }
+
+    fn cores(&self) -> usize {
+        1
+    }
+
+    fn translation(&self) -> Option<Translation> {
+        None
+    }
+
+    fn are_disks_whole(&self, _: ViewId) -> bool {
+        true
+    }
+
+    fn enter_view(&self, view: &View) {
+        let newest = &mut self.1.lock().unwrap().view;
+        *newest = view.id.max(*newest);
+    }
+
+    fn connect(&self, _: &Member) {}
+    fn disconnect(&self, _: NodeId) {}
+    fn expect_vcpus(&self, _: usize) {}
+    fn wake_worker(&self) {}
+    fn wake_clients(&self) {}
+    fn record_handover(&self, _: Handover) {}
+    fn submit_to_disks(&self, _: ViewId, _: &DiskRequest) {}
+    fn handle_disk_message(&self, _: NodeId, _: &[u8]) {}
+}
