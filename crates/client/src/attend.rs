@@ -12,6 +12,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGPIPE, SIGTERM};
 use signal_hook::iterator::Signals;
 use spanvm_forward::Forwarder;
 use spanvm_job::Job;
+use spanvm_transport::VERSION;
 
 use crate::follower::{Follower, Ports};
 use crate::launch::Launch;
@@ -55,6 +56,8 @@ pub fn attach(state: &StateFolder) -> Result<u8, Error> {
         Stage::Loading => ending::end(state, &mut client.nodes, 0).and(Err(Error::NeverStarted)),
         Stage::Ending(status) => ending::end(state, &mut client.nodes, status).map(|()| status),
         Stage::Ended => Err(Error::Ended),
+        // It could misread the folder, and then end a guest that is well.
+        Stage::Started if run.version != VERSION => Err(Error::AnotherBuild),
         Stage::Started => {
             let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
             let job = run.has_job.then(|| Job::resume(&state.streams().join("job"))).transpose()?;

@@ -79,6 +79,10 @@ pub enum Error {
     Ended,
     #[error("the guest never started, since its client was killed before that: run it again")]
     NeverStarted,
+    #[error(
+        "another build of spanvm began this run: attach with that one, or end the run with `spanvm stop`"
+    )]
+    AnotherBuild,
     #[error("node {0} died, and a guest without protection cannot survive that: its node.log may say why")]
     Unprotected(NodeId),
     #[error("every node of the guest has died")]

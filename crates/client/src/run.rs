@@ -168,6 +168,7 @@ impl RunOptions {
         };
         Ok(Run {
             id,
+            version: spanvm_transport::VERSION,
             stage: Stage::Loading,
             began: SystemTime::now(),
             nodes,

@@ -29,6 +29,9 @@ pub struct StateFolder {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Run {
     pub id: RunId,
+    /// The protocol's version in the program that began it.
+    #[serde(default)]
+    pub version: u32,
     pub stage: Stage,
     pub began: SystemTime,
     pub nodes: Nodes,

@@ -122,3 +122,21 @@ fn attach_collects_a_guest_that_halted_meanwhile() {
     assert!(succeed(&sandbox, &mut sandbox.spanvm("attach")).last_line().starts_with("ok timer"));
     assert_eq!(sandbox.processes(), [0; 0]);
 }
+
+#[test]
+fn client_of_another_build_is_refused_and_leaves_the_guest_running() {
+    let sandbox = Sandbox::new();
+    let mut first = sandbox.start(&mut toy(&sandbox, "--nodes 3", ENDLESS));
+    first.wait_for("progress 1 ", LIMIT);
+    signal(first.id(), Signal::KILL);
+    first.finish(LIMIT);
+    let path = sandbox.path("state/run.json");
+    let mut run: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    run["version"] = (run["version"].as_u64().unwrap() ^ 1).into();
+    fs::write(&path, run.to_string()).unwrap();
+
+    refused(&sandbox, &mut sandbox.spanvm("attach"), "another build");
+    protected_on(&sandbox, 3);
+    succeed(&sandbox, &mut sandbox.spanvm("stop"));
+    assert_eq!(sandbox.processes(), [0; 0]);
+}
