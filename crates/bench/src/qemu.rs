@@ -1,6 +1,6 @@
 //! A job on QEMU's `virt` board, with the same image, command line and job protocol as on spanvm.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
@@ -16,6 +16,12 @@ use spanvm_job::{JOB_COMMAND_LINE, Job, JobError, Phase, Request, Stream};
 use crate::process::Process;
 
 const BUFFER_BYTES: usize = 64 << 10;
+/// A boot takes seconds. On a busy host, one has been seen to hang before Linux printed a line.
+const LONGEST_BOOT: Duration = Duration::from_secs(90);
+
+#[derive(Debug, thiserror::Error)]
+#[error("QEMU did not boot within {LONGEST_BOOT:?}")]
+struct NeverBooted;
 
 /// A machine for QEMU to emulate.
 #[derive(Clone, Debug)]
@@ -44,6 +50,28 @@ pub struct Outcome {
 impl Qemu {
     /// Runs a job until the guest powers off. `folder` gets its `stdout`, `stderr` and `console.log`.
     pub fn run(&self, request: &Request, stdin: &[u8], folder: &Path) -> Result<Outcome> {
+        self.boot_and_run(request, stdin, folder, Duration::MAX)
+    }
+
+    /// As [`Qemu::run`], for a caller that does not time the boot. One that hangs is given up, and tried once more.
+    pub fn run_past_a_hung_boot(&self, request: &Request, folder: &Path) -> Result<Outcome> {
+        match self.boot_and_run(request, &[], folder, LONGEST_BOOT) {
+            Err(error) if error.is::<NeverBooted>() => {
+                eprintln!("{error:#}; booting it again");
+                fs::remove_dir_all(folder.join("job"))?;
+                self.run(request, &[], folder)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn boot_and_run(
+        &self,
+        request: &Request,
+        stdin: &[u8],
+        folder: &Path,
+        boot: Duration,
+    ) -> Result<Outcome> {
         let job = Job::create(&folder.join("job"), request)?;
         let carrier = Carrier { job, started: OnceLock::new(), ended: OnceLock::new(), over: false.into() };
         // A socket's path must be short, and the folder's may not be.
@@ -56,7 +84,9 @@ impl Qemu {
         for ((stream, listener), sink) in Stream::ALL.into_iter().zip(listeners).zip(sinks) {
             ports.push(Port { stream, socket: accept(&mut qemu, &listener?)?, sink: sink? });
         }
-        carrier.carry(qemu, &ports, stdin).with_context(|| format!("on QEMU (see {})", folder.display()))
+        carrier
+            .carry(qemu, &ports, stdin, boot)
+            .with_context(|| format!("on QEMU (see {})", folder.display()))
     }
 
     fn command(&self, folder: &Path, sockets: &Path) -> Command {
@@ -120,7 +150,8 @@ struct Carrier {
 }
 
 impl Carrier {
-    fn carry(&self, mut qemu: Process, ports: &[Port], stdin: &[u8]) -> Result<Outcome> {
+    fn carry(&self, mut qemu: Process, ports: &[Port], stdin: &[u8], boot: Duration) -> Result<Outcome> {
+        let began = Instant::now();
         let (report, failures) = mpsc::channel();
         let report = |outcome: Result<(), JobError>| outcome.map_err(|error| report.send(error)).is_ok();
         thread::scope(|scope| {
@@ -132,6 +163,9 @@ impl Carrier {
             let powered_off = qemu
                 .wait_for("the job did", || match failures.try_recv() {
                     Ok(error) => Err(error.into()),
+                    Err(_) if self.job.phase() == Phase::Booting && began.elapsed() > boot => {
+                        Err(NeverBooted.into())
+                    }
                     Err(_) => Ok(self.ended.get()),
                 })
                 .and_then(|_| qemu.wait());

@@ -85,7 +85,8 @@ impl<'a> Trial<'a> {
         let (image, timeout) = (flags.image.clone(), flags.timeout());
         let qemu = Qemu { image, cpus: *cpus, memory_mib: self.guest_mib, disk: None, timeout };
         let out = self.fresh_out_folder();
-        let outcome = qemu.run(&self.workload.request(self.sample, *cpus, &out), &[], &self.folder)?;
+        let outcome =
+            qemu.run_past_a_hung_boot(&self.workload.request(self.sample, *cpus, &out), &self.folder)?;
         ensure!(outcome.status == 0, "{} exited with status {} on QEMU", self.workload, outcome.status);
         let mut answer = self.workload.check(self.sample, &out)?;
         if let Some(kmers) = answer.contigs.take() {
