@@ -98,6 +98,35 @@ fn a_forgotten_page_is_gone_under_every_address_that_it_has() {
     aliases().for_each(|alias| assert_eq!(guest.load(alias), 7));
 }
 
+/// Some are 64 GiB apart, and so share a line of a window. There are more than it may take memory for.
+#[test]
+fn pages_that_are_scattered_far_and_wide_stay_apart_and_can_be_forgotten() {
+    const OTHER_MIDDLE: u64 = LEAVES + 8 * PAGE;
+    let mut guest = Guest::new();
+    guest.map(0, OLD);
+    guest.map(512 * PAGE, NEW);
+    let gibibytes = || (4..12).flat_map(|low| [(low, 0), (low + 64, 1)]);
+    for (gibibyte, side) in gibibytes() {
+        let middle = [MIDDLE, OTHER_MIDDLE][side as usize];
+        guest.machine.ram.set(ROOT + 8 * gibibyte, middle >> 2 | 1);
+        (0..512).for_each(|n| guest.machine.ram.set(middle + 8 * n, (LEAVES + side * PAGE) >> 2 | 1));
+    }
+    let addresses =
+        || (0..512).flat_map(|n| gibibytes().map(move |(high, side)| (high << 30 | n << 21, side)));
+    for round in 0..3 {
+        addresses().for_each(|(address, side)| assert_eq!(guest.load(address), 1 + side + round));
+        for (target, value) in [(OLD, 2 + round), (NEW, 3 + round)] {
+            guest.machine.tlb.forget(page(target), None);
+            guest.machine.ram.move_page(page(target), Frame::leak());
+            guest.machine.ram.set(target, value);
+        }
+    }
+    for _ in 0..200 {
+        guest.machine.tlb.fence(None, None);
+        assert_eq!(guest.load(4 << 30), 4);
+    }
+}
+
 #[test]
 fn a_page_that_comes_back_costs_one_lookup_and_no_walk() {
     let mut guest = Guest::new();

@@ -77,18 +77,41 @@ fn returns_go_where_the_guest_says() {
         "1: jal 2f; addi a0, a0, 1; j 1b; .org 8192; 2: addi ra, ra, 1; ret",
         "1: jal 2f; addi a0, a0, 1; j 1b; .org 4092; 2: jalr ra; j 2b",
     ] {
-        let (translator, mut hart) = (translator(), hart());
-        hart.x[2] = END;
-        let mut pair = Lockstep::new(&translator, &hart, END, 0);
-        pair.write(RAM_BASE, &assemble(source));
-        while pair.retired() < 1_000_000 {
-            pair.step();
-            if pair.is_settled() {
-                pair.disturb();
-            }
-        }
-        pair.compare_memory(TABLE_PAGES);
+        agrees(source);
     }
+}
+
+/// The caller runs at 0x4000, and the page at 0x5000 is one of two in turn.
+#[test]
+fn jumps_follow_a_page_of_code_that_is_mapped_anew() {
+    for fence in ["sfence.vma s2", "sfence.vma"] {
+        agrees(&format!(
+            "li s0, {RAM_BASE} + 0x10000; li s1, {RAM_BASE} + 0x12028; li s2, 0x5000
+             li t0, {RAM_BASE} >> 2 | 0xcf; sd t0, 16(s0); sd t0, -8(s1); addi t0, t0, 0x400; sd t0, (s1)
+             li t0, ({RAM_BASE} + 0x11000) >> 2 | 1; sd t0, (s0)
+             li t1, {RAM_BASE} + 0x11000; addi t0, t0, 0x400; sd t0, (t1)
+             srli t0, s0, 12; li t1, 8 << 60; or t0, t0, t1; csrw satp, t0
+             la t0, 1f; li t1, 0x4000 - {RAM_BASE}; add t0, t0, t1; jr t0
+             1: li a1, 20; 2: jal 3f; jalr s2; addi a1, a1, -1; bnez a1, 2b
+             ld t0, (s1); li t1, 0xc00; xor t0, t0, t1; sd t0, (s1); {fence}; j 1b
+             .org 4096; 3: addi a0, a0, 1; ret
+             .org 8192; addi a2, a2, 1; ret"
+        ));
+    }
+}
+
+fn agrees(source: &str) {
+    let (translator, mut hart) = (translator(), hart());
+    hart.x[2] = END;
+    let mut pair = Lockstep::new(&translator, &hart, END, 0);
+    pair.write(RAM_BASE, &assemble(source));
+    while pair.retired() < 1_000_000 {
+        pair.step();
+        if pair.is_settled() {
+            pair.disturb();
+        }
+    }
+    pair.compare_memory(TABLE_PAGES);
 }
 
 /// Each has its own program at the same addresses, so the arena is emptied again and again under them all.
