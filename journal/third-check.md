@@ -1,6 +1,6 @@
 # The third outside check
 
-> **Later.** The examples that gave 184G now give 177G.
+> **Later.** The examples that gave 184G now leave the room that a node needs.
 
 Since the [second check](second-check.md), spanvm has gained the hub, write-backs, prefetching, scouts, visits, turns, undo by the byte and new
 rules for gathering. A third person, who wrote none of it and did not read the hypervisor's code, listed the promises afresh and repeated the check on

@@ -1,4 +1,4 @@
-//! Linux in Halvorsen's shape: how long it takes to boot, and whether it survives a loss and assembles.
+//! Linux at full size: how long it takes to boot, and whether it survives a loss and assembles.
 
 use std::fs;
 use std::path::Path;
