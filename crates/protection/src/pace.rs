@@ -18,7 +18,11 @@ const EPOCH_PER_WRITTEN_PAGE: Duration = Duration::from_micros(70);
 /// But the first output of a view ends a pause, and seeds go out by the epoch. So a young view has short epochs.
 const LEAST_EPOCHS_IN_VIEW_AGE: u32 = 8;
 const SLOW_STAGING: Duration = Duration::from_millis(500);
-const FIRST_LIMIT_PAGES: usize = 2048;
+/// Up to this, a limit that is used still creeps up. Or else a few commits that were slow for another reason, as in
+/// a rebuild, would hold it down for good.
+pub(crate) const EASY_STAGING: Duration = Duration::from_millis(350);
+/// A failover's pause lasts until a view's second commit, and the deltas of a whole stripe may then meet on one slow link.
+const FIRST_LIMIT_PAGES: usize = 512;
 const LEAST_LIMIT_PAGES: usize = 128;
 
 /// What waits for the running epoch to commit.
@@ -104,8 +108,8 @@ impl Pace {
             (took * AWAITED_EPOCH_COMMITS).clamp(SHORTEST_AWAITED_EPOCH, LONGEST_AWAITED_EPOCH);
         if took > SLOW_STAGING {
             self.limit_pages = (self.limit_pages / 2).max(LEAST_LIMIT_PAGES);
-        } else if took < SLOW_STAGING / 3 && self.staged_pages * 2 >= self.limit_pages {
-            self.limit_pages *= 2;
+        } else if took < EASY_STAGING && self.staged_pages * 2 >= self.limit_pages {
+            self.limit_pages += if took < SLOW_STAGING / 3 { self.limit_pages } else { self.limit_pages / 8 };
         }
         self.room.learn(self.staged_pages, undo_bytes);
         self.limit_pages = self.limit_pages.min(self.room.limit_pages());

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-const FIRST_PAGES: usize = 2048;
+use crate::pace::EASY_STAGING;
+
+const FIRST_PAGES: usize = 512;
 /// Seeds wait in the lanes' buffers, outside the pool.
 const MOST_PAGES: usize = 32_768;
 const QUICK_COMMIT: Duration = Duration::from_millis(200);
@@ -40,6 +42,8 @@ impl Seeding {
     pub fn handle_commit(&mut self, took: Duration, write_limit_pages: usize) {
         if took < QUICK_COMMIT {
             self.pages += self.pages / 2;
+        } else if took < EASY_STAGING {
+            self.pages += self.pages / 8;
         } else if took > SLOW_COMMIT {
             self.pages /= 2;
         }

@@ -19,7 +19,7 @@ use crate::undo::Undo;
 #[derive(Debug)]
 pub(crate) struct Store {
     shape: Shape,
-    shard: Shard,
+    pub shard: Shard,
     pool: Arc<Pool>,
     pub slabs: FxHashMap<SlabId, Column>,
     /// For the oldest open epoch and the next.

@@ -213,8 +213,12 @@ impl Vault {
         batches.into_iter().for_each(|(holder, batch)| send(holder, batch));
     }
 
+    /// Each shard begins at another slab. Or else all homes would seed one stripe, over its holder's one link.
     fn seed(&mut self, mut quota: usize, out: &mut Vec<Action>) {
-        for (&slab, sinks) in self.sinks.iter_mut().filter(|(slab, _)| !self.heritages.contains_key(slab)) {
+        let mut slabs: Vec<_> = self.sinks.iter_mut().collect();
+        let first = slabs.len() * self.store.shard.number as usize / self.store.shard.count as usize;
+        slabs.rotate_left(first);
+        for (&slab, sinks) in slabs.into_iter().filter(|(slab, _)| !self.heritages.contains_key(slab)) {
             for sink in sinks {
                 while let Some(row) =
                     self.store.slabs.get(&slab).and_then(|column| column.next_from(sink.cursor))

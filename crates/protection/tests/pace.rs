@@ -60,3 +60,18 @@ fn output_waits_for_a_busy_epoch_only_in_an_old_view() {
 fn guest_that_has_stopped_for_a_view_does_not_wait_out_its_epoch() {
     assert!(busy_epoch(Duration::from_secs(60), Awaited::AtStandstill) < Duration::from_millis(10));
 }
+
+#[test]
+fn limit_recovers_from_slow_commits_on_a_link_that_is_never_quick() {
+    let mut pace = Pace::new(ROOM_PAGES, Duration::ZERO);
+    let mut limit_after = |epochs, commit_ms| {
+        for _ in 0..epochs {
+            let pages = pace.limit_pages();
+            pace.handle_cut(pages, Duration::ZERO);
+            pace.handle_commit(pages * PAGE_BYTES, Duration::from_millis(commit_ms));
+        }
+        pace.limit_pages()
+    };
+    assert!(limit_after(5, 600) < ROOM_PAGES / 4);
+    assert_eq!(limit_after(30, 250), ROOM_PAGES);
+}
