@@ -12,7 +12,7 @@ use spanvm_interrupts::{Letter, Part};
 use spanvm_memory::{Frame, Packed, Packer, PageBytes, Pool};
 use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId};
 
-use crate::machine::Errand;
+use crate::machine::{Errand, Hint};
 use crate::steering::Tally;
 
 const PIECE_BYTES: usize = 32 << 10;
@@ -79,6 +79,7 @@ pub(crate) enum Message<'a> {
     Checkpoint(Part, usize, #[serde(with = "serde_bytes")] &'a [u8]),
     /// For the receiver to run, at the start of a view.
     Restore(Part, #[serde(with = "serde_bytes")] &'a [u8]),
+    Hint(Hint),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -126,6 +127,8 @@ impl Message<'_> {
             Self::Errand(_, _, Errand::Return(_) | Errand::Summon | Errand::HastyVisit(_)) => Lane::Urgent,
             Self::Coherence(..) | Self::Errand(..) => Lane::Pages,
             Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) => Lane::Bulk,
+            Self::Hint(Hint::WorkingSet(_)) => Lane::Bulk,
+            Self::Hint(_) => Lane::Urgent,
             Self::Vault(_, message) => message.lane(),
             Self::Marker(lane) => *lane,
         }

@@ -44,6 +44,7 @@ counts! {
     Prefetches "prefetches" "Requests for a page that a run of consecutive pages led to, ahead of need",
     ScoutedPages "scouted_pages" "Requests for a page that a copy of a waiting vCPU ran into, ahead of need",
     ScoutMicros "scout_micros" "Microseconds that such copies ran for",
+    WarmedPages "warmed_pages" "Requests for a page that the vCPUs had used on the node that they were last gathered on",
     OwnerChanges "owner_changes" "Pages that a recall took from their writer, for another node",
     Evictions "evictions" "Copies that were given up to make room",
     Loans "loans" "Packed copies that were unpacked for one slice",

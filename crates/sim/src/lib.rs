@@ -62,6 +62,8 @@ pub struct Coverage {
     pub prefetches: u64,
     /// The same for pages that scouts found.
     pub scouted_pages: u64,
+    /// And for those of a working set, on a slow link.
+    pub warmed_pages: u64,
     /// Copies that were given up to make room.
     pub evictions: u64,
     /// Packed copies that were unpacked for a slice.
@@ -104,6 +106,7 @@ impl std::ops::AddAssign for Coverage {
         self.evictions += other.evictions;
         self.loans += other.loans;
         self.promotions += other.promotions;
+        self.warmed_pages += other.warmed_pages;
         self.prefetches += other.prefetches;
         self.frozen_for_good += other.frozen_for_good;
     }

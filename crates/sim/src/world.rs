@@ -121,6 +121,7 @@ impl World {
             self.coverage.promotions += counts.get(Count::Promotions);
             self.coverage.prefetches += counts.get(Count::Prefetches);
             self.coverage.scouted_pages += counts.get(Count::ScoutedPages);
+            self.coverage.warmed_pages += counts.get(Count::WarmedPages);
         }
         let Self { seed, fingerprint, timeline, coverage, .. } = self;
         Report { seed, violation, fingerprint, timeline, coverage }

@@ -9,7 +9,17 @@ use spanvm_units::{Access, PageNumber};
 
 use super::{Busy, HolderAction, Holdings, Out, Reason, Users};
 
+const MOST_RANKED: usize = 4096;
+
 impl<F: Copy> Holdings<F> {
+    /// The `count` most used of some thousands of its pages, be they copies or the home's own, in that order.
+    pub fn most_used(&self, count: usize) -> Vec<PageNumber> {
+        let mut pages: Vec<_> =
+            self.held.iter().take(MOST_RANKED).map(|(page, held)| (held.uses, page)).collect();
+        pages.sort_unstable_by_key(|&(uses, _)| Reverse(uses));
+        pages.into_iter().take(count).map(|(_, page)| page).collect()
+    }
+
     /// Up to `count` of the copies, the most used ones.
     pub fn favourites(&self, count: usize) -> Vec<PageNumber> {
         let mut copies: Vec<PageNumber> = self.cache.sample().collect();

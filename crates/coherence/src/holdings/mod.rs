@@ -289,14 +289,18 @@ impl<F: Copy> Holdings<F> {
     }
 
     /// Ends an epoch, once no TLB can write and no unmap is under way. A copy that the epoch wrote will probably be
-    /// written again, and is only sent home. Every other right to write is given up, pinned or not.
-    pub fn end_epoch(&mut self, out: &mut Out<F>) {
+    /// written again, and is only sent home. Every other right to write is given up, pinned or not, unless it is
+    /// to a copy that the caller `keeps`.
+    pub fn end_epoch(&mut self, keeps: impl Fn(PageNumber) -> bool, out: &mut Out<F>) {
         for page in std::mem::take(&mut self.writable) {
             let held = self.held.get_mut(&page).expect("a writable page is held");
-            if held.written && (held.frame.is_none() || self.cache.contains(page)) {
+            let is_copy = held.frame.is_none() || self.cache.contains(page);
+            if held.written && is_copy {
                 held.written = false;
                 self.writable.insert(page);
                 out.push(HolderAction::WriteBack { page, frame: held.frame });
+            } else if is_copy && keeps(page) {
+                self.writable.insert(page);
             } else {
                 self.start_unmapping(page, Some(Access::Read), Reason::Cut, out);
             }

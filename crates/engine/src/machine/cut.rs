@@ -41,6 +41,8 @@ impl Machine {
 
     /// How many pages the running epoch would have to return.
     pub(super) fn writable_pages(&mut self) -> usize {
-        self.shards.iter_mut().map(|shard| shard.get_mut().holdings.writable_pages()).sum()
+        let beside_embers =
+            |shard: &mut Shard| shard.holdings.writable_pages().saturating_sub(shard.embers.len());
+        self.shards.iter_mut().map(|shard| beside_embers(shard.get_mut())).sum()
     }
 }

@@ -87,6 +87,10 @@ impl Gathering {
         tally
     }
 
+    pub fn seating(&self) -> Seating {
+        self.seating
+    }
+
     pub fn is_gathered(&self) -> bool {
         self.seating.is_some()
     }

@@ -24,6 +24,7 @@ mod turns;
 mod unprotected;
 mod views;
 mod visits;
+mod warmth;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -48,6 +49,8 @@ use self::turns::Crowds;
 pub(crate) use self::views::Legacy;
 use self::visits::Lobbies;
 pub(crate) use self::visits::{Errand, Outcome};
+pub(crate) use self::warmth::Hint;
+use self::warmth::Warmth;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::patience::Mutex;
@@ -83,6 +86,7 @@ pub(crate) struct Machine {
     lobbies: Lobbies,
     crowds: Crowds,
     gathering: Gathering,
+    warmth: Mutex<Warmth>,
     lately: Lately,
     worth: Worth,
     staging: Mutex<Staging>,
@@ -152,6 +156,7 @@ impl Machine {
             Message::Committed(epoch) => self.handle_unprotected_commit(epoch),
             Message::Arrival(vcpu, saved) => self.handle_saved_arrival(vcpu, saved),
             Message::Checkpoint(part, offset, piece) => self.handle_checkpoint(part, offset, piece),
+            Message::Hint(hint) => self.handle_hint(from, hint),
             Message::Restore(..) => Err(Refused::Misplaced("a part that is running already")),
         }
     }
@@ -175,6 +180,7 @@ impl Machine {
         };
         let due_at = self.cut_due_at().into_iter().chain(self.respite_ends_at()).min();
         self.sweep_if_due(now);
+        self.keep_warm(now);
         next.map(|time| self.clock.host_time_of(time))
             .into_iter()
             .chain(due_at)

@@ -22,6 +22,7 @@ use super::Machine;
 use super::packing::Packing;
 use super::residence::Newcomers;
 use super::visits::VISITORS;
+use super::warmth::Embers;
 use crate::Handover;
 use crate::patience::MutexGuard;
 use crate::seat::Note;
@@ -38,6 +39,7 @@ pub(super) struct Shard {
     pub epoch: Epoch,
     pub commits: usize,
     pub vault: Vault,
+    pub embers: Embers,
     pub newcomers: Newcomers,
     pub holdings: Holdings<Frame>,
     pub packing: Packing,
@@ -67,6 +69,7 @@ impl Shard {
             epoch,
             commits: 0,
             vault,
+            embers: Embers::default(),
             newcomers: Newcomers::default(),
             holdings,
             packing: Packing::default(),
@@ -161,7 +164,7 @@ impl Machine {
     /// Returns every page that this epoch may have written. What that sets free is for the next epoch, and
     /// waits for [`Machine::resume_writing`].
     pub(super) fn stop_writing(&self, shard: &mut Shard) {
-        shard.holdings.end_epoch(&mut shard.holder_actions);
+        self.end_epoch_of(shard);
         while !shard.holder_actions.is_empty() {
             self.act_as_holder(shard);
         }

@@ -25,6 +25,7 @@ use super::gathering::Gathering;
 use super::markers::Audience;
 use super::pages::Shard;
 use super::room::UndoMeter;
+use super::warmth::Warmth;
 use crate::BootSpec;
 use crate::clock::Clock;
 use crate::context::Context;
@@ -52,6 +53,7 @@ pub(crate) struct Legacy {
     lesson: Option<Lesson>,
     /// Whether work was undone, so that the guest has [paused](super::respite).
     has_rolled_back: bool,
+    warmth: Warmth,
 }
 
 /// How a node shares out the memory that its homes and parity leave.
@@ -83,6 +85,7 @@ impl Legacy {
             favourites: Vec::new(),
             lesson: None,
             has_rolled_back: false,
+            warmth: Warmth::default(),
         }
     }
 }
@@ -144,7 +147,7 @@ impl Machine {
     fn new(
         cx: Arc<Context>,
         view: Arc<View>,
-        Legacy { vaults, checkpoints, time, favourites, lesson, has_rolled_back }: Legacy,
+        Legacy { vaults, checkpoints, time, favourites, lesson, has_rolled_back, warmth }: Legacy,
     ) -> Self {
         let room = view.room(cx.me).expect("a node enters only its own views");
         if let Some(lasting_pages) = room.lasting_pages {
@@ -178,6 +181,7 @@ impl Machine {
             epoch: epochs.running(),
             tlbs: Tlbs::new(seats.len(), &cx, &view),
             contested: Contested::default(),
+            warmth: Mutex::new(warmth),
             gathering: Gathering::new(
                 time,
                 may_gather.then(|| Offer { room_pages: 0, node: cx.me, cores: cx.host.cores() as u64 }),
@@ -290,7 +294,8 @@ impl Machine {
         debris.clear_some(&self.cx);
         let Staging { mut checkpoints, committed_time, .. } = self.staging.into_inner();
         checkpoints.roll_back();
+        let warmth = self.warmth.into_inner().bequeath();
         let time = if planted("rewound-clock") { GuestTime(0) } else { committed_time };
-        Legacy { vaults, checkpoints, time, favourites, lesson, has_rolled_back }
+        Legacy { vaults, checkpoints, time, favourites, lesson, has_rolled_back, warmth }
     }
 }

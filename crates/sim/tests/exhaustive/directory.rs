@@ -79,7 +79,7 @@ enum Step {
     Miss { node: usize, vcpu: u16, access: Access },
     Store { node: usize, vcpu: u16 },
     Evict { node: usize },
-    EndEpoch { node: usize },
+    EndEpoch { node: usize, keeps: bool },
     LoseWritingAtCut { node: usize },
     GiveUpWriting { node: usize },
     Pack { node: usize },
@@ -134,9 +134,9 @@ impl Model for Protocol {
             // An epoch commits only after its write-backs have come, and the next cannot end before that.
             let is_staging =
                 state.in_flight.iter().any(|(_, message)| matches!(message, Message::WriteBack(_)));
-            steps.extend(
-                (holds(Access::Write) && !(*is_idle && is_staging)).then_some(Step::EndEpoch { node }),
-            );
+            if holds(Access::Write) && !(*is_idle && is_staging) {
+                steps.extend([false, true].map(|keeps| Step::EndEpoch { node, keeps }));
+            }
             if self.writers_give_up && !is_idle && holds(Access::Write) {
                 steps.extend([Step::LoseWritingAtCut { node }, Step::GiveUpWriting { node }]);
             }
@@ -172,9 +172,9 @@ impl Model for Protocol {
                 state.as_holder(node, let_the_intruder_through)?;
                 self.evictions += usize::from(state.nodes[node].held().is_none());
             }
-            Step::EndEpoch { node } => {
+            Step::EndEpoch { node, keeps } => {
                 state.nodes[node].protect_tlbs();
-                state.as_holder(node, Holdings::end_epoch)?
+                state.as_holder(node, |holdings, out| holdings.end_epoch(|_| keeps, out))?
             }
             Step::LoseWritingAtCut { node } => {
                 state.lose_writing_at_cut(node)?;
@@ -295,7 +295,7 @@ impl State {
             return self.as_holder(node, Holdings::end_epoch);
         }
         self.nodes[node].protect_tlbs();
-        self.as_holder(node, |holdings, out| (0..2).for_each(|_| holdings.end_epoch(out)))
+        self.as_holder(node, |holdings, out| (0..2).for_each(|_| holdings.end_epoch(|_| false, out)))
     }
 
     fn frame(&mut self, node: usize) -> &mut Latest {
