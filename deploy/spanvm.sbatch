@@ -39,13 +39,11 @@ keep_node() {
     local server=${servers[$1]} address=${addresses[$1]} step=
     local memory_mib=${SLURM_MEM_PER_NODE:-0}
     [ "$memory_mib" != 0 ] || memory_mib=$(fact "$server" RealMemory)
-    # A node takes some room beyond --node-memory: see docs/usage.md.
-    local budget_mib=$((memory_mib * 15 / 16 - 2304))
-    ((budget_mib >= memory_mib / 2)) || budget_mib=$((memory_mib / 2))
     trap '[ -z "$step" ] || kill "$step"; wait; exit' TERM
     while :; do
         "${on[@]}" "$server" "$spanvm" node --config "$folder/cluster.toml" --listen "$address" \
-            --state "$scratch-$1" --node-memory "${SPANVM_NODE_MEMORY:-${budget_mib}M}" &
+            --state "$scratch-$1" --server-memory "${memory_mib}M" \
+            ${SPANVM_NODE_MEMORY:+--node-memory "$SPANVM_NODE_MEMORY"} &
         step=$!
         wait "$step" && return
         sleep 5

@@ -1,18 +1,18 @@
 //! Whether a machine has the memory, files, threads and disk that nodes need.
 //!
 //! A node that runs out of one of these under a guest dies, and when nodes share a machine they all do. So it is
-//! checked before the guest starts. Memory that the guest may never touch is not counted: a guest can be larger than
-//! its machine. A limit that cannot be read is taken to be no limit.
+//! checked before the guest starts. For nodes that share a machine, memory that the guest may never touch is not
+//! counted: a guest can be larger than that machine. A limit that cannot be read is taken to be no limit.
 
-mod budget;
 mod limits;
 mod needs;
+mod overhead;
 
 use std::fmt;
 
-pub use budget::budget_within;
-pub use limits::{Limit, Limits, allow_many_files, memory_bytes};
-pub use needs::{Needs, Resource, Shortage};
+pub use limits::{Limit, Limits, allow_many_files, cores, memory_bytes};
+pub use needs::{Needs, Resource, Shortage, TooSmall};
+pub use overhead::{Overhead, budget_within, lane_bytes};
 
 /// A number of bytes, shown in the unit that a person would choose.
 #[derive(Clone, Copy, Debug)]

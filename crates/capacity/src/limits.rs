@@ -1,8 +1,9 @@
 //! What Linux will let this process and its children have: its resource limits, its control groups, and the machine.
 
-use std::fs;
+use std::num::NonZeroUsize;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::{env, fs, thread};
 
 use rustix::process::{self, Rlimit, getrlimit, setrlimit};
 
@@ -54,6 +55,12 @@ impl Limits {
 /// All the RAM that this process could ever have.
 pub fn memory_bytes() -> Option<u64> {
     meminfo_bytes("MemTotal:").into_iter().chain(group_memory_bytes()).min()
+}
+
+/// How many cores a node that this process is, or starts, takes itself to have.
+pub fn cores() -> usize {
+    let chosen = env::var("SPANVM_CORES").ok().and_then(|cores| cores.parse().ok());
+    chosen.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get)
 }
 
 /// Raises the limit on open files as far as a process may by itself.

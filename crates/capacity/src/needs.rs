@@ -1,13 +1,11 @@
 //! What nodes need before their guest has done anything. The figures were measured, and rounded up.
 
 use std::fmt;
-use std::num::NonZeroUsize;
-use std::thread;
 
 use spanvm_membership::Shape;
 use spanvm_units::{Lane, PAGE_BYTES};
 
-use crate::{Bytes, Limit, Limits};
+use crate::{Bytes, Limit, Limits, Overhead, budget_within, cores};
 
 /// Logs, disks, the listener, and the connections of clients.
 const FILES_BESIDE_LANES: u64 = 32;
@@ -18,8 +16,8 @@ const NODE_BYTES: u64 = 6 << 20;
 /// With the kernel's side of its sockets.
 const PEER_BYTES: u64 = 64 << 10;
 const VCPU_BYTES: u64 = 48 << 10;
-/// Translated code, stacks and the allocator's arenas.
-const ADDRESSES_BESIDE_BUDGET: u64 = 1 << 30;
+/// What stacks and the allocator's arenas reserve, and do not touch.
+const UNUSED_ADDRESSES: u64 = 768 << 20;
 /// Linux writes a 64-byte record for each page of its RAM while it boots.
 const RAM_PER_BYTE_AT_BOOT: u64 = 64;
 
@@ -64,6 +62,18 @@ pub struct Shortage {
     pub limit: Limit,
 }
 
+/// A server that cannot hold its share of the guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "too little memory: its share of this guest needs {}, and its server has {}; lower its --node-memory to {}M",
+    Bytes(*.needed), Bytes(*.server_bytes), .budget >> 20
+)]
+pub struct TooSmall {
+    needed: u64,
+    server_bytes: u64,
+    budget: u64,
+}
+
 impl Needs {
     /// Finds the first limit that is too low.
     pub fn check(&self, limits: &Limits) -> Result<(), Shortage> {
@@ -86,18 +96,31 @@ impl Needs {
                 // A node with a file maps that, and its budget once more in two parts.
                 let budgets = if self.file_pages > 0 { 2 } else { 1 };
                 let pages = budgets * u64::from(self.budget_pages) + self.file_pages / here;
-                pages * PAGE_BYTES as u64 + ADDRESSES_BESIDE_BUDGET
+                pages * PAGE_BYTES as u64 + self.overhead().resident_bytes() + UNUSED_ADDRESSES
             }
             Resource::FilesOfOneProcess => (nodes - 1) * Lane::ALL.len() as u64 + FILES_BESIDE_LANES,
             Resource::Files => here * self.of(Resource::FilesOfOneProcess),
             Resource::Threads => {
-                let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get) as u64;
+                let cores = cores() as u64;
                 // A client has a thread for each node while it loads them.
                 let client = if self.has_client { CLIENT_THREADS + nodes } else { 0 };
                 here * (THREADS_BESIDE_WORKERS + cores.min(vcpus + 1)) + client
             }
             Resource::Disk => self.file_pages * PAGE_BYTES as u64,
         }
+    }
+
+    /// Checks that a node with a server of its own could hold the `ram_pages` that its guest will keep there.
+    ///
+    /// Its cache and most of its overhead are not counted, since they may never grow. A node warns of those.
+    pub fn check_server(&self, server_bytes: u64, ram_pages: u64) -> Result<(), TooSmall> {
+        let needed = ram_pages * PAGE_BYTES as u64 + self.overhead().program_bytes;
+        let budget = budget_within(server_bytes, cores());
+        if needed > server_bytes { Err(TooSmall { needed, server_bytes, budget }) } else { Ok(()) }
+    }
+
+    fn overhead(&self) -> Overhead {
+        Overhead::of(u64::from(self.budget_pages) * PAGE_BYTES as u64, cores(), self.shape.vcpus.into())
     }
 
     fn boot_bytes(&self) -> u64 {

@@ -58,3 +58,11 @@ fn this_machines_limits_can_be_read() {
         assert!(limits.iter().any(|limit| limit.resource == resource && limit.available > 0), "{limits:?}");
     }
 }
+
+#[test]
+fn a_server_of_its_own_must_have_room_for_its_share_of_the_guest() {
+    let needs = Needs { nodes_here: 1, has_client: false, ..local(10, 8, true) };
+    needs.check_server(2 << 30, GIB_PAGES.into()).unwrap();
+    let told = needs.check_server(1 << 30, GIB_PAGES.into()).unwrap_err().to_string();
+    assert!(told.starts_with("too little memory") && told.contains("--node-memory"), "{told}");
+}

@@ -254,6 +254,9 @@ pub struct Node {
     /// The most to hold for a guest [default: most of this server's RAM]
     #[arg(long, value_name = "SIZE")]
     node_memory: Option<Size>,
+    /// The RAM that it may count on in all, if that is less than the server has. The default --node-memory follows
+    #[arg(long, value_name = "SIZE")]
+    server_memory: Option<Size>,
     /// The only cores to run on
     #[arg(long, value_name = "CORE,…", value_delimiter = ',')]
     cores: Vec<usize>,
@@ -296,9 +299,21 @@ impl From<Run> for RunOptions {
 impl From<Node> for spanvm_node::NodeOptions {
     fn from(node: Node) -> Self {
         let Node { listen, advertise, peers, route, keys, state, node_memory, cores, once, .. } = node;
-        let added_round_trip = node.add_round_trip;
+        let (added_round_trip, server_bytes) = (node.add_round_trip, node.server_memory.map(|size| size.0));
         let (routes, budget_pages) = (route.into_iter().collect(), node_memory.map(Size::pages));
-        Self { listen, advertise, peers, routes, keys, state, budget_pages, cores, added_round_trip, once }
+        Self {
+            listen,
+            advertise,
+            peers,
+            routes,
+            keys,
+            state,
+            budget_pages,
+            server_bytes,
+            cores,
+            added_round_trip,
+            once,
+        }
     }
 }
 

@@ -46,7 +46,7 @@ Example:
 
 pub const PLAN: &str = "\
 Examples:
-  spanvm plan --cpus 384 --memory 1536G --nodes 10 --node-memory 177G
+  spanvm plan --cpus 384 --memory 1536G --nodes 10 --server-memory 192G --server-cores 48
   spanvm plan --cpus 384 --memory 1536G --nodes 8 --node-memory 177G --link-gbit 100 --json
 
 Exit status:

@@ -16,8 +16,14 @@ pub struct Plan {
     #[arg(long, value_name = "SIZE")]
     memory: Size,
     /// The most RAM that a node holds for the guest: frames, parity, copies and undo
+    #[arg(long, value_name = "SIZE", required_unless_present = "server_memory")]
+    node_memory: Option<Size>,
+    /// The RAM of each server, of which a node that has no --node-memory takes what it safely can
     #[arg(long, value_name = "SIZE")]
-    node_memory: Size,
+    server_memory: Option<Size>,
+    /// The cores of each server [default: as many as it has vCPUs]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=4096))]
+    server_cores: Option<u16>,
     /// The most that a node may start with on its disk [default: half of --node-memory]
     #[arg(long, value_name = "SIZE")]
     node_disk: Option<Size>,
@@ -34,11 +40,14 @@ pub struct Plan {
 
 impl Plan {
     pub fn execute(self) -> Result<u8> {
-        let Self { memory, node_memory, node_disk, .. } = self;
+        let Self { memory, node_disk, .. } = self;
         let (nodes, protect) = (usize::from(self.nodes), !self.no_protect);
         let vcpus = self.cpus.unwrap_or(nodes);
+        let cores = self.server_cores.map_or(vcpus.div_ceil(nodes).clamp(1, 4096), usize::from);
+        let safe = self.server_memory.map(|server| Size(spanvm_capacity::budget_within(server.0, cores)));
+        let node_memory = self.node_memory.or(safe).expect("one of the two is required");
         let options = PlanOptions { vcpus, memory, nodes, node_memory, node_disk, protect };
-        let forecast = spanvm_client::plan(&options, self.link_gbit)?;
+        let forecast = spanvm_client::plan(&options, cores, self.link_gbit)?;
         crate::print(&forecast, self.json)?;
         Ok(u8::from(!forecast.fits_protected_in_ram))
     }

@@ -7,7 +7,7 @@ use std::fmt;
 use std::net::Ipv4Addr;
 
 use serde::Serialize;
-use spanvm_capacity::Bytes;
+use spanvm_capacity::{Bytes, Overhead};
 use spanvm_membership::{Aftermath, Layout, Member, Shape, View, place};
 use spanvm_units::{NodeId, PAGE_BYTES};
 
@@ -40,6 +40,17 @@ pub struct Forecast {
     refusal: Option<String>,
     start: Option<Fullest>,
     after_loss: Option<Loss>,
+    server: Server,
+}
+
+/// The most RAM that a server needs.
+#[derive(Clone, Copy, Debug, Serialize)]
+struct Server {
+    cores: usize,
+    bytes: u64,
+    budget_bytes: u64,
+    #[serde(flatten)]
+    overhead: Overhead,
 }
 
 /// The fullest node, at some time.
@@ -68,9 +79,12 @@ struct Loss {
     free_disk_bytes: u64,
 }
 
-/// Does the arithmetic for servers with links of `link_gbit_s`. A guest that does not fit is an answer too.
-pub fn plan(options: &PlanOptions, link_gbit_s: f64) -> Result<Forecast, Error> {
+/// Does the arithmetic for servers with so many `cores`, and links of `link_gbit_s`. A guest that does not fit is an answer too.
+pub fn plan(options: &PlanOptions, cores: usize, link_gbit_s: f64) -> Result<Forecast, Error> {
     check_size(options.vcpus, options.memory)?;
+    let budget_bytes = bytes(options.node_memory.pages().into());
+    let overhead = Overhead::of(budget_bytes, cores, options.vcpus);
+    let server = Server { cores, bytes: budget_bytes + overhead.bytes(), budget_bytes, overhead };
     Ok(match options.first_view() {
         Ok(view) => {
             let start = Fullest::from(view.layout());
@@ -79,11 +93,12 @@ pub fn plan(options: &PlanOptions, link_gbit_s: f64) -> Result<Forecast, Error> 
                 refusal: None,
                 start: Some(start),
                 after_loss: view.aftermath().map(|aftermath| Loss::new(aftermath, link_gbit_s)),
+                server,
             }
         }
         Err(refusal) => {
             let refusal = Some(refusal.to_string());
-            Forecast { fits_protected_in_ram: false, refusal, start: None, after_loss: None }
+            Forecast { fits_protected_in_ram: false, refusal, start: None, after_loss: None, server }
         }
     })
 }
@@ -171,13 +186,32 @@ impl fmt::Display for Forecast {
         writeln!(f, "{}\n", start.verdict())?;
         let Some(loss) = self.after_loss else {
             start.rows().iter().try_for_each(|(name, cell)| writeln!(f, "{name:<26}{cell:>14}"))?;
-            return writeln!(f, "\nThe loss of any node ends the guest.");
+            return write!(f, "\nThe loss of any node ends the guest.\n\n{}", self.server);
         };
         writeln!(f, "{:<26}{:>14}{:>16}", "", "at the start", "after one loss")?;
         for ((name, before), (_, after)) in start.rows().into_iter().zip(loss.fullest.rows()) {
             writeln!(f, "{name:<26}{before:>14}{after:>16}")?;
         }
-        write!(f, "\n{loss}")
+        write!(f, "\n{loss}\n{}", self.server)
+    }
+}
+
+impl fmt::Display for Server {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { cores, bytes, budget_bytes, overhead } = *self;
+        writeln!(f, "A server with {cores} cores needs up to {} of RAM:", Bytes(bytes))?;
+        let parts = [
+            ("--node-memory", budget_bytes),
+            ("tables of pages", overhead.table_bytes),
+            ("TLBs", overhead.tlb_bytes),
+            ("messages in flight", overhead.lane_bytes),
+            ("translated code", overhead.code_bytes),
+            ("the program", overhead.program_bytes),
+            ("the host", overhead.host_bytes),
+        ];
+        parts
+            .iter()
+            .try_for_each(|&(name, bytes)| writeln!(f, "  {name:<24}{:>14}", Bytes(bytes).to_string()))
     }
 }
 

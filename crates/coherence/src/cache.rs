@@ -9,6 +9,8 @@ use spanvm_units::PageNumber;
 
 const MOST_SPARED_TURNS: u32 = 255;
 const HISTORIES_PER_COPY: usize = 4;
+/// For 64 shards that is 256 MiB, and enough for a cache of 16 GiB.
+const MOST_HISTORIES: usize = 1 << 18;
 const MOST_SAMPLED: usize = 4096;
 
 /// The copies that eviction may choose from.
@@ -86,7 +88,7 @@ impl Cache {
             return None;
         }
         self.evictions = self.evictions.wrapping_add(1);
-        let places = (self.ring.len() * HISTORIES_PER_COPY).next_power_of_two();
+        let places = (self.ring.len() * HISTORIES_PER_COPY).next_power_of_two().min(MOST_HISTORIES);
         self.histories.resize(self.histories.len().max(places), None);
         *self.history_of(page)? = Some(History { page, absence, evicted_at: self.evictions });
         Some(page)

@@ -72,6 +72,11 @@ impl Engine {
         Self { cx, council: Mutex::new(council), gate: Hinge::new(Gate::new(machine)) }
     }
 
+    /// Where its frames come from.
+    pub fn pool(&self) -> Arc<Pool> {
+        self.cx.pool.clone()
+    }
+
     /// Takes a message from a peer. Those of one lane must be given in order, one at a time.
     pub fn handle_message(&self, from: NodeId, bytes: &[u8]) -> Result<(), Refused> {
         match Envelope::decode(bytes)? {

@@ -39,3 +39,4 @@ pub use host::{Handover, Host, Translation};
 pub use probe::Recording;
 pub use schedule::{Worked, Worker};
 pub use status::{Counters, Rollback, Status};
+pub use tlbs::TlbSizes;

@@ -75,18 +75,38 @@ pub(crate) struct Fenced {
     spaces: VecDeque<Satp>,
 }
 
+/// How many TLBs a node has, and how far each may grow.
+#[derive(Clone, Copy, Debug)]
+pub struct TlbSizes {
+    count: usize,
+    entries: usize,
+}
+
+impl TlbSizes {
+    /// For a node that runs so many vCPUs.
+    pub fn of(seats: usize, cores: usize, budget_bytes: usize) -> Self {
+        let bytes = MOST_BYTES_IN_USE.min(budget_bytes / RAM_PER_TLB_BYTE);
+        let entries = LEAST_ENTRIES.max(bytes / seats.clamp(1, cores) / Tlb::ENTRY_BYTES);
+        Self { count: seats.min(cores * TLBS_PER_CORE), entries: 1 << entries.min(Tlb::MOST_ENTRIES).ilog2() }
+    }
+
+    /// The most that all of them take.
+    pub fn most_bytes(self) -> usize {
+        self.count * self.entries * Tlb::ENTRY_BYTES
+    }
+}
+
 impl Tlbs {
     pub fn new(seats: usize, cx: &Context, view: &View) -> Self {
         let (cores, budget_pages) =
             (cx.host.cores(), view.member(cx.me).map_or(0, |me| me.budget_pages as usize));
-        let bytes = MOST_BYTES_IN_USE.min(budget_pages * PAGE_BYTES / RAM_PER_TLB_BYTE);
-        let entries = LEAST_ENTRIES.max(bytes / seats.clamp(1, cores) / Tlb::ENTRY_BYTES);
+        let TlbSizes { count, entries } = TlbSizes::of(seats, cores, budget_pages * PAGE_BYTES);
         let slot = |_| Slot {
             space: u64::MAX.into(),
             done: std::array::from_fn(|_| 0.into()),
             state: Mutex::new(State::Free(Box::new(Tlb::with_most_entries(entries)))),
         };
-        let slots = (0..seats.min(cores * TLBS_PER_CORE)).map(slot).collect();
+        let slots = (0..count).map(slot).collect();
         Self { slots, are_shared: seats > cores, hand: 0.into(), serials: 1.into() }
     }
 

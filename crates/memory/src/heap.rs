@@ -18,3 +18,12 @@ pub fn return_large_blocks() {
         libc::mallopt(libc::M_TRIM_THRESHOLD, KEPT_BYTES);
     }
 }
+
+/// Gives the host every whole page that is free in the heap. What one worker's arena keeps is of no use to another's.
+pub fn return_free_pages() {
+    // SAFETY: this touches only memory that is free, under the allocator's own locks.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}

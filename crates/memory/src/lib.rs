@@ -14,7 +14,7 @@ mod table;
 
 pub use attic::Attic;
 pub use frame::Frame;
-pub use heap::return_large_blocks;
+pub use heap::{return_free_pages, return_large_blocks};
 pub use lines::Lines;
 pub use packed::{Packed, Packer};
 pub use pool::{Pool, Usage};

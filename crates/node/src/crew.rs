@@ -3,11 +3,9 @@
 //! Work is never left unseen: whoever makes some finds a worker that is searching, or wakes one.
 
 use std::cell::Cell;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize, fence};
-use std::thread;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
@@ -58,8 +56,7 @@ pub(crate) struct Sleepers {
 
 impl Crew {
     pub fn new(transport: Arc<Transport>) -> Self {
-        let chosen = std::env::var("SPANVM_CORES").ok().and_then(|cores| cores.parse().ok());
-        let cores = chosen.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
+        let cores = spanvm_capacity::cores();
         let (started, searching, resting, vcpus, vigil, has_sentry, sleepers, roused) = Default::default();
         Self {
             transport,

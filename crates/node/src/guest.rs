@@ -97,6 +97,9 @@ impl Guest {
             Origin::Boot(spec, segments) => Engine::boot(me.id, host.clone(), pool, &spec, &segments),
             Origin::Join(contacts) => Engine::join(me, host.clone(), pool, contacts),
         });
+        let lane_bytes =
+            spanvm_capacity::lane_bytes(u64::from(me.budget_pages) * spanvm_units::PAGE_BYTES as u64);
+        spanvm_transport::limit_backlogs(lane_bytes as usize, engine.pool());
         engine_for_disks.get_or_init(|| engine.clone());
         workers::start(&host.crew, &engine, host.started);
         Ok(Arc::new(Self { timesheet: Timesheet::start(engine.clone()), engine, host }))

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use spanvm_board::boot::Segment;
 use spanvm_board::layout::MAX_DISKS;
-use spanvm_capacity::{Limits, Needs, Shortage};
+use spanvm_capacity::{Limits, Needs, Shortage, TooSmall};
 use spanvm_control::wire::{self, WireError};
 use spanvm_control::{Plan, Reply, Request};
 use spanvm_disk::{Catalog, DiskSpec, Extent, Import};
@@ -31,6 +31,8 @@ enum LoadError {
     NotOurs,
     #[error("it has {0}")]
     Shortage(Shortage),
+    #[error("it has {0}")]
+    TooSmall(TooSmall),
     #[error(transparent)]
     Disk(#[from] spanvm_disk::Error),
 }
@@ -87,7 +89,8 @@ fn receive(node: &Node, client: &mut ClientStream, plan: &Plan) -> Result<Option
     }
 }
 
-fn check_this_server(node: &Node, view: &View) -> Result<(), Shortage> {
+fn check_this_server(node: &Node, view: &View) -> Result<(), LoadError> {
+    let room = view.room(node.me.id).ok_or(LoadError::Plan)?;
     let needs = Needs {
         shape: view.shape,
         boots_linux: false,
@@ -95,9 +98,11 @@ fn check_this_server(node: &Node, view: &View) -> Result<(), Shortage> {
         nodes_here: 1,
         has_client: false,
         budget_pages: node.me.budget_pages,
-        file_pages: view.room(node.me.id).map_or(0, |room| room.most_file_pages()),
+        file_pages: room.most_file_pages(),
     };
-    needs.check(&Limits::of_this_process(&node.folder.0))
+    needs.check(&Limits::of_this_process(&node.folder.0)).map_err(LoadError::Shortage)?;
+    let Some(server_bytes) = node.options.own_server_bytes() else { return Ok(()) };
+    needs.check_server(server_bytes, room.ram_pages()).map_err(LoadError::TooSmall)
 }
 
 impl<'a> Cargo<'a> {
@@ -111,7 +116,7 @@ impl<'a> Cargo<'a> {
         if !is_sound {
             return Err(LoadError::Plan);
         }
-        check_this_server(node, view).map_err(LoadError::Shortage)?;
+        check_this_server(node, view)?;
         let disks =
             board.disks.iter().map(|disk| DiskSpec { serial: disk.serial.clone(), bytes: disk.bytes });
         let catalog = Catalog { run: plan.run, disks: disks.collect() };

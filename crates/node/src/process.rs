@@ -57,12 +57,32 @@ pub struct NodeOptions {
     pub state: PathBuf,
     /// How much it may hold for a guest, if not as much as the server has room for.
     pub budget_pages: Option<u32>,
+    /// How much RAM it may count on in all, if not what its server and its control group have.
+    pub server_bytes: Option<u64>,
     /// The only cores that it runs on, unless this is empty.
     pub cores: Vec<usize>,
     /// How much longer a round trip is made, to measure with.
     pub added_round_trip: Duration,
     /// Whether it exits when its guest ends, and does not wait for another.
     pub once: bool,
+}
+
+impl NodeOptions {
+    /// The RAM of its server, unless a client has started it on a machine that the guest may well be larger than.
+    pub(crate) fn own_server_bytes(&self) -> Option<u64> {
+        self.memory_bytes().filter(|_| !self.once)
+    }
+
+    fn memory_bytes(&self) -> Option<u64> {
+        self.server_bytes.into_iter().chain(spanvm_capacity::memory_bytes()).min()
+    }
+
+    /// The largest budget that leaves its overhead room.
+    fn safe_budget_pages(&self) -> u32 {
+        let bytes =
+            spanvm_capacity::budget_within(self.memory_bytes().unwrap_or(0), spanvm_capacity::cores());
+        (bytes / PAGE_BYTES as u64).try_into().unwrap_or(u32::MAX)
+    }
 }
 
 /// Why a node cannot start or go on.
@@ -111,6 +131,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     log::start(&folder.log()).and_then(|()| folder.announce(&me)).map_err(unwritable)?;
     tracing::info!("node {} listens at {}", me.id, me.address);
     warn_if_exposed(&options.keys);
+    warn_if_greedy(&options, &me);
 
     let (sender, partings) = mpsc::channel();
     let once = options.once;
@@ -177,19 +198,26 @@ fn warn_if_exposed(keys: &Path) {
     }
 }
 
+fn warn_if_greedy(options: &NodeOptions, me: &Member) {
+    if options.own_server_bytes().is_some() && me.budget_pages > options.safe_budget_pages() {
+        let safe_mib = (u64::from(options.safe_budget_pages()) * PAGE_BYTES as u64) >> 20;
+        tracing::warn!(
+            "with a --node-memory over {safe_mib}M, this server may run out of memory and kill the node"
+        );
+    }
+}
+
 fn introduce(options: &NodeOptions, listener: &TcpListener) -> Result<Member, NodeError> {
     let bound = listener.local_addr().map_err(|error| NodeError::Host("listen", error))?;
     let address = options.advertise.unwrap_or(bound);
     if address.ip().is_unspecified() {
         return Err(NodeError::Unspecified(address));
     }
-    let server_bytes = spanvm_capacity::memory_bytes().unwrap_or(0);
-    let default_pages = spanvm_capacity::budget_within(server_bytes) / PAGE_BYTES as u64;
     Ok(Member {
         id: NodeId(rand::random_range(1..=u32::MAX)),
         address,
         pid: std::process::id(),
-        budget_pages: options.budget_pages.unwrap_or(default_pages.try_into().unwrap_or(u32::MAX)),
+        budget_pages: options.budget_pages.unwrap_or_else(|| options.safe_budget_pages()),
     })
 }
 

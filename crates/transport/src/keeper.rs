@@ -21,7 +21,7 @@ use crate::link::Link;
 use crate::poller::LinkId;
 use crate::transport::Shared;
 use crate::watch::{Dialing, TICK, Watch};
-use crate::{Keys, backlog, sys};
+use crate::{Keys, stock, sys};
 
 const BELL: Token = Token(0);
 const LISTENER: Token = Token(1);
@@ -110,7 +110,7 @@ impl Keeper {
                 may_accept |= self.doorman.has_failed;
             }
             if ticked_at >= next_trim {
-                backlog::trim_stock();
+                stock::trim();
                 next_trim = ticked_at + STOCK_TRIM_INTERVAL;
             }
             may_accept = may_accept && self.doorman.accept(&self.context, &mut self.tokens);

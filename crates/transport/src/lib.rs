@@ -25,6 +25,7 @@ mod poller;
 mod record;
 mod ride;
 mod socket;
+mod stock;
 pub mod stream;
 mod sys;
 mod transport;
@@ -35,5 +36,6 @@ pub use client::{ClientReader, ClientStream, ClientWriter, connect_client, ident
 pub use error::{ConnectionError, Refused};
 pub use hello::VERSION;
 pub use keys::{KeyError, Keys};
+pub use stock::limit_backlogs;
 pub use stream::MAX_FRAME_BYTES;
 pub use transport::Transport;

@@ -85,7 +85,7 @@ impl<'a> Segment<'a> {
 }
 
 /// The sending end.
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct Sender {
     /// Every byte from `acknowledged` on.
     kept: Backlog,

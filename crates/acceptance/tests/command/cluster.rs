@@ -83,6 +83,17 @@ fn servers_refuse_what_they_cannot_run_and_stay_idle() {
 }
 
 #[test]
+fn server_that_could_not_hold_its_share_warns_and_then_refuses_the_guest() {
+    let sandbox = Sandbox::new();
+    let mut cluster = Cluster::new(&sandbox);
+    cluster.add(&sandbox, "127.0.0.1:0", "--server-memory 1G --node-memory 4G");
+    let flags = format!("{} --memory 2G", cluster.flags());
+    refused(&sandbox, &mut toy(&sandbox, &flags, "test=hello"), "too little memory");
+    assert!(fs::read_to_string(sandbox.path("server0/node.log")).unwrap().contains("may run out of memory"));
+    succeed(&sandbox, &mut toy(&sandbox, &cluster.flags(), "test=hello"));
+}
+
+#[test]
 fn node_waits_for_an_address_that_its_last_process_has_not_let_go() {
     let sandbox = Sandbox::new();
     let mut cluster = Cluster::new(&sandbox);

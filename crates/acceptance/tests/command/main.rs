@@ -58,7 +58,10 @@ fn script(sandbox: &Sandbox, flags: &str, script: &str) -> Command {
 fn toy(sandbox: &Sandbox, flags: &str, program: &str) -> Command {
     let mut command = sandbox.spanvm("run");
     command.arg("--kernel").arg(guest("toy.elf")).args(["--append", program]);
-    command.args(["--memory", "64M"]).args(flags.split_whitespace());
+    if !flags.contains("--memory") {
+        command.args(["--memory", "64M"]);
+    }
+    command.args(flags.split_whitespace());
     command
 }
 

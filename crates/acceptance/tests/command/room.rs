@@ -87,3 +87,27 @@ fn machine_that_is_too_small_is_refused_before_the_guest_starts() {
     assert_eq!(sandbox.processes(), [0; 0]);
     succeed(&sandbox, &mut limited("-n 64", &hello("--nodes 8")));
 }
+
+#[test]
+fn no_node_grows_beyond_what_plan_says_through_a_loss() {
+    let sandbox = Sandbox::new();
+    let shape = "--nodes 5 --cpus 10 --memory 512M --node-memory 144M";
+    let server = &plan(&sandbox, &format!("{shape} --server-cores 2")).1["server"];
+    let most = server["bytes"].as_u64().unwrap() - server["host_bytes"].as_u64().unwrap();
+    // A round is 60 lines, and goes over most of RAM.
+    let mut command = toy(&sandbox, shape, "test=memory rounds=3 bytes=48M progress=4096 seconds=100000");
+    let mut run = sandbox.start(command.env("SPANVM_CORES", "2"));
+    run.wait_for("progress 60 ", LIMIT);
+    signal(pid(&protected_on(&sandbox, 5)[0]), Signal::KILL);
+    protected_on(&sandbox, 4);
+    run.wait_for(&format!("progress {} ", run.stdout().lines().count() + 60), LIMIT);
+    for node in protected_on(&sandbox, 4) {
+        let status = fs::read_to_string(format!("/proc/{}/status", pid(&node))).unwrap();
+        let kib = |name| status.lines().find_map(|line| line.strip_prefix(name)?.strip_suffix("kB"));
+        let bytes = |name| kib(name).unwrap().trim().parse::<u64>().unwrap() << 10;
+        // The host may keep all of its file in its cache, or none.
+        assert!(bytes("VmHWM:") - file_bytes(&node) <= most, "{most} bytes were planned: {status}");
+    }
+    signal(run.id(), Signal::TERM);
+    run.finish(LIMIT);
+}

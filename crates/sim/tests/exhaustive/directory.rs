@@ -292,7 +292,7 @@ impl State {
     /// The home loses it at any cut, and here writes to the last moment. A copy takes two, with no write between them.
     fn lose_writing_at_cut(&mut self, node: usize) -> Result<(), Flaw> {
         if node == HOME {
-            return self.as_holder(node, Holdings::end_epoch);
+            return self.as_holder(node, |holdings, out| holdings.end_epoch(|_| false, out));
         }
         self.nodes[node].protect_tlbs();
         self.as_holder(node, |holdings, out| (0..2).for_each(|_| holdings.end_epoch(|_| false, out)))

@@ -1,0 +1,87 @@
+//! What a node takes beside its budget, at the most.
+//!
+//! The cache grows until the pool is full, so a pool as large as the server would have the host kill the node. This
+//! is the one formula for the rest: a node's default budget, `spanvm plan` and the checks before a run all go by it.
+//! Translated code, TLBs and lanes are held to their terms by whatever allocates them. `docs/scale.md` explains each.
+
+use serde::Serialize;
+use spanvm_engine::{TlbSizes, Translation};
+
+/// The program itself, the devices' checkpoints with their pending disk writes, and what the allocator keeps.
+const PROGRAM_BYTES: u64 = 56 << 20;
+/// A stack, an arena, decoded instructions and a buffer for encoding.
+const WORKER_BYTES: u64 = 2 << 20;
+/// Its state, and the checkpoints of that.
+const VCPU_BYTES: u64 = 48 << 10;
+/// A page costs up to 128 bytes as a copy or at its home, and after a loss a node holds a third more, on disk.
+const BUDGET_PER_TABLE_BYTE: u64 = 24;
+/// What the cache remembers of pages that it has evicted.
+const BUDGET_PER_HISTORY_BYTE: u64 = 32;
+const MOST_HISTORY_BYTES: u64 = 256 << 20;
+/// A small node's cut sends most of its cache at once.
+const LEAST_LANE_BYTES: u64 = 64 << 20;
+const BUDGET_PER_LANE_BYTE: u64 = 256;
+/// The kernel's page tables and sockets, and the rest of the system.
+const LEAST_HOST_BYTES: u64 = 32 << 20;
+const BUDGET_PER_HOST_BYTE: u64 = 128;
+
+const BUDGET_STEP_BYTES: u64 = 1 << 20;
+
+/// The terms of the formula.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[allow(missing_docs, reason = "the constants say it")]
+pub struct Overhead {
+    pub program_bytes: u64,
+    pub code_bytes: u64,
+    pub tlb_bytes: u64,
+    pub table_bytes: u64,
+    pub lane_bytes: u64,
+    /// This is not part of the node's resident size.
+    pub host_bytes: u64,
+}
+
+impl Overhead {
+    /// For a node with so many cores. All of the guest's `vcpus` may be gathered on it.
+    pub fn of(budget_bytes: u64, cores: usize, vcpus: usize) -> Self {
+        let tlbs = (1..=vcpus).map(|seats| TlbSizes::of(seats, cores, budget_bytes as usize).most_bytes());
+        let history_bytes = MOST_HISTORY_BYTES.min(budget_bytes / BUDGET_PER_HISTORY_BYTE);
+        Self {
+            program_bytes: PROGRAM_BYTES
+                + cores.min(vcpus + 1) as u64 * WORKER_BYTES
+                + vcpus as u64 * VCPU_BYTES,
+            code_bytes: Translation::beside(budget_bytes as usize).arena_bytes as u64,
+            tlb_bytes: tlbs.max().unwrap_or(0) as u64,
+            table_bytes: budget_bytes / BUDGET_PER_TABLE_BYTE + history_bytes,
+            lane_bytes: lane_bytes(budget_bytes),
+            host_bytes: LEAST_HOST_BYTES + budget_bytes / BUDGET_PER_HOST_BYTE,
+        }
+    }
+
+    /// How far the node's resident size can exceed its budget.
+    pub fn resident_bytes(&self) -> u64 {
+        self.program_bytes + self.code_bytes + self.tlb_bytes + self.table_bytes + self.lane_bytes
+    }
+
+    /// What its server needs beside the budget.
+    pub fn bytes(&self) -> u64 {
+        self.resident_bytes() + self.host_bytes
+    }
+}
+
+/// What a node's lanes may keep outside its pool.
+pub fn lane_bytes(budget_bytes: u64) -> u64 {
+    LEAST_LANE_BYTES.max(budget_bytes / BUDGET_PER_LANE_BYTE)
+}
+
+/// The largest budget that fits on a server with its overhead, for a guest with eight vCPUs to each of its cores.
+/// It is at least half of the server, since the overhead is a worst case that a very small server cannot afford.
+pub fn budget_within(server_bytes: u64, cores: usize) -> u64 {
+    let fits = |budget| budget + Overhead::of(budget, cores, 8 * cores).bytes() <= server_bytes;
+    let (mut fitting, mut excessive) =
+        (server_bytes / BUDGET_STEP_BYTES / 2, server_bytes / BUDGET_STEP_BYTES);
+    while fitting + 1 < excessive {
+        let middle = fitting.midpoint(excessive);
+        if fits(middle * BUDGET_STEP_BYTES) { fitting = middle } else { excessive = middle }
+    }
+    fitting * BUDGET_STEP_BYTES
+}
