@@ -2,10 +2,10 @@
 //!
 //! The cache grows until the pool is full, so a pool as large as the server would have the host kill the node. This
 //! is the one formula for the rest: a node's default budget, `spanvm plan` and the checks before a run all go by it.
-//! Translated code, TLBs and lanes are held to their terms by whatever allocates them. `docs/scale.md` explains each.
+//! Code, TLBs, packed copies and lanes are held to their terms by whatever allocates them. `docs/scale.md` explains each.
 
 use serde::Serialize;
-use spanvm_engine::{TlbSizes, Translation};
+use spanvm_engine::{TlbSizes, Translation, packing_table_bytes};
 
 /// The program itself, the devices' checkpoints with their pending disk writes, and what the allocator keeps.
 const PROGRAM_BYTES: u64 = 56 << 20;
@@ -45,13 +45,14 @@ impl Overhead {
     pub fn of(budget_bytes: u64, cores: usize, vcpus: usize) -> Self {
         let tlbs = (1..=vcpus).map(|seats| TlbSizes::of(seats, cores, budget_bytes as usize).most_bytes());
         let history_bytes = MOST_HISTORY_BYTES.min(budget_bytes / BUDGET_PER_HISTORY_BYTE);
+        let packing_bytes = packing_table_bytes(budget_bytes as usize) as u64;
         Self {
             program_bytes: PROGRAM_BYTES
                 + cores.min(vcpus + 1) as u64 * WORKER_BYTES
                 + vcpus as u64 * VCPU_BYTES,
             code_bytes: Translation::beside(budget_bytes as usize).arena_bytes as u64,
             tlb_bytes: tlbs.max().unwrap_or(0) as u64,
-            table_bytes: budget_bytes / BUDGET_PER_TABLE_BYTE + history_bytes,
+            table_bytes: budget_bytes / BUDGET_PER_TABLE_BYTE + history_bytes + packing_bytes,
             lane_bytes: lane_bytes(budget_bytes),
             host_bytes: LEAST_HOST_BYTES + budget_bytes / BUDGET_PER_HOST_BYTE,
         }

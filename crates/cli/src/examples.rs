@@ -47,7 +47,7 @@ Example:
 pub const PLAN: &str = "\
 Examples:
   spanvm plan --cpus 384 --memory 1536G --nodes 10 --server-memory 192G --server-cores 48
-  spanvm plan --cpus 384 --memory 1536G --nodes 8 --node-memory 177G --link-gbit 100 --json
+  spanvm plan --cpus 384 --memory 1536G --nodes 8 --node-memory 174G --link-gbit 100 --json
 
 Exit status:
   0  the guest fits in RAM, protected      1  it needs disk, is not protected, or cannot run";
@@ -71,7 +71,7 @@ Examples:
 
 pub const INIT: &str = "\
 Example:
-  spanvm init lab --cluster 10.0.0.1:7100,10.0.0.2:7100,10.0.0.3:7100 --node-memory 177G";
+  spanvm init lab --cluster 10.0.0.1:7100,10.0.0.2:7100,10.0.0.3:7100 --node-memory 174G";
 
 pub const KEYGEN: &str = "\
 Example:

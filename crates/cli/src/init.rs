@@ -46,7 +46,7 @@ fn text(addresses: &[SocketAddr], node_memory: Option<Size>) -> String {
     let cluster: String = addresses.iter().map(|address| format!("    \"{address}\",\n")).collect();
     let node_memory = match node_memory {
         Some(size) => format!("node-memory = \"{size}\""),
-        None => "# node-memory = \"177G\"".into(),
+        None => "# node-memory = \"174G\"".into(),
     };
     format!(
         r#"# A spanvm cluster. Give this file to any command with --config.

@@ -36,6 +36,7 @@ pub mod wire;
 
 pub use engine::{BootSpec, Engine};
 pub use host::{Handover, Host, Translation};
+pub use machine::packing_table_bytes;
 pub use probe::Recording;
 pub use schedule::{Worked, Worker};
 pub use status::{Counters, Rollback, Status};

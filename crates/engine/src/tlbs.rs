@@ -80,6 +80,8 @@ pub(crate) struct Fenced {
 pub struct TlbSizes {
     count: usize,
     entries: usize,
+    /// How many are in use at once.
+    running: usize,
 }
 
 impl TlbSizes {
@@ -87,12 +89,16 @@ impl TlbSizes {
     pub fn of(seats: usize, cores: usize, budget_bytes: usize) -> Self {
         let bytes = MOST_BYTES_IN_USE.min(budget_bytes / RAM_PER_TLB_BYTE);
         let entries = LEAST_ENTRIES.max(bytes / seats.clamp(1, cores) / Tlb::ENTRY_BYTES);
-        Self { count: seats.min(cores * TLBS_PER_CORE), entries: 1 << entries.min(Tlb::MOST_ENTRIES).ilog2() }
+        Self {
+            count: seats.min(cores * TLBS_PER_CORE),
+            running: seats.min(cores),
+            entries: 1 << entries.min(Tlb::MOST_ENTRIES).ilog2(),
+        }
     }
 
-    /// The most that all of them take.
+    /// What they take with every table full, and with the user's and the kernel's window full in those that run.
     pub fn most_bytes(self) -> usize {
-        self.count * self.entries * Tlb::ENTRY_BYTES
+        self.count * self.entries * Tlb::ENTRY_BYTES + self.running * 2 * Tlb::WINDOW_BYTES
     }
 }
 
@@ -100,7 +106,7 @@ impl Tlbs {
     pub fn new(seats: usize, cx: &Context, view: &View) -> Self {
         let (cores, budget_pages) =
             (cx.host.cores(), view.member(cx.me).map_or(0, |me| me.budget_pages as usize));
-        let TlbSizes { count, entries } = TlbSizes::of(seats, cores, budget_pages * PAGE_BYTES);
+        let TlbSizes { count, entries, .. } = TlbSizes::of(seats, cores, budget_pages * PAGE_BYTES);
         let slot = |_| Slot {
             space: u64::MAX.into(),
             done: std::array::from_fn(|_| 0.into()),

@@ -45,6 +45,11 @@ impl Entry {
 }
 
 impl Attic {
+    /// How many pages are here.
+    pub fn count(&self) -> usize {
+        self.pages.len()
+    }
+
     /// How many of the pool's frames it has.
     pub fn frames(&self) -> usize {
         self.racks.iter().map(|rack| rack.frames.len()).sum()

@@ -125,6 +125,11 @@ impl Pool {
         }
     }
 
+    /// The most RAM that it uses.
+    pub fn budget_pages(&self) -> usize {
+        self.whole.region.pages()
+    }
+
     /// How much of the budget is there for more copies or undo.
     pub fn free_pages(&self) -> usize {
         self.working().free_pages()

@@ -14,7 +14,7 @@ use spanvm_units::PAGE_BYTES;
 /// A window that has had more lines filled is cleared by way of the table.
 const MOST_LINES_CLEARED: usize = 16_384;
 const PATCH_LINES: usize = PAGE_BYTES / size_of::<u64>();
-const MOST_PATCHES: usize = 2048;
+pub(super) const MOST_PATCHES: usize = 2048;
 /// Each process uses other patches. All are given back after an *era* that has left many of them idle.
 const ERA_CLEARINGS: u32 = 64;
 const MOST_IDLE_PATCHES: usize = 128;

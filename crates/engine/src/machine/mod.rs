@@ -43,6 +43,7 @@ use self::epochs::Staging;
 use self::gathering::Gathering;
 use self::markers::Audience;
 pub(crate) use self::packing::Loans;
+pub use self::packing::packing_table_bytes;
 use self::pages::Shard;
 use self::room::UndoMeter;
 use self::turns::Crowds;

@@ -25,6 +25,16 @@ const BUSY_USES_PER_ROUND: usize = 64;
 /// A slice ends when it has so many loans, which then still fit in a core's cache.
 const LOANS_PER_SLICE: usize = 48;
 
+/// What a node keeps beside its pool for each packed copy, however small that has become.
+const TABLE_BYTES_PER_PACKED_COPY: usize = 128;
+const BUDGET_PER_TABLE_BYTE: usize = 8;
+const MOST_TABLE_BYTES: usize = 1 << 30;
+
+/// The most that a node's tables of packed copies take. That limits it to four for each page of its budget.
+pub fn packing_table_bytes(budget_bytes: usize) -> usize {
+    MOST_TABLE_BYTES.min(budget_bytes / BUDGET_PER_TABLE_BYTE)
+}
+
 /// A shard's packed copies.
 #[derive(Default)]
 pub(super) struct Packing {
@@ -85,7 +95,9 @@ impl Machine {
         let packed = packer.pack(frame);
         self.cx.pool.free(frame);
         attic.put(page, packed, *now, &self.cx.pool);
-        if packed.bytes().len() > MOST_PACKED_BYTES && shard.holdings.is_packed(page) {
+        let table_bytes = attic.count() * self.shards.len() * TABLE_BYTES_PER_PACKED_COPY;
+        let is_crowded = table_bytes > packing_table_bytes(self.cx.pool.budget_pages() * PAGE_BYTES);
+        if (is_crowded || packed.bytes().len() > MOST_PACKED_BYTES) && shard.holdings.is_packed(page) {
             shard.holdings.evict(page, &mut shard.holder_actions);
         }
     }

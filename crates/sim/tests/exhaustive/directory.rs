@@ -269,7 +269,7 @@ impl State {
         let packed = self.nodes[node].packed();
         steps.retain(|step| match *step {
             Step::Miss { node: other, .. } => other != node || packed.is_none(),
-            Step::EndEpoch { node: other } | Step::LoseWritingAtCut { node: other } => {
+            Step::EndEpoch { node: other, .. } | Step::LoseWritingAtCut { node: other } => {
                 other != node || !has_loan
             }
             _ => true,
@@ -281,7 +281,9 @@ impl State {
         steps.extend([Step::Borrow { node }, Step::Promote { node }, Step::EvictPacked { node }]);
         let is_staging = self.in_flight.iter().any(|(_, message)| matches!(message, Message::WriteBack(_)));
         let can_cut = packed == Some(Access::Write) && unmapping.is_none() && !has_loan && !is_staging;
-        steps.extend(can_cut.then_some(Step::EndEpoch { node }));
+        steps.extend(
+            [false, true].map(|keeps| Step::EndEpoch { node, keeps }).into_iter().filter(|_| can_cut),
+        );
     }
 
     fn with_idle(mut self, node: usize) -> Self {
