@@ -18,11 +18,11 @@ pub(crate) const WINDOW_TICKS: u64 = 100 * MILLISECOND;
 const SHORTEST_TRIAL: u64 = 300 * MILLISECOND;
 const LONGEST_TRIAL: u64 = 1200 * MILLISECOND;
 /// The stay after a trial grows each time that it ends the same way, the more so the clearer the result. It is always
-/// long beside the trial.
+/// long beside the trial, and spreading in vain costs more than it takes, since the cache must then be filled again.
 const SHORTEST_STAY: u64 = 1000 * MILLISECOND;
 const MOST_GROWTH: u64 = 4;
 const STAY_PER_TRIAL: u64 = 12;
-const LONGEST_STAY: u64 = 30_000 * MILLISECOND;
+const LONGEST_STAY: u64 = 60_000 * MILLISECOND;
 /// A new view has cold caches, and parity to make, so a trial would say little for this long.
 const STAY_IN_NEW_VIEW: u64 = 6000 * MILLISECOND;
 const LONG_LULL: u64 = 3000 * MILLISECOND;
@@ -222,7 +222,8 @@ impl Steering {
         let growth = (speed / loser_speed.max(1)).clamp(2, MOST_GROWTH);
         let before = self.winner.filter(|winner| winner.is_gathered == is_gathered);
         let stay = LONGEST_STAY.min(before.map_or(SHORTEST_STAY, |winner| growth * winner.stay));
-        let stays_until = self.now + took.saturating_mul(STAY_PER_TRIAL).clamp(stay, LONGEST_STAY);
+        let cost = if is_gathered && before.is_some() { took.saturating_mul(growth) } else { took };
+        let stays_until = self.now + cost.saturating_mul(STAY_PER_TRIAL).clamp(stay, LONGEST_STAY);
         (self.trial, self.best_speed) = (None, speed);
         self.winner = Some(Winner { is_gathered, loser_speed, stay, stays_until });
     }

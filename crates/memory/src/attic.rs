@@ -60,11 +60,12 @@ impl Attic {
         Packer::default().join(self.pieces(self.pages[&page])).unpack(frame);
     }
 
-    /// A page that is here is wanted. Returns a running mean of how long it has been idle each time.
-    pub fn note_use(&mut self, page: PageNumber, now: u32) -> u32 {
+    /// A page that is here is wanted. Returns a running mean of how long it has been idle each time, which
+    /// starts from `presumed`.
+    pub fn note_use(&mut self, page: PageNumber, now: u32, presumed: u32) -> u32 {
         let entry = &mut self.pages[&page];
         let idle = now.wrapping_sub(entry.put_at);
-        *entry.mean_idle.insert(entry.mean_idle.map_or(idle, |mean| mean.midpoint(idle)))
+        *entry.mean_idle.insert(entry.mean_idle.unwrap_or(presumed).midpoint(idle))
     }
 
     /// Adds a page, or replaces it.
@@ -99,13 +100,16 @@ impl Attic {
         self.fit(gone.rack(), pool);
     }
 
-    /// Of the next few pages in turn, the one that has been here the longest, and how long that is.
-    pub fn find_idle(&mut self, now: u32) -> Option<(PageNumber, u32)> {
+    /// Of the next few pages in turn, the one that has cost the most since it was put here, and that cost: the time,
+    /// by the part of a frame that it takes.
+    pub fn find_idle(&mut self, now: u32) -> Option<(PageNumber, usize)> {
         let count = self.pages.len();
         self.hand = (self.hand + LOOKS).checked_rem(count)?;
+        let cost =
+            |entry: &Entry| now.wrapping_sub(entry.put_at) as usize * usize::from(entry.bytes) / PAGE_BYTES;
         let looked_at =
             (self.hand..self.hand + LOOKS).filter_map(|index| self.pages.get_index(index % count));
-        looked_at.map(|(&page, entry)| (page, now.wrapping_sub(entry.put_at))).max_by_key(|&(_, idle)| idle)
+        looked_at.map(|(&page, entry)| (page, cost(entry))).max_by_key(|&(_, cost)| cost)
     }
 
     /// Gives every frame back.

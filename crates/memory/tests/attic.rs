@@ -63,5 +63,5 @@ fn the_page_that_has_been_idle_longest_is_found_across_a_wrap_of_the_clock() {
     for (page, put_at) in [(1, 2), (2, u32::MAX - 4)] {
         attic.put(PageNumber(page), pack(&[1; PAGE_BYTES], &mut Packer::default()), put_at, &pool);
     }
-    assert_eq!(attic.find_idle(5), Some((PageNumber(2), 10)));
+    assert_eq!(attic.find_idle(5), Some((PageNumber(2), 10 * Packed::MOST_BYTES / PAGE_BYTES)));
 }

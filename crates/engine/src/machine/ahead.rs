@@ -12,8 +12,8 @@ use crate::runs::{Guess, Runs};
 use crate::timesheet::Wait;
 
 /// The most pages that one run is ahead, and that a node's vCPUs are if each follows one.
-const WIDEST_WINDOW: usize = 32;
-const MOST_AHEAD_PER_NODE: usize = 1024;
+const WIDEST_WINDOW: usize = 128;
+const MOST_AHEAD_PER_NODE: usize = 2560;
 /// A cut takes back what was fetched for writing, so a window is small beside what an epoch may write.
 const WINDOWS_PER_EPOCH: usize = 4;
 

@@ -6,7 +6,8 @@
 //! and in no other TLB.
 //!
 //! Time is counted in *rounds*, in each of which as many copies have their turn as a shard has unpacked. A packed page
-//! that is used many times in a round is *promoted*, and has a frame again. One that is idle for a round goes home.
+//! that is used many times in a round is *promoted*, and has a frame again. One that takes half a frame goes home
+//! when it has been idle for a round, and a smaller one that much later.
 
 use spanvm_coherence::User;
 use spanvm_memory::{Attic, Frame, Packer};
@@ -22,6 +23,8 @@ const EVICTIONS_AT_ONCE: usize = 8;
 const SHARDS_AT_ONCE: usize = 2;
 /// A promotion costs several loans, and so does the eviction that it leads to.
 const BUSY_USES_PER_ROUND: usize = 64;
+/// So that one burst of uses is not enough.
+const PRESUMED_USES_PER_ROUND: usize = 4;
 /// A slice ends when it has so many loans, which then still fit in a core's cache.
 const LOANS_PER_SLICE: usize = 48;
 
@@ -75,7 +78,7 @@ impl Machine {
         }
         let Shard { holdings, packing: Packing { attic, now, .. }, holder_actions: out, .. } = shard;
         for _ in 0..EVICTIONS_AT_ONCE {
-            let is_due = |&(_, idle): &_| idle as usize > holdings.copies() || !holdings.has_surplus();
+            let is_due = |&(_, cost): &_| cost > holdings.copies() / 2 || !holdings.has_surplus();
             match attic.find_idle(*now).filter(is_due) {
                 Some((page, _)) if holdings.is_packed(page) => holdings.evict(page, out),
                 // It is on loan, or was wanted before it could be packed again.
@@ -151,7 +154,7 @@ impl Machine {
         let Packing { attic, now } = &mut shard.packing;
         attic.unpack(page, frame);
         shard.holdings.handle_unpacked(page, frame);
-        attic.note_use(page, *now)
+        attic.note_use(page, *now, (shard.holdings.copies() / PRESUMED_USES_PER_ROUND) as u32)
     }
 
     fn promote(&self, shard: &mut Shard, page: PageNumber) {
