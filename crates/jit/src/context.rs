@@ -46,6 +46,8 @@ pub(crate) struct Context<'a> {
     is_user: bool,
     /// Whether the host's floating point may stand in for the hart's. If so, its flags are the hart's too.
     is_float_lent: bool,
+    /// The host's flags before an instruction that straddles two pages.
+    old_mxcsr: u32,
     /// The virtual address of an LR, if translated code has run it since the hart was last exact.
     reserved: u64,
     data: usize,
@@ -79,6 +81,7 @@ pub(crate) mod at {
     pub const STATUS_GUARD: i32 = field(offset_of!(Context, status_guard));
     pub const IS_USER: i32 = field(offset_of!(Context, is_user));
     pub const IS_FLOAT_LENT: i32 = field(offset_of!(Context, is_float_lent));
+    pub const OLD_MXCSR: i32 = field(offset_of!(Context, old_mxcsr));
     pub const RESERVED: i32 = field(offset_of!(Context, reserved));
     pub const DATA: i32 = field(offset_of!(Context, data));
     pub const POINTERS: i32 = field(offset_of!(Context, pointers));
@@ -135,6 +138,7 @@ impl Context<'_> {
             status_guard: 0,
             is_user: false,
             is_float_lent: false,
+            old_mxcsr: 0,
             reserved: UNRESERVED,
             data: 0,
             pointers: [0; _],

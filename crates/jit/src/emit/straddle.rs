@@ -13,6 +13,7 @@ use super::Emitter;
 use super::flow::find_line;
 use crate::arena::{Arena, Full};
 use crate::assembler::{Condition, RAX, Transfer};
+use crate::context::at;
 use crate::page::Page;
 use crate::region::Op;
 use crate::stubs::Stubs;
@@ -34,7 +35,7 @@ pub(crate) fn translate_straddle(
         emitter.check_overhang(overhang);
         let op = Op::new(u32::from(overhang) << 16 | high << 8 | low, STRADDLE as i32);
         if matches!(op.instruction, Float(_)) {
-            x64!(emitter.ops; stmxcsr [rsp - 8]);
+            x64!(emitter.ops; stmxcsr [rbp + at::OLD_MXCSR]);
         }
         emitter.run(vec![op], None);
         emitter.finish(arena)?;
@@ -60,7 +61,7 @@ impl Emitter<'_> {
     /// Gives the instruction back to the budget, takes back any flag that it has raised, and leaves.
     pub(super) fn leave_straddle(&mut self, op: &Op) {
         if matches!(op.instruction, Float(_)) {
-            x64!(self.ops; ldmxcsr [rsp - 8]);
+            x64!(self.ops; ldmxcsr [rbp + at::OLD_MXCSR]);
         }
         x64!(self.ops; inc r15; mov edx, STRADDLE as i32);
         Transfer::Jump.emit(&mut self.ops, self.origin, self.stubs.leave);

@@ -100,6 +100,17 @@ fn jumps_follow_a_page_of_code_that_is_mapped_anew() {
     }
 }
 
+/// Now and then the budget runs out just before it.
+#[test]
+fn an_instruction_across_two_pages_raises_no_flag_until_it_retires() {
+    agrees(
+        "li t0, 3 << 13; csrs sstatus, t0
+         1: csrw fflags, zero; fmv.d.x f0, zero; addi a0, a0, 3; andi a1, a0, 2047
+         2: addi a1, a1, -1; bgez a1, 2b; .rept 40; nop; .endr; j 3f
+         .org 4094; 3: fdiv.d f1, f0, f0; j 1b",
+    );
+}
+
 fn agrees(source: &str) {
     let (translator, mut hart) = (translator(), hart());
     hart.x[2] = END;
