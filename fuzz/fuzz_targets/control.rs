@@ -14,7 +14,7 @@ use spanvm_membership::View;
 use spanvm_units::PageNumber;
 
 static LOAD: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    let (view, board) = (Arc::new(small_guest::view()), small_guest::board());
+    let (view, board) = (Arc::new(small_guest::view(3)), small_guest::board(3));
     let plan = Plan { run: RunId(1), view, board, entry: 0, device_tree: 0 };
     postcard::to_stdvec(&Request::Load(Box::new(plan))).unwrap()
 });

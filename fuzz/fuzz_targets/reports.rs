@@ -23,7 +23,7 @@ type Reply = (Roster, Usage, Profile, Option<String>);
 
 static REPLY: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let (mut roster, mut usage, mut profile) =
-        (Roster::from(&small_guest::view()), Usage::default(), Profile::default());
+        (Roster::from(&small_guest::view(3)), Usage::default(), Profile::default());
     roster.assignments[0].vcpus = MUCH as usize;
     usage.readings.counts.add(Count::Instructions, MUCH);
     usage.readings.rebuild_pages = MUCH >> 12;

@@ -7,15 +7,15 @@ use spanvm_membership::{Member, Shape, View, first_view};
 use spanvm_units::{NodeId, PAGE_BYTES};
 
 const SHAPE: Shape =
-    Shape { vcpus: 3, ram_pages: 24, slab_pages: 4, protect: true, interpret: true, disk_pages: 0 };
+    Shape { vcpus: 0, ram_pages: 24, slab_pages: 4, protect: true, interpret: true, disk_pages: 0 };
 
-pub fn view() -> View {
+pub fn view(vcpus: u16) -> View {
     let address = |id| SocketAddr::from(([127, 0, 0, 1], id as u16));
     let member = |id| Member { id: NodeId(id), address: address(id), pid: id, budget_pages: 256 };
-    first_view(SHAPE, (1..=3).map(member).collect()).expect("it fits")
+    first_view(Shape { vcpus, ..SHAPE }, (1..=3).map(member).collect()).expect("it fits")
 }
 
-pub fn board() -> Config {
+pub fn board(vcpus: u16) -> Config {
     let ram_bytes = u64::from(SHAPE.ram_pages) * PAGE_BYTES as u64;
-    Config { vcpus: SHAPE.vcpus.into(), ram_bytes, ..Config::default() }
+    Config { vcpus: vcpus.into(), ram_bytes, ..Config::default() }
 }

@@ -43,16 +43,18 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn boot() -> Self {
+    pub fn boot(vcpus: u16) -> Self {
         let network = Arc::<Mutex<Network>>::default();
-        let engines = [1, 2, 3].map(NodeId).map(|id| (id, (boot(id, &network), Worker::default()))).into();
+        let engines =
+            [1, 2, 3].map(NodeId).map(|id| (id, (boot(id, vcpus, &network), Worker::default()))).into();
         Self { network, engines }
     }
 
     /// Passes on so many messages unharmed.
     pub fn pass(&mut self, count: usize) {
         for _ in 0..count {
-            let (from, receiver, bytes) = self.next_message();
+            let (from, to, bytes) = self.next_message();
+            let receiver = self.engines.get_mut(&to).unwrap();
             receiver.0.handle_message(from, &bytes).expect("it is sound");
             take_turn(receiver);
         }
@@ -67,21 +69,26 @@ impl Cluster {
         }
     }
 
-    pub fn damage_next(mut self, edits: &[Edit]) {
-        let (from, receiver, bytes) = self.next_message();
+    /// A message from a view that its receiver has not entered waits there. So the receiver is given up to `more`
+    /// of those that were on their way to it already.
+    pub fn damage_next(mut self, edits: &[Edit], more: usize) {
+        let (from, to, bytes) = self.next_message();
+        let queued = std::mem::take(&mut self.network.lock().unwrap().messages);
+        let others = queued.into_iter().filter(|message| message.1 == to).take(more);
+        let receiver = self.engines.get_mut(&to).unwrap();
         drop(panic::catch_unwind(AssertUnwindSafe(|| {
-            let _ = receiver.0.handle_message(from, &damaged(&bytes, edits));
-            take_turn(receiver);
+            for (from, _, bytes) in [(from, to, damaged(&bytes, edits))].into_iter().chain(others) {
+                let _ = receiver.0.handle_message(from, &bytes);
+                take_turn(receiver);
+            }
         })));
     }
 
-    fn next_message(&mut self) -> (NodeId, &mut (Engine, Worker), Vec<u8>) {
+    fn next_message(&mut self) -> (NodeId, NodeId, Vec<u8>) {
         loop {
             let next = self.network.lock().unwrap().messages.pop_front();
             match next {
-                Some((from, to, bytes)) if self.engines.contains_key(&to) => {
-                    return (from, self.engines.get_mut(&to).unwrap(), bytes);
-                }
+                Some(message) if self.engines.contains_key(&message.1) => return message,
                 Some(_) => {}
                 None => {
                     self.network.lock().unwrap().now += TURN;
@@ -102,8 +109,8 @@ pub fn allow_deliberate_stop() {
     }));
 }
 
-fn boot(id: NodeId, network: &Arc<Mutex<Network>>) -> Engine {
-    let (view, board) = (Arc::new(small_guest::view()), small_guest::board());
+fn boot(id: NodeId, vcpus: u16, network: &Arc<Mutex<Network>>) -> Engine {
+    let (view, board) = (Arc::new(small_guest::view(vcpus)), small_guest::board(vcpus));
     let code = [&PROLOGUE[..], &STORE.repeat(5), &IDLE].concat();
     let segment = Segment { address: RAM_BASE, bytes: code.into_iter().flat_map(u32::to_le_bytes).collect() };
     let spec = BootSpec { view, board, entry: RAM_BASE, device_tree: 0 };
