@@ -50,6 +50,9 @@ doubt copies the reads, both sides' contigs and the 31-mers that differ to a fol
 **Figures that do not compare with QEMU** no longer time it in each round. It runs once, for the peak and as a reference, and more only after a doubt.
 That changes no verdict, since more samples can only clear a run.
 
+**QEMU can hang** before Linux prints a line. It did once, on a host with far more work than cores, and the benchmark would have waited an hour.
+A boot that takes 90 s is now given up and made once more. No boot is part of a time here.
+
 **The clock** runs in the client, from the runner's `Start` record to the synced results, by the same code on both sides. Under protection
 `Start` is held until its epoch commits, so spanvm's time is short by up to one commit.
 

@@ -34,3 +34,9 @@ A wrong guess: that a TLB miss between the store and the load was hiding them, a
 variable before a tight round. That gave 52 and 53, and was taken out.
 
 **That it can fail.** `reversed=1` runs each thread backwards, and is caught at once, in `MP`.
+
+**Translated fences.** With the translator's fence taken out, these tests still passed (`testing-the-translator.md`). Each round writes its code anew,
+and a page that is written as well as executed waits ever longer to be translated. `hot=1` writes all the threads once, and makes every round tight.
+On two vCPUs of one node, 95 of 16,320 unfenced runs were then relaxed. With `missing-fence` planted, `hot-litmus` printed a forbidden outcome
+with the first seed in each of five hunts; the one that we looked at took 0.2 s. The old way stays the default, since only it has pauses and delays. The scenario first had three
+nodes, and failed because it may draw a drain, which three nodes rightly refuse.

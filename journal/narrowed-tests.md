@@ -1,0 +1,29 @@
+# Tests that had grown narrower
+
+Four changes to the system each came with a small change to a test, or changed what an unchanged test reached. All the tests still passed. Each was
+found by reading the test's history, and mended so that the old runs are back beside the new ones.
+
+| What had happened | Now |
+|---|---|
+| Sweeps were added to both of the simulator's workloads, so no seed ran its old guest. | The guest is built twice. The build with sweeps is byte for byte the one before the mending, and the other differs from the first guest in ten bytes, at the same size; its checks have moved down by some lines. |
+| Every simulated node said that it had one core, so all vCPUs shared TLBs. | `--cores many`, `one` or `unequal`. The last is new, and moves vCPUs between the two kinds. |
+| A written copy stays writable at a cut, and the directory's model has writers that always write. So only the home and the one idle node lost their right at a cut. | Every writer can lose it at two cuts in a row, or give it up with its bytes. Each search asserts that each of them lost a pinned page so. |
+| Gathering became the default, and only some of `spanvm-verify`'s scenarios got a spread twin. | `--spread`. 21 others passed with it, through 90 faults, with a worst pause of 3.64 s. `make test` does not run it. |
+
+A flag in the guest's plan would have been simpler than two builds. But it changes the instructions of both workloads, and with them every interleaving.
+
+The directory's searches now have 75,697 states for three nodes and 432,197 at most, where `exhaustive-checks.md` has 51,556 and 295,860. They found no flaw.
+One thing went wrong on the way. The test that links must keep order takes any flaw, and with the new steps it found an overtaken write-back first, which
+would have hidden the rest. It now searches with and without them.
+
+## A planted bug that mostly hangs
+
+`skipped-invalidation` failed every run below. But it counts as caught only if the guest prints a wrong value, and when it strikes a barrier's page
+first, the guest hangs. It escaped its four seeds in `memory`. On an 8-core machine that was running the simulator too:
+
+| Scenario | `memory` | `spread-memory` | `spread-hub` | `spread-litmus` | `spread-counter` | `hot-page` |
+|---|---|---|---|---|---|---|
+| Runs with a wrong value | 0 of 4 | 5 of 14 | 1 of 12 | 2 of 4 | 1 of 5 | 4 of 5 |
+
+We expected `spread-hub`, with 32 times the data, to bury the barriers, and it did not. The bug is now hunted in `hot-page`. Counting a hang as
+a catch was the other way, and would have shown nothing about the guest's checks.
