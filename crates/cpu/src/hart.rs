@@ -17,10 +17,11 @@ use crate::walk::Satp;
 const A0: usize = 10;
 const A1: usize = 11;
 
-/// How late a timer may be for the sake of its spacing, and of a hold. A kernel gives a task that has woken its turn at
-/// a tick, so whoever awaits an answer from a busy guest waits this long, and perhaps twice.
-const LATEST_SPACED_TIMER: u64 = GuestTime::TICKS_PER_SECOND;
-const LATEST_HELD_TIMER: u64 = GuestTime::TICKS_PER_SECOND / 5;
+/// How late a timer may ever be.
+const LATEST_TIMER: u64 = GuestTime::TICKS_PER_SECOND;
+/// How late any hold may make it. A kernel gives a task that has woken its turn at a tick, so whoever awaits an answer
+/// from a busy guest waits this long, and perhaps twice.
+const SHORTEST_HOLD: u64 = GuestTime::TICKS_PER_SECOND / 5;
 
 /// A virtual CPU.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,9 +42,10 @@ pub struct Hart {
     pub(crate) retired: u64,
     /// How many instructions are to run between two timer interrupts, and the count at which they will have.
     pub(crate) timer_spacing: u64,
-    pub(crate) timer_spaced_until: u64,
+    timer_spaced_until: u64,
     /// A later count, that the timer waits for only [briefly](Hart::hold_timer).
-    pub(crate) timer_held_until: u64,
+    timer_held_until: u64,
+    timer_held_ticks: u64,
     id: VcpuId,
 }
 
@@ -102,6 +104,7 @@ impl Hart {
             timer_spacing: 0,
             timer_spaced_until: 0,
             timer_held_until: 0,
+            timer_held_ticks: 0,
             id,
         }
     }
@@ -205,11 +208,18 @@ impl Hart {
     }
 
     /// Holds the next timer interrupt back for so many more instructions, but for no more than `most` from now,
-    /// nor until it is more than a fifth of a second late.
-    pub fn hold_timer(&mut self, instructions: u64, most: u64) {
+    /// nor for longer than the `ticks` of its holds add up to, if that is more than a fifth of a second.
+    pub fn hold_timer(&mut self, instructions: u64, most: u64, ticks: u64) {
+        self.timer_held_ticks = self.timer_held_ticks.saturating_add(ticks);
         let until = self.timer_held_until.max(self.timer_spaced_until);
         let held = until.saturating_sub(self.retired).saturating_add(instructions);
         self.timer_held_until = self.retired.saturating_add(held.min(most));
+    }
+
+    /// Ends every hold, and lets so many instructions run before the next timer interrupt.
+    pub(crate) fn reset_timer_holds(&mut self, instructions: u64) {
+        (self.timer_spaced_until, self.timer_held_until) = (self.retired + instructions, 0);
+        self.timer_held_ticks = 0;
     }
 
     /// A pause ends a slice, and takes as long as many instructions. It may be the timer that the hart is waiting for.
@@ -236,8 +246,10 @@ impl Hart {
     pub(crate) fn observe_time(&mut self, now: GuestTime) {
         let delay = match self.retired {
             _ if self.csrs.timer_pending => 0,
-            retired if retired < self.timer_spaced_until => LATEST_SPACED_TIMER,
-            retired if retired < self.timer_held_until => LATEST_HELD_TIMER,
+            retired if retired < self.timer_spaced_until => LATEST_TIMER,
+            retired if retired < self.timer_held_until => {
+                self.timer_held_ticks.clamp(SHORTEST_HOLD, LATEST_TIMER)
+            }
             _ => 0,
         };
         self.csrs.timer_pending = self.csrs.stimecmp.0.saturating_add(delay) <= now.0;

@@ -103,7 +103,7 @@ impl Hart {
         if let Some(line) = self.due_line() {
             self.enter_handler(INTERRUPT | line as u64, 0);
             if matches!(line, Line::Timer) {
-                (self.timer_spaced_until, self.timer_held_until) = (self.retired + self.timer_spacing, 0);
+                self.reset_timer_holds(self.timer_spacing);
             }
             let is_vectored = self.csrs.stvec & 1 != 0;
             if is_vectored {

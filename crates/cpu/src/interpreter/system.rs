@@ -33,7 +33,7 @@ pub(super) fn execute(
             return Ok(None);
         }
         System::Wfi => {
-            (hart.timer_spaced_until, hart.timer_held_until) = (0, 0);
+            hart.reset_timer_holds(0);
             hart.observe_time(bus.now());
             hart.top_line().is_none().then_some(Exit::Idle)
         }

@@ -146,13 +146,13 @@ fn code_that_was_overwritten_runs_as_it_now_reads_without_a_fence() {
 }
 
 #[test]
-fn a_held_timer_is_no_more_than_a_fifth_of_a_second_late() {
+fn a_briefly_held_timer_is_no_more_than_a_fifth_of_a_second_late() {
     let mut machine = Machine::with_program(
         "la t0, 2f; csrw stvec, t0; li t0, 32; csrw sie, t0; csrw 0x14d, zero; csrsi sstatus, 2
          1: .4byte 0x0100000f; j 1b
          .balign 4; 2: ecall",
     );
-    machine.hart.hold_timer(100_000_000, u64::MAX);
+    machine.hart.hold_timer(100_000_000, u64::MAX, 1);
     for (tenths, exit) in [(1, Exit::Spin), (2, Exit::Sbi)] {
         machine.ram.now.0 = spanvm_units::GuestTime::TICKS_PER_SECOND * tenths / 10;
         assert_eq!(machine.run(), exit);

@@ -37,6 +37,7 @@ const SPINNERS_SLICE_INSTRUCTIONS: u64 = 200;
 /// A kernel's tick touches data that every vCPU shares. When that is slow, ticks come less often, so that a vCPU spends
 /// several times as long between them as it has waited in the kernel.
 const HELD_INSTRUCTIONS_PER_NANO: u64 = 16;
+const HELD_TIME_PER_WAIT: u64 = 8;
 const MOST_HELD_INSTRUCTIONS: u64 = 100_000_000;
 
 /// Guest memory, as the vCPU in one seat sees it.
@@ -154,6 +155,7 @@ impl Machine {
             hart.hold_timer(
                 fought_ticks * GuestTime::NANOS_PER_TICK * HELD_INSTRUCTIONS_PER_NANO,
                 MOST_HELD_INSTRUCTIONS,
+                fought_ticks * HELD_TIME_PER_WAIT,
             );
         }
         let (user, mut tlb) = self.tlbs.lend(seat, hart, fenced, worker.tlb);
