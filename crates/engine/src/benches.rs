@@ -100,6 +100,8 @@ impl Benches {
         let favourite = &self.all[self.own(place)].favourite;
         let current = favourite.load(Relaxed);
         place.slices_passed += 1;
+        // Another that is kept waiting until a cut has taken its page again would never get anywhere.
+        place.is_awaiting_favourite &= current == seat || slice.instructions > 0;
         place.favoured_slices = if current == seat { place.favoured_slices.saturating_add(1) } else { 0 };
         if current == seat && place.term_instructions > 0 {
             place.term_instructions = place.term_instructions.saturating_sub(slice.instructions);
