@@ -5,6 +5,7 @@ No check has yet found a wrong answer or a lost write. These are the hangs, stal
 | Found by | What was seen | Cause | Fix |
 |---|---|---|---|
 | The simulator | A guest never finished. | A store across two pages got one page in each epoch. | `undo-room.md` |
+| The simulator, in one seed of 84,200 | Gathered vCPUs ran seven instructions a second. | A core was kept for a favourite, so the others ran only now and then. Epochs had room for two pages, and a cut took each page back before its vCPU had its turn. | The core is no longer kept once a vCPU has had a turn and got nowhere. Switched on 40 or 100 s into that run, this ended it within 10 s; without, it took over 280. |
 | Reading the code | (never seen) | A worker could read the alarm as "never" while another was answering it, and then be the last to sleep. | The alarm is read after the worker has stopped searching. |
 | The disks' simulator | Writes waited for ever. | The only seeded replica had failed, and waited to be replaced. | `disk-replication.md` |
 | The transport's proxy test | A lane never advanced. | Connections were cut before one whole segment had crossed. | `transport.md` |

@@ -22,7 +22,7 @@ All were panics or greed for memory, on input from a holder of the key or from t
 | `engine` | A reply to a vCPU that asked nothing stops the node. | **Left as it is**, and the target allows it. It means that a letter was repeated or lost, and going on could give a wrong answer. |
 | `engine` | A request to read, from the node that has the page for writing, stops the home. | Refused, as is any request for what the sender has or is waiting for. A test holds both; the target has not been run again. |
 | `symbols` | The ext4 library took 2 GiB on the superblock's word. | The superblock is held to the file's size first. |
-| `symbols` | Some damaged inputs take up to 18 s under the sanitizer. | Not looked into. Only the profiler's names wait for them. |
+| `symbols` | Some damaged inputs take up to 18 s under the sanitizer. | Mended in the second round, below. |
 
 Two alarms were the rigs' own. The virtio driver did not zero a new ring, so the device rightly asked for a reset. And the translator's rig never frees
 its frames, which the leak check reported at exit.
@@ -47,9 +47,26 @@ The targets that take edits had `-len_control=0 -max_len=600`, as did `gateway` 
 | `virtio_console` | 621 | 515,278 | | `symbols` | 630 | 179,826 |
 | `virtio_net` | 621 | 365,036 | | `engine` | 610, on 7 cores | 986,859 |
 
+## The second round
+
+Five more targets, and `symbols` now names a user's code too. Ten minutes each, after the mending. `failover` had four processes.
+
+| Target | Inputs | Finding | Now |
+|---|---|---|---|
+| `metrics_request` | 1,240,804 | None. | |
+| `symbol_names` | 423,353 | None. | |
+| `event_log` | 325,772 | Damage made a client that attaches repeat events. One byte that is not UTF-8 hid the whole log, and a torn line swallowed the next. | A damaged line costs only itself. |
+| `reports` | 52,557 | A sum of a node's times overflowed, which a release build lets wrap. | It saturates, as do two like it. |
+| `symbols` | 321,501 | Inputs that took 23 and 33 s. One, when stopped, was walking folders, each path from the root. | Depth, entries and bytes are bounded. They take 0.1 s. |
+| `failover` | 66,884 | None. | |
+
+`failover` first had one vCPU on each node, and ran 170,559 inputs. Nothing showed that it ever damaged a checkpoint,
+so it now has two on each, and its messages were printed to see that checkpoints are among them. `engine` had not compiled since a method was added to `Host`.
+
 ## What this does not show
 
 - `port` is slow, at a handshake or a new listener for each input. `engine` was still finding something new every few hundred thousand inputs, so it has more to find.
-- `engine` damages one message, in the first view. It does not reach a failover's messages except by luck, nor a series of lies.
-- Not fuzzed: the request line of `spanvm metrics`, the event log when it is read back, and what a client does with a node's well-formed but false replies.
+- `engine` and `failover` damage one message, and not a series of lies. `failover` is slow, and the devices' checkpoint was not among the messages seen.
+- `reports` covers what is shown of a node's false replies, and not what a client does about them.
+- Nothing builds `fuzz/` but `fuzz/run`, so a target can stop compiling unnoticed.
 - The runs were on the code of their hour, while the engine and the translator were still changing.
