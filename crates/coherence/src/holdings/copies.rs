@@ -21,7 +21,7 @@ impl<F: Copy> Holdings<F> {
     }
 
     /// Up to `count` of the copies, the most used ones.
-    pub fn favourites(&self, count: usize) -> Vec<PageNumber> {
+    pub fn busiest_copies(&self, count: usize) -> Vec<PageNumber> {
         let mut copies: Vec<PageNumber> = self.cache.sample().collect();
         if copies.len() > count {
             copies.select_nth_unstable_by_key(count, |page| Reverse(self.held[page].uses));

@@ -103,7 +103,7 @@ pub(crate) struct Machine {
     missing: BTreeSet<Part>,
     undelivered: Vec<Letter>,
     /// Pages to fetch when the view starts.
-    favourites: Vec<PageNumber>,
+    busiest_copies: Vec<PageNumber>,
 }
 
 impl Machine {

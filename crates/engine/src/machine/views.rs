@@ -41,7 +41,7 @@ const MOST_SHARDS: u32 = 64;
 /// With more, even a trial of gathering takes seconds to give each vCPU a few turns, which a failover does not have.
 const MOST_GATHERED_PER_CORE: usize = 48;
 /// A new view asks for this many of its old copies all at once, which on a slow link saves seconds of faults.
-const FAVOURITES_PER_SHARD: usize = 24;
+const BUSIEST_PER_SHARD: usize = 24;
 
 /// What outlives a view.
 pub(crate) struct Legacy {
@@ -49,7 +49,7 @@ pub(crate) struct Legacy {
     checkpoints: Checkpoints<Part>,
     time: GuestTime,
     /// The copies that were used most.
-    favourites: Vec<PageNumber>,
+    busiest_copies: Vec<PageNumber>,
     lesson: Option<Lesson>,
     /// Whether work was undone, so that the guest has [paused](super::respite).
     has_rolled_back: bool,
@@ -82,7 +82,7 @@ impl Legacy {
             vaults: (0..count).map(vault).collect(),
             checkpoints: Checkpoints::default(),
             time: GuestTime(0),
-            favourites: Vec::new(),
+            busiest_copies: Vec::new(),
             lesson: None,
             has_rolled_back: false,
             warmth: Warmth::default(),
@@ -147,7 +147,7 @@ impl Machine {
     fn new(
         cx: Arc<Context>,
         view: Arc<View>,
-        Legacy { vaults, checkpoints, time, favourites, lesson, has_rolled_back, warmth }: Legacy,
+        Legacy { vaults, checkpoints, time, busiest_copies, lesson, has_rolled_back, warmth }: Legacy,
     ) -> Self {
         let room = view.room(cx.me).expect("a node enters only its own views");
         if let Some(lasting_pages) = room.lasting_pages {
@@ -214,7 +214,7 @@ impl Machine {
             quiescing: false,
             missing: Default::default(),
             undelivered: Vec::new(),
-            favourites,
+            busiest_copies,
             view,
             cx,
         };
@@ -256,7 +256,7 @@ impl Machine {
         for letter in std::mem::take(&mut self.undelivered) {
             self.post(letter);
         }
-        std::mem::take(&mut self.favourites).into_iter().for_each(|page| self.prefetch(page));
+        std::mem::take(&mut self.busiest_copies).into_iter().for_each(|page| self.prefetch(page));
         for (number, seat) in self.seats.iter().enumerate() {
             self.schedule_if_runnable(number, &mut seat.lock());
         }
@@ -283,12 +283,12 @@ impl Machine {
     pub fn leave(self, has_rolled_back: bool) -> Legacy {
         self.shards.iter().for_each(|shard| self.apply_commits(&mut shard.lock()));
         let lesson = self.gathering.lesson();
-        let (mut vaults, mut favourites, mut debris) = (Vec::new(), Vec::new(), self.cx.debris.lock());
+        let (mut vaults, mut busiest_copies, mut debris) = (Vec::new(), Vec::new(), self.cx.debris.lock());
         for Shard { vault, holdings, packing, directory, .. } in
             self.shards.into_iter().map(Mutex::into_inner)
         {
             vaults.push(vault);
-            favourites.extend(holdings.favourites(FAVOURITES_PER_SHARD));
+            busiest_copies.extend(holdings.busiest_copies(BUSIEST_PER_SHARD));
             debris.add(self.view.clone(), holdings, packing.attic, directory);
         }
         debris.clear_some(&self.cx);
@@ -296,6 +296,6 @@ impl Machine {
         checkpoints.roll_back();
         let warmth = self.warmth.into_inner().bequeath();
         let time = if planted("rewound-clock") { GuestTime(0) } else { committed_time };
-        Legacy { vaults, checkpoints, time, favourites, lesson, has_rolled_back, warmth }
+        Legacy { vaults, checkpoints, time, busiest_copies, lesson, has_rolled_back, warmth }
     }
 }
