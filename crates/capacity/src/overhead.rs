@@ -34,6 +34,7 @@ pub struct Overhead {
     pub program_bytes: u64,
     pub code_bytes: u64,
     pub tlb_bytes: u64,
+    pub window_bytes: u64,
     pub table_bytes: u64,
     pub lane_bytes: u64,
     /// This is not part of the node's resident size.
@@ -43,7 +44,8 @@ pub struct Overhead {
 impl Overhead {
     /// For a node with so many cores. All of the guest's `vcpus` may be gathered on it.
     pub fn of(budget_bytes: u64, cores: usize, vcpus: usize) -> Self {
-        let tlbs = (1..=vcpus).map(|seats| TlbSizes::of(seats, cores, budget_bytes as usize).most_bytes());
+        let tlbs = (0..=vcpus).map(|seats| TlbSizes::of(seats, cores, budget_bytes as usize));
+        let tlbs = tlbs.max_by_key(|tlbs| tlbs.table_bytes() + tlbs.window_bytes()).expect("there is one");
         let history_bytes = MOST_HISTORY_BYTES.min(budget_bytes / BUDGET_PER_HISTORY_BYTE);
         let packing_bytes = packing_table_bytes(budget_bytes as usize) as u64;
         Self {
@@ -51,7 +53,8 @@ impl Overhead {
                 + cores.min(vcpus + 1) as u64 * WORKER_BYTES
                 + vcpus as u64 * VCPU_BYTES,
             code_bytes: Translation::beside(budget_bytes as usize).arena_bytes as u64,
-            tlb_bytes: tlbs.max().unwrap_or(0) as u64,
+            tlb_bytes: tlbs.table_bytes() as u64,
+            window_bytes: tlbs.window_bytes() as u64,
             table_bytes: budget_bytes / BUDGET_PER_TABLE_BYTE + history_bytes + packing_bytes,
             lane_bytes: lane_bytes(budget_bytes),
             host_bytes: LEAST_HOST_BYTES + budget_bytes / BUDGET_PER_HOST_BYTE,
@@ -60,7 +63,8 @@ impl Overhead {
 
     /// How far the node's resident size can exceed its budget.
     pub fn resident_bytes(&self) -> u64 {
-        self.program_bytes + self.code_bytes + self.tlb_bytes + self.table_bytes + self.lane_bytes
+        let tlb_bytes = self.tlb_bytes + self.window_bytes;
+        self.program_bytes + self.code_bytes + tlb_bytes + self.table_bytes + self.lane_bytes
     }
 
     /// What its server needs beside the budget.

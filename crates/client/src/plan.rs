@@ -204,6 +204,7 @@ impl fmt::Display for Server {
             ("--node-memory", budget_bytes),
             ("tables of pages", overhead.table_bytes),
             ("TLBs", overhead.tlb_bytes),
+            ("their windows", overhead.window_bytes),
             ("messages in flight", overhead.lane_bytes),
             ("translated code", overhead.code_bytes),
             ("the program", overhead.program_bytes),

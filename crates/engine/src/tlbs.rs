@@ -23,6 +23,8 @@ use crate::patience::Mutex;
 
 /// So many address spaces can take turns on a core, each with a TLB of its own.
 const TLBS_PER_CORE: usize = 4;
+/// But a large node has no memory for so many.
+const MOST_IDLE_TLBS: usize = 16;
 /// A TLB that thrashes may grow to so many entries, or until those in use take this part of the node's RAM.
 const LEAST_ENTRIES: usize = 32_768;
 const RAM_PER_TLB_BYTE: usize = 8;
@@ -80,8 +82,6 @@ pub(crate) struct Fenced {
 pub struct TlbSizes {
     count: usize,
     entries: usize,
-    /// How many are in use at once.
-    running: usize,
 }
 
 impl TlbSizes {
@@ -90,15 +90,19 @@ impl TlbSizes {
         let bytes = MOST_BYTES_IN_USE.min(budget_bytes / RAM_PER_TLB_BYTE);
         let entries = LEAST_ENTRIES.max(bytes / seats.clamp(1, cores) / Tlb::ENTRY_BYTES);
         Self {
-            count: seats.min(cores * TLBS_PER_CORE),
-            running: seats.min(cores),
+            count: seats.min(cores * TLBS_PER_CORE).min(cores + MOST_IDLE_TLBS),
             entries: 1 << entries.min(Tlb::MOST_ENTRIES).ilog2(),
         }
     }
 
-    /// What they take with every table full, and with the user's and the kernel's window full in those that run.
-    pub fn most_bytes(self) -> usize {
-        self.count * self.entries * Tlb::ENTRY_BYTES + self.running * 2 * Tlb::WINDOW_BYTES
+    /// The most that their tables take.
+    pub fn table_bytes(self) -> usize {
+        self.count * self.entries * Tlb::ENTRY_BYTES
+    }
+
+    /// The most that their windows take.
+    pub fn window_bytes(self) -> usize {
+        self.count * Tlb::WINDOW_BYTES
     }
 }
 
@@ -106,7 +110,7 @@ impl Tlbs {
     pub fn new(seats: usize, cx: &Context, view: &View) -> Self {
         let (cores, budget_pages) =
             (cx.host.cores(), view.member(cx.me).map_or(0, |me| me.budget_pages as usize));
-        let TlbSizes { count, entries, .. } = TlbSizes::of(seats, cores, budget_pages * PAGE_BYTES);
+        let TlbSizes { count, entries } = TlbSizes::of(seats, cores, budget_pages * PAGE_BYTES);
         let slot = |_| Slot {
             space: u64::MAX.into(),
             done: std::array::from_fn(|_| 0.into()),

@@ -93,7 +93,10 @@ fn no_node_grows_beyond_what_plan_says_through_a_loss() {
     let sandbox = Sandbox::new();
     let shape = "--nodes 5 --cpus 10 --memory 512M --node-memory 144M";
     let server = &plan(&sandbox, &format!("{shape} --server-cores 2")).1["server"];
-    let most = server["bytes"].as_u64().unwrap() - server["host_bytes"].as_u64().unwrap();
+    // So small a guest leaves the TLBs' windows all but empty.
+    let [all, host, windows] =
+        ["bytes", "host_bytes", "window_bytes"].map(|name| server[name].as_u64().unwrap());
+    let most = all - host - windows;
     // A round is 60 lines, and goes over most of RAM.
     let mut command = toy(&sandbox, shape, "test=memory rounds=3 bytes=48M progress=4096 seconds=100000");
     let mut run = sandbox.start(command.env("SPANVM_CORES", "2"));

@@ -74,8 +74,8 @@ impl Default for Tlb {
 impl Tlb {
     /// The most that an entry costs, with its lines in the windows.
     pub const ENTRY_BYTES: usize = 180;
-    /// The most that each of its three windows for data takes besides, under a heap of 4 GiB or more.
-    pub const WINDOW_BYTES: usize = window::MOST_PATCHES * 3 * PAGE_BYTES;
+    /// The most that its three windows for data take besides. Each is full once it has shown 4 GiB of addresses.
+    pub const WINDOW_BYTES: usize = 3 * window::MOST_PATCHES * window::PATCH_BYTES;
     /// No table is ever larger.
     pub const MOST_ENTRIES: usize = 1 << 20;
 

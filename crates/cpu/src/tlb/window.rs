@@ -14,6 +14,8 @@ use spanvm_units::PAGE_BYTES;
 /// A window that has had more lines filled is cleared by way of the table.
 const MOST_LINES_CLEARED: usize = 16_384;
 const PATCH_LINES: usize = PAGE_BYTES / size_of::<u64>();
+/// A line has three words.
+pub(super) const PATCH_BYTES: usize = 3 * PAGE_BYTES;
 pub(super) const MOST_PATCHES: usize = 2048;
 /// Each process uses other patches. All are given back after an *era* that has left many of them idle.
 const ERA_CLEARINGS: u32 = 64;
