@@ -33,9 +33,9 @@ Tried on Slurm 22.05, with four `slurmd` on one machine in a network namespace, 
 | Plain `scancel` | The nodes die with the client, so `--disk` was left as it was. `recover-disk --from` the scratch folders had the write. |
 | Under `salloc`, the first server killed | Exit 0, with all 50 numbers once. |
 
-The script then learnt to leave room beside a node's budget, and was tried again, on servers that Slurm gave 2,000 and 6,000 MiB. Their
-nodes took budgets of 0.98 and 3.24 GiB. `minia` lost a node, which came back and joined, and the job COMPLETED with 99.73% of the 31-mers.
-`scancel --batch --signal TERM` gave 143 and kept `--disk`, and a run under `salloc` gave 0.
+The script has changed twice since, to leave room beside a node's budget, and was tried again each time, on servers that Slurm gave 2,000
+and 6,000 MiB. With `--server-memory`, their nodes took budgets of 0.98 and 2.94 GiB. `minia` lost a node, which came back and joined, and the job
+COMPLETED with 99.73% of the 31-mers. `scancel --batch --signal TERM` gave 143 and kept `--disk`, and a run under `salloc` gave 0.
 
 What was not tried: separate machines, cgroups, and the loss of a batch job's first server, where we take Slurm's word that the job ends.
 
@@ -69,6 +69,7 @@ of these now has a test.
 
 - The guide said that the client names a lost node. It gave an id, which nothing connects to a server once the node has left the view.
   It now gives the address too.
+- It also said that the client tells when the guest is protected again. It never did.
 - Nothing told whether freshly started nodes could be reached. `status` called an idle cluster `stopped`, and now adds which nodes are ready.
 - `recover-disk --from` asked which run was meant, and had no flag with which to answer.
 - With both `--state` and `--config`, the file's cluster won, and the state folder was ignored.
