@@ -19,7 +19,7 @@ mod holdings;
 mod page_map;
 
 pub use directory::{Directory, HomeAction};
-pub use holdings::{HolderAction, Holdings, Place, Reason, User, Users, Waiter};
+pub use holdings::{Fate, HolderAction, Holdings, Place, Reason, User, Users, Waiter};
 pub use page_map::PageMap;
 
 /// A message that a correct peer cannot have sent.

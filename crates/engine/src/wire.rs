@@ -54,6 +54,10 @@ pub(crate) struct Stamp {
 pub(crate) enum Message<'a> {
     Coherence(PageNumber, #[serde(borrow)] Coherence<'a>),
     Vault(PageNumber, spanvm_protection::Message),
+    /// For a home: the sender has little room left for writing its dormant copies.
+    CreditWanted,
+    /// The answer, in pages.
+    Credit(u16),
     Letter(Letter),
     /// About this vCPU's visit to a page.
     Errand(VcpuId, PageNumber, Errand),
@@ -88,8 +92,12 @@ pub(crate) enum Coherence<'a> {
     Grant(Access, #[serde(borrow)] Content<'a>),
     Recall(Option<Access>),
     Release(Option<Access>, #[serde(borrow)] Content<'a>),
-    /// The page as the epoch before this message's left it. The sender goes on writing it.
-    WriteBack(#[serde(borrow)] Content<'a>),
+    /// The page as the epoch before this message's left it. The sender goes on writing it, unless it is dormant.
+    WriteBack {
+        #[serde(borrow)]
+        content: Content<'a>,
+        is_dormant: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -129,6 +137,7 @@ impl Message<'_> {
             Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) => Lane::Bulk,
             Self::Hint(Hint::WorkingSet(_)) => Lane::Bulk,
             Self::Hint(_) => Lane::Urgent,
+            Self::CreditWanted | Self::Credit(_) => Lane::Pages,
             Self::Vault(_, message) => message.lane(),
             Self::Marker(lane) => *lane,
         }

@@ -49,6 +49,7 @@ counts! {
     Evictions "evictions" "Copies that were given up to make room",
     Loans "loans" "Packed copies that were unpacked for one slice",
     Promotions "promotions" "Packed copies that were unpacked to stay",
+    CreditedWrites "credited_writes" "First writes to a copy in an epoch that needed no round trip",
     WriteBacks "write_backs" "Copies that were sent home at a cut, and kept",
     ShedFrames "shed_frames" "Frames of home pages that were freed because they held only zeros",
     Gatherings "gatherings" "Times that every vCPU moved to this node",

@@ -66,6 +66,8 @@ pub struct Coverage {
     pub warmed_pages: u64,
     /// Copies that were given up to make room.
     pub evictions: u64,
+    /// Dormant copies that were woken.
+    pub credited_writes: u64,
     /// Packed copies that were unpacked for a slice.
     pub loans: u64,
     /// And for good.
@@ -104,6 +106,7 @@ impl std::ops::AddAssign for Coverage {
         self.turns += other.turns;
         self.scouted_pages += other.scouted_pages;
         self.evictions += other.evictions;
+        self.credited_writes += other.credited_writes;
         self.loans += other.loans;
         self.promotions += other.promotions;
         self.warmed_pages += other.warmed_pages;

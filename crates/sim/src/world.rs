@@ -117,6 +117,7 @@ impl World {
             self.coverage.crossing_visits += counts.get(Count::CrossingVisits);
             self.coverage.turns += counts.get(Count::Turns);
             self.coverage.evictions += counts.get(Count::Evictions);
+            self.coverage.credited_writes += counts.get(Count::CreditedWrites);
             self.coverage.loans += counts.get(Count::Loans);
             self.coverage.promotions += counts.get(Count::Promotions);
             self.coverage.prefetches += counts.get(Count::Prefetches);

@@ -27,7 +27,7 @@ fn on_any_network(work: Work, cores: Cores) -> Coverage {
 fn through_all_faults(work: Work, cores: Cores) -> Coverage {
     let coverage = run_all(0..200, Faults::All, work, cores);
     assert!(coverage.faults > 200 && coverage.views > 200 && coverage.rebuilds > 20);
-    assert!(coverage.gatherings > 20);
+    assert!(coverage.gatherings > 20 && coverage.credited_writes > 100);
     assert!(coverage.warmed_pages > 100, "{coverage:?}");
     assert!(coverage.frozen_for_good < 20, "too many runs were excused from finishing");
     coverage

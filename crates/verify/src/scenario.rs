@@ -94,7 +94,7 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("cut-links", LONERS, STRIPED, Listed(&[CutLink, CutOneWay, CutLink])),
         scenario("long-freeze", Linux, SMALL_LINUX, Listed(&[LongSplit])),
         scenario("thrashing", ThrashingLinux, LINUX_WITH_HUB, Against("hub", &[Bounce, Silence, Bounce]))
-            .reaching(&["hub", "evictions", "loans", "promotions", "gatherings"]),
+            .reaching(&["hub", "evictions", "loans", "promotions", "credited_writes", "gatherings"]),
         scenario("linux", Linux, SMALL_LINUX, Mixed(8)),
         scenario(
             "connection",
@@ -112,7 +112,7 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("second-fault", MEMORY, STRIPED, Listed(&[SecondFault, SecondFault, SecondFault])),
         scenario("three-nodes", RACE, THREE, Listed(&[Kill, LongPause, CutLink, Isolate])),
         scenario("power-loss", ToyDisk, MIRRORED, Against("disk", &[Wipe, Wipe, PowerLoss])),
-        scenario("litmus", LITMUS, MIRRORED, Mixed(4)),
+        scenario("litmus", LITMUS, MIRRORED, Mixed(4)).reaching(&["credited_writes"]),
         scenario("hub", MUCH_MEMORY, WITH_HUB, Against("hub", &[Kill, Silence, Drain, Isolate])).reaching(&[
             "hub",
             "evictions",

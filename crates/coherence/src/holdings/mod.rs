@@ -6,8 +6,10 @@
 //! - A page leaves the TLBs before it is released. No request is sent meanwhile, and a page with a request
 //!   in flight is never evicted, so the home always knows whether a grant needs the bytes.
 //! - A page that code is translated from is *sealed*: it is only read, and leaves every TLB before it is written.
+//! - A *dormant* copy is this node's to write, as far as its home knows, but is only read until the caller wakes it.
 
 mod copies;
+mod epochs;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -52,6 +54,17 @@ pub enum Reason {
     Cut,
 }
 
+/// What the end of an epoch does with the right to write a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Fate {
+    /// It stays if the epoch has used it, since the next probably will.
+    KeptIfUsed,
+    /// It stays.
+    Kept,
+    /// The copy becomes dormant.
+    Dormant,
+}
+
 /// What a holder must do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[expect(missing_docs, reason = "the fields are those of the protocol's messages")]
@@ -63,7 +76,7 @@ pub enum HolderAction<F> {
     /// Tell the home. A copy that `is_written` goes with the message; one that keeps no access is freed.
     Release { page: PageNumber, is_written: bool, keep: Option<Access>, frame: Option<F>, reason: Reason },
     /// Send the home a copy as the epoch has left it. It stays exclusive, and counts as not yet written.
-    WriteBack { page: PageNumber, frame: Option<F> },
+    WriteBack { page: PageNumber, frame: Option<F>, is_dormant: bool },
     /// Keep a copy's bytes, and free its frame.
     Pack { page: PageNumber, frame: F },
     /// Let a waiter try again. It must call [`Holdings::unpin`] soon.
@@ -90,9 +103,23 @@ struct Held<F> {
     users: Users,
     /// How often it has been asked for.
     uses: u8,
-    /// Whether it has been used for writing, since that was last granted.
-    written: bool,
+    writing: Writing,
     is_sealed: bool,
+}
+
+/// What has become of the right to write a page, in this epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Writing {
+    Unused,
+    Used,
+    Dormant,
+}
+
+impl<F> Held<F> {
+    /// The most that may be done with it now.
+    fn usable(&self) -> Access {
+        if self.writing == Writing::Dormant { Access::Read } else { self.access }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -129,8 +156,13 @@ impl<F: Copy> Holdings<F> {
     pub fn lookup(&self, page: PageNumber, access: Access) -> Option<F> {
         self.held
             .get(&page)
-            .filter(|held| held.access >= access && self.is_staying(page, access))
+            .filter(|held| held.usable() >= access && self.is_staying(page, access))
             .and_then(|held| held.frame)
+    }
+
+    /// Whether the home has nothing more to grant for an access, though the page may be packed or dormant.
+    pub fn has_right(&self, page: PageNumber, access: Access) -> bool {
+        self.held.get(&page).is_some_and(|held| held.access >= access) && self.is_staying(page, access)
     }
 
     /// A page's frame, for use before any other call.
@@ -144,7 +176,7 @@ impl<F: Copy> Holdings<F> {
         let is_idle = !self.busy.contains_key(&page);
         let held = self.note_use(page, access)?;
         held.users.0 |= 1 << (user.0 % 32);
-        Some((held.frame?, if held.written && is_idle { Access::Write } else { access }))
+        Some((held.frame?, if held.writing == Writing::Used && is_idle { Access::Write } else { access }))
     }
 
     fn note_use(&mut self, page: PageNumber, access: Access) -> Option<&mut Held<F>> {
@@ -152,9 +184,11 @@ impl<F: Copy> Holdings<F> {
         let held = self
             .held
             .get_mut(&page)
-            .filter(|held| held.access >= access && is_staying && held.frame.is_some())?;
+            .filter(|held| held.usable() >= access && is_staying && held.frame.is_some())?;
         held.uses = held.uses.saturating_add(1);
-        held.written |= access == Access::Write;
+        if access == Access::Write {
+            held.writing = Writing::Used;
+        }
         Some(held)
     }
 
@@ -235,7 +269,7 @@ impl<F: Copy> Holdings<F> {
             users: Users::default(),
             uses: 0,
             is_sealed: false,
-            written: false,
+            writing: Writing::Unused,
         };
         match (self.held.get_mut(&page), place) {
             (Some(held), Place::Unchanged) => held.access = access,
@@ -274,49 +308,31 @@ impl<F: Copy> Holdings<F> {
             return self.finish_packing(page, out);
         }
         let held = self.held.get_mut(&page).expect("a page is held until it is released");
-        out.push(HolderAction::Release { page, is_written: held.written, keep, frame: held.frame, reason });
+        let is_written = held.writing == Writing::Used;
+        out.push(HolderAction::Release { page, is_written, keep, frame: held.frame, reason });
         self.writable.remove(&page);
         match keep {
-            Some(access) => (held.access, held.written) = (access, false),
+            Some(access) => (held.access, held.writing) = (access, Writing::Unused),
             None => drop(self.held.remove(&page)),
         }
         self.advance(page, out);
-    }
-
-    /// How many pages may be written.
-    pub fn writable_pages(&self) -> usize {
-        self.writable.len()
-    }
-
-    /// Ends an epoch, once no TLB can write and no unmap is under way. A copy that the epoch wrote will probably be
-    /// written again, and is only sent home. Every other right to write is given up, pinned or not, unless it is
-    /// to a copy that the caller `keeps`.
-    pub fn end_epoch(&mut self, keeps: impl Fn(PageNumber) -> bool, out: &mut Out<F>) {
-        for page in std::mem::take(&mut self.writable) {
-            let held = self.held.get_mut(&page).expect("a writable page is held");
-            let is_copy = held.frame.is_none() || self.cache.contains(page);
-            if held.written && is_copy {
-                held.written = false;
-                self.writable.insert(page);
-                out.push(HolderAction::WriteBack { page, frame: held.frame });
-            } else if is_copy && keeps(page) {
-                self.writable.insert(page);
-            } else {
-                self.start_unmapping(page, Some(Access::Read), Reason::Cut, out);
-            }
-        }
     }
 
     /// Takes whatever step a busy page is ready for.
     fn advance(&mut self, page: PageNumber, out: &mut Out<F>) {
         let held = self.held.get(&page);
         let (access, is_sealed) = (held.map(|held| held.access), held.is_some_and(|held| held.is_sealed));
+        let is_dormant = held.is_some_and(|held| held.writing == Writing::Dormant);
         let busy = self.busy.get_mut(&page).expect("only a busy page advances");
         if busy.unmapping.is_some() {
             return;
         }
-        if is_sealed && busy.waiters.iter().any(|&(_, need)| need == Access::Write) {
+        let is_wanted_for_writing = busy.waiters.iter().any(|&(_, need)| need == Access::Write);
+        if is_sealed && is_wanted_for_writing {
             busy.recalled = Some(None);
+        }
+        if is_dormant && is_wanted_for_writing {
+            busy.recalled.get_or_insert(Some(Access::Read));
         }
         busy.recalled = busy.recalled.filter(|&keep| keep < access);
         match busy.recalled {

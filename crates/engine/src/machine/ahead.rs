@@ -56,12 +56,12 @@ impl Machine {
             return false;
         }
         let shard = &mut *self.shard(page);
-        if shard.holdings.lookup(page, access).is_none() {
+        if !shard.holdings.has_right(page, access) {
             self.lately.note(page, access, self.epoch);
             self.wait_for(shard, page, access, NOBODY);
             self.settle(shard);
         }
-        shard.holdings.lookup(page, access).is_none()
+        !shard.holdings.has_right(page, access)
     }
 
     pub(super) fn is_contested(&self, page: PageNumber) -> bool {

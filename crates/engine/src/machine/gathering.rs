@@ -131,7 +131,7 @@ impl Machine {
         self.gathering.seating.unwrap_or_else(|| self.view.host_of(vcpu))
     }
 
-    fn is_gathered_here(&self) -> bool {
+    pub(super) fn is_gathered_here(&self) -> bool {
         self.gathering.seating == Some(self.cx.me)
     }
 

@@ -4,6 +4,7 @@
 //! shut: no vCPU is out of its seat, and no message is half handled.
 
 mod ahead;
+mod credit;
 mod cut;
 mod debris;
 mod devices;
@@ -37,6 +38,7 @@ use spanvm_membership::View;
 use spanvm_planted::planted;
 use spanvm_units::{Epoch, GuestTime, Lane, NodeId, PageNumber};
 
+use self::credit::Credits;
 pub(crate) use self::debris::Debris;
 use self::devices::Devices;
 use self::epochs::Staging;
@@ -97,6 +99,7 @@ pub(crate) struct Machine {
     written_pages: AtomicUsize,
     write_limit_pages: usize,
     undo: UndoMeter,
+    credits: Credits,
     /// A planned view is coming, so the guest must not run, once its [respite] is over.
     quiescing: bool,
     /// The parts that have yet to be restored in this view, and the letters saved with those that have.
@@ -138,6 +141,11 @@ impl Machine {
         match message {
             Message::Coherence(page, message) => self.handle_coherence(from, stamp.epoch, page, message),
             Message::Vault(page, message) => self.handle_vault_message(page, message),
+            Message::CreditWanted => {
+                self.give_credit(from);
+                Ok(())
+            }
+            Message::Credit(pages) => self.handle_credit(from, pages),
             Message::Letter(letter) => self.handle_letter(stamp.epoch, letter),
             Message::Errand(vcpu, page, errand) => {
                 self.handle_errand((from, stamp.epoch), vcpu, page, errand)

@@ -114,7 +114,10 @@ impl Machine {
         loans: &mut Loans,
     ) -> Option<(Frame, Access)> {
         let shard = &mut *self.shard(page);
-        let mapped = shard.holdings.map(page, access, user);
+        let mut mapped = shard.holdings.map(page, access, user);
+        if mapped.is_none() && access == Access::Write && self.wake_if_dormant(shard, page) {
+            mapped = shard.holdings.map(page, access, user);
+        }
         if mapped.is_some() || !shard.holdings.is_packed(page) {
             return mapped;
         }

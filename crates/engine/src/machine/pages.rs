@@ -125,6 +125,9 @@ impl Machine {
     /// The waiter is woken when the shard is settled, if the page is here by then.
     pub(super) fn wait_for(&self, shard: &mut Shard, page: PageNumber, access: Access, waiter: Waiter) {
         self.promote_if_packed(shard, page);
+        if access == Access::Write {
+            self.wake_if_dormant(shard, page);
+        }
         shard.holdings.handle_miss(page, access, waiter, &mut shard.holder_actions);
     }
 
@@ -191,7 +194,7 @@ impl Machine {
         message: Coherence,
     ) -> Result<(), Refused> {
         let home = match message {
-            Coherence::Request(..) | Coherence::Release(..) | Coherence::WriteBack(_) => self.cx.me,
+            Coherence::Request(..) | Coherence::Release(..) | Coherence::WriteBack { .. } => self.cx.me,
             Coherence::Grant(..) | Coherence::Recall(_) => from,
         };
         if page.0 >= self.view.shape.ram_pages || self.view.home_of(page) != home {
@@ -205,12 +208,14 @@ impl Machine {
                 shard.directory.handle_release(page, from, keep, &mut shard.home_actions)?;
                 self.take_content(shard, page, sent_in, content);
             }
-            Coherence::WriteBack(content) => {
+            Coherence::WriteBack { content, is_dormant } => {
                 if shard.directory.access_of(page, from) != Some(Access::Write) || sent_in != self.epoch {
                     return Err(Violation::NotHeld(page).into());
                 }
                 self.take_content(shard, page, Epoch(sent_in.0 - 1), content);
-                self.reserve_undo(page, Claim::Overdraft, &mut shard.reserved);
+                if !is_dormant {
+                    self.reserve_undo(page, Claim::Overdraft, &mut shard.reserved);
+                }
             }
             Coherence::Grant(access, content) => {
                 let place = content.store(&self.cx.pool).map_or(Place::Unchanged, Place::Copy);
@@ -297,7 +302,9 @@ impl Machine {
                 HolderAction::Release { page, is_written, keep, frame, reason } => {
                     self.release(shard, page, is_written, keep, frame, reason)
                 }
-                HolderAction::WriteBack { page, frame } => self.write_back(shard, page, frame),
+                HolderAction::WriteBack { page, frame, is_dormant } => {
+                    self.write_back(shard, page, frame, is_dormant)
+                }
                 HolderAction::Pack { page, frame } => self.pack(shard, page, frame),
                 HolderAction::Wake { page, waiter: NOBODY } => {
                     shard.holdings.unpin(page, &mut shard.holder_actions)
@@ -391,7 +398,7 @@ impl Machine {
         }
     }
 
-    fn write_back(&self, shard: &Shard, page: PageNumber, frame: Option<Frame>) {
+    fn write_back(&self, shard: &Shard, page: PageNumber, frame: Option<Frame>, is_dormant: bool) {
         let frame = Self::frame_to_read(shard, page, frame);
         self.record(shard.epoch, page, Some(Access::Read), frame);
         self.record(self.epoch, page, Some(Access::Write), frame);
@@ -400,7 +407,7 @@ impl Machine {
             return;
         }
         let packer = &mut Packer::default();
-        let message = Coherence::WriteBack(Content::of(Some(frame), packer));
+        let message = Coherence::WriteBack { content: Content::of(Some(frame), packer), is_dormant };
         self.send(self.view.home_of(page), Message::Coherence(page, message));
     }
 

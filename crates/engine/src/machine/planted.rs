@@ -34,7 +34,7 @@ impl Machine {
 
     /// Takes in a page that was written in an older view.
     pub fn mishandle_stale(&self, message: Message) {
-        if let Message::Coherence(page, Coherence::Release(_, content) | Coherence::WriteBack(content)) =
+        if let Message::Coherence(page, Coherence::Release(_, content) | Coherence::WriteBack { content, .. }) =
             message
             && planted("accepted-old-view")
             && self.view.home_of(page) == self.cx.me

@@ -48,22 +48,26 @@ impl Machine {
         claim: Claim,
         reserved: &mut FxHashSet<PageNumber>,
     ) -> bool {
-        if !self.view.shape.protect || reserved.contains(&page) {
-            return true;
-        }
+        !self.view.shape.protect
+            || reserved.contains(&page)
+            || self.reserve_pages(1, claim) && reserved.insert(page)
+    }
+
+    /// Counts so many more pages against the epoch's limit, unless it is full.
+    pub(super) fn reserve_pages(&self, pages: usize, claim: Claim) -> bool {
         let (limit, spent) = (self.write_limit_pages, self.spent_pages());
         let allowed = match claim {
             Claim::Ordinary => limit - limit / HASTY_SHARE,
             Claim::Hasty => limit,
             Claim::Overdraft => usize::MAX,
         };
-        let take = |written: usize| (written.max(spent) < allowed).then_some(written + 1);
+        let take = |written: usize| (written.max(spent) + pages <= allowed).then_some(written + pages);
         let written = self.written_pages.fetch_update(Relaxed, Relaxed, take);
         let is_due = |pages| Pace::is_nearly_full(pages, limit);
-        if written.is_ok_and(|written| is_due(written + 1) && !is_due(written)) || written.is_err() {
+        if written.is_ok_and(|written| is_due(written + pages) && !is_due(written)) || written.is_err() {
             self.cx.alarm.ring_now();
         }
-        written.is_ok() && reserved.insert(page)
+        written.is_ok()
     }
 
     /// How much of its limit the running epoch has used, by whichever count says more.

@@ -15,8 +15,7 @@ impl Terrain for Machine {
     fn look(&self, page: PageNumber, access: Access) -> Option<Sight> {
         let shard = (page.0 < self.view.shape.ram_pages).then(|| self.shard(page))?;
         let frame = shard.holdings.lookup(page, Access::Read);
-        let would_miss =
-            frame.is_none() || access == Access::Write && shard.holdings.lookup(page, access).is_none();
+        let would_miss = !shard.holdings.has_right(page, access);
         let is_wanted = would_miss && !self.lately.has(page, access, self.epoch) && !self.is_contested(page);
         Some(Sight { frame, is_wanted })
     }

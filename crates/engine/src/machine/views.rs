@@ -19,6 +19,7 @@ use spanvm_protection::{self as protection, Checkpoints, Epochs, Pace, Seeding, 
 use spanvm_units::{Epoch, GuestTime, NodeId, PAGE_BYTES, PageNumber, VcpuId};
 
 use super::Machine;
+use super::credit::Credits;
 use super::devices::Devices;
 use super::epochs::{Saved, SavedState, Staging};
 use super::gathering::Gathering;
@@ -189,6 +190,7 @@ impl Machine {
             ),
             clock: Clock::starting_at(time, now),
             schedule: Schedule::new(&cx, &view, epochs.running(), seats.len()),
+            credits: Credits::new(&view),
             lobbies: Default::default(),
             crowds: Default::default(),
             shards: vaults.into_iter().map(shard).collect(),

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use spanvm_coherence::HolderAction;
+use spanvm_coherence::{Fate, HolderAction};
 use spanvm_membership::View;
 use spanvm_profile::Count;
 use spanvm_units::{Access, NodeId, PageNumber};
@@ -100,7 +100,10 @@ impl Machine {
     /// Gives up the rights to write that an epoch's end takes, and notes what it wrote.
     pub(super) fn end_epoch_of(&self, Shard { holdings, embers, holder_actions, .. }: &mut Shard) {
         embers.cool();
-        holdings.end_epoch(|page| embers.pages.contains_key(&page), holder_actions);
+        let usual =
+            if self.is_gathered_here() && embers.most == 0 { Fate::Dormant } else { Fate::KeptIfUsed };
+        let fate = |page| if embers.pages.contains_key(&page) { Fate::Kept } else { usual };
+        holdings.end_epoch(fate, holder_actions);
         if embers.most == 0 {
             return;
         }
@@ -137,7 +140,7 @@ impl Machine {
 
     pub(super) fn handle_hint(&self, from: NodeId, hint: Hint) -> Result<(), Refused> {
         let warmth = &mut *self.warmth.lock();
-        let is_gathered_here = self.gathering.seating() == Some(self.cx.me);
+        let is_gathered_here = self.is_gathered_here();
         match hint {
             Hint::Call(at) => self.send(from, Message::Hint(Hint::Echo(at))),
             Hint::Echo(at) => {

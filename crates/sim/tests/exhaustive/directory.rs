@@ -13,7 +13,7 @@ use std::fmt::Debug;
 use std::hash::{Hash, Hasher};
 use std::rc::Rc;
 
-use spanvm_coherence::{Directory, HolderAction, Holdings, HomeAction, Place, User, Users, Waiter};
+use spanvm_coherence::{Directory, Fate, HolderAction, Holdings, HomeAction, Place, User, Users, Waiter};
 use spanvm_units::{Access, NodeId, PageNumber};
 
 use crate::search::{Flaw, Model, hash_of, require, search};
@@ -79,7 +79,8 @@ enum Step {
     Miss { node: usize, vcpu: u16, access: Access },
     Store { node: usize, vcpu: u16 },
     Evict { node: usize },
-    EndEpoch { node: usize, keeps: bool },
+    EndEpoch { node: usize, fate: Fate },
+    Wake { node: usize },
     LoseWritingAtCut { node: usize },
     GiveUpWriting { node: usize },
     Pack { node: usize },
@@ -127,6 +128,7 @@ impl Model for Protocol {
                 }
             }
             let holds = |access| holdings.0.lookup(PAGE, access).is_some();
+            steps.extend(holdings.0.is_dormant(PAGE).then_some(Step::Wake { node }));
             steps.extend(unmapping.map(|_| Step::FinishUnmap { node }));
             if *is_idle && holds(Access::Write) {
                 steps.extend((0..).zip(vcpus.iter().flatten()).map(|(vcpu, _)| Step::Store { node, vcpu }));
@@ -135,7 +137,7 @@ impl Model for Protocol {
             let is_staging =
                 state.in_flight.iter().any(|(_, message)| matches!(message, Message::WriteBack(_)));
             if holds(Access::Write) && !(*is_idle && is_staging) {
-                steps.extend([false, true].map(|keeps| Step::EndEpoch { node, keeps }));
+                steps.extend(state.nodes[node].fates().map(|fate| Step::EndEpoch { node, fate }));
             }
             if self.writers_give_up && !is_idle && holds(Access::Write) {
                 steps.extend([Step::LoseWritingAtCut { node }, Step::GiveUpWriting { node }]);
@@ -172,9 +174,10 @@ impl Model for Protocol {
                 state.as_holder(node, let_the_intruder_through)?;
                 self.evictions += usize::from(state.nodes[node].held().is_none());
             }
-            Step::EndEpoch { node, keeps } => {
+            Step::Wake { node } => state.as_holder(node, |holdings, _| holdings.wake(PAGE))?,
+            Step::EndEpoch { node, fate } => {
                 state.nodes[node].protect_tlbs();
-                state.as_holder(node, |holdings, out| holdings.end_epoch(|_| keeps, out))?
+                state.as_holder(node, |holdings, out| holdings.end_epoch(|_| fate, out))?
             }
             Step::LoseWritingAtCut { node } => {
                 state.lose_writing_at_cut(node)?;
@@ -281,9 +284,7 @@ impl State {
         steps.extend([Step::Borrow { node }, Step::Promote { node }, Step::EvictPacked { node }]);
         let is_staging = self.in_flight.iter().any(|(_, message)| matches!(message, Message::WriteBack(_)));
         let can_cut = packed == Some(Access::Write) && unmapping.is_none() && !has_loan && !is_staging;
-        steps.extend(
-            [false, true].map(|keeps| Step::EndEpoch { node, keeps }).into_iter().filter(|_| can_cut),
-        );
+        steps.extend(self.nodes[node].fates().map(|fate| Step::EndEpoch { node, fate }).filter(|_| can_cut));
     }
 
     fn with_idle(mut self, node: usize) -> Self {
@@ -294,10 +295,12 @@ impl State {
     /// The home loses it at any cut, and here writes to the last moment. A copy takes two, with no write between them.
     fn lose_writing_at_cut(&mut self, node: usize) -> Result<(), Flaw> {
         if node == HOME {
-            return self.as_holder(node, |holdings, out| holdings.end_epoch(|_| false, out));
+            return self.as_holder(node, |holdings, out| holdings.end_epoch(|_| Fate::KeptIfUsed, out));
         }
         self.nodes[node].protect_tlbs();
-        self.as_holder(node, |holdings, out| (0..2).for_each(|_| holdings.end_epoch(|_| false, out)))
+        self.as_holder(node, |holdings, out| {
+            (0..2).for_each(|_| holdings.end_epoch(|_| Fate::KeptIfUsed, out))
+        })
     }
 
     fn frame(&mut self, node: usize) -> &mut Latest {
@@ -439,7 +442,13 @@ impl Node {
 
     /// An idle node has rights that it has not yet put in a TLB.
     fn access(&self) -> Option<Access> {
-        self.mapped().max(self.held().filter(|_| self.is_idle)).max(self.packed())
+        let dormant = self.holdings.0.is_dormant(PAGE).then_some(Access::Write);
+        self.mapped().max(self.held().filter(|_| self.is_idle)).max(self.packed()).max(dormant)
+    }
+
+    /// Only an idle node has write-backs that matter, which a dormant copy's do.
+    fn fates(&self) -> impl Iterator<Item = Fate> {
+        [Fate::KeptIfUsed, Fate::Kept].into_iter().chain(self.is_idle.then_some(Fate::Dormant))
     }
 
     fn packed(&self) -> Option<Access> {

@@ -15,6 +15,7 @@ const COUNTS: &[&str] = &[
     "visits",
     "turns",
     "write_backs",
+    "credited_writes",
     "evictions",
     "shed_frames",
     "loans",
