@@ -20,6 +20,8 @@ pub(super) const MOST_PATCHES: usize = 2048;
 /// Each process uses other patches. All are given back after an *era* that has left many of them idle.
 const ERA_CLEARINGS: u32 = 64;
 const MOST_IDLE_PATCHES: usize = 128;
+/// A *sweep* over memory fills patch after patch and never comes back, so they are given back when there are so many.
+const SWEPT_PATCHES: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Window {
@@ -29,6 +31,7 @@ pub(crate) struct Window {
     /// Each patch that has been filled, and whether it has in this era.
     patches: FxHashMap<u16, bool>,
     clearings: u32,
+    showings: usize,
 }
 
 impl Window {
@@ -46,7 +49,10 @@ impl Window {
         if self.patches.len() > MOST_PATCHES {
             let bits = (MOST_PATCHES * PATCH_LINES).ilog2() as u8;
             *self = Self { lines: Some(Lines::new(bits)), ..Self::default() };
+        } else if self.patches.len() == SWEPT_PATCHES && self.showings >= SWEPT_PATCHES * PATCH_LINES / 2 {
+            *self = Self::default();
         }
+        self.showings += 1;
         self.lines().show(page, frame, is_writable);
         if !self.has_lost_count() {
             self.shown.push(page);
