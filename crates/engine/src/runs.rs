@@ -3,12 +3,16 @@
 //! A run starts when a vCPU waits for the third page in a row. From then on it follows the pages that enter the
 //! vCPU's TLB, since those that were fetched in time are not missed. It asks for no more pages ahead than it has
 //! behind it, so at most half of what it fetches is wasted, and it asks for many at once, so that messages batch.
+//!
+//! A run may also *stride* over a few pages at each step, as a walk through large records does. That takes more to start.
 
 use spanvm_units::{Access, PageNumber};
 
 const RUNS: usize = 8;
 const REMEMBERED_WAITS: usize = 128;
 const PAGES_TO_START: i32 = 3;
+const STRIDES_TO_START: i32 = 5;
+const LONGEST_STRIDE: u32 = 16;
 
 /// A page that is expected to be missed. It may lie outside RAM.
 pub(crate) type Guess = (PageNumber, Access);
@@ -18,13 +22,15 @@ pub(crate) struct Runs {
     /// The one that moved last comes first.
     runs: Vec<Run>,
     waited_for: [Option<PageNumber>; REMEMBERED_WAITS],
+    /// Two, since a walk may touch both ends of each record.
+    last_waits: [PageNumber; 2],
 }
 
 struct Run {
     /// The page that the vCPU has reached, and the most that it has done with it.
     page: PageNumber,
     used: Access,
-    /// 1 or -1.
+    /// In pages, and negative downwards.
     step: i32,
     behind: u32,
     /// How many further pages have been asked for, and for what.
@@ -34,7 +40,7 @@ struct Run {
 
 impl Default for Runs {
     fn default() -> Self {
-        Self { runs: Vec::new(), waited_for: [None; REMEMBERED_WAITS] }
+        Self { runs: Vec::new(), waited_for: [None; REMEMBERED_WAITS], last_waits: [PageNumber(0); 2] }
     }
 }
 
@@ -48,14 +54,20 @@ impl Runs {
     /// The vCPU must wait for the page that it wanted last. Says whether that is within a run.
     pub fn handle_wait(&mut self, page: PageNumber, access: Access) -> bool {
         self.waited_for[page.index() % REMEMBERED_WAITS] = Some(page);
+        let strides = self.last_waits.map(|last| page.0.wrapping_sub(last.0) as i32);
+        self.last_waits = [page, self.last_waits[0]];
         if self.runs.first().is_some_and(|run| run.page == page) {
             return true;
         }
         let was_waited_for =
             |other: PageNumber| self.waited_for[other.index() % REMEMBERED_WAITS] == Some(other);
-        let leads_here =
-            |step: &i32| (1..PAGES_TO_START).all(|back| was_waited_for(beside(page, -step * back)));
-        let Some(step) = [1, -1].into_iter().find(leads_here) else { return false };
+        let leads_here = |step: &i32| {
+            let pages = if step.abs() == 1 { PAGES_TO_START } else { STRIDES_TO_START };
+            (1..pages).all(|back| was_waited_for(beside(page, -step * back)))
+        };
+        let strides =
+            strides.into_iter().filter(|stride| (2..=LONGEST_STRIDE).contains(&stride.unsigned_abs()));
+        let Some(step) = [1, -1].into_iter().chain(strides).find(leads_here) else { return false };
         self.runs.truncate(RUNS - 1);
         self.runs.insert(
             0,
@@ -79,10 +91,12 @@ impl Runs {
 impl Run {
     /// Moves on to a page, if it is expected. Later ones should be used as the last was, or as this one is.
     fn reach(&mut self, page: PageNumber, access: Access) -> bool {
-        let pages = page.0.wrapping_sub(self.page.0).wrapping_mul(self.step as u32);
-        if pages > self.ahead + 1 {
+        let distance = page.0.wrapping_sub(self.page.0).wrapping_mul(self.step.signum() as u32);
+        let stride = self.step.unsigned_abs();
+        if distance > (self.ahead + 1) * stride || !distance.is_multiple_of(stride) {
             return false;
         }
+        let pages = distance / stride;
         let expected = self.used.max(access);
         self.ahead = if expected > self.asked { 0 } else { self.ahead.saturating_sub(pages) };
         self.behind = self.behind.saturating_add(pages.min(1));
