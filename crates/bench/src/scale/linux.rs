@@ -19,13 +19,13 @@ use crate::{built_guest, kernel_log};
 const SHOW_MACHINE: &str = "echo machine cpus=$(nproc) kib=$(free -k | sed -n 's/^Mem: *//p')";
 /// How long all vCPUs work before the fault.
 const CALM: Duration = Duration::from_secs(5);
-/// A server of 192 GiB gives a node this much for each 1,536 GiB of a guest on ten.
-const BUDGET_MIB_PER_GIB: u64 = 184 * 1024 * 10 / 1536;
+/// What the nodes' budgets add up to, beside the guest's RAM: 184 GiB each at full size, which makes stripes wide.
+const BUDGETS_PERCENT: u64 = 120;
 
 /// From the `spanvm` command until the job starts.
 pub fn boot(options: &Options, folder: &Path) -> Result<Measured> {
     let command = ["sh", "-c", &format!("{SHOW_MACHINE}; echo ok booted")].map(Into::into).into();
-    let (guest, boot_s) = start(options, &Request { command, ..Request::default() }, folder)?;
+    let (guest, boot_s) = start(options, None, &Request { command, ..Request::default() }, folder)?;
     let summary = guest.finish()?.summary;
     let nodes = summary["nodes"].as_array().into_iter().flatten();
     let resident: u64 = nodes.filter_map(|node| node["peak_resident_bytes"].as_u64()).sum();
@@ -41,7 +41,8 @@ pub fn lose_and_assemble(options: &Options, victim: usize, seed: u64, folder: &P
     request.command.splice(..0, ["sh", "-c", &script, "job"].map(Into::into));
     request.inputs.push(built_guest("ballast"));
 
-    let (mut guest, boot_s) = start(options, &request, folder)?;
+    let budget_mib = (options.linux_gib << 10) * BUDGETS_PERCENT / 100 / options.linux_nodes as u64;
+    let (mut guest, boot_s) = start(options, Some(budget_mib), &request, folder)?;
     let fill_s = timed("filling", || guest.wait_for("filled"))?;
     let [pause_s, protection_back_s] = lose_node(&mut guest, victim)?;
     guest.type_in("q")?;
@@ -62,7 +63,12 @@ pub fn lose_and_assemble(options: &Options, victim: usize, seed: u64, folder: &P
 }
 
 /// Boots the guest, which must show every vCPU and all the RAM, and says how long that took.
-fn start(options: &Options, request: &Request, folder: &Path) -> Result<(Guest, f64)> {
+fn start(
+    options: &Options,
+    node_memory_mib: Option<u64>,
+    request: &Request,
+    folder: &Path,
+) -> Result<(Guest, f64)> {
     let (flags, nodes, folder) = (&options.flags, options.linux_nodes, folder.join("linux"));
     let machine = Spanvm {
         program: flags.spanvm.clone(),
@@ -70,7 +76,7 @@ fn start(options: &Options, request: &Request, folder: &Path) -> Result<(Guest, 
         nodes,
         cpus: options.linux_cpus,
         memory_mib: options.linux_gib << 10,
-        node_memory_mib: (nodes == 10).then_some(options.linux_gib * BUDGET_MIB_PER_GIB / 10),
+        node_memory_mib,
         pin_cores: Some(flags.machine(nodes, 1).pin_cores).filter(|&cores| cores > 0),
         added_round_trip_us: 0,
         protect: true,
