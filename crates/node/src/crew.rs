@@ -83,6 +83,10 @@ impl Crew {
         self.is_packed.load(Relaxed)
     }
 
+    pub fn may_gather(&self) -> bool {
+        self.neighbours.lock().may_gather(self.cores)
+    }
+
     pub fn share_host(&self, neighbours: Neighbours) {
         self.is_packed.store(neighbours.are_packed(self.cores), Relaxed);
         *self.neighbours.lock() = neighbours;

@@ -242,7 +242,7 @@ impl Host for NodeHost {
     }
 
     fn may_gather(&self) -> bool {
-        self.may_gather && !self.crew.is_packed()
+        self.may_gather && self.crew.may_gather()
     }
 
     fn cores(&self) -> usize {

@@ -15,6 +15,7 @@ mod neighbours;
 mod node;
 mod patience;
 mod process;
+mod ration;
 mod requests;
 mod sampler;
 mod session;

@@ -10,6 +10,8 @@ use spanvm_membership::{Member, View};
 const WORKERS_PER_CORE: usize = 2;
 /// Fewer than this are never packed: they may be a small part of what runs on the host, and would lose every turn.
 const FEWEST_PACKED: usize = 24;
+/// A packed host's workers are slow to get a core, so it gathers only a guest with no more vCPUs than this for each.
+const MOST_GATHERED_PER_CORE: usize = 6;
 
 /// The members on one host, and their vCPUs. The default is a node that has its cores to itself.
 #[derive(Clone, Copy, Default)]
@@ -29,6 +31,10 @@ impl Neighbours {
 
     pub fn are_packed(self, cores: usize) -> bool {
         self.nodes >= FEWEST_PACKED.max(WORKERS_PER_CORE * cores)
+    }
+
+    pub fn may_gather(self, cores: usize) -> bool {
+        !self.are_packed(cores) || self.vcpus <= MOST_GATHERED_PER_CORE * cores
     }
 
     /// The most workers for a node that runs some of the vCPUs.

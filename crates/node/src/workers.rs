@@ -21,6 +21,7 @@ use spanvm_units::{Lane, NodeId};
 
 use crate::crew::{Crew, FLOOD_BYTES, FLOODED, POLLING};
 use crate::patience::Patience;
+use crate::ration::{Ration, TURN};
 
 /// After a slice this long, a write adds little. Nor does a worker stay from the lanes for longer between slices.
 const SHORT_SLICE: Duration = Duration::from_micros(50);
@@ -34,8 +35,7 @@ const BACKLOG_LANES: usize = 3;
 const BACKLOG_MESSAGES: u32 = 64;
 /// How long a worker waits for a lane that it has flooded, since the peer may be gone.
 const LONGEST_DRAIN: Duration = Duration::from_millis(10);
-/// On a packed host: how long a worker works before the next node's turn, and how often it then polls at the most.
-const TURN: Duration = Duration::from_micros(250);
+/// On a packed host, how often a worker polls at the most when its turn ends.
 const POLLS_PER_TURN: usize = 64;
 
 /// Starts as many workers as the crew lacks. `origin` is the zero of the engine's time.
@@ -52,6 +52,7 @@ pub(crate) fn start(crew: &Arc<Crew>, engine: &Arc<Engine>, origin: Instant) {
             polled_at: Duration::ZERO,
             is_brisk: false,
             is_sentry: false,
+            ration: Ration::default(),
         };
         let builder = thread::Builder::new().name(format!("worker {number}"));
         builder.spawn(move || thread.run()).expect("the host can start a thread");
@@ -69,6 +70,7 @@ struct WorkerThread {
     is_brisk: bool,
     polled_at: Duration,
     is_sentry: bool,
+    ration: Ration,
 }
 
 impl WorkerThread {
@@ -118,12 +120,14 @@ impl WorkerThread {
     }
 
     /// Answers all who wait, and lets the other nodes have the core unless they wait for an epoch here.
-    fn end_turn(&self) {
+    fn end_turn(&mut self) {
         let _ = (0..POLLS_PER_TURN).all(|_| self.poll(None));
         self.engine.handle_time();
         self.crew.transport.flush();
-        if !self.engine.has_staging() {
-            thread::yield_now();
+        if !self.engine.has_staging()
+            && let Some(rest) = self.ration.offer_core()
+        {
+            self.poll(Some(rest));
         }
     }
 
