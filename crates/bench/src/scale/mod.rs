@@ -42,7 +42,7 @@ pub struct Options {
     #[arg(long, default_value_t = 40)]
     pub ballast_gib: u64,
     /// What it runs after that, with a thread for each vCPU
-    #[arg(long, default_value = "minia")]
+    #[arg(long, default_value = "idba")]
     pub job: Workload,
     /// How much memory is touched to weigh the metadata. Parity takes as much again
     #[arg(long, default_value_t = 24)]
