@@ -44,6 +44,11 @@ fn a_run_in_either_direction_waits_only_at_its_start() {
 }
 
 #[test]
+fn a_walk_that_touches_both_ends_of_large_records_is_two_runs() {
+    assert_eq!(replay((0..1000).flat_map(|record| [(8 * record, Read), (8 * record + 7, Read)])).waits, 10);
+}
+
+#[test]
 fn a_copy_is_two_runs() {
     assert_eq!(replay((0..1000).flat_map(|page| [(page, Read), (5000 + page, Write)])).waits, 6);
 }
