@@ -66,6 +66,7 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [message-cost](message-cost.md) | What one message costs. |
 | [markers](markers.md) | Epochs and lanes with hundreds of nodes. |
 | [sharing-a-host](sharing-a-host.md) | Hundreds of nodes on 32 cores. |
+| [separate-machines](separate-machines.md) | Ten machines on a slow network, and two pauses that were too long. |
 | [slabs-on-disk](slabs-on-disk.md) | A guest that does not fit in RAM. |
 | [memory-outside-the-budget](memory-outside-the-budget.md) | What a node holds beside its pool. |
 

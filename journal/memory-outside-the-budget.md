@@ -44,10 +44,33 @@ The whole job took 297 s before, and 291 and 278 s after, with contigs of the sa
 With the sampling `malloc` the toy's figures were 227 and 219, so no gain is established there. The latency of a single miss was not measured again; the only new work
 on its path is one comparison of a buffer's capacity.
 
+## A bound for each
+
+That left the sum smaller, but not bounded. TLBs and translated code had limits that nothing added up. Three uses had none.
+
+**Backlogs.** We looked at three ways.
+
+1. *Stage a shard only when its lanes have credit.* That bounds deltas and seeds, but not a cut: any message makes its shard return its written copies at once. Not built.
+2. *Limit the copies that a node may write in an epoch.* That would shorten the gathered node's epochs, which is the main job's speed. Not built.
+3. *Borrow from the pool.* Beyond an allowance, a lane's chunks are frames. They count against the budget, and go to the file as undo does. No protocol changes.
+
+We chose 3. The hub's backlog peaked at 24, 48 and 48 MiB in the first 70 s of the three assemblers, so the allowance is at least 64 MiB, and they did not reach it.
+
+**The cache's histories** took up to 128 bytes for each copy, and stop at 256 MiB now. **Packed copies** can be sixteen to a frame, each with about 110 bytes of tables. They stop at four for each page of the budget.
+
+Adding up showed one more. With 384 vCPUs gathered on 48 cores, 192 TLBs with full windows would have taken 18 GiB. A node now has at most sixteen more TLBs than cores, which changes nothing for 20 vCPUs.
+
+**Making it smaller mostly failed.** A node now gives its heap's free pages back every 3 s. The hub's peak beyond its budget, over the same 70 s on six shared cores, one run each:
+
+| MiB | `idba_ud` | `minia` | `abyss-bloom-dbg` |
+|---|---|---|---|
+| Before | 141 | 148 | 165 |
+| After | 119 | 148 | 156 |
+
+The two builds differ in their translator too, and neither packed copies. What remains is in use: code, TLBs, and the backlog of a cut.
+
 ## What is left
 
-- **TLBs** are now the largest part. Those that are running may take an eighth of the budget, up to 2 GiB, and each may have 32,768 entries however small the budget is.
-  A node with more vCPUs than cores has up to four for each core, so four times as much is possible. We left them, since [their size buys speed](shared-tlbs.md).
-- **Backlogs** have no bound of their own. An epoch's deltas follow its room for undo, its seeds are at most 128 MiB, and a cut returns what was written. Staging a shard
-  only when its lanes have credit would bound them. That changes when epochs commit, and was not tried.
-- So the sum is smaller and better known, but **it is not enforced**, and it was not measured at full size.
+- The bound is a worst case, and for a small node it is far above what was seen: 1.1 GiB for `idba_ud`'s hub, of which 864 MiB is windows that only heaps of 4 GiB can fill.
+- The terms for tables, the program and the host are arithmetic and measurement. Nothing holds a node to them, and hash tables do not shrink within a view.
+- Nothing was measured at full size.
