@@ -67,7 +67,7 @@ Adding up showed one more. With 384 vCPUs gathered on 48 cores, 192 TLBs with fu
 | Before | 141 | 148 | 165 |
 | After | 119 | 148 | 156 |
 
-The two builds differ in their translator too, and neither packed copies. What remains is in use: code, TLBs, and the backlog of a cut.
+The two builds differ in their translator too, and neither packed copies. With packing, `minia`'s was 127, and nothing spilled. What remains is in use: code, TLBs, and the backlog of a cut.
 
 ## What is left
 
