@@ -87,6 +87,7 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [job-protocol](job-protocol.md) | Making `-- COMMAND` act like a local command. |
 | [killed-client](killed-client.md) | A client that is killed in the middle of a write. |
 | [node-lives](node-lives.md) | How a node starts, ends and comes back. |
+| [versions](versions.md) | Keeping different builds from talking to each other. |
 | [launching](launching.md) | The cluster file, Slurm and systemd. |
 | [linux-image](linux-image.md) | Building a stock Debian guest without root. |
 | [toy-guest](toy-guest.md) | A small kernel for more vCPUs than cores. |
@@ -102,4 +103,5 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [exhaustive-checks](exhaustive-checks.md) | Visiting every state of the protocols. |
 | [fuzzing](fuzzing.md) | Everything that reads input. |
 | [reach](reach.md) | Showing that the fault tests reach what they claim to. |
+| [narrowed-tests](narrowed-tests.md) | Tests that still passed, but had come to check less. |
 | [outside-checks](outside-checks.md), [second-check](second-check.md), [third-check](third-check.md) | The promises, checked by people who did not write the code. |
