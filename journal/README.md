@@ -15,6 +15,7 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [software-tlb](software-tlb.md) | A TLB whose entries end by virtual address and by physical page. |
 | [translator](translator.md) | Translating guest code to x86-64. |
 | [shared-tlbs](shared-tlbs.md) | Why vCPUs borrow their TLBs from a pool. |
+| [faster-translation](faster-translation.md) | A lookup that fits the caches, and longer turns for vCPUs. |
 | [cpu-benchmark](cpu-benchmark.md) | One node against QEMU. |
 
 ## Shared memory

@@ -1,6 +1,7 @@
 # A TLB that is emptied from both ends
 
-> **Later.** vCPUs now borrow their TLBs from a pool: see [shared-tlbs.md](shared-tlbs.md).
+> **Later.** vCPUs now borrow their TLBs from a pool: see [shared-tlbs.md](shared-tlbs.md). The windows were
+> [laid out anew](faster-translation.md).
 
 ## The problem
 

@@ -1,7 +1,8 @@
 # The translator
 
 > **Later.** The last two ideas under "What is left" were built. [Run-ahead](run-ahead.md) was kept, and
-> [split pages](split-pages.md) were not.
+> [split pages](split-pages.md) were not. The lookup, the groups and jumps between pages were
+> [redone](faster-translation.md), which left nine registers in the map.
 
 ## The problem
 
