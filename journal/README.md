@@ -42,6 +42,8 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [gathering](gathering.md) | Moving every vCPU to one node. |
 | [gather-or-spread](gather-or-spread.md) | Deciding when to do so, by trial. |
 | [hub](hub.md) | A node whose memory is all cache. |
+| [packing](packing.md) | Fitting twice as much in the hub, by leaving out zeros. |
+| [credit](credit.md) | Writing a copy again without asking its home. |
 | [favourites](favourites.md) | Twenty vCPUs on three cores. |
 | [profile](profile.md) | Making the time visible. |
 | [judging-an-assembly](judging-an-assembly.md) | Choosing reads, and deciding that contigs are right. |

@@ -9,7 +9,7 @@ fall from 7.3 million to 0.1 million between caches of 16 and 32 MiB on the shor
 
 - *Gather on the node with the most room.* Built, and kept as the tie-breaker. Alone it made the vCPUs hop from node to node, five times in 40 s.
 - *Let a home park its cold pages on other nodes.* The loss of that other node would then take two pages of one stripe. Not built.
-- *Compress cold pages.* idba's shrink about 2.3 times, by our estimate. But every use of one still costs an eviction and a refill of three TLBs, which is half of a miss. Not built.
+- *Compress cold pages.* idba's shrink about 2.3 times, by our estimate. But every use of one still costs an eviction and a refill of three TLBs, which is half of a miss. Not built then; [later it was](packing.md), and won.
 - *Move a node's slabs away once the vCPUs have gathered.* Two views, and all parity anew, in the middle of the job.
 - **Never give it any.** Chosen. The other nine hold everything, in stripes of 8+1.
 
