@@ -21,6 +21,7 @@ mod room;
 mod running;
 mod sampling;
 mod scouting;
+mod slice;
 mod turns;
 mod unprotected;
 mod views;

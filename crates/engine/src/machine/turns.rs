@@ -16,7 +16,7 @@ use spanvm_profile::Count;
 use spanvm_units::{Access, PageNumber};
 
 use super::Machine;
-use super::running::SeatBus;
+use super::slice::SeatBus;
 use crate::habits::Habits;
 use crate::patience::{Mutex, MutexGuard};
 use crate::seat::Note;
