@@ -60,6 +60,7 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [views-and-the-log](views-and-the-log.md) | Agreeing on commits and views, with Raft. |
 | [failure-detection](failure-detection.md) | Telling a crash from a cut. |
 | [storm](storm.md) | Losing a node that has written 20 GB. |
+| [pause](pause.md) | Where the seconds after a loss went. |
 
 ## The network, and size
 

@@ -1,5 +1,7 @@
 # The fault storm
 
+> **Later.** Seeding and rebuilding now wait for a second after a failover: see [pause.md](pause.md).
+
 `spanvm-bench storm`: 2,048 toy vCPUs on 16 nodes, and a victim that has written 20 GB and is still writing. In every run here the victim also led
 the log and had the devices. Each row is **one run**, on a quiet 32-core machine with two cores a node, unless it says otherwise.
 

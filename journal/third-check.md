@@ -1,5 +1,7 @@
 # The third outside check
 
+> **Later.** [pause.md](pause.md) has the causes of the counter's pause and of both failures.
+
 > **Later.** The examples that gave 184G now leave the room that a node needs.
 
 Since the [second check](second-check.md), spanvm has gained the hub, write-backs, prefetching, scouts, visits, turns, undo by the byte and new
