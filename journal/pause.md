@@ -13,9 +13,9 @@ A throwaway script merged ten nodes' logs with the times of a fault and of the g
 |---|---|---|
 | Seven vCPUs were heard 0.4 s after the view, and the eighth 2 s after it, just as much later as work had been undone. | The guest's clock ran on through the detection. So Linux saw the task that was running at the commit use the CPU for 2 s, and kept it waiting as long. | The clock goes back to the commit. |
 | The guest stood for 0.7 s with no miss, just before the new node joined. | It had stopped for the planned view, and then waited out an epoch that was long for the sake of a busy writer. | A guest that has stopped is cut at once. |
-| Two more views came before the first line did. | Each empties every cache, and the line needs hundreds of misses in a row. | The *respite*: no planned view for a second. |
-| 81 misses in 150 ms, and commits of 250 ms. | The sweep that rebuilds lost pages keeps 64 in flight on each heir, and a miss queues behind them. | No sweep in the respite. |
-| In the storm, epochs in which the guest ran next to no instructions. | Seeding ran before the guest, in epochs that followed each other with no gap. Its quota also grew in epochs that sent no seeds, and was 15,000 pages after a second. | No seeds in the respite. The quota grows only if it is used. |
+| Two more views came before the first line did. | Each empties every cache, and the line needs hundreds of misses in a row. | The *respite*: no planned view for a while. |
+| 81 misses in 150 ms, and commits of 250 ms. | The sweep that rebuilds lost pages keeps 64 in flight on each heir, and a miss queues behind them. | No sweep in its first second. |
+| In the storm, epochs in which the guest ran next to no instructions. | Seeding ran before the guest, in epochs that followed each other with no gap. Its quota grew to 15,000 pages in a second, and would grow even in epochs that sent none. | No seeds in that second. The quota grows only if it is used. |
 | After every view the vCPUs were spread, gathered, and soon spread again for a trial. | Steering began from nothing. | The first tally says that gathering had won. |
 | After the loss of another node, the vCPUs wandered from node to node, through five views. | Nine nodes were too few for a hub by the rule for a new cluster, so the hub took all of the new parity. Parity was then made again, twice. | A hub stays while the rest have room at all, and a small gain in their room earns no views. Three views are left. |
 
@@ -49,9 +49,23 @@ The new scenario `thrashing` runs the counter beside the witness, and so waits f
 | The clock runs on | 3.53 | 3.72 | 4.37 |
 | The clock goes back | 2.11 | 2.30 | 3.36 |
 
+Then it **failed, with 5.06 s** (seed 7003), beside another scenario, while the host was stealing nearly half of the time. Planned views then waited only one second, and two of them came when two of eight vCPUs had
+been heard. They now wait for three. That seed then took 2.21 s, but the host had calmed down, so this does not show the cure to be enough.
+
 ## What a crash costs an assembly
 
-CRASH
+abyss on the short input, pinned, in seconds:
+
+| | No fault | Hub lost | Another node lost |
+|---|---|---|---|
+| Before, one run each | 26.8 | not run | 41.3 |
+| After | 24.5, 27.1, 29.2 | 27.2, 27.4, 27.5 | 28.9, 33.2, 34.8 |
+
+In the last column the script forgot to keep the new node off the hub's cores, so it is somewhat high. The logs of one such run account for 5 s: 2.2 undone, 0.8 to warm the cache,
+1.1 for the two views of the join, and the rest while parity is made. These runs came before planned views waited for three seconds, which may add one to the loss of a hub.
+
+**On the whole genome the cost was not established.** The host took up to 46% of the time, and runs with no fault ranged from 66 to 104 s for abyss and from 53 to 105 s for minia. With the hub lost they took 64 and 63 s, and
+with another node lost 64 to 127 s and 64 to 150 s. All twelve finished, though their contigs were not judged, and the eight faults were echoed within 2.4 s. The next thing to try is to keep the hub's copies through a planned view.
 
 ## Two alarms that were not failovers
 
@@ -64,9 +78,11 @@ the 120,000 reads of the short input need over an hour, and the check allowed 40
 
 ## Not cured
 
-**Linux that may not be gathered, on 3 ms links, does not keep the promise.** `SPANVM_NO_GATHER=1 spanvm-verify linux --seed 465245181` fails as it did: 18.7 s before these changes and NOGATHER
-after them, on slow links *with no loss*. Its losses on quick links take 2.0 to 2.6 s. A miss takes 6 ms there, and a line about a second, under a mutex that its last holder takes again before a waiter has woken.
+**Linux that may not be gathered, on 3 ms links, does not keep the promise.** `SPANVM_NO_GATHER=1 spanvm-verify linux --seed 465245181` fails as it did: 18.7 s before these changes and 9.7 s
+after them, on slow links *with no loss*. Its losses on quick links take 2.0 to 2.8 s. A miss takes 6 ms there, and a line about a second, under a mutex that its last holder takes again before a waiter has woken.
 A profile of such a guest has the timer's tick and the load balancer on top; it had not finished booting after 300 s. [Gathering](gathering.md) is the cure for that, and the switch forbids it.
 Without the switch the same seed passes, with 0.37 s on the slow links and 2.94 s after a loss on them.
 
-**Wrong guesses.** That the counter's pause was the shell's wait for a favourite: the cache was not even full. That the hub's loss was the dear one: the hub has no slabs, so nothing is rebuilt, and it is the cheap one.
+**abyss in 896 MiB on the whole genome,** which is about its peak, was twice silent for 4.4 and 5.0 s in its first seconds, before any fault. It was running at full speed for most of that. This may be the same as with 512 MiB, but was not shown to be.
+
+**Wrong guesses.** That any held tick could be limited to 200 ms: the spread run above then took 23.6 s, so long waits hold it for a second again. That the hub's loss was the dear one: the hub has no slabs, so nothing is rebuilt, and it is the cheap one.

@@ -71,6 +71,7 @@ pub(crate) struct Machine {
     pub view: Arc<View>,
     entered_at: Duration,
     has_respite: bool,
+    defers_views: bool,
     /// The epoch that the guest runs in.
     pub epoch: Epoch,
     clock: Clock,

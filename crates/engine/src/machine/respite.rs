@@ -5,23 +5,26 @@
 //!
 //! - only pages that are missed are rebuilt, since a sweep of the rest makes every miss wait milliseconds;
 //! - nothing is seeded, since staging runs before the guest, and commits wait for it;
-//! - no vCPU is a favourite;
-//! - the guest does not stop for a planned view, which would empty the caches again.
+//! - no vCPU is a favourite.
+//!
+//! A planned view would empty the caches again, and protects nothing. So it waits until even a slow host's pause is over.
 
 use std::time::Duration;
 
 use super::Machine;
 
 const RESPITE: Duration = Duration::from_secs(1);
+const RESPITE_FROM_VIEWS: Duration = Duration::from_secs(3);
 
 impl Machine {
-    /// When the respite is to end, unless it has.
+    /// When the respite is to end, or else the wait of planned views, unless both have.
     pub(super) fn respite_ends_at(&self) -> Option<Duration> {
-        self.has_respite.then_some(self.entered_at + RESPITE)
+        let length = if self.has_respite { RESPITE } else { RESPITE_FROM_VIEWS };
+        self.defers_views.then_some(self.entered_at + length)
     }
 
     pub(super) fn end_respite(&mut self) {
-        self.has_respite = false;
+        self.defers_views = std::mem::take(&mut self.has_respite);
         for number in 0..self.shards.len() {
             let shard = &mut *self.shard_numbered(number);
             shard.vault.resume_background_rebuild(&mut shard.vault_actions);
@@ -31,6 +34,6 @@ impl Machine {
 
     /// Whether the guest has stopped for a planned view.
     pub(super) fn is_quiescing(&self) -> bool {
-        self.quiescing && !self.has_respite
+        self.quiescing && !self.defers_views
     }
 }

@@ -179,6 +179,7 @@ impl Machine {
         let machine = Self {
             entered_at: now,
             has_respite: has_rolled_back,
+            defers_views: has_rolled_back,
             epoch: epochs.running(),
             tlbs: Tlbs::new(seats.len(), &cx, &view),
             contested: Contested::default(),
