@@ -106,6 +106,11 @@ impl Directory {
         self.at_home.count() + self.abroad.len()
     }
 
+    /// Whether the home holds a page, and no other node does.
+    pub fn is_only_at_home(&self, page: PageNumber) -> bool {
+        self.at_home.get(&page).is_some()
+    }
+
     /// What the home believes that a node may do with a page.
     pub fn access_of(&self, page: PageNumber, node: NodeId) -> Option<Access> {
         self.holders(page).filter(|(_, nodes)| nodes.binary_search(&node).is_ok()).map(|(access, _)| access)

@@ -126,6 +126,11 @@ impl Engine {
         self.with_machine(|machine| machine.work(worker)).unwrap_or(Worked::No)
     }
 
+    /// As [`Engine::work`], but only for a vCPU that others wait for. Other workers must do the rest.
+    pub fn work_for_hasty(&self, worker: &mut Worker) -> Worked {
+        self.with_machine(|machine| machine.work_for_hasty(worker)).unwrap_or(Worked::No)
+    }
+
     /// Whether something is waiting for a worker.
     pub fn has_work(&self) -> bool {
         self.with_machine(Machine::has_work) == Some(true)

@@ -36,6 +36,10 @@ pub trait Host: Send + Sync {
     fn send_unhurried(&self, to: NodeId, lane: Lane, message: &[u8]) {
         self.send(to, lane, message);
     }
+    /// As [`Host::send`], for a message that must not wait for others to join it.
+    fn send_at_once(&self, to: NodeId, lane: Lane, message: &[u8]) {
+        self.send(to, lane, message);
+    }
     /// Whether a lane can take traffic that nothing else bounds.
     fn has_credit(&self, to: NodeId, lane: Lane) -> bool;
     /// Opens lanes to a node.
@@ -53,6 +57,9 @@ pub trait Host: Send + Sync {
     fn cores(&self) -> usize;
     /// This node is about to run so many vCPUs.
     fn expect_vcpus(&self, count: usize);
+    /// So many of its vCPUs have been interrupted or fenced from another node, or have done that to others. More of
+    /// the same is likely, and [`Engine::work_for_hasty`](crate::Engine::work_for_hasty) would serve it best.
+    fn expect_haste(&self, _vcpus: usize) {}
     /// How to translate guest code, unless this node only interprets.
     fn translation(&self) -> Option<Translation>;
 

@@ -7,6 +7,7 @@
 //! Locks are taken in this order: membership, the gate, staging, the board, a shard, a seat or a TLB.
 
 mod benches;
+mod chores;
 mod clock;
 mod context;
 mod engine;
@@ -19,6 +20,7 @@ mod host;
 mod machine;
 mod patience;
 mod pins;
+mod pressing;
 mod probe;
 mod runs;
 mod schedule;

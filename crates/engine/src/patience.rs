@@ -6,6 +6,8 @@ use std::{hint, thread};
 
 pub(crate) use parking_lot::MutexGuard;
 
+/// A yield can cost a whole time slice of the host's, so the first comes only when the holder has probably lost its core.
+const TRIES_BEFORE_YIELD: u32 = 512;
 const TRIES_PER_YIELD: u32 = 64;
 /// About two milliseconds, on a core that has nothing else to do.
 const TRIES: u32 = TRIES_PER_YIELD * 1024;
@@ -16,7 +18,9 @@ pub(crate) fn patiently<T>(mut attempt: impl FnMut() -> Option<T>, wait: impl Fn
     for tries in 1..TRIES {
         match attempt() {
             Some(done) => return done,
-            None if tries.is_multiple_of(TRIES_PER_YIELD) => thread::yield_now(),
+            None if tries >= TRIES_BEFORE_YIELD && tries.is_multiple_of(TRIES_PER_YIELD) => {
+                thread::yield_now()
+            }
             None => hint::spin_loop(),
         }
     }

@@ -1,8 +1,8 @@
 //! What is ready to run on a node, and in which order.
 //!
-//! A hasty vCPU comes first, since others wait for it and it has little to do. Then comes staging, since every node
-//! waits for that, and then whatever has a page pinned, since another node may; but not always, or the rest could
-//! starve. A vCPU that spins gets a short turn now and then, and all the turns that nothing else wants.
+//! A hasty vCPU comes first, since others wait for it and it has little to do. Then comes crossing a cut, and chores if
+//! they are short of hands, since every node waits for those. Then comes whatever has a page pinned, since another node
+//! may; but not always, or the rest could starve. A vCPU that spins gets a short turn now and then, and all the turns that nothing else wants.
 
 use std::collections::BTreeSet;
 
@@ -12,6 +12,7 @@ use spanvm_membership::View;
 use spanvm_units::{Epoch, GuestTime, ViewId};
 
 use crate::benches::{Benches, Place};
+use crate::chores::{Chores, LastLook};
 use crate::context::Context;
 use crate::machine::Loans;
 use crate::patience::Mutex;
@@ -41,9 +42,9 @@ pub(crate) enum Task {
     Devices,
     /// Take this shard into the epoch that has just begun.
     Cross(usize),
-    /// Free this shard's undo and update its parity, after a commit.
+    /// Free this shard's undo and update a piece of its parity, after a commit.
     Commit(usize),
-    /// Stage this shard.
+    /// Stage a piece of this shard.
     Stage(usize),
 }
 
@@ -55,6 +56,7 @@ pub struct Worker {
     place: Place,
     instructions_since_spinner: u64,
     hasty_in_a_row: u32,
+    at_chores: LastLook,
     /// The TLB that is in its caches.
     pub(crate) tlb: User,
     pub(crate) scout: Scout,
@@ -84,6 +86,8 @@ pub enum Worked {
     No,
     /// Something ran. Call again, with the same [`Worker`].
     Yes,
+    /// As `Yes`, but it was a piece of an epoch's staging or commit.
+    Chore,
     /// As `Yes`, but a vCPU is only waiting for another, which may need this host core.
     Spun,
 }
@@ -92,7 +96,8 @@ pub(crate) struct Schedule {
     /// When the seats were made, which a task's seat number is good for.
     seating: (ViewId, Epoch),
     hasty: SegQueue<Task>,
-    staging: SegQueue<Task>,
+    crossing: SegQueue<Task>,
+    pub chores: Chores,
     benches: Benches,
     spinning: SegQueue<Task>,
     /// Tasks that sleep until a guest time.
@@ -102,11 +107,12 @@ pub(crate) struct Schedule {
 impl Schedule {
     pub fn new(cx: &Context, view: &View, since: Epoch, seats: usize) -> Self {
         let budget_pages = view.member(cx.me).map_or(0, |me| me.budget_pages.into());
-        let (hasty, staging, spinning, alarms) = Default::default();
+        let (hasty, crossing, spinning, alarms) = Default::default();
         Self {
             seating: (view.id, since),
             hasty,
-            staging,
+            crossing,
+            chores: Chores::new(cx.host.cores()),
             benches: Benches::new(seats, cx.host.cores(), budget_pages),
             spinning,
             alarms,
@@ -115,7 +121,8 @@ impl Schedule {
 
     pub fn push(&self, task: Task, rank: Rank) {
         match (task, rank) {
-            (Task::Cross(_) | Task::Stage(_) | Task::Commit(_), _) => self.staging.push(task),
+            (Task::Cross(_), _) => self.crossing.push(task),
+            (Task::Stage(_) | Task::Commit(_), _) => self.chores.push(task),
             (_, Rank::Hasty) => self.hasty.push(task),
             (_, Rank::Pinning | Rank::Ordinary) => self.benches.push(task, rank),
             (_, Rank::Spinning) => self.spinning.push(task),
@@ -124,8 +131,17 @@ impl Schedule {
 
     /// A worker has run a vCPU. If the node `is_short_of_room`, it does better to let few of them run much.
     pub fn handle_slice(&self, worker: &mut Worker, seat: usize, slice: Effort, is_short_of_room: bool) {
-        worker.instructions_since_spinner += slice.instructions.max(SPINNERS_TURN_INSTRUCTIONS / 16);
+        let instructions = slice.instructions.max(SPINNERS_TURN_INSTRUCTIONS / 16);
+        worker.instructions_since_spinner += instructions;
+        worker.at_chores.handle_slice(instructions);
         self.benches.handle_slice(&mut worker.place, seat, slice, is_short_of_room);
+    }
+
+    /// A worker has done a piece of a chore, of which more may be left.
+    pub fn handle_chore(&self, worker: &mut Worker, rest: Option<Task>) -> Worked {
+        rest.into_iter().for_each(|task| self.chores.push(task));
+        self.chores.handle_done(&mut worker.at_chores);
+        Worked::Chore
     }
 
     /// Offers a task that has just run to the same worker again.
@@ -137,16 +153,16 @@ impl Schedule {
     }
 
     pub fn has_work(&self, guest_may_run: bool) -> bool {
-        !self.staging.is_empty() || guest_may_run && (self.has_guest_work() || !self.spinning.is_empty())
+        self.has_staging() || guest_may_run && (self.has_guest_work() || !self.spinning.is_empty())
     }
 
     pub fn has_staging(&self) -> bool {
-        !self.staging.is_empty()
+        !(self.crossing.is_empty() && self.chores.is_empty())
     }
 
     /// Whether nothing waits for a worker, but for vCPUs that spin.
     pub fn is_slack(&self) -> bool {
-        self.staging.is_empty() && !self.has_guest_work()
+        !self.has_staging() && !self.has_guest_work()
     }
 
     fn has_guest_work(&self) -> bool {
@@ -161,6 +177,17 @@ impl Schedule {
         hasty.or_else(|| self.pop_unhurried(worker, guest_may_run))
     }
 
+    /// The seat of a hasty vCPU. Any other that the worker has kept is left to the rest.
+    pub fn pop_only_hasty(&self, worker: &mut Worker, guest_may_run: bool) -> Option<usize> {
+        if let Some(kept) = worker.kept.take().filter(|kept| kept.seating == self.seating) {
+            self.push(kept.task, kept.rank);
+        }
+        match guest_may_run.then(|| self.hasty.pop())?? {
+            Task::Seat(seat) => Some(seat),
+            task => unreachable!("{task:?} cannot be hasty"),
+        }
+    }
+
     fn pop_hasty(&self, worker: &mut Worker) -> Option<Task> {
         let waiting = self.hasty.pop();
         match worker.kept.take_if(|kept| waiting.is_some() || kept.rank == Rank::Hasty) {
@@ -172,7 +199,8 @@ impl Schedule {
     }
 
     fn pop_unhurried(&self, worker: &mut Worker, guest_may_run: bool) -> Option<Task> {
-        let is_guests_turn = guest_may_run && self.staging.is_empty();
+        let is_guests_turn =
+            guest_may_run && self.crossing.is_empty() && !self.chores.need_hand(&mut worker.at_chores);
         if is_guests_turn && worker.instructions_since_spinner >= SPINNERS_TURN_INSTRUCTIONS {
             worker.instructions_since_spinner = 0;
             if let Some(spinner) = self.spinning.pop() {
@@ -191,11 +219,12 @@ impl Schedule {
             self.push(task, rank);
         }
         worker.stint = Stint::default();
-        let staging = self.staging.pop();
-        if staging.is_some() || !guest_may_run {
-            return staging;
+        let first = (!is_guests_turn).then(|| self.crossing.pop().or_else(|| self.chores.pop())).flatten();
+        if first.is_some() || !guest_may_run {
+            return first;
         }
-        self.benches.pop(&mut worker.place).or_else(|| self.spinning.pop()).or_else(|| self.hasty.pop())
+        let busy = self.benches.pop(&mut worker.place).or_else(|| self.chores.pop());
+        busy.or_else(|| self.spinning.pop()).or_else(|| self.hasty.pop())
     }
 
     /// Replaces a task's alarm, of which `current` is the caller's record. Says whether a new one was set.

@@ -12,8 +12,10 @@ use parking_lot::{Condvar, Mutex};
 use spanvm_transport::Transport;
 use spanvm_units::{Lane, NodeId, PAGE_BYTES};
 
+use crate::dibs::Dibs;
 use crate::neighbours::Neighbours;
 use crate::patience::Vigil;
+use crate::usher::{self, Duty};
 
 /// A task that leaves more than this on a pages lane has *flooded* it. Its worker takes no other until that has
 /// drained, so that a cut's pages go as they are copied.
@@ -40,6 +42,8 @@ pub(crate) struct Crew {
     pub resting: AtomicUsize,
     vcpus: AtomicUsize,
     pub vigil: Vigil,
+    pub duty: Duty,
+    pub dibs: Dibs,
     /// Whether a searcher has undertaken to stay for the whole vigil.
     pub has_sentry: AtomicBool,
     pub sleepers: Mutex<Sleepers>,
@@ -69,6 +73,8 @@ impl Crew {
             resting,
             vcpus,
             vigil,
+            duty: Duty::default(),
+            dibs: Dibs::default(),
             has_sentry,
             sleepers,
             roused,
@@ -98,12 +104,37 @@ impl Crew {
         self.vcpus.store(vcpus, Relaxed);
     }
 
+    pub fn has_spare_worker(&self) -> bool {
+        self.vcpus.load(Relaxed) < self.started.load(Relaxed)
+    }
+
+    /// Whether a worker with no vCPU to run is sure to be attending to the lanes.
+    pub fn is_spare_worker_awake(&self) -> bool {
+        self.has_spare_worker() && self.resting.load(Relaxed) == 0
+    }
+
     /// Whether cores, and not round trips, are what the vCPUs lack.
     pub fn is_crowded(&self) -> bool {
         let wanted = self.wanted.load(Relaxed);
         self.vcpus.load(Relaxed) > wanted
             && self.resting.load(Relaxed) == 0
             && self.started.load(Relaxed) == wanted
+    }
+
+    /// Whether the first worker should be an [usher](crate::usher).
+    pub fn needs_usher(&self, now: Duration) -> bool {
+        self.duty.is_on(now)
+            && self.is_crowded()
+            && !self.is_packed()
+            && self.wanted.load(Relaxed) >= usher::LEAST_WORKERS
+    }
+
+    /// Queues a message that cannot wait. If this node is busy enough for an usher, its peer probably is too.
+    pub fn send_at_once(&self, to: NodeId, lane: Lane, message: &[u8], now: Duration) {
+        self.transport.send_at_once(to, lane, message);
+        if self.needs_usher(now) {
+            self.transport.send(to, Lane::Urgent, usher::NUDGE);
+        }
     }
 
     /// Queues a message, which a worker will write.
@@ -122,7 +153,7 @@ impl Crew {
         }
         // Against a searcher that gives up: either it sees the work, or we see that it has gone.
         fence(SeqCst);
-        if self.searching.load(SeqCst) == 0 {
+        if self.searching.load(SeqCst) == 0 && self.resting.load(SeqCst) > 0 {
             let mut sleepers = self.sleepers.lock();
             if sleepers.listening_until.is_some() {
                 self.transport.wake();

@@ -197,6 +197,11 @@ impl Host for NodeHost {
         self.setup.transport.send_unhurried(to, lane, message);
     }
 
+    fn send_at_once(&self, to: NodeId, lane: Lane, message: &[u8]) {
+        self.traffic.add_message(lane, message);
+        self.crew.send_at_once(to, lane, message, self.now());
+    }
+
     fn has_credit(&self, to: NodeId, lane: Lane) -> bool {
         self.setup.transport.backlog_bytes(to, lane) < CREDIT_BYTES
     }
@@ -213,6 +218,10 @@ impl Host for NodeHost {
     fn translation(&self) -> Option<Translation> {
         let budget_bytes = self.setup.me.budget_pages as usize * spanvm_units::PAGE_BYTES;
         Some(Translation::beside(budget_bytes))
+    }
+
+    fn expect_haste(&self, vcpus: usize) {
+        self.crew.duty.handle_targets(vcpus as u32, self.now());
     }
 
     fn wake_worker(&self) {

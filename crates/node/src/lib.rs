@@ -5,8 +5,10 @@
 //! `session` joins it to its client.
 
 mod account;
+mod anchor;
 mod audit;
 mod crew;
+mod dibs;
 mod guest;
 mod loading;
 mod log;
@@ -19,6 +21,7 @@ mod ration;
 mod requests;
 mod sampler;
 mod session;
+mod usher;
 mod workers;
 
 pub use process::{NodeError, NodeOptions, run_node};

@@ -1,7 +1,8 @@
 //! The threads that drive the engine.
 //!
-//! All workers are alike: each polls the lanes, does one task, and sends what that produced. So a fault never
-//! hops between threads. A worker that runs out of work goes on polling for as long as its [`Patience`] lasts.
+//! But for an [usher](crate::usher), all workers are alike: each polls the lanes, does one task, and sends what that
+//! produced. So a fault never hops between threads. One with a vCPU leaves the lanes to a spare one that is awake.
+//! A worker that runs out of work goes on polling for as long as its [`Patience`] lasts.
 //! Then it rests: the last to do so sleeps on the sockets, until the engine's next alarm, and the others sleep
 //! where traffic does not wake them.
 //!
@@ -19,15 +20,23 @@ use spanvm_engine::{Engine, Worked, Worker};
 use spanvm_transport::Refused;
 use spanvm_units::{Lane, NodeId};
 
+use crate::anchor::Anchor;
 use crate::crew::{Crew, FLOOD_BYTES, FLOODED, POLLING};
 use crate::patience::Patience;
 use crate::ration::{Ration, TURN};
+use crate::usher::{NUDGE, Nudges};
 
 /// After a slice this long, a write adds little. Nor does a worker stay from the lanes for longer between slices.
 const SHORT_SLICE: Duration = Duration::from_micros(50);
 /// How long a crowded node may hold a message that is waited for, and any node one that is not.
 const LONGEST_HOLD: Duration = Duration::from_micros(200);
 const LONGEST_UNHURRIED: Duration = Duration::from_micros(500);
+/// How long a worker with a vCPU may leave the lanes to one that has none.
+const LONGEST_RELIEF: Duration = Duration::from_millis(5);
+/// A few round trips. A longer wait is worth no worker's dibs.
+const LONGEST_DIBS: Duration = Duration::from_micros(200);
+/// How long an usher runs vCPUs before it turns to the lanes again.
+const USHERS_ROUND: Duration = Duration::from_micros(20);
 /// For so long after a task, a worker joins the vigil: its vCPU is probably waiting for a page.
 const VIGIL_AFTER_TASK: Duration = Duration::from_millis(5);
 /// Answers to so many peers at once, or so many messages in one poll, are work for more than one thread.
@@ -46,8 +55,10 @@ pub(crate) fn start(crew: &Arc<Crew>, engine: &Arc<Engine>, origin: Instant) {
             crew: crew.clone(),
             engine: engine.clone(),
             origin,
+            number,
             worker: Worker::numbered(number),
             patience: Patience::new(),
+            anchor: Anchor::default(),
             worked_at: Duration::ZERO,
             polled_at: Duration::ZERO,
             is_brisk: false,
@@ -63,8 +74,10 @@ struct WorkerThread {
     crew: Arc<Crew>,
     engine: Arc<Engine>,
     origin: Instant,
+    number: usize,
     worker: Worker,
     patience: Patience,
+    anchor: Anchor,
     /// When its last task ended, and whether that was a short one.
     worked_at: Duration,
     is_brisk: bool,
@@ -85,6 +98,12 @@ impl WorkerThread {
     fn work(&mut self) {
         let (mut began, mut turn_began, mut last) = (self.polled_at, self.polled_at, Worked::No);
         loop {
+            if self.crew.needs_usher(began) {
+                self.anchor.hold(self.number, self.crew.wanted.load(Relaxed), began);
+                began = if self.number == 0 { self.usher() } else { began };
+            } else {
+                self.anchor.weigh_if_due(began);
+            }
             // Before a slice as well as after it, since other nodes wait for what messages produced.
             self.flush();
             let worked = self.engine.work(&mut self.worker);
@@ -95,10 +114,16 @@ impl WorkerThread {
             }
             let now = self.origin.elapsed();
             self.is_brisk = now - began < SHORT_SLICE;
+            if !self.is_brisk {
+                self.crew.duty.handle_long_task(now);
+            }
             (self.worked_at, began) = (now, now);
             // A vCPU that spins gets two turns in a row only if nothing else can run.
             let is_dry = (last, worked) == (Worked::Spun, Worked::Spun);
-            if is_dry || !self.is_holding() || now - self.polled_at >= SHORT_SLICE {
+            let is_relieved = worked == Worked::Yes
+                && now - self.polled_at < LONGEST_RELIEF
+                && self.crew.is_spare_worker_awake();
+            if !is_relieved && (is_dry || !self.is_holding() || now - self.polled_at >= SHORT_SLICE) {
                 self.flush();
                 let had_message = self.attend(now, last != Worked::No);
                 if is_dry && !had_message && !self.crew.transport.flush_one() {
@@ -116,6 +141,38 @@ impl WorkerThread {
                 turn_began = began;
             }
             last = worked;
+        }
+    }
+
+    /// Serves as the [usher](crate::usher) for as long as one is needed, and returns the time.
+    fn usher(&mut self) -> Duration {
+        let (transport, mut nudges) = (&self.crew.transport, Nudges::default());
+        loop {
+            let now = self.origin.elapsed();
+            if !self.crew.needs_usher(now) {
+                return now;
+            }
+            self.anchor.hold(self.number, self.crew.wanted.load(Relaxed), now);
+            let had_message = transport.poll_urgent(|from, _, bytes| {
+                if bytes == NUDGE {
+                    nudges.add(from, now);
+                }
+                deliver(&self.engine, from, bytes)
+            });
+            nudges.follow(now, |peer| {
+                transport.poll_lane(peer, Lane::Pages, |from, _, bytes| deliver(&self.engine, from, bytes))
+            });
+            transport.flush_urgent();
+            let mut has_worked = false;
+            while self.origin.elapsed() - now < USHERS_ROUND
+                && self.engine.work_for_hasty(&mut self.worker) != Worked::No
+            {
+                has_worked = true;
+            }
+            transport.flush_urgent();
+            if !had_message && !has_worked {
+                self.patience.offer_core(now);
+            }
         }
     }
 
@@ -181,8 +238,17 @@ impl WorkerThread {
     /// Handles messages and time until there is a task.
     fn search(&mut self) {
         self.crew.searching.fetch_add(1, SeqCst);
-        self.patience.handle_activity(self.origin.elapsed());
+        self.polled_at = self.origin.elapsed();
+        self.patience.handle_activity(self.polled_at);
+        let has_dibs = self.is_brisk && !self.crew.is_packed() && self.crew.has_spare_worker();
+        if has_dibs && self.polled_at < self.worked_at + SHORT_SLICE {
+            self.crew.dibs.call(self.number, self.polled_at);
+        }
         loop {
+            if has_dibs && self.polled_at < self.worked_at + LONGEST_DIBS {
+                self.crew.dibs.renew(self.number, self.polled_at);
+            }
+            self.respect_dibs();
             let had_message = self.poll(None);
             self.engine.handle_time();
             self.polled_at = self.origin.elapsed();
@@ -198,6 +264,15 @@ impl WorkerThread {
         }
         self.stand_down();
         self.crew.searching.fetch_sub(1, SeqCst);
+    }
+
+    /// Stays awake meanwhile: were it to sleep on the sockets, every message would have to wake it.
+    fn respect_dibs(&mut self) {
+        while self.crew.dibs.are_anothers(self.number, self.polled_at) {
+            self.patience.handle_activity(self.polled_at);
+            self.patience.offer_core(self.polled_at);
+            self.polled_at = self.origin.elapsed();
+        }
     }
 
     /// Calls for help if many peers await answers. Says whether this worker is needed for the traffic.
@@ -244,13 +319,13 @@ impl WorkerThread {
     /// Sleeps, and says whether it was woken for a reason other than the time.
     fn rest(&self) -> bool {
         let crew = &self.crew;
-        crew.resting.fetch_add(1, Relaxed);
+        crew.resting.fetch_add(1, SeqCst);
         crew.transport.flush();
         let is_last = crew.searching.fetch_sub(1, SeqCst) == 1;
         // Read only now, so that the last to rest sees every alarm that the others set before they did.
         let woken = self.engine.has_work() || self.sleep(is_last, self.engine.alarm());
         crew.searching.fetch_add(1, SeqCst);
-        crew.resting.fetch_sub(1, Relaxed);
+        crew.resting.fetch_sub(1, SeqCst);
         woken
     }
 
@@ -284,10 +359,7 @@ impl WorkerThread {
                 self.rouse_helper();
             }
             about_pages += u32::from(lane == Lane::Pages);
-            self.engine.handle_message(from, bytes).map_err(|refused| {
-                tracing::error!("refused from node {from}: {refused}");
-                Refused
-            })
+            deliver(&self.engine, from, bytes)
         });
         POLLING.set(false);
         if about_pages > 0 {
@@ -295,4 +367,14 @@ impl WorkerThread {
         }
         had_message
     }
+}
+
+fn deliver(engine: &Engine, from: NodeId, bytes: &[u8]) -> Result<(), Refused> {
+    if bytes == NUDGE {
+        return Ok(());
+    }
+    engine.handle_message(from, bytes).map_err(|refused| {
+        tracing::error!("refused from node {from}: {refused}");
+        Refused
+    })
 }

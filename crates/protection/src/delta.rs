@@ -15,6 +15,9 @@ use spanvm_units::PAGE_BYTES;
 
 use crate::Violation;
 
+/// A longer delta would take about a page of a shelf, so a frame is kept in its place.
+pub(crate) const LONGEST_KEPT_BYTES: usize = PAGE_BYTES * 7 / 8;
+
 const LINE_BYTES: usize = 64;
 const PAGE_LINES: usize = PAGE_BYTES / LINE_BYTES;
 const DENSE: u8 = 0;
@@ -41,17 +44,7 @@ impl Delta {
 
     /// XORs the delta into a frame that nothing else is using.
     pub fn apply(&self, frame: Frame) {
-        for (number, change) in Lines::of(&self.0) {
-            let start = number * LINE_BYTES;
-            match change {
-                Change::Dense(change) => frame.write(start, &difference(Some(frame), number, change)),
-                Change::Sparse(mask, bytes) => {
-                    for (at, &byte) in ones(mask).map(|at| start + at).zip(bytes) {
-                        frame.store::<1>(at, frame.load::<1>(at) ^ u64::from(byte));
-                    }
-                }
-            }
-        }
+        apply(&self.0, frame);
     }
 
     /// Becomes the difference between two frames that nothing is writing. A missing frame is zero.
@@ -94,6 +87,28 @@ impl Delta {
         }
         self.0[number / 8] |= 1 << (number % 8);
         encode(change, &mut self.0);
+    }
+}
+
+/// As [`Delta::apply`], for the bytes of a sound delta.
+pub(crate) fn apply(delta: &[u8], frame: Frame) {
+    for (number, change) in Lines::of(delta) {
+        let start = number * LINE_BYTES;
+        match change {
+            Change::Dense(change) => frame.write(start, &difference(Some(frame), number, change)),
+            Change::Sparse(mask, bytes) => {
+                for (at, &byte) in ones(mask).map(|at| start + at).zip(bytes) {
+                    frame.store::<1>(at, frame.load::<1>(at) ^ u64::from(byte));
+                }
+            }
+        }
+    }
+}
+
+/// XORs one frame into another. Nothing else may be using them.
+pub(crate) fn add_frame(term: Frame, sum: Frame) {
+    for number in 0..PAGE_LINES {
+        sum.write(number * LINE_BYTES, &difference(Some(sum), number, &line_of(Some(term), number)));
     }
 }
 

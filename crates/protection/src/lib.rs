@@ -11,6 +11,7 @@ mod delta;
 mod epochs;
 mod pace;
 mod parity;
+mod piece;
 mod rebuild;
 mod room;
 mod scratch;
@@ -26,6 +27,7 @@ pub use column::Shard;
 pub use delta::Delta;
 pub use epochs::{Epochs, Step};
 pub use pace::{Awaited, Pace};
+pub use piece::Piece;
 pub use seeding::Seeding;
 pub use vault::{Action, Message, Vault};
 

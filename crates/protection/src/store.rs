@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use spanvm_membership::Shape;
 use spanvm_memory::{Frame, PageBytes, Pool};
 use spanvm_planted::planted;
-use spanvm_units::{Epoch, PageNumber, SlabId};
+use spanvm_units::{Epoch, PAGE_BYTES, PageNumber, SlabId};
 
 use crate::Delta;
 use crate::column::{Column, Shard};
@@ -82,12 +82,15 @@ impl Store {
         self.undo[0].pages()
     }
 
-    /// Sets the scratch's sum to that epoch's change to a page, once every writer has returned it.
-    pub fn find_change(&self, page: PageNumber, scratch: &mut Scratch) {
-        match self.undo[0].snapshots.get(&page) {
-            Some(&old) => self.compare(old, page, &self.undo[1..], scratch),
-            None => self.undo[0].deltas.read(page, &mut scratch.sum),
+    /// Sets the scratch's sum to that epoch's change to a page, once every writer has returned it. Returns how many
+    /// bytes it went through.
+    pub fn find_change(&self, page: PageNumber, scratch: &mut Scratch) -> usize {
+        if let Some(&old) = self.undo[0].snapshots.get(&page) {
+            self.compare(old, page, &self.undo[1..], scratch);
+            return PAGE_BYTES;
         }
+        self.undo[0].deltas.read(page, &mut scratch.sum);
+        scratch.sum.0.len()
     }
 
     /// A page as the oldest open epoch left it, once every writer has returned it.

@@ -9,11 +9,9 @@ use spanvm_memory::{Frame, PageBytes, Pool};
 use spanvm_units::{PAGE_BYTES, PageNumber};
 
 use crate::Delta;
+use crate::delta::LONGEST_KEPT_BYTES;
 use crate::scratch::Scratch;
 use crate::shelf::Shelf;
-
-/// A longer one would take about a page of a shelf.
-const LONGEST_DELTA_BYTES: usize = PAGE_BYTES * 7 / 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct Undo {
@@ -55,7 +53,7 @@ impl Undo {
                 scratch.add_term();
                 match scratch.sum.0.len() {
                     0 => {}
-                    1..=LONGEST_DELTA_BYTES => self.deltas.put(page, &scratch.sum.0, pool),
+                    1..=LONGEST_KEPT_BYTES => self.deltas.put(page, &scratch.sum.0, pool),
                     _ => self.keep_snapshot(page, Some(frame), &scratch.term, pool),
                 }
             });

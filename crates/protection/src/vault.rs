@@ -18,7 +18,7 @@ use crate::parity::Parities;
 use crate::rebuild::{Debt, Heritage};
 use crate::scratch::Scratch;
 use crate::store::Store;
-use crate::{Changes, Delta, Violation};
+use crate::{Changes, Delta, Piece, Violation};
 
 /// How many rows of discarded columns are freed in an epoch, so that a view never waits for it.
 const FREED_ROWS_PER_EPOCH: usize = 8192;
@@ -63,6 +63,8 @@ pub struct Vault {
     is_background_held: bool,
     debts: FxHashMap<SlabId, Vec<Debt>>,
     discarded: Vec<Column>,
+    /// While an epoch is half staged, the pages whose changes have yet to be sent.
+    unstaged: Option<Vec<PageNumber>>,
 }
 
 #[derive(Debug)]
@@ -72,6 +74,9 @@ struct Sink {
     /// The first row that the parity does not cover.
     cursor: usize,
 }
+
+/// For each holder, the changes that are about to be sent, and one of their pages.
+type Batches = BTreeMap<NodeId, (PageNumber, Changes)>;
 
 impl Message {
     /// Rebuilding has vCPUs waiting for it; parity can take its time.
@@ -87,7 +92,7 @@ impl Message {
 impl Vault {
     /// An empty vault, which is in no view yet.
     pub fn new(me: NodeId, shape: Shape, shard: Shard, pool: Arc<Pool>) -> Self {
-        let (sinks, heritages, is_background_held, debts, discarded) = Default::default();
+        let (sinks, heritages, is_background_held, debts, discarded, unstaged) = Default::default();
         let (store, parities) = (Store::new(shape, shard, pool.clone()), Parities::new(pool.clone()));
         Self {
             me,
@@ -100,6 +105,7 @@ impl Vault {
             is_background_held,
             debts,
             discarded,
+            unstaged,
         }
     }
 
@@ -182,35 +188,45 @@ impl Vault {
 
 /// Epochs.
 impl Vault {
-    /// Sends the changes of the oldest open epoch, which every writer has returned, and up to `seeds` seeds.
+    /// Sends some of the changes of the oldest open epoch, which every writer has returned. Says whether any are left.
+    pub fn stage_some(&mut self, piece: Piece, out: &mut Vec<Action>) -> bool {
+        let mut pages = self.unstaged.take().unwrap_or_else(|| self.store.changed_pages().collect());
+        self.send_changes(&mut pages, piece, out);
+        !self.unstaged.insert(pages).is_empty()
+    }
+
+    /// Sends the rest of those changes, and up to `seeds` seeds.
     /// Says whether this shard is *whole*: nothing is lost, and nothing is left to seed.
     pub fn stage(&mut self, seeds: usize, out: &mut Vec<Action>) -> bool {
-        for page in self.store.changed_pages() {
-            contribute(&self.store, &mut self.debts, page, None, out);
-        }
-        Scratch::with(|scratch| self.send_changes(scratch, out));
+        self.stage_some(Piece::WHOLE, out);
+        self.unstaged = None;
         self.discarded.pop_if(|column| !column.free_some(FREED_ROWS_PER_EPOCH, &self.pool));
         self.seed(seeds, out);
         self.heritages.is_empty() && self.sinks.values().flatten().all(|sink| sink.cursor == SEEDED)
     }
 
-    fn send_changes(&self, scratch: &mut Scratch, out: &mut Vec<Action>) {
-        let mut batches = BTreeMap::<NodeId, (PageNumber, Changes)>::new();
-        let mut send =
-            |holder, (page, changes)| out.push(Action::Send(holder, page, Message::Changes(changes)));
-        for page in self.store.changed_pages() {
-            self.store.find_change(page, scratch);
-            let (slab, row) = self.store.locate(page);
-            let sinks = self.sinks.get(&slab).filter(|_| !scratch.sum.is_empty()).into_iter().flatten();
-            for sink in sinks.filter(|sink| row < sink.cursor && !strikes("dropped-delta", 10)) {
-                let (_, changes) = batches.entry(sink.holder).or_insert_with(|| (page, Changes::default()));
-                changes.push(sink.stripe, page, &scratch.sum);
-                if changes.is_full() {
-                    send(sink.holder, batches.remove(&sink.holder).expect("it has just been filled"));
-                }
+    fn send_changes(&mut self, pages: &mut Vec<PageNumber>, mut piece: Piece, out: &mut Vec<Action>) {
+        let mut batches = Batches::new();
+        while let Some(page) = pages.pop_if(|_| !piece.is_done()) {
+            contribute(&self.store, &mut self.debts, page, None, out);
+            Scratch::with(|scratch| {
+                piece.count(self.store.find_change(page, scratch));
+                self.send_change(page, &scratch.sum, &mut batches, out);
+            });
+        }
+        out.extend(batches.into_iter().map(send_batch));
+    }
+
+    fn send_change(&self, page: PageNumber, change: &Delta, batches: &mut Batches, out: &mut Vec<Action>) {
+        let (slab, row) = self.store.locate(page);
+        let sinks = self.sinks.get(&slab).filter(|_| !change.is_empty()).into_iter().flatten();
+        for sink in sinks.filter(|sink| row < sink.cursor && !strikes("dropped-delta", 10)) {
+            let (_, changes) = batches.entry(sink.holder).or_insert_with(|| (page, Changes::default()));
+            changes.push(sink.stripe, page, change);
+            if changes.is_full() {
+                out.extend(batches.remove_entry(&sink.holder).map(send_batch));
             }
         }
-        batches.into_iter().for_each(|(holder, batch)| send(holder, batch));
     }
 
     /// Each shard begins at another slab. Or else all homes would seed one stripe, over its holder's one link.
@@ -241,6 +257,12 @@ impl Vault {
         self.store.commit();
         self.parities.commit();
     }
+
+    /// Puts some of the last commit's deltas into the parity, which frees their room. Says whether any are left.
+    /// Whatever needs the rest does them first.
+    pub fn update_parity(&mut self, piece: Piece) -> bool {
+        self.parities.update(piece)
+    }
 }
 
 /// Views, and rebuilding.
@@ -251,6 +273,7 @@ impl Vault {
         self.store.roll_back(view.resume.as_ref().map_or(Epoch(0), |resume| resume.epoch));
         self.parities.roll_back();
         self.debts.clear();
+        self.unstaged = None;
         view.inheritances.iter().for_each(|inheritance| self.inherit(view, inheritance));
 
         let moved = self.store.slabs.extract_if(|slab, _| view.homes[slab.index()] != self.me);
@@ -352,6 +375,10 @@ impl Vault {
             tell_contributors(&self.store, &first.remove(), 0, &Message::Rebuilt(slab), out);
         }
     }
+}
+
+fn send_batch((holder, (page, changes)): (NodeId, (PageNumber, Changes))) -> Action {
+    Action::Send(holder, page, Message::Changes(changes))
 }
 
 fn tell_contributors(

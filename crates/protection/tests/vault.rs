@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use spanvm_membership::{Inheritance, Member, Resume, Shape, Stripe, View};
 use spanvm_memory::{Frame, PageBytes, Pool};
-use spanvm_protection::{Action, Changes, Delta, Message, Shard, Vault, Violation};
+use spanvm_protection::{Action, Changes, Delta, Message, Piece, Shard, Vault, Violation};
 use spanvm_units::{Epoch, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId, ViewId};
 
 const SHAPE: Shape =
@@ -117,6 +117,35 @@ fn writes_of_every_density_are_undone_and_rebuilt_as_of_the_last_commit() {
 }
 
 #[test]
+fn writes_and_losses_between_the_pieces_of_staging_and_of_a_commit_spoil_nothing() {
+    for seed in 0..200 {
+        let (mut rng, mut cluster) = (ChaCha8Rng::seed_from_u64(seed), Cluster::new());
+        let (last_commit, mut committed) = (rng.random_range(0..4), cluster.pages.clone());
+        cluster.write_at_random(1, &mut rng);
+        for epoch in 1..=last_commit + 1 {
+            let staged = cluster.pages.clone();
+            for _ in 0..rng.random_range(0..4) {
+                let (piece, mut actions) = (Piece::of_bytes(rng.random_range(0..30_000)), Vec::new());
+                cluster.vaults[HOLDER].update_parity(piece);
+                cluster.vaults[rng.random_range(0..HOLDER)].stage_some(piece, &mut actions);
+                cluster.deliver(actions);
+                cluster.write_at_random(epoch + 1, &mut rng);
+            }
+            if epoch <= last_commit {
+                cluster.stage();
+                cluster.vaults.iter_mut().for_each(Vault::commit);
+                committed = staged;
+            }
+        }
+        cluster.fail_over(last_commit);
+        for (page, wanted) in (0..).map(PageNumber).zip(committed) {
+            let found = cluster.home(page).frame(page).map_or([0; PAGE_BYTES], Frame::to_bytes);
+            assert!(!cluster.home(page).is_lost(page) && found == wanted, "seed {seed}, page {page}");
+        }
+    }
+}
+
+#[test]
 fn scattered_store_takes_one_cell_of_undo_and_a_commit_frees_it() {
     let mut cluster = Cluster::new();
     let pages = || (0..SHAPE.slab_pages).map(PageNumber);
@@ -125,6 +154,7 @@ fn scattered_store_takes_one_cell_of_undo_and_a_commit_frees_it() {
     cluster.stage();
     assert_eq!(cluster.pool.usage().ram_pages, pages().count() + 2);
     cluster.vaults.iter_mut().for_each(Vault::commit);
+    assert!(!cluster.vaults[HOLDER].update_parity(Piece::WHOLE));
     assert_eq!(cluster.pool.usage().ram_pages, 2 * pages().count());
 }
 
@@ -182,6 +212,7 @@ fn mangled_deltas_from_a_peer_are_refused_or_harmless() {
         let _ = receive(&mangled);
     }
     cluster.vaults[HOLDER].commit();
+    cluster.vaults[HOLDER].update_parity(Piece::WHOLE);
 }
 
 #[test]

@@ -66,6 +66,8 @@ pub enum Cores {
     One,
     /// One, two or many, so that vCPUs move between nodes that share TLBs and nodes that do not.
     Unequal,
+    /// One, and half of the time one of the two workers runs only hasty vCPUs.
+    Ushered,
 }
 
 /// How many frames the nodes have.
@@ -92,7 +94,7 @@ impl Cores {
     pub(crate) fn of(self, node: NodeId) -> usize {
         match self {
             Self::Many => 16,
-            Self::One => 1,
+            Self::One | Self::Ushered => 1,
             Self::Unequal => [1, 2, 16][node.0 as usize % 3],
         }
     }

@@ -17,7 +17,7 @@ use crate::faults::{Fault, Nemesis};
 use crate::ledger::Ledger;
 use crate::network::{Network, Packet};
 use crate::node::{Effect, Node, Skew};
-use crate::scenario::{Frames, Scenario, Setup};
+use crate::scenario::{Cores, Frames, Scenario, Setup};
 use crate::{Coverage, Report, Violation, ensure};
 
 /// How long after its last fault a guest may go without finishing. The slowest network needs most of it.
@@ -162,7 +162,10 @@ impl World {
         };
         *node.host.now.lock() = node.clock.host_time(self.now);
         node.turn_at = None;
-        let worked = node.workers.each_mut().map(|worker| node.engine.work(worker)) != [Worked::No; 2];
+        let has_usher = self.scenario.setup.cores == Cores::Ushered && self.now.as_millis() % 16 < 8;
+        let [first, second] = &mut node.workers;
+        let first = if has_usher { node.engine.work_for_hasty(first) } else { node.engine.work(first) };
+        let worked = [first, node.engine.work(second)] != [Worked::No; 2];
         let alarm = node.clock.world_time(node.engine.handle_time());
         let next = if worked || node.engine.has_work() { self.now } else { alarm.max(self.now) };
         let departure = node.engine.departure();

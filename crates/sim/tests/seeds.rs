@@ -63,6 +63,12 @@ fn both_hold_where_vcpus_share_tlbs() {
 }
 
 #[test]
+fn both_hold_where_a_worker_is_kept_for_hasty_vcpus() {
+    run_all(0..60, Faults::Network, Work::Mixed, Cores::Ushered);
+    assert!(run_all(0..60, Faults::All, Work::Mixed, Cores::Ushered).views > 30);
+}
+
+#[test]
 fn both_hold_where_pages_are_fetched_ahead() {
     for coverage in [on_any_network, through_all_faults].map(|test| test(Work::Sweeping, Cores::One)) {
         assert!(coverage.prefetches > 1000 && coverage.scouted_pages > 1000);

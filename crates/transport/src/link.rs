@@ -26,8 +26,8 @@ use crate::watch::Sample;
 
 /// This much is acknowledged at once. Less waits for a ride on a frame, or for the keeper.
 const ACKNOWLEDGE_BYTES: u64 = 128 << 10;
-/// How many batches a thread reads, or writes, in one turn.
-const BATCHES_PER_TURN: usize = 4;
+/// A thread reads or writes one batch in a turn. It writes again, so often at most, for those who found it at that.
+const MOST_WRITES_FOR_OTHERS: usize = 3;
 
 /// Orders a link's connections alike at both ends, which keep the higher of two. That settles who wins when
 /// both dial at once, and keeps a call that was long on its way from ousting a later one.
@@ -136,7 +136,7 @@ impl Link {
     pub fn flush(&self, haste: Haste) {
         let mut state = self.state();
         state.listed[haste as usize] = false;
-        if state.sender.has_unsent() && !state.is_prompt() {
+        if state.sender.has_unsent() && (haste == Haste::Urgent || !state.is_prompt()) {
             drop(state);
             self.write();
         }
@@ -151,7 +151,7 @@ impl Link {
 
     /// Writes what is unsent, or leaves that to the thread that is writing now.
     pub fn write(&self) {
-        for _ in 0..BATCHES_PER_TURN {
+        for _ in 0..=MOST_WRITES_FOR_OTHERS {
             if !self.writing.take() {
                 return;
             }
@@ -160,6 +160,7 @@ impl Link {
             let asked = self.writing.release();
             match (result, connection) {
                 (Ok(false), _) if !asked => return,
+                (Ok(true), _) => break,
                 (Err(error), _) if error.would_block() => break,
                 (Err(error), Some(connection)) => self.fail(&connection, &error),
                 _ => {}
@@ -208,7 +209,7 @@ impl Link {
         }
         let mut heard = false;
         let more = self.connection().is_some_and(|connection| {
-            self.read_batches(&connection, ended, receive, &mut heard, &mut deliver).unwrap_or_else(|error| {
+            self.read_batch(&connection, ended, receive, &mut heard, &mut deliver).unwrap_or_else(|error| {
                 if !error.would_block() {
                     self.fail(&connection, &error);
                 }
@@ -225,7 +226,7 @@ impl Link {
     }
 
     /// True if there may be more to read.
-    fn read_batches(
+    fn read_batch(
         &self,
         connection: &Connection,
         ended: bool,
@@ -234,21 +235,16 @@ impl Link {
         deliver: &mut impl FnMut(&[u8]),
     ) -> Result<bool, ConnectionError> {
         let (mut reader, mut receiver) = (connection.reader.lock(), self.receiver.lock());
-        for _ in 0..BATCHES_PER_TURN {
-            let more = reader.read_from(Source(&connection.socket, &receive))?;
-            while let Some(content) = reader.open()? {
-                let segment = Segment::parse(reader.content(content))?;
-                *heard = true;
-                self.state().sender.handle_acknowledgment(segment.feedback.received)?;
-                self.contact.can_dial_back.store(segment.feedback.can_dial, Ordering::Relaxed);
-                receiver.handle_segment(&segment, &mut *deliver)?;
-                self.received.store(receiver.received(), Ordering::Release);
-            }
-            if !more && !ended {
-                return Ok(false);
-            }
+        let more = reader.read_from(Source(&connection.socket, &receive))?;
+        while let Some(content) = reader.open()? {
+            let segment = Segment::parse(reader.content(content))?;
+            *heard = true;
+            self.state().sender.handle_acknowledgment(segment.feedback.received)?;
+            self.contact.can_dial_back.store(segment.feedback.can_dial, Ordering::Relaxed);
+            receiver.handle_segment(&segment, &mut *deliver)?;
+            self.received.store(receiver.received(), Ordering::Release);
         }
-        Ok(true)
+        Ok(more || ended)
     }
 
     /// Tells the peer now how much has been received.

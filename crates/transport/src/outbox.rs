@@ -7,9 +7,10 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::poller::LinkId;
+use crate::socket::briefly;
 
 const NEVER: u64 = u64::MAX;
 
@@ -40,7 +41,7 @@ impl Default for Queue {
 
 impl Queue {
     pub fn push(&self, link: LinkId, now: Duration) {
-        let mut links = self.links.lock();
+        let mut links = self.links();
         links.push_back((link, now.as_nanos() as u64));
         self.since_ns.store(links[0].1, Ordering::Release);
     }
@@ -50,7 +51,7 @@ impl Queue {
     }
 
     pub fn len(&self) -> usize {
-        if self.is_empty() { 0 } else { self.links.lock().len() }
+        if self.is_empty() { 0 } else { self.links().len() }
     }
 
     /// The first link, if it was listed by `time`.
@@ -59,10 +60,14 @@ impl Queue {
         if self.since_ns.load(Ordering::Acquire) > time_ns {
             return None;
         }
-        let mut links = self.links.lock();
+        let mut links = self.links();
         links.front().filter(|&&(_, since_ns)| since_ns <= time_ns)?;
         let first = links.pop_front();
         self.since_ns.store(links.front().map_or(NEVER, |&(_, since_ns)| since_ns), Ordering::Release);
         first.map(|(link, _)| link)
+    }
+
+    fn links(&self) -> MutexGuard<'_, VecDeque<(LinkId, u64)>> {
+        briefly(|| self.links.try_lock()).unwrap_or_else(|| self.links.lock())
     }
 }

@@ -21,6 +21,7 @@ const SOCKET_EVENTS: i32 = libc::EPOLLIN | libc::EPOLLOUT | libc::EPOLLRDHUP | l
 const WAKE: u64 = u64::MAX;
 /// Few, so that a burst is shared among the threads that poll.
 const EVENTS_PER_POLL: usize = 16;
+const NO_EVENTS: [Event; EVENTS_PER_POLL] = [Event { events: 0, u64: 0 }; EVENTS_PER_POLL];
 
 /// Names one lane to one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -51,6 +52,8 @@ pub struct Ready {
 
 pub struct Poller {
     epoll: Epoll,
+    /// Watches the urgent lanes a second time. Whoever comes first reads them, and the other finds nothing.
+    urgent: Epoll,
     /// Its count is `Sleepers::woken`.
     bell: File,
     sleepers: Mutex<Sleepers>,
@@ -69,11 +72,14 @@ impl Poller {
     pub fn new() -> io::Result<Self> {
         let (epoll, bell) = (Epoll::new()?, sys::semaphore()?);
         epoll.control(libc::EPOLL_CTL_ADD, &bell, libc::EPOLLIN, WAKE)?;
-        Ok(Self { epoll, bell, sleepers: Mutex::default() })
+        Ok(Self { epoll, urgent: Epoll::new()?, bell, sleepers: Mutex::default() })
     }
 
     /// Watches a socket until it is closed.
     pub fn register(&self, socket: &TcpStream, link: LinkId) -> io::Result<()> {
+        if link.lane == Lane::Urgent {
+            self.urgent.control(libc::EPOLL_CTL_ADD, socket, libc::EPOLLIN | libc::EPOLLET, link.token())?;
+        }
         self.epoll.control(libc::EPOLL_CTL_ADD, socket, SOCKET_EVENTS, link.token())
     }
 
@@ -85,22 +91,20 @@ impl Poller {
 
     /// What is ready, the most urgent first.
     pub fn poll(&self, wait: Duration) -> impl Iterator<Item = Ready> {
-        let mut events = [Event { events: 0, u64: 0 }; EVENTS_PER_POLL];
+        let mut events = NO_EVENTS;
         let sleeps = !wait.is_zero() && self.lie_down();
         let count = self.epoll.wait(&mut events, if sleeps { wait } else { Duration::ZERO });
         if sleeps {
             self.get_up();
         }
-        events[..count].sort_unstable_by_key(|event| event.u64);
-        events.into_iter().take(count).filter_map(|event| {
-            let has = |bits: i32| event.events & bits as u32 != 0;
-            Some(Ready {
-                link: LinkId::from_token(event.u64)?,
-                readable: has(libc::EPOLLIN),
-                writable: has(libc::EPOLLOUT),
-                ended: has(libc::EPOLLRDHUP | libc::EPOLLHUP | libc::EPOLLERR),
-            })
-        })
+        in_order(events, count)
+    }
+
+    /// The urgent lanes that have something to read.
+    pub fn poll_urgent(&self) -> impl Iterator<Item = Ready> {
+        let mut events = NO_EVENTS;
+        let count = self.urgent.wait(&mut events, Duration::ZERO);
+        in_order(events, count)
     }
 
     pub fn wake(&self) {
@@ -129,4 +133,17 @@ impl Poller {
             (&self.bell).read_exact(&mut [0; 8]).expect("the bell has rung");
         }
     }
+}
+
+fn in_order(mut events: [Event; EVENTS_PER_POLL], count: usize) -> impl Iterator<Item = Ready> {
+    events[..count].sort_unstable_by_key(|event| event.u64);
+    events.into_iter().take(count).filter_map(|event| {
+        let has = |bits: i32| event.events & bits as u32 != 0;
+        Some(Ready {
+            link: LinkId::from_token(event.u64)?,
+            readable: has(libc::EPOLLIN),
+            writable: has(libc::EPOLLOUT),
+            ended: has(libc::EPOLLRDHUP | libc::EPOLLHUP | libc::EPOLLERR),
+        })
+    })
 }

@@ -126,6 +126,11 @@ impl Transport {
         self.append(to, lane, frame, if lane == Lane::Urgent { Haste::Urgent } else { Haste::Unhurried });
     }
 
+    /// As [`Self::send`], but the lane is written as soon as an urgent one would be.
+    pub fn send_at_once(&self, to: NodeId, lane: Lane, frame: &[u8]) {
+        self.append(to, lane, frame, Haste::Urgent);
+    }
+
     fn append(&self, to: NodeId, lane: Lane, frame: &[u8], haste: Haste) -> usize {
         assert_ne!(to, self.me(), "a node has no lane to itself");
         self.shared.peers.route(LinkId { peer: to, lane }, frame.len(), |link| {
@@ -150,6 +155,14 @@ impl Transport {
     /// of the latter are left for the next call.
     pub fn flush_overdue(&self, prompt: Duration, unhurried: Duration) {
         self.flush_for(LONGEST_CHORE, prompt, unhurried);
+    }
+
+    /// Writes the urgent lanes, and those with a frame that was sent at once.
+    pub fn flush_urgent(&self) {
+        if !self.outbox[Haste::Urgent as usize].is_empty() {
+            let now = self.started.elapsed();
+            while self.flush_first(Haste::Urgent, now) {}
+        }
     }
 
     fn flush_for(&self, longest: Duration, prompt: Duration, unhurried: Duration) {
@@ -191,34 +204,48 @@ impl Transport {
     pub fn poll(
         &self,
         wait: Option<Duration>,
-        mut handler: impl FnMut(NodeId, Lane, &[u8]) -> Result<(), Refused>,
+        handler: impl FnMut(NodeId, Lane, &[u8]) -> Result<(), Refused>,
     ) -> bool {
         let wait = wait.unwrap_or_default();
         if !wait.is_zero() {
             self.flush();
         }
-        let mut delivered = false;
-        let mut deliver = |LinkId { peer, lane }, frame: &[u8]| {
-            delivered = true;
-            if handler(peer, lane, frame).is_err() {
-                tracing::warn!(%peer, ?lane, bytes = frame.len(), "refused a frame");
-            }
-        };
-        match &self.delay {
-            None => self.poll_directly(wait, &mut deliver),
-            Some(delay) => self.poll_through(delay, wait, &mut deliver),
-        }
-        delivered
+        deliver_to(handler, |deliver| match &self.delay {
+            None => self.serve_all(self.poller.poll(wait), deliver),
+            Some(delay) => self.poll_through(delay, wait, deliver),
+        })
     }
 
-    fn poll_directly(&self, wait: Duration, mut deliver: impl FnMut(LinkId, &[u8])) {
+    /// As [`Self::poll`] without a sleep, but only for urgent lanes. Other threads must go on polling them all.
+    pub fn poll_urgent(&self, handler: impl FnMut(NodeId, Lane, &[u8]) -> Result<(), Refused>) -> bool {
+        match self.delay {
+            None => deliver_to(handler, |deliver| self.serve_all(self.poller.poll_urgent(), deliver)),
+            Some(_) => self.poll(None, handler),
+        }
+    }
+
+    /// The same for one lane, in which something is expected. It finds nothing while frames are delayed.
+    pub fn poll_lane(
+        &self,
+        peer: NodeId,
+        lane: Lane,
+        handler: impl FnMut(NodeId, Lane, &[u8]) -> Result<(), Refused>,
+    ) -> bool {
+        let ready = Ready { link: LinkId { peer, lane }, readable: true, writable: false, ended: false };
+        self.delay.is_none() && deliver_to(handler, |deliver| self.serve_all([ready].into_iter(), deliver))
+    }
+
+    fn serve_all(&self, events: impl Iterator<Item = Ready>, mut deliver: impl FnMut(LinkId, &[u8])) {
         let mut began = None;
-        for ready in self.poller.poll(wait) {
+        for ready in events {
             if ready.link.lane != Lane::Urgent
                 && began.get_or_insert_with(Instant::now).elapsed() > LONGEST_CHORE
             {
                 self.shared.peers.link(ready.link).repeat_event();
                 continue;
+            }
+            if ready.link.lane != Lane::Urgent {
+                self.flush_urgent();
             }
             self.serve(ready, |link| {
                 link.read(
@@ -277,6 +304,21 @@ impl Transport {
         let heard_ns = self.shared.peers.find(peer)?.contact.heard_ns.load(Ordering::Relaxed);
         (heard_ns != 0).then(|| self.started + Duration::from_nanos(heard_ns))
     }
+}
+
+/// Lets `read` hand frames to `handler`, and says whether it had any.
+fn deliver_to(
+    mut handler: impl FnMut(NodeId, Lane, &[u8]) -> Result<(), Refused>,
+    read: impl FnOnce(&mut dyn FnMut(LinkId, &[u8])),
+) -> bool {
+    let mut delivered = false;
+    read(&mut |LinkId { peer, lane }, frame| {
+        delivered = true;
+        if handler(peer, lane, frame).is_err() {
+            tracing::warn!(%peer, ?lane, bytes = frame.len(), "refused a frame");
+        }
+    });
+    delivered
 }
 
 impl Drop for Transport {

@@ -70,6 +70,29 @@ fn urgent_frames_are_never_held() {
 }
 
 #[test]
+fn frame_that_is_sent_at_once_keeps_its_place_and_is_found_in_its_own_lane() {
+    let keys = Keys::generate();
+    let (a, b) = (transport(1, &keys), transport(2, &keys));
+    a.add_peer(b.me(), b.local_address());
+    Lane::ALL.into_iter().for_each(|lane| _ = a.send(b.me(), lane, b"hello"));
+    a.flush();
+    take_frames(&b, 3);
+    a.send(b.me(), Lane::Pages, b"held");
+    a.send_at_once(b.me(), Lane::Pages, b"pressing");
+    a.send(b.me(), Lane::Urgent, b"nudge");
+    a.flush_urgent();
+
+    let mut frames = Vec::new();
+    let mut keep = |_, _, frame: &[u8]| {
+        frames.push(frame.to_vec());
+        Ok(())
+    };
+    wait_until("the urgent frame has arrived", || b.poll_urgent(&mut keep));
+    wait_until("the others have", || b.poll_lane(a.me(), Lane::Pages, &mut keep));
+    assert_eq!(frames, [&b"nudge"[..], b"held", b"pressing"]);
+}
+
+#[test]
 fn one_side_adding_the_other_is_enough() {
     let keys = Keys::generate();
     for (adder, other) in [(1, 2), (2, 1)] {

@@ -24,6 +24,8 @@ pub(super) struct Devices {
     pins: Mutex<Vec<PageNumber>>,
     /// Whether the world waits for something that the running epoch has done.
     output_waits: AtomicBool,
+    /// Whether that is the guest's end, so that a longer epoch would gain nothing.
+    halt_waits: AtomicBool,
 }
 
 struct State {
@@ -39,17 +41,21 @@ impl Devices {
     pub fn new(board: Board) -> Self {
         let state =
             State { released: board.mark(), at_cut: board.mark(), board, next_disk_request: 0, alarm: None };
-        let (scheduled, pins, output_waits) = Default::default();
-        Self { state: Mutex::new(state), scheduled, pins, output_waits }
+        let (scheduled, pins, output_waits, halt_waits) = Default::default();
+        Self { state: Mutex::new(state), scheduled, pins, output_waits, halt_waits }
     }
 
     pub fn output_waits(&self) -> bool {
         self.output_waits.load(SeqCst)
     }
 
+    pub fn halt_waits(&self) -> bool {
+        self.halt_waits.load(SeqCst)
+    }
+
     /// The board as this epoch leaves it.
     pub fn cut(&mut self) -> Board {
-        *self.output_waits.get_mut() = false;
+        (*self.output_waits.get_mut(), *self.halt_waits.get_mut()) = (false, false);
         let state = self.state.get_mut();
         state.at_cut = state.board.mark();
         state.board.clone()
@@ -111,9 +117,12 @@ impl Machine {
         if (!self.view.shape.protect || self.releases_early()) && mark != state.released {
             state.released = mark;
             self.cx.host.wake_clients();
-        } else if self.view.shape.protect && mark != state.at_cut && !devices.output_waits.swap(true, SeqCst)
-        {
-            self.cx.alarm.ring_now();
+        } else if self.view.shape.protect && mark != state.at_cut {
+            let has_just_halted =
+                mark.halted && !state.at_cut.halted && !devices.halt_waits.swap(true, SeqCst);
+            if !devices.output_waits.swap(true, SeqCst) || has_just_halted {
+                self.cx.alarm.ring_now();
+            }
         }
         for request in state.board.disk_requests(state.next_disk_request, &state.released) {
             match request.op {

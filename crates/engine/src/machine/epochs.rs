@@ -14,6 +14,7 @@ use spanvm_protection::{self as protection, Action, Awaited, Checkpoints, Epochs
 use spanvm_units::{Epoch, GuestTime, Lane, VcpuId};
 
 use super::Machine;
+use super::devices::Devices;
 use super::markers::Census;
 use super::pages::Shard;
 use crate::schedule::Task;
@@ -105,7 +106,7 @@ impl Machine {
         };
         if staging.epochs.staging().is_some() || self.is_restoring() {
             return None;
-        } else if self.gathering.is_decided() {
+        } else if self.gathering.is_decided() || self.devices.as_ref().is_some_and(Devices::halt_waits) {
             return Some(Duration::ZERO);
         }
         // By the limit that refuses writes, and not the pace's, which a commit may have raised since.
@@ -194,10 +195,15 @@ impl Machine {
         Ok(staging.checkpoints.stage(part, offset, piece)?)
     }
 
-    pub(super) fn stage_shard(&self, number: usize) {
+    /// Says whether the shard has more to stage.
+    pub(super) fn stage_piece(&self, number: usize) -> bool {
         let seeds = self.staging.lock().seeds;
         let (whole, sent_seeds) = {
             let shard = &mut *self.shard_numbered(number);
+            if shard.vault.stage_some(self.undo.piece(), &mut shard.vault_actions) {
+                self.settle(shard);
+                return true;
+            }
             let whole = shard.vault.stage(seeds, &mut shard.vault_actions);
             let is_seed =
                 |action: &&Action| matches!(action, Action::Send(_, _, protection::Message::Seed(..)));
@@ -209,6 +215,12 @@ impl Machine {
             staging.sent_seeds += sent_seeds;
             staging.epochs.handle_shard_staged(whole)
         });
+        false
+    }
+
+    /// Says whether the shard's parity has more to take in.
+    pub(super) fn commit_piece(&self, number: usize) -> bool {
+        self.shard_numbered(number).vault.update_parity(self.undo.piece())
     }
 
     /// Changes the state of staging, and takes the steps that this allows.
@@ -295,7 +307,7 @@ impl Machine {
         staging.epochs.commit();
         assert_eq!(staging.epochs.committed(), epoch, "epochs commit in order");
         self.release_output();
-        self.commits.fetch_add(1, SeqCst);
+        self.schedule.chores.handle_commits(self.commits.fetch_add(1, SeqCst) + 1);
         (0..self.shards.len()).for_each(|shard| self.enqueue(Task::Commit(shard), true));
         staging.checkpoints.commit();
         staging.pace.handle_commit(self.undo.close(epoch), self.cx.host.now());

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 
 use spanvm_board::sbi::{Fence, HartSet};
-use spanvm_interrupts::Letter;
+use spanvm_interrupts::{Letter, Post};
 use spanvm_units::{Epoch, NodeId, VcpuId};
 
 use super::Machine;
@@ -15,7 +15,16 @@ impl Machine {
     pub(super) fn post(&self, letter: Letter) {
         match self.node_of(letter.recipient()) {
             node if node == self.cx.me => self.deliver(letter).expect("the view puts the recipient here"),
-            node => self.send(node, Message::Letter(letter)),
+            node => {
+                self.note_crossing(letter);
+                self.send(node, Message::Letter(letter));
+            }
+        }
+    }
+
+    fn note_crossing(&self, letter: Letter) {
+        if matches!(letter, Letter::ToVcpu(_, Post::Interrupt { .. })) {
+            self.cx.host.expect_haste(1);
         }
     }
 
@@ -23,6 +32,7 @@ impl Machine {
         if letter.sender().is_some_and(|sender| sender.index() >= self.view.hosts.len()) {
             return Err(Refused::Misplaced("a letter from no vCPU"));
         }
+        self.note_crossing(letter);
         let has_left = matches!(letter, Letter::ToVcpu(..)) && self.gathering.moved_after(sent_in);
         if !has_left && !self.mishandle(letter) {
             self.deliver(letter)?;
@@ -82,6 +92,9 @@ impl Machine {
             return Err(Refused::Misplaced("a second fence from one vCPU"));
         }
         others.iter().for_each(|&node| self.send(node, Message::Fence(sender, harts, fence.clone())));
+        if !others.is_empty() || self.seat_of(sender).is_err() {
+            self.cx.host.expect_haste(seats.len().max(1));
+        }
         let serial = self.tlbs.next_serial();
         seats.into_iter().for_each(|seat| self.notify(seat, Note::Fence(sender, fence.clone(), serial)));
         self.acknowledge_fence(sender)

@@ -58,6 +58,7 @@ use self::warmth::Warmth;
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::patience::Mutex;
+use crate::pressing::Pressing;
 use crate::schedule::{Rank, Schedule, Task};
 use crate::scouting::{Lately, Worth};
 use crate::seat::{Note, Seat};
@@ -88,6 +89,7 @@ pub(crate) struct Machine {
     fences: Mutex<Fences>,
     tlbs: Tlbs,
     contested: Contested,
+    pressing: Pressing,
     lobbies: Lobbies,
     crowds: Crowds,
     gathering: Gathering,
@@ -123,10 +125,22 @@ impl Machine {
             Some(Task::Seat(seat)) => return self.run_vcpu(seat, worker),
             Some(Task::Devices) => self.run_devices(),
             Some(Task::Cross(shard)) => self.finish_crossing(shard),
-            Some(Task::Commit(shard)) => drop(self.shard_numbered(shard)),
-            Some(Task::Stage(shard)) => self.stage_shard(shard),
+            Some(task @ Task::Commit(shard)) => {
+                return self.schedule.handle_chore(worker, self.commit_piece(shard).then_some(task));
+            }
+            Some(task @ Task::Stage(shard)) => {
+                return self.schedule.handle_chore(worker, self.stage_piece(shard).then_some(task));
+            }
         }
         Worked::Yes
+    }
+
+    pub fn work_for_hasty(&self, worker: &mut Worker) -> Worked {
+        worker.scout.order = None;
+        match self.schedule.pop_only_hasty(worker, self.guest_may_run()) {
+            Some(seat) => self.run_vcpu(seat, worker),
+            None => Worked::No,
+        }
     }
 
     pub fn has_work(&self) -> bool {

@@ -119,7 +119,7 @@ impl Machine {
             mapped = shard.holdings.map(page, access, user);
         }
         if mapped.is_some() || !shard.holdings.is_packed(page) {
-            return mapped;
+            return mapped.or_else(|| self.map_first_write(shard, page, access, user));
         }
         let idle = self.unpack(shard, page);
         let mapped = shard.holdings.map(page, access, user);

@@ -16,7 +16,7 @@ use spanvm_memory::{Frame, Packer};
 use spanvm_planted::strikes;
 use spanvm_profile::Count;
 use spanvm_protection::{self as protection, Vault};
-use spanvm_units::{Access, Epoch, NodeId, PageNumber};
+use spanvm_units::{Access, Epoch, Lane, NodeId, PageNumber};
 
 use super::Machine;
 use super::packing::Packing;
@@ -129,6 +129,26 @@ impl Machine {
             self.wake_if_dormant(shard, page);
         }
         shard.holdings.handle_miss(page, access, waiter, &mut shard.holder_actions);
+    }
+
+    /// Every cut takes away the right to write a home page. Getting it back needs no other node, so a vCPU does that
+    /// in passing. If anything is in the way after all, it misses the page like any other.
+    pub(super) fn map_first_write(
+        &self,
+        shard: &mut Shard,
+        page: PageNumber,
+        access: Access,
+        user: User,
+    ) -> Option<(Frame, Access)> {
+        let is_simple = access == Access::Write
+            && shard.directory.is_only_at_home(page)
+            && !self.is_contested(page)
+            && self.reserve_undo(page, Claim::Ordinary, &mut shard.reserved);
+        is_simple.then(|| {
+            self.wait_for(shard, page, access, NOBODY);
+            self.settle(shard);
+            shard.holdings.map(page, access, user)
+        })?
     }
 
     /// Ends the seats, with their waits and their pins.
@@ -252,6 +272,9 @@ impl Machine {
         from: NodeId,
         request: Request,
     ) -> Result<(), Violation> {
+        if request.claim == Claim::Hasty && from != self.cx.me {
+            self.pressing.add(page);
+        }
         if shard.vault.is_lost(page) {
             shard.awaiting_rebuild.entry(page).or_default().push((from, request));
             shard.vault.demand(page, &mut shard.vault_actions);
@@ -317,7 +340,9 @@ impl Machine {
     }
 
     fn request(&self, shard: &mut Shard, page: PageNumber, access: Access) {
-        let request = Request { access, claim: shard.claims.get(&page).copied().unwrap_or_default() };
+        let unraised =
+            if access == Access::Read && self.pressing.has(page) { Claim::Hasty } else { Claim::Ordinary };
+        let request = Request { access, claim: shard.claims.get(&page).copied().unwrap_or(unraised) };
         match self.view.home_of(page) {
             home if home == self.cx.me => self.admit(shard, page, home, request).expect(OWN_MESSAGE),
             _ => self.tell_home(shard, page, Coherence::Request(request), true),
@@ -414,8 +439,23 @@ impl Machine {
     fn tell_home(&self, shard: &Shard, page: PageNumber, message: Coherence, is_awaited: bool) {
         let (host, home) = (&self.cx.host, self.view.home_of(page));
         self.encode(home, shard.epoch, Message::Coherence(page, message), |lane, bytes| {
-            if is_awaited { host.send(home, lane, bytes) } else { host.send_unhurried(home, lane, bytes) }
+            if is_awaited {
+                self.send_about(page, home, lane, bytes)
+            } else {
+                host.send_unhurried(home, lane, bytes)
+            }
         });
+    }
+
+    fn tell_holder(&self, holder: NodeId, page: PageNumber, message: Coherence) {
+        self.encode(holder, self.epoch, Message::Coherence(page, message), |lane, bytes| {
+            self.send_about(page, holder, lane, bytes)
+        });
+    }
+
+    fn send_about(&self, page: PageNumber, to: NodeId, lane: Lane, bytes: &[u8]) {
+        let host = &self.cx.host;
+        if self.pressing.has(page) { host.send_at_once(to, lane, bytes) } else { host.send(to, lane, bytes) }
     }
 
     fn act_as_home(&self, shard: &mut Shard, action: HomeAction) {
@@ -429,9 +469,7 @@ impl Machine {
             HomeAction::Recall { page, from, keep: None } if strikes("two-writers", 2000) => {
                 shard.directory.handle_release(page, from, None, &mut shard.home_actions).expect(OWN_MESSAGE);
             }
-            HomeAction::Recall { page, from, keep } => {
-                self.send(from, Message::Coherence(page, Coherence::Recall(keep)))
-            }
+            HomeAction::Recall { page, from, keep } => self.tell_holder(from, page, Coherence::Recall(keep)),
             HomeAction::Grant { page, to, access, upgrade } if to == self.cx.me => {
                 if shard.vault.frame(page).is_none() {
                     shard.newcomers.add(page);
@@ -447,7 +485,7 @@ impl Machine {
                 let packer = &mut Packer::default();
                 let content =
                     if upgrade { Content::Unchanged } else { Content::of(shard.vault.frame(page), packer) };
-                self.send(to, Message::Coherence(page, Coherence::Grant(access, content)));
+                self.tell_holder(to, page, Coherence::Grant(access, content));
             }
         }
     }

@@ -25,6 +25,10 @@ impl Newcomers {
     pub fn add(&mut self, page: PageNumber) {
         self.young.push(page);
     }
+
+    fn is_empty(&self) -> bool {
+        self.young.is_empty() && self.due.is_empty()
+    }
 }
 
 impl Machine {
@@ -42,6 +46,9 @@ impl Machine {
         };
         *swept_at = now;
         for number in 0..self.shards.len() {
+            if self.shards[number].try_lock().is_none_or(|shard| shard.newcomers.is_empty()) {
+                continue;
+            }
             let shard = &mut *self.shard_numbered(number);
             let Newcomers { young, due } = &mut shard.newcomers;
             std::mem::swap(young, due);

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rustc_hash::FxHashSet;
 use spanvm_memory::{Frame, PageBytes};
-use spanvm_protection::{Pace, Vault};
+use spanvm_protection::{Pace, Piece, Vault};
 use spanvm_units::{Epoch, PageNumber};
 
 use super::Machine;
@@ -18,6 +18,10 @@ use crate::wire::Claim;
 
 /// One page in so many of an epoch's limit is kept for hasty vCPUs.
 const HASTY_SHARE: usize = 8;
+
+/// Some tens of microseconds of staging, and less on a node that has little room.
+const PIECE_BYTES: usize = 32 << 10;
+const LEAST_PIECES_PER_ROOM: usize = 64;
 
 /// The bytes of undo that each of the two open epochs has taken.
 pub(super) struct UndoMeter {
@@ -28,6 +32,11 @@ pub(super) struct UndoMeter {
 impl UndoMeter {
     pub fn new(pace: &Pace) -> Self {
         Self { bytes: Default::default(), room_bytes: pace.room_bytes() }
+    }
+
+    /// How much of an epoch is staged, or committed, at a time.
+    pub fn piece(&self) -> Piece {
+        Piece::of_bytes(PIECE_BYTES.min(self.room_bytes / LEAST_PIECES_PER_ROOM))
     }
 
     /// An epoch has committed. Returns what it took.

@@ -64,9 +64,13 @@ impl Machine {
             Exit::Sbi => occupant.vcpu.handle_sbi_call(vcpus, has_credit, &mut actions),
             Exit::Miss { page, access } => {
                 let retired = occupant.vcpu.hart.retired();
+                let is_hasty = occupant.haste.is_on(&occupant.vcpu.hart);
+                if is_hasty && self.is_contested(page) {
+                    self.pressing.add(page);
+                }
                 if access == Access::Write && occupant.write_missed_at.replace(retired) == Some(retired) {
                     self.shard(page).raise_claim(page, Claim::Overdraft);
-                } else if access == Access::Write && occupant.haste.is_on(&occupant.vcpu.hart) {
+                } else if access == Access::Write && is_hasty {
                     self.shard(page).raise_claim(page, Claim::Hasty);
                 }
                 occupant.parked = true;

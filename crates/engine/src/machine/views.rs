@@ -192,6 +192,7 @@ impl Machine {
             clock: Clock::starting_at(time, now),
             schedule: Schedule::new(&cx, &view, epochs.running(), seats.len()),
             credits: Credits::new(&view),
+            pressing: Default::default(),
             lobbies: Default::default(),
             crowds: Default::default(),
             shards: vaults.into_iter().map(shard).collect(),
