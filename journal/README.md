@@ -53,6 +53,7 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | | |
 |---|---|
 | [epochs](epochs.md) | Taking a checkpoint while the guest runs. |
+| [spare-core](spare-core.md) | Staging beside the vCPUs, and why ten nodes on one host do not scale. |
 | [protection-cost](protection-cost.md) | Undo by the byte, and parity against a mirror. |
 | [undo-room](undo-room.md) | A store across two pages that could starve. |
 | [placement](placement.md) | Where slabs and parity go. |
