@@ -30,7 +30,22 @@ confirmed that.
 The floor is itself noisy. On an 8-core machine the small round trip ranged from 8.8 µs or less to 15.4 µs between runs, which made the
 same engine's `interrupt_vs_floor` 1.9 in the median and 3.3 at worst.
 
-**`scaling_efficiency` misses its bar of 0.8**, and nothing was built for it in particular. On 3 nodes of 2 cores, a node's vCPUs
-waited for a core for about 15% of the time, since staging runs before them, and in two runs of three for a page for about 20%,
-with almost no misses between nodes: that points to first writes waiting for room in the epoch. Next we would leave staging to
-the spare core when there is one, and let the epoch's limit grow faster.
+## A lone miss moved between cores
+
+Scouts were innocent: on this chain they go out for one miss in 256. A trace of single misses showed that a node's two idle workers took turns. One read the grant, the other saw the vCPU in the queue first and ran it, and the first
+took its request off the list and wrote it. So the page, the TLB and the vCPU changed cores on every miss, and a slice of 64 loads took 8.5 µs.
+
+Now the worker that ran the vCPU has *dibs* (`dibs.rs`), and the others spin on one word meanwhile. This is the [favourite poller](message-cost.md) that failed, but the others stay awake, so no packet has to wake one.
+The slice took 4.7 µs in a trace on another machine. Medians of three, twice in turn, on a quiet machine of 32 cores, in µs:
+
+| | a read | its floor | an interrupt | its floor |
+|---|---|---|---|---|
+| without dibs | 27.9, 29.9 | 14.9, 15.5 | 26.3, 27.1 | 13.4, 9.6 |
+| with them | 28.3, 27.1 | 15.1, 10.1 | 20.5, 22.9 | 13.9, 9.5 |
+
+So an interrupt gained 4 to 6 µs, and a read little. On 8 cores, in five runs each, neither gained anything that the noise did not hide. **The ratios mostly follow the floor,** which has two speeds: with dibs they were
+1.85 and 1.46 when it was slow, and 2.69 and 2.40 when it was fast. Beside the kernel's part, a read spends about 3.5 µs at its home, 2 in taking the grant, and 5 in the slice. We did not find the commit that made it slower.
+
+FINAL
+
+`scaling_efficiency` has [its own entry](spare-core.md).

@@ -59,5 +59,43 @@ of everything that took over a millisecond (3 nodes of 2 cores, a busy machine) 
 - reading a batch of the bulk or the pages lane: 485 times;
 - appending to a lane, and slices of vCPUs, up to 85 ms. We suspect the first touch of fresh host memory, and did not confirm it.
 
-Next we would keep one worker from staging and bulk reads while shootdowns are frequent, stage a few pages at a time, and let
-fences through a shut gate. The pages that a cut returns also still share a lane with an acknowledgment's page.
+## A second round: the usher
+
+We traced each leg of every fence, and for a slow one asked what the late node had been doing. Ten nodes on quiet machines of 32 cores, 8 s under load,
+**one run each**, so a p99 is about the seventh worst sample. Each row adds to the one above it that is not indented. The quiet runs were in the same call.
+
+| Design | SBI: median, p99 (µs) | Interrupts: median, p99 (ms) | Pages lanes, GB in the SBI run |
+|---|---|---|---|
+| *Quiet, first machine* | *142, 236* | *1.9, 2.8* | |
+| Under load, with whole shards and four batches at a time | 284, 2,124 | | 28 |
+| Small pieces: 32 KiB of staging, one batch of a lane | 278, 2,687 | 10.3, 21.5 | 26 |
+| Messages about pages that hasty vCPUs want are never held | | 9.6, 22.7 | |
+| &emsp;slices of a seventh, and 30 µs between looks at the lanes | 249, 1,139 | 10.9, 28.3 | 28 |
+| *Quiet, second machine* | *140, 259* | *1.9, 2.5* | |
+| No lock in waking a worker when none rests; pages travel packed | 300, 3,379 | | 21 |
+| An usher | **193, 550** | 5.9, 23.3 | 15 |
+| Nudges | | **5.2, 17.8** | |
+| &emsp;no scouts | 174, 3,430 | 4.3, 20.5 | 9 |
+
+**Making everything short did little.** A hop of a page takes 15 µs on a quiet node and took 60 to 130 on a busy one, and an interrupt's shootdown is a chain of dozens. No single task was to blame: a
+message waits for a worker to look, and then behind the rest of that worker's batch. Shorter slices were deleted. The pieces stayed, since even an usher must wait for a shard's lock.
+
+**The usher** (`usher.rs`) is one worker that listens only to the urgent lanes and runs only hasty vCPUs. It is on duty only on a node with more vCPUs than its three or more workers, which is busy, and which sees many interrupts or fences
+from other nodes. It **costs the load over a quarter of its speed** while shootdowns never stop, which is more than the lanes would say if they were truly the limit: the loaders are short of cores.
+
+A page's messages cannot move to the urgent lane, since they must not overtake each other. So an empty *nudge* goes there, and the usher reads that one peer's pages lane. The second lane, with numbers to put the messages back in order, was not built.
+
+**A first try hung.** It only forbade worker 0 all other tasks, and left it counted as searching, so we think that nobody woke the rest.
+
+**The tail was the host's scheduler.** Most slow fences had waited 3 to 5 ms for a seat's lock, which is held for a microsecond. We first blamed a lock that is taken under it, and removed that, to no effect. Then we recorded each thread's core:
+two workers were on *one*, and the waiter's `sched_yield` gave the other a whole time slice. Holding each worker to its own core took the p99 from 640 to 272 µs, on 3 nodes of 2 cores. Workers now do that while there is an usher (`anchor.rs`), and
+a wait for a lock yields eight times later.
+
+Not built: acknowledging a fence without waiting for a running vCPU. It must stop using the old mapping first, and it already comes back within a few instructions. Nor a look at the urgent lanes from inside a batch, which the usher made needless.
+
+FINAL
+
+**Where the rest goes.** By interrupts, the sender's 384 letters and each node's 38 vCPUs now go through one core, where a quiet node has three. And every cut stalls a shootdown for about 20 ms, while written copies flood the pages
+lanes and each vCPU's stack needs its first write again. That is one in 80, so it *is* the p99. Next we would pace those copies, so that a pressing page is never behind more than a batch of them.
+
+Without scouts the loaders filled four times as many pages, with fewer bytes on the lanes. So scouting is misjudged on this load, which we have not followed up.
