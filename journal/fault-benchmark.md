@@ -46,6 +46,7 @@ The slice took 4.7 µs in a trace on another machine. Medians of three, twice in
 So an interrupt gained 4 to 6 µs, and a read little. On 8 cores, in five runs each, neither gained anything that the noise did not hide. **The ratios mostly follow the floor,** which has two speeds: with dibs they were
 1.85 and 1.46 when it was slow, and 2.69 and 2.40 when it was fast. Beside the kernel's part, a read spends about 3.5 µs at its home, 2 in taking the grant, and 5 in the slice. We did not find the commit that made it slower.
 
-FINAL
+The benchmark with all of that, median (worst) of three on another such machine: a read took 30.7 µs, `read_vs_floor` **2.06** (2.40); an interrupt took 21.7 µs, `interrupt_vs_floor` **2.25** (2.53), with a floor of 9.7 µs where it had
+been 14. `scaling_efficiency` was **0.67** (0.53): ten nodes did 188 to 193 million steps a second in every run, and one node 28 to 36. All three miss their bars.
 
 `scaling_efficiency` has [its own entry](spare-core.md).

@@ -81,21 +81,28 @@ We traced each leg of every fence, and for a slow one asked what the late node h
 message waits for a worker to look, and then behind the rest of that worker's batch. Shorter slices were deleted. The pieces stayed, since even an usher must wait for a shard's lock.
 
 **The usher** (`usher.rs`) is one worker that listens only to the urgent lanes and runs only hasty vCPUs. It is on duty only on a node with more vCPUs than its three or more workers, which is busy, and which sees many interrupts or fences
-from other nodes. It **costs the load over a quarter of its speed** while shootdowns never stop, which is more than the lanes would say if they were truly the limit: the loaders are short of cores.
+from other nodes. It **costs the load over a quarter of its speed** while shootdowns never stop, so the lanes are that much less loaded too.
 
 A page's messages cannot move to the urgent lane, since they must not overtake each other. So an empty *nudge* goes there, and the usher reads that one peer's pages lane. The second lane, with numbers to put the messages back in order, was not built.
 
 **A first try hung.** It only forbade worker 0 all other tasks, and left it counted as searching, so we think that nobody woke the rest.
 
-**The tail was the host's scheduler.** Most slow fences had waited 3 to 5 ms for a seat's lock, which is held for a microsecond. We first blamed a lock that is taken under it, and removed that, to no effect. Then we recorded each thread's core:
+**Part of the tail is the host's scheduler.** Most slow fences had waited 3 to 5 ms for a seat's lock, which is held for a microsecond. We first blamed a lock that is taken under it, and removed that, to no effect. Then we recorded each thread's core:
 two workers were on *one*, and the waiter's `sched_yield` gave the other a whole time slice. Holding each worker to its own core took the p99 from 640 to 272 µs, on 3 nodes of 2 cores. Workers now do that while there is an usher (`anchor.rs`), and
 a wait for a lock yields eight times later.
 
 Not built: acknowledging a fence without waiting for a running vCPU. It must stop using the old mapping first, and it already comes back within a few instructions. Nor a look at the urgent lanes from inside a batch, which the usher made needless.
 
-FINAL
+The benchmark itself, with all of that, on a third machine. Median (worst) of three, 12 s by SBI and 6 s by interrupts:
 
-**Where the rest goes.** By interrupts, the sender's 384 letters and each node's 38 vCPUs now go through one core, where a quiet node has three. And every cut stalls a shootdown for about 20 ms, while written copies flood the pages
-lanes and each vCPU's stack needs its first write again. That is one in 80, so it *is* the p99. Next we would pace those copies, so that a pressing page is never behind more than a batch of them.
+| | quiet p99 | loaded median | loaded p99 | done under load | ratio (worst) |
+|---|---|---|---|---|---|
+| SBI | 218 µs | 176 µs | 1.1 ms | 1,663 | 5.2 (9.2) |
+| interrupts | 2.5 ms | 5.1 ms | 31 ms | 466 | 11.8 (15.2) |
+
+**The bar is still missed.** The pages lanes carried about 2 GB/s. The 550 µs above was a lucky run, and anchoring did not remove the tail on ten nodes as it had on three. We did not trace that run, so what is left of SBI's tail is unexplained.
+
+**Where the rest goes.** By interrupts, the sender's 384 letters and each node's 38 vCPUs now go through one core, where a quiet node has three. And for about 20 ms after each cut, written copies flood the pages
+lanes, and each vCPU's stack needs its first write again. That meets one shootdown in 80, so it is probably the p99. Next we would pace those copies, so that a pressing page is never behind more than a batch of them.
 
 Without scouts the loaders filled four times as many pages, with fewer bytes on the lanes. So scouting is misjudged on this load, which we have not followed up.
