@@ -71,6 +71,8 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [message-cost](message-cost.md) | What one message costs. |
 | [markers](markers.md) | Epochs and lanes with hundreds of nodes. |
 | [sharing-a-host](sharing-a-host.md) | Hundreds of nodes on 32 cores. |
+| [riding](riding.md) | The pause with hundreds of nodes, and lanes without connections. |
+| [full-size](full-size.md) | Booting Linux with 384 vCPUs and 1,536 GiB, and on 64 nodes. |
 | [separate-machines](separate-machines.md) | Ten machines on a slow network, and two pauses that were too long. |
 | [slabs-on-disk](slabs-on-disk.md) | A guest that does not fit in RAM. |
 | [memory-outside-the-budget](memory-outside-the-budget.md) | What a node holds beside its pool. |

@@ -38,3 +38,18 @@ each node in turn as it boots.
 roll call. Watching only the links that are in use would have ended that, and would have weakened a promise. Founders spread their first
 heartbeats over one period, so that 256 nodes open their 33,000 connections without a freeze. **It is what stops 1,000 nodes:** half a
 million handshakes fall due in 20 s, callers time out and call again, and the guest had printed nothing after 70 s.
+
+**Later: what the extra messages are.** `test=memory` on 6 loaded cores, counted by kind, for each page that was asked for:
+
+| | 8 nodes | 96 nodes |
+|---|---|---|
+| Requests and grants | 2 | 2 |
+| Recalls and releases | 2.41 | 1.29 |
+| Write-backs, deltas and checkpoints | 0.06 | 0.50 |
+| Heartbeats and the log | 0.005 | 0.32 |
+| Markers and tellers | 0.003 | 0.14 |
+| All | 4.48 | 4.25 |
+
+So a page costs no more messages in the large cluster. What grows, in the count by waits, is the number of pages for each wait: a vCPU that has to queue for a core finds that all that was fetched ahead has come, and one with a
+core of its own catches up and waits again. At 256 nodes that was 3.5 against 1.19. With every message that is not a page's own gone, it would still be about 2.7 by arithmetic, so **that count is missed, and nothing was done about it.**
+Only fewer waits at 8 nodes, or more at 256, would meet it. Since [riding](riding.md), the mesh has one connection for most pairs.

@@ -22,3 +22,9 @@ next thing to try, at a cost to the assemblers that would have to be measured.
 **A wrong first measure.** Resident size less twice the touched memory gave 10.4% before the change. That counted the pool's frames for undo and
 staging, and the lanes' buffers at their peak, which follow the speed of the link and not the size of the guest. So there is no figure for the old
 maps by the present measure.
+
+**Later: it was the TLBs, in two ways.** A sweep over memory made a table grow to its largest, though no size would have helped. A table of 32,768 entries or more now grows only for misses that the next
+size would not have had, which it finds by sampling one page in 256. The figure was 1.40% after that, because the windows had meanwhile been rebuilt. By `pmap`, from 2 to 8 GiB on a node, the heap grew by 0.88%, the
+windows by 0.58% and the tables' places by 0.09%: a window kept 24 bytes for every page that it had ever shown. It now gives its lines back after a sweep of 512 MiB.
+
+That leaves 0.97% by arithmetic, which is no margin. **It has not been measured at the benchmark's size.** With 4 and 16 GiB the benchmark gave -0.02%, which cannot be: buffers that come and go are as large as the difference. They were still being given back 4 s after the fill, so it now waits for 12.

@@ -24,3 +24,14 @@ and no gathering, three runs paused for 5.5, 3.9 and 4.7 s, so the promise of 5 
 **Gathering.** With 384 vCPUs and three cores a node, Linux's boot was gathered on one node several times, which then held 10 GiB of copies of
 pages that their own nodes were about to initialise. A packed node now offers no cores, and nor does one that would get more than 48 vCPUs
 for each.
+
+**Rationing.** Yielding still left every core busy, so each hop of a commit waited for a round of turns: 340 to 550 ms a commit at 256 nodes. A worker now also rests on its sockets between
+turns, for a time that grows by an eighth when another thread took the core that it offered, and shrinks by a quarter when none did. A fixed ration was not built, since it would starve a guest of which one node is busy.
+
+| 112 nodes on 6 cores of a loaded machine, in turn | Pause, s | Mean commit, ms |
+|---|---|---|
+| Yielding | 6.21, 5.17, 6.33 | 272, 348, 286 |
+| Rationed | 3.61, 4.76, 4.56, 4.50 | 173, 215, 220, 226 |
+| Growing by three eighths | 4.05 | 193 |
+
+What it costs a guest that only computes was not measured. A packed host may now also gather a small guest: see [full-size.md](full-size.md).

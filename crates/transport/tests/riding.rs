@@ -6,6 +6,7 @@ use std::net::TcpListener;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use common::proxy::{Harm, Proxy};
 use common::{DEADLINE, transport};
 use spanvm_transport::{Keys, Transport};
 use spanvm_units::{Lane, NodeId};
@@ -64,4 +65,18 @@ fn a_lane_that_alights_is_held_until_its_riders_have_arrived() {
     assert_eq!(receive(&a, &b, 0..1000), [Lane::Urgent, Lane::Pages]);
     send(&a, &b, 1000..1001);
     assert_eq!(receive(&a, &b, 1000..1001), [Lane::Pages]);
+}
+
+#[test]
+fn a_lane_keeps_its_order_when_connections_are_cut_as_it_alights() {
+    for _ in 0..5 {
+        let [a, b] = pair_among_many();
+        let _proxies = [(&a, &b), (&b, &a)].map(|(from, to)| {
+            let proxy = Proxy::start(to.local_address(), Harm::Cut(100_000));
+            from.add_peer(to.me(), proxy.address);
+            proxy
+        });
+        send(&a, &b, 0..150);
+        assert_eq!(receive(&a, &b, 0..150), [Lane::Urgent, Lane::Pages]);
+    }
 }

@@ -12,7 +12,8 @@ use crate::toy::Toy;
 
 /// The fewest that are protected, so that each holds as much as this machine allows.
 const WEIGHED_NODES: usize = 3;
-const SETTLING: Duration = Duration::from_secs(4);
+/// Long enough for buffers to be given back.
+const SETTLING: Duration = Duration::from_secs(12);
 const GIB: f64 = (1u64 << 30) as f64;
 
 /// What the nodes have resident once the guest has come to rest, less the frames that `--node-memory` bounds: the
