@@ -27,3 +27,7 @@ The three changes were measured together, and not one by one.
 replacement gets exactly what the lost node had.
 
 **The cache takes what is free.** It used to have a fixed half of the spare memory. It now has whatever homes, parity and undo are not using, down to a quarter, and gives way when the pool is within 3% of its end.
+
+**A bug that could have lost the guest.** Keeping the hub free of new parity after a loss assumed that it had no slabs. But among too few nodes it takes parity, and so can inherit a slab. That slab then got no stripe,
+while the guest was called protected. A reader found it the same day; it takes a loss, two nodes joining together, and another loss. `a_hub_that_inherits_a_slab_gets_a_stripe_for_it` failed before the fix. Random faults
+in so tight a cluster, which we added too, did not find it.

@@ -44,6 +44,8 @@ impl Planner {
         // A node that is being drained still has slabs, which need stripes like any others.
         let has_slabs = self.leaving.is_some_and(|leaving| view.homes.contains(&leaving));
         let members = if has_slabs { &view.members } else { staying };
+        // So does a hub that held parity, and has just inherited one.
+        let hub = hub.filter(|hub| !view.homes.contains(hub));
         let keepers = hub::keepers_after_loss(view.shape, members, hub);
         let striper = Striper::new(view.shape, &keepers, &view.homes, &view.homes);
         let fresh: Vec<Stripe> = striper.cover(uncovered, &view.stripes, &mut self.next_stripe);

@@ -79,6 +79,25 @@ fn a_hub_keeps_its_whole_cache_while_another_node_is_lost_and_replaced() {
 }
 
 #[test]
+fn a_hub_that_inherits_a_slab_gets_a_stripe_for_it() {
+    for victim in 1..6 {
+        let mut world = World::start(Setup {
+            budget_pages: RAM_PAGES / 4,
+            seeding: secs(5)..secs(6),
+            ..Setup::new(7, 1)
+        });
+        assert!(world.view().hub().is_some());
+        // Six are too few to spare a hub, so it takes parity. With two more on their way, it is a hub again.
+        world.crash(world.members()[6]);
+        world.settle();
+        (0..2).for_each(|_| _ = world.add_node());
+        world.run_until(secs(30), |world| world.members().len() == 8);
+        world.crash(world.members()[victim]);
+        world.settle();
+    }
+}
+
+#[test]
 fn extra_nodes_take_an_even_share() {
     let mut world = World::start(Setup::new(4, 2));
     world.add_node();

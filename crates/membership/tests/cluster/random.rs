@@ -102,6 +102,12 @@ fn many_nodes_go_on_once_random_faults_end() {
 }
 
 #[test]
+fn nodes_so_short_of_memory_that_one_is_a_hub_go_on_once_random_faults_end() {
+    let tight = |setup: Setup| Setup { budget_pages: RAM_PAGES * 7 / 4 / setup.nodes as u32, ..setup };
+    survive(seeds().map(setup).filter(|setup| (7..10).contains(&setup.nodes)).map(tight));
+}
+
+#[test]
 fn a_guest_of_a_few_slabs_goes_on_once_random_faults_end() {
     survive(seeds().map(setup).filter(|setup| setup.nodes < 7).map(|setup| {
         let (ram_pages, vcpus) = (2 + setup.seed as u32 * 7 % 53, 1 + setup.seed as u16 % 7);
