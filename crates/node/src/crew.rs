@@ -5,7 +5,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicUsize, fence};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, fence};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
@@ -43,6 +43,7 @@ pub(crate) struct Crew {
     vcpus: AtomicUsize,
     pub vigil: Vigil,
     pub duty: Duty,
+    pub usherings: AtomicU64,
     pub dibs: Dibs,
     /// Whether a searcher has undertaken to stay for the whole vigil.
     pub has_sentry: AtomicBool,
@@ -74,6 +75,7 @@ impl Crew {
             vcpus,
             vigil,
             duty: Duty::default(),
+            usherings: 0.into(),
             dibs: Dibs::default(),
             has_sentry,
             sleepers,

@@ -6,6 +6,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -16,7 +17,7 @@ use spanvm_disk::Disks;
 use spanvm_engine::{BootSpec, Engine, Handover, Host, Status, Translation, wire};
 use spanvm_membership::{Departure, DrainRefused, Member, View};
 use spanvm_memory::Pool;
-use spanvm_profile::{Meter, Profile, Readings};
+use spanvm_profile::{Count, Meter, Profile, Readings};
 use spanvm_transport::Transport;
 use spanvm_units::{Lane, NodeId, ViewId};
 
@@ -139,6 +140,8 @@ impl Guest {
     pub fn readings(&self) -> Readings {
         let mut readings = Readings { vcpu_nanos: self.timesheet.read(), ..self.engine.readings() };
         readings.counts += &self.host.traffic.read();
+        readings.counts +=
+            &[(Count::Usherings, self.host.crew.usherings.load(Relaxed))].into_iter().collect();
         readings
     }
 

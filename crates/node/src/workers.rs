@@ -147,6 +147,7 @@ impl WorkerThread {
     /// Serves as the [usher](crate::usher) for as long as one is needed, and returns the time.
     fn usher(&mut self) -> Duration {
         let (transport, mut nudges) = (&self.crew.transport, Nudges::default());
+        self.crew.usherings.fetch_add(1, Relaxed);
         loop {
             let now = self.origin.elapsed();
             if !self.crew.needs_usher(now) {

@@ -60,6 +60,7 @@ counts! {
     Epochs "epochs" "Epochs that were cut",
     CommitMicros "commit_micros" "Microseconds from the cuts of epochs to their commits",
     FenceMessages "fence_messages" "Remote fences and their acknowledgments that were sent to other nodes",
+    Usherings "usherings" "Times that a worker was set aside for interrupts and fences",
     Letters "letters" "Interrupts, device accesses and replies that were sent to other nodes",
     UrgentMessages "urgent_messages" "Messages sent on the urgent lane",
     UrgentBytes "urgent_bytes" "Bytes sent on the urgent lane, before framing",

@@ -1,7 +1,8 @@
 //! The faults, and when they strike.
 //!
 //! Epochs follow each other closely, so a fault at a random moment hits every step of cut, stage and commit.
-//! A new view often draws the next fault at once, to hit restoring, rebuilding, seeding and moving.
+//! A new view often draws the next fault at once, to hit restoring and moving. After a failover, rebuilding and
+//! seeding wait for a respite, so [`Faults::Late`] aims at its end.
 //!
 //! Pauses and cuts always end, so the guest must finish after any number of them. Most crashes wait until
 //! they can be survived. The rest may be a second loss, after which the guest need only do nothing wrong.
@@ -22,6 +23,8 @@ use crate::world::{Event, World};
 
 /// After a pause or a cut has ended, the eviction that it caused may still be on its way for this long.
 const AFTERMATH: Duration = Duration::from_secs(2);
+/// The engine's, in a failover's view.
+const RESPITE: Duration = Duration::from_secs(1);
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
@@ -46,7 +49,11 @@ pub(crate) struct Nemesis {
 
 impl Nemesis {
     pub fn new(rng: &mut ChaCha8Rng, faults: Faults, first: &View) -> Self {
-        let faults_left = if faults == Faults::All { rng.random_range(1..=6) } else { 0 };
+        let faults_left = match faults {
+            Faults::Network => 0,
+            Faults::All => rng.random_range(1..=6),
+            Faults::Late => rng.random_range(2..=8),
+        };
         let (disturbed_until, last_fault_at, may_have_lost_two) = Default::default();
         Self {
             faults_left,
@@ -65,7 +72,12 @@ impl World {
     }
 
     pub fn handle_new_view(&mut self) {
-        if self.rng.random_ratio(1, 3) {
+        if self.scenario.setup.faults == Faults::Late {
+            // Each node ends it by its own clock, which may be 5% off.
+            let respite = RESPITE.mul_f64(self.rng.random_range(0.95..1.05));
+            let delay = respite + self.scenario.latency.mul_f64(self.rng.random_range(0.0..40.0));
+            self.plan(self.now + delay, Event::Fault(Fault::Next));
+        } else if self.rng.random_ratio(1, 3) {
             let delay = self.scenario.latency.mul_f64(self.rng.random_range(0.0..40.0));
             self.plan(self.now + delay, Event::Fault(Fault::Next));
         }
@@ -87,6 +99,10 @@ impl World {
     fn strike(&mut self) {
         self.nemesis.faults_left -= 1;
         self.coverage.faults += 1;
+        if self.scenario.setup.faults == Faults::Late && self.can_survive_a_crash() {
+            // The failover draws the next fault.
+            return self.crash();
+        }
         self.plan_fault();
         let Some(victim) = self.any_member() else { return };
         let others: Vec<NodeId> = self.nodes.keys().copied().filter(|&id| id != victim).collect();

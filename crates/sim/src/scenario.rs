@@ -42,6 +42,8 @@ pub enum Faults {
     Network,
     /// Also crashes, restarts, pauses, cuts, joins and drains, with protection.
     All,
+    /// The same, with faults aimed at the rebuild and the seeding that follow a failover's respite.
+    Late,
 }
 
 /// What the guest does.
@@ -116,7 +118,7 @@ impl Scenario {
         let Setup { faults, work, .. } = setup;
         let (nodes, protect, seconds) = match faults {
             Faults::Network => (rng.random_range(1..=6), rng.random(), 1),
-            Faults::All => (rng.random_range(3..=6), true, rng.random_range(2..=8)),
+            Faults::All | Faults::Late => (rng.random_range(3..=6), true, rng.random_range(2..=8)),
         };
         let vcpus = rng.random_range(2..=10);
         let shared_pages = rng.random_range(9..=100);

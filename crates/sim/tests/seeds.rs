@@ -57,6 +57,16 @@ fn the_guest_outlives_crashes_pauses_cuts_joins_and_drains() {
 }
 
 #[test]
+fn the_guest_outlives_faults_in_the_rebuild_and_the_seeding() {
+    for (work, cores) in [(Work::Mixed, Cores::Many), (Work::Sweeping, Cores::One)] {
+        let coverage = run_all(0..220, Faults::Late, work, cores);
+        assert!(coverage.faults > 200 && coverage.views > 100 && coverage.rebuilds > 20);
+        // A second crash is more often a second loss here. As many runs must finish as in `through_all_faults`.
+        assert!(220 - coverage.frozen_for_good > 180, "too many runs were excused from finishing");
+    }
+}
+
+#[test]
 fn both_hold_where_vcpus_share_tlbs() {
     on_any_network(Work::Mixed, Cores::One);
     through_all_faults(Work::Mixed, Cores::One);

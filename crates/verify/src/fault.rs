@@ -45,6 +45,10 @@ pub enum Kind {
     ResetInRecovery,
     /// It is killed, and a second node is stopped or cut off for a while during the recovery.
     SecondFault,
+    /// It is killed, and connections are reset from about when the rebuild and the seeding begin.
+    ResetInRebuild,
+    /// It is killed, and a second node is stopped or cut off for a while, about when they begin.
+    FaultInRebuild,
     /// `spanvm drain`, and a restart.
     Drain,
     /// The client is killed, and `spanvm attach` takes over.
@@ -101,17 +105,27 @@ impl Kind {
         use Kind::*;
         match self {
             Kill | Wipe | Bounce | Silence | ShortPause | LongPause | Isolate | Reset | SlowLinks
-            | SlowLoss | ResetInRecovery | Drain | KillClient => Outcome::Survives,
+            | SlowLoss | ResetInRecovery | ResetInRebuild | Drain | KillClient => Outcome::Survives,
             Split | LongSplit | CutLink | CutOneWay | PauseTwo | KillTwo => Outcome::Freezes,
             // A node whose links all fail one way cannot keep a connection up, and then looks like one cut off.
-            Mute | Deafen | SecondFault | FullDisk | PowerLoss => Outcome::Either,
+            Mute | Deafen | SecondFault | FaultInRebuild | FullDisk | PowerLoss => Outcome::Either,
         }
     }
 
     /// Whether a member is certain to be lost, and so work to be rolled back.
     pub fn loses_a_node(self) -> bool {
         use Kind::*;
-        matches!(self, Kill | Wipe | Bounce | Silence | LongPause | Isolate | SlowLoss | ResetInRecovery)
+        matches!(
+            self,
+            Kill | Wipe
+                | Bounce
+                | Silence
+                | LongPause
+                | Isolate
+                | SlowLoss
+                | ResetInRecovery
+                | ResetInRebuild
+        )
     }
 
     /// Whether the guest's memory is gone afterwards.

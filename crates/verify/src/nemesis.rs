@@ -24,6 +24,8 @@ const STATUS_POLL: Duration = Duration::from_millis(200);
 /// Long enough for a failover that must not happen to show.
 const FREEZE_MS: Range<u64> = 6000..7000;
 const LONG_FREEZE_MS: Range<u64> = 60_000..61_000;
+/// From the guest's first work after a failover until the end of its one-second respite, and a little beyond.
+const RESPITE_MS: Range<u64> = 600..1400;
 
 pub(crate) struct Nemesis {
     pub cluster: Cluster,
@@ -94,7 +96,9 @@ impl Nemesis {
         let pair = [victim, other];
         cluster.did(format!("choose node{victim}, and node{other} if a second is needed"));
         match kind {
-            Kill | Wipe | Bounce | ResetInRecovery | SecondFault => cluster.kill(&[victim])?,
+            Kill | Wipe | Bounce | ResetInRecovery | SecondFault | ResetInRebuild | FaultInRebuild => {
+                cluster.kill(&[victim])?
+            }
             Silence | ShortPause | LongPause => cluster.pause(&[victim])?,
             PauseTwo => cluster.pause(&pair)?,
             KillTwo => cluster.kill(&pair)?,
@@ -137,6 +141,8 @@ impl Nemesis {
             Reset => self.reset_repeatedly(victim),
             ResetInRecovery => self.reset_repeatedly(other).and_then(|()| self.await_work()),
             SecondFault => self.strike_during_recovery(other),
+            ResetInRebuild => self.await_rebuild().and_then(|()| self.reset_repeatedly(other)),
+            FaultInRebuild => self.await_rebuild().and_then(|()| self.stop_or_cut_off(other)),
             Drain => self.drain(victim),
             KillClient => {
                 self.linger(0..500)?;
@@ -159,13 +165,23 @@ impl Nemesis {
         Ok(())
     }
 
-    /// Either at a random moment of the failover, or as soon as the guest runs again and the rebuild has begun.
+    /// Either at a random moment of the failover, or as soon as the guest runs again.
     fn strike_during_recovery(&mut self, node: usize) -> Result<()> {
         if self.random.random() {
             self.linger(0..2500)?
         } else {
             self.await_work()?
         }
+        self.stop_or_cut_off(node)
+    }
+
+    /// The background rebuild and the seeding begin when the respite ends.
+    fn await_rebuild(&mut self) -> Result<()> {
+        self.await_work()?;
+        self.linger(RESPITE_MS)
+    }
+
+    fn stop_or_cut_off(&mut self, node: usize) -> Result<()> {
         if self.random.random() {
             self.cluster.pause(&[node])?;
         } else {

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 
 use crate::fault::Kind::{self, *};
 use crate::fault::{Fault, Target};
-use crate::workload::Workload::{self, Linux, ThrashingLinux, Toy, ToyDisk};
+use crate::workload::Workload::{self, Linux, OverflowingLinux, ThrashingLinux, Toy, ToyDisk};
 
 /// A cluster, a workload and the faults that it meets.
 #[derive(Debug, Clone, Copy)]
@@ -56,6 +56,8 @@ const STRIPED: Shape = shape(5, 8, "512M", "200M");
 const SMALL_LINUX: Shape = shape(5, 5, "512M", "200M");
 const TEN_CAPPED: Shape = shape(10, 10, "1G", "180M");
 const CROWDED: Shape = Shape { cores: Some(2), ..shape(4, 16, "128M", "1G") };
+/// Each node's share of the cores is enough for an usher, and too few for its vCPUs.
+const USHERED: Shape = Shape { cores: Some(6), ..shape(4, 32, "128M", "1G") };
 /// So tight that one node is left as a hub, and that copies are evicted.
 const WITH_HUB: Shape = shape(8, 8, "64M", "16M");
 /// The same for Linux, with more vCPUs than the hub has cores.
@@ -73,6 +75,8 @@ const HOT_LITMUS: Workload = Toy("test=litmus rounds=4 hot=1 team=2 placement=ne
 const SHOOTDOWN: Workload = Toy("test=shootdown rounds=4");
 const HOT_PAGE: Workload = Toy("test=counter rounds=20000 method=atomic");
 const MUCH_MEMORY: Workload = Toy("test=memory rounds=1 bytes=4M");
+
+const IN_REBUILD: &[Kind] = &[FaultInRebuild, ResetInRebuild, FaultInRebuild, FaultInRebuild];
 
 const fn shape(nodes: usize, cpus: usize, memory: &'static str, node_memory: &'static str) -> Shape {
     Shape { nodes, cpus, memory, node_memory, is_spread: false, cores: None }
@@ -95,6 +99,8 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("long-freeze", Linux, SMALL_LINUX, Listed(&[LongSplit])),
         scenario("thrashing", ThrashingLinux, LINUX_WITH_HUB, Against("hub", &[Bounce, Silence, Bounce]))
             .reaching(&["hub", "evictions", "loans", "promotions", "credited_writes", "gatherings"]),
+        scenario("overflowing", OverflowingLinux, LINUX_WITH_HUB, Against("hub", &[Bounce, Silence, Bounce]))
+            .reaching(&["hub", "evictions", "credited_writes", "gatherings"]),
         scenario("linux", Linux, SMALL_LINUX, Mixed(8)),
         scenario(
             "connection",
@@ -110,6 +116,8 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("zombies", MEMORY, STRIPED, Listed(&[Isolate, LongPause, Isolate, LongPause])),
         scenario("links", INTERRUPTS, STRIPED, Listed(&[Reset, SlowLinks, SlowLoss, ResetInRecovery])),
         scenario("second-fault", MEMORY, STRIPED, Listed(&[SecondFault, SecondFault, SecondFault])),
+        scenario("rebuild", MUCH_MEMORY, STRIPED, Listed(IN_REBUILD)),
+        scenario("spread-rebuild", MUCH_MEMORY, spread(STRIPED), Listed(IN_REBUILD)),
         scenario("three-nodes", RACE, THREE, Listed(&[Kill, LongPause, CutLink, Isolate])),
         scenario("power-loss", ToyDisk, MIRRORED, Against("disk", &[Wipe, Wipe, PowerLoss])),
         scenario("litmus", LITMUS, MIRRORED, Mixed(4)).reaching(&["credited_writes"]),
@@ -136,6 +144,8 @@ pub const SCENARIOS: &[Scenario] = {
         ),
         scenario("spread-interrupts", INTERRUPTS, spread(MIRRORED), Mixed(4)),
         scenario("spread-shootdown", SHOOTDOWN, spread(CROWDED), Mixed(4)).reaching(&["fence_messages"]),
+        scenario("usher", SHOOTDOWN, spread(USHERED), Listed(&[Kill, Reset, LongPause, Drain]))
+            .reaching(&["usherings"]),
         scenario("spread-counter", Toy("test=counter rounds=50 spin=1"), spread(MIRRORED), Mixed(4))
             .reaching(&["visits"]),
         scenario("hot-page", HOT_PAGE, spread(CROWDED), Listed(&[Kill, LongPause, Drain, Isolate]))

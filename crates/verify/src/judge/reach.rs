@@ -23,6 +23,7 @@ const COUNTS: &[&str] = &[
     "prefetches",
     "scouted_pages",
     "fence_messages",
+    "usherings",
 ];
 
 /// How often each path was taken. Beside the nodes' counts, it has the faults that struck soon after `status` showed
