@@ -18,3 +18,15 @@ pub fn strikes(bug: &str, n: u64) -> bool {
     static CHANCES: AtomicU64 = AtomicU64::new(1);
     planted(bug) && CHANCES.fetch_add(1, Ordering::Relaxed).is_multiple_of(n)
 }
+
+/// Whether a bug is planted, and its last few chances had consecutive numbers. Such pages are data, not locks.
+#[inline]
+pub fn strikes_in_run(bug: &str, number: u64) -> bool {
+    static LAST: AtomicU64 = AtomicU64::new(0);
+    static RUN: AtomicU64 = AtomicU64::new(0);
+    if planted(bug) && LAST.swap(number, Ordering::Relaxed) + 1 == number {
+        return RUN.fetch_add(1, Ordering::Relaxed) >= 3;
+    }
+    RUN.store(0, Ordering::Relaxed);
+    false
+}

@@ -16,6 +16,7 @@ const SEEDS: u64 = 4;
 /// Each bug, the scenario that should bring it out, and the checks that may catch it.
 pub const PLANTS: &[(&str, &str, &[Check])] = &[
     ("skipped-invalidation", "hot-page", &[Guest]),
+    ("stale-copy", "spread-memory", &[Guest]),
     ("two-writers", "spread-race", &[OneWriter, Tso]),
     ("missing-fence", "hot-litmus", &[Guest]),
     ("stale-tlb-entry", "shootdown", &[Guest]),

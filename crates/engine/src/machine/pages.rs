@@ -13,7 +13,7 @@ use spanvm_coherence::{
     Directory, HolderAction, Holdings, HomeAction, Place, Reason, User, Users, Violation, Waiter,
 };
 use spanvm_memory::{Frame, Packer};
-use spanvm_planted::strikes;
+use spanvm_planted::{planted, strikes, strikes_in_run};
 use spanvm_profile::Count;
 use spanvm_protection::{self as protection, Vault};
 use spanvm_units::{Access, Epoch, Lane, NodeId, PageNumber};
@@ -367,7 +367,16 @@ impl Machine {
     fn take_recall(&self, shard: &mut Shard, page: PageNumber, keep: Option<Access>) {
         self.cx.meter.add(Count::OwnerChanges, shard.holdings.lookup(page, Access::Write).is_some().into());
         self.contested.handle_recall(page);
+        let stays_mapped = planted("stale-copy")
+            && keep.is_none()
+            && !shard.holdings.has_right(page, Access::Write)
+            && strikes_in_run("stale-copy", page.0.into());
         shard.holdings.handle_recall(page, keep, &mut shard.holder_actions);
+        if stays_mapped
+            && let Some(HolderAction::Unmap { users, .. }) = shard.holder_actions.iter_mut().last()
+        {
+            *users = Users::default();
+        }
     }
 
     fn record(&self, epoch: Epoch, page: PageNumber, access: Option<Access>, frame: Frame) {
