@@ -114,15 +114,15 @@ impl Peers {
         self.count.load(Ordering::Relaxed) >= MANY_PEERS
     }
 
-    /// Calls `push` with the link that is to take a frame of so many bytes for a lane.
-    pub fn route<R>(&self, id: LinkId, bytes: usize, push: impl FnOnce(&Link) -> R) -> R {
+    /// Calls `push` with the link that is to take a frame for a lane. One that may ride has its size as `fare`.
+    pub fn route<R>(&self, id: LinkId, fare: Option<usize>, push: impl FnOnce(&Link) -> R) -> R {
         let (peer, lane) = (self.find_or_insert(id.peer), id.lane as usize);
         match id.lane {
             Lane::Urgent => push(peer.urgent()),
             _ => peer.rides[lane].route(
                 &peer.links[lane],
                 peer.urgent(),
-                self.are_many().then_some(bytes),
+                fare.filter(|_| self.are_many()),
                 push,
             ),
         }

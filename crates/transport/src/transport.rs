@@ -133,7 +133,9 @@ impl Transport {
 
     fn append(&self, to: NodeId, lane: Lane, frame: &[u8], haste: Haste) -> usize {
         assert_ne!(to, self.me(), "a node has no lane to itself");
-        self.shared.peers.route(LinkId { peer: to, lane }, frame.len(), |link| {
+        // A delay line acknowledges a frame before it delivers it, so a rider could be overtaken.
+        let fare = self.delay.is_none().then_some(frame.len());
+        self.shared.peers.route(LinkId { peer: to, lane }, fare, |link| {
             let (backlog_bytes, listing) = link.push(frame, haste);
             if let Some(haste) = listing {
                 self.outbox[haste as usize].push(link.id, self.started.elapsed());
