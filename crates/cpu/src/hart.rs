@@ -22,6 +22,8 @@ const LATEST_TIMER: u64 = GuestTime::TICKS_PER_SECOND;
 /// How late any hold may make it. A kernel gives a task that has woken its turn at a tick, so whoever awaits an answer
 /// from a busy guest waits this long, and perhaps twice.
 const SHORTEST_HOLD: u64 = GuestTime::TICKS_PER_SECOND / 5;
+/// A timer that is set this far ahead is no tick, and cannot crowd out other work. So it is never held back.
+const DISTANT_TIMER: u64 = GuestTime::TICKS_PER_SECOND / 5;
 
 /// A virtual CPU.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +48,8 @@ pub struct Hart {
     /// A later count, that the timer waits for only [briefly](Hart::hold_timer).
     timer_held_until: u64,
     timer_held_ticks: u64,
+    /// The last deadline that was seen from [afar](DISTANT_TIMER).
+    distant_deadline: GuestTime,
     id: VcpuId,
 }
 
@@ -105,6 +109,7 @@ impl Hart {
             timer_spaced_until: 0,
             timer_held_until: 0,
             timer_held_ticks: 0,
+            distant_deadline: Csrs::NEVER,
             id,
         }
     }
@@ -244,8 +249,11 @@ impl Hart {
     }
 
     pub(crate) fn observe_time(&mut self, now: GuestTime) {
+        if self.csrs.stimecmp.0.saturating_sub(now.0) >= DISTANT_TIMER {
+            self.distant_deadline = self.csrs.stimecmp;
+        }
         let delay = match self.retired {
-            _ if self.csrs.timer_pending => 0,
+            _ if self.csrs.timer_pending || self.csrs.stimecmp == self.distant_deadline => 0,
             retired if retired < self.timer_spaced_until => LATEST_TIMER,
             retired if retired < self.timer_held_until => {
                 self.timer_held_ticks.clamp(SHORTEST_HOLD, LATEST_TIMER)

@@ -158,3 +158,19 @@ fn a_briefly_held_timer_is_no_more_than_a_fifth_of_a_second_late() {
         assert_eq!(machine.run(), exit);
     }
 }
+
+#[test]
+fn a_timer_that_was_set_far_ahead_is_on_time_whatever_holds_it() {
+    let mut machine = Machine::with_program(
+        "la t0, 2f; csrw stvec, t0; li t0, 32; csrw sie, t0; csrw 0x14d, a0; csrsi sstatus, 2
+         1: .4byte 0x0100000f; j 1b
+         .balign 4; 2: ecall",
+    );
+    let deadline = GuestTime::TICKS_PER_SECOND / 5;
+    machine.hart.x[10] = deadline;
+    machine.hart.hold_timer(100_000_000, u64::MAX, u64::MAX);
+    for (now, exit) in [(0, Exit::Spin), (deadline - 1, Exit::Spin), (deadline, Exit::Sbi)] {
+        machine.ram.now = GuestTime(now);
+        assert_eq!(machine.run(), exit);
+    }
+}
