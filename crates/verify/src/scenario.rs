@@ -120,7 +120,7 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("spread-rebuild", MUCH_MEMORY, spread(STRIPED), Listed(IN_REBUILD)),
         scenario("three-nodes", RACE, THREE, Listed(&[Kill, LongPause, CutLink, Isolate])),
         scenario("power-loss", ToyDisk, MIRRORED, Against("disk", &[Wipe, Wipe, PowerLoss])),
-        scenario("litmus", LITMUS, MIRRORED, Mixed(4)).reaching(&["credited_writes"]),
+        scenario("litmus", LITMUS, MIRRORED, Mixed(4)).reaching(&["gatherings", "credited_writes"]),
         scenario("hub", MUCH_MEMORY, WITH_HUB, Against("hub", &[Kill, Silence, Drain, Isolate])).reaching(&[
             "hub",
             "evictions",

@@ -4,6 +4,7 @@
 
 mod client;
 mod cluster;
+mod crew;
 mod ledger;
 mod network;
 

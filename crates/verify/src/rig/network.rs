@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use super::crew;
+
 const SLOW_DELAY: Duration = Duration::from_micros(1500);
 const SLOW_BYTES_PER_SECOND: f64 = 65e6;
 const CHUNK_BYTES: usize = 64 << 10;
@@ -107,7 +109,7 @@ impl Wires {
             let ends = Arc::new([dialler, dialled]);
             for (source, from, to) in [(0, from, to), (1, to, from)] {
                 let (wires, ends) = (self.clone(), ends.clone());
-                thread::spawn(move || {
+                crew::spawn(move || {
                     // However it ends, the nodes learn of it as they would from a network: the connection closes.
                     let _ = wires.carry(&wires.between[from][to], &ends[source], &ends[1 - source]);
                     ends.iter().for_each(|end| _ = end.shutdown(Shutdown::Both));
