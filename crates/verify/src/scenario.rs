@@ -52,6 +52,7 @@ enum Faults {
 
 const THREE: Shape = shape(3, 6, "128M", "1G");
 const MIRRORED: Shape = shape(4, 8, "128M", "1G");
+const PAIRS: Shape = Shape { cores: Some(2), ..MIRRORED };
 const STRIPED: Shape = shape(5, 8, "512M", "200M");
 const SMALL_LINUX: Shape = shape(5, 5, "512M", "200M");
 const TEN_CAPPED: Shape = shape(10, 10, "1G", "180M");
@@ -132,7 +133,8 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("spread-linux", Linux, spread(SMALL_LINUX), Listed(&[Kill, Silence, Drain, Isolate]))
             .reaching(&["visits", "write_backs", "prefetches", "shed_frames", "fence_messages"]),
         scenario("spread-litmus", LITMUS, spread(MIRRORED), Mixed(4)),
-        scenario("hot-litmus", HOT_LITMUS, spread(Shape { cores: Some(2), ..MIRRORED }), Mixed(4)),
+        scenario("hot-litmus", HOT_LITMUS, spread(PAIRS), Listed(&[Kill, Reset, Silence, Isolate, Drain])),
+        scenario("gathered-hot-litmus", HOT_LITMUS, PAIRS, Mixed(4)).reaching(&["gatherings"]),
         scenario("spread-race", RACE, spread(STRIPED), Mixed(4)),
         scenario("spread-memory", MEMORY, spread(STRIPED), Listed(&[Kill, Wipe, Bounce, Silence]))
             .reaching(&["write_backs", "prefetches"]),
@@ -169,9 +171,14 @@ impl Scenario {
         Self { paths, ..self }
     }
 
-    /// The same with no gathering, unless that is what it is for.
+    /// The same with no gathering, unless that is what it is for, or Linux may meet slow links.
     pub fn kept_spread(self) -> Self {
-        if self.paths.contains(&"gatherings") { self } else { Self { shape: spread(self.shape), ..self } }
+        let may_crawl = self.workload == Linux && matches!(self.faults, Faults::Mixed(_));
+        if may_crawl || self.paths.contains(&"gatherings") {
+            self
+        } else {
+            Self { shape: spread(self.shape), ..self }
+        }
     }
 
     /// The scenario of that name.

@@ -4,8 +4,8 @@
 //! their home has room. It keeps a little *credit* with each home, a page of which wakes any copy, and asks for more
 //! before that runs out. With none left, the copy is given up and asked for again, like any other.
 //!
-//! A home charges credit to the epoch that gives it. It may be spent in a later one, which overdraws that by a quarter
-//! of its limit at the most.
+//! A home charges credit to the epoch that gives it. It may be spent in a later one, which a writer thus overdraws by two
+//! portions at the most.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
