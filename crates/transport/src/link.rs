@@ -8,7 +8,7 @@ use std::io::{self, Read};
 use std::net::{Shutdown, TcpStream};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 use spanvm_units::NodeId;
@@ -72,6 +72,8 @@ pub struct Link {
     awaits_room: AtomicBool,
     /// Whether the keeper has it on its list of links that have had traffic.
     pub is_stirred: AtomicBool,
+    /// How many polls in a row have found it ready, and had no time for it.
+    pub times_put_off: AtomicU32,
     reading: Turn,
     /// Locked by the holder of the reading turn, and for a moment to trim it.
     receiver: Mutex<Receiver>,
@@ -115,6 +117,7 @@ impl Link {
             writing: Turn::default(),
             awaits_room: AtomicBool::new(false),
             is_stirred: AtomicBool::new(false),
+            times_put_off: AtomicU32::new(0),
             reading: Turn::default(),
             receiver: Mutex::default(),
             received: AtomicU64::new(0),

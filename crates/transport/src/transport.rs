@@ -19,6 +19,8 @@ use crate::{ClientStream, Keys, Refused};
 
 /// After this long at other lanes, a call leaves the rest of them to the next, which serves urgent ones first.
 const LONGEST_CHORE: Duration = Duration::from_micros(100);
+/// A few busy lanes can fill every call. So a call also serves the lane that was put off most, if it was this often.
+const PUT_OFF_ENOUGH: u32 = 4;
 
 /// What the workers and the keeper share.
 pub(crate) struct Shared {
@@ -238,25 +240,41 @@ impl Transport {
     }
 
     fn serve_all(&self, events: impl Iterator<Item = Ready>, mut deliver: impl FnMut(LinkId, &[u8])) {
-        let mut began = None;
+        let (mut began, mut put_off) = (None, Vec::new());
         for ready in events {
             if ready.link.lane != Lane::Urgent
                 && began.get_or_insert_with(Instant::now).elapsed() > LONGEST_CHORE
             {
-                self.shared.peers.link(ready.link).repeat_event();
-                continue;
+                put_off.push(ready);
+            } else {
+                self.serve_now(ready, &mut deliver);
             }
-            if ready.link.lane != Lane::Urgent {
-                self.flush_urgent();
-            }
-            self.serve(ready, |link| {
-                link.read(
-                    ready.ended,
-                    |mut socket, buffer| socket.read(buffer),
-                    |frame| deliver(link.id, frame),
-                )
-            });
         }
+        if let Some(starved) = self.put_off(&put_off) {
+            self.serve_now(starved, &mut deliver);
+        }
+    }
+
+    /// Leaves lanes to a later poll, but for one that has waited enough, which it returns.
+    fn put_off(&self, lanes: &[Ready]) -> Option<Ready> {
+        let link = |ready: &Ready| self.shared.peers.link(ready.link);
+        let counted =
+            lanes.iter().map(|ready| (link(ready).times_put_off.fetch_add(1, Ordering::Relaxed), ready));
+        let most = counted.max_by_key(|&(times, _)| times);
+        let starved = most.filter(|&(times, _)| times >= PUT_OFF_ENOUGH).map(|(_, &ready)| ready);
+        for ready in lanes.iter().filter(|ready| starved.is_none_or(|starved| starved.link != ready.link)) {
+            link(ready).repeat_event();
+        }
+        starved
+    }
+
+    fn serve_now(&self, ready: Ready, mut deliver: impl FnMut(LinkId, &[u8])) {
+        if ready.link.lane != Lane::Urgent {
+            self.flush_urgent();
+        }
+        self.serve(ready, |link| {
+            link.read(ready.ended, |mut socket, buffer| socket.read(buffer), |frame| deliver(link.id, frame))
+        });
     }
 
     fn poll_through(&self, delay: &DelayLine, wait: Duration, mut deliver: impl FnMut(LinkId, &[u8])) {
@@ -280,6 +298,7 @@ impl Transport {
 
     fn serve(&self, ready: Ready, read: impl FnOnce(&Link) -> bool) {
         let link = self.shared.peers.link(ready.link);
+        link.times_put_off.store(0, Ordering::Relaxed);
         if (ready.readable || ready.ended) && read(link) {
             link.contact.heard_ns.fetch_max(self.started.elapsed().as_nanos() as u64, Ordering::Relaxed);
         }

@@ -93,6 +93,32 @@ fn frame_that_is_sent_at_once_keeps_its_place_and_is_found_in_its_own_lane() {
 }
 
 #[test]
+fn a_lane_that_fills_every_poll_starves_no_other() {
+    let keys = Keys::generate();
+    let (a, b) = (transport(1, &keys), transport(2, &keys));
+    a.add_peer(b.me(), b.local_address());
+    Lane::ALL.into_iter().for_each(|lane| _ = a.send(b.me(), lane, b"hello"));
+    a.flush();
+    take_frames(&b, 3);
+    let send = |lane| {
+        a.send(b.me(), lane, b"more");
+        a.flush();
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    };
+    [Lane::Pages, Lane::Bulk].into_iter().for_each(send);
+
+    let mut has_bulk = false;
+    for _ in 0..20 {
+        b.poll(Some(DEADLINE), |_, lane, _| {
+            has_bulk |= lane == Lane::Bulk;
+            send(Lane::Pages);
+            Ok(())
+        });
+    }
+    assert!(has_bulk);
+}
+
+#[test]
 fn one_side_adding_the_other_is_enough() {
     let keys = Keys::generate();
     for (adder, other) in [(1, 2), (2, 1)] {
