@@ -65,3 +65,12 @@ Every bar holds, the ticket lock's bystanders only just: at 967ddf0 they had 0.8
 slice. The test-and-set lock beats one node because its turns never contend, while one node's three cores do. The ticket lock's
 fairness fell from 0.99, which we have not explained. The home's own vCPUs still spin in place of waiting in the lobby, and that is
 where we would look first for both its fairness and its speed.
+
+## A false alarm, and a late timer
+
+Runs of 2 s later gave the ticket lock a fairness of 0.02 to 0.15. At the default of 10 s on a quiet machine there was no such fall: 0.90 to 0.99 in three runs at `0742656`, and 0.89 to 0.94 in six at `ce65923`.
+
+We had each vCPU print its count and when it stopped, on a busy machine. They stopped up to 0.9 s apart, because the timer that ends the run was held back like a tick, and for each vCPU by a different time. The last then had the
+lock to itself, and made 351,378 of 372,177 increments. Now a timer that is set 200 ms ahead or more is never held. Two such runs then stopped within 40 ms, with a fairness of 0.89 and 0.93, and three on 8 cores had 0.56, 0.99 and 0.99.
+
+We did not let a spin end a hold, which was the first idea: a visitor would take its tick just as it came back with the lock.

@@ -42,3 +42,24 @@ checked one of the victim's pages. `work_lost_s` is the checkpoint's age at the 
 What the survivors do until they notice is undone too, and `work_redone_s` includes it: 1.7 to 2.1 s. A fault's wait cannot be seen from outside,
 so the guest times it, and the benchmark corrects for the rate of the guest's clock. With the pages on the victim, the other slabs of their
 stripes are untouched, so rebuilding is cheaper than in a full guest.
+
+## The slow commit, found
+
+Three runs of each placement at `ce65923` **broke the promise**: with the pages on the victim, and the first node as the victim, the pause was 9.04 s. The other five took 1.85 to 2.20 s.
+
+**Wrong guess.** That run was the first on a fresh machine, where the first touch of memory is slow, and filling took 94 s in place of 49. But the next fresh machine gave 2.68 s, and a second run on it 8.11 s.
+
+The logs of commits showed the same in both. Commits took 0.25 s in the respite, and the next two took 7.0 and 2.0 s in one run, and 3.0 and 2.6 s in the other, for only 6,000 seeds. The guest ran on at 350,000 misses a second, and
+a quarter of the cores were idle. So the pause was short only when its line happened to be printed before the respite ended.
+
+A poll served its lanes in order of kind and then of peer, and left the rest to the next poll after 100 µs. That one began from the top again. So on a node that is flooded with requests, the first few page lanes
+starved all the others, and the bulk lanes, with their seeds and markers, most of all. Now each poll also serves the one lane that has been put off most often, if that is four times or more.
+Keeping the kernel's order would not do, since a lane that is refilled while it is served gets back in line before those that are put off.
+
+| The first node dies, with the pages | `pause_s` | The slowest commit after it, s | The longest fault, s | `fault_p99_ms` |
+|---|---|---|---|---|
+| Before | 9.04, 2.68, 8.11 | not logged, 7.0, 3.0 | 3.9, 0.87, 2.7 | 61, 58, 55 |
+| After | 2.86, 2.34, 2.31 | 1.4, 0.48, 1.2 | 0.48, 0.11, 0.57 | 23, 23, 23 |
+
+**What is left.** The slowest commit is now the second with seeds, when their number jumps from 6,000 to about 23,000. A line that was printed just after its cut would have come 4.9 s after the fault, so a slower host has little slack.
+We did not find out why the loss of the first node is so much harder than that of the eighth or the fifteenth, after which protection was back in 15 s, against 39 to 56.
