@@ -133,7 +133,7 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("spread-linux", Linux, spread(SMALL_LINUX), Listed(&[Kill, Silence, Drain, Isolate]))
             .reaching(&["visits", "write_backs", "prefetches", "shed_frames", "fence_messages"]),
         scenario("spread-litmus", LITMUS, spread(MIRRORED), Mixed(4)),
-        scenario("hot-litmus", HOT_LITMUS, spread(PAIRS), Listed(&[Kill, Reset, Silence, Isolate, Drain])),
+        scenario("hot-litmus", HOT_LITMUS, spread(PAIRS), Mixed(4)),
         scenario("gathered-hot-litmus", HOT_LITMUS, PAIRS, Mixed(4)).reaching(&["gatherings"]),
         scenario("spread-race", RACE, spread(STRIPED), Mixed(4)),
         scenario("spread-memory", MEMORY, spread(STRIPED), Listed(&[Kill, Wipe, Bounce, Silence]))
@@ -171,14 +171,9 @@ impl Scenario {
         Self { paths, ..self }
     }
 
-    /// The same with no gathering, unless that is what it is for, or Linux may meet slow links.
+    /// The same with no gathering, unless that is what it is for.
     pub fn kept_spread(self) -> Self {
-        let may_crawl = self.workload == Linux && matches!(self.faults, Faults::Mixed(_));
-        if may_crawl || self.paths.contains(&"gatherings") {
-            self
-        } else {
-            Self { shape: spread(self.shape), ..self }
-        }
+        if self.paths.contains(&"gatherings") { self } else { Self { shape: spread(self.shape), ..self } }
     }
 
     /// The scenario of that name.
