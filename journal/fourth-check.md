@@ -13,6 +13,7 @@ Each cluster was on loopback, on one of three 8-core machines. No limit was chan
 | `1042b75` | 41650100, 41650201, 41650202 | 129 | 528 | 0 | 2.93 s |
 | `1042b75`, `--spread` | 41650101, 41650200, 41650203 | 129 | 528 | **5** | **9.34 s** |
 | `f111857` | 41650210 | 44 | 180 | 0 | 2.33 s |
+| `f111857`, `hot-litmus` alone | 41650220 to 41650230 | 11 | 44 | 0 | 2.02 s |
 
 Two more passes were stopped after six runs between them, none failed, to make way for `f111857`. That commit had no pass with `--spread`.
 
@@ -37,7 +38,7 @@ never killed two of its nodes, to watch their memory. One of them was nearly alw
 
 - **A node's memory grew.** One that was never struck rose from 192 to 250 MiB resident in 36 minutes, and stayed there for the last 11. That is too short to tell a leak from
   fragmentation. The hub (about 260 MiB) and the client (12 MiB) showed no trend.
-- **Nodes other than the hub were typically 35 to 60 MiB beyond a budget of 160, and at worst 246.** Some stayed above 310 MiB for minutes while they held under 80 MiB of frames, probably after standing in for the hub.
+- **Nodes other than the hub were typically 33 to 62 MiB beyond a budget of 160, and at worst 246.** Some stayed above 310 MiB for minutes while they held under 80 MiB of frames, probably after standing in for the hub.
   That is well within what `spanvm plan` allows, but far from the 30 that [scale.md](../docs/scale.md#beside-the-budget) reports of the benchmark.
 - **`status` said `frozen` when only one node had been stopped,** in 3 of 931 samples of the first soak, each about 1.6 s after the fault. The documents promise `recovering`. The guest went on as usual.
 - With no fault at all, the counter's guest was once silent for 3.08 s.
