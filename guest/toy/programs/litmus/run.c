@@ -19,8 +19,8 @@ struct results {
 struct worker {
     u32 *code;      // MAX_CODE_WORDS for each run of a round.
     const u32 *threads[RUNS];
-    u64 lead_ticks;
-    u64 shares_finished; // How far ahead a start must be set for the whole team to hear of it in time.
+    u64 lead_ticks; // How far ahead a start must be set for the whole team to hear of it in time.
+    u64 shares_finished;
     struct operands operands[RUNS];
 };
 
