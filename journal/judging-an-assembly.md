@@ -57,3 +57,16 @@ A boot that takes 90 s is now given up and made once more. No boot is part of a 
 `Start` is held until its epoch commits, so spanvm's time is short by up to one commit.
 
 **A silent death** is SIGSTOP, and SIGKILL only after the node is dropped. A kill alone closes its sockets, which a dead server does not.
+
+## One 31-mer more
+
+With seed 867203984, two of three runs of abyss on ten nodes had one 31-mer that eight QEMU runs lacked, and we stopped the benchmark before its twelve. This time the contigs were kept. The 31-mer is in the genome, and
+is the last of a contig of 412 bases.
+
+| Native abyss, on the same reads | Runs that have it |
+|---|---|
+| 20 threads on 3 cores | 0 of 8 |
+| 2 threads, with the reads shuffled in batches of 1,000 | 3 of 8 |
+
+So it depends on the order in which reads are taken. [Favourites](favourites.md) leave some threads' batches waiting for seconds, which QEMU never does; we take that to be the cause. The answer is one that abyss can give, but
+the rule, which knows only QEMU's orders, rejects it.
