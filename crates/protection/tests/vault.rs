@@ -93,6 +93,13 @@ impl Cluster {
     }
 }
 
+fn assert_pages_are(cluster: &mut Cluster, committed: Vec<[u8; PAGE_BYTES]>, seed: u64) {
+    for (page, wanted) in (0..).map(PageNumber).zip(committed) {
+        let found = cluster.home(page).frame(page).map_or([0; PAGE_BYTES], Frame::to_bytes);
+        assert!(!cluster.home(page).is_lost(page) && found == wanted, "seed {seed}, page {page}");
+    }
+}
+
 #[test]
 fn writes_of_every_density_are_undone_and_rebuilt_as_of_the_last_commit() {
     for (seed, seeded_pages) in (0..200).flat_map(|seed| [(seed, 0), (seed, usize::MAX)]) {
@@ -109,10 +116,7 @@ fn writes_of_every_density_are_undone_and_rebuilt_as_of_the_last_commit() {
             }
         }
         cluster.fail_over(last_commit);
-        for (page, wanted) in (0..).map(PageNumber).zip(committed) {
-            let found = cluster.home(page).frame(page).map_or([0; PAGE_BYTES], Frame::to_bytes);
-            assert!(!cluster.home(page).is_lost(page) && found == wanted, "seed {seed}, page {page}");
-        }
+        assert_pages_are(&mut cluster, committed, seed);
     }
 }
 
@@ -138,10 +142,7 @@ fn writes_and_losses_between_the_pieces_of_staging_and_of_a_commit_spoil_nothing
             }
         }
         cluster.fail_over(last_commit);
-        for (page, wanted) in (0..).map(PageNumber).zip(committed) {
-            let found = cluster.home(page).frame(page).map_or([0; PAGE_BYTES], Frame::to_bytes);
-            assert!(!cluster.home(page).is_lost(page) && found == wanted, "seed {seed}, page {page}");
-        }
+        assert_pages_are(&mut cluster, committed, seed);
     }
 }
 

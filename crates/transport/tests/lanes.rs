@@ -25,6 +25,16 @@ fn take_frames(transport: &Transport, count: usize) -> Vec<Vec<u8>> {
     frames
 }
 
+fn with_every_lane_open() -> (Transport, Transport) {
+    let keys = Keys::generate();
+    let (a, b) = (transport(1, &keys), transport(2, &keys));
+    a.add_peer(b.me(), b.local_address());
+    Lane::ALL.into_iter().for_each(|lane| _ = a.send(b.me(), lane, b"hello"));
+    a.flush();
+    take_frames(&b, 3);
+    (a, b)
+}
+
 #[test]
 fn frames_of_every_size_arrive_in_order() {
     let keys = Keys::generate();
@@ -71,12 +81,7 @@ fn urgent_frames_are_never_held() {
 
 #[test]
 fn frame_that_is_sent_at_once_keeps_its_place_and_is_found_in_its_own_lane() {
-    let keys = Keys::generate();
-    let (a, b) = (transport(1, &keys), transport(2, &keys));
-    a.add_peer(b.me(), b.local_address());
-    Lane::ALL.into_iter().for_each(|lane| _ = a.send(b.me(), lane, b"hello"));
-    a.flush();
-    take_frames(&b, 3);
+    let (a, b) = with_every_lane_open();
     a.send(b.me(), Lane::Pages, b"held");
     a.send_at_once(b.me(), Lane::Pages, b"pressing");
     a.send(b.me(), Lane::Urgent, b"nudge");
@@ -94,12 +99,7 @@ fn frame_that_is_sent_at_once_keeps_its_place_and_is_found_in_its_own_lane() {
 
 #[test]
 fn a_lane_that_fills_every_poll_starves_no_other() {
-    let keys = Keys::generate();
-    let (a, b) = (transport(1, &keys), transport(2, &keys));
-    a.add_peer(b.me(), b.local_address());
-    Lane::ALL.into_iter().for_each(|lane| _ = a.send(b.me(), lane, b"hello"));
-    a.flush();
-    take_frames(&b, 3);
+    let (a, b) = with_every_lane_open();
     let send = |lane| {
         a.send(b.me(), lane, b"more");
         a.flush();
