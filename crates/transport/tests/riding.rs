@@ -53,6 +53,12 @@ fn light_traffic_needs_no_connection_of_its_own() {
     for first in (0..1000).step_by(4) {
         send(&a, &b, first..first + 4);
         assert_eq!(receive(&a, &b, first..first + 4), [Lane::Urgent]);
+        // Traffic is light only if it does not outrun its acknowledgments, which another thread may be slow to write.
+        let started = Instant::now();
+        while a.backlog_bytes(b.me(), Lane::Urgent) > 192 << 10 {
+            assert!(started.elapsed() < DEADLINE, "no acknowledgment came");
+            [&a, &b].into_iter().for_each(|side| _ = side.poll(None, |_, _, _| Ok(())));
+        }
     }
 }
 
