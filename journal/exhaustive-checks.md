@@ -1,7 +1,7 @@
 # Checking every state, and reading for races
 
 The simulator samples whole clusters. A flaw that needs one exact order of a dozen messages can hide from it, so
-`crates/sim/tests/exhaustive` visits every state of small clusters of the production `Directory`, `Holdings`, `Epochs` and
+`crates/checks/sim/tests/exhaustive` visits every state of small clusters of the production `Directory`, `Holdings`, `Epochs` and
 `Vault`. It found no flaw in them. Times are CPU seconds on a busy shared machine.
 
 | Model | Bounds | States | Time |

@@ -7,7 +7,7 @@ look alike from any one node, and they must be told apart on a machine where hun
 cores. Safety is not at stake, since the log decides what stands. But a wrong eviction costs a rollback and a spell
 without protection.
 
-Every figure here comes from the seeded clusters in `crates/membership/tests/cluster`: simulated time, links of 1 to
+Every figure here comes from the seeded clusters in `crates/protocol/membership/tests/cluster`: simulated time, links of 1 to
 3 ms each way, ticks of 20 ms, clocks up to 5% fast or slow. None includes CPU time or real sockets. The design was
 reasoned out first. Each rule was then taken out again, to see whether it earns its place.
 

@@ -3,7 +3,7 @@
 **The problem.** The programs that check the interpreter against QEMU have no loops, and run each instruction eight times. A translator
 would leave them to the interpreter, or spend all its time translating. And a machine that stops where it likes cannot be stepped beside another.
 
-**The programs.** `crates/jit/tests/translator/program` draws from the same opcodes, operands and page tables, and puts them in loops, branches and
+**The programs.** `crates/machine/jit/tests/translator/program` draws from the same opcodes, operands and page tables, and puts them in loops, branches and
 calls, with pairs that invite fusing, runs of accesses off one base, traps, remappings, and stores into the code that is running. Results and traps are
 added into one register, so a wrong value lasts until the next comparison.
 

@@ -4,7 +4,7 @@
 
 mod damage;
 #[allow(dead_code)]
-#[path = "../../crates/client/src/watch/events.rs"]
+#[path = "../../crates/tools/client/src/watch/events.rs"]
 mod events;
 
 use std::fs;

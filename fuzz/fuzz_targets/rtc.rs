@@ -3,7 +3,7 @@
 #![no_main]
 
 #[allow(dead_code, reason = "the rig belongs to the board's tests")]
-#[path = "../../crates/board/tests/board/rig/mod.rs"]
+#[path = "../../crates/machine/board/tests/board/rig/mod.rs"]
 mod rig;
 
 use rig::attack::{Target, attack};

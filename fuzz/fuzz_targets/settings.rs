@@ -2,7 +2,7 @@
 
 #![no_main]
 
-#[path = "../../crates/cli/src/cluster_file.rs"]
+#[path = "../../crates/tools/cli/src/cluster_file.rs"]
 mod cluster_file;
 mod damage;
 

@@ -3,9 +3,9 @@
 #![no_main]
 
 #[allow(dead_code, reason = "the translator's tests use the rest")]
-#[path = "../../crates/jit/tests/translator/lockstep.rs"]
+#[path = "../../crates/machine/jit/tests/translator/lockstep.rs"]
 mod lockstep;
-#[path = "../../crates/jit/tests/translator/ram.rs"]
+#[path = "../../crates/machine/jit/tests/translator/ram.rs"]
 mod ram;
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};

@@ -2,7 +2,7 @@
 //
 // An assembler shrugs off a lost write as one more sequencing error. This program cannot: every increment is in
 // its answer. OUTPUT gets the number of distinct 31-mers, their total, and a digest of every (31-mer, count),
-// which crates/bench/src/kmers.rs works out too. Each sequence must be on one line.
+// which crates/checks/bench/src/kmers.rs works out too. Each sequence must be on one line.
 
 #include <err.h>
 #include <fcntl.h>

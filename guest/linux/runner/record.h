@@ -1,4 +1,4 @@
-// The records of the job stream. crates/job/src/record.rs says what each one means.
+// The records of the job stream. crates/tools/job/src/record.rs says what each one means.
 #pragma once
 
 #include <stddef.h>

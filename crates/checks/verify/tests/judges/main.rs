@@ -1,0 +1,119 @@
+//! The judges on hand-made histories: each must pass a good one, and name the right promise for a bad one.
+
+mod audit;
+mod availability;
+mod durability;
+mod output;
+mod tso;
+
+use std::time::Duration;
+
+use spanvm_verify::fault::{Fault, Kind, Target};
+use spanvm_verify::history::{Dials, Entry, Event, Member, Status};
+use spanvm_verify::judge::{Check, Evidence, audit::Log, judge};
+use spanvm_verify::seal::digest;
+
+/// What a guest with two vCPUs remembers.
+#[derive(Debug, Clone, Copy, Default)]
+struct Guest {
+    time: u64,
+    heard: u64,
+    input_digest: u32,
+    output_digest: u32,
+}
+
+#[derive(Default)]
+struct Story {
+    guest: Guest,
+    now: Duration,
+    entries: Vec<Entry>,
+    disk: Option<Vec<u8>>,
+    audits: Vec<Log>,
+}
+
+impl Story {
+    fn then(&mut self, event: Event) -> &mut Self {
+        self.entries.push(Entry { at: self.now, event });
+        self
+    }
+
+    fn after_ms(&mut self, milliseconds: u64) -> &mut Self {
+        self.now += Duration::from_millis(milliseconds);
+        self
+    }
+
+    fn prints(&mut self, text: &str) -> &mut Self {
+        let guest = &mut self.guest;
+        guest.time += 1;
+        let covered = format!("{text} |{:x} {:x} {:x} ", guest.time, guest.heard, guest.input_digest);
+        guest.output_digest = digest(guest.output_digest, covered.as_bytes());
+        let line = format!("{covered}{:x}", guest.output_digest);
+        self.then(Event::Line(line))
+    }
+
+    fn all_work(&mut self) -> &mut Self {
+        self.prints("pulse cpu=0").prints("pulse cpu=1")
+    }
+
+    fn hears(&mut self, byte: u8) -> &mut Self {
+        self.guest.heard += 1;
+        self.guest.input_digest = digest(self.guest.input_digest, &[byte]);
+        self
+    }
+
+    /// A fault that nobody mentions, and its beacon, `A`.
+    fn suffers_quietly(&mut self, kind: Kind) -> &mut Self {
+        self.then(Event::Fault(Fault { kind, target: Target::Any })).then(Event::Sent(b'A'))
+    }
+
+    fn suffers(&mut self, kind: Kind) -> &mut Self {
+        self.suffers_quietly(kind).then(Event::Notice("spanvm: something happened".into()))
+    }
+
+    fn has_members(&mut self, view: u64, ids: &[u64]) -> &mut Self {
+        let nodes = ids.iter().map(|&id| Member { id, ..Member::default() }).collect();
+        self.then(Event::Status(Status {
+            state: "running".into(),
+            protected: true,
+            view,
+            nodes,
+            ..Status::default()
+        }))
+    }
+
+    fn broken(&self) -> Vec<Check> {
+        let evidence = Evidence {
+            cpus: 2,
+            entries: &self.entries,
+            disk: self.disk.as_deref(),
+            audits: &self.audits,
+            paths: &[],
+        };
+        judge(&evidence).violations.iter().map(|violation| violation.check).collect()
+    }
+}
+
+#[test]
+fn a_run_that_misses_a_path_of_its_scenario_fails() {
+    let status = |visits| {
+        let dials = Some(Dials { counts: [("visits".into(), visits)].into() });
+        let event =
+            Event::Status(Status { nodes: vec![Member { dials, ..Member::default() }], ..Status::default() });
+        [Entry { at: Duration::ZERO, event }]
+    };
+    let misses = |entries: &[Entry]| {
+        let verdict = judge(&Evidence { entries, paths: &["visits"], ..Evidence::default() });
+        verdict.violations.iter().any(|violation| violation.check == Check::Reach)
+    };
+    assert!(misses(&[]) && misses(&status(0)) && !misses(&status(1)));
+}
+
+#[test]
+fn every_planted_bug_is_hunted_in_a_real_scenario() {
+    let documented = include_str!("../../../../../docs/planted-bugs.md").lines();
+    let documented: Vec<_> =
+        documented.filter_map(|line| line.strip_prefix("| `")?.split('`').next()).collect();
+    let plants = spanvm_verify::planted::PLANTS;
+    assert_eq!(plants.iter().map(|plant| plant.0).collect::<Vec<_>>(), documented);
+    assert!(plants.iter().all(|plant| spanvm_verify::scenario::Scenario::named(plant.1).is_some()));
+}

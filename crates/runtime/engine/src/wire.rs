@@ -1,0 +1,232 @@
+//! The messages between engines.
+//!
+//! Each message about the guest carries a stamp: its sender's view, epoch and guest time. The receiver must
+//! have reached all three before it looks at the message.
+
+use std::cell::RefCell;
+use std::io::{self, BufWriter, Write};
+
+use serde::{Deserialize, Serialize};
+use spanvm_board::sbi::{Fence, HartSet};
+use spanvm_memory::{Frame, Packed, Packer, PageBytes, Pool};
+use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId};
+use spanvm_vcpu::{Letter, Part};
+
+use crate::machine::{Errand, Hint};
+use crate::steering::Tally;
+
+const PIECE_BYTES: usize = 32 << 10;
+/// What a thread keeps of the memory in which it has encoded a long message.
+const KEPT_BUFFER_BYTES: usize = 1 << 20;
+
+/// Why a message was not taken. The guest is none the worse for it.
+#[derive(Debug, thiserror::Error)]
+pub enum Refused {
+    /// It is not a message.
+    #[error("a malformed message: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// It does not come from a member, or is about something that is not here.
+    #[error("a message that has no place on this node: {0}")]
+    Misplaced(&'static str),
+    /// It breaks the rules of coherence.
+    #[error(transparent)]
+    Coherence(#[from] spanvm_coherence::Violation),
+    /// It breaks the rules of protection.
+    #[error(transparent)]
+    Protection(#[from] spanvm_protection::Violation),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Envelope<'a> {
+    Guest(Stamp, #[serde(borrow)] Message<'a>),
+    Membership(spanvm_membership::Message),
+    Disks(#[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub view: ViewId,
+    pub epoch: Epoch,
+    pub time: GuestTime,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message<'a> {
+    Coherence(PageNumber, #[serde(borrow)] Coherence<'a>),
+    Vault(PageNumber, spanvm_protection::Message),
+    /// For a home: the sender has little room left for writing its dormant copies.
+    CreditWanted,
+    /// The answer, in pages.
+    Credit(u16),
+    Letter(Letter),
+    /// About this vCPU's visit to a page.
+    Errand(VcpuId, PageNumber, Errand),
+    /// This vCPU fences those of the harts that the receiver runs.
+    Fence(VcpuId, HartSet, Fence),
+    /// The sender's vCPUs have all done this vCPU's fence.
+    Fenced(VcpuId),
+    /// The sender has nothing more on this lane for the epoch that is being staged.
+    Marker(Lane),
+    /// The marker of the urgent lane, with what the sender's vCPUs did in the epoch.
+    Tally(Tally),
+    /// For a lane's teller: the sender has sent its markers, to these peers.
+    Marked(Lane, Vec<NodeId>, Option<Tally>),
+    /// From the teller: how many peers have marked the receiver, and the sum of all tallies.
+    MarkersDue(Lane, u32, Option<Tally>),
+    /// Without protection there is no log, so the node with the devices hears that the sender has staged.
+    Staged,
+    /// And says when all have.
+    Committed(Epoch),
+    /// For the receiver to run, since the vCPUs moved at the last cut.
+    Arrival(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// For the sender's second to keep: the piece that starts at this offset.
+    Checkpoint(Part, usize, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// For the receiver to run, at the start of a view.
+    Restore(Part, #[serde(with = "serde_bytes")] &'a [u8]),
+    Hint(Hint),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Coherence<'a> {
+    Request(Request),
+    Grant(Access, #[serde(borrow)] Content<'a>),
+    Recall(Option<Access>),
+    Release(Option<Access>, #[serde(borrow)] Content<'a>),
+    /// The page as the epoch before this message's left it. The sender goes on writing it, unless it is dormant.
+    WriteBack {
+        #[serde(borrow)]
+        content: Content<'a>,
+        is_dormant: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub access: Access,
+    pub claim: Claim,
+}
+
+/// How full an epoch may be, and still grant a write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Claim {
+    #[default]
+    Ordinary,
+    /// Others wait for the writer, so it may use the room that is kept back from ordinary ones.
+    Hasty,
+    /// The page completes a store across two, and the cut would take the other away. It needs no room.
+    Overdraft,
+}
+
+/// The bytes that go with a page.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Content<'a> {
+    /// The receiver has them.
+    Unchanged,
+    Zero,
+    Packed(#[serde(with = "packed_bytes", borrow)] Packed<'a>),
+}
+
+impl Message<'_> {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Letter(_) | Self::Fence(..) | Self::Fenced(_) => Lane::Urgent,
+            Self::Tally(_) | Self::Staged | Self::Committed(_) => Lane::Urgent,
+            Self::Marked(..) | Self::MarkersDue(..) => Lane::Urgent,
+            Self::Errand(_, _, Errand::Return(_) | Errand::Summon | Errand::HastyVisit(_)) => Lane::Urgent,
+            Self::Coherence(..) | Self::Errand(..) => Lane::Pages,
+            Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) => Lane::Bulk,
+            Self::Hint(Hint::WorkingSet(_)) => Lane::Bulk,
+            Self::Hint(_) => Lane::Urgent,
+            Self::CreditWanted | Self::Credit(_) => Lane::Pages,
+            Self::Vault(_, message) => message.lane(),
+            Self::Marker(lane) => *lane,
+        }
+    }
+}
+
+impl<'a> Content<'a> {
+    /// Of a frame that nothing is writing. A missing one is zero.
+    pub fn of(frame: Option<Frame>, packer: &'a mut Packer) -> Self {
+        frame
+            .map(|frame| packer.pack(frame))
+            .filter(|packed| !packed.is_blank())
+            .map_or(Self::Zero, Self::Packed)
+    }
+
+    /// The bytes, unless the receiver has them.
+    pub fn bytes(self) -> Option<PageBytes> {
+        match self {
+            Self::Unchanged => None,
+            Self::Zero => Some([0; PAGE_BYTES]),
+            Self::Packed(packed) => Some(packed.to_page()),
+        }
+    }
+
+    /// Puts the bytes, if there are any, in a new frame.
+    pub fn store(self, pool: &Pool) -> Option<Frame> {
+        match self {
+            Self::Unchanged => None,
+            Self::Zero => Some(pool.allocate_zeroed()),
+            Self::Packed(packed) => Some(pool.allocate()).inspect(|&frame| packed.unpack(frame)),
+        }
+    }
+}
+
+mod packed_bytes {
+    use serde::de::Error;
+    use serde::{Deserializer, Serializer};
+    use spanvm_memory::Packed;
+
+    pub fn serialize<S: Serializer>(packed: &Packed, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(packed.bytes())
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Packed<'a>, D::Error> {
+        Packed::parse(serde_bytes::deserialize(from)?).ok_or_else(|| D::Error::custom("not a packed page"))
+    }
+}
+
+impl<'a> Envelope<'a> {
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, Refused> {
+        Ok(postcard::from_bytes(bytes)?)
+    }
+
+    pub fn encode(&self, with_bytes: impl FnOnce(&[u8])) {
+        thread_local!(static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+        BUFFER.with_borrow_mut(|buffer| {
+            with_bytes(postcard::to_io(self, &mut *buffer).expect("a message can be encoded"));
+            buffer.clear();
+            buffer.shrink_to(KEPT_BUFFER_BYTES);
+        });
+    }
+}
+
+/// Encodes something of any size without holding all of it. Each piece is handed over with its offset.
+pub(crate) fn encode_in_pieces(value: &impl Serialize, take: impl FnMut(usize, &[u8])) {
+    let mut pieces = BufWriter::with_capacity(PIECE_BYTES, Pieces { offset: 0, take });
+    postcard::to_io(value, &mut pieces).expect("it is plain data");
+    pieces.flush().expect("every piece is taken");
+}
+
+struct Pieces<F> {
+    offset: usize,
+    take: F,
+}
+
+impl<F: FnMut(usize, &[u8])> Write for Pieces<F> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let piece = &bytes[..bytes.len().min(PIECE_BYTES)];
+        (self.take)(self.offset, piece);
+        self.offset += piece.len();
+        Ok(piece.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Wraps a message from one node's disks to another's, to be sent on the bulk lane.
+pub fn for_disks(message: &[u8], send: impl FnOnce(&[u8])) {
+    Envelope::Disks(message).encode(send);
+}
