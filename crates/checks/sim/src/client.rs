@@ -27,6 +27,7 @@ impl Client {
             Some(Halt::Shutdown { reason }) => {
                 Err(Violation(format!("guest.c:{} failed", reason - PLATFORM_REASON)))
             }
+            Some(Halt::DiskFailed) => Err(Violation("a disk failed".into())),
             Some(Halt::Reboot) => Err(Violation("the guest asked for a reboot".into())),
         }
     }

@@ -26,4 +26,9 @@ pub struct DiskConfig {
     pub serial: String,
     /// The disk's size. The guest sees its whole 512-byte sectors.
     pub bytes: u64,
+    /// Whether a failure of the host's disk halts the guest, in place of giving it an I/O error.
+    ///
+    /// Linux drops a page that it could not write back, tells no program that does not ask, and later reads the
+    /// old content. So a job that is given such an error can go on to a wrong answer and succeed.
+    pub halts_on_error: bool,
 }

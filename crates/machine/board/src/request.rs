@@ -52,6 +52,8 @@ pub enum Halt {
     },
     /// It asked to start again, as Linux does after a panic.
     Reboot,
+    /// A request to a disk that [halts on error](crate::DiskConfig::halts_on_error) failed. The guest was not told.
+    DiskFailed,
 }
 
 impl Halt {

@@ -12,7 +12,6 @@ use spanvm_control::wire::{self, WireError};
 use spanvm_control::{Plan, Reply, Request};
 use spanvm_disk::{Catalog, DiskSpec, Extent, Import};
 use spanvm_engine::BootSpec;
-use spanvm_membership::View;
 use spanvm_transport::ClientStream;
 use spanvm_units::{PAGE_BYTES, PageNumber};
 
@@ -89,7 +88,9 @@ fn receive(node: &Node, client: &mut ClientStream, plan: &Plan) -> Result<Option
     }
 }
 
-fn check_this_server(node: &Node, view: &View) -> Result<(), LoadError> {
+fn check_this_server(node: &Node, plan: &Plan) -> Result<(), LoadError> {
+    let view = &plan.view;
+    let is_replica = view.replicas.iter().any(|replica| replica.node == node.me.id);
     let room = view.room(node.me.id).ok_or(LoadError::Plan)?;
     let needs = Needs {
         shape: view.shape,
@@ -99,8 +100,13 @@ fn check_this_server(node: &Node, view: &View) -> Result<(), LoadError> {
         has_client: false,
         budget_pages: node.me.budget_pages,
         file_pages: room.most_file_pages(),
+        replica_bytes: if is_replica { plan.replica_bytes } else { 0 },
     };
-    needs.check(&Limits::of_this_process(&node.folder.0)).map_err(LoadError::Shortage)?;
+    let limits = Limits::of_this_process(&node.folder.0);
+    needs.check(&limits).map_err(LoadError::Shortage)?;
+    if let Err(shortage) = (Needs { replica_bytes: plan.replica_bytes, ..needs }).check(&limits) {
+        tracing::warn!("this node could not take over a replica of the disks, since it has {shortage}");
+    }
     let Some(server_bytes) = node.options.own_server_bytes() else { return Ok(()) };
     needs.check_server(server_bytes, room.ram_pages()).map_err(LoadError::TooSmall)
 }
@@ -116,7 +122,7 @@ impl<'a> Cargo<'a> {
         if !is_sound {
             return Err(LoadError::Plan);
         }
-        check_this_server(node, view)?;
+        check_this_server(node, plan)?;
         let disks =
             board.disks.iter().map(|disk| DiskSpec { serial: disk.serial.clone(), bytes: disk.bytes });
         let catalog = Catalog { run: plan.run, disks: disks.collect() };

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use spanvm_board::{Board, Mark, StreamId};
+use spanvm_board::{Board, Halt, Mark, StreamId};
 use spanvm_control::wire::{self, WireError};
 use spanvm_control::{
     Downstream, GuestState, HEARTBEAT, INPUT_WINDOW_BYTES, InputProgress, Offsets, Reply, Upstream,
@@ -115,8 +115,9 @@ impl Session<'_> {
         let (mut changes, mut next_heartbeat, mut was_stalled) = (0, Instant::now(), false);
         while !self.closed.load(Ordering::Relaxed) && !is_superseded() {
             let Some(mut news) = self.visit_board(&mut sent) else { break };
-            // The client learns that the guest runs again before it sees any new work.
-            if Instant::now() >= next_heartbeat || (was_stalled && !news.is_empty()) {
+            // The client learns that the guest runs again before it sees any new work, and why a disk has failed.
+            let needs_reason = matches!(news[..], [Downstream::Halted(Halt::DiskFailed)]);
+            if Instant::now() >= next_heartbeat || (was_stalled && !news.is_empty()) || needs_reason {
                 let Some(status) = account::status(run, self.guest) else { break };
                 was_stalled = matches!(status.state, GuestState::Frozen | GuestState::Recovering);
                 news.insert(0, Downstream::Status(Box::new(status)));
@@ -177,6 +178,11 @@ impl WaitingInput {
 
 impl Sent {
     fn take_news(&mut self, board: &mut Board, released: &Mark) -> Vec<Downstream> {
+        // The guest has not stopped by itself, and nothing that it says from now on may pass for success.
+        if board.halt(released) == Some(Halt::DiskFailed) {
+            let is_news = !std::mem::replace(&mut self.halt, true);
+            return Vec::from_iter(is_news.then_some(Downstream::Halted(Halt::DiskFailed)));
+        }
         let mut news = Vec::new();
         let progress = InputProgress { accepted: board.mark().input, committed: released.input };
         if self.progress.replace(progress) != Some(progress) {

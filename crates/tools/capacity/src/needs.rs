@@ -51,6 +51,8 @@ pub struct Needs {
     pub budget_pages: u32,
     /// What they may keep in files, together.
     pub file_pages: u64,
+    /// What their replicas of the guest's disks will take, together, before the job has written anything.
+    pub replica_bytes: u64,
 }
 
 /// A limit that is too low.
@@ -106,7 +108,7 @@ impl Needs {
                 let client = if self.has_client { CLIENT_THREADS + nodes } else { 0 };
                 here * (THREADS_BESIDE_WORKERS + cores.min(vcpus + 1)) + client
             }
-            Resource::Disk => self.file_pages * PAGE_BYTES as u64,
+            Resource::Disk => (self.file_pages * PAGE_BYTES as u64).saturating_add(self.replica_bytes),
         }
     }
 
@@ -138,7 +140,11 @@ impl fmt::Display for Shortage {
             Resource::FilesOfOneProcess => ("few file descriptors", "in a node", "use fewer nodes"),
             Resource::Files => ("few file descriptors", "in all", "use fewer nodes"),
             Resource::Threads => ("few threads", "in all", "use fewer nodes"),
-            Resource::Disk => ("little disk", "for what is beyond --node-memory", "raise --node-memory"),
+            Resource::Disk => (
+                "little disk",
+                "for its disks, its inputs and any memory beyond --node-memory",
+                "use a folder on a larger disk",
+            ),
         };
         let [needed, available] = [needed, available].map(|amount| match resource {
             Resource::Memory | Resource::AddressSpace | Resource::Disk => Bytes(amount).to_string(),

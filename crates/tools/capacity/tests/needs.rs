@@ -17,6 +17,7 @@ fn local(nodes: usize, ram_gib: u32, boots_linux: bool) -> Needs {
         has_client: true,
         budget_pages: GIB_PAGES,
         file_pages: 9,
+        replica_bytes: 0,
     }
 }
 

@@ -1,8 +1,10 @@
 //! `spanvm plan`: its flags, and its exit status.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use clap::{Args, value_parser};
-use spanvm_client::{PlanOptions, Size};
+use spanvm_client::{PlanOptions, Size, StorageOptions};
 
 #[derive(Args)]
 pub struct Plan {
@@ -33,6 +35,27 @@ pub struct Plan {
     /// The speed of each server's link, in Gbit/s
     #[arg(long, value_name = "N", default_value_t = 25.0, value_parser = speed)]
     link_gbit: f64,
+    /// The image that the job runs in [default: as for `spanvm run`]
+    #[arg(long, value_name = "DIR")]
+    image: Option<PathBuf>,
+    /// The job's --disk, which is counted as full
+    #[arg(long, value_name = "FILE")]
+    disk: Option<PathBuf>,
+    /// A file or folder that the job takes as input
+    #[arg(long = "in", value_name = "PATH")]
+    input_paths: Vec<PathBuf>,
+    /// The size of any inputs that --in does not name
+    #[arg(long, value_name = "SIZE")]
+    inputs: Option<Size>,
+    /// All that the job writes outside /job/out, even if it deletes it again
+    #[arg(long, value_name = "SIZE")]
+    scratch: Option<Size>,
+    /// What the job leaves in /job/out
+    #[arg(long, value_name = "SIZE")]
+    results: Option<Size>,
+    /// The free space in each node's folder
+    #[arg(long, value_name = "SIZE")]
+    server_disk: Option<Size>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -47,9 +70,13 @@ impl Plan {
         let safe = self.server_memory.map(|server| Size(spanvm_capacity::budget_within(server.0, cores)));
         let node_memory = self.node_memory.or(safe).expect("one of the two is required");
         let options = PlanOptions { vcpus, memory, nodes, node_memory, node_disk, protect };
-        let forecast = spanvm_client::plan(&options, cores, self.link_gbit)?;
+        let Self {
+            image, disk, input_paths: inputs, inputs: more_inputs, scratch, results, server_disk, ..
+        } = self;
+        let files = StorageOptions { image, disk, inputs, more_inputs, scratch, results, server_disk };
+        let forecast = spanvm_client::plan(&options, &files, cores, self.link_gbit)?;
         crate::print(&forecast, self.json)?;
-        Ok(u8::from(!forecast.fits_protected_in_ram))
+        Ok(u8::from(!(forecast.fits_protected_in_ram && forecast.fits_on_disk)))
     }
 }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGPIPE, SIGTERM};
 use signal_hook::iterator::Signals;
+use spanvm_board::Halt;
 use spanvm_forward::Forwarder;
 use spanvm_job::Job;
 use spanvm_transport::VERSION;
@@ -172,6 +173,7 @@ impl Client {
         thread::spawn(move || {
             // A job that ended has said so before this.
             notifier.send(match follower.follow() {
+                Ok(Halt::DiskFailed) => Notice::Failed(Error::DiskFailed),
                 Ok(_) if has_job => Notice::Failed(Error::HaltedEarly(log)),
                 Ok(halt) => Notice::Finished(halt.exit_status()),
                 Err(error) => Notice::Failed(error),

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use spanvm_capacity::Bytes;
 use spanvm_control::CallError;
 use spanvm_membership::DoesNotFit;
 use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, NodeId};
@@ -26,6 +27,11 @@ pub enum Error {
     DiskSize { path: PathBuf, bytes: u64 },
     #[error("another guest has {} as its --disk: stop that one, or use a copy", .0.display())]
     DiskInUse(PathBuf),
+    #[error(
+        "the inputs take {}, and the image's disk has room for {}: build an image with a larger --size, which `spanvm plan` works out",
+        Bytes(*.staged_bytes), Bytes(*.free_bytes)
+    )]
+    ImageTooSmall { staged_bytes: u64, free_bytes: u64 },
     #[error("a COMMAND needs an image to run in: give --image")]
     CommandWithoutImage,
     #[error("{0}; add nodes, raise --node-memory or --node-disk, or lower --memory")]
@@ -89,6 +95,10 @@ pub enum Error {
     AllNodesLost,
     #[error("the guest halted before its command ended: see {}", .0.display())]
     HaltedEarly(PathBuf),
+    #[error(
+        "no replica could read or write the guest's disk, so the guest was halted before it could use wrong data: if the nodes' folders are full, `spanvm plan` says how much room they need"
+    )]
+    DiskFailed,
     #[error("whatever read the output has gone")]
     ReaderGone,
 

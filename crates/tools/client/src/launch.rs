@@ -87,7 +87,8 @@ impl Launch {
 
     fn plan(&self, run: RunId, view: View, boot: &Boot) -> Plan {
         let board = self.machine.board.clone();
-        Plan { run, view: Arc::new(view), board, entry: boot.entry, device_tree: boot.device_tree }
+        let (replica_bytes, &Boot { entry, device_tree, .. }) = (self.machine.replica_bytes, boot);
+        Plan { run, view: Arc::new(view), board, replica_bytes, entry, device_tree }
     }
 }
 

@@ -8,8 +8,8 @@ use std::time::SystemTime;
 
 use spanvm_board::boot::{self, Boot, NumaNode};
 use spanvm_board::{Config, DiskConfig};
-use spanvm_disk::{Export, Extents};
-use spanvm_job::{JOB_COMMAND_LINE, SHELL_COMMAND_LINE};
+use spanvm_disk::Export;
+use spanvm_job::{JOB_COMMAND_LINE, Request, SHELL_COMMAND_LINE, staged_bytes};
 use spanvm_membership::View;
 use spanvm_symbols::Sources;
 use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, PAGE_BYTES, PageNumber};
@@ -47,6 +47,8 @@ pub(crate) struct Machine {
     pub board: Config,
     /// The content of each of the board's disks.
     pub disk_files: Vec<PathBuf>,
+    /// The room that a replica of them takes once the job's inputs are there.
+    pub replica_bytes: u64,
     kernel_path: PathBuf,
     image: Option<PathBuf>,
     kernel: Vec<u8>,
@@ -54,8 +56,36 @@ pub(crate) struct Machine {
     command_line: String,
 }
 
+/// The size of a file that holds a disk.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct DiskFile {
+    pub bytes: u64,
+    /// How much of it is not holes. A replica of it takes no more.
+    pub stored_bytes: u64,
+}
+
+impl DiskFile {
+    /// The root disk of an image, or of the default image if that exists.
+    pub fn of_image(image: Option<&Path>) -> Result<Option<Self>, Error> {
+        let measure = |image: &Path| Self::measure(&root_disk_of(image), IMAGE_ADVICE);
+        image.map_or_else(|| Ok(measure(&default_image()).ok()), |image| measure(image).map(Some))
+    }
+
+    pub fn measure(path: &Path, advice: &'static str) -> Result<Self, Error> {
+        check_is_file(path, advice)?;
+        let file = File::open(path).and_then(|file| file.metadata()).map_err(Error::file("open", path))?;
+        Ok(Self { bytes: file.len(), stored_bytes: file.len().min(file.blocks() * SECTOR_BYTES) })
+    }
+
+    /// The most that a file system on it can have free. A file with no holes does not show how much is in use.
+    pub fn free_bytes(self) -> u64 {
+        if self.stored_bytes == self.bytes { self.bytes } else { self.bytes - self.stored_bytes }
+    }
+}
+
 impl Machine {
-    pub fn check(options: &MachineOptions, has_job: bool) -> Result<Self, Error> {
+    pub fn check(options: &MachineOptions, job: Option<&Request>) -> Result<Self, Error> {
+        let has_job = job.is_some();
         let image = options.image.clone().or_else(|| options.kernel.is_none().then(default_image));
         let (kernel_path, advice) = match (&options.kernel, &image) {
             (None, Some(image)) => (image.join("Image"), IMAGE_ADVICE),
@@ -70,6 +100,7 @@ impl Machine {
         let mut machine = Self {
             board: board(options)?,
             disk_files: Vec::new(),
+            replica_bytes: 0,
             kernel: read(&kernel_path, advice)?,
             kernel_path,
             image: image.clone(),
@@ -78,26 +109,37 @@ impl Machine {
                 .join(" "),
         };
         if let Some(image) = image {
-            machine.add_disk(ROOT_SERIAL, &image.join("rootfs.ext4"), IMAGE_ADVICE)?;
+            let root = machine.add_disk(ROOT_SERIAL, &root_disk_of(&image), true, IMAGE_ADVICE)?;
+            let staged_bytes = staged_bytes(job.map_or(&[], |job| &job.inputs))?;
+            if staged_bytes > root.free_bytes() {
+                return Err(Error::ImageTooSmall { staged_bytes, free_bytes: root.free_bytes() });
+            }
+            machine.replica_bytes += staged_bytes;
         }
         if let Some(path) = &options.disk {
-            let bytes =
-                machine.add_disk(DATA_SERIAL, path, "make a file for --disk with `truncate -s 1G`")?;
+            let advice = "make a file for --disk with `truncate -s 1G`";
+            let DiskFile { bytes, .. } = machine.add_disk(DATA_SERIAL, path, has_job, advice)?;
             // Better to learn now than after the job that it cannot be written back.
             drop(Export::begin(path, bytes)?);
         }
         Ok(machine)
     }
 
-    fn add_disk(&mut self, serial: &str, path: &Path, advice: &'static str) -> Result<u64, Error> {
-        check_is_file(path, advice)?;
-        let bytes = Extents::open(path)?.bytes();
+    fn add_disk(
+        &mut self,
+        serial: &str,
+        path: &Path,
+        halts_on_error: bool,
+        advice: &'static str,
+    ) -> Result<DiskFile, Error> {
+        let file @ DiskFile { bytes, stored_bytes } = DiskFile::measure(path, advice)?;
         if bytes == 0 || !bytes.is_multiple_of(SECTOR_BYTES) {
             return Err(Error::DiskSize { path: path.to_owned(), bytes });
         }
-        self.board.disks.push(DiskConfig { serial: serial.to_owned(), bytes });
+        self.board.disks.push(DiskConfig { serial: serial.to_owned(), bytes, halts_on_error });
         self.disk_files.push(path.to_owned());
-        Ok(bytes)
+        self.replica_bytes += stored_bytes;
+        Ok(file)
     }
 
     /// About how much of the disks is not holes.
@@ -110,7 +152,7 @@ impl Machine {
         let absolute = |path: &PathBuf| std::path::absolute(path).unwrap_or_default();
         Sources {
             kernel: absolute(&self.kernel_path),
-            root_disk: self.image.as_ref().map(|image| absolute(&image.join("rootfs.ext4"))),
+            root_disk: self.image.as_ref().map(|image| absolute(&root_disk_of(image))),
             inputs: inputs.iter().map(absolute).collect(),
         }
     }
@@ -155,6 +197,10 @@ fn board(&MachineOptions { vcpus, memory, .. }: &MachineOptions) -> Result<Confi
         wall_clock_at_boot_ns: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,
         rng_seed: rand::random(),
     })
+}
+
+fn root_disk_of(image: &Path) -> PathBuf {
+    image.join("rootfs.ext4")
 }
 
 /// `$SPANVM_IMAGE`, or the image in the tree that this program was built in, or else in the current folder.

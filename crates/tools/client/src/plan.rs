@@ -12,7 +12,8 @@ use spanvm_membership::{Aftermath, Layout, Member, Shape, View, place};
 use spanvm_units::{NodeId, PAGE_BYTES};
 
 use crate::machine::check_size;
-use crate::{Error, Size};
+use crate::storage::Storage;
+use crate::{Error, Size, StorageOptions};
 
 /// A guest, and servers that are all alike.
 #[derive(Clone, Copy, Debug)]
@@ -36,11 +37,14 @@ pub struct PlanOptions {
 pub struct Forecast {
     /// Whether the guest runs protected with nothing on disk.
     pub fits_protected_in_ram: bool,
+    /// Whether the job's files fit on the image's disk and, if their room is known, in the nodes' folders.
+    pub fits_on_disk: bool,
     /// Why `spanvm run` would refuse it, if it would.
     refusal: Option<String>,
     start: Option<Fullest>,
     after_loss: Option<Loss>,
     server: Server,
+    storage: Storage,
 }
 
 /// The most RAM that a server needs.
@@ -80,26 +84,30 @@ struct Loss {
 }
 
 /// Does the arithmetic for servers with so many `cores`, and links of `link_gbit_s`. A guest that does not fit is an answer too.
-pub fn plan(options: &PlanOptions, cores: usize, link_gbit_s: f64) -> Result<Forecast, Error> {
+pub fn plan(
+    options: &PlanOptions,
+    files: &StorageOptions,
+    cores: usize,
+    link_gbit_s: f64,
+) -> Result<Forecast, Error> {
     check_size(options.vcpus, options.memory)?;
     let budget_bytes = bytes(options.node_memory.pages().into());
     let overhead = Overhead::of(budget_bytes, cores, options.vcpus);
     let server = Server { cores, bytes: budget_bytes + overhead.bytes(), budget_bytes, overhead };
-    Ok(match options.first_view() {
-        Ok(view) => {
-            let start = Fullest::from(view.layout());
-            Forecast {
-                fits_protected_in_ram: start.protected && start.on_disk_bytes == 0,
-                refusal: None,
-                start: Some(start),
-                after_loss: view.aftermath().map(|aftermath| Loss::new(aftermath, link_gbit_s)),
-                server,
-            }
-        }
-        Err(refusal) => {
-            let refusal = Some(refusal.to_string());
-            Forecast { fits_protected_in_ram: false, refusal, start: None, after_loss: None, server }
-        }
+    let view = options.first_view();
+    let start = view.as_ref().ok().map(|view| Fullest::from(view.layout()));
+    let aftermath = view.as_ref().ok().and_then(View::aftermath);
+    let after_loss = aftermath.map(|aftermath| Loss::new(aftermath, link_gbit_s));
+    let spill_bytes = after_loss.map(|loss| loss.free_disk_bytes).or(start.map(|start| start.on_disk_bytes));
+    let storage = Storage::of(files, spill_bytes.unwrap_or(0))?;
+    Ok(Forecast {
+        fits_protected_in_ram: start.is_some_and(|start| start.protected && start.on_disk_bytes == 0),
+        fits_on_disk: storage.fits(),
+        refusal: view.err().map(|refusal| refusal.to_string()),
+        start,
+        after_loss,
+        server,
+        storage,
     })
 }
 
@@ -186,13 +194,13 @@ impl fmt::Display for Forecast {
         writeln!(f, "{}\n", start.verdict())?;
         let Some(loss) = self.after_loss else {
             start.rows().iter().try_for_each(|(name, cell)| writeln!(f, "{name:<26}{cell:>14}"))?;
-            return write!(f, "\nThe loss of any node ends the guest.\n\n{}", self.server);
+            return write!(f, "\nThe loss of any node ends the guest.\n\n{}\n{}", self.server, self.storage);
         };
         writeln!(f, "{:<26}{:>14}{:>16}", "", "at the start", "after one loss")?;
         for ((name, before), (_, after)) in start.rows().into_iter().zip(loss.fullest.rows()) {
             writeln!(f, "{name:<26}{before:>14}{after:>16}")?;
         }
-        write!(f, "\n{loss}\n{}", self.server)
+        write!(f, "\n{loss}\n{}\n{}", self.server, self.storage)
     }
 }
 
@@ -226,14 +234,6 @@ impl fmt::Display for Loss {
             Bytes(self.traffic_bytes)
         )?;
         let until = if self.fullest.protected { "then" } else { "a node is added" };
-        writeln!(f, "Until {until}, a second loss freezes the guest.")?;
-        if self.free_disk_bytes > 0 {
-            let free = Bytes(self.free_disk_bytes);
-            writeln!(
-                f,
-                "Keep {free} free in each node's folder, for a loss and for the node that replaces it."
-            )?;
-        }
-        Ok(())
+        writeln!(f, "Until {until}, a second loss freezes the guest.")
     }
 }

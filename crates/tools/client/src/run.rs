@@ -61,7 +61,7 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     allow_many_files();
     // Even the checks make files, which must not be left behind.
     let signals = heed_signals()?;
-    let machine = Machine::check(&options.machine, options.job.is_some())?;
+    let machine = Machine::check(&options.machine, options.job.as_ref())?;
     if let Some(summary) = &options.summary {
         drop(Export::begin(summary, 0)?);
     }
@@ -75,7 +75,7 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     }
     let run = options.record(id, &state, &machine)?;
     state.save_run(&run)?;
-    match set_up(&mut client, &run, options) {
+    match set_up(&mut client, &run, options, &machine) {
         Ok((follower, addresses)) => {
             let &RunOptions { protect, interpret, node_disk, .. } = options;
             client.attend(&run, follower, Some(Launch { machine, addresses, protect, interpret, node_disk }))
@@ -110,12 +110,13 @@ fn set_up(
     client: &mut Client,
     run: &Run,
     options: &RunOptions,
+    machine: &Machine,
 ) -> Result<(Follower, Vec<SocketAddr>), Error> {
     let MachineOptions { vcpus, memory, .. } = options.machine;
     let began =
         Event::Began { run: run.id.to_string(), nodes: options.nodes.count(), vcpus, memory_bytes: memory.0 };
     events::begin(&client.state, &began)?;
-    options.check_this_machine(client.state.path())?;
+    options.check_this_machine(client.state.path(), machine)?;
     let streams = client.state.streams();
     if streams.exists() {
         fs::remove_dir(&streams).map_err(Error::file("use", &streams))?;
@@ -135,14 +136,15 @@ fn set_up(
 
 impl RunOptions {
     /// Checks that local nodes would have what they need. A server checks for itself when it is loaded.
-    fn check_this_machine(&self, folder: &Path) -> Result<(), Error> {
+    fn check_this_machine(&self, folder: &Path, machine: &Machine) -> Result<(), Error> {
         let NodeOptions::Local { count: nodes, memory: cap, .. } = self.nodes else { return Ok(()) };
         let (MachineOptions { vcpus, memory, .. }, &Self { node_disk, protect, .. }) = (&self.machine, self);
         let node_memory = cap.unwrap_or(generous(*memory));
         let plan = PlanOptions { vcpus: *vcpus, memory: *memory, nodes, node_memory, node_disk, protect };
         let view = cap.map(|_| plan.first_view()).transpose()?;
+        let shape = Shape::new(*vcpus as u16, memory.pages(), nodes, protect);
         let needs = Needs {
-            shape: Shape::new(*vcpus as u16, memory.pages(), nodes, protect),
+            shape,
             boots_linux: self.machine.kernel.is_none(),
             nodes,
             nodes_here: nodes,
@@ -153,6 +155,7 @@ impl RunOptions {
                 .flat_map(|view| view.rooms())
                 .map(|(_, room)| room.most_file_pages())
                 .sum(),
+            replica_bytes: machine.replica_bytes * if shape.protect { 2 } else { 1 },
         };
         needs.check(&Limits::of_this_process(folder)).map_err(Error::Shortage)
     }

@@ -79,6 +79,8 @@ pub struct Plan {
     pub view: Arc<View>,
     /// Its devices.
     pub board: Config,
+    /// The room that a replica of its disks will take once the job's inputs are on them.
+    pub replica_bytes: u64,
     /// Where vCPU 0 starts.
     pub entry: u64,
     /// The address of the device tree.

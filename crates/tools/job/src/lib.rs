@@ -24,11 +24,12 @@ mod stream;
 pub use error::JobError;
 pub use job::Job;
 pub use progress::Phase;
-pub use request::Request;
+pub use request::{Request, staged_bytes};
 pub use siphon::siphon;
 pub use stream::Stream;
 
 /// The kernel command line that boots an image to a shell on the console.
 pub const SHELL_COMMAND_LINE: &str = "console=ttyS0 root=/dev/vda rw panic=-1";
-/// The kernel command line that boots an image to run a job.
-pub const JOB_COMMAND_LINE: &str = "console=ttyS0 root=/dev/vda rw panic=-1 spanvm.job";
+/// The kernel command line that boots an image to run a job. A damaged root file system ends the job.
+pub const JOB_COMMAND_LINE: &str =
+    "console=ttyS0 root=/dev/vda rw rootflags=errors=panic panic=-1 spanvm.job";

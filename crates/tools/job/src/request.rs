@@ -17,6 +17,7 @@ use crate::record::{Kind, Record};
 
 /// Linux's `MAX_ARG_STRLEN`, which counts the final zero.
 const MAX_ARGUMENT_BYTES: usize = 128 << 10;
+const GUEST_BLOCK_BYTES: u64 = 4096;
 
 /// A job as the user gives it.
 #[derive(Clone, Debug, Default)]
@@ -27,6 +28,23 @@ pub struct Request {
     pub inputs: Vec<PathBuf>,
     /// The folder that takes what is left in `/job/out`.
     pub out: Option<PathBuf>,
+}
+
+/// The room that some `--in` paths take on the guest's disk.
+pub fn staged_bytes(inputs: &[PathBuf]) -> Result<u64, JobError> {
+    inputs.iter().map(|given| tree_bytes(&fs::canonicalize(given).map_err(JobError::input(given))?)).sum()
+}
+
+fn tree_bytes(path: &Path) -> Result<u64, JobError> {
+    let unreadable = JobError::input(path);
+    let metadata = fs::symlink_metadata(path).map_err(&unreadable)?;
+    let mut bytes = metadata.len().next_multiple_of(GUEST_BLOCK_BYTES);
+    if metadata.is_dir() {
+        for child in fs::read_dir(path).map_err(&unreadable)? {
+            bytes += tree_bytes(&child.map_err(&unreadable)?.path())?;
+        }
+    }
+    Ok(bytes)
 }
 
 /// The job stream's input, up to and including the record that starts the command.

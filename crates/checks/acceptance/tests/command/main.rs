@@ -6,6 +6,7 @@ mod cluster;
 mod cluster_file;
 mod code;
 mod console;
+mod disks;
 mod finding;
 mod habits;
 mod jobs;

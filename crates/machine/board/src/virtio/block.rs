@@ -15,7 +15,7 @@ use super::queue::Queue;
 use super::{Description, Device};
 use crate::dma::{Pass, Ram, Stop};
 use crate::outside::{DiskQueue, Outside};
-use crate::{DiskConfig, DiskOp};
+use crate::{DiskConfig, DiskOp, Halt};
 
 const SECTOR_BYTES: u64 = 512;
 const HEADER_BYTES: usize = 16;
@@ -29,6 +29,7 @@ pub(super) struct Block {
     disk: usize,
     serial: [u8; VIRTIO_BLK_ID_BYTES as usize],
     sectors: u64,
+    halts_on_error: bool,
     requests: Requests,
 }
 
@@ -64,7 +65,8 @@ enum Action {
 impl Block {
     pub fn new(disk: usize, config: &DiskConfig) -> Self {
         let serial = std::array::from_fn(|i| config.serial.as_bytes().get(i).copied().unwrap_or(0));
-        Self { disk, serial, sectors: config.bytes / SECTOR_BYTES, requests: Requests::default() }
+        let (sectors, halts_on_error) = (config.bytes / SECTOR_BYTES, config.halts_on_error);
+        Self { disk, serial, sectors, halts_on_error, requests: Requests::default() }
     }
 
     fn take_requests(&mut self, queue: &mut Queue, ram: &mut Ram, disks: &mut DiskQueue) -> Result<(), Stop> {
@@ -138,7 +140,7 @@ impl Block {
         self.requests.leaving.push_back(Reply { message: Message { chain, bytes }, status });
     }
 
-    fn send_replies(&mut self, queue: &mut Queue, ram: &mut Ram, disks: &mut DiskQueue) -> Result<(), Stop> {
+    fn send_replies(&mut self, queue: &mut Queue, ram: &mut Ram, outside: &mut Outside) -> Result<(), Stop> {
         loop {
             while let Some(Reply { message: Message { chain, bytes }, status }) =
                 self.requests.leaving.front_mut()
@@ -149,7 +151,11 @@ impl Block {
                 queue.finish(chain);
                 self.requests.leaving.pop_front();
             }
-            let Some(result) = disks.collect(self.disk) else { return Ok(()) };
+            let Some(result) = outside.disks.collect(self.disk) else { return Ok(()) };
+            if result.data.is_err() && self.halts_on_error {
+                outside.halt.get_or_insert(Halt::DiskFailed);
+                continue;
+            }
             // A request from before a reset has no chain.
             if let Some(chain) = self.requests.at_disk.remove(&result.id) {
                 self.reply(chain, result.data.map(|data| data.into()).map_err(|_| Status::IoError));
@@ -187,7 +193,7 @@ impl Device for Block {
 
     fn advance(&mut self, queues: &mut [Queue], pass: &mut Pass, outside: &mut Outside) {
         pass.run(|ram| self.take_requests(&mut queues[0], ram, &mut outside.disks));
-        pass.run(|ram| self.send_replies(&mut queues[0], ram, &mut outside.disks));
+        pass.run(|ram| self.send_replies(&mut queues[0], ram, outside));
     }
 
     /// Results that nobody will hear of must not keep the other disks' room.

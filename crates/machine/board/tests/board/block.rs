@@ -1,6 +1,6 @@
 //! The virtio block device, and the requests that it hands to the disks.
 
-use spanvm_board::{DiskError, DiskOp, DiskRequest, MAX_PENDING_DISK_BYTES, Mark};
+use spanvm_board::{Board, DiskError, DiskOp, DiskRequest, Halt, MAX_PENDING_DISK_BYTES, Mark};
 
 use crate::rig::*;
 
@@ -104,6 +104,18 @@ fn failed_or_short_read_is_an_io_error() {
         rig.board.handle_disk_done(id, result);
         assert_eq!(ring.reap(&mut rig).unwrap().bytes, [&[0; 512][..], &[IO_ERROR]].concat());
     }
+}
+
+#[test]
+fn failure_of_a_disk_that_halts_on_error_is_never_shown_to_the_guest() {
+    let (mut rig, mut config) = (Rig::new(1), config(1));
+    config.disks[0].halts_on_error = true;
+    rig.board = Board::new(&config);
+    let [mut ring] = start(&mut rig, ROOT_DISK, [0]);
+    ring.send(&mut rig, &[&header(READ, 0)], &[512, 1]);
+    rig.board.handle_disk_done(0, Err(DiskError));
+    assert!(ring.reap(&mut rig).is_none());
+    assert_eq!(rig.board.halt(&rig.board.mark()), Some(Halt::DiskFailed));
 }
 
 #[test]

@@ -23,7 +23,8 @@ pub const NET: u64 = 2;
 pub const PORTS: u64 = 3;
 
 pub fn config(vcpus: usize) -> Config {
-    let disk = |serial: &str| DiskConfig { serial: serial.to_owned(), bytes: DISK_BYTES };
+    let disk =
+        |serial: &str| DiskConfig { serial: serial.to_owned(), bytes: DISK_BYTES, halts_on_error: false };
     Config {
         vcpus,
         ram_bytes: RAM_BYTES,

@@ -1,0 +1,115 @@
+//! The disk space that a job needs, for `spanvm plan`.
+//!
+//! A job's inputs, scratch files and results are all on the guest's root disk, of which two nodes keep a replica.
+//! Any node may be asked to, so each needs the room.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use serde::Serialize;
+use spanvm_capacity::Bytes;
+use spanvm_job::staged_bytes;
+
+use crate::machine::DiskFile;
+use crate::{Error, Size};
+
+/// ext4's tables and the blocks that it holds back, and a replica's checksums, take less than a fiftieth together.
+const BYTES_PER_BYTE_OF_OVERHEAD: u64 = 50;
+
+/// The files of a job, and the room that there is for them.
+#[derive(Clone, Debug, Default)]
+pub struct StorageOptions {
+    /// The image, if not the default one.
+    pub image: Option<PathBuf>,
+    /// The `--disk` file, which is taken to fill up.
+    pub disk: Option<PathBuf>,
+    /// Inputs that exist.
+    pub inputs: Vec<PathBuf>,
+    /// The size of any other inputs.
+    pub more_inputs: Option<Size>,
+    /// All that the job writes outside `/job/out`.
+    pub scratch: Option<Size>,
+    /// What it leaves in `/job/out`.
+    pub results: Option<Size>,
+    /// The free space in each node's folder, if that is known.
+    pub server_disk: Option<Size>,
+}
+
+/// What a node's folder must hold.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(crate) struct Storage {
+    image_bytes: u64,
+    input_bytes: u64,
+    scratch_bytes: u64,
+    result_bytes: u64,
+    data_disk_bytes: u64,
+    overhead_bytes: u64,
+    /// Guest memory, after a loss.
+    spill_bytes: u64,
+    /// All of those.
+    folder_bytes: u64,
+    /// The least `--size` of the image.
+    root_disk_bytes: u64,
+    image_is_too_small: bool,
+    folder_is_too_small: bool,
+}
+
+impl Storage {
+    pub fn of(options: &StorageOptions, spill_bytes: u64) -> Result<Self, Error> {
+        let bytes = |size: Option<Size>| size.map_or(0, |size| size.0);
+        let sum = |parts: &[u64]| parts.iter().copied().fold(0, u64::saturating_add);
+        let image = DiskFile::of_image(options.image.as_deref())?;
+        let data_disk = options.disk.as_deref().map(|path| DiskFile::measure(path, "check --disk"));
+        let data_disk_bytes = data_disk.transpose()?.unwrap_or_default().bytes;
+        let image_bytes = image.unwrap_or_default().stored_bytes;
+        let input_bytes = sum(&[staged_bytes(&options.inputs)?, bytes(options.more_inputs)]);
+        let (scratch_bytes, result_bytes) = (bytes(options.scratch), bytes(options.results));
+        let job_bytes = sum(&[input_bytes, scratch_bytes, result_bytes]);
+        let overhead_bytes = job_bytes / BYTES_PER_BYTE_OF_OVERHEAD;
+        let root_disk_bytes = sum(&[image_bytes, job_bytes, overhead_bytes]);
+        let folder_bytes = sum(&[root_disk_bytes, data_disk_bytes, spill_bytes]);
+        Ok(Self {
+            image_bytes,
+            input_bytes,
+            scratch_bytes,
+            result_bytes,
+            data_disk_bytes,
+            overhead_bytes,
+            spill_bytes,
+            folder_bytes,
+            root_disk_bytes,
+            image_is_too_small: image.is_some_and(|it| it.free_bytes() < sum(&[job_bytes, overhead_bytes])),
+            folder_is_too_small: options.server_disk.is_some_and(|free| free.0 < folder_bytes),
+        })
+    }
+
+    pub fn fits(&self) -> bool {
+        !self.image_is_too_small && !self.folder_is_too_small
+    }
+}
+
+impl fmt::Display for Storage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "Each node needs {} free in its folder:", Bytes(self.folder_bytes))?;
+        let parts = [
+            ("the image", self.image_bytes),
+            ("--in and --inputs", self.input_bytes),
+            ("--scratch", self.scratch_bytes),
+            ("--results", self.result_bytes),
+            ("--disk", self.data_disk_bytes),
+            ("tables and checksums", self.overhead_bytes),
+            ("guest memory", self.spill_bytes),
+        ];
+        for (name, bytes) in parts {
+            writeln!(f, "  {name:<24}{:>14}", Bytes(bytes).to_string())?;
+        }
+        if self.folder_is_too_small {
+            writeln!(f, "That is more than --server-disk: the job would fill the servers' disks.")?;
+        }
+        if self.image_is_too_small {
+            let gib = self.root_disk_bytes.div_ceil(1 << 30);
+            writeln!(f, "The job does not fit on the image's disk: build the image with --size {gib}G.")?;
+        }
+        Ok(())
+    }
+}
