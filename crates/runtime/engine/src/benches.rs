@@ -15,7 +15,7 @@ use crossbeam_queue::SegQueue;
 use crate::schedule::{Rank, Task};
 use crate::waiting::{Effort, Waiting};
 
-/// One turn in this many goes to the ordinary queue first.
+/// One turn in this many goes to the ordinary queue first, and another to the vCPUs that resume.
 const FAIR_TURN: u32 = 8;
 /// And one in this many is not for the favourite.
 const UNFAVOURED_TURN: u32 = 5;
@@ -43,6 +43,7 @@ struct Bench {
     favourite: AtomicUsize,
     favoured: SegQueue<Task>,
     pinning: SegQueue<Task>,
+    resuming: SegQueue<Task>,
     ordinary: SegQueue<Task>,
     /// Set by its worker at every turn, and cleared by the others now and then.
     is_attended: AtomicBool,
@@ -90,6 +91,7 @@ impl Benches {
         match rank {
             _ if seat == Some(bench.favourite.load(Relaxed)) => bench.favoured.push(task),
             Rank::Pinning => bench.pinning.push(task),
+            Rank::Resuming => bench.resuming.push(task),
             _ => bench.ordinary.push(task),
         }
     }
@@ -141,10 +143,12 @@ impl Benches {
         own.is_empty()
     }
 
-    /// How many tasks are on a worker's bench, unless one is in a hurry.
-    pub fn only_ordinary(&self, place: &Place) -> Option<usize> {
+    /// Whether a task may go on with its quantum: only ordinary ones wait. A favourite may not, since it has most
+    /// turns already, and the others get only one slice from each of theirs.
+    pub fn lets_keep_core(&self, place: &Place, task: Task) -> bool {
         let own = &self.all[self.own(place)];
-        (own.favoured.is_empty() && own.pinning.is_empty()).then(|| own.ordinary.len())
+        let is_favourite = matches!(task, Task::Seat(seat) if seat == own.favourite.load(Relaxed));
+        !is_favourite && own.favoured.is_empty() && own.pinning.is_empty() && own.resuming.is_empty()
     }
 
     pub fn pop(&self, place: &mut Place) -> Option<Task> {
@@ -186,16 +190,19 @@ impl Benches {
 
 impl Bench {
     fn new() -> Self {
-        let (favoured, pinning, ordinary, is_attended) = Default::default();
-        Self { favourite: NO_FAVOURITE.into(), favoured, pinning, ordinary, is_attended }
+        let (favoured, pinning, resuming, ordinary, is_attended) = Default::default();
+        Self { favourite: NO_FAVOURITE.into(), favoured, pinning, resuming, ordinary, is_attended }
     }
 
     fn len(&self) -> usize {
-        self.pinning.len() + self.ordinary.len()
+        self.pinning.len() + self.resuming.len() + self.ordinary.len()
     }
 
     fn is_empty(&self) -> bool {
-        self.favoured.is_empty() && self.pinning.is_empty() && self.ordinary.is_empty()
+        self.favoured.is_empty()
+            && self.pinning.is_empty()
+            && self.resuming.is_empty()
+            && self.ordinary.is_empty()
     }
 
     fn pop(&self, turn: u32) -> Option<Task> {
@@ -204,7 +211,11 @@ impl Bench {
     }
 
     fn pop_unfavoured(&self, turn: u32) -> Option<Task> {
-        let fair = turn.is_multiple_of(FAIR_TURN).then(|| self.ordinary.pop()).flatten();
-        fair.or_else(|| self.pinning.pop()).or_else(|| self.ordinary.pop())
+        let first = match turn % FAIR_TURN {
+            0 => &self.ordinary,
+            1 => &self.resuming,
+            _ => &self.pinning,
+        };
+        [first, &self.pinning, &self.resuming, &self.ordinary].into_iter().find_map(SegQueue::pop)
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A hasty vCPU comes first, since others wait for it and it has little to do. Then comes crossing a cut, and chores if
 //! they are short of hands, since every node waits for those. Then comes whatever has a page pinned, since another node
-//! may; but not always, or the rest could starve. A vCPU that spins gets a short turn now and then, and all the turns that nothing else wants.
+//! may, and then a vCPU that resumes its [quantum](crate::stint); but not always, or the rest could starve. A vCPU that spins
+//! gets a short turn now and then, and all the turns that nothing else wants.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +18,7 @@ use crate::context::Context;
 use crate::machine::Loans;
 use crate::patience::Mutex;
 use crate::scouting::Scout;
-use crate::stint::Stint;
+use crate::stint::Quantum;
 use crate::waiting::Effort;
 
 /// A vCPU that spins gets a turn after this much work, of which every slice counts as a sixteenth at least.
@@ -30,6 +31,10 @@ const MOST_HASTY_IN_A_ROW: u32 = 256;
 pub(crate) enum Rank {
     Hasty,
     Pinning,
+    /// Its last slice ended early, and some of its quantum is left.
+    Resuming,
+    /// Some of its quantum is left, so it may keep its core. If it loses that, it is ordinary.
+    Continuing,
     Ordinary,
     Spinning,
 }
@@ -60,7 +65,8 @@ pub struct Worker {
     /// The TLB that is in its caches.
     pub(crate) tlb: User,
     pub(crate) scout: Scout,
-    pub(crate) stint: Stint,
+    /// Until it has, every quantum is one slice: a kernel without programs may be polling, for all that we know.
+    pub(crate) has_run_program: bool,
     pub(crate) loans: Loans,
     pub(crate) trimmed_shard: usize,
 }
@@ -99,6 +105,8 @@ pub(crate) struct Schedule {
     crossing: SegQueue<Task>,
     pub chores: Chores,
     benches: Benches,
+    /// How many others a vCPU shares its core with.
+    rivals: usize,
     spinning: SegQueue<Task>,
     /// Tasks that sleep until a guest time.
     alarms: Mutex<BTreeSet<(GuestTime, Task)>>,
@@ -114,6 +122,7 @@ impl Schedule {
             crossing,
             chores: Chores::new(cx.host.cores()),
             benches: Benches::new(seats, cx.host.cores(), budget_pages),
+            rivals: seats.saturating_sub(1) / cx.host.cores(),
             spinning,
             alarms,
         }
@@ -124,9 +133,13 @@ impl Schedule {
             (Task::Cross(_), _) => self.crossing.push(task),
             (Task::Stage(_) | Task::Commit(_), _) => self.chores.push(task),
             (_, Rank::Hasty) => self.hasty.push(task),
-            (_, Rank::Pinning | Rank::Ordinary) => self.benches.push(task, rank),
             (_, Rank::Spinning) => self.spinning.push(task),
+            _ => self.benches.push(task, rank),
         }
+    }
+
+    pub fn new_quantum(&self, worker: &Worker) -> Quantum {
+        if worker.has_run_program { Quantum::among(self.rivals) } else { Quantum::default() }
     }
 
     /// A worker has run a vCPU. If the node `is_short_of_room`, it does better to let few of them run much.
@@ -210,15 +223,12 @@ impl Schedule {
         let is_bench_empty = self.benches.begin_turn(&mut worker.place);
         if let Some(Kept { task, rank, .. }) = worker.kept.take() {
             self.benches.adopt(&worker.place, task);
-            let has_stint = || {
-                self.benches.only_ordinary(&worker.place).is_some_and(|waiting| worker.stint.goes_on(waiting))
-            };
-            if is_guests_turn && (is_bench_empty || has_stint()) && self.hasty.is_empty() {
+            let goes_on = || rank != Rank::Ordinary && self.benches.lets_keep_core(&worker.place, task);
+            if is_guests_turn && (is_bench_empty || goes_on()) && self.hasty.is_empty() {
                 return Some(task);
             }
             self.push(task, rank);
         }
-        worker.stint = Stint::default();
         let first = (!is_guests_turn).then(|| self.crossing.pop().or_else(|| self.chores.pop())).flatten();
         if first.is_some() || !guest_may_run {
             return first;

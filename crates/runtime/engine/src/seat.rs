@@ -21,6 +21,7 @@ use crate::pins::Pins;
 use crate::probe::{Clues, Probe};
 use crate::runs::Runs;
 use crate::schedule::Rank;
+use crate::stint::Quantum;
 use crate::timesheet::Timesheet;
 use crate::tlbs::{Fenced, Serial};
 
@@ -53,6 +54,7 @@ pub(crate) struct Occupant {
     pub pins: Pins,
     pub habits: Habits,
     pub haste: Haste,
+    pub quantum: Quantum,
     /// The count of retired instructions when it last missed a page that it would write.
     pub write_missed_at: Option<u64>,
     pub recent_loads: RecentLoads,
@@ -102,6 +104,7 @@ impl Seat {
             pins: Pins::default(),
             habits: Habits::default(),
             haste: Haste::default(),
+            quantum: Quantum::default(),
             write_missed_at: None,
             timesheet: Timesheet::default(),
             recent_loads: RecentLoads::default(),
@@ -151,7 +154,7 @@ impl Occupant {
             Exit::Spin if !self.vcpu.hart.is_interrupt_due() => Rank::Spinning,
             _ if self.haste.is_on(&self.vcpu.hart) => Rank::Hasty,
             _ if !self.pins.is_empty() => Rank::Pinning,
-            _ => Rank::Ordinary,
+            _ => self.quantum.rank(),
         }
     }
 

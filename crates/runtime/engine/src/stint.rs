@@ -1,10 +1,11 @@
-//! Letting a vCPU keep its core for many slices.
+//! A vCPU's *quantum*: its share of a round, in which every vCPU on its core runs.
 //!
-//! A vCPU that gets a core back finds the host's caches full of the others' data. So while all that wait for the core
-//! are ordinary vCPUs, one that runs a program has a *stint*. Stints are as long as a *round* allows, in which each of
-//! them has one.
+//! A vCPU that gets a core back finds the host's caches full of the others' data, so a quantum lasts for many slices.
+//! It is measured in work done, and outlives a slice that ends early, as one does at every device access and change of
+//! address space. Such a vCPU resumes ahead of those that await a new quantum: were it to wait a round each time, it
+//! would run a few instructions to the others' millions. This is virtual round robin.
 
-use spanvm_cpu::Privilege;
+use crate::schedule::Rank;
 
 /// Some tens of milliseconds.
 const ROUND_INSTRUCTIONS: u64 = 40_000_000;
@@ -12,21 +13,28 @@ const ROUND_INSTRUCTIONS: u64 = 40_000_000;
 const LEAST_SLICE_INSTRUCTIONS: u64 = 8192;
 
 #[derive(Debug, Default)]
-pub(crate) struct Stint {
-    instructions: u64,
-    /// A kernel that has not run a program may be polling, for all that we know.
-    has_run_program: bool,
+pub(crate) struct Quantum {
+    instructions_left: u64,
+    was_cut_short: bool,
 }
 
-impl Stint {
-    /// A slice has ended with the hart in this mode.
-    pub fn handle_slice(&mut self, instructions: u64, privilege: Privilege) {
-        self.instructions += instructions.max(LEAST_SLICE_INSTRUCTIONS);
-        self.has_run_program |= privilege == Privilege::User;
+impl Quantum {
+    /// A new quantum, for a vCPU whose core has so many others.
+    pub fn among(rivals: usize) -> Self {
+        Self { instructions_left: ROUND_INSTRUCTIONS / rivals.max(1) as u64, was_cut_short: false }
     }
 
-    /// Whether it goes on, while so many others wait.
-    pub fn goes_on(&self, waiting: usize) -> bool {
-        self.has_run_program && self.instructions.saturating_mul(waiting as u64) < ROUND_INSTRUCTIONS
+    pub fn handle_slice(&mut self, instructions: u64, was_cut_short: bool) {
+        let cost = instructions.max(LEAST_SLICE_INSTRUCTIONS);
+        *self = Self { instructions_left: self.instructions_left.saturating_sub(cost), was_cut_short };
+    }
+
+    /// The rank of a vCPU that nobody waits for.
+    pub fn rank(&self) -> Rank {
+        match self.instructions_left {
+            0 => Rank::Ordinary,
+            _ if self.was_cut_short => Rank::Resuming,
+            _ => Rank::Continuing,
+        }
     }
 }

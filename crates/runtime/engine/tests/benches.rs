@@ -22,6 +22,7 @@ mod schedule {
 
     pub enum Rank {
         Pinning,
+        Resuming,
         Ordinary,
     }
 }
@@ -41,4 +42,25 @@ fn tries_after(instructions: u64) -> usize {
 fn a_vcpu_that_lost_its_page_unused_is_not_kept_waiting_again() {
     assert!(tries_after(1) > 0);
     assert_eq!(tries_after(0), 0);
+}
+
+#[test]
+fn a_favourite_that_never_misses_leaves_the_others_one_slice_in_five() {
+    let (benches, mut place) = (Benches::new(4, 2, 1000), Place::numbered(0));
+    let (favourite, slice) = (Task::Seat(0), Effort { instructions: 200_000, misses: 0 });
+    benches.handle_slice(&mut place, 0, slice, true);
+    benches.push(Task::Seat(2), Rank::Ordinary);
+    let is_anothers = |_: &usize| {
+        benches.begin_turn(&mut place);
+        if benches.lets_keep_core(&place, favourite) {
+            return false;
+        }
+        benches.push(favourite, Rank::Ordinary);
+        let is_anothers = matches!(benches.pop(&mut place), Some(Task::Seat(2)));
+        if is_anothers {
+            benches.push(Task::Seat(2), Rank::Ordinary);
+        }
+        is_anothers
+    };
+    assert_eq!((0..100).filter(is_anothers).count(), 20);
 }

@@ -16,6 +16,7 @@ use super::{Loans, Machine};
 use crate::Worker;
 use crate::foresight::RecentLoads;
 use crate::runs::Runs;
+use crate::schedule::Rank;
 use crate::seat::Occupant;
 use crate::timesheet::Wait;
 use crate::tlbs::Fenced;
@@ -99,6 +100,9 @@ impl Bus for SeatBus<'_> {
 impl Machine {
     pub(super) fn run_slice(&self, seat: usize, occupant: &mut Occupant, worker: &mut Worker) -> Exit {
         let before = occupant.vcpu.hart.retired();
+        if occupant.rank() == Rank::Ordinary {
+            occupant.quantum = self.schedule.new_quantum(worker);
+        }
         self.begin_slice(occupant);
         let (user, mut tlb) = self.tlbs.lend(seat, &occupant.vcpu.hart, &mut occupant.fenced, worker.tlb);
         let mut exit = self.run_with(seat, occupant, (user, &mut tlb), &mut worker.loans);
@@ -200,11 +204,13 @@ impl Machine {
         instructions: u64,
         exit: Exit,
     ) {
-        let Occupant { vcpu, habits, timesheet, .. } = occupant;
+        let Occupant { vcpu, habits, timesheet, quantum, .. } = occupant;
         self.cx.meter.add(Count::Instructions, instructions);
         let is_short_of_room =
             exit != Exit::Spin && self.gathering.is_gathered() && !self.has_respite && self.cx.pool.is_full();
-        worker.stint.handle_slice(instructions, vcpu.hart.privilege());
+        worker.has_run_program |= vcpu.hart.privilege() == Privilege::User;
+        quantum
+            .handle_slice(instructions, exit != Exit::Limit || instructions < self.slice_instructions() / 2);
         self.schedule.handle_slice(
             worker,
             seat,
