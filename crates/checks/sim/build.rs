@@ -1,4 +1,4 @@
-//! Builds the simulated guest, without its sweeps and with them.
+//! Builds the simulated guest, without its sweeps and with them, and the guest of the tests of fairness.
 
 use std::env;
 use std::path::PathBuf;
@@ -6,15 +6,16 @@ use std::process::Command;
 
 fn main() {
     println!("cargo::rerun-if-changed=guest");
-    build("guest.elf", "-DSWEEPS=0");
-    build("sweeping.elf", "-DSWEEPS=1");
+    build("guest.elf", &["-DSWEEPS=0", "guest/guest.c"]);
+    build("sweeping.elf", &["-DSWEEPS=1", "guest/guest.c"]);
+    build("rivals.elf", &["guest/rivals.S"]);
 }
 
-fn build(name: &str, definition: &str) {
+fn build(name: &str, sources: &[&str]) {
     let elf = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets OUT_DIR")).join(name);
     let flags = "-O2 -Wall -Wextra -Werror -march=rv64gc -mcmodel=medany -mno-relax -ffreestanding -fno-pie \
-                 -nostdlib -static -Wl,--build-id=none,--no-warn-rwx-segments -T guest/guest.ld guest/guest.c -o";
-    run(Command::new("riscv64-linux-gnu-gcc").arg(definition).args(flags.split_whitespace()).arg(&elf));
+                 -nostdlib -static -Wl,--build-id=none,--no-warn-rwx-segments -T guest/guest.ld -o";
+    run(Command::new("riscv64-linux-gnu-gcc").args(sources).args(flags.split_whitespace()).arg(&elf));
     run(Command::new("riscv64-linux-gnu-objcopy")
         .args(["-O", "binary"])
         .arg(&elf)

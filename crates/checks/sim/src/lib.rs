@@ -5,6 +5,8 @@
 //! [`client`] from outside. After the faults end, the guest must finish.
 
 mod client;
+#[cfg(test)]
+mod fairness;
 mod faults;
 mod ledger;
 mod network;
