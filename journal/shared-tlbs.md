@@ -1,6 +1,7 @@
 # TLBs that vCPUs share
 
-> **Later.** A window now has a fixed number of lines: see [faster-translation.md](faster-translation.md).
+> **Later.** Sharing now conforms to the specification, and the argument below about what Linux can see was wrong: see
+> [conforming-tlbs.md](conforming-tlbs.md). A window now has a fixed number of lines: see [faster-translation.md](faster-translation.md).
 
 **Problem.** With 20 vCPUs on 3 cores and no other node, 48% of idba's time was outside translated code, nearly all of it filling TLBs. Each page was looked up by each of twenty TLBs, and on a gathered node
 also forgotten by each.

@@ -5,11 +5,14 @@
 //! loses and reorders nothing, and a letter that is on its way at a cut is saved with its recipient.
 //!
 //! [`Fences`] counts the acknowledgments of remote fences, which are not saved: a rollback empties every TLB.
+//! [`Fenced`] carries a vCPU's fences to whichever TLB it borrows.
 
 mod fences;
 mod letter;
+mod shared_tlb;
 mod vcpu;
 
 pub use fences::Fences;
 pub use letter::{Letter, Part, Post};
+pub use shared_tlb::{FenceClock, Fenced, Serial, TlbLedger};
 pub use vcpu::{Action, Vcpu};

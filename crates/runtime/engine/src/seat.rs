@@ -163,6 +163,11 @@ impl Occupant {
         (self.parked && self.habits.visiting.is_none()).then_some(page)
     }
 
+    /// Whether an access that it has translated is still under way, which a fence must wait for.
+    fn is_using_translation(&self) -> bool {
+        self.vcpu.is_accessing_device() || self.habits.visiting.is_some()
+    }
+
     pub fn apply(&mut self, note: Note, sequel: &mut Sequel) {
         if matches!(note, Note::Post(_) | Note::Fence(..)) {
             sequel.summons = sequel.summons.or(self.habits.summon());
@@ -183,7 +188,7 @@ impl Occupant {
                 if let Fence::Translations { range, asid } = fence
                     && !strikes("stale-tlb-entry", 20)
                 {
-                    self.fenced.add(range, asid, Some(serial));
+                    self.fenced.add(range, asid, (!self.is_using_translation()).then_some(serial));
                 }
                 self.fences_owed.push(sender);
             }
@@ -201,7 +206,7 @@ impl Occupant {
             Note::Alarm => self.alarm = None,
             Note::Probe(probe) => probe.look_at(self),
         }
-        if !self.vcpu.is_accessing_device() && self.habits.visiting.is_none() {
+        if !self.is_using_translation() {
             sequel.fenced.append(&mut self.fences_owed);
         }
     }

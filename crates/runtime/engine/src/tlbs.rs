@@ -3,20 +3,17 @@
 //! With a core for each vCPU, each has its own. With more vCPUs than cores, those in one address space share as
 //! few as can be, so that a page is looked up, and later forgotten, once for each core and not for each vCPU.
 //!
-//! A vCPU's fences go with it: a TLB catches up with them before the vCPU uses it. Entering an address space for
-//! the first time counts as one. So a vCPU sees only translations that were valid at some moment after it first
-//! entered their space, and after its last fence of them.
+//! [`Fenced::prepare`] leaves in a TLB only what its next borrower could have cached itself.
 
-use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use spanvm_coherence::User;
-use spanvm_cpu::{Hart, Satp, Tlb};
+use spanvm_cpu::{Hart, Tlb};
 use spanvm_membership::View;
-use spanvm_planted::strikes;
 use spanvm_units::{Access, PAGE_BYTES, PageNumber};
+use spanvm_vcpu::{FenceClock, TlbLedger};
+pub(crate) use spanvm_vcpu::{Fenced, Serial};
 
 use crate::context::Context;
 use crate::patience::Mutex;
@@ -30,25 +27,21 @@ const LEAST_ENTRIES: usize = 32_768;
 const RAM_PER_TLB_BYTE: usize = 8;
 /// TLBs are not in the pool, so they have a bound of their own.
 const MOST_BYTES_IN_USE: usize = 2 << 30;
-/// A TLB that has missed more of a vCPU's fences is emptied.
-const KEPT_FENCES: usize = 256;
-const KEPT_SPACES: usize = 32;
-const KEPT_SERIALS: usize = 64;
 
 pub(crate) struct Tlbs {
     slots: Box<[Slot]>,
     are_shared: bool,
     /// Which is given to the next address space that has none.
     hand: AtomicUsize,
-    serials: AtomicU64,
+    clock: FenceClock,
 }
 
 #[repr(align(128))]
 struct Slot {
     /// The `satp` that it was last lent for.
     space: AtomicU64,
-    /// Remote fences that it has done. Only its borrower looks at them.
-    done: [AtomicU64; KEPT_SERIALS],
+    /// Only its borrower locks this.
+    ledger: Mutex<TlbLedger>,
     state: Mutex<State>,
 }
 
@@ -56,25 +49,6 @@ enum State {
     Free(Box<Tlb>),
     /// To the vCPU in this seat, with the pages that it must forget when it comes back.
     Lent(usize, Vec<(PageNumber, Option<Access>)>),
-}
-
-/// Tells one remote fence from another, so that a TLB does it once, however many of its borrowers it names.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Serial(u64);
-
-struct Fence {
-    range: Option<Range<u64>>,
-    asid: Option<u16>,
-    serial: Option<Serial>,
-}
-
-/// What one vCPU has fenced, and how much of that each TLB has heard.
-#[derive(Default)]
-pub(crate) struct Fenced {
-    recent: VecDeque<Fence>,
-    count: u64,
-    heard: Vec<u64>,
-    spaces: VecDeque<Satp>,
 }
 
 /// How many TLBs a node has, and how far each may grow.
@@ -111,13 +85,13 @@ impl Tlbs {
         let (cores, budget_pages) =
             (cx.host.cores(), view.member(cx.me).map_or(0, |me| me.budget_pages as usize));
         let TlbSizes { count, entries } = TlbSizes::of(seats, cores, budget_pages * PAGE_BYTES);
-        let slot = |_| Slot {
+        let slot = |number| Slot {
             space: u64::MAX.into(),
-            done: std::array::from_fn(|_| 0.into()),
+            ledger: Mutex::new(TlbLedger::new(number)),
             state: Mutex::new(State::Free(Box::new(Tlb::with_most_entries(entries)))),
         };
         let slots = (0..count).map(slot).collect();
-        Self { slots, are_shared: seats > cores, hand: 0.into(), serials: 1.into() }
+        Self { slots, are_shared: seats > cores, hand: 0.into(), clock: FenceClock::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -125,7 +99,7 @@ impl Tlbs {
     }
 
     pub fn next_serial(&self) -> Serial {
-        Serial(self.serials.fetch_add(1, Relaxed))
+        self.clock.next_serial()
     }
 
     /// Lends a TLB to the vCPU in a seat. A worker would rather have the one that it had `last`.
@@ -138,14 +112,19 @@ impl Tlbs {
         let take = |slot: usize| Some((slot, self.slots[slot].take(seat)?));
         let (slot, mut tlb) = suitable.chain(any).find_map(take).expect("the search has no end");
         self.slots[slot].space.store(satp.0, Relaxed);
-        let user = User(slot as u16);
-        fenced.enter(satp);
-        fenced.tell(user, &self.slots[slot], &mut tlb);
-        (user, tlb)
+        fenced.prepare(hart, &mut tlb, &mut self.slots[slot].ledger.lock(), &self.clock);
+        (User(slot as u16), tlb)
     }
 
     /// Takes a TLB back, and calls `forgotten` for each page that it had to forget.
-    pub fn take_back(&self, user: User, mut tlb: Box<Tlb>, forgotten: impl FnMut(PageNumber)) {
+    pub fn take_back(
+        &self,
+        user: User,
+        mut tlb: Box<Tlb>,
+        fenced: &mut Fenced,
+        forgotten: impl FnMut(PageNumber),
+    ) {
+        fenced.handle_stop(&self.clock);
         let mut state = self.slots[usize::from(user.0)].state.lock();
         let State::Lent(_, pages) = &mut *state else { unreachable!("only a TLB that was lent comes back") };
         let pages = std::mem::take(pages);
@@ -184,12 +163,6 @@ impl Tlbs {
 }
 
 impl Slot {
-    /// Notes that a fence is being done, and says whether it was not before.
-    fn is_new(&self, Serial(serial): Serial) -> bool {
-        self.done[serial as usize % KEPT_SERIALS].swap(serial, Relaxed) != serial
-            && !strikes("unheard-fence", 10)
-    }
-
     fn take(&self, seat: usize) -> Option<Box<Tlb>> {
         let state = &mut *self.state.lock();
         match std::mem::replace(state, State::Lent(seat, Vec::new())) {
@@ -197,44 +170,5 @@ impl Slot {
             lent => *state = lent,
         }
         None
-    }
-}
-
-impl Fenced {
-    /// The vCPU must no longer see these translations.
-    pub fn add(&mut self, range: Option<Range<u64>>, asid: Option<u16>, serial: Option<Serial>) {
-        self.recent.truncate(KEPT_FENCES - 1);
-        self.recent.push_front(Fence { range, asid, serial });
-        self.count += 1;
-    }
-
-    /// As [`Fenced::add`], for a fence that the vCPU has done in the TLB that it has now.
-    pub fn add_done(&mut self, user: User, range: Option<Range<u64>>, asid: Option<u16>) {
-        self.add(range, asid, None);
-        self.heard[usize::from(user.0)] = self.count;
-    }
-
-    fn enter(&mut self, satp: Satp) {
-        match self.spaces.iter().position(|&known| known == satp) {
-            Some(0) => return,
-            Some(position) => drop(self.spaces.remove(position)),
-            None => self.add(None, Some(satp.asid()), None),
-        }
-        self.spaces.truncate(KEPT_SPACES - 1);
-        self.spaces.push_front(satp);
-    }
-
-    fn tell(&mut self, user: User, slot: &Slot, tlb: &mut Tlb) {
-        let number = usize::from(user.0);
-        self.heard.resize(self.heard.len().max(number + 1), 0);
-        let news = (self.count - std::mem::replace(&mut self.heard[number], self.count)) as usize;
-        if news > KEPT_FENCES {
-            return tlb.fence(None, None);
-        }
-        for fence in
-            self.recent.range(..news).filter(|fence| fence.serial.is_none_or(|serial| slot.is_new(serial)))
-        {
-            tlb.fence(fence.range.clone(), fence.asid);
-        }
     }
 }

@@ -89,7 +89,7 @@ impl Bus for SeatBus<'_> {
     }
 
     fn note_fence(&mut self, range: Option<Range<u64>>, asid: Option<u16>) {
-        self.fenced.add_done(self.user, range, asid);
+        self.fenced.add_done(self.user.0.into(), range, asid);
     }
 
     fn now(&self) -> GuestTime {
@@ -110,7 +110,7 @@ impl Machine {
             *access = self.choose_how_to_get(*page, *access, occupant, (user, &mut tlb));
         }
         occupant.clues = self.clues_to(&occupant.vcpu.hart, &tlb, exit);
-        self.tlbs.take_back(user, tlb, |page| self.handle_unmapped(page));
+        self.tlbs.take_back(user, tlb, &mut occupant.fenced, |page| self.handle_unmapped(page));
         worker.tlb = user;
         self.return_loans(&mut worker.loans);
         let instructions = occupant.vcpu.hart.retired().wrapping_sub(before);
