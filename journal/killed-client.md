@@ -34,4 +34,4 @@ from a file, move them in one step, and the spool's length is the record.
 ## What ends a guest
 
 At first any error in the client stopped the nodes. Then a full disk under `--out`, in the last second of a job of days, would have
-thrown its results away. Now such an error leaves the guest waiting for `spanvm attach`.
+thrown its results away. Now such an error leaves the guest waiting for `spanvm attach`, and so does [every other](old-folders.md#what-may-end-a-guest).

@@ -192,7 +192,9 @@ impl Sent {
         news.extend(board.take_frames(released).into_iter().map(Downstream::Frame));
         for stream in StreamId::ALL {
             let output = board.output(stream, self.output[stream.index()], released);
-            if let bytes @ [_, ..] = &output.bytes[..output.bytes.len().min(PIECE_BYTES)] {
+            let bytes = &output.bytes[..output.bytes.len().min(PIECE_BYTES)];
+            // A client that waits for forgotten output must hear of that even if no more follows.
+            if !bytes.is_empty() || output.offset > self.output[stream.index()] {
                 self.output[stream.index()] = output.offset + bytes.len() as u64;
                 news.push(Downstream::Output { stream, offset: output.offset, bytes: bytes.to_vec() });
             }

@@ -55,7 +55,8 @@ impl Keys {
             let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
             file.write_all(self.pem.as_bytes())?;
             file.sync_all()?;
-            fs::rename(&draft, path)
+            fs::rename(&draft, path)?;
+            fs::File::open(path.with_file_name("."))?.sync_all()
         };
         write().map_err(|error| {
             fs::remove_file(&draft).ok();

@@ -11,6 +11,7 @@ use std::time::Duration;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGPIPE, SIGTERM};
 use signal_hook::iterator::Signals;
 use spanvm_board::Halt;
+use spanvm_control::key_file;
 use spanvm_forward::Forwarder;
 use spanvm_job::Job;
 use spanvm_transport::VERSION;
@@ -20,6 +21,7 @@ use crate::launch::Launch;
 use crate::local::LocalNodes;
 use crate::machine::claim_disk;
 use crate::notice::{Notice, Notifier};
+use crate::report::Survey;
 use crate::session::Outbound;
 use crate::state::{Run, Stage};
 use crate::streams::Streams;
@@ -44,6 +46,8 @@ enum Outcome {
 pub(crate) struct Client {
     pub state: StateFolder,
     pub nodes: LocalNodes,
+    /// Whether the guest has been switched on, by this client or an earlier one.
+    has_started: bool,
     ports: Ports,
     notifier: Notifier,
     inbox: Receiver<Notice>,
@@ -53,6 +57,7 @@ pub(crate) struct Client {
 /// Takes over a guest whose client has gone, and returns the run's exit status.
 pub fn attach(state: &StateFolder) -> Result<u8, Error> {
     let (mut client, run) = Client::take_over(state)?;
+    let run = catch_up(state, run)?;
     match run.stage {
         Stage::Loading => ending::end(state, &mut client.nodes, 0).and(Err(Error::NeverStarted)),
         Stage::Ending(status) => ending::end(state, &mut client.nodes, status).map(|()| status),
@@ -71,8 +76,24 @@ pub fn attach(state: &StateFolder) -> Result<u8, Error> {
 
 /// Ends a guest that has no client, and writes its disk back.
 pub fn stop(state: &StateFolder) -> Result<(), Error> {
-    let (mut client, _) = Client::take_over(state)?;
+    let (mut client, run) = Client::take_over(state)?;
+    catch_up(state, run)?;
     ending::end(state, &mut client.nodes, signal_status(SIGTERM))
+}
+
+/// A folder from a backup may not know that its guest has started, so only the nodes can say that it has not.
+pub(crate) fn catch_up(state: &StateFolder, run: Run) -> Result<Run, Error> {
+    // Before there are keys, no node has been called.
+    if run.stage != Stage::Loading || !key_file(&run.keys).exists() {
+        return Ok(run);
+    }
+    let survey = Survey::of(state, &run)?;
+    if survey.best.is_some() {
+        state.enter_stage(Stage::Started)?;
+    } else if survey.has_silence && !state.roster().assignments.is_empty() {
+        return Err(Error::InDoubt(state.path().to_owned()));
+    }
+    state.run()
 }
 
 impl Client {
@@ -83,7 +104,7 @@ impl Client {
         let listener = notifier.clone();
         thread::spawn(move || signals.forever().for_each(|signal| listener.send(Notice::Signal(signal))));
         let (nodes, ports) = (LocalNodes::of(state), Ports::default());
-        Ok(Self { state: state.clone(), nodes, ports, notifier, inbox, _lock: lock })
+        Ok(Self { state: state.clone(), nodes, has_started: false, ports, notifier, inbox, _lock: lock })
     }
 
     fn take_over(state: &StateFolder) -> Result<(Self, Run), Error> {
@@ -106,7 +127,7 @@ impl Client {
         let outcome = self.wait_for_outcome(run, follower, launch);
         // This hands the host the last bytes of its connections.
         drop(self.ports.lock().take());
-        let Self { state, nodes, .. } = &mut self;
+        let Self { ref state, ref mut nodes, has_started, .. } = self;
         match outcome {
             Ok(Outcome::Finished(status)) => {
                 ending::tell_if_out_of_memory(state, status);
@@ -119,10 +140,9 @@ impl Client {
                 say(format_args!("the guest runs on: `spanvm attach --state {}`", state.path().display()));
                 Ok(status)
             }
-            // A full disk here is no reason to throw away days of the guest's work.
-            Err(error)
-                if error.can_be_mended() && state.run().is_ok_and(|run| run.stage == Stage::Started) =>
-            {
+            Err(error) if error.means_guest_is_over() || !has_started => ending::fail(state, nodes, error),
+            // Trouble here, such as a full disk, is no reason to throw away days of the guest's work.
+            Err(error) => {
                 events::record(state, &Event::Failed { error: error.to_string() });
                 say(format_args!(
                     "the guest waits: mend this, and `spanvm attach --state {}`",
@@ -130,7 +150,6 @@ impl Client {
                 ));
                 Err(error)
             }
-            Err(error) => ending::fail(state, nodes, error),
         }
     }
 
@@ -152,6 +171,7 @@ impl Client {
                 notice => return outcome_of(notice),
             }
         }
+        self.has_started = true;
         // A console has the whole screen.
         let _painter = run.has_job.then_some(painter);
         let _raw =
@@ -184,7 +204,8 @@ impl Client {
     /// On this machine a dead node can be told from a silent one, so there is no need to wait for it.
     fn check_local_nodes(&mut self) -> Result<(), Error> {
         self.nodes.reap();
-        let (roster, live) = (self.state.roster(), self.state.live_nodes());
+        // A folder that cannot be read says nothing about its nodes.
+        let (roster, Ok(live)) = (self.state.roster(), self.state.census()) else { return Ok(()) };
         let dead = roster.members().find(|member| !live.iter().any(|node| node.id == member.id));
         match dead {
             Some(member) if !roster.protect => Err(Error::Unprotected(member.id)),

@@ -82,7 +82,8 @@ impl Console {
     pub fn forget_input_before(&self, offset: u64) {
         let mut offsets = self.offsets.lock();
         if offset > offsets.committed {
-            offsets.committed = offset;
+            // An old folder knows of less input than the guest has had.
+            (offsets.committed, offsets.typed) = (offset, offsets.typed.max(offset));
             // On a file system without holes the file just grows.
             let _ = fallocate(&self.typed, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, offset);
             self.room.notify_all();

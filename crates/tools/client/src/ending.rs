@@ -3,12 +3,14 @@
 //! First every node stops, then the disk is written back, and only then are its replicas discarded. Each step
 //! can be done twice, so a client that is killed among them leaves the rest to the next.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use spanvm_control::{CallError, Connection, Request};
 use spanvm_disk::RunId;
+use spanvm_membership::Member;
 use spanvm_transport::Keys;
 
 use crate::fanout::fan_out;
@@ -82,27 +84,47 @@ pub(crate) fn stop_nodes(state: &StateFolder, nodes: &mut LocalNodes, status: u8
         nodes.kill();
     }
     if !elsewhere.is_empty() {
-        let keys = load_keys(&run.keys)?;
-        let mut outcomes = fan_out(elsewhere, |address| (address, dismiss(address, &keys, run.id)));
-        // If no node could understand, the guest runs on, and the run has not ended.
-        if outcomes.iter().all(|(_, outcome)| outcome.as_ref().is_err_and(CallError::is_another_build))
-            && let Some((address, Err(reason))) = outcomes.pop()
-        {
-            return Err(Error::Unreachable { address, reason });
-        }
-        for (address, _) in
-            outcomes.iter().filter(|(_, outcome)| outcome.is_err() && run.stage == Stage::Started)
-        {
-            say(format_args!(
-                "the node at {address} does not answer; it leaves the guest when it hears from its peers"
-            ));
-        }
+        // Then the guest runs on, and the folder must say so.
+        dismiss_all(state, &run, elsewhere).inspect_err(|_| drop(state.save_run(&run)))?;
     }
     noted.map(|()| run)
 }
 
-/// Tells a node that the guest is over, and waits until it has left it.
-fn dismiss(address: SocketAddr, keys: &Keys, run: RunId) -> Result<(), CallError> {
+/// One member that has heard of the end is enough, since the others ask it. Without one, none may be in doubt.
+fn dismiss_all(state: &StateFolder, run: &Run, addresses: BTreeSet<SocketAddr>) -> Result<(), Error> {
+    let (keys, roster) = (load_keys(&run.keys)?, state.roster());
+    let is_member = |address| roster.members().any(|member| member.address == address);
+    let mut is_known = run.is_local() || matches!(run.stage, Stage::Loading | Stage::Ended);
+    let mut doubts = Vec::new();
+    for (address, outcome) in fan_out(addresses, |address| (address, dismiss(address, &keys, run.id))) {
+        match outcome {
+            Ok(Some(node)) if node.address == address => {
+                is_known |= is_member(address) || roster.assignments.is_empty()
+            }
+            // The network has led the call to another node.
+            Ok(Some(_)) if is_member(address) => {
+                doubts.push((address, CallError::Unexpected));
+            }
+            Ok(_) => {}
+            Err(reason) => doubts.push((address, reason)),
+        }
+    }
+    if !is_known && let Some((address, reason)) = doubts.pop() {
+        return Err(match reason.is_another_build() {
+            true => Error::Unreachable { address, reason },
+            false => Error::InDoubt(state.path().to_owned()),
+        });
+    }
+    for (address, _) in doubts.iter().filter(|_| run.stage == Stage::Started) {
+        say(format_args!(
+            "the node at {address} does not answer; it leaves the guest when it hears from its peers"
+        ));
+    }
+    Ok(())
+}
+
+/// Tells a node that the guest is over, and waits until it has left it. Returns the node, if there is one.
+fn dismiss(address: SocketAddr, keys: &Keys, run: RunId) -> Result<Option<Member>, CallError> {
     let mut deadline = None;
     loop {
         let patience = if deadline.is_some() { LEAVING_PATIENCE } else { PATIENCE };
@@ -114,8 +136,8 @@ fn dismiss(address: SocketAddr, keys: &Keys, run: RunId) -> Result<(), CallError
             connection.describe()
         });
         match node {
-            Ok(node) if node.activity.run() != Some(run) => return Ok(()),
-            Err(error) if error.is_nobody_there() => return Ok(()),
+            Ok(node) if node.activity.run() != Some(run) => return Ok(Some(node.member)),
+            Err(error) if error.is_nobody_there() => return Ok(None),
             _ if deadline.is_some_and(|deadline| Instant::now() < deadline) => {}
             node => return node.and(Err(CallError::Unexpected)),
         }

@@ -81,6 +81,10 @@ pub enum Error {
     NotRunning,
     #[error("cannot serve metrics at {address}: {reason}; give another --address")]
     MetricsAddress { address: SocketAddr, reason: io::Error },
+    #[error(
+        "cannot tell whether the guest in {} still runs, since its nodes do not answer: try again, or remove the folder if they are gone for good", .0.display()
+    )]
+    InDoubt(PathBuf),
     #[error("the guest has already ended")]
     Ended,
     #[error("the guest never started, since its client was killed before that: run it again")]
@@ -130,10 +134,17 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the fault is with this machine's files, so that another client can go on once it is mended.
-    pub(crate) fn can_be_mended(&self) -> bool {
-        use spanvm_job::JobError::{Output, State};
-        matches!(self, Self::File { .. } | Self::Job(Output { .. } | State { .. }))
+    /// Whether the guest has nothing left to lose: it is dead, it has halted, or its job can never run.
+    /// After any other error, another client may be able to go on.
+    pub(crate) fn means_guest_is_over(&self) -> bool {
+        use spanvm_job::JobError::{InputChanged, Runner, Version};
+        matches!(
+            self,
+            Self::Unprotected(_)
+                | Self::AllNodesLost
+                | Self::HaltedEarly(_)
+                | Self::Job(Runner(_) | Version(_) | InputChanged(_))
+        )
     }
 }
 

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use spanvm_board::Halt;
 use spanvm_control::{Description, Downstream, GuestState, GuestStatus, Request, Roster};
 use spanvm_forward::Forwarder;
+use spanvm_membership::Member;
 use spanvm_transport::Keys;
 
 use crate::canvass::{Canvass, Sighting};
@@ -80,7 +81,11 @@ impl Follower {
     pub fn follow(mut self) -> Result<Halt, Error> {
         self.roster = self.state.roster();
         loop {
-            let devices = self.roster.member(self.roster.devices).ok_or(Error::NeverStarted)?.address;
+            let Some(&Member { address: devices, .. }) = self.roster.member(self.roster.devices) else {
+                // The folder has lost its view.
+                self.find_devices()?;
+                continue;
+            };
             let attach =
                 Request::Attach { run: self.run.id, view: self.roster.view, wanted: self.sinks.wanted() };
             let began = Instant::now();
@@ -163,7 +168,7 @@ impl Follower {
         if let Some(status) = node.guest(self.run.id) {
             self.learn_view(status)?;
         }
-        self.check_for_replacement(address, &node)?;
+        self.check_for_replacement(&node)?;
         let is_current = node.guest(self.run.id).is_some_and(|status| status.roster.view == self.roster.view);
         Ok(is_current.then_some(node))
     }
@@ -180,7 +185,10 @@ impl Follower {
     }
 
     /// A member may be silent for any time and come back, but not once a new process has its address.
-    fn check_for_replacement(&mut self, address: SocketAddr, node: &Description) -> Result<(), Error> {
+    ///
+    /// Only the address that a node gives as its own counts, since the network can lead any call to any node.
+    fn check_for_replacement(&mut self, node: &Description) -> Result<(), Error> {
+        let address = node.member.address;
         let earlier =
             self.roster.members().find(|member| member.address == address && member.id != node.member.id);
         match earlier {
@@ -189,7 +197,8 @@ impl Follower {
             Some(_) if node.activity.run() != Some(self.run.id) => _ = self.replaced.insert(address),
             _ => _ = self.replaced.remove(&address),
         }
-        if self.replaced.len() == self.roster.assignments.len() { Err(Error::AllNodesLost) } else { Ok(()) }
+        let are_all_lost = !self.replaced.is_empty() && self.replaced.len() == self.roster.assignments.len();
+        if are_all_lost { Err(Error::AllNodesLost) } else { Ok(()) }
     }
 
     fn canvass(&mut self) -> &mut Canvass {

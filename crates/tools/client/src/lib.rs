@@ -1,7 +1,8 @@
 //! The client: starts a guest, carries its streams, and follows it from node to node.
 //!
 //! The guest does not need its client. All that a client knows is in the state folder before it is acted on,
-//! so a client may be killed at any moment and another can take its place.
+//! so a client may be killed at any moment and another can take its place. Where the folder and the nodes
+//! disagree, the nodes are right. A client ends a guest only when it is told to, or when the guest is over.
 //!
 //! [`run`] checks a `machine`, starts `local` nodes or takes a cluster's, and has `launch` load them. Then it
 //! does what [`attach`] does: a `follower` keeps a `session` open to the node with the devices, with a `canvass`
@@ -32,6 +33,7 @@ mod size;
 mod state;
 mod storage;
 mod streams;
+mod syncer;
 pub mod terminal;
 mod watch;
 

@@ -84,14 +84,14 @@ struct Watch<'a> {
 impl<'a> Watch<'a> {
     fn new(state: &'a StateFolder) -> Result<Self, Error> {
         let run = state.run()?;
+        state.check_private()?;
         Ok(Self { state, keys: load_keys(&run.keys)?, run, has_told_of_freeze: false })
     }
 
     /// Waits until a member answers, or the guest is gone.
     fn status(&mut self) -> Result<GuestStatus, Error> {
         loop {
-            let survey =
-                Survey::take(&self.keys, self.state.addresses(&self.run), Some(self.run.id)).understood()?;
+            let survey = Survey::of(self.state, &self.run)?;
             match survey.best {
                 Some(status) if !status.roster.protect => return Err(Error::FixedMembers),
                 Some(status) if status.state == GuestState::Stopped => return Err(Error::Ended),

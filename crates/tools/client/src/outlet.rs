@@ -6,9 +6,12 @@
 //!
 //! Files opened for appending refuse `sendfile`. There each write is announced first, and the next client reads
 //! back how much of the last one arrived. A terminal allows neither, and may show one write twice.
+//!
+//! After a loss of power the record may be ahead of the target or behind it. Then the stream goes on from the
+//! oldest byte that the guest still has, and a file is read back to see how much of that it holds.
 
 use std::collections::VecDeque;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, IsTerminal, Read, Seek, SeekFrom};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -20,6 +23,7 @@ use memmap2::MmapMut;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, fstat, memfd_create, sendfile};
 use rustix::io::Errno;
+use spanvm_board::STREAM_BUFFER_BYTES;
 
 use crate::watch::progress;
 
@@ -45,6 +49,10 @@ struct Record {
     inode: u64,
     position: u64,
     length: u64,
+    /// What to add to an offset in the stream to get its position in that file. It wraps.
+    displacement: u64,
+    /// The boot of this machine in which `offset` was written.
+    boot: u64,
 }
 
 impl Outlet {
@@ -57,11 +65,25 @@ impl Outlet {
         }
         #[allow(unsafe_code)]
         // SAFETY: only the client that holds the state folder's lock touches this file, and never shortens it.
-        let mapping = unsafe { memmap2::MmapOptions::new().len(size_of::<Record>()).map_mut(&file)? };
+        let mut mapping = unsafe { memmap2::MmapOptions::new().len(size_of::<Record>()).map_mut(&file)? };
+        let (record, boot): (&mut Record, _) = (bytemuck::from_bytes_mut(&mut mapping), this_boot());
+        if record.boot != boot {
+            *record = Record { offset: 0, length: 0, boot, ..*record };
+        }
         let target = File::from(target);
-        let found = read_back(&target, bytemuck::from_bytes(&mapping)).unwrap_or_default().into();
         let (is_file, is_terminal) = (target.metadata()?.is_file(), target.is_terminal());
-        Ok(Self { is_file, is_terminal, target, mapping, found, takes_sendfile: true })
+        let mut outlet =
+            Self { is_file, is_terminal, target, mapping, found: VecDeque::new(), takes_sendfile: true };
+        match outlet.offset() {
+            0 => outlet.skip_to(0),
+            _ => outlet.found = read_back(&outlet.target, bytemuck::from_bytes(&outlet.mapping)),
+        }
+        Ok(outlet)
+    }
+
+    /// The target, if it is a file, which must be synced before the guest may forget what it was passed.
+    pub fn file(&self) -> io::Result<Option<File>> {
+        self.is_file.then(|| self.target.try_clone()).transpose()
     }
 
     /// The offset of the next byte that is wanted.
@@ -80,7 +102,9 @@ impl Outlet {
     fn pass_all(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         // `sendfile` does not lock a file's position, which stdout, stderr and our own messages may share.
         let _turn = self.is_file.then(|| io::stderr().lock());
-        self.record().offset = self.offset().max(offset);
+        if offset > self.offset() {
+            self.skip_to(offset);
+        }
         while let Some(rest @ [_, ..]) = bytes.get((self.offset() - offset) as usize..) {
             match self.pass_some(rest) {
                 Ok(()) | Err(Errno::INTR) => {}
@@ -92,6 +116,15 @@ impl Outlet {
         Ok(())
     }
 
+    /// An earlier client may have passed on as much beyond `offset` as the guest can hold back.
+    fn skip_to(&mut self, offset: u64) {
+        let record = self.record();
+        record.offset = offset;
+        let (position, length) = (offset.wrapping_add(record.displacement), STREAM_BUFFER_BYTES as u64);
+        let unknown = Record { announced_offset: offset, position, length, ..*record };
+        self.found = read_back(&self.target, &unknown);
+    }
+
     fn pass_some(&mut self, bytes: &[u8]) -> Result<(), Errno> {
         let arrived = self.found.iter().zip(bytes).take_while(|(found, byte)| found == byte).count();
         if arrived > 0 {
@@ -100,6 +133,12 @@ impl Outlet {
             return Ok(());
         }
         self.found.clear();
+        self.record().length = 0;
+        if self.is_file {
+            let (file, record) = (fstat(&self.target)?, self.record());
+            (record.inode, record.position) = (file.st_ino, file.st_size as u64);
+            record.displacement = record.position.wrapping_sub(record.offset);
+        }
         if self.takes_sendfile { self.send(bytes) } else { self.write(bytes) }
     }
 
@@ -113,8 +152,7 @@ impl Outlet {
 
     fn write(&mut self, bytes: &[u8]) -> Result<(), Errno> {
         if self.is_file {
-            let (file, record) = (fstat(&self.target)?, self.record());
-            (record.inode, record.position) = (file.st_ino, file.st_size as u64);
+            let record = self.record();
             record.announced_offset = record.offset;
             // The length comes last, since a length of zero announces nothing.
             compiler_fence(Ordering::SeqCst);
@@ -133,13 +171,22 @@ impl Outlet {
 }
 
 /// What the target holds of the announced write's place, beyond what is already counted.
-fn read_back(target: &File, record: &Record) -> io::Result<Vec<u8>> {
+fn read_back(target: &File, record: &Record) -> VecDeque<u8> {
     let counted = record.offset.saturating_sub(record.announced_offset);
-    let mut bytes = Vec::new();
-    if counted < record.length && target.metadata()?.ino() == record.inode {
-        let mut file = File::open(format!("/proc/self/fd/{}", target.as_raw_fd()))?;
-        file.seek(SeekFrom::Start(record.position.saturating_add(counted)))?;
-        file.take(record.length - counted).read_to_end(&mut bytes)?;
-    }
-    Ok(bytes)
+    let read = || -> io::Result<_> {
+        let (mut bytes, metadata) = (Vec::new(), target.metadata()?);
+        if counted < record.length && metadata.is_file() && metadata.ino() == record.inode {
+            let mut file = File::open(format!("/proc/self/fd/{}", target.as_raw_fd()))?;
+            file.seek(SeekFrom::Start(record.position.saturating_add(counted)))?;
+            file.take(record.length - counted).read_to_end(&mut bytes)?;
+        }
+        Ok(bytes)
+    };
+    read().unwrap_or_default().into()
+}
+
+/// A number that Linux draws each time that it starts.
+fn this_boot() -> u64 {
+    let id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    id.chars().filter_map(|digit| digit.to_digit(16)).fold(0, |boot, digit| boot << 4 | u64::from(digit))
 }

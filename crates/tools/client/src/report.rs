@@ -14,7 +14,7 @@ use spanvm_units::NodeId;
 use spanvm_watch::Report;
 
 use crate::canvass::Canvass;
-use crate::state::Stage;
+use crate::state::{Run, Stage};
 use crate::{Error, StateFolder, load_keys};
 
 /// How long the first answer waits for better ones.
@@ -41,6 +41,8 @@ pub(crate) struct Survey {
     usages: HashMap<NodeId, Usage>,
     is_loading: bool,
     idle: Vec<SocketAddr>,
+    /// Addresses at which a node answered that gives another as its own.
+    redirected: Vec<SocketAddr>,
     /// Whether some node may be a member, but did not say.
     pub has_silence: bool,
     wrong_peer: Option<(SocketAddr, CallError)>,
@@ -87,7 +89,7 @@ impl Subject {
         Ok(match run.stage {
             Stage::Loading if state.has_client() => Report::new(GuestState::Booting, &state.roster(), None),
             Stage::Started => survey(&load_keys(&run.keys)?, state.addresses(&run), Some(run.id))
-                .understood()?
+                .understood(&state.roster())?
                 .report(&state.roster()),
             _ => stopped(),
         })
@@ -110,7 +112,7 @@ impl Survey {
             };
             let Some(sighting) = canvass.poll(left) else { continue };
             match sighting.answer {
-                Ok(node) => survey.handle_answer(node, run),
+                Ok(node) => survey.handle_answer(sighting.address, node, run),
                 Err(error) => survey.handle_failure(sighting.address, error),
             }
             if survey.best.is_some() {
@@ -120,8 +122,16 @@ impl Survey {
         survey
     }
 
-    /// A guest has not stopped just because this program is too old or too new to ask.
-    pub fn understood(self) -> Result<Self, Error> {
+    /// Asks about the guest in a state folder.
+    pub fn of(state: &StateFolder, run: &Run) -> Result<Self, Error> {
+        Self::take(&load_keys(&run.keys)?, state.addresses(run), Some(run.id)).understood(&state.roster())
+    }
+
+    /// A guest has not stopped just because this program is too old or too new to ask, or because someone other
+    /// than its members answers at their addresses.
+    pub fn understood(mut self, last_known: &Roster) -> Result<Self, Error> {
+        self.has_silence |= self.wrong_peer.is_some()
+            || last_known.members().any(|member| self.redirected.contains(&member.address));
         match self.wrong_peer {
             Some((address, reason)) if self.best.is_none() && reason.is_another_build() => {
                 Err(Error::Unreachable { address, reason })
@@ -134,7 +144,10 @@ impl Survey {
         self.is_loading || self.has_silence
     }
 
-    pub fn handle_answer(&mut self, node: Description, run: Option<RunId>) {
+    pub fn handle_answer(&mut self, address: SocketAddr, node: Description, run: Option<RunId>) {
+        if node.member.address != address {
+            self.redirected.push(address);
+        }
         match node.activity {
             activity if run.is_some() && activity.run() != run => {}
             Activity::Member(status) => {

@@ -12,7 +12,7 @@ use spanvm_forward::Forward;
 use spanvm_job::Job;
 use spanvm_membership::Shape;
 
-use crate::attend::{Client, heed_signals};
+use crate::attend::{Client, catch_up, heed_signals};
 use crate::follower::Follower;
 use crate::launch::Launch;
 use crate::machine::{Machine, claim_disk};
@@ -89,13 +89,12 @@ fn vacate(state: &StateFolder) -> Result<(), Error> {
     let folder = state.path().to_owned();
     let earlier = match state.run() {
         Err(Error::NoRun(_)) => return Ok(()),
+        Ok(earlier) if !state.has_client() => catch_up(state, earlier)?,
         earlier => earlier?,
     };
     let lives = match earlier.nodes {
         Nodes::Local(_) => !state.live_nodes().is_empty(),
-        Nodes::Cluster(_) => {
-            status(&Subject::State(state.clone())).is_ok_and(|report| report.state != GuestState::Stopped)
-        }
+        Nodes::Cluster(_) => status(&Subject::State(state.clone()))?.state != GuestState::Stopped,
     };
     if lives {
         Err(Error::GuestLives { folder })
@@ -122,8 +121,9 @@ fn set_up(
         fs::remove_dir(&streams).map_err(Error::file("use", &streams))?;
     }
     folder::create_private(&streams).map_err(Error::file("make", &streams))?;
-    if run.is_local() && load_keys(&run.keys).is_err() {
-        keygen(&run.keys)?;
+    if run.is_local() {
+        folder::create_private(&run.keys).map_err(Error::file("keep the key in", &run.keys))?;
+        load_keys(&run.keys).map(drop).or_else(|_| keygen(&run.keys))?;
     }
     let job = options.job.as_ref().map(|request| Job::create(&streams.join("job"), request)).transpose()?;
     let follower = client.prepare(run, job)?;

@@ -97,7 +97,7 @@ impl Session {
 
     pub fn handle_progress(&self, progress: InputProgress) {
         *self.shared.accepted.lock() = Some(progress.accepted);
-        self.outbound.streams.forget_input_before(progress.committed);
+        self.outbound.streams.handle_progress(progress);
         self.outbound.streams.bell.ring();
     }
 }

@@ -1,7 +1,7 @@
 //! The state folder: all that one client leaves for the next.
 //!
-//! A run's [`Stage`] is saved before the step that it names, so whoever comes next can finish that step. Only
-//! the holder of the folder's lock writes here.
+//! A run's [`Stage`] is synced before the step that it names, so whoever comes next can finish that step, even
+//! after a loss of power. Only the holder of the folder's lock writes here, and only if no other user can.
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
@@ -112,7 +112,11 @@ impl StateFolder {
         if let Some(path) = given {
             return create(path);
         }
-        let mut attempts = temporary_homes().map(|home| create(&home.join(run.to_string())));
+        let create_in = |home: PathBuf| {
+            folder::create_private(&home).map_err(Error::file("make the state folder", &home))?;
+            create(&home.join(run.to_string()))
+        };
+        let mut attempts = temporary_homes().map(create_in);
         let first = attempts.next().ok_or(Error::NoHome)?;
         first.or_else(|error| attempts.next().unwrap_or(Err(error)))
     }
@@ -128,8 +132,14 @@ impl StateFolder {
 
     /// Makes this process the guest's only client, until the file is closed.
     pub(crate) fn lock(&self) -> Result<File, Error> {
+        self.check_private()?;
         let lock = folder::lock(&self.lock_path()).map_err(Error::file("write in", &self.path))?;
         lock.ok_or_else(|| Error::ClientAttached(self.path.clone()))
+    }
+
+    /// Whoever can write here chooses the key, and which of the user's files are replaced.
+    pub(crate) fn check_private(&self) -> Result<(), Error> {
+        folder::check_private(&self.path).map_err(Error::file("trust", &self.path))
     }
 
     pub(crate) fn has_client(&self) -> bool {
@@ -148,11 +158,9 @@ impl StateFolder {
         })
     }
 
-    /// Synced, since after a loss of power it says which replicas to recover.
     pub(crate) fn save_run(&self, run: &Run) -> Result<(), Error> {
         let path = self.path.join("run.json");
-        let save = if run.disk.is_some() { folder::save_json_durably } else { folder::save_json };
-        save(&path, run).map_err(Error::file("write", &path))
+        folder::save_json_durably(&path, run).map_err(Error::file("write", &path))
     }
 
     pub(crate) fn enter_stage(&self, stage: Stage) -> Result<(), Error> {
@@ -166,7 +174,7 @@ impl StateFolder {
 
     pub(crate) fn save_roster(&self, roster: &Roster) -> Result<(), Error> {
         let path = self.path.join("view.json");
-        folder::save_json(&path, roster).map_err(Error::file("write", &path))
+        folder::save_json_durably(&path, roster).map_err(Error::file("write", &path))
     }
 
     /// Everywhere that a member may be, the likeliest to run the devices first. It may name one twice.
@@ -186,14 +194,24 @@ impl StateFolder {
 
     /// The folder of every local node that there has been.
     pub(crate) fn nodes(&self) -> Vec<NodeFolder> {
-        let names = fs::read_dir(&self.path).into_iter().flatten().flatten().map(|entry| entry.file_name());
+        self.list_nodes().unwrap_or_default()
+    }
+
+    fn list_nodes(&self) -> io::Result<Vec<NodeFolder>> {
+        let entries = fs::read_dir(&self.path)?.collect::<io::Result<Vec<_>>>()?;
+        let names = entries.iter().map(fs::DirEntry::file_name);
         let indices = names.filter_map(|name| name.to_str()?.strip_prefix("node")?.parse().ok());
-        indices.map(|index| self.node(index)).filter(|node| node.0.is_dir()).collect()
+        Ok(indices.map(|index| self.node(index)).filter(|node| node.0.is_dir()).collect())
+    }
+
+    /// Like [`StateFolder::live_nodes`], and an error rather than a list that may lack one.
+    pub(crate) fn census(&self) -> io::Result<Vec<spanvm_membership::Member>> {
+        self.list_nodes()?.iter().filter_map(|node| node.live_member().transpose()).collect()
     }
 
     /// The local nodes whose processes exist.
     pub(crate) fn live_nodes(&self) -> Vec<spanvm_membership::Member> {
-        self.nodes().iter().filter(|node| node.is_claimed()).filter_map(NodeFolder::last_member).collect()
+        self.nodes().iter().filter_map(|node| node.live_member().ok()?).collect()
     }
 
     pub(crate) fn keys(&self) -> PathBuf {

@@ -2,27 +2,31 @@
 //!
 //! With a job, stdin, stdout and stderr are the job's, and the console is only logged. Without one, stdin and
 //! stdout are the console's. Each stream's output is passed on by a thread of its own, so a slow reader holds up
-//! only that stream, and it is acknowledged only once it has been passed on. The board holds a bounded amount
-//! that is not acknowledged, which bounds the queues here.
+//! only that stream, and it is acknowledged only once it has been passed on and, if to a file, synced. The board
+//! holds a bounded amount that is not acknowledged, which bounds the queues here.
+//!
+//! The state folder may be older than the guest, after a loss of power or from a backup. Whatever the guest has
+//! forgotten, an earlier client has passed on, so every stream goes on from where the guest is.
 
 use std::fs::File;
 use std::io::{self, IsTerminal, Read};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use spanvm_board::StreamId;
-use spanvm_control::Offsets;
+use spanvm_control::{InputProgress, Offsets};
 use spanvm_job::{Job, Phase, Stream};
 
 use crate::console::Console;
 use crate::doorbell::Doorbell;
 use crate::notice::{Notice, Notifier};
 use crate::outlet::Outlet;
+use crate::syncer::Syncer;
 use crate::terminal::Keyboard;
 use crate::watch::events::{self, Event};
 use crate::watch::progress::{self, Step};
@@ -39,6 +43,8 @@ pub(crate) struct Streams {
     /// Held while a job's phase is acted on, so that an earlier phase never follows a later one.
     state: Mutex<StateFolder>,
     settled: Mutex<Offsets>,
+    /// How much input the guest has had from earlier clients, once it has said.
+    earlier_input: OnceLock<Offsets>,
     notifier: Notifier,
 }
 
@@ -66,18 +72,25 @@ impl Streams {
         let stdout = outlet("stdout.offset", &io::stdout())?;
         let mut wanted = [console.logged(), 0, 0, 0];
         let outlets = if let Some(job) = &job {
-            Stream::ALL.into_iter().for_each(|stream| wanted[stream.port() as usize] = job.settled(stream));
             let stderr = outlet("stderr.offset", &io::stderr())?;
+            job.continue_output_from(Stream::Stdio, stdout.offset())?;
+            job.continue_output_from(Stream::Stderr, stderr.offset())?;
+            Stream::ALL.into_iter().for_each(|stream| wanted[stream.port() as usize] = job.settled(stream));
             vec![(StreamId::Job, None), (StreamId::Stdio, Some(stdout)), (StreamId::Stderr, Some(stderr))]
         } else {
             wanted[StreamId::Console.index()] = stdout.offset();
             vec![(StreamId::Console, Some(stdout))]
         };
         let (bell, state) = (Doorbell::default(), Mutex::new(state.clone()));
-        let streams = Arc::new(Self { bell, console, job, state, settled: wanted.into(), notifier });
+        let (settled, earlier_input) = Default::default();
+        let streams = Arc::new(Self { bell, console, job, state, settled, earlier_input, notifier });
         let mut sinks =
             Sinks { streams: streams.clone(), wanted, queues: Default::default(), threads: vec![] };
-        outlets.into_iter().for_each(|(stream, outlet)| sinks.add(stream, outlet));
+        outlets.into_iter().try_for_each(|(stream, outlet)| sinks.add(stream, outlet))?;
+        // The last client may have passed on all that the guest can hold, and acknowledged none of it.
+        StreamId::ALL
+            .into_iter()
+            .try_for_each(|it| sinks.handle_output(it, wanted[it.index()], Vec::new()))?;
         streams.follow_job()?;
         Ok((streams, sinks))
     }
@@ -90,12 +103,17 @@ impl Streams {
     pub fn read_stdin(self: Arc<Self>) {
         thread::spawn(move || {
             let outcome = match &self.job {
-                Some(job) => job.siphon_stdin(io::stdin().as_fd(), || self.bell.ring()).map_err(Error::from),
+                Some(job) => self.read_job_stdin(job),
                 None if io::stdin().is_terminal() => self.read_keyboard(),
                 None => self.read_piped_console(),
             };
             outcome.unwrap_or_else(|error| self.notifier.send(Notice::Failed(error)));
         });
+    }
+
+    fn read_job_stdin(&self, job: &Job) -> Result<(), Error> {
+        job.continue_stdin_from(self.earlier_input.wait()[StreamId::Stdio.index()])?;
+        Ok(job.siphon_stdin(io::stdin().as_fd(), || self.bell.ring())?)
     }
 
     /// It does not wait for room, so that an escape is seen even when the guest takes no input.
@@ -115,6 +133,7 @@ impl Streams {
 
     /// Only a terminal has escapes: from a pipe, every byte is for the guest.
     fn read_piped_console(&self) -> Result<(), Error> {
+        self.earlier_input.wait();
         while self.console.siphon(io::stdin().as_fd())? {
             self.bell.ring();
             self.console.wait_for_room();
@@ -131,11 +150,16 @@ impl Streams {
         }
     }
 
-    pub fn forget_input_before(&self, committed: Offsets) {
+    pub fn handle_progress(&self, InputProgress { accepted, committed }: InputProgress) {
         self.console.forget_input_before(committed[StreamId::Console.index()]);
         if let Some(job) = &self.job {
             progress::advance(Step::Staging, |_| committed[StreamId::Job.index()]);
             job.acknowledge_input(Stream::Stdio, committed[StreamId::Stdio.index()]);
+        }
+        // Until then, a rollback could ask for input that an old folder never had.
+        if [StreamId::Console, StreamId::Stdio].iter().all(|it| accepted[it.index()] == committed[it.index()])
+        {
+            let _ = self.earlier_input.set(committed);
         }
     }
 
@@ -149,24 +173,27 @@ impl Streams {
         self.bell.ring();
     }
 
+    /// Returns the offset before which the guest may forget the stream, once the outlet's file is synced.
     fn pass(
         &self,
         stream: StreamId,
         outlet: Option<&mut Outlet>,
         offset: u64,
         bytes: &[u8],
-    ) -> Result<(), Error> {
+    ) -> Result<u64, Error> {
         outlet.map_or(Ok(()), |outlet| outlet.pass(offset, bytes)).map_err(|error| match error.kind() {
             io::ErrorKind::BrokenPipe => Error::ReaderGone,
             _ => Error::host("pass on the guest's output")(error),
         })?;
-        let Some((job, job_stream)) = self.job_stream(stream) else {
-            self.settle(stream, offset + bytes.len() as u64);
-            return Ok(());
-        };
+        let end = offset + bytes.len() as u64;
+        let Some((job, job_stream)) = self.job_stream(stream) else { return Ok(end) };
+        if offset > job.received(job_stream) {
+            job.continue_output_from(job_stream, offset)?;
+        }
         job.handle_output(job_stream, offset, bytes, &mut io::sink())?;
-        self.settle(stream, job.settled(job_stream));
-        self.follow_job()
+        self.follow_job()?;
+        self.bell.ring();
+        Ok(if job_stream == Stream::Job { job.synced() } else { end })
     }
 
     fn follow_job(&self) -> Result<(), Error> {
@@ -192,16 +219,32 @@ impl Streams {
 }
 
 impl Sinks {
-    fn add(&mut self, stream: StreamId, mut outlet: Option<Outlet>) {
+    fn add(&mut self, stream: StreamId, mut outlet: Option<Outlet>) -> Result<(), Error> {
         let (queue, pieces) = mpsc::channel::<Piece>();
         let streams = self.streams.clone();
+        let file = outlet.as_ref().map_or(Ok(None), Outlet::file).map_err(Error::host("open the output"))?;
+        let syncer = file.map(|file| self.syncer(stream, file));
         self.queues[stream.index()] = Some(queue);
         self.threads.push(thread::spawn(move || {
-            let mut pieces = pieces.into_iter();
-            let passed =
-                pieces.try_for_each(|(offset, bytes)| streams.pass(stream, outlet.as_mut(), offset, &bytes));
-            passed.unwrap_or_else(|error| streams.notifier.send(Notice::Failed(error)));
+            for (offset, bytes) in pieces {
+                match (streams.pass(stream, outlet.as_mut(), offset, &bytes), &syncer) {
+                    (Ok(passed), Some(syncer)) => syncer.handle_write(passed),
+                    (Ok(passed), None) => streams.settle(stream, passed),
+                    (Err(error), _) => return streams.notifier.send(Notice::Failed(error)),
+                }
+            }
         }));
+        Ok(())
+    }
+
+    fn syncer(&self, stream: StreamId, file: File) -> Syncer {
+        let streams = self.streams.clone();
+        Syncer::start(file, move |outcome| match outcome {
+            Ok(synced) => streams.settle(stream, synced),
+            Err(error) => {
+                streams.notifier.send(Notice::Failed(Error::host("sync the guest's output")(error)))
+            }
+        })
     }
 
     /// The offset of the next byte that each stream needs.
@@ -213,13 +256,17 @@ impl Sinks {
         let end = offset + bytes.len() as u64;
         let wanted = std::mem::replace(&mut self.wanted[stream.index()], end);
         if stream == StreamId::Console {
+            let missed = offset.saturating_sub(self.streams.console.logged());
             self.streams.console.log(offset, &bytes)?;
-            if offset > wanted {
+            if missed > 0 {
                 say(format_args!(
-                    "the guest dropped {} bytes of console output that nobody took",
-                    offset - wanted
+                    "the guest no longer has {missed} bytes of console output that the log lacks"
                 ));
             }
+        } else if offset > wanted && stream != StreamId::Job {
+            say(format_args!(
+                "an earlier client got further than its folder says: going on from byte {offset}"
+            ));
         }
         match &self.queues[stream.index()] {
             // A thread that has ended has reported why.

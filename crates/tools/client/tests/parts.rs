@@ -42,3 +42,25 @@ fn next_outlet_passes_only_what_the_last_did_not() {
     reader.read_to_string(&mut piped).unwrap();
     assert_eq!((piped.as_str(), fs::read_to_string(log).unwrap().as_str()), ("to a pipe", ", to a file"));
 }
+
+#[test]
+fn file_is_exact_after_a_loss_of_power_however_much_of_it_was_synced() {
+    const STREAM: &[u8] = b"forgotten, and still held by the guest";
+    const FORGOTTEN: usize = 9;
+    for survived in [FORGOTTEN, 20, STREAM.len()] {
+        let folder = tempfile::tempdir().unwrap();
+        let (record, log) = (folder.path().join("offset"), folder.path().join("log"));
+        fs::write(&log, "> ").unwrap();
+        let appended = || File::options().append(true).open(&log).unwrap();
+        Outlet::open(appended().into(), &record).unwrap().pass(0, STREAM).unwrap();
+        appended().set_len(2 + survived as u64).unwrap();
+        // The record ends with the boot in which it was written.
+        let mut bytes = fs::read(&record).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(&record, bytes).unwrap();
+
+        let mut next = Outlet::open(appended().into(), &record).unwrap();
+        next.pass(FORGOTTEN as u64, &STREAM[FORGOTTEN..]).unwrap();
+        assert_eq!(fs::read(&log).unwrap()[2..], *STREAM);
+    }
+}

@@ -5,10 +5,11 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use rustix::process::{getegid, geteuid};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use spanvm_membership::Member;
@@ -41,6 +42,12 @@ impl NodeFolder {
         is_locked(&self.0.join("lock"))
     }
 
+    /// The node that runs here now, if one does.
+    pub fn live_member(&self) -> io::Result<Option<Member>> {
+        let read = || held(&self.0.join("lock"))?.then(|| load_json(&self.0.join("node.json"))).transpose();
+        read().or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(None) } else { Err(error) })
+    }
+
     /// The node that last ran here.
     pub fn last_member(&self) -> Option<Member> {
         load_json(&self.0.join("node.json")).ok()
@@ -62,9 +69,38 @@ impl NodeFolder {
     }
 }
 
-/// Creates a folder, and any parents, that only its owner can enter.
+/// Creates a folder, and any parents, that only its owner can enter and that survive a loss of power.
+/// One that is there already must pass [`check_private`].
 pub fn create_private(path: &Path) -> io::Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path)
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    // A parent may be one that takes new names and cannot be read.
+    let parents = path.ancestors().skip(1).take(missing).flat_map(File::open);
+    parents.into_iter().try_for_each(|parent| parent.sync_all())?;
+    check_private(&path)
+}
+
+/// Refuses a folder in which another user could have put something, or could later.
+pub fn check_private(path: &Path) -> io::Result<()> {
+    let refuse = |why: String| Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
+    let (user, folder) = (geteuid().as_raw(), fs::metadata(path)?);
+    let entries = fs::read_dir(path)?.flatten().map(|entry| entry.path());
+    for part in [path.components().collect(), path.join(".")].into_iter().chain(entries) {
+        if fs::symlink_metadata(&part).is_ok_and(|it| it.uid() != user && it.uid() != 0) {
+            let part: PathBuf = part.components().collect();
+            return refuse(format!(
+                "{} belongs to another user; choose a folder of your own",
+                part.display()
+            ));
+        }
+    }
+    // Many systems give each user a group of the same number, and let it write to all that they make.
+    let has_own_group = folder.gid() == user && getegid().as_raw() == user;
+    if folder.mode() & if has_own_group { 0o002 } else { 0o022 } != 0 {
+        return refuse("other users can write in it; `chmod go-w` it, or choose another".into());
+    }
+    Ok(())
 }
 
 /// Locks a file until it is closed. `None` if another process holds it.
@@ -83,7 +119,15 @@ pub fn lock(path: &Path) -> io::Result<Option<File>> {
 
 /// Whether a process holds a file's [`lock`].
 pub fn is_locked(path: &Path) -> bool {
-    File::open(path).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    held(path).unwrap_or(false)
+}
+
+fn held(path: &Path) -> io::Result<bool> {
+    match File::open(path)?.try_lock_shared() {
+        Ok(()) => Ok(false),
+        Err(TryLockError::WouldBlock) => Ok(true),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
 }
 
 /// Replaces a JSON file in one step, so that a reader sees the old one or the new one.

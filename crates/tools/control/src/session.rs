@@ -51,7 +51,7 @@ pub enum Upstream {
 pub enum Downstream {
     /// Sent first, and again whenever it changes.
     Progress(InputProgress),
-    /// A stream's next bytes.
+    /// A stream's next bytes. If they begin beyond the offset that was wanted, the guest has forgotten the rest.
     Output {
         stream: StreamId,
         offset: u64,

@@ -3,6 +3,9 @@
 //! Output has its effect, then the progress is saved, and only then may the guest forget it. So a kill at any
 //! moment loses none. It can repeat the one piece of standard output or error that was being written.
 //!
+//! Results must outlive this machine's power too. The guest forgets them only once they are synced, and the next
+//! client has it repeat the rest. It never forgets how the job ended, so a folder of any age will do to learn that.
+//!
 //! Every method takes `&self`, and each stream has a lock of its own, so a slow reader of standard output holds
 //! up nothing else.
 
@@ -24,6 +27,8 @@ use crate::{JobError, Phase, Request, Stream};
 const REQUEST_FILE: &str = "request";
 const PROGRESS_FILE: &str = "progress";
 const STDIN_FILE: &str = "stdin";
+/// Half of what the guest can hold back, so that it goes on sending during a sync.
+const UNSYNCED_BYTES: u64 = 512 << 10;
 
 /// A job, and the only client of it.
 pub struct Job {
@@ -41,6 +46,10 @@ struct State {
     progress: Progress,
     file: ProgressFile,
     received: [u64; 3],
+    /// How much of the job stream the guest may forget.
+    synced: u64,
+    /// Whether the next client may begin after the record that made the current file.
+    replays_within_file: bool,
     stdin_acknowledged: u64,
     changes: u64,
 }
@@ -57,13 +66,20 @@ impl Job {
         let _ = fs::remove_file(folder.join(STDIN_FILE));
         let bytes = postcard::to_stdvec(&request).expect("plain data can be serialized");
         fs::write(folder.join(REQUEST_FILE), bytes).map_err(JobError::state(folder))?;
-        Self::open(folder, request, file, Progress::default())
+        let job = Self::open(folder, request, file, Progress::default())?;
+        for name in [REQUEST_FILE, PROGRESS_FILE, ".", ".."] {
+            fs::File::open(folder.join(name))
+                .and_then(|it| it.sync_all())
+                .map_err(JobError::state(folder))?;
+        }
+        Ok(job)
     }
 
     /// Takes over the job that an earlier client left in `folder`.
     pub fn resume(folder: &Path) -> Result<Self, JobError> {
         let mut file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
-        let progress = file.load()?;
+        let mut progress = file.load()?;
+        progress.settled[Stream::Job.index()] = progress.replay_from;
         let request = fs::read(folder.join(REQUEST_FILE))
             .and_then(|bytes| {
                 let request = postcard::from_bytes::<SavedRequest>(&bytes).ok();
@@ -71,8 +87,8 @@ impl Job {
             })
             .map_err(JobError::state(folder))?;
         let job = Self::open(folder, request, file, progress)?;
-        // The last client may have been killed between taking some input and counting it.
-        job.count_stdin(job.spool.len()?.saturating_sub(progress.stdin_bytes))?;
+        // A kill may have left the count behind the spool, and a loss of power ahead of it.
+        job.count_stdin(job.spool.len()?)?;
         Ok(job)
     }
 
@@ -82,7 +98,15 @@ impl Job {
         file: ProgressFile,
         progress: Progress,
     ) -> Result<Self, JobError> {
-        let state = State { progress, file, received: progress.settled, stdin_acknowledged: 0, changes: 0 };
+        let state = State {
+            progress,
+            file,
+            received: progress.settled,
+            synced: 0,
+            replays_within_file: true,
+            stdin_acknowledged: 0,
+            changes: 0,
+        };
         Ok(Self {
             script: request.script,
             results: request.out.map(|out| Results::open(Path::new(&out))).transpose()?,
@@ -141,6 +165,16 @@ impl Job {
         }
     }
 
+    /// Says that the guest has had standard input up to `offset`, which is more than an old folder knows of.
+    /// Call it before any input is read.
+    pub fn continue_stdin_from(&self, offset: u64) -> Result<(), JobError> {
+        if offset <= self.progress().stdin_bytes {
+            return Ok(());
+        }
+        self.spool.extend_to(offset)?;
+        self.count_stdin(offset)
+    }
+
     /// Makes `source` the rest of the command's standard input, calling `on_input` whenever there is more to
     /// send. It blocks until the source or the job ends, so give it a thread. A source that fails has ended.
     pub fn forward_stdin(&self, mut source: impl Read, on_input: impl Fn()) -> Result<(), JobError> {
@@ -162,9 +196,10 @@ impl Job {
     /// Like [`Job::forward_stdin`], and from a pipe or a file it loses nothing even if this process is killed.
     pub fn siphon_stdin(&self, source: BorrowedFd, on_input: impl Fn()) -> Result<(), JobError> {
         while self.wait_for_stdin_room() {
-            match self.spool.siphon(self.progress().stdin_bytes, source)? {
+            let offset = self.progress().stdin_bytes;
+            match self.spool.siphon(offset, source)? {
                 0 => self.close_stdin()?,
-                count => self.count_stdin(count as u64)?,
+                count => self.count_stdin(offset + count as u64)?,
             }
             on_input();
         }
@@ -173,7 +208,10 @@ impl Job {
 
     /// Ends the command's standard input after what has been read so far.
     pub fn close_stdin(&self) -> Result<(), JobError> {
-        self.update(|progress| progress.stdin_closed = true)
+        // No later client can read this input again.
+        self.spool.sync()?;
+        self.update(|progress| progress.stdin_closed = true)?;
+        self.state.lock().file.sync()
     }
 
     fn wait_for_stdin_room(&self) -> bool {
@@ -185,14 +223,15 @@ impl Job {
     }
 
     fn append_stdin(&self, bytes: &[u8]) -> Result<(), JobError> {
-        self.spool.write(self.progress().stdin_bytes, bytes)?;
-        self.count_stdin(bytes.len() as u64)
+        let offset = self.progress().stdin_bytes;
+        self.spool.write(offset, bytes)?;
+        self.count_stdin(offset + bytes.len() as u64)
     }
 
-    fn count_stdin(&self, bytes: u64) -> Result<(), JobError> {
+    fn count_stdin(&self, total_bytes: u64) -> Result<(), JobError> {
         self.update(|progress| {
             if !progress.stdin_closed {
-                progress.stdin_bytes += bytes;
+                progress.stdin_bytes = total_bytes;
             }
         })
     }
@@ -202,10 +241,29 @@ impl Job {
         self.state.lock().received[stream.index()]
     }
 
-    /// The offset before which the guest may forget its output. It trails [`Job::received`] by less than
+    /// The offset before which output has had its effect. It trails [`Job::received`] by less than
     /// [`record::MAX_RECORD_BYTES`].
     pub fn settled(&self, stream: Stream) -> u64 {
         self.progress().settled[stream.index()]
+    }
+
+    /// The offset before which the guest may forget the job stream.
+    pub fn synced(&self) -> u64 {
+        self.state.lock().synced
+    }
+
+    /// Says that a stream's output goes on from `offset`, whatever this folder remembers. In the job stream that
+    /// must be where an earlier client let the guest forget, which is among the results.
+    pub fn continue_output_from(&self, stream: Stream, offset: u64) -> Result<(), JobError> {
+        let mut unsettled = self.unsettled[stream.index()].lock();
+        unsettled.clear();
+        self.state.lock().received[stream.index()] = offset;
+        self.update(|progress| {
+            progress.settled[stream.index()] = offset;
+            if stream == Stream::Job {
+                (progress.announced, progress.replay_from) = (Phase::Running, offset);
+            }
+        })
     }
 
     /// Takes a stream's output from `offset` on, skipping what it has had. Standard output and error are
@@ -252,6 +310,7 @@ impl Job {
                 Kind::Folder | Kind::File | Kind::Link | Kind::Data | Kind::Close,
                 Some(results),
             ) => {
+                self.sync_if_due(results, record)?;
                 results.apply(record)?;
             }
             (Phase::Running, Kind::End, _) => {
@@ -265,10 +324,34 @@ impl Job {
             _ => return Err(JobError::Protocol("a record out of turn")),
         }
         self.update(|progress| {
+            progress.settled[Stream::Job.index()] += record.encoded_bytes() as u64;
+            // No result is open when the phase changes.
+            if progress.announced != announced {
+                progress.replay_from = progress.settled[Stream::Job.index()];
+            }
             (progress.announced, progress.ends) = (announced, ends);
             progress.stdin_closed |= record.kind == Kind::Exit;
-            progress.settled[Stream::Job.index()] += record.encoded_bytes() as u64;
         })
+    }
+
+    /// A closed file takes no more data, so a replay must begin at its making or at its closing, not in between.
+    fn sync_if_due(&self, results: &Results, next: &Record) -> Result<(), JobError> {
+        let (offset, is_due) = {
+            let mut state = self.state.lock();
+            let offset = state.progress.settled[Stream::Job.index()];
+            let is_due = offset - state.synced >= UNSYNCED_BYTES
+                || next.kind == Kind::Close && state.replays_within_file;
+            state.replays_within_file = next.kind == Kind::Data && (is_due || state.replays_within_file);
+            (offset, is_due)
+        };
+        if is_due {
+            results.sync_before(next)?;
+            self.update(|progress| progress.replay_from = offset)?;
+            let mut state = self.state.lock();
+            state.file.sync()?;
+            state.synced = offset;
+        }
+        Ok(())
     }
 
     fn progress(&self) -> Progress {

@@ -6,10 +6,10 @@
 //! - sends [`Job::input`] from whatever offset the guest has got to, again after a rollback;
 //! - calls [`Job::acknowledge_input`] when input can no longer be rolled back;
 //! - passes output to [`Job::handle_output`], starting at or before [`Job::received`];
-//! - lets the guest forget output only up to [`Job::settled`].
+//! - lets the guest forget output only up to [`Job::settled`], and the job stream only up to [`Job::synced`].
 //!
-//! All that a job knows is in its folder, so the process that holds it may be killed at any moment, and
-//! another can [`Job::resume`].
+//! All that a job knows is in its folder, so the process that holds it may be killed at any moment, or its
+//! machine lose power, and another can [`Job::resume`].
 
 mod error;
 mod job;

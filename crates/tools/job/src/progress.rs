@@ -1,7 +1,7 @@
 //! How far a job has got, kept where the next client finds it.
 //!
-//! The file is rewritten in place by one write of less than a page, which a kill cannot tear. It is not
-//! synced: it has to outlive a process, not the machine that the user sits at.
+//! The file is rewritten in place by one write of less than a sector, which neither a kill nor a loss of power can
+//! tear. It is synced only now and then, so after a loss of power it may be any version since the last sync.
 
 use std::fs::{File, TryLockError};
 use std::io::{self, Read};
@@ -33,6 +33,8 @@ pub(crate) struct Progress {
     pub(crate) announced: Phase,
     /// For each stream, how much output has had its effect.
     pub(crate) settled: [u64; 3],
+    /// Where the next client goes on in the job stream. The effects of all records before it are on disk.
+    pub(crate) replay_from: u64,
     /// For each stream, where the guest has said that its output ends.
     pub(crate) ends: [u64; 3],
     pub(crate) stdin_bytes: u64,
@@ -42,8 +44,11 @@ pub(crate) struct Progress {
 impl Progress {
     /// No stream is so long that adding to its offset could overflow.
     fn checked(self) -> io::Result<Self> {
-        let is_sound =
-            self.settled.iter().chain([&self.stdin_bytes]).all(|&offset| offset <= i64::MAX as u64);
+        let is_sound = self
+            .settled
+            .iter()
+            .chain([&self.replay_from, &self.stdin_bytes])
+            .all(|&offset| offset <= i64::MAX as u64);
         if is_sound { Ok(self) } else { Err(io::ErrorKind::InvalidData.into()) }
     }
 
@@ -85,5 +90,9 @@ impl ProgressFile {
     pub(crate) fn save(&self, progress: &Progress) -> Result<(), JobError> {
         let bytes = postcard::to_stdvec(progress).expect("plain data can be serialized");
         self.file.write_all_at(&bytes, 0).map_err(JobError::state(&self.path))
+    }
+
+    pub(crate) fn sync(&self) -> Result<(), JobError> {
+        self.file.sync_data().map_err(JobError::state(&self.path))
     }
 }

@@ -46,14 +46,25 @@ impl Results {
         if record.kind == Kind::Close && record.name.is_empty() {
             return self.folder.sync_all().map_err(JobError::output(&self.path));
         }
-        let mut parents: Vec<_> = record.name.split(|&byte| byte == b'/').map(OsStr::from_bytes).collect();
-        if parents.iter().any(|part| matches!(part.as_bytes(), b"" | b"." | b"..")) {
-            return Err(JobError::Protocol("a result whose name leaves its folder"));
-        }
-        let leaf = parents.pop().expect("a split yields at least one part");
+        let (parents, leaf) = split(record.name)?;
         self.walk(&parents).and_then(|parent| Entry { parent, leaf }.apply(record)).map_err(|source| {
             JobError::Output { path: self.path.join(record.name.escape_ascii().to_string()), source }
         })
+    }
+
+    /// Syncs the entry that `record` is about to add to, and the folders above it. All else has been closed.
+    pub(crate) fn sync_before(&self, record: &Record) -> Result<(), JobError> {
+        if record.name.is_empty() {
+            return self.folder.sync_all().map_err(JobError::output(&self.path));
+        }
+        let (parents, leaf) = split(record.name)?;
+        let sync = || {
+            if matches!(record.kind, Kind::Data | Kind::Close) {
+                Entry { parent: self.walk(&parents)?, leaf }.sync()?;
+            }
+            (0..=parents.len()).try_for_each(|depth| File::from(self.walk(&parents[..depth])?).sync_all())
+        };
+        sync().map_err(JobError::output(&self.path))
     }
 
     fn walk(&self, parents: &[&OsStr]) -> io::Result<OwnedFd> {
@@ -61,6 +72,16 @@ impl Results {
             Ok(openat(folder, name, OFlags::DIRECTORY | CAREFULLY, Mode::empty())?)
         })
     }
+}
+
+/// The folders in a result's name, and its last part.
+fn split(name: &[u8]) -> Result<(Vec<&OsStr>, &OsStr), JobError> {
+    let mut parents: Vec<_> = name.split(|&byte| byte == b'/').map(OsStr::from_bytes).collect();
+    if parents.iter().any(|part| matches!(part.as_bytes(), b"" | b"." | b"..")) {
+        return Err(JobError::Protocol("a result whose name leaves its folder"));
+    }
+    let leaf = parents.pop().expect("a split yields at least one part");
+    Ok((parents, leaf))
 }
 
 /// Like `create_dir_all`, and the new folders survive a loss of power.
@@ -122,6 +143,10 @@ impl Entry<'_> {
         let usable = if file.metadata()?.is_dir() { 0o700 } else { 0o400 };
         file.set_permissions(Permissions::from_mode(mode & 0o777 | usable))?;
         file.sync_all()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.open(OFlags::RDONLY)?.sync_all()
     }
 
     fn open(&self, flags: OFlags) -> io::Result<File> {

@@ -34,6 +34,14 @@ impl Spool {
         siphon(source, &self.file, offset).map_err(JobError::state(&self.path))
     }
 
+    pub(crate) fn sync(&self) -> Result<(), JobError> {
+        self.file.sync_data().map_err(JobError::state(&self.path))
+    }
+
+    pub(crate) fn extend_to(&self, bytes: u64) -> Result<(), JobError> {
+        self.file.set_len(bytes).map_err(JobError::state(&self.path))
+    }
+
     pub(crate) fn len(&self) -> Result<u64, JobError> {
         Ok(self.file.metadata().map_err(JobError::state(&self.path))?.len())
     }

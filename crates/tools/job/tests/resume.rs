@@ -163,3 +163,22 @@ fn damaged_request_is_an_error_for_the_next_client() {
     fs::write(folder.join("request"), bytes).unwrap();
     assert!(Job::resume(&folder).is_err());
 }
+
+#[test]
+fn results_that_a_loss_of_power_takes_are_asked_for_again() {
+    let root = tempdir().unwrap();
+    let (folder, data) = (root.path().join("job"), pattern(900_000));
+    let (job, bytes) = (Job::create(&folder, &request(root.path())).unwrap(), whole_job(&data, 0));
+    job.handle_output(Stream::Job, 0, &bytes[..800_000], &mut sink()).unwrap();
+    let synced = job.synced();
+    assert!((1..700_000).contains(&synced));
+    drop(job);
+    // The progress file has reached the disk, and what was written since the sync has not.
+    let unfinished = fs::read_dir(root.path().join("out/a")).unwrap().next().unwrap().unwrap().path();
+    fs::File::options().write(true).open(unfinished).unwrap().set_len(synced).unwrap();
+
+    let job = Job::resume(&folder).unwrap();
+    assert_eq!(job.received(Stream::Job), synced);
+    job.handle_output(Stream::Job, synced, &bytes[synced as usize..], &mut sink()).unwrap();
+    assert!(job.phase() == Phase::Exited(7) && fs::read(root.path().join("out/a/b")).unwrap() == data);
+}

@@ -18,24 +18,24 @@ use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
 use crate::{ENDLESS, LIMIT, assert_progress_is_whole, blank_disk, noise, protected_on, refused, succeed};
 use crate::{toy, wait_until, with_role};
 
-struct Cluster {
-    nodes: Vec<Process>,
-    addresses: Vec<String>,
+pub struct Cluster {
+    pub nodes: Vec<Process>,
+    pub addresses: Vec<String>,
 }
 
 impl Cluster {
-    fn new(sandbox: &Sandbox) -> Self {
+    pub fn new(sandbox: &Sandbox) -> Self {
         succeed(sandbox, Command::new(program("spanvm")).args(["keygen", "keys"]));
         Self { nodes: Vec::new(), addresses: Vec::new() }
     }
 
-    fn of_three(sandbox: &Sandbox) -> Self {
+    pub fn of_three(sandbox: &Sandbox) -> Self {
         let mut cluster = Self::new(sandbox);
         (0..3).for_each(|_| cluster.add(sandbox, "127.0.0.1:0", "--node-memory 128M"));
         cluster
     }
 
-    fn add(&mut self, sandbox: &Sandbox, listen: &str, flags: &str) {
+    pub fn add(&mut self, sandbox: &Sandbox, listen: &str, flags: &str) {
         let folder = sandbox.path(&format!("server{}", self.nodes.len()));
         let mut command = Command::new(program("spanvm"));
         let _ = fs::remove_file(folder.join("node.json"));
@@ -46,7 +46,7 @@ impl Cluster {
         self.addresses.push(note["address"].as_str().unwrap().to_owned());
     }
 
-    fn flags(&self) -> String {
+    pub fn flags(&self) -> String {
         format!("--cluster {} --keys keys", self.addresses.join(","))
     }
 }
@@ -228,7 +228,7 @@ fn proxy(target: SocketAddr, is_cut: Arc<AtomicBool>) -> SocketAddr {
     address
 }
 
-fn carry(mut from: TcpStream, mut to: TcpStream, is_cut: Arc<AtomicBool>) {
+pub fn carry(mut from: TcpStream, mut to: TcpStream, is_cut: Arc<AtomicBool>) {
     to.set_nodelay(true).unwrap();
     thread::spawn(move || {
         let mut bytes = [0; 16 << 10];

@@ -13,9 +13,11 @@ mod jobs;
 mod members;
 mod mistakes;
 mod network;
+mod old_folder;
 mod privacy;
 mod profile;
 mod room;
+mod spared;
 mod terminal;
 mod watch;
 

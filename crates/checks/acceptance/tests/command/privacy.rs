@@ -7,7 +7,7 @@ use std::process::Command;
 
 use spanvm_acceptance::{Sandbox, guest, program};
 
-use crate::{blank_disk, succeed, wait_until};
+use crate::{blank_disk, refused, spanvm, succeed, toy, wait_until};
 
 /// `spanvm`, for a user whose files are open to all unless a program says otherwise.
 fn careless(words: &str) -> Command {
@@ -56,4 +56,35 @@ fn keys_and_a_nodes_folder_are_private_and_an_exposed_key_is_pointed_out() {
     let node = sandbox.start(&mut careless("node --config lab/cluster.toml --state server"));
     wait_until("the node warns", || node.stderr().contains("other users can read").then_some(()));
     assert_entries_are_private(&folder);
+}
+
+#[test]
+fn folder_that_others_can_write_in_is_refused() {
+    let sandbox = Sandbox::new();
+    let state = open_folder(&sandbox, "state");
+    succeed(&sandbox, &mut toy(&sandbox, "", "test=hello"));
+    fs::set_permissions(&state, Permissions::from_mode(0o1777)).unwrap();
+    refused(&sandbox, &mut toy(&sandbox, "", "test=hello"), "other users can write");
+    refused(&sandbox, &mut sandbox.spanvm("stop"), "other users can write");
+    refused(&sandbox, &mut spanvm("keygen state"), "other users can write");
+    refused(
+        &sandbox,
+        &mut spanvm("node --listen 127.0.0.1:0 --keys state/keys --state state"),
+        "other users",
+    );
+}
+
+#[test]
+fn key_that_another_user_planted_is_refused() {
+    const STRANGER: Option<u32> = Some(60_001);
+    let sandbox = Sandbox::new();
+    succeed(&sandbox, &mut spanvm("keygen state/keys"));
+    for planted in ["state/keys/cluster.key", "state/keys", "state"].map(|name| sandbox.path(name)) {
+        // Only root can give a file away.
+        if std::os::unix::fs::chown(&planted, STRANGER, None).is_err() {
+            return;
+        }
+        let words = format!("{} belongs to another user", planted.display());
+        refused(&sandbox, &mut toy(&sandbox, "", "test=hello"), &words);
+    }
 }

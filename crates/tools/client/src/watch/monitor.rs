@@ -92,9 +92,9 @@ impl Monitor {
 
     fn survey(&self, run: Option<RunId>) -> Survey {
         let mut survey = Survey::default();
-        for post in self.posts.values() {
+        for (&address, post) in &self.posts {
             match post.lock().answer.clone().filter(|(time, _)| time.elapsed() < OLD) {
-                Some((_, node)) => node.into_iter().for_each(|node| survey.handle_answer(node, run)),
+                Some((_, node)) => node.into_iter().for_each(|node| survey.handle_answer(address, node, run)),
                 None => survey.has_silence = true,
             }
         }

@@ -47,7 +47,7 @@ pub fn profile(state: &StateFolder, seconds: u32, rows: usize) -> Result<Finding
 fn wait_for_members(state: &StateFolder, run: &Run, keys: &Keys) -> Result<Roster, Error> {
     let waiting = Once::new();
     loop {
-        match Survey::take(keys, state.addresses(run), Some(run.id)) {
+        match Survey::take(keys, state.addresses(run), Some(run.id)).understood(&state.roster())? {
             Survey { best: Some(status), .. } => return Ok(status.roster),
             survey if survey.may_have_members() => {
                 waiting.call_once(|| say("waiting for the guest to answer"))

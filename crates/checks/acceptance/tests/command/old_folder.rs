@@ -1,0 +1,71 @@
+//! A state folder that is older than its guest, as a loss of power or a backup leaves it, still serves.
+
+use std::fs;
+use std::process::Command;
+
+use spanvm_acceptance::{Process, Sandbox, Signal, signal};
+
+use crate::{LIMIT, noise, script, succeed, wait_until};
+
+fn shell(sandbox: &Sandbox, line: &str) {
+    succeed(sandbox, Command::new("sh").args(["-ec", line]));
+}
+
+fn back_up(sandbox: &Sandbox, client: &Process) {
+    signal(client.id(), Signal::STOP);
+    shell(sandbox, "cp -a state/streams backup");
+    signal(client.id(), Signal::CONT);
+}
+
+/// Puts back the streams, and leaves the folder knowing neither that the guest started nor any view.
+fn restore(sandbox: &Sandbox) {
+    shell(sandbox, "rm -r state/streams; mv backup state/streams; : >state/view.json");
+    shell(sandbox, "sed -i s/Started/Loading/ state/run.json");
+}
+
+#[test]
+fn streams_go_on_from_where_the_guest_is() {
+    let sandbox = Sandbox::new();
+    let job = "read a; echo $a; read b; seq 500000; echo $b; read c; echo $c; exit 7";
+    let mut first = sandbox.start(&mut script(&sandbox, "--nodes 3 --memory 256M", job));
+    first.send(b"one\n");
+    first.wait_for("one\n", LIMIT);
+    back_up(&sandbox, &first);
+    first.send(b"two\n");
+    first.wait_for("two\n", LIMIT);
+    signal(first.id(), Signal::KILL);
+    fs::write(sandbox.path("expected"), first.finish(LIMIT).stdout + "three\n").unwrap();
+    restore(&sandbox);
+
+    let mut next = sandbox.start(&mut sandbox.spanvm("attach"));
+    next.send(b"three\n");
+    let finished = next.finish(LIMIT);
+    assert_eq!(finished.code, Some(7), "{finished}");
+    assert!(finished.stderr.contains("got further than its folder says"), "{finished}");
+    assert!(fs::read_to_string(sandbox.path("expected")).unwrap().ends_with(&finished.stdout));
+    assert_eq!(finished.last_line(), "three");
+}
+
+#[test]
+fn results_and_the_exit_status_arrive_though_the_guest_has_forgotten_some() {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.path("data"), noise(4 << 20)).unwrap();
+    // A folder in the way of the second file stops the first client halfway.
+    let job = "echo ready; read; cp data out/a; cp data out/b; ls -U out | tail -1; read; exit 7";
+    let mut first = sandbox.start(&mut script(&sandbox, "--in data --out result", job));
+    first.wait_for("ready\n", LIMIT);
+    back_up(&sandbox, &first);
+    first.send(b"\n");
+    let last = wait_until("the job names its last file", || first.stdout().lines().nth(1).map(String::from));
+    fs::create_dir(sandbox.path("result").join(&last)).unwrap();
+    first.send(b"\n");
+    assert_eq!(first.finish(LIMIT).code, Some(125));
+    fs::remove_dir(sandbox.path("result").join(&last)).unwrap();
+    restore(&sandbox);
+
+    let finished = sandbox.start(&mut sandbox.spanvm("attach")).finish(LIMIT);
+    assert_eq!(finished.code, Some(7), "{finished}");
+    for name in ["result/a", "result/b"] {
+        assert!(fs::read(sandbox.path(name)).unwrap() == noise(4 << 20), "{name}");
+    }
+}
