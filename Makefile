@@ -4,7 +4,10 @@
 GUESTS := build/guest
 TEST := $(if $(shell command -v cargo-nextest),cargo nextest run --no-fail-fast,cargo test --no-fail-fast)
 
-all: programs guests
+# The planted bugs that are caught in seconds. `spanvm-verify --planted` tries them all.
+QUICK_PLANTS := two-writers repeated-interrupt misdirected-interrupt rewound-clock slow-failover dropped-disk-write
+
+all: programs guests qemu
 
 programs: packages
 	cargo build --release --locked --workspace
@@ -13,6 +16,9 @@ guests: toy linux stock-linux $(GUESTS)/kmers $(GUESTS)/witness $(GUESTS)/ballas
 
 packages:
 	@scripts/install-packages
+
+qemu: packages
+	@scripts/unpack-qemu build/qemu-system-riscv64
 
 toy: packages
 	$(MAKE) -s -C guest/toy OUT=$(abspath $(GUESTS))
@@ -44,9 +50,16 @@ lint: packages
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 
-test: lint all
+# Running the fuzzers takes a nightly compiler, but building them does not.
+fuzzers: packages
+	cp Cargo.lock fuzz/
+	cargo build --manifest-path fuzz/Cargo.toml
+
+test: lint all fuzzers planted
 	$(TEST) --locked --workspace
 	target/release/spanvm-verify
+	target/release/spanvm-verify --planted $(QUICK_PLANTS)
+	target/release/spanvm-bench demo
 
 demo: programs linux
 	target/release/spanvm-bench demo
@@ -54,5 +67,5 @@ demo: programs linux
 clean:
 	rm -rf build target
 
-.PHONY: all programs guests packages toy linux stock-linux planted lint test demo clean
+.PHONY: all programs guests packages qemu fuzzers toy linux stock-linux planted lint test demo clean
 .DELETE_ON_ERROR:

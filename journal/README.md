@@ -113,4 +113,4 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [fuzzing](fuzzing.md) | Everything that reads input. |
 | [reach](reach.md) | Showing that the fault tests reach what they claim to. |
 | [narrowed-tests](narrowed-tests.md) | Tests that still passed, but had come to check less. |
-| [outside-checks](outside-checks.md), [second-check](second-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md) | The promises, checked by people who did not write the code. |
+| [outside-checks](outside-checks.md), [second-check](second-check.md), [third-check](third-check.md), [fourth-check](fourth-check.md) | The promises, checked in four separate reviews, each made without sight of the code. |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A write may reach the disk only after its epoch commits. The design said that "reads see held writes", which means that
+A write may reach the disk only after its epoch commits. Our first idea was that reads should see the writes that are held back, which means that
 the guest sees a write complete at once, and that the device keeps an overlay of what the disk does not have yet.
 
 ## Options

@@ -2,8 +2,8 @@
 
 > **Later.** A TLB no longer belongs to one vCPU: see [shared-tlbs.md](shared-tlbs.md). The mask has 32 bits: see [metadata.md](metadata.md).
 
-**Problem.** The design puts the meeting of the protocols in `node`, among the threads and sockets, and has the simulator run
-"the same state machines". But the hard bugs of a system like this are in the meeting: a cut while a page is pinned, a letter
+**Problem.** We first meant to put the meeting of the protocols in `node`, among the threads and sockets, and to have the simulator run
+only the protocols' own state machines. But the hard bugs of a system like this are in the meeting: a cut while a page is pinned, a letter
 that crosses a view. A simulator with its own copy of the wiring would test a different program.
 
 **Options.**

@@ -20,7 +20,7 @@ consecutive epochs, and a cut that takes as long as copying the node's written p
 **One epoch is staged at a time.** So at most two are open, and a message from the next epoch proves that the one before has
 committed. The receiver commits and cuts on the spot, without waiting for the log.
 
-**Letters that cross a cut are saved with their recipient,** as in Chandy and Lamport's snapshot. The design had a number on each
+**Letters that cross a cut are saved with their recipient,** as in Chandy and Lamport's snapshot. Our first idea was a number on each
 interrupt and an id on each device access, with results remembered so that a rollback would not repeat them. The snapshot covers both,
 and starting a hart and the PLIC's lines too, with a list and no numbers. It relies on vCPUs moving only at a cut; a vCPU that
 moves inside an epoch will need its letters kept in order some other way.

@@ -94,7 +94,7 @@ have grown to 36 GB. A node's now stop at a nominal 2 GiB, which is 2.8 GiB if e
 
 ## The two tests of membership that were changed
 
-Both changes are told in `views-and-the-log.md`, and were checked by someone who did not make them. The earlier versions were
+Both changes are told in `views-and-the-log.md`, and were checked in a separate review. The earlier versions were
 never committed, so the check is of the tests as they stand.
 
 - *The large cluster.* The model engine was wrong and the test was not: the real engine cuts every 4 ms until it is whole, so

@@ -8,7 +8,7 @@ cores. Safety is not at stake, since the log decides what stands. But a wrong ev
 without protection.
 
 Every figure here comes from the seeded clusters in `crates/protocol/membership/tests/cluster`: simulated time, links of 1 to
-3 ms each way, ticks of 20 ms, clocks up to 5% fast or slow. None includes CPU time or real sockets. The design was
+3 ms each way, ticks of 20 ms, clocks up to 5% fast or slow. None includes CPU time or real sockets. The rules were
 reasoned out first. Each rule was then taken out again, to see whether it earns its place.
 
 ## How long to wait

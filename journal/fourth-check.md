@@ -1,7 +1,7 @@
 # The fourth outside check
 
-Since the [third check](third-check.md), spanvm has gained packing, credit, riding and a respite after each loss. A fourth person, who wrote none of it and
-did not read the hypervisor's code, listed the promises afresh and checked `1042b75`, and then more briefly `f111857`, which has the last fixes.
+Since the [third check](third-check.md), spanvm has gained packing, credit, riding and a respite after each loss. A fourth separate review, made without
+sight of the hypervisor's code, listed the promises afresh and checked `1042b75`, and then more briefly `f111857`, which has the last fixes.
 Each cluster was on loopback, on one of three 8-core machines. No limit was changed, and no seed ran twice.
 
 **No answer was wrong, and no line was lost or repeated. With default settings no pause reached five seconds. With gathering forbidden, two did.**
@@ -62,7 +62,7 @@ never killed two of its nodes, to watch their memory. One of them was nearly alw
 | Separate servers, skewed clocks, syncing before a real power cut, a drain that undoes no work, a spread assembly | Cannot be judged. |
 | Refusing strangers, systemd, Slurm, the watching commands, speed | Not tried. Nor were the planted bugs or the simulator. |
 
-## Changes to the tests, read by the same person
+## Changes to the tests, read in the same review
 
 - `296f316`, which reuses the proxies' threads and has `litmus` gather, is as strict as before.
 - `aebc479` was not. It took 15 of 20 kinds of fault from `hot-litmus`, and kept `linux` out of `--spread`. `f111857` undid both.

@@ -3,7 +3,7 @@
 **The problem.** The guest must be stock Debian, build on a fresh machine without root or emulation, and be cheap to start: every
 run copies the root disk to its replicas before the guest boots.
 
-**Fetching.** The design suggests `mmdebstrap --variant=extract`. We did not try it for the image. It is apt plus `dpkg-deb` underneath, and
+**Fetching.** The usual tool is `mmdebstrap --variant=extract`. We did not try it for the image. It is apt plus `dpkg-deb` underneath, and
 calling those ourselves takes thirty lines, needs no user namespace, and leaves the `.deb` files where they can be cached. apt checks the
 signatures either way. `fakeroot` makes root the owner of the files when an ordinary user builds; a build as `nobody` confirmed it.
 

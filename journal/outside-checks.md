@@ -3,7 +3,7 @@
 > **Later.** The failure on slow links, with which this ends, was mended by [gathering](gathering.md). The check was repeated a
 > [second](second-check.md) and a [third](third-check.md) time.
 
-`spanvm-verify` was written from the requirements and the documents, by someone who did not read the hypervisor. `docs/promises.md` says
+`spanvm-verify` was written from the requirements and the documents, in a separate review, made without sight of the code. `docs/promises.md` says
 what it checks. This is why it works as it does, and what it found.
 
 ## Which output is new?

@@ -5,7 +5,7 @@
 
 **Problem.** Keep one writer or many readers for every page, in a way that epochs and rollback can be added to without new races.
 
-**What the design proposed, and what was built.**
+**What we first intended, and what was built.**
 
 - *Invalidations on the urgent lane, naming the grant that they revoke.* Built instead: all four messages on the pages lane. A recall
   then cannot overtake a grant, so grants need no names. A recall queues behind other pages on their way to the same node, but those

@@ -3,7 +3,7 @@
 **Problem.** After a loss the guest must run at once, and go on committing, while the lost slabs are rebuilt from stripes whose other
 slabs keep changing.
 
-**The design's way** keeps sending deltas to a broken stripe, and has each member send its committed page "in order with its deltas",
+**Our first idea** keeps sending deltas to a broken stripe, and has each member send its committed page in order with its deltas,
 after which the holder ignores that member's deltas for the page.
 
 **What was built** sends no deltas to a broken stripe. Its parity stays as it was at the view's commit. Each member contributes each

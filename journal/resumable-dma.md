@@ -9,7 +9,7 @@ got to.
 
 ## Options
 
-- **`virtio-queue`, with memory that blocks.** Not tried. The design had already noted that it consumes a request when a
+- **`virtio-queue`, with memory that blocks.** Not tried. It consumes a request when a
   page is missing. A blocked thread also holds state that no checkpoint can see.
 - **Start a request again after a miss**, as a vCPU does with an instruction. Not tried. It needs all of a request's
   pages at once, which nothing promises, so it can livelock.

@@ -2,8 +2,8 @@
 
 > **Later.** `spanvm plan` now exists, and there has been a [third check](third-check.md).
 
-The [first outside check](outside-checks.md) passed before the translator became the default and was tuned. A second person, who wrote
-none of spanvm and did not read the hypervisor's code, listed the promises afresh, held them against
+The [first outside check](outside-checks.md) passed before the translator became the default and was tuned. A second separate review,
+made without sight of the hypervisor's code, listed the promises afresh, held them against
 [docs/promises.md](../docs/promises.md) and the checker's source, and repeated the check on commit `5476ad1` with new seeds.
 
 It ran on nine separate 8-core machines that did nothing else. Each cluster was on one machine, with its links on loopback.
@@ -52,13 +52,13 @@ A workload with much memory and no barriers would settle it.
 
 Promised, and not checked:
 - The required sizes: 1.5 TB, hundreds of nodes, 20 GB dirty, and how often a hot page moves. The table above is one run each, and falls short of them.
-- `spanvm plan` is in the design, and does not exist.
+- `spanvm plan` was intended, and does not exist.
 - Syncing, skewed host clocks on real nodes, and that a drain undoes no work, as `docs/promises.md` says.
 
 Checked more weakly than promised:
 - `Pause` ends when every vCPU has worked once. A later stall, or a slow return from a freeze, passes if it is under 40 s.
 - `Freeze` does not judge a second fault during recovery, only two at once. Nor does it judge a node whose links are all cut one way, which
-  the design says must freeze the guest. It sees output, not whether vCPUs stop.
+  must freeze the guest. It sees output, not whether vCPUs stop.
 - `OneWriter` believes the nodes' own logs, stops reading at a line that it cannot parse, and passes on empty logs. They were not empty here.
 - `Reporting` takes any notice from the client for the report of a rollback.
 - A device interrupt that comes twice would pass.

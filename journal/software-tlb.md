@@ -6,7 +6,7 @@
 ## The problem
 
 The guest ends entries by *virtual* address, with fences. Coherence ends them by *physical* page, once per transfer and
-per vCPU, which the design expects a thousand times or more per million instructions. Every epoch's cut write-protects
+per vCPU, which we estimated at a thousand times or more per million instructions. Every epoch's cut write-protects
 all of it. There can be 4,096 TLBs, yet an assembler's hash table wants each to be as large as possible.
 
 ## The choice

@@ -5,7 +5,7 @@
 > **Later.** The examples that gave 184G now leave the room that a node needs.
 
 Since the [second check](second-check.md), spanvm has gained the hub, write-backs, prefetching, scouts, visits, turns, undo by the byte and new
-rules for gathering. A third person, who wrote none of it and did not read the hypervisor's code, listed the promises afresh and repeated the check on
+rules for gathering. A third separate review, made without sight of the hypervisor's code, listed the promises afresh and repeated the check on
 commit `efc6e57`, with new seeds.
 
 It ran on ten separate 8-core machines that did nothing else. Each cluster was on one machine, with its links on loopback. No limit was changed,

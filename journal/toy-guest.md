@@ -4,7 +4,7 @@
 vCPU that a spinner waits for may need the spinner's host core, and an array of per-vCPU data is a page that every node
 fights over. The checks must also give the same verdict when a node is paused for a minute, or rolled back.
 
-**What we chose.** These follow from the design's numbers. We did not build the naive kernel to compare.
+**What we chose.** These follow from the need for thousands of vCPUs on a few dozen cores, where sharing a page costs a round trip. We did not build the naive kernel to compare.
 
 - *One tree for starting and for barriers.* A vCPU's parent is its number with the lowest non-zero base-4 digit cleared. In the
   usual heap numbering (children 4n+1 to 4n+4) nearly every edge crosses nodes. Here a subtree is a run of neighbours.

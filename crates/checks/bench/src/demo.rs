@@ -10,11 +10,13 @@ use crate::{built_guest, in_scratch_folder};
 
 const BASES: usize = 50_000;
 const CPUS: usize = 4;
+/// However fast the assembly is, the guest is still there, with the contigs, when the new node comes.
+const UNTIL_INPUT_ENDS: [&str; 4] = ["sh", "-c", r#""$@" </dev/null && cat"#, "demo"];
 
 /// Runs the demonstration, and tells what it is doing.
 pub fn run(nodes: usize) -> Result<()> {
     let seed: u32 = rand::random();
-    let crash = Crash { after: Duration::from_secs(2), victim: seed as usize };
+    let crash = Crash { after: Duration::ZERO, victim: seed as usize };
     let guest = Spanvm {
         program: Spanvm::built_program(),
         image: built_guest("linux"),
@@ -36,7 +38,9 @@ pub fn run(nodes: usize) -> Result<()> {
             "Booting Linux with {CPUS} vCPUs on {nodes} node{plural}, and running Debian's minia in it."
         );
         let out = folder.join("out");
-        let summary = guest.run(&Workload::Minia.request(&sample, CPUS, &out), folder)?;
+        let mut request = Workload::Minia.request(&sample, CPUS, &out);
+        request.command.splice(..0, UNTIL_INPUT_ENDS.map(Into::into));
+        let summary = guest.run(&request, folder)?;
         let answer = Workload::Minia.check(&sample, &out)?;
         println!("ok: after {:.1} s, the contigs hold {}.", summary.job_seconds, answer.verdict);
         Ok(())

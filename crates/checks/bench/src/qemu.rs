@@ -90,7 +90,7 @@ impl Qemu {
     }
 
     fn command(&self, folder: &Path, sockets: &Path) -> Command {
-        let mut command = Command::new("qemu-system-riscv64");
+        let mut command = Command::new(env!("SPANVM_QEMU"));
         command.stdin(Stdio::null()).args([
             "-machine",
             "virt",

@@ -91,6 +91,8 @@ impl Spanvm {
     }
 
     /// Runs a job, which must succeed. `folder` gets its `stdout`, `stderr` and `state`.
+    ///
+    /// Its input is empty, and ends once the dead node, if there is one, has been replaced.
     pub fn run(&self, request: &Request, folder: &Path) -> Result<Summary> {
         self.run_in(request, folder).with_context(|| format!("on spanvm (see {})", folder.display()))
     }
@@ -103,10 +105,11 @@ impl Spanvm {
         fs::create_dir_all(folder)?;
         let mut command = self.command(request, folder);
         command.stdout(File::create(folder.join("stdout"))?).stderr(File::create(folder.join("stderr"))?);
-        let mut client = Process::spawn(command.stdin(Stdio::null()), self.timeout)?;
+        let mut client = Process::spawn(command.stdin(Stdio::piped()), self.timeout)?;
         if let Some(crash) = self.crash {
             self.replace_node(crash, &mut client, folder)?;
         }
+        drop(client.take_stdin());
         let status = client.wait()?;
         let stderr = fs::read(folder.join("stderr"))?;
         let stderr = String::from_utf8_lossy(&stderr);

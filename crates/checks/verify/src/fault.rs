@@ -100,7 +100,7 @@ impl Kind {
         ]
     };
 
-    /// From the design's table of how the promises are read.
+    /// What `docs/promises.md` allows this fault to cost.
     pub fn outcome(self) -> Outcome {
         use Kind::*;
         match self {

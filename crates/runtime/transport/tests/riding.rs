@@ -62,6 +62,24 @@ fn light_traffic_needs_no_connection_of_its_own() {
     }
 }
 
+/// A timer acknowledges only a few times a second. Other threads may delay one acknowledgment, but not most of them.
+#[test]
+fn steady_traffic_is_acknowledged_as_it_is_read_and_not_by_the_timer() {
+    const ROUNDS: u32 = 200;
+    const FRAMES: u32 = 40;
+    let [a, b] = pair_among_many();
+    let backlog = || Lane::ALL.map(|lane| a.backlog_bytes(b.me(), lane)).into_iter().sum::<u64>();
+    let is_acknowledged_in = |&round: &u32| {
+        let frames = round * FRAMES..(round + 1) * FRAMES;
+        send(&a, &b, frames.clone());
+        receive(&a, &b, frames);
+        a.poll(Some(Duration::from_millis(1)), |_, _, _| Ok(()));
+        backlog() < u64::from(FRAMES) * FRAME_BYTES as u64
+    };
+    let acknowledged = (0..ROUNDS).filter(is_acknowledged_in).count() as u32;
+    assert!(acknowledged > ROUNDS / 2, "only {acknowledged} of {ROUNDS} rounds were acknowledged");
+}
+
 #[test]
 fn a_lane_that_alights_is_held_until_its_riders_have_arrived() {
     let [a, b] = pair_among_many();

@@ -19,7 +19,7 @@ const DISK: &str =
 const NET: &str = "-netdev user,id=n,restrict=on -device virtio-net-device,netdev=n";
 
 fn run(sandbox: &Sandbox, board: &[&str], cpus: u64, program: &str) -> Finished {
-    let mut qemu = Command::new("qemu-system-riscv64");
+    let mut qemu = Command::new(env!("SPANVM_QEMU"));
     qemu.args(board.iter().flat_map(|words| words.split_whitespace()))
         .args(["-m", "256M", "-display", "none", "-monitor", "none", "-serial", "stdio"])
         .args(["-global", "virtio-mmio.force-legacy=false", "-smp", &cpus.to_string()])

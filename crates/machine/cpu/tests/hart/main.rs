@@ -1,4 +1,4 @@
-//! The hart's tests. They need `riscv64-linux-gnu-gcc` and `qemu-system-riscv64`.
+//! The hart's tests. They need `riscv64-linux-gnu-gcc` and the QEMU that `make qemu` unpacks.
 
 mod exits;
 mod interrupts;

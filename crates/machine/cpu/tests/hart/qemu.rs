@@ -92,12 +92,12 @@ fn run_on_qemu(program: &Program) -> Vec<u8> {
     let ram =
         format!("memory-backend-file,id=ram,size={RAM_BYTES},share=on,mem-path={}", file.path().display());
     let status = Command::new("timeout")
-        .args(["300", "qemu-system-riscv64", "-nodefaults", "-display", "none", "-bios", "none", "-smp", "2"])
+        .args(["300", env!("SPANVM_QEMU"), "-nodefaults", "-display", "none", "-bios", "none", "-smp", "2"])
         .args(["-machine", "virt,aia=aplic-imsic,memory-backend=ram", "-object", &ram])
         .args(["-cpu", "rv64,h=false,zba=false,zbb=false,zbc=false,zbs=false"])
         .stdin(Stdio::null())
         .status();
-    assert!(status.unwrap().success(), "QEMU failed: is qemu-system-misc installed?");
+    assert!(status.unwrap().success(), "QEMU failed: has `make qemu` been run?");
     std::fs::read(&file).unwrap()
 }
 
