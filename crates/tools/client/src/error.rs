@@ -143,6 +143,7 @@ impl Error {
             Self::Unprotected(_)
                 | Self::AllNodesLost
                 | Self::HaltedEarly(_)
+                | Self::DiskFailed
                 | Self::Job(Runner(_) | Version(_) | InputChanged(_))
         )
     }

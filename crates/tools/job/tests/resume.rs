@@ -146,7 +146,7 @@ fn bad_requests_are_refused_before_the_guest_boots() {
         |inputs: &[&str]| Request { inputs: inputs.iter().map(Into::into).collect(), ..request(root.path()) };
     assert!(matches!(refusal(with_inputs(&["missing"])), JobError::Input { .. }));
     assert!(matches!(refusal(with_inputs(&["/dev/null"])), JobError::InputKind(_)));
-    assert!(matches!(refusal(with_inputs(&["src", "../units/src"])), JobError::InputName(_)));
+    assert!(matches!(refusal(with_inputs(&["src", "../client/src"])), JobError::InputName(_)));
     assert!(matches!(refusal(Request::default()), JobError::Command));
     let unwritable = Request { out: Some("/proc".into()), ..request(root.path()) };
     assert!(matches!(refusal(unwritable), JobError::Output { .. }));
