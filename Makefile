@@ -65,7 +65,7 @@ demo: programs linux
 	target/release/spanvm-bench demo
 
 clean:
-	rm -rf build target
+	rm -rf build target fuzz/target
 
 .PHONY: all programs guests packages qemu fuzzers toy linux stock-linux planted lint test demo clean
 .DELETE_ON_ERROR:

@@ -68,13 +68,13 @@ fn steady_traffic_is_acknowledged_as_it_is_read_and_not_by_the_timer() {
     const ROUNDS: u32 = 200;
     const FRAMES: u32 = 40;
     let [a, b] = pair_among_many();
-    let backlog = || Lane::ALL.map(|lane| a.backlog_bytes(b.me(), lane)).into_iter().sum::<u64>();
+    let backlog = || Lane::ALL.map(|lane| a.backlog_bytes(b.me(), lane)).into_iter().sum::<usize>();
     let is_acknowledged_in = |&round: &u32| {
         let frames = round * FRAMES..(round + 1) * FRAMES;
         send(&a, &b, frames.clone());
         receive(&a, &b, frames);
         a.poll(Some(Duration::from_millis(1)), |_, _, _| Ok(()));
-        backlog() < u64::from(FRAMES) * FRAME_BYTES as u64
+        backlog() < FRAMES as usize * FRAME_BYTES
     };
     let acknowledged = (0..ROUNDS).filter(is_acknowledged_in).count() as u32;
     assert!(acknowledged > ROUNDS / 2, "only {acknowledged} of {ROUNDS} rounds were acknowledged");
