@@ -6,18 +6,18 @@ mod attic;
 mod bank;
 mod frame;
 mod heap;
-mod lines;
 mod packed;
 mod pool;
 mod region;
+mod rows;
 mod table;
 
 pub use attic::Attic;
 pub use frame::Frame;
 pub use heap::{return_free_pages, return_large_blocks};
-pub use lines::Lines;
 pub use packed::{Packed, Packer};
 pub use pool::{Pool, Usage};
+pub use rows::Rows;
 pub use table::{huge_table, sparse_table};
 
 /// The content of a page.

@@ -36,8 +36,8 @@ pub mod layout {
     pub const ITEM_BYTES: usize = size_of::<code_window::Item>();
     pub const TARGET: usize = offset_of!(code_window::Item, target);
     pub const JUMP_COUNT: usize = code_window::JUMPS;
-    pub const LINES: usize = JUMP_COUNT * ITEM_BYTES;
-    pub const LINE_COUNT: usize = code_window::LINES;
+    pub const ROWS: usize = JUMP_COUNT * ITEM_BYTES;
+    pub const ROW_COUNT: usize = code_window::ROWS;
     /// Whoever fills an item whose key was zero adds its number to this list, of 16 bits each. The count has 32.
     pub const FILLED: usize = offset_of!(code_window::Items, filled);
     pub const FILLED_COUNT: usize = offset_of!(code_window::Items, filled_count);
@@ -51,9 +51,9 @@ pub struct Code(pub NonZeroU64);
 /// The host addresses of a hart's windows. They last until its TLB or its regime next changes.
 #[derive(Clone, Copy, Debug)]
 pub struct Windows {
-    /// That of some [`Lines`](spanvm_memory::Lines).
+    /// That of some [`Rows`](spanvm_memory::Rows).
     pub data: usize,
-    /// See [`layout`]. Translated code may fill in any jump, to an address in a page that one of the lines shows.
+    /// See [`layout`]. Translated code may fill in any jump, to an address in a page that one of the rows shows.
     pub code: usize,
 }
 
@@ -108,7 +108,7 @@ impl Assist<'_> {
     pub fn windows(&mut self) -> Windows {
         let mmu = Mmu::new(self.hart, self.tlb, self.bus);
         let (data, code) = mmu.tlb.windows(mmu.reach, mmu.regime.is_user);
-        Windows { data: data.lines().address(), code: std::ptr::from_mut(code.items()).expose_provenance() }
+        Windows { data: data.rows().address(), code: std::ptr::from_mut(code.items()).expose_provenance() }
     }
 
     /// The code that the window shows for `pc`.
@@ -120,7 +120,7 @@ impl Assist<'_> {
 
     /// Says where the last LR read, by a virtual address that the window shows.
     pub fn locate_reservation(&mut self, address: u64) {
-        let translation = self.tlb.translation(self.tlb.shown(), address).expect("a line repeats an entry");
+        let translation = self.tlb.translation(self.tlb.shown(), address).expect("a row repeats an entry");
         self.hart.reservation.address = translation.base + address % PAGE_BYTES as u64;
     }
 

@@ -20,7 +20,7 @@ use crate::stubs::Stubs;
 pub(crate) const QUANTUM_INSTRUCTIONS: u64 = 2048;
 /// How many groups of accesses can keep their pointers here at once.
 pub(crate) const SPARE_POINTERS: usize = 3;
-/// The pointer to the window for data is so far beyond it. Its low bits then say which bits choose a line.
+/// The pointer to the window for data is so far beyond it. Its low bits then say which bits choose a row.
 pub(crate) const DATA_BIAS: usize = PAGE_BYTES.ilog2() as usize;
 /// No LR can use an odd address.
 pub(crate) const UNRESERVED: u64 = 1;

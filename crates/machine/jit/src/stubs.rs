@@ -11,7 +11,7 @@ use spanvm_units::PAGE_BYTES;
 use crate::arena::Arena;
 use crate::assembler::{Ops, Place, RESIDENTS, Transfer};
 use crate::context::{Context, QUANTUM_INSTRUCTIONS, at};
-use crate::emit::{enter_page, find_jump, find_line};
+use crate::emit::{enter_page, find_jump, find_row};
 
 /// The depth of calls at which the stack is dropped. A quantum can add 16 bytes for each instruction.
 const MOST_STACK_BYTES: i32 = 16 << 10;
@@ -92,10 +92,10 @@ fn jump(ops: &mut Ops) {
 
 fn link(ops: &mut Ops) {
     x64!(ops; ->link: ; push rcx; mov rax, rdx; and rax, -(PAGE_BYTES as i32); inc rax);
-    find_line(ops);
+    find_row(ops);
     x64!(ops
         ; jne >absent
-        ; mov rcx, [rcx + (layout::LINES + layout::TARGET) as i32]
+        ; mov rcx, [rcx + (layout::ROWS + layout::TARGET) as i32]
         ; mov eax, edx
         ; and eax, PAGE_BYTES as i32 - 2
         ; movsxd rax, DWORD [rcx + rax * 2]

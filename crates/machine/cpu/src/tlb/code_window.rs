@@ -1,23 +1,23 @@
 //! Windows for code: the pages whose translations a hart may run at once, and its recent jumps into them.
 //!
-//! As with [data](super::window), a window serves one address space and one privilege, and each line ends no later
-//! than its entry in the table. Translated code fills in the *jumps* from the lines, and they end with them.
+//! As with [data](super::window), a window serves one address space and one privilege, and each row ends no later
+//! than its entry in the table. Translated code fills in the *jumps* from the rows, and they end with them.
 
 use spanvm_units::PAGE_BYTES;
 
 use crate::assist::Code;
 
 pub(crate) const JUMPS: usize = 2048;
-pub(crate) const LINES: usize = 1024;
+pub(crate) const ROWS: usize = 1024;
 /// Keys that match nothing, since they are even. An item is on the list of filled ones unless it is blank.
 const BLANK: u64 = 0;
 const HIDDEN: u64 = 2;
 
-/// A line or a jump.
+/// A row or a jump.
 #[derive(Clone, Copy)]
 #[repr(C, align(16))]
 pub(crate) struct Item {
-    /// One more than a virtual address: a page's for a line, and an instruction's for a jump.
+    /// One more than a virtual address: a page's for a row, and an instruction's for a jump.
     pub key: u64,
     /// The page's [`Code`], or whatever the translator keeps for the instruction.
     pub target: Option<Code>,
@@ -25,10 +25,10 @@ pub(crate) struct Item {
 
 #[repr(C)]
 pub(crate) struct Items {
-    /// The jumps, and then the lines, which are chosen by the low bits of the page's number.
-    items: [Item; JUMPS + LINES],
+    /// The jumps, and then the rows, which are chosen by the low bits of the page's number.
+    items: [Item; JUMPS + ROWS],
     pub filled_count: u32,
-    pub filled: [u16; JUMPS + LINES],
+    pub filled: [u16; JUMPS + ROWS],
 }
 
 #[derive(Default)]
@@ -42,14 +42,14 @@ impl CodeWindow {
 
     #[inline]
     pub fn hit(&self, address: u64) -> Option<Code> {
-        let line = self.0.as_ref()?.items[line_of(address)];
-        line.target.filter(|_| line.key == page_of(address) + 1)
+        let row = self.0.as_ref()?.items[row_of(address)];
+        row.target.filter(|_| row.key == page_of(address) + 1)
     }
 
     pub fn show(&mut self, page: u64, code: Code) {
-        let (Items { items, filled_count, filled }, line) = (self.items(), line_of(page));
-        if std::mem::replace(&mut items[line], Item { key: page + 1, target: Some(code) }).key == BLANK {
-            filled[*filled_count as usize] = line as u16;
+        let (Items { items, filled_count, filled }, row) = (self.items(), row_of(page));
+        if std::mem::replace(&mut items[row], Item { key: page + 1, target: Some(code) }).key == BLANK {
+            filled[*filled_count as usize] = row as u16;
             *filled_count += 1;
         }
     }
@@ -73,8 +73,8 @@ impl CodeWindow {
     }
 }
 
-fn line_of(address: u64) -> usize {
-    JUMPS + (address / PAGE_BYTES as u64) as usize % LINES
+fn row_of(address: u64) -> usize {
+    JUMPS + (address / PAGE_BYTES as u64) as usize % ROWS
 }
 
 fn page_of(address: u64) -> u64 {

@@ -72,7 +72,7 @@ impl Default for Tlb {
 }
 
 impl Tlb {
-    /// The most that an entry costs, with its lines in the windows.
+    /// The most that an entry costs, with its rows in the windows.
     pub const ENTRY_BYTES: usize = 180;
     /// The most that its three windows for data take besides. Each is full once it has shown 4 GiB of addresses.
     pub const WINDOW_BYTES: usize = 3 * window::MOST_PATCHES * window::PATCH_BYTES;

@@ -1,20 +1,20 @@
 //! Windows for data: what a hart may touch at once, with no question left to ask.
 //!
-//! A window serves one address space and one kind of privilege, so its lines name neither, and a lookup is a
-//! subtraction and a comparison. Translated code does that inline. Every line repeats an entry of the table,
+//! A window serves one address space and one kind of privilege, so its rows name neither, and a lookup is a
+//! subtraction and a comparison. Translated code does that inline. Every row repeats an entry of the table,
 //! and ends no later than that entry does.
 //!
-//! The lookup has no time for a hash, and heaps lie far apart. So a window has many more lines than the table has
+//! The lookup has no time for a hash, and heaps lie far apart. So a window has many more rows than the table has
 //! entries. They take memory a *patch* at a time, as they are filled, and a window that takes too much gets fewer.
 
 use rustc_hash::FxHashMap;
-use spanvm_memory::{Frame, Lines};
+use spanvm_memory::{Frame, Rows};
 use spanvm_units::PAGE_BYTES;
 
-/// A window that has had more lines filled is cleared by way of the table.
-const MOST_LINES_CLEARED: usize = 16_384;
-const PATCH_LINES: usize = PAGE_BYTES / size_of::<u64>();
-/// A line has three words.
+/// A window that has had more rows filled is cleared by way of the table.
+const MOST_ROWS_CLEARED: usize = 16_384;
+const PATCH_ROWS: usize = PAGE_BYTES / size_of::<u64>();
+/// A row has three words.
 pub(super) const PATCH_BYTES: usize = 3 * PAGE_BYTES;
 pub(super) const MOST_PATCHES: usize = 2048;
 /// Each process uses other patches. All are given back after an *era* that has left many of them idle.
@@ -25,7 +25,7 @@ const SWEPT_PATCHES: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Window {
-    lines: Option<Lines>,
+    rows: Option<Rows>,
     /// The pages that were shown since the last clearing. Once it is full, any may have been.
     shown: Vec<u64>,
     /// Each patch that has been filled, and whether it has in this era.
@@ -35,47 +35,47 @@ pub(crate) struct Window {
 }
 
 impl Window {
-    pub fn lines(&mut self) -> &mut Lines {
-        self.lines.get_or_insert_with(|| Lines::new(Lines::most_bits()))
+    pub fn rows(&mut self) -> &mut Rows {
+        self.rows.get_or_insert_with(|| Rows::new(Rows::most_bits()))
     }
 
     /// The frame for so many bytes, if they are all in one page that is here.
     #[inline(always)]
     pub fn hit(&self, address: u64, bytes: usize, writes: bool) -> Option<Frame> {
-        self.lines.as_ref()?.hit(address, bytes, writes)
+        self.rows.as_ref()?.hit(address, bytes, writes)
     }
 
     pub fn show(&mut self, page: u64, frame: Frame, is_writable: bool) {
         if self.patches.len() > MOST_PATCHES {
-            let bits = (MOST_PATCHES * PATCH_LINES).ilog2() as u8;
-            *self = Self { lines: Some(Lines::new(bits)), ..Self::default() };
-        } else if self.patches.len() == SWEPT_PATCHES && self.showings >= SWEPT_PATCHES * PATCH_LINES / 2 {
+            let bits = (MOST_PATCHES * PATCH_ROWS).ilog2() as u8;
+            *self = Self { rows: Some(Rows::new(bits)), ..Self::default() };
+        } else if self.patches.len() == SWEPT_PATCHES && self.showings >= SWEPT_PATCHES * PATCH_ROWS / 2 {
             *self = Self::default();
         }
         self.showings += 1;
-        self.lines().show(page, frame, is_writable);
+        self.rows().show(page, frame, is_writable);
         if !self.has_lost_count() {
             self.shown.push(page);
         }
-        let patch = patch_of(self.lines(), page);
+        let patch = patch_of(self.rows(), page);
         if self.patches.get(&patch) != Some(&true) {
             self.patches.insert(patch, true);
         }
     }
 
     pub fn hide(&mut self, page: u64) {
-        // The page may have been shown in lines that have since been given back, and hiding it must take no memory.
-        if let Some(lines) = &mut self.lines
-            && self.patches.contains_key(&patch_of(lines, page))
+        // The page may have been shown in rows that have since been given back, and hiding it must take no memory.
+        if let Some(rows) = &mut self.rows
+            && self.patches.contains_key(&patch_of(rows, page))
         {
-            lines.hide(page);
+            rows.hide(page);
         }
     }
 
-    /// Hides every line, unless the window [has lost count](Self::has_lost_count).
+    /// Hides every row, unless the window [has lost count](Self::has_lost_count).
     pub fn clear(&mut self) {
-        let Some(lines) = self.lines.as_mut().filter(|_| !self.shown.is_empty()) else { return };
-        self.shown.drain(..).for_each(|page| lines.hide(page));
+        let Some(rows) = self.rows.as_mut().filter(|_| !self.shown.is_empty()) else { return };
+        self.shown.drain(..).for_each(|page| rows.hide(page));
         self.clearings += 1;
         if self.clearings == ERA_CLEARINGS {
             self.end_era();
@@ -91,10 +91,10 @@ impl Window {
     }
 
     pub fn has_lost_count(&self) -> bool {
-        self.shown.len() == MOST_LINES_CLEARED
+        self.shown.len() == MOST_ROWS_CLEARED
     }
 }
 
-fn patch_of(lines: &Lines, page: u64) -> u16 {
-    (lines.index_of(page) / PATCH_LINES) as u16
+fn patch_of(rows: &Rows, page: u64) -> u16 {
+    (rows.index_of(page) / PATCH_ROWS) as u16
 }

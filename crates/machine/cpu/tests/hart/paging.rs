@@ -98,7 +98,7 @@ fn a_forgotten_page_is_gone_under_every_address_that_it_has() {
     aliases().for_each(|alias| assert_eq!(guest.load(alias), 7));
 }
 
-/// Some are 64 GiB apart, and so share a line of a window. There are more than it may take memory for.
+/// Some are 64 GiB apart, and so share a row of a window. There are more than it may take memory for.
 #[test]
 fn pages_that_are_scattered_far_and_wide_stay_apart_and_can_be_forgotten() {
     const OTHER_MIDDLE: u64 = LEAVES + 8 * PAGE;

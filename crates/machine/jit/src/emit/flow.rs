@@ -31,13 +31,13 @@ pub(crate) fn find_jump(ops: &mut Ops) {
     );
 }
 
-/// Compares the key of a page in `rax` with that of its line, which is [`layout::LINES`] beyond `rcx`.
-pub(crate) fn find_line(ops: &mut Ops) {
+/// Compares the key of a page in `rax` with that of its row, which is [`layout::ROWS`] beyond `rcx`.
+pub(crate) fn find_row(ops: &mut Ops) {
     x64!(ops
         ; rorx ecx, eax, (PAGE_BYTES / layout::ITEM_BYTES).ilog2() as i8
-        ; and ecx, (layout::LINE_COUNT as i32 - 1) * ITEM_BYTES
+        ; and ecx, (layout::ROW_COUNT as i32 - 1) * ITEM_BYTES
         ; add rcx, [BYTE rbp + at::CODE]
-        ; cmp rax, [rcx + layout::LINES as i32]
+        ; cmp rax, [rcx + layout::ROWS as i32]
     );
 }
 

@@ -1,12 +1,12 @@
 //! Loads and stores.
 //!
-//! A lookup subtracts a [line's](Lines) tag from the address, and goes on only if all of the bytes are then within a
-//! page. The access adds the line's addend to the address. So no guest address reaches anything but a frame.
+//! A lookup subtracts a [row's](Rows) tag from the address, and goes on only if all of the bytes are then within a
+//! page. The access adds the row's addend to the address. So no guest address reaches anything but a frame.
 
 use dynasmrt::{DynamicLabel, DynasmApi, DynasmLabelApi};
 use spanvm_cpu::instruction::Instruction::*;
 use spanvm_cpu::instruction::{IType, Register, SType};
-use spanvm_memory::Lines;
+use spanvm_memory::Rows;
 use spanvm_units::PAGE_BYTES;
 
 use super::Emitter;
@@ -75,9 +75,9 @@ impl Access {
 }
 
 impl Emitter<'_> {
-    /// Checks the guest address in `rax`, which is lost. Leaves the number of its line in `rcx`.
+    /// Checks the guest address in `rax`, which is lost. Leaves the number of its row in `rcx`.
     fn check(&mut self, bytes: i32, writes: bool, slow: DynamicLabel) {
-        let tags = Lines::tag_offset(writes) as i32 + i32::from(ADDENDS);
+        let tags = Rows::tag_offset(writes) as i32 + i32::from(ADDENDS);
         x64!(self.ops
             ; bextr rcx, rax, r11
             ; sub rax, [r11 + rcx * 8 + tags]

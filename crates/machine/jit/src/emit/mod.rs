@@ -27,7 +27,7 @@ use crate::operand::{Address, Operation};
 use crate::page::Page;
 use crate::region::{self, Op};
 use crate::stubs::Stubs;
-pub(crate) use flow::{enter_page, find_jump, find_line};
+pub(crate) use flow::{enter_page, find_jump, find_row};
 use run::Run;
 pub(crate) use straddle::{STRADDLE, translate_straddle};
 

@@ -10,7 +10,7 @@ use spanvm_cpu::instruction::Instruction::Float;
 use spanvm_units::PAGE_BYTES;
 
 use super::Emitter;
-use super::flow::find_line;
+use super::flow::find_row;
 use crate::arena::{Arena, Full};
 use crate::assembler::{Condition, RAX, Transfer};
 use crate::context::at;
@@ -48,10 +48,10 @@ impl Emitter<'_> {
     fn check_overhang(&mut self, overhang: u16) {
         self.address_in_page(RAX, PAGE_BYTES as i64 + 1);
         x64!(self.ops; mov edx, STRADDLE as i32);
-        find_line(&mut self.ops);
+        find_row(&mut self.ops);
         Transfer::If(Condition::NotEqual).emit(&mut self.ops, self.origin, self.stubs.leave);
         x64!(self.ops
-            ; mov rcx, [rcx + (layout::LINES + layout::TARGET) as i32]
+            ; mov rcx, [rcx + (layout::ROWS + layout::TARGET) as i32]
             ; movzx eax, WORD [rcx + Page::SOURCE]
             ; cmp eax, overhang.into()
         );

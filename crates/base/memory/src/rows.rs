@@ -1,8 +1,8 @@
 //! A direct-mapped table from virtual pages to frames, laid out for translated code.
 //!
-//! A *line* is chosen by the low bits of a page's number. It has a tag for reading, a tag for writing, and an *addend*,
-//! which turns the virtual address into the host's. An address is in a line if, less the tag, it is an offset
-//! within a page. A tag that lets nothing pass is a page of another line, so all but the first are empty when zero.
+//! A *row* is chosen by the low bits of a page's number. It has a tag for reading, a tag for writing, and an *addend*,
+//! which turns the virtual address into the host's. An address is in a row if, less the tag, it is an offset
+//! within a page. A tag that lets nothing pass is a page of another row, so all but the first are empty when zero.
 //!
 //! The three are in separate arrays. The host predicts that the tag matches, so an access waits only for its addend,
 //! and the addends of a large heap fit the host's caches. Only the parts that have been filled take memory.
@@ -15,43 +15,43 @@ use spanvm_units::PAGE_BYTES;
 
 use crate::Frame;
 
-/// Lines for 64 GiB, in which two heaps seldom meet. They take 384 MiB of addresses.
+/// Rows for 64 GiB, in which two heaps seldom meet. They take 384 MiB of addresses.
 const MOST_BITS: u8 = 24;
 /// The same for a process that is charged for its addresses: 1 GiB, and 6 MiB.
 const MOST_BITS_IF_CHARGED: u8 = 18;
-/// So that a line's three words do not compete for one set of the host's cache.
+/// So that a row's three words do not compete for one set of the host's cache.
 const STAGGER_WORDS: usize = 168;
 const ALIGNMENT: usize = 1 << 16;
 
 /// The table.
-pub struct Lines {
+pub struct Rows {
     mapping: *mut libc::c_void,
     addends: *mut u64,
     /// In words, from one array to the next.
     stride: usize,
-    /// The number of the last line.
+    /// The number of the last row.
     last: usize,
 }
 
 // SAFETY: it owns its mapping, as a `Box` would.
-unsafe impl Send for Lines {}
+unsafe impl Send for Rows {}
 // SAFETY: as for `Send`.
-unsafe impl Sync for Lines {}
+unsafe impl Sync for Rows {}
 
-impl Lines {
-    /// The most bits that choose a line.
+impl Rows {
+    /// The most bits that choose a row.
     pub fn most_bits() -> u8 {
         static BITS: LazyLock<u8> =
             LazyLock::new(|| if are_addresses_charged() { MOST_BITS_IF_CHARGED } else { MOST_BITS });
         *BITS
     }
 
-    /// How many bytes after its addend a line's tag is.
+    /// How many bytes after its addend a row's tag is.
     pub fn tag_offset(writes: bool) -> usize {
         (1 + usize::from(writes)) * stride() * size_of::<u64>()
     }
 
-    /// Empty lines, which are chosen by so many bits.
+    /// Empty rows, which are chosen by so many bits.
     ///
     /// # Panics
     /// If the host has no addresses left.
@@ -68,18 +68,18 @@ impl Lines {
             mapping
         };
         let start = mapping.map_addr(|start| start.next_multiple_of(ALIGNMENT) | usize::from(bits) << 8);
-        let mut lines = Self { mapping, addends: start.cast(), stride: stride(), last: (1 << bits) - 1 };
-        lines.hide(0);
-        lines
+        let mut rows = Self { mapping, addends: start.cast(), stride: stride(), last: (1 << bits) - 1 };
+        rows.hide(0);
+        rows
     }
 
     /// The host address of the first addend. Its lowest byte is zero, and the next is the number of bits that choose
-    /// a line, as the host's `bextr` wants it.
+    /// a row, as the host's `bextr` wants it.
     pub fn address(&self) -> usize {
         self.addends.expose_provenance()
     }
 
-    /// The only line that can have an address.
+    /// The only row that can have an address.
     #[inline(always)]
     pub fn index_of(&self, address: u64) -> usize {
         (address as usize / PAGE_BYTES) & self.last
@@ -95,11 +95,11 @@ impl Lines {
             return None;
         }
         let start = ptr::with_exposed_provenance_mut(tag.wrapping_add(addend) as usize);
-        // SAFETY: a tag that an address of its own line passes was set by `show`, with this addend and a frame.
+        // SAFETY: a tag that an address of its own row passes was set by `show`, with this addend and a frame.
         Some(unsafe { Frame::at(NonNull::new_unchecked(start)) })
     }
 
-    /// Puts an address's page in its line. Like [`Self::hide`] it only stores, so it does not wait for the host's memory.
+    /// Puts an address's page in its row. Like [`Self::hide`] it only stores, so it does not wait for the host's memory.
     #[inline]
     pub fn show(&mut self, address: u64, frame: Frame, is_writable: bool) {
         let (page, [addend, read_tag, write_tag]) = (address & !(PAGE_BYTES as u64 - 1), self.words(address));
@@ -110,7 +110,7 @@ impl Lines {
         }
     }
 
-    /// Empties an address's line.
+    /// Empties an address's row.
     #[inline]
     pub fn hide(&mut self, address: u64) {
         let [_, read_tag, write_tag] = self.words(address);
@@ -128,7 +128,7 @@ impl Lines {
     }
 }
 
-impl Drop for Lines {
+impl Drop for Rows {
     fn drop(&mut self) {
         // SAFETY: the mapping is ours.
         unsafe { libc::munmap(self.mapping, mapped_bytes()) };
@@ -136,7 +136,7 @@ impl Drop for Lines {
 }
 
 fn stride() -> usize {
-    (1 << Lines::most_bits()) + STAGGER_WORDS
+    (1 << Rows::most_bits()) + STAGGER_WORDS
 }
 
 fn mapped_bytes() -> usize {
