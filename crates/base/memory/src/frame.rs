@@ -9,9 +9,9 @@
 use std::arch::asm;
 use std::ptr::NonNull;
 
-use spanvm_units::PAGE_BYTES;
+use spanvm_units::{LINE_BYTES, PAGE_BYTES};
 
-use crate::PageBytes;
+use crate::{LineBytes, PageBytes};
 
 /// A handle to one page of host memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -152,5 +152,50 @@ impl Frame {
     /// Clears the frame.
     pub fn zero(self) {
         self.write(0, &[0; PAGE_BYTES]);
+    }
+}
+
+/// A handle to one line's worth of a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LineFrame {
+    frame: Frame,
+    offset: usize,
+}
+
+impl LineFrame {
+    /// The part of a frame that has the byte at an offset.
+    #[inline]
+    pub fn containing(frame: Frame, offset: usize) -> Self {
+        assert!(offset < PAGE_BYTES);
+        Self { frame, offset: offset / LINE_BYTES * LINE_BYTES }
+    }
+
+    /// The frame that it is part of.
+    pub fn frame(self) -> Frame {
+        self.frame
+    }
+
+    /// Where in that frame it starts.
+    pub fn offset(self) -> usize {
+        self.offset
+    }
+
+    /// The host address of its first byte.
+    pub fn address(self) -> usize {
+        self.frame.as_ptr().expose_provenance() + self.offset
+    }
+
+    /// Copies its content out, as [`Frame::read`] does.
+    #[inline]
+    pub fn to_bytes(self) -> LineBytes {
+        let mut bytes = [0; LINE_BYTES];
+        self.frame.read(self.offset, &mut bytes);
+        bytes
+    }
+
+    /// Copies content in, as [`Frame::write`] does.
+    #[inline]
+    pub fn write(self, bytes: &LineBytes) {
+        self.frame.write(self.offset, bytes);
     }
 }

@@ -1,4 +1,5 @@
 //! Host memory that holds guest pages: a [`Frame`] is one page of it, and a [`Pool`] hands them out.
+//! A [`LineCache`] holds single lines of other pages.
 
 #![allow(unsafe_code)]
 
@@ -6,6 +7,7 @@ mod attic;
 mod bank;
 mod frame;
 mod heap;
+mod line_cache;
 mod packed;
 mod pool;
 mod region;
@@ -13,12 +15,15 @@ mod rows;
 mod table;
 
 pub use attic::Attic;
-pub use frame::Frame;
+pub use frame::{Frame, LineFrame};
 pub use heap::{return_free_pages, return_large_blocks};
+pub use line_cache::{Geometry, LineCache, Marks, SetFull, tag};
 pub use packed::{Packed, Packer};
 pub use pool::{Pool, Usage};
 pub use rows::Rows;
 pub use table::{huge_table, sparse_table};
 
+/// The content of a line.
+pub type LineBytes = [u8; spanvm_units::LINE_BYTES];
 /// The content of a page.
 pub type PageBytes = [u8; spanvm_units::PAGE_BYTES];

@@ -86,8 +86,7 @@ impl Region {
         if (index * PAGE_BYTES).is_multiple_of(HUGE_PAGE_BYTES) {
             self.populate_ahead(index * PAGE_BYTES / HUGE_PAGE_BYTES);
         }
-        // SAFETY: the page is inside the mapping.
-        Some(unsafe { Frame::at(NonNull::new_unchecked(self.first.as_ptr().add(index * PAGE_BYTES))) })
+        Some(self.frame(index))
     }
 
     /// The first touch of a huge page can take the host milliseconds, and whoever takes a frame holds a lock
@@ -105,6 +104,14 @@ impl Region {
             // If there is no thread to be had, the page is merely touched later.
             let _ = std::thread::Builder::new().stack_size(64 << 10).spawn(populate);
         }
+    }
+
+    /// Any frame, for an owner that uses the whole region and takes none.
+    #[inline]
+    pub fn frame(&self, index: usize) -> Frame {
+        assert!(index < self.pages);
+        // SAFETY: the page is inside the mapping.
+        unsafe { Frame::at(NonNull::new_unchecked(self.first.as_ptr().add(index * PAGE_BYTES))) }
     }
 
     pub fn pages(&self) -> usize {

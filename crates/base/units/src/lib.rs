@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 
 /// The size of a guest page, which is the unit of coherence.
 pub const PAGE_BYTES: usize = 4096;
+/// The size of a line, which is the part of a page that a node can hold by itself.
+pub const LINE_BYTES: usize = 64;
+/// How many lines a page has.
+pub const PAGE_LINES: usize = PAGE_BYTES / LINE_BYTES;
 /// The guest-physical address at which RAM starts.
 pub const RAM_BASE: u64 = 0x8000_0000;
 /// The most RAM that a guest can have.
@@ -46,6 +50,10 @@ number! {
     PageNumber(u32)
 }
 number! {
+    /// A line of guest RAM, counted from [`RAM_BASE`].
+    LineNumber(u64)
+}
+number! {
     /// A virtual CPU. The guest sees this number as the hart id.
     VcpuId(u16)
 }
@@ -84,6 +92,39 @@ impl PageNumber {
     /// The guest-physical address of the page's first byte.
     pub const fn address(self) -> u64 {
         RAM_BASE + self.0 as u64 * PAGE_BYTES as u64
+    }
+
+    /// The line that holds the byte at an offset in the page.
+    pub const fn line_at(self, offset: usize) -> LineNumber {
+        assert!(offset < PAGE_BYTES);
+        LineNumber(self.0 as u64 * PAGE_LINES as u64 + (offset / LINE_BYTES) as u64)
+    }
+
+    /// The page's lines, in order.
+    pub fn lines(self) -> impl Iterator<Item = LineNumber> {
+        (0..PAGE_BYTES).step_by(LINE_BYTES).map(move |offset| self.line_at(offset))
+    }
+}
+
+impl LineNumber {
+    /// The line that holds a guest-physical address, unless no guest could have RAM there.
+    pub fn containing(address: u64) -> Option<Self> {
+        Some(PageNumber::containing(address)?.line_at(address as usize % PAGE_BYTES))
+    }
+
+    /// The page that the line is in.
+    pub const fn page(self) -> PageNumber {
+        PageNumber((self.0 / PAGE_LINES as u64) as u32)
+    }
+
+    /// Where in its page the line starts.
+    pub const fn offset(self) -> usize {
+        self.0 as usize % PAGE_LINES * LINE_BYTES
+    }
+
+    /// The guest-physical address of the line's first byte.
+    pub const fn address(self) -> u64 {
+        RAM_BASE + self.0 * LINE_BYTES as u64
     }
 }
 

@@ -13,13 +13,13 @@ use crate::csr::status;
 use crate::hart::{Hart, Privilege};
 use crate::interpreter;
 use crate::mmu::Mmu;
-use crate::tlb::{Tlb, code_window};
-use crate::trap::Purpose;
+use crate::tlb::{Reach, Tlb, code_window, leaves};
+use crate::walk::Regime;
 
 pub use crate::csr::PlainCsr;
 pub use crate::interpreter::leads_to_store_conditional;
 
-/// Offsets within a [`Hart`], and within a window for code.
+/// Offsets within a [`Hart`], and the shapes of a TLB's parts.
 #[expect(missing_docs, reason = "each is named after its field")]
 pub mod layout {
     use super::*;
@@ -41,6 +41,15 @@ pub mod layout {
     /// Whoever fills an item whose key was zero adds its number to this list, of 16 bits each. The count has 32.
     pub const FILLED: usize = offset_of!(code_window::Items, filled);
     pub const FILLED_COUNT: usize = offset_of!(code_window::Items, filled_count);
+
+    /// The arrays of [`Leaves`], in the order in which they lie and are looked at. Each has so many items, and an item
+    /// maps two to the power of so many bytes.
+    pub const LEAF_SPAN_BITS: [u32; 2] = leaves::SPAN_BITS;
+    pub const LEAF_COUNT: usize = leaves::ITEMS;
+    /// An item is a key, which is its first virtual address plus the stamp, and then a value.
+    pub const LEAF_BYTES: usize = size_of::<leaves::Item>();
+    /// From this bit on, a value is the number of the first physical page.
+    pub const LEAF_PAGE_SHIFT: u32 = leaves::PAGE_SHIFT;
 }
 
 /// A translator's handle to its code for one page. A TLB keeps it for as long as it keeps the frame.
@@ -55,6 +64,27 @@ pub struct Windows {
     pub data: usize,
     /// See [`layout`]. Translated code may fill in any jump, to an address in a page that one of the rows shows.
     pub code: usize,
+}
+
+/// The translations by which a hart reaches lines. They last as its [`Windows`] do. See [`layout`].
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
+pub struct Leaves {
+    /// The host address of the first item.
+    pub items: usize,
+    /// What the keys of live items end with.
+    pub stamp: u64,
+    /// The bit of a value that lets a load pass, and the one for a store.
+    pub passes: [u32; 2],
+}
+
+/// How a hart has reached a byte of data.
+#[derive(Clone, Copy, Debug)]
+pub enum Route {
+    /// Through its window, to a frame.
+    Window,
+    /// Through its [`Leaves`], to a line.
+    Leaves,
 }
 
 /// What is known about the page that a hart is about to fetch from.
@@ -118,25 +148,36 @@ impl Assist<'_> {
         mmu.tlb.windows(mmu.reach, mmu.regime.is_user).1.hit(self.hart.pc)
     }
 
-    /// Says where the last LR read, by a virtual address that the window shows.
-    pub fn locate_reservation(&mut self, address: u64) {
-        let translation = self.tlb.translation(self.tlb.shown(), address).expect("a row repeats an entry");
-        self.hart.reservation.address = translation.base + address % PAGE_BYTES as u64;
+    /// The leaves that the hart may use now, once it has been given its [windows](Self::windows).
+    #[inline]
+    pub fn leaves(&mut self) -> Leaves {
+        let (items, stamp) = self.tlb.leaves().whereabouts();
+        let reach = Reach::of(&Regime::of(self.hart));
+        Leaves { items, stamp, passes: [false, true].map(|writes| leaves::pass(reach, writes)) }
+    }
+
+    /// Says by which virtual address the last LR read. The TLB has not changed since.
+    pub fn locate_reservation(&mut self, address: u64, route: Route) {
+        let translation = match route {
+            Route::Window => self.tlb.translation(self.tlb.shown(), address),
+            Route::Leaves => self.tlb.leaves().translation(address),
+        };
+        let base = translation.expect("the LR has used a translation").base;
+        self.hart.reservation.address = base + address % PAGE_BYTES as u64;
     }
 
     /// Prepares to fetch from `pc`. If that fails, the interpreter will find out why.
     pub fn fetch(&mut self) -> Option<Fetch> {
         let (pc, mut mmu) = (self.hart.pc, Mmu::new(self.hart, self.tlb, self.bus));
-        let translation = mmu.translate(pc, Purpose::Fetch).ok()?;
-        mmu.ram_frame(pc, translation, Purpose::Fetch, Purpose::Fetch.access()).ok()?;
+        let (_, base) = mmu.code(pc).ok()?;
         let code = mmu.tlb.show_code(pc, mmu.regime.is_user, None);
-        Some(Fetch { page: PageNumber::containing(translation.base)?, code })
+        Some(Fetch { page: PageNumber::containing(base)?, code })
     }
 
     /// The two bytes after the page that `pc` is in, if the hart can fetch them.
     pub fn fetch_overhang(&mut self) -> Option<u16> {
         let next_page = (self.hart.pc | (PAGE_BYTES as u64 - 1)).wrapping_add(1);
-        let frame = Mmu::new(self.hart, self.tlb, self.bus).ram(next_page, Purpose::Fetch).ok()?;
+        let (frame, _) = Mmu::new(self.hart, self.tlb, self.bus).code(next_page).ok()?;
         Some(frame.load::<2>(0) as u16)
     }
 

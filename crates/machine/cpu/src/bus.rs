@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use spanvm_memory::Frame;
-use spanvm_units::{Access, GuestTime, PageNumber};
+use spanvm_memory::{Frame, LineCache};
+use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
 
 /// Where a hart gets memory and the time.
 pub trait Bus {
@@ -12,6 +12,14 @@ pub trait Bus {
     ///
     /// The hart uses the frame for `access` only, and until its TLB is told to forget the page.
     fn frame(&mut self, page: PageNumber, access: Access) -> Lookup;
+
+    /// The lines that the node has of pages that it does not hold. It is the same cache for a whole run.
+    ///
+    /// Loads, stores and atomics look there before they ask for a frame. So while a line has rights, no frame of its
+    /// page may be on loan. Fetches and page walks need the whole page.
+    fn lines(&self) -> Option<&LineCache> {
+        None
+    }
 
     /// Asks to run translated code from a page that the hart may read. Nothing may write the page from then
     /// on, until the hart's TLB has been told to forget it wholly. A bus that cannot promise that yet says
@@ -22,6 +30,9 @@ pub trait Bus {
 
     /// The page that was just called missing is for an ordinary load, and not a fetch or a page walk.
     fn note_missed_load(&mut self) {}
+
+    /// Of the page that was just called missing, the hart has missed only this line.
+    fn note_missed_line(&mut self, _line: LineNumber) {}
 
     /// The hart has fenced these translations in the TLB that it runs with, which may not be its only one.
     fn note_fence(&mut self, _range: Option<Range<u64>>, _asid: Option<u16>) {}
@@ -54,7 +65,8 @@ pub enum Lookup {
 pub enum Exit {
     /// The instruction limit was reached, attention was called for, or `satp` has changed.
     Limit,
-    /// The next instruction needs a page that the bus has just called missing. It has not been begun.
+    /// The next instruction needs a page that the bus has just called missing, or
+    /// [a line of it](Bus::note_missed_line). It has not been begun.
     Miss {
         /// The page.
         page: PageNumber,

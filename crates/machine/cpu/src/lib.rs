@@ -4,8 +4,8 @@
 //! Ztso. Section numbers refer to the unprivileged and privileged specifications of 2024-04-11.
 //!
 //! A [`Hart`] is plain data, and a [`Tlb`] is soft state that may be thrown away. [`run`] executes until the
-//! hart needs something from outside, and says what in an [`Exit`]. Memory comes from a [`Bus`], page by page.
-//! An instruction that needs a missing page is not begun, so a hart can be parked, saved or moved at any exit.
+//! hart needs something from outside, and says what in an [`Exit`]. Memory comes from a [`Bus`], by pages or by lines.
+//! An instruction that needs a missing one is not begun, so a hart can be parked, saved or moved at any exit.
 
 pub mod assist;
 mod bus;
@@ -33,4 +33,4 @@ pub use tlb::Tlb;
 pub use walk::Satp;
 
 /// How much `cbo.zero` clears. The device tree must say the same.
-pub const CACHE_BLOCK_BYTES: usize = 64;
+pub const CACHE_BLOCK_BYTES: usize = spanvm_units::LINE_BYTES;

@@ -1,10 +1,10 @@
-//! From a virtual address to a frame: the TLB first, then the page walk and the bus.
+//! From a virtual address to the host's memory: the TLB first, then the page walk, the node's lines and the bus.
 //!
-//! An access gets all its frames before it touches any, so it happens wholly or not at all. One that crosses
-//! a page asks for the lower physical page first, the order in which a hart may hold pages without deadlock.
+//! An access finds all its bytes before it touches any, so it happens wholly or not at all. One that crosses a page or
+//! a line asks for the lower physical address first, the order in which a hart may hold them without deadlock.
 
-use spanvm_memory::Frame;
-use spanvm_units::{Access, PAGE_BYTES, PageNumber};
+use spanvm_memory::{Frame, LineFrame};
+use spanvm_units::{Access, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber};
 
 use crate::bus::{Bus, Lookup};
 use crate::csr::status;
@@ -28,11 +28,31 @@ impl From<Exception> for Obstacle {
     }
 }
 
+/// Where a byte of RAM is on the host.
+#[derive(Clone, Copy)]
+pub(crate) struct Spot {
+    pub frame: Frame,
+    pub offset: usize,
+    /// How many of the guest's bytes lie there in a row: up to the end of the page, or of the line.
+    pub room: usize,
+}
+
+impl Spot {
+    pub fn in_page(frame: Frame, address: u64) -> Self {
+        Self { frame, offset: offset_of(address), room: PAGE_BYTES - offset_of(address) }
+    }
+
+    pub fn in_line(line: LineFrame, address: u64) -> Self {
+        let inside = address as usize % LINE_BYTES;
+        Self { frame: line.frame(), offset: line.offset() + inside, room: LINE_BYTES - inside }
+    }
+}
+
 /// Where the bytes of a load or store are.
 pub(crate) enum Place {
-    Ram(Frame),
-    /// The first bytes end one frame, and the others start the second.
-    Split([Frame; 2]),
+    Ram(Spot),
+    /// The first bytes fill the room of one spot, and the others start at the second.
+    Split([Spot; 2]),
     /// Outside RAM, at this guest-physical address.
     Device(u64),
 }
@@ -74,42 +94,72 @@ impl<'a> Mmu<'a> {
     /// The fast path: the frame of a load or store, if the TLB shows it and the access stays within it.
     #[inline(always)]
     pub fn hit(&self, address: u64, bytes: usize, purpose: Purpose) -> Option<Frame> {
-        let window = self.tlb.data_window(self.reach);
-        window.hit(address, bytes, purpose == Purpose::Store).filter(|_| purpose != Purpose::Fetch)
+        self.tlb.data_window(self.reach).hit(address, bytes, purpose == Purpose::Store)
     }
 
     /// Finds the bytes of any load or store.
     pub fn locate(&mut self, address: u64, bytes: usize, purpose: Purpose) -> Result<Place, Obstacle> {
         let first = self.translate(address, purpose)?;
-        if offset_of(address) + bytes <= PAGE_BYTES {
-            let device = Place::Device(first.base + offset_of(address) as u64);
-            let frame = self.frame(self.space, address, first, purpose.access());
-            if frame.is_err() && purpose == Purpose::Load {
-                self.bus.note_missed_load();
-            }
-            self.tlb.show_data(address, self.reach);
-            return Ok(frame?.map_or(device, Place::Ram));
+        if offset_of(address) + bytes > PAGE_BYTES {
+            return self.locate_across_pages(address, first, purpose);
         }
+        let place = self.locate_in_page(address, bytes, first, purpose);
+        if place.is_err() && purpose == Purpose::Load {
+            self.bus.note_missed_load();
+        }
+        place
+    }
+
+    fn locate_in_page(
+        &mut self,
+        address: u64,
+        bytes: usize,
+        translation: Translation,
+        purpose: Purpose,
+    ) -> Result<Place, Obstacle> {
+        Ok(match self.spot(address, translation, purpose.access())? {
+            None => Place::Device(translation.base + offset_of(address) as u64),
+            Some(spot) if bytes <= spot.room => Place::Ram(spot),
+            Some(spot) => {
+                let next_line = address + spot.room as u64;
+                Place::Split([spot, self.ram_spot(next_line, translation, purpose, purpose.access())?])
+            }
+        })
+    }
+
+    fn locate_across_pages(
+        &mut self,
+        address: u64,
+        first: Translation,
+        purpose: Purpose,
+    ) -> Result<Place, Obstacle> {
         let next_page = (address | (PAGE_BYTES as u64 - 1)).wrapping_add(1);
         let second = self.translate(next_page, purpose)?;
-        let mut frame =
-            |address, translation| self.ram_frame(address, translation, purpose, purpose.access());
+        let mut spot = |address, translation| self.ram_spot(address, translation, purpose, purpose.access());
         Ok(Place::Split(if first.base <= second.base {
-            [frame(address, first)?, frame(next_page, second)?]
+            [spot(address, first)?, spot(next_page, second)?]
         } else {
-            let lower = frame(next_page, second)?;
-            [frame(address, first)?, lower]
+            let lower = spot(next_page, second)?;
+            [spot(address, first)?, lower]
         }))
     }
 
-    /// The frame for an access that stays within a page, and that no device can serve.
+    /// Finds the bytes of a store that stays within a line, and that no device can serve.
     #[inline]
-    pub fn ram(&mut self, address: u64, purpose: Purpose) -> Result<Frame, Obstacle> {
-        if let Some(frame) = self.hit(address, 1, purpose) {
-            return Ok(frame);
+    pub fn writable(&mut self, address: u64) -> Result<Spot, Obstacle> {
+        if let Some(frame) = self.hit(address, 1, Purpose::Store) {
+            return Ok(Spot::in_page(frame, address));
         }
-        let translation = self.translate(address, purpose)?;
-        self.ram_frame(address, translation, purpose, purpose.access())
+        let translation = self.translate(address, Purpose::Store)?;
+        self.ram_spot(address, translation, Purpose::Store, Access::Write)
+    }
+
+    /// The frame to fetch an address from, and the physical address of its page.
+    #[inline]
+    pub fn code(&mut self, address: u64) -> Result<(Frame, u64), Obstacle> {
+        let translation = self.translate(address, Purpose::Fetch)?;
+        let frame = self.frame(self.space, address, translation, Access::Read)?;
+        Ok((frame.ok_or(Exception::AccessFault(Purpose::Fetch, address))?, translation.base))
     }
 
     /// Translates and checks an access. A kept translation that does not suffice is walked again, so a fault
@@ -130,27 +180,46 @@ impl<'a> Mmu<'a> {
         Ok(translation)
     }
 
-    /// The frame that an address has just been translated to. Outside RAM, the access faults.
-    pub fn ram_frame(
+    /// The data that an address has just been translated to. Outside RAM, the access faults.
+    pub fn ram_spot(
         &mut self,
         address: u64,
         translation: Translation,
         purpose: Purpose,
         access: Access,
-    ) -> Result<Frame, Obstacle> {
-        let frame = self.frame(self.space, address, translation, access)?;
-        if purpose != Purpose::Fetch {
-            self.tlb.show_data(address, self.reach);
+    ) -> Result<Spot, Obstacle> {
+        self.spot(address, translation, access)?.ok_or(Exception::AccessFault(purpose, address).into())
+    }
+
+    /// The same, with `None` outside RAM. Later accesses may then skip the checks that this one has passed.
+    fn spot(
+        &mut self,
+        address: u64,
+        translation: Translation,
+        access: Access,
+    ) -> Result<Option<Spot>, Obstacle> {
+        let Some(line) = LineNumber::containing(translation.base + offset_of(address) as u64) else {
+            return Ok(None);
+        };
+        let kept = self.tlb.frame(self.space, address, access);
+        if kept.is_none()
+            && let Some(found) = self.bus.lines().and_then(|lines| lines.hit(line, access))
+        {
+            self.tlb.leaves().show(address, translation, self.reach);
+            return Ok(Some(Spot::in_line(found, address)));
         }
-        frame.ok_or(Exception::AccessFault(purpose, address).into())
+        let frame =
+            kept.map_or_else(|| self.borrow(self.space, address, translation, access), |kept| Ok(Some(kept)));
+        if frame.is_err() {
+            self.bus.note_missed_line(line);
+        }
+        self.tlb.show_data(address, self.reach);
+        Ok(frame?.map(|frame| Spot::in_page(frame, address)))
     }
 
     /// The frame and offset of a page-table entry, unless it is outside RAM.
     pub fn page_table(&mut self, address: u64, access: Access) -> Result<Option<(Frame, usize)>, Obstacle> {
         let identity = Translation::identity(address);
-        if self.tlb.translation(Space::PHYSICAL, address).is_none() {
-            self.tlb.insert(Space::PHYSICAL, address, identity);
-        }
         Ok(self.frame(Space::PHYSICAL, address, identity, access)?.map(|frame| (frame, offset_of(address))))
     }
 
@@ -161,9 +230,19 @@ impl<'a> Mmu<'a> {
         translation: Translation,
         access: Access,
     ) -> Result<Option<Frame>, Obstacle> {
-        if let Some(frame) = self.tlb.frame(space, address, access) {
-            return Ok(Some(frame));
+        match self.tlb.frame(space, address, access) {
+            Some(frame) => Ok(Some(frame)),
+            None => self.borrow(space, address, translation, access),
         }
+    }
+
+    fn borrow(
+        &mut self,
+        space: Space,
+        address: u64,
+        translation: Translation,
+        access: Access,
+    ) -> Result<Option<Frame>, Obstacle> {
         let Some(page) = PageNumber::containing(translation.base) else {
             return Ok(None);
         };
@@ -173,7 +252,7 @@ impl<'a> Mmu<'a> {
             Lookup::Missing => return Err(Obstacle::Miss(page, access)),
             Lookup::NotRam => return Ok(None),
         };
-        self.tlb.attach(space, address, frame, access);
+        self.tlb.attach(space, address, translation, frame, access);
         Ok(Some(frame))
     }
 }

@@ -70,7 +70,7 @@ impl Regime {
 
 /// The low byte of a page-table entry.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Flags(u8);
+pub(crate) struct Flags(pub u8);
 
 impl Flags {
     fn any(self, bits: u8) -> bool {

@@ -8,8 +8,9 @@ use std::arch::asm;
 use std::mem::{self, offset_of};
 use std::sync::atomic::AtomicBool;
 
-use spanvm_cpu::assist::{Assist, Windows};
+use spanvm_cpu::assist::{Assist, Leaves, Route, Windows};
 use spanvm_cpu::{Bus, Exit, Hart, Privilege, Tlb};
+use spanvm_memory::{Geometry, LineCache};
 use spanvm_units::PAGE_BYTES;
 
 use crate::page::Page;
@@ -24,6 +25,9 @@ pub(crate) const SPARE_POINTERS: usize = 3;
 pub(crate) const DATA_BIAS: usize = PAGE_BYTES.ilog2() as usize;
 /// No LR can use an odd address.
 pub(crate) const UNRESERVED: u64 = 1;
+/// Added to the address of an LR or an SC that has found a line. Until the guest's next fence, a window and a leaf may
+/// lead one address to different words, so an SC matches only an LR that went the same way.
+pub(crate) const BY_LINE: u64 = 2;
 
 /// The most used fields come last, next to the registers, where a one-byte displacement reaches them.
 #[repr(C)]
@@ -48,6 +52,9 @@ pub(crate) struct Context<'a> {
     is_float_lent: bool,
     /// The host's flags before an instruction that straddles two pages.
     old_mxcsr: u32,
+    /// The bus's cache of lines, and the way to it. Both are zeros if there is none.
+    lines: Geometry,
+    leaves: Leaves,
     /// The virtual address of an LR, if translated code has run it since the hart was last exact.
     reserved: u64,
     data: usize,
@@ -82,6 +89,12 @@ pub(crate) mod at {
     pub const IS_USER: i32 = field(offset_of!(Context, is_user));
     pub const IS_FLOAT_LENT: i32 = field(offset_of!(Context, is_float_lent));
     pub const OLD_MXCSR: i32 = field(offset_of!(Context, old_mxcsr));
+    pub const LINE_SETS: i32 = field(offset_of!(Context, lines.sets));
+    pub const LINE_TAGS: i32 = field(offset_of!(Context, lines.tags));
+    pub const LINE_CONTENT_BIAS: i32 = field(offset_of!(Context, lines.content_bias));
+    pub const LEAVES: i32 = field(offset_of!(Context, leaves.items));
+    pub const LEAF_STAMP: i32 = field(offset_of!(Context, leaves.stamp));
+    pub const LEAF_PASSES: i32 = field(offset_of!(Context, leaves.passes));
     pub const RESERVED: i32 = field(offset_of!(Context, reserved));
     pub const DATA: i32 = field(offset_of!(Context, data));
     pub const POINTERS: i32 = field(offset_of!(Context, pointers));
@@ -126,6 +139,8 @@ impl Context<'_> {
         work: impl FnOnce(&mut Context) -> T,
     ) -> T {
         let mut cx = Context {
+            lines: bus.lines().map(LineCache::geometry).unwrap_or_default(),
+            leaves: Leaves::default(),
             tlb,
             bus,
             arena_start,
@@ -169,7 +184,7 @@ impl Context<'_> {
         self.refresh();
         type Enter = unsafe extern "sysv64" fn(*mut Context, usize, u64) -> Departure;
         // SAFETY: the stub has this signature, and translated code touches only the context, its own stack,
-        // the arena, and the frames that the TLB shows.
+        // the arena, the frames that the TLB shows, and the bus's lines.
         let Departure { budget, offset } =
             unsafe { mem::transmute::<usize, Enter>(stubs.enter)(self, code, budget) };
         let stopped = self.stopped.take();
@@ -203,7 +218,8 @@ impl Context<'_> {
         self.hart.set_retired(self.horizon.wrapping_sub(budget as u64));
         match mem::replace(&mut self.reserved, UNRESERVED) {
             UNRESERVED => {}
-            address => self.assist().locate_reservation(address),
+            address if address & BY_LINE == 0 => self.assist().locate_reservation(address, Route::Window),
+            address => self.assist().locate_reservation(address - BY_LINE, Route::Leaves),
         }
         if mem::take(&mut self.is_float_lent) {
             self.hart.accrue_float_flags(host_flags());
@@ -213,6 +229,9 @@ impl Context<'_> {
     fn refresh(&mut self) {
         let Windows { data, code } = self.assist().windows();
         (self.data, self.code) = (data + DATA_BIAS, code);
+        if self.lines.sets != 0 {
+            self.leaves = self.assist().leaves();
+        }
         self.is_user = self.hart.privilege() == Privilege::User;
         if !self.is_user {
             (self.status_extras, self.status_guard) = (self.hart.status_extras(), self.hart.status_guard());

@@ -12,6 +12,7 @@ use crate::arena::Arena;
 use crate::assembler::{Ops, Place, RESIDENTS, Transfer};
 use crate::context::{Context, QUANTUM_INSTRUCTIONS, at};
 use crate::emit::{enter_page, find_jump, find_row};
+use crate::lines::find_line;
 
 /// The depth of calls at which the stack is dropped. A quantum can add 16 bytes for each instruction.
 const MOST_STACK_BYTES: i32 = 16 << 10;
@@ -30,6 +31,8 @@ pub(crate) struct Stubs {
     pub errand: usize,
     /// Is called when a block has overdrawn the budget, with the block's offset in `dx` and its length above.
     pub refuel: usize,
+    /// [Finds a line](find_line) for reading, and for writing.
+    pub find_line: [usize; 2],
 }
 
 impl Stubs {
@@ -43,8 +46,16 @@ impl Stubs {
         };
         let leave = add(&leave);
         let (jump, link) = (add(&jump), add(&link));
-        let stubs =
-            Self { leave, jump, link, enter: add(&enter), errand: add(&errand), refuel: add(&refuel) };
+        let find_line = [false, true].map(|writes| add(&|ops| find_line(ops, writes)));
+        let stubs = Self {
+            leave,
+            jump,
+            link,
+            enter: add(&enter),
+            errand: add(&errand),
+            refuel: add(&refuel),
+            find_line,
+        };
         arena.push_code(&ops.finalize().expect("every label is defined")).expect("the stubs fit any arena");
         arena.keep();
         stubs

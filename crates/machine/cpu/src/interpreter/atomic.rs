@@ -11,7 +11,7 @@ use super::{Stop, Stretch};
 use crate::decode::{decode, length};
 use crate::hart::{Destination, Reservation};
 use crate::instruction::{Atomic, AtomicOp, Instruction, Width};
-use crate::mmu::{Obstacle, offset_of};
+use crate::mmu::{Obstacle, Spot, offset_of};
 use crate::trap::{Exception, Purpose};
 
 /// The length of the longest LR/SC loop that must make progress (section 14.3).
@@ -72,7 +72,7 @@ impl Stretch<'_> {
         address: u64,
         new: impl Fn(u64) -> u64,
     ) -> Result<u64, Obstacle> {
-        let (frame, offset) = (self.mmu.ram(address, Purpose::Store)?, offset_of(address));
+        let Spot { frame, offset, .. } = self.mmu.writable(address)?;
         let mut old = frame.load::<BYTES>(offset);
         loop {
             match frame.compare_and_swap::<BYTES>(offset, old, new(old)) {
@@ -94,11 +94,11 @@ impl Stretch<'_> {
         let will_write = self.mmu.hit(address, BYTES, Purpose::Store).is_some()
             || (translation.flags.allow(Purpose::Store) && sc_follows());
         let access = if will_write { Access::Write } else { Access::Read };
-        let frame = self.mmu.ram_frame(address, translation, Purpose::Load, access)?;
+        let Spot { frame, offset, .. } = self.mmu.ram_spot(address, translation, Purpose::Load, access)?;
         if release {
             fence(Ordering::SeqCst);
         }
-        let value = frame.load::<BYTES>(offset_of(address));
+        let value = frame.load::<BYTES>(offset);
         let address = translation.base + offset_of(address) as u64;
         self.hart.reservation = Reservation { address, bytes: BYTES as u8, value };
         Ok(value)
@@ -106,11 +106,12 @@ impl Stretch<'_> {
 
     /// Returns whether it stored. Even an SC that fails must pass the permission checks.
     fn store_conditional<const BYTES: usize>(&mut self, address: u64, new: u64) -> Result<bool, Obstacle> {
-        let (translation, offset) = (self.mmu.translate(address, Purpose::Store)?, offset_of(address));
-        let word = (translation.base + offset as u64, BYTES as u8);
+        let translation = self.mmu.translate(address, Purpose::Store)?;
+        let word = (translation.base + offset_of(address) as u64, BYTES as u8);
         let stored = match self.hart.reservation {
             reserved if (reserved.address, reserved.bytes) == word => {
-                let frame = self.mmu.ram_frame(address, translation, Purpose::Store, Access::Write)?;
+                let Spot { frame, offset, .. } =
+                    self.mmu.ram_spot(address, translation, Purpose::Store, Access::Write)?;
                 frame.compare_and_swap::<BYTES>(offset, reserved.value, new) == reserved.value
             }
             _ => false,

@@ -12,7 +12,6 @@ use super::Stretch;
 use crate::decode::{decode, length};
 use crate::instruction::Instruction;
 use crate::mmu::{Obstacle, offset_of};
-use crate::trap::Purpose;
 
 /// Enough for 64 KiB of code.
 const CACHE_ENTRIES: usize = 1 << 15;
@@ -38,13 +37,13 @@ impl Stretch<'_> {
     /// Fetches from any address. The next page is touched only if the instruction reaches into it.
     #[inline(never)]
     pub(super) fn fetch(&mut self, pc: u64) -> Result<(CodePage, u32), Obstacle> {
-        let code = CodePage { base: pc - offset_of(pc) as u64, frame: self.mmu.ram(pc, Purpose::Fetch)? };
+        let code = CodePage { base: pc - offset_of(pc) as u64, frame: self.mmu.code(pc)?.0 };
         if let Some(bits) = code.read(pc) {
             return Ok((code, bits));
         }
         let mut bits = code.frame.load::<2>(PAGE_BYTES - 2) as u32;
         if length(bits) == 4 {
-            bits |= (self.mmu.ram(pc.wrapping_add(2), Purpose::Fetch)?.load::<2>(0) as u32) << 16;
+            bits |= (self.mmu.code(pc.wrapping_add(2))?.0.load::<2>(0) as u32) << 16;
         }
         Ok((code, bits))
     }

@@ -1,17 +1,16 @@
 //! Loads and stores.
 //!
-//! Within a page, each is one host access, whatever its alignment. Across pages it is done a byte at a time,
-//! as the specification allows, once both frames are at hand.
+//! Within a frame or a cached line, each is one host access, whatever its alignment. Across two it is done a byte at
+//! a time, as the specification allows, once both are at hand.
 
 use spanvm_memory::Frame;
-use spanvm_units::PAGE_BYTES;
 
 use super::{Stop, Stretch};
 use crate::CACHE_BLOCK_BYTES;
 use crate::bus::DeviceAccess;
 use crate::hart::{Destination, Privilege};
 use crate::instruction::{IType, Register, SType};
-use crate::mmu::{Place, offset_of};
+use crate::mmu::{Place, Spot, offset_of};
 use crate::trap::Purpose;
 
 impl Stretch<'_> {
@@ -66,9 +65,8 @@ impl Stretch<'_> {
         if self.hart.privilege == Privilege::User && !self.hart.csrs.lets_user_zero_blocks() {
             return Err(Stop::Illegal);
         }
-        let address = self.hart.get(rs1);
-        let frame = self.mmu.ram(address, Purpose::Store)?;
-        let block = offset_of(address) / CACHE_BLOCK_BYTES * CACHE_BLOCK_BYTES;
+        let Spot { frame, offset, .. } = self.mmu.writable(self.hart.get(rs1))?;
+        let block = offset / CACHE_BLOCK_BYTES * CACHE_BLOCK_BYTES;
         (0..CACHE_BLOCK_BYTES / 8).for_each(|word| frame.store::<8>(block + 8 * word, 0));
         Ok(())
     }
@@ -80,8 +78,8 @@ impl Stretch<'_> {
         destination: Destination,
     ) -> Result<u64, Stop> {
         match self.mmu.locate(address, BYTES, Purpose::Load)? {
-            Place::Ram(frame) => Ok(frame.load::<BYTES>(offset_of(address))),
-            Place::Split(frames) => Ok(split_bytes(frames, address, BYTES)
+            Place::Ram(spot) => Ok(spot.frame.load::<BYTES>(spot.offset)),
+            Place::Split(spots) => Ok(split_bytes(spots, BYTES)
                 .fold(0, |value, (frame, offset, shift)| value | frame.load::<1>(offset) << shift)),
             Place::Device(physical) => Err(Stop::Device {
                 access: DeviceAccess { address: physical, bytes: BYTES as u8, store: None },
@@ -94,8 +92,8 @@ impl Stretch<'_> {
     #[cold]
     fn store_slowly<const BYTES: usize>(&mut self, address: u64, value: u64) -> Result<(), Stop> {
         match self.mmu.locate(address, BYTES, Purpose::Store)? {
-            Place::Ram(frame) => frame.store::<BYTES>(offset_of(address), value),
-            Place::Split(frames) => split_bytes(frames, address, BYTES)
+            Place::Ram(spot) => spot.frame.store::<BYTES>(spot.offset, value),
+            Place::Split(spots) => split_bytes(spots, BYTES)
                 .for_each(|(frame, offset, shift)| frame.store::<1>(offset, value >> shift)),
             Place::Device(physical) => {
                 let store = Some(value & u64::MAX >> (64 - 8 * BYTES));
@@ -107,14 +105,10 @@ impl Stretch<'_> {
     }
 }
 
-/// For each byte of an access that crosses a page: its frame, its offset, and its position in the value.
-fn split_bytes(
-    frames: [Frame; 2],
-    address: u64,
-    bytes: usize,
-) -> impl Iterator<Item = (Frame, usize, usize)> {
-    (0..bytes).map(move |byte| {
-        let at = offset_of(address) + byte;
-        (frames[at / PAGE_BYTES], at % PAGE_BYTES, 8 * byte)
+/// For each byte of an access that is split: its frame, its offset, and its position in the value.
+fn split_bytes([first, second]: [Spot; 2], bytes: usize) -> impl Iterator<Item = (Frame, usize, usize)> {
+    (0..bytes).map(move |byte| match byte.checked_sub(first.room) {
+        None => (first.frame, first.offset + byte, 8 * byte),
+        Some(beyond) => (second.frame, second.offset + beyond, 8 * byte),
     })
 }

@@ -6,9 +6,11 @@
 //!
 //! The table starts small, since there may be thousands, and grows when it thrashes.
 //! Accesses look only at its *windows*, which show the entries that the hart can use as it is now.
+//! Where there is no frame, they look at its [`leaves`], and then in the node's cache of lines.
 
 pub(crate) mod code_window;
 mod growth;
+pub(crate) mod leaves;
 mod spaces;
 mod table;
 mod window;
@@ -22,6 +24,7 @@ use crate::assist::Code;
 use crate::walk::{Regime, Translation, span_bits};
 use code_window::CodeWindow;
 use growth::Growth;
+use leaves::Leaves;
 pub(crate) use spaces::Space;
 use spaces::Spaces;
 use table::{Key, Table};
@@ -38,8 +41,10 @@ const MOST_PAGES_FENCED_SINGLY: u64 = 128;
 /// One hart's cache of translations and frames. It may be replaced by an empty one between any two runs.
 pub struct Tlb {
     table: Table,
+    /// They are made when a bus first has lines.
+    leaves: Option<Leaves>,
     spaces: Spaces,
-    /// The space that the windows show.
+    /// The space that the windows and the leaves show.
     shown: Space,
     most_entries: usize,
     growth: Growth,
@@ -88,6 +93,7 @@ impl Tlb {
     pub fn with_most_entries(entries: usize) -> Self {
         Self {
             table: Table::new(FIRST_ENTRIES),
+            leaves: None,
             spaces: Spaces::new(),
             shown: Space::NONE,
             most_entries: 1 << entries.clamp(FIRST_ENTRIES, Self::MOST_ENTRIES).ilog2(),
@@ -130,6 +136,7 @@ impl Tlb {
             return self.spaces.retire(asid);
         }
         for address in pages.map(|page| page * PAGE_BYTES as u64) {
+            self.leaves.iter_mut().for_each(|leaves| leaves.hide(address));
             let leaf_bytes = match self.spaces.take_level(address) {
                 level @ 0..=1 => 1 << span_bits(level.into()),
                 _ => return self.spaces.retire(None),
@@ -145,6 +152,7 @@ impl Tlb {
         let space = self.spaces.of(regime.satp);
         if std::mem::replace(&mut self.shown, space) != space {
             self.table.clear_windows();
+            self.leaves.iter_mut().for_each(Leaves::clear);
         }
         space
     }
@@ -164,6 +172,11 @@ impl Tlb {
         (&mut self.table.data[reach as usize], &mut self.table.code[usize::from(is_user)])
     }
 
+    #[inline]
+    pub(crate) fn leaves(&mut self) -> &mut Leaves {
+        self.leaves.get_or_insert_default()
+    }
+
     /// Lets later loads and stores skip the checks that one has just passed.
     pub(crate) fn show_data(&mut self, address: u64, reach: Reach) {
         self.table.show_data(Key::new(address, self.shown), reach);
@@ -175,7 +188,8 @@ impl Tlb {
     }
 
     pub(crate) fn translation(&self, space: Space, address: u64) -> Option<Translation> {
-        self.table.translation(Key::new(address, space))
+        let leaf = || self.leaves.as_ref().filter(|_| space == self.shown)?.translation(address);
+        self.table.translation(Key::new(address, space)).or_else(leaf)
     }
 
     pub(crate) fn frame(&self, space: Space, address: u64, access: Access) -> Option<Frame> {
@@ -191,9 +205,20 @@ impl Tlb {
         self.table.insert(key, translation);
     }
 
-    /// Keeps a frame with the address's translation, unless that has been pushed out.
-    pub(crate) fn attach(&mut self, space: Space, address: u64, frame: Frame, access: Access) {
-        self.table.attach(Key::new(address, space), frame, access);
+    /// Keeps a frame with the translation that has just led to it, which the table may lack.
+    pub(crate) fn attach(
+        &mut self,
+        space: Space,
+        address: u64,
+        to: Translation,
+        frame: Frame,
+        access: Access,
+    ) {
+        let key = Key::new(address, space);
+        if self.table.translation(key).is_none() {
+            self.insert(space, address, to);
+        }
+        self.table.attach(key, frame, access);
     }
 
     fn places_for(entries: usize) -> usize {

@@ -42,12 +42,8 @@ impl Emitter<'_> {
         x64!(self.ops; test dl, bytes - 1; jnz =>slow);
         self.look_up(bytes.into(), writes, slow);
         match kind {
-            AtomicOp::Lr => {
-                self.copy(RAX, rs1);
-                self.load_reserved(width, bytes, release)
-            }
+            AtomicOp::Lr => self.load_reserved(width, bytes, release),
             AtomicOp::Sc => {
-                self.copy(RAX, rs1);
                 x64!(self.ops
                     ; cmp rax, [rbp + at::RESERVED]
                     ; jne =>slow

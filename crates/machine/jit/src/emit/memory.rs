@@ -2,6 +2,7 @@
 //!
 //! A lookup subtracts a [row's](Rows) tag from the address, and goes on only if all of the bytes are then within a
 //! page. The access adds the row's addend to the address. So no guest address reaches anything but a frame.
+//! If the lookup fails, a detour [searches the lines](crate::lines) for an addend, before it settles for an errand.
 
 use dynasmrt::{DynamicLabel, DynasmApi, DynasmLabelApi};
 use spanvm_cpu::instruction::Instruction::*;
@@ -9,10 +10,10 @@ use spanvm_cpu::instruction::{IType, Register, SType};
 use spanvm_memory::Rows;
 use spanvm_units::PAGE_BYTES;
 
-use super::Emitter;
 use super::groups::{Group, Keeper};
-use crate::assembler::{Place, RAX, RCX, RDX};
-use crate::context::{DATA_BIAS, at};
+use super::{Detour, Emitter};
+use crate::assembler::{Place, RAX, RCX, RDX, Transfer};
+use crate::context::{BY_LINE, DATA_BIAS, at};
 use crate::operand::{Address, Operation};
 use crate::region::Op;
 
@@ -36,6 +37,24 @@ enum Kind {
     Store,
     FloatLoad,
     FloatStore,
+}
+
+/// What a detour needs to look for an access's bytes among the lines.
+pub(super) struct LineSearch {
+    operand: Operand,
+    bytes: i32,
+    writes: bool,
+    found: DynamicLabel,
+    slow: DynamicLabel,
+}
+
+/// Where a lookup has its guest address, and so where it leaves its result.
+#[derive(Clone, Copy)]
+enum Operand {
+    /// In a guest's register, less an offset. The addend goes in `rcx`.
+    Sum(Register, i32),
+    /// In `rdx`, as for [`Emitter::look_up`].
+    Rdx,
 }
 
 impl Access {
@@ -86,11 +105,44 @@ impl Emitter<'_> {
         );
     }
 
-    /// Turns the guest address in `rdx` into a host address.
+    /// As [`Self::check`], but the bytes may be in a line too. The caller places the label at which it then goes on.
+    fn check_or_search(
+        &mut self,
+        operand: Operand,
+        bytes: i32,
+        writes: bool,
+        slow: DynamicLabel,
+    ) -> DynamicLabel {
+        let found = self.ops.new_dynamic_label();
+        let search = self.detour(Detour::Line(LineSearch { operand, bytes, writes, found, slow }));
+        self.load_operand(operand);
+        self.check(bytes, writes, search);
+        found
+    }
+
+    fn load_operand(&mut self, operand: Operand) {
+        match operand {
+            Operand::Sum(base, offset) => self.sum(RAX, base, offset),
+            Operand::Rdx => x64!(self.ops; mov rax, rdx),
+        }
+    }
+
+    pub(super) fn search_lines(&mut self, LineSearch { operand, bytes, writes, found, slow }: LineSearch) {
+        self.load_operand(operand);
+        x64!(self.ops; mov ecx, bytes);
+        Transfer::Call.emit(&mut self.ops, self.origin, self.stubs.find_line[usize::from(writes)]);
+        match operand {
+            Operand::Sum(..) => x64!(self.ops; jz =>found; jmp =>slow),
+            Operand::Rdx => {
+                x64!(self.ops; jnz =>slow; lea rax, [BYTE rdx + BY_LINE as i8]; add rdx, rcx; jmp =>found)
+            }
+        }
+    }
+
+    /// Turns the aligned guest address in `rdx` into a host address. Leaves in `rax` what a reservation calls it.
     pub(super) fn look_up(&mut self, bytes: i32, writes: bool, slow: DynamicLabel) {
-        x64!(self.ops; mov rax, rdx);
-        self.check(bytes, writes, slow);
-        x64!(self.ops; add rdx, [BYTE r11 + rcx * 8 + ADDENDS]);
+        let found = self.check_or_search(Operand::Rdx, bytes, writes, slow);
+        x64!(self.ops; mov rax, rdx; add rdx, [BYTE r11 + rcx * 8 + ADDENDS]; =>found);
     }
 
     /// Looks up the bytes of a whole group, and keeps the host address that stands for `base`.
@@ -122,9 +174,9 @@ impl Emitter<'_> {
     pub(super) fn access_alone(&mut self, op: &Op, access: Access) {
         self.prepare(op, access);
         let slow = self.slow(op);
-        self.sum(RAX, access.base, access.offset);
-        self.check(access.bytes, access.writes(), slow);
-        x64!(self.ops; mov rcx, [BYTE r11 + rcx * 8 + ADDENDS]);
+        let operand = Operand::Sum(access.base, access.offset);
+        let found = self.check_or_search(operand, access.bytes, access.writes(), slow);
+        x64!(self.ops; mov rcx, [BYTE r11 + rcx * 8 + ADDENDS]; =>found);
         let address = match Place::of(access.base) {
             Place::Host(base) => Address { base, index: Some(RCX), displacement: access.offset },
             place => {

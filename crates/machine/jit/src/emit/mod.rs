@@ -28,6 +28,7 @@ use crate::page::Page;
 use crate::region::{self, Op};
 use crate::stubs::Stubs;
 pub(crate) use flow::{enter_page, find_jump, find_row};
+use memory::LineSearch;
 use run::Run;
 pub(crate) use straddle::{STRADDLE, translate_straddle};
 
@@ -63,6 +64,7 @@ struct Emitter<'a> {
 enum Detour {
     Errand { op: Op, prepaid: usize, resume: DynamicLabel },
     Refuel { offset: i32, instructions: usize, resume: DynamicLabel },
+    Line(LineSearch),
     Link { resume: DynamicLabel },
     Jump(i32),
 }
@@ -131,6 +133,7 @@ impl<'a> Emitter<'a> {
                     Transfer::Call.emit(&mut self.ops, self.origin, self.stubs.refuel);
                     x64!(self.ops; jmp =>resume);
                 }
+                Detour::Line(search) => self.search_lines(search),
                 Detour::Link { resume } => {
                     Transfer::Call.emit(&mut self.ops, self.origin, self.stubs.link);
                     x64!(self.ops; jmp =>resume);

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use spanvm_cpu::{AccessFault, Exit, Hart, Interrupt, Tlb};
 use spanvm_jit::{MOST_OVERRUN, Translator};
+use spanvm_memory::LineCache;
 use spanvm_units::{Access, PageNumber, VcpuId};
 
 use crate::ram::{Ram, page_of};
@@ -41,6 +42,15 @@ impl<'a> Lockstep<'a> {
             [(); 2].map(|()| Side { hart: hart.clone(), tlb: Tlb::new(), ram: Ram::new(end) });
         let random = ChaCha8Rng::seed_from_u64(seed);
         Self { translator, translated, oracle, random, missed_at: None, misses: 0, exits: 0 }
+    }
+
+    /// Gives the translated hart a cache of so many lines, from which it is then served most of its pages.
+    pub fn serve_by_lines(&mut self, lines: usize) {
+        self.translated.ram.lines = Some(LineCache::new(lines).unwrap());
+    }
+
+    pub fn line_misses(&self) -> u64 {
+        self.translated.ram.line_misses
     }
 
     pub fn retired(&self) -> u64 {
@@ -133,6 +143,9 @@ impl<'a> Lockstep<'a> {
 
     /// Now and then takes pages away, makes a coming lookup miss, or starts afresh as after a move.
     pub fn disturb(&mut self) {
+        if self.translated.ram.lines.is_some() {
+            self.disturb_lines();
+        }
         let (random, Side { tlb, ram, .. }) = (&mut self.random, &mut self.translated);
         if random.random_bool(0.5) {
             ram.prepare_seals(tlb);
@@ -146,6 +159,22 @@ impl<'a> Lockstep<'a> {
             _ => return,
         };
         pages.into_iter().for_each(|page| ram.take(tlb, page, keep));
+    }
+
+    /// Now and then splits or merges a page, or takes a line away.
+    fn disturb_lines(&mut self) {
+        let (random, Side { tlb, ram, .. }) = (&mut self.random, &mut self.translated);
+        let (page, keep) =
+            (ram.touched().choose(random), *[None, Some(Access::Read)].choose(random).unwrap());
+        match (random.random_range(0..100), page) {
+            (0..20, Some(page)) => ram.split(tlb, page),
+            (20, Some(page)) => ram.merge(page),
+            (21..30, _) => {
+                let line = ram.cache().lines().choose(random);
+                line.into_iter().for_each(|(line, _)| ram.take_line(line, keep));
+            }
+            _ => {}
+        }
     }
 
     /// Sends both harts a software interrupt.

@@ -2,6 +2,7 @@
 
 mod fences;
 mod hostile;
+mod lines;
 mod lockstep;
 #[allow(dead_code, reason = "the interpreter's tests use the rest")]
 #[path = "../../../cpu/tests/hart/machine.rs"]

@@ -1,13 +1,14 @@
 //! RAM that keeps a node's side of the bargain, and no more: it checks nothing for the hart.
 //!
 //! A page that is taken away also changes frames, and the old one is filled with junk, so any later use shows.
+//! So is the way of a line, which is written back only if it is marked as written.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use spanvm_cpu::{Bus, Lookup, Tlb};
-use spanvm_memory::{Frame, PageBytes};
-use spanvm_units::{Access, GuestTime, PAGE_BYTES, PageNumber};
+use spanvm_memory::{Frame, LineCache, PageBytes, SetFull};
+use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber};
 
 thread_local! {
     /// Frames are never freed, so they are used again.
@@ -20,6 +21,8 @@ struct Page {
     limit: Option<Access>,
     /// The TLB may have code for it, so it must not be written.
     is_sealed: bool,
+    /// It is served by lines, and its frame is their home.
+    is_split: bool,
 }
 
 pub struct Ram {
@@ -30,18 +33,23 @@ pub struct Ram {
     to_seal: Vec<PageNumber>,
     /// How many more lookups succeed before one misses for no reason.
     pub luck: u64,
+    pub lines: Option<LineCache>,
+    /// What the last miss was for, unless it needed a whole page.
+    missed_line: Option<LineNumber>,
+    pub line_misses: u64,
 }
 
 impl Ram {
     pub fn new(end: u64) -> Self {
-        Self { pages: BTreeMap::new(), end: page_of(end), to_seal: Vec::new(), luck: u64::MAX }
+        let (pages, to_seal, lines, missed_line, line_misses) = Default::default();
+        Self { pages, end: page_of(end), to_seal, luck: u64::MAX, lines, missed_line, line_misses }
     }
 
     fn page(&mut self, page: PageNumber) -> &mut Page {
         self.pages.entry(page).or_insert_with(|| {
             let frame = spare_frame();
             frame.write(0, &[0; PAGE_BYTES]);
-            Page { frame, limit: Some(Access::Write), is_sealed: false }
+            Page { frame, limit: Some(Access::Write), is_sealed: false, is_split: false }
         })
     }
 
@@ -52,6 +60,9 @@ impl Ram {
     pub fn contents(&mut self, page: PageNumber) -> PageBytes {
         let mut bytes = [0; PAGE_BYTES];
         self.page(page).frame.read(0, &mut bytes);
+        for line in self.cached_lines(page) {
+            bytes[line.offset()..][..LINE_BYTES].copy_from_slice(&self.cache().peek(line).unwrap().0);
+        }
         bytes
     }
 
@@ -61,6 +72,7 @@ impl Ram {
             let offset = address as usize % PAGE_BYTES;
             let (head, tail) = bytes.split_at(bytes.len().min(PAGE_BYTES - offset));
             self.forget(tlb, page_of(address), None);
+            self.merge(page_of(address));
             self.page(page_of(address)).frame.write(offset, head);
             (address, bytes) = (address + head.len() as u64, tail);
         }
@@ -68,6 +80,9 @@ impl Ram {
 
     /// Takes a page away, or the right to write it.
     pub fn take(&mut self, tlb: &mut Tlb, number: PageNumber, keep: Option<Access>) {
+        if self.page(number).is_split {
+            return self.cached_lines(number).into_iter().for_each(|line| self.take_line(line, keep));
+        }
         self.forget(tlb, number, keep);
         let contents = self.contents(number);
         let page = self.page(number);
@@ -87,6 +102,11 @@ impl Ram {
 
     /// Answers a miss.
     pub fn grant(&mut self, tlb: &mut Tlb, number: PageNumber, access: Access) {
+        if let Some(line) = self.missed_line.take().filter(|_| self.page(number).is_split) {
+            assert_eq!(line.page(), number);
+            return self.grant_line(line, access);
+        }
+        self.merge(number);
         if access == Access::Write && self.page(number).is_sealed {
             self.forget(tlb, number, None);
         }
@@ -107,8 +127,65 @@ impl Ram {
     }
 }
 
+/// Lines. The hart is not running, so every grace period is over at once.
+impl Ram {
+    /// Serves a page by lines, until the hart needs all of it.
+    pub fn split(&mut self, tlb: &mut Tlb, page: PageNumber) {
+        self.take(tlb, page, None);
+        self.page(page).is_split = true;
+    }
+
+    pub fn merge(&mut self, page: PageNumber) {
+        self.cached_lines(page).into_iter().for_each(|line| self.take_line(line, None));
+        self.page(page).is_split = false;
+    }
+
+    pub fn grant_line(&mut self, line: LineNumber, access: Access) {
+        self.line_misses += 1;
+        if !self.cache().is_reserved(line) {
+            while let Err(SetFull { victim }) = self.cache().reserve(line) {
+                self.take_line(victim.expect("every line has rights"), None);
+            }
+            let mut bytes = [0; LINE_BYTES];
+            self.page(line.page()).frame.read(line.offset(), &mut bytes);
+            self.cache().fill(line, &bytes);
+        }
+        self.cache().grant(line, access);
+    }
+
+    pub fn take_line(&mut self, line: LineNumber, keep: Option<Access>) {
+        self.cache().restrict(line, keep);
+        if self.cache().take_marks(line).is_written {
+            let bytes = self.cache().read(line);
+            self.page(line.page()).frame.write(line.offset(), &bytes);
+        }
+        if keep.is_none() {
+            self.cache().fill(line, &[0xa5; LINE_BYTES]);
+            self.cache().release(line);
+        }
+    }
+
+    fn cached_lines(&mut self, page: PageNumber) -> Vec<LineNumber> {
+        let is_split = self.page(page).is_split;
+        page.lines().take_while(|_| is_split).filter(|&line| self.cache().is_reserved(line)).collect()
+    }
+
+    pub fn cache(&self) -> &LineCache {
+        self.lines.as_ref().expect("the RAM has a cache of lines")
+    }
+}
+
 impl Bus for Ram {
+    fn lines(&self) -> Option<&LineCache> {
+        self.lines.as_ref()
+    }
+
+    fn note_missed_line(&mut self, line: LineNumber) {
+        self.missed_line = Some(line);
+    }
+
     fn frame(&mut self, page: PageNumber, access: Access) -> Lookup {
+        self.missed_line = None;
         if page >= self.end {
             return Lookup::NotRam;
         }

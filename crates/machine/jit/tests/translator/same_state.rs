@@ -15,7 +15,7 @@ const INSTRUCTIONS_PER_PROGRAM: u64 = 500_000;
 const PROGRAMS_PER_TEST: u64 = 500;
 
 /// `SPANVM_ROUND=N` gives every test other programs.
-fn seeds(test: u64) -> Range<u64> {
+pub fn seeds(test: u64) -> Range<u64> {
     let round: u64 = std::env::var("SPANVM_ROUND").map_or(0, |round| round.parse().unwrap());
     let first = (4 * round + test) * PROGRAMS_PER_TEST;
     first..first + PROGRAMS_PER_TEST

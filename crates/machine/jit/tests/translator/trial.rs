@@ -20,14 +20,26 @@ pub struct Tally {
     pub instructions: u64,
     pub exits: u64,
     pub misses: u64,
+    pub line_misses: u64,
 }
 
 /// Runs the program of a seed for at least so many instructions, and panics if the two harts ever differ.
 pub fn run(translator: &Translator, seed: u64, instructions: u64) -> Tally {
+    run_with(translator, seed, instructions, |_| {})
+}
+
+/// The same, for a pair that `prepare` has seen first.
+pub fn run_with(
+    translator: &Translator,
+    seed: u64,
+    instructions: u64,
+    prepare: impl FnOnce(&mut Lockstep),
+) -> Tally {
     let (program, mut random) = (program::generate(seed), ChaCha8Rng::seed_from_u64(!seed));
     let mut hart = Hart::new(VcpuId(0));
     hart.start(program.entry, seed);
     let mut pair = Lockstep::new(translator, &hart, END, seed);
+    prepare(&mut pair);
     program.segments.iter().for_each(|(address, bytes)| pair.write(*address, bytes));
     let mut compared_at = 0;
     while pair.retired() < instructions {
@@ -48,7 +60,12 @@ pub fn run(translator: &Translator, seed: u64, instructions: u64) -> Tally {
         }
     }
     pair.compare_memory(TABLE_PAGES);
-    Tally { instructions: pair.retired(), exits: pair.exits, misses: pair.misses }
+    Tally {
+        instructions: pair.retired(),
+        exits: pair.exits,
+        misses: pair.misses,
+        line_misses: pair.line_misses(),
+    }
 }
 
 /// One that translates early or late, with room for all of a program or only for a part.
