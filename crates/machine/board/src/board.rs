@@ -100,6 +100,10 @@ impl Board {
                 self.outside.halt.get_or_insert(halt);
                 Ok(None)
             }
+            Request::LineReceipt => {
+                self.plic.handle_receipt(from);
+                Ok(None)
+            }
         };
         // Lines first, so that a vCPU which has claimed an interrupt does not take it again.
         self.update_lines();

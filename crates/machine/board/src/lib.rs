@@ -27,5 +27,6 @@ pub use outside::{
     DiskError, DiskOp, DiskRequest, MAX_FRAME_BYTES, MAX_PENDING_DISK_BYTES, Mark, Output,
     STREAM_BUFFER_BYTES, StreamId,
 };
+pub use plic::{LINE_CHANGES_PER_RECEIPT, MOST_UNHEARD_LINE_CHANGES};
 pub use request::{AccessFault, Event, Halt, Request};
 pub use terminal::CONSOLE_PATIENCE_TICKS;

@@ -2,6 +2,9 @@
 //!
 //! Sources are level-triggered: one is pending while its device holds it high and nobody has claimed
 //! it. Each change of a context's line is reported once. A set of sources is a word with a bit for each.
+//!
+//! One store can change every context's line, faster than the vCPUs can hear of it. So they send receipts, and a line
+//! that is too far ahead of its vCPU keeps its level until one comes.
 
 use std::collections::VecDeque;
 
@@ -10,6 +13,11 @@ use spanvm_units::VcpuId;
 
 use crate::Event;
 use crate::layout::PLIC_SOURCES;
+
+/// How many changes of its line a vCPU confirms at a time.
+pub const LINE_CHANGES_PER_RECEIPT: u8 = 32;
+/// How many changes of one line can be without a receipt.
+pub const MOST_UNHEARD_LINE_CHANGES: u8 = 2 * LINE_CHANGES_PER_RECEIPT;
 
 const PENDING: u64 = 0x1000;
 const ENABLES: u64 = 0x2000;
@@ -35,6 +43,7 @@ struct Context {
     enabled: u32,
     threshold: u8,
     raised: bool,
+    unheard_changes: u8,
 }
 
 enum Register {
@@ -75,6 +84,12 @@ impl Plic {
         self.stale = true;
     }
 
+    pub fn handle_receipt(&mut self, from: VcpuId) {
+        let unheard = &mut self.contexts[from.index()].unheard_changes;
+        self.stale |= *unheard == MOST_UNHEARD_LINE_CHANGES;
+        *unheard = unheard.saturating_sub(LINE_CHANGES_PER_RECEIPT);
+    }
+
     /// Takes the devices' levels, and reports the lines that have changed.
     pub fn update(&mut self, levels: u32, events: &mut VecDeque<Event>) {
         if !std::mem::take(&mut self.stale) && levels == self.levels {
@@ -85,7 +100,8 @@ impl Plic {
             std::array::from_fn(|threshold| self.pending_above(threshold as u8));
         for (vcpu, context) in (0..).map(VcpuId).zip(&mut self.contexts) {
             let raised = context.enabled & above[usize::from(context.threshold)] != 0;
-            if raised != context.raised {
+            if raised != context.raised && context.unheard_changes < MOST_UNHEARD_LINE_CHANGES {
+                context.unheard_changes += 1;
                 context.raised = raised;
                 events.push_back(Event::ExternalLine { vcpu, raised });
             }

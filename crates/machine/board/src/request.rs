@@ -40,6 +40,9 @@ pub enum Request {
     ConsoleWriteByte(u8),
     /// SBI `system_reset`. It never gets a reply.
     Halt(Halt),
+    /// The vCPU has heard [`LINE_CHANGES_PER_RECEIPT`](crate::LINE_CHANGES_PER_RECEIPT) more changes of its line.
+    /// It waits for no reply.
+    LineReceipt,
 }
 
 /// How the guest ended.

@@ -19,7 +19,7 @@ pub enum Part {
 pub enum Letter {
     /// To this vCPU.
     ToVcpu(VcpuId, Post),
-    /// To the devices, from this vCPU, which waits for [`Post::BoardReply`].
+    /// To the devices, from this vCPU, which waits for [`Post::BoardReply`] unless this is a receipt.
     ToDevices(VcpuId, Request),
 }
 
@@ -39,9 +39,10 @@ pub enum Post {
     Status { from: VcpuId },
     /// The outcome of its SBI call.
     HartReply { error: i64, value: u64 },
-    /// A target has run out of room for its interrupts, or has room again. Two of these cancel out, so
-    /// their order does not matter.
-    ToggleThrottle { by: VcpuId },
+    /// A vCPU has filled its window of interrupts, and awaits [`Post::RoomGranted`] before it starts another run.
+    RoomWanted { from: VcpuId },
+    /// A target has room for another window of its interrupts.
+    RoomGranted { by: VcpuId },
 }
 
 impl Letter {
@@ -53,7 +54,7 @@ impl Letter {
                 _,
                 Post::Interrupt { from, .. } | Post::Start { from, .. } | Post::Status { from },
             )
-            | Self::ToVcpu(_, Post::ToggleThrottle { by: from }) => Some(from),
+            | Self::ToVcpu(_, Post::RoomWanted { from } | Post::RoomGranted { by: from }) => Some(from),
             Self::ToVcpu(_, Post::ExternalLine(_) | Post::BoardReply(_) | Post::HartReply { .. }) => None,
         }
     }

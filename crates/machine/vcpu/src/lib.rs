@@ -9,10 +9,12 @@
 
 mod fences;
 mod letter;
+mod room;
 mod shared_tlb;
 mod vcpu;
 
 pub use fences::Fences;
 pub use letter::{Letter, Part, Post};
+pub use room::most_queued_runs;
 pub use shared_tlb::{FenceClock, Fenced, Serial, TlbLedger};
 pub use vcpu::{Action, Vcpu};

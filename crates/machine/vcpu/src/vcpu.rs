@@ -1,22 +1,18 @@
 //! A vCPU as the rest of the guest sees it: a hart, and what it is waiting for. All of it is saved.
 //!
-//! Sending an interrupt does not wait for the target. A target's queue is still bounded: when one sender
-//! has too much in it, the target throttles that sender, whose sending instruction then repeats, taking
-//! interrupts as usual, until there is room.
+//! Sending an interrupt does not wait for the target. A target's queue is still [bounded](crate::room): when it has no
+//! room, the sender sleeps at the sending instruction, taking interrupts as usual, until there is some.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::sbi::{self, Call, Fence, HartSet};
-use spanvm_board::{Request, imsic};
+use spanvm_board::{LINE_CHANGES_PER_RECEIPT, MOST_UNHEARD_LINE_CHANGES, Request, imsic};
 use spanvm_cpu::{AccessFault, DeviceAccess, Hart, Interrupt};
 use spanvm_units::{GuestTime, VcpuId};
 
+use crate::room::{Windows, has_room};
 use crate::{Letter, Post};
-
-/// How many runs of like interrupts one sender may have queued at one target.
-const THROTTLE_AT_RUNS: usize = 4096;
-const RESUME_AT_RUNS: usize = THROTTLE_AT_RUNS / 2;
 
 /// About ten times what Linux spends on a tick.
 const TIMER_SPACING_INSTRUCTIONS: u64 = 50_000;
@@ -37,10 +33,11 @@ pub struct Vcpu {
     pub hart: Hart,
     id: VcpuId,
     activity: Activity,
-    /// The targets that have no room for its interrupts.
-    throttled_by: BTreeSet<VcpuId>,
+    windows: Windows,
     /// The senders that it has no room for.
     throttling: BTreeSet<VcpuId>,
+    /// The changes of its line from the PLIC for which it has sent no receipt.
+    line_changes: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,10 +52,10 @@ enum Activity {
 impl Vcpu {
     /// A vCPU that waits to be started.
     pub fn new(id: VcpuId) -> Self {
-        let (throttled_by, throttling) = Default::default();
+        let (windows, throttling, line_changes) = Default::default();
         let mut hart = Hart::new(id);
         hart.space_timer_interrupts(TIMER_SPACING_INSTRUCTIONS);
-        Self { hart, id, activity: Activity::Stopped, throttled_by, throttling }
+        Self { hart, id, activity: Activity::Stopped, windows, throttling, line_changes }
     }
 
     /// Starts it, as firmware would.
@@ -69,7 +66,9 @@ impl Vcpu {
 
     /// Whether it has instructions to run. The clock is read only if it is idle.
     pub fn poll_runnable(&mut self, now: impl FnOnce() -> GuestTime) -> bool {
-        if self.activity == Activity::Idle && self.hart.has_wakeup(now()) {
+        // A `wfi` may end for no reason, and the PLIC tells no more until this vCPU has run and sent a receipt.
+        let owes_receipt = self.line_changes >= MOST_UNHEARD_LINE_CHANGES;
+        if self.activity == Activity::Idle && (owes_receipt || self.hart.has_wakeup(now())) {
             self.activity = Activity::Running;
         }
         self.activity == Activity::Running
@@ -97,9 +96,12 @@ impl Vcpu {
 
     /// The hart has run, and may have taken interrupts.
     pub fn handle_progress(&mut self, out: &mut Vec<Action>) {
-        let has_room = |sender: &VcpuId| self.hart.interrupts.backlog(*sender) <= RESUME_AT_RUNS;
-        let resume = |sender| send(sender, Post::ToggleThrottle { by: self.id });
-        out.extend(self.throttling.extract_if(.., has_room).map(resume));
+        let unblocked = self.throttling.extract_if(.., |&sender| has_room(&self.hart.interrupts, sender));
+        out.extend(unblocked.map(|sender| send(sender, Post::RoomGranted { by: self.id })));
+        while self.line_changes >= LINE_CHANGES_PER_RECEIPT {
+            self.line_changes -= LINE_CHANGES_PER_RECEIPT;
+            out.push(Action::Send(Letter::ToDevices(self.id, Request::LineReceipt)));
+        }
     }
 
     /// The hart loads or stores outside RAM. `has_credit` says whether the lane to a vCPU has room.
@@ -112,7 +114,7 @@ impl Vcpu {
     ) {
         match (imsic::decode(address, bytes, store, vcpus), store) {
             (Some(imsic::Action::Send { to, vector }), _) => {
-                if self.interrupt(|| [to].into_iter(), Interrupt::Vector(vector), has_credit, out) {
+                if self.interrupt(|| [to].into_iter(), Interrupt::Vector(vector), vcpus, has_credit, out) {
                     self.hart.complete_device(Ok(0));
                 }
             }
@@ -140,7 +142,7 @@ impl Vcpu {
             }
             Call::HartStatus(hart) => return self.ask_hart(hart, Post::Status { from }, out),
             Call::SendIpi(harts) => {
-                if !self.interrupt(|| harts.iter(), Interrupt::Software, has_credit, out) {
+                if !self.interrupt(|| harts.iter(), Interrupt::Software, vcpus, has_credit, out) {
                     return;
                 }
             }
@@ -160,18 +162,22 @@ impl Vcpu {
     pub fn handle_post(&mut self, post: Post, out: &mut Vec<Action>) {
         let stopped = self.activity == Activity::Stopped;
         match post {
-            Post::Interrupt { from, interrupt } => {
-                self.hart.interrupts.push(from, interrupt);
-                if self.hart.interrupts.backlog(from) >= THROTTLE_AT_RUNS && self.throttling.insert(from) {
-                    out.push(send(from, Post::ToggleThrottle { by: self.id }));
+            Post::Interrupt { from, interrupt } => self.hart.interrupts.push(from, interrupt),
+            Post::RoomWanted { from } if has_room(&self.hart.interrupts, from) => {
+                out.push(send(from, Post::RoomGranted { by: self.id }))
+            }
+            Post::RoomWanted { from } => _ = self.throttling.insert(from),
+            Post::RoomGranted { by } => {
+                self.windows.handle_grant(by);
+                // If it was in a `wfi` instead, that may end for no reason.
+                if self.is_idle() {
+                    self.activity = Activity::Running;
                 }
             }
-            Post::ToggleThrottle { by } => {
-                if !self.throttled_by.remove(&by) {
-                    self.throttled_by.insert(by);
-                }
+            Post::ExternalLine(raised) => {
+                self.hart.interrupts.set_external(raised);
+                self.line_changes = self.line_changes.saturating_add(1);
             }
-            Post::ExternalLine(raised) => self.hart.interrupts.set_external(raised),
             Post::Start { from, pc, opaque } => {
                 if stopped {
                     self.start(pc, opaque);
@@ -197,16 +203,25 @@ impl Vcpu {
         &mut self,
         targets: impl Fn() -> Targets,
         interrupt: Interrupt,
+        vcpus: usize,
         has_credit: impl Fn(VcpuId) -> bool,
         out: &mut Vec<Action>,
     ) -> bool {
-        let has_room = targets().all(|to| !self.throttled_by.contains(&to) && has_credit(to));
-        if has_room {
-            out.extend(targets().map(|to| send(to, Post::Interrupt { from: self.id, interrupt })));
-        } else {
-            self.hart.retry();
+        let has_room = targets().all(|to| self.windows.allows(to, interrupt, vcpus));
+        if !has_room {
+            self.activity = Activity::Idle;
         }
-        has_room
+        if !has_room || !targets().all(has_credit) {
+            self.hart.retry();
+            return false;
+        }
+        for to in targets() {
+            out.push(send(to, Post::Interrupt { from: self.id, interrupt }));
+            if self.windows.handle_send(to, interrupt, vcpus) {
+                out.push(send(to, Post::RoomWanted { from: self.id }));
+            }
+        }
+        true
     }
 
     fn ask_board(&mut self, request: Request, waiting: Activity, out: &mut Vec<Action>) {

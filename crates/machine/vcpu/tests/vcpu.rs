@@ -4,14 +4,16 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 
 use spanvm_board::sbi::{self, Fence, HartSet};
+use spanvm_board::{LINE_CHANGES_PER_RECEIPT, MOST_UNHEARD_LINE_CHANGES, Request};
 use spanvm_cpu::{Bus, Exit, Lookup, Tlb};
 use spanvm_memory::Frame;
 use spanvm_units::{Access, GuestTime, PageNumber, RAM_BASE, VcpuId};
-use spanvm_vcpu::{Action, Letter, Post, Vcpu};
+use spanvm_vcpu::{Action, Letter, Post, Vcpu, most_queued_runs};
 
 const VCPUS: usize = 3;
 const TARGET: u16 = 1;
 const TARGETS_FILE: u64 = 0x2800_1000;
+const OTHERS_FILE: u64 = 0x2800_2000;
 /// How many unlike interrupts a sender can queue at one target before it is throttled.
 const ROOM: usize = 4096;
 
@@ -40,6 +42,8 @@ impl Bus for OnePage {
 struct Rig {
     vcpu: Vcpu,
     bus: OnePage,
+    vcpus: usize,
+    flooded: usize,
     has_credit: bool,
     out: Vec<Action>,
 }
@@ -49,6 +53,8 @@ impl Rig {
         let mut rig = Self {
             vcpu: Vcpu::new(VcpuId(id)),
             bus: OnePage(Frame::leak()),
+            vcpus: VCPUS,
+            flooded: 0,
             has_credit: true,
             out: Vec::new(),
         };
@@ -59,13 +65,13 @@ impl Rig {
 
     /// Runs an instruction, with arguments from `a0` on, and says whether it completed.
     fn execute(&mut self, instruction: u32, arguments: &[u64]) -> bool {
-        let Self { vcpu, bus, has_credit, out } = self;
+        let Self { vcpu, bus, vcpus, has_credit, out, .. } = self;
         bus.0.store::<4>(0, instruction.into());
         vcpu.hart.pc = RAM_BASE;
         vcpu.hart.x[10..10 + arguments.len()].copy_from_slice(arguments);
         match spanvm_cpu::run(&mut vcpu.hart, &mut Tlb::new(), bus, 1, &AtomicBool::new(false)) {
-            Exit::Device(access) => vcpu.handle_device_access(access, VCPUS, |_| *has_credit, out),
-            Exit::Sbi => vcpu.handle_sbi_call(VCPUS, |_| *has_credit, out),
+            Exit::Device(access) => vcpu.handle_device_access(access, *vcpus, |_| *has_credit, out),
+            Exit::Sbi => vcpu.handle_sbi_call(*vcpus, |_| *has_credit, out),
             exit => assert_eq!(exit, Exit::Limit),
         }
         vcpu.handle_progress(out);
@@ -78,6 +84,15 @@ impl Rig {
 
     fn send(&mut self, vector: u64) -> bool {
         self.execute(STORE, &[TARGETS_FILE, vector])
+    }
+
+    /// Sends unlike interrupts to a vCPU's file until one must wait, and says how many went.
+    fn flood(&mut self, file: u64) -> usize {
+        let before = self.flooded;
+        while self.execute(STORE, &[file, 1 + self.flooded as u64 % 2]) {
+            self.flooded += 1;
+        }
+        self.flooded - before
     }
 
     fn claim(&mut self) -> Option<u64> {
@@ -134,29 +149,65 @@ fn repeats_of_one_interrupt_are_counted_and_never_throttled() {
 }
 
 #[test]
-fn toggles_cancel_in_any_order_and_only_those_of_one_target() {
-    for (toggles, may_send) in [
-        (&[1][..], false),
-        (&[2], true),
-        (&[1, 1], true),
-        (&[1, 2], false),
-        (&[2, 1], false),
-        (&[1, 2, 1], true),
-        (&[1, 1, 1], false),
-    ] {
-        let mut sender = Rig::new(0);
-        toggles.iter().for_each(|&by| sender.take(Post::ToggleThrottle { by: VcpuId(by) }));
-        assert_eq!(sender.send(7), may_send, "{toggles:?}");
+fn flood_from_every_vcpu_is_bounded_however_late_its_letters_come() {
+    const SENDERS: u16 = 200;
+    let (vcpus, mut target) = (usize::from(SENDERS) + 2, Rig::new(TARGET));
+    let mut senders: Vec<Rig> = (2..2 + SENDERS).map(|id| Rig { vcpus, ..Rig::new(id) }).collect();
+    let mut sent = 0;
+    loop {
+        let more: usize = senders.iter_mut().map(|sender| sender.flood(TARGETS_FILE)).sum();
+        sent += more;
+        for sender in &mut senders {
+            sender.deliver_to(&mut target);
+            target.deliver_to(sender);
+        }
+        assert!(target.vcpu.hart.interrupts.total_backlog() <= most_queued_runs(vcpus));
+        if more == 0 {
+            break;
+        }
     }
+    assert_eq!(std::iter::from_fn(|| target.claim()).count(), sent);
+    assert_eq!(target.out.len(), SENDERS.into(), "each sender must be let go on");
+}
+
+#[test]
+fn sender_whose_interrupts_are_taken_is_not_blocked_by_a_masked_flood() {
+    let (mut flooder, mut sender, mut target) = (Rig::new(0), Rig::new(2), Rig::new(TARGET));
+    assert!(target.execute(WRITE_SELECTED, &[0b11000]));
+    while flooder.flood(TARGETS_FILE) > 0 {
+        flooder.deliver_to(&mut target);
+        target.deliver_to(&mut flooder);
+    }
+    for vector in [3, 4].into_iter().cycle().take(ROOM) {
+        assert!(sender.send(vector));
+        sender.deliver_to(&mut target);
+        assert_eq!(target.claim(), Some(vector));
+        target.deliver_to(&mut sender);
+    }
+}
+
+#[test]
+fn only_the_target_that_was_asked_can_grant_room() {
+    let mut sender = Rig::new(0);
+    sender.flood(TARGETS_FILE);
+    assert!(sender.execute(STORE, &[OTHERS_FILE, 7]), "a full target has blocked another");
+    sender.take(Post::RoomGranted { by: VcpuId(2) });
+    assert!(
+        !sender.send(7) && !sender.vcpu.poll_runnable(|| GuestTime(0)),
+        "it must sleep until there is room"
+    );
+    sender.take(Post::RoomGranted { by: VcpuId(TARGET) });
+    assert!(sender.vcpu.poll_runnable(|| GuestTime(0)) && sender.send(7));
 }
 
 #[test]
 fn an_ipi_to_several_goes_to_all_or_is_repeated_with_none_sent() {
     let mut sender = Rig::new(0);
     let send = |sender: &mut Rig| (sender.call(b"\0sPI", 0, [0b110, 0, 0]), sender.out.len());
-    sender.take(Post::ToggleThrottle { by: VcpuId(2) });
+    sender.flood(OTHERS_FILE);
+    sender.out.clear();
     assert_eq!(send(&mut sender), (false, 0));
-    sender.take(Post::ToggleThrottle { by: VcpuId(2) });
+    sender.take(Post::RoomGranted { by: VcpuId(2) });
     sender.has_credit = false;
     assert_eq!(send(&mut sender), (false, 0));
     assert_eq!(sender.vcpu.hart.x[10], 0b110, "the call's arguments must be there for the next try");
@@ -193,4 +244,17 @@ fn of_two_starts_only_the_first_succeeds() {
         target.deliver_to(&mut starter);
         assert_eq!((starter.vcpu.hart.x[10] as i64, target.vcpu.hart.pc), (error, RAM_BASE + 64));
     }
+}
+
+#[test]
+fn idle_vcpu_wakes_to_confirm_line_changes_before_its_line_can_go_stale() {
+    let mut rig = Rig::new(0);
+    rig.vcpu.handle_idle();
+    for change in 0..MOST_UNHEARD_LINE_CHANGES {
+        assert!(!rig.vcpu.poll_runnable(|| GuestTime(0)));
+        rig.take(Post::ExternalLine(change % 2 == 0));
+    }
+    assert!(rig.vcpu.poll_runnable(|| GuestTime(0)) && rig.execute(CLAIM, &[]));
+    let receipt = Action::Send(Letter::ToDevices(VcpuId(0), Request::LineReceipt));
+    assert_eq!(rig.out, vec![receipt; (MOST_UNHEARD_LINE_CHANGES / LINE_CHANGES_PER_RECEIPT).into()]);
 }

@@ -1,7 +1,7 @@
 //! The platform-level interrupt controller.
 
 use spanvm_board::layout::{PLIC, RTC, RTC_IRQ, UART, UART_IRQ};
-use spanvm_board::{Event, Request};
+use spanvm_board::{Event, MOST_UNHEARD_LINE_CHANGES, Request};
 use spanvm_units::{MAX_VCPUS, VcpuId};
 
 use crate::rig::*;
@@ -79,4 +79,19 @@ fn line_falls_before_the_claim_is_answered() {
     rig.board.handle_request(vcpu, Request::Load { address: claim(0), bytes: 4 }, rig.now);
     assert_eq!(rig.board.poll_event(), Some(Event::ExternalLine { vcpu, raised: false }));
     assert_eq!(rig.board.poll_event(), Some(Event::Reply { to: vcpu, result: Ok(UART_IRQ.into()) }));
+}
+
+#[test]
+fn line_that_flaps_waits_for_its_vcpu_and_then_takes_its_latest_level() {
+    let mut rig = rig_with_two_sources(2);
+    rig.store(enable(1), 4, 1 << UART_IRQ);
+    let mut changes = |from, request| -> Vec<bool> {
+        rig.board.handle_request(VcpuId(from), request, rig.now);
+        let level = |event| if let Event::ExternalLine { raised, .. } = event { Some(raised) } else { None };
+        std::iter::from_fn(|| rig.board.poll_event()).filter_map(level).collect()
+    };
+    let flap = |value| Request::Store { address: priority(UART_IRQ), bytes: 4, value };
+    let told: Vec<bool> = (0..=1000).flat_map(|count| changes(0, flap(count % 2))).collect();
+    assert_eq!((told.len(), told.last()), (MOST_UNHEARD_LINE_CHANGES.into(), Some(&true)));
+    assert_eq!(changes(1, Request::LineReceipt), [false]);
 }

@@ -51,6 +51,11 @@ impl InterruptController {
         self.queue.runs_from(from)
     }
 
+    /// The same for all senders together.
+    pub fn total_backlog(&self) -> usize {
+        self.queue.runs()
+    }
+
     /// The software and external bits of `sip`.
     pub(crate) fn raised_lines(&self) -> u64 {
         let has_message = self.file.is_delivering && self.top_vector().is_some();

@@ -5,6 +5,7 @@
 //! are the same interrupt wait in line for its one pending bit, so none merge and none starves.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use spanvm_units::VcpuId;
@@ -13,8 +14,8 @@ use super::Interrupt;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Queue {
-    /// Never holds an empty stream.
-    streams: BTreeMap<VcpuId, VecDeque<Run>>,
+    /// The streams, end to end in the order of their senders. A stream may be a single run, so it has no room of its own.
+    runs: Vec<Run>,
     /// Who has raised each interrupt, oldest first. Never holds an empty line.
     lines: BTreeMap<Interrupt, VecDeque<Raiser>>,
     /// Which interrupts have a line: a bit for each, by [`bit_of`].
@@ -23,6 +24,7 @@ pub(super) struct Queue {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Run {
+    sender: VcpuId,
     interrupt: Interrupt,
     count: u64,
 }
@@ -46,19 +48,27 @@ fn bit_of(interrupt: Interrupt) -> (usize, u64) {
 
 impl Queue {
     pub fn push(&mut self, from: VcpuId, interrupt: Interrupt) {
-        let stream = self.streams.entry(from).or_default();
-        let is_head = stream.is_empty();
-        match stream.back_mut() {
+        let stream = self.stream_of(from);
+        match self.runs[stream.clone()].last_mut() {
             Some(run) if run.interrupt == interrupt => run.count += 1,
-            _ => stream.push_back(Run { interrupt, count: 1 }),
+            _ => self.runs.insert(stream.end, Run { sender: from, interrupt, count: 1 }),
         }
-        if is_head {
+        if stream.is_empty() {
             self.raise(interrupt, Raiser::Sender(from));
         }
     }
 
+    pub fn runs(&self) -> usize {
+        self.runs.len()
+    }
+
     pub fn runs_from(&self, from: VcpuId) -> usize {
-        self.streams.get(&from).map_or(0, VecDeque::len)
+        self.stream_of(from).len()
+    }
+
+    fn stream_of(&self, sender: VcpuId) -> Range<usize> {
+        self.runs.partition_point(|run| run.sender < sender)
+            ..self.runs.partition_point(|run| run.sender <= sender)
     }
 
     pub fn is_raised(&self, interrupt: Interrupt) -> bool {
@@ -103,14 +113,13 @@ impl Queue {
 
     /// Drops the head of a stream, and raises the next.
     fn advance(&mut self, sender: VcpuId) {
-        let stream = self.streams.get_mut(&sender).expect("a sender in line has a stream");
-        stream[0].count -= 1;
-        if stream[0].count == 0 {
-            stream.pop_front();
+        let head = self.stream_of(sender).next().expect("a sender in line has a stream");
+        self.runs[head].count -= 1;
+        if self.runs[head].count == 0 {
+            self.runs.remove(head);
         }
-        match stream.front().copied() {
-            Some(next) => self.raise(next.interrupt, Raiser::Sender(sender)),
-            None => drop(self.streams.remove(&sender)),
+        if let Some(next) = self.runs.get(head).filter(|next| next.sender == sender) {
+            self.raise(next.interrupt, Raiser::Sender(sender));
         }
     }
 }

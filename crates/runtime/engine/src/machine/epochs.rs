@@ -11,7 +11,7 @@ use spanvm_membership::Staged;
 use spanvm_profile::Count;
 use spanvm_protection::{self as protection, Action, Awaited, Checkpoints, Epochs, Pace, Seeding, Step};
 use spanvm_units::{Epoch, GuestTime, Lane, VcpuId};
-use spanvm_vcpu::{Letter, Part, Vcpu};
+use spanvm_vcpu::{Letter, Part, Post, Vcpu};
 
 use super::Machine;
 use super::devices::Devices;
@@ -176,7 +176,13 @@ impl Machine {
             .saving
             .get_mut(&letter.recipient())
             .ok_or(Refused::Misplaced("a letter after its marker"))?;
-        saved.crossing.push(letter);
+        match (&mut saved.state, letter) {
+            // The queue keeps repeats as a count, so it is bounded where a list of letters is not.
+            (SavedState::Vcpu(vcpu), Letter::ToVcpu(_, Post::Interrupt { from, interrupt })) => {
+                vcpu.hart.interrupts.push(from, interrupt)
+            }
+            _ => saved.crossing.push(letter),
+        }
         Ok(())
     }
 

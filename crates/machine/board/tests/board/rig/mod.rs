@@ -116,6 +116,7 @@ impl Rig {
                 Event::Reply { to, result } => self.replies.push((to, result)),
                 Event::ExternalLine { vcpu, raised } => {
                     assert_ne!(std::mem::replace(&mut self.lines[vcpu.index()], raised), raised);
+                    self.board.handle_request(vcpu, Request::LineReceipt, self.now);
                 }
             }
         }
