@@ -81,8 +81,9 @@ for address in "${addresses[@]}"; do
     wait_for_node "$address"
 done
 
-# The warning of the time limit stops the guest in good order, while its nodes are still there to give back --disk.
-"$spanvm" run --config "$folder/cluster.toml" --state "$folder/state" "$@" <&0 &
+# The warning of the time limit goes to COMMAND, while the nodes are still there to give back its results and --disk.
+# The client has a session of its own, so that it hears Ctrl-C once, through the trap: a second signal would force.
+setsid "$spanvm" run --config "$folder/cluster.toml" --state "$folder/state" "$@" <&0 &
 client=$!
 trap 'kill -TERM "$client"' TERM INT
 status=0
@@ -90,10 +91,17 @@ while kill -0 "$client" 2>/dev/null; do
     wait "$client" || :
 done
 wait "$client" || status=$?
+
+# Results that did not reach --out are on the servers' own disks, which the user can reach only during this job.
+keep_replicas=$((status == 125))
+if grep -qs '"holds_results": true' "$folder/state/run.json"; then
+    keep_replicas=1
+    "$spanvm" cp --state "$folder/state" /job/out "$folder/out" && say "what was in /job/out is now in $folder/out"
+fi
 stop_nodes
 
-if [ "$status" = 125 ]; then
-    say "the nodes' replicas stay in $scratch-* on each server"
+if [ "$keep_replicas" = 1 ]; then
+    say "the nodes' replicas stay in $scratch-* on each server: \`spanvm cp --from\` reads the job's files from them"
 else
     for rank in "${!servers[@]}"; do
         "${on[@]}" "${servers[rank]}" --immediate=10 rm -rf "$scratch-$rank" &>>"$folder/cleanup.log" ||

@@ -95,6 +95,7 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [job-protocol](job-protocol.md) | Making `-- COMMAND` act like a local command. |
 | [killed-client](killed-client.md) | A client that is killed in the middle of a write. |
 | [old-folders](old-folders.md) | A client whose state folder is behind its guest, and what may end a guest. |
+| [endings](endings.md) | Keeping a job's results however it ends, and keeping them inside `--out`. |
 | [node-lives](node-lives.md) | How a node starts, ends and comes back. |
 | [versions](versions.md) | Keeping different builds from talking to each other. |
 | [launching](launching.md) | The cluster file, Slurm and systemd. |

@@ -26,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|sayings: Vec<Saying>| {
     fs::write(outside.join("precious"), "precious").unwrap();
     fs::hard_link(outside.join("precious"), out.join("hard")).unwrap();
     symlink(&outside, out.join("door")).unwrap();
-    let request = Request { command: vec!["true".into()], inputs: Vec::new(), out: Some(out) };
+    let request = Request { command: vec!["true".into()], out: Some(out), ..Request::default() };
     let job = Job::create(&root.path().join("job"), &request).unwrap();
 
     let before = survey(root.path());

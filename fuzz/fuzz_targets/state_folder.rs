@@ -33,7 +33,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
 
 fn job(folder: &Path, name: &str, edits: &[Edit]) {
     fs::write(folder.join("reads"), "ACGT").unwrap();
-    let request = Request { command: vec!["true".into()], inputs: vec![folder.join("reads")], out: None };
+    let request = Request { command: vec!["true".into()], inputs: vec![folder.join("reads")], ..Request::default() };
     let ready = Record { mode: VERSION, ..Record::new(Kind::Ready) }.encode();
     Job::create(folder, &request).unwrap().handle_output(Stream::Job, 0, &ready, &mut Vec::new()).unwrap();
     let bytes = damaged(&fs::read(folder.join(name)).unwrap(), edits);

@@ -5,9 +5,9 @@
 
 #include <errno.h>
 #include <fcntl.h>
-#include <poll.h>
 #include <pthread.h>
 #include <signal.h>
+#include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -18,17 +18,22 @@
 #include "runner.h"
 
 // How long a process that outlives the command, such as the tee in `command > >(tee log)`, may go on writing.
-enum { GRACE_S = 1 };
+enum { LINGER_S = 1, POLL_US = 20000 };
 
 struct pump {
     enum port port;
     int pipe;
     pthread_t thread;
+    bool is_joined;
 };
 
 static struct pump input = {.port = PORT_STDIO};
 static struct pump outputs[] = {{.port = PORT_STDIO}, {.port = PORT_STDERR}};
 static pid_t command;
+static atomic_int is_stopping;  // Not a bool, which would need libatomic.
+
+static pthread_mutex_t input_lock = PTHREAD_MUTEX_INITIALIZER;
+static uint64_t input_bytes, input_end = UINT64_MAX;  // guarded by input_lock
 
 static void *pump_output(void *argument) {
     struct pump *pump = argument;
@@ -44,32 +49,34 @@ static void *pump_output(void *argument) {
     return NULL;
 }
 
-// Runs until the host has everything. Input that nobody will read is dropped, so the host never waits to send.
+// Called with input_lock held.
+static void close_input_if_ended(void) {
+    if (input_bytes == input_end && input.pipe >= 0) {
+        close(input.pipe);
+        input.pipe = -1;
+    }
+}
+
+// Input that nobody will read is dropped, so the host never waits to send.
 static void *pump_input(void *argument) {
     struct pump *pump = argument;
     char buffer[COPY_BYTES];
-    uint64_t total = 0, end = UINT64_MAX;
     for (;;) {
-        struct pollfd ready[] = {{ports[PORT_JOB], POLLIN, 0}, {ports[pump->port], POLLIN, 0}};
-        if (poll(ready, 2, -1) < 0 || !((ready[0].revents | ready[1].revents) & POLLIN)) {
-            usleep(10000);  // The host's side is closed for now.
-        } else if (ready[0].revents & POLLIN) {
-            struct record record = receive_record();
-            struct header header = record.header;
-            free_record(record);
-            if (header.kind == EXIT)
-                return NULL;
-            end = header.number;
-        } else {
-            size_t count = read_port(pump->port, buffer, sizeof buffer);
-            write_all(pump->pipe, buffer, count);
-            total += count;
-        }
-        if (total == end && pump->pipe >= 0) {
-            close(pump->pipe);
-            pump->pipe = -1;
-        }
+        size_t count = read_port(pump->port, buffer, sizeof buffer);
+        write_all(pump->pipe, buffer, count);
+        pthread_mutex_lock(&input_lock);
+        input_bytes += count;
+        close_input_if_ended();
+        pthread_mutex_unlock(&input_lock);
     }
+    return NULL;
+}
+
+void end_input_at(uint64_t offset) {
+    pthread_mutex_lock(&input_lock);
+    input_end = offset;
+    close_input_if_ended();
+    pthread_mutex_unlock(&input_lock);
 }
 
 // Statuses 126 and 127 are the shell's.
@@ -93,9 +100,11 @@ static int connect_pump(struct pump *pump) {
     return ends[pump != &input];
 }
 
-static void start_pump(struct pump *pump, void *(*run)(void *)) {
-    if ((errno = pthread_create(&pump->thread, NULL, run, pump)) != 0)
+pthread_t start_thread(void *(*run)(void *), void *argument) {
+    pthread_t thread;
+    if ((errno = pthread_create(&thread, NULL, run, argument)) != 0)
         fail("start", "a thread");
+    return thread;
 }
 
 void start_command(char **arguments) {
@@ -107,33 +116,63 @@ void start_command(char **arguments) {
         become_command(arguments, standard);
     for (int fd = 0; fd < 3; fd++)
         close(standard[fd]);
-    start_pump(&input, pump_input);
-    start_pump(&outputs[0], pump_output);
-    start_pump(&outputs[1], pump_output);
+    start_thread(pump_input, &input);
+    for (int i = 0; i < 2; i++)
+        outputs[i].thread = start_thread(pump_output, &outputs[i]);
 }
 
-// Returns the command's status once no process is left and all their output is on its way.
+static void kill_everything(int signal) {
+    (void)signal;
+    kill(-1, SIGKILL);
+}
+
+// The signal goes to the command's process group, as a terminal's or a scheduler's would.
+void stop_command(int number, unsigned grace_s) {
+    if (atomic_exchange(&is_stopping, true))
+        return;
+    if (kill(-command, number) != 0)
+        kill(command, number);  // It has not made its group yet.
+    signal(SIGALRM, kill_everything);
+    if (grace_s > 0)
+        alarm(grace_s);
+    else
+        kill_everything(SIGALRM);
+}
+
+bool was_command_stopped(void) {
+    return is_stopping;
+}
+
+// A shell dies of a signal at once, while the program that it started may still be saving its work.
+static void wait_for_group(void) {
+    while (kill(-command, 0) == 0)
+        if (waitpid(-1, NULL, WNOHANG) <= 0)
+            usleep(POLL_US);
+}
+
+// Returns the command's status once no process is left.
 int finish_command(void) {
     int status;
     while (wait(&status) != command)
         continue;  // Process 1 inherits every orphan.
+    if (is_stopping)
+        wait_for_group();
 
     struct timespec deadline;
     clock_gettime(CLOCK_MONOTONIC, &deadline);
-    deadline.tv_sec += GRACE_S;
-    bool joined[2];
+    deadline.tv_sec += LINGER_S;
     for (int i = 0; i < 2; i++)
-        joined[i] = pthread_clockjoin_np(outputs[i].thread, NULL, CLOCK_MONOTONIC, &deadline) == 0;
+        outputs[i].is_joined = pthread_clockjoin_np(outputs[i].thread, NULL, CLOCK_MONOTONIC, &deadline) == 0;
 
     do
         kill(-1, SIGKILL);
     while (wait(NULL) > 0);
-    for (int i = 0; i < 2; i++)
-        if (!joined[i])
-            pthread_join(outputs[i].thread, NULL);
     return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
 }
 
-void wait_for_host_to_finish(void) {
-    pthread_join(input.thread, NULL);
+// Waits until all output is on its way, which takes as long as its reader on the host likes.
+void finish_output(void) {
+    for (int i = 0; i < 2; i++)
+        if (!outputs[i].is_joined)
+            pthread_join(outputs[i].thread, NULL);
 }

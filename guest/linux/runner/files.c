@@ -1,5 +1,6 @@
 // Files on their way in to /job and out of /job/out, and the disks that must be synced before the exit.
 
+#include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <fts.h>
@@ -113,6 +114,18 @@ void send_results(void) {
     if (errno != 0)
         fail("read", RESULTS);
     fts_close(tree);
+}
+
+// True for anything at /job/out but an empty folder.
+bool has_results(void) {
+    DIR *folder = opendir(RESULTS);
+    if (!folder)
+        return errno != ENOENT;
+    size_t entries = 0;
+    while (readdir(folder))
+        entries++;
+    closedir(folder);
+    return entries > 2;  // "." and ".."
 }
 
 static void sync_path(const char *path, int (*sync_descriptor)(int)) {

@@ -3,6 +3,7 @@
 // The exit status is sent last, so a client that has it has everything. Power goes off only when the client
 // says so, because output that is still in a port would be lost.
 
+#include <pthread.h>
 #include <stdlib.h>
 #include <sys/mount.h>
 #include <sys/reboot.h>
@@ -44,6 +45,36 @@ static struct request receive_request(void) {
     return request;
 }
 
+// Runs beside the command until the host has everything. It has a thread of its own, since a command that does not
+// read its input must still get its signal.
+static void *obey_host(void *unused) {
+    for (;;) {
+        struct record record = receive_record();
+        struct header header = record.header;
+        free_record(record);
+        if (header.kind == EXIT)
+            return unused;
+        if (header.kind == END)
+            end_input_at(header.number);
+        if (header.kind == SIGNAL) {
+            stop_command(header.mode, header.number);
+            sync();  // A second signal may cut the power at any moment.
+        }
+    }
+}
+
+// The disks come first: if the results never arrive, the root disk is where the user finds them.
+static void hand_over(bool wants_results) {
+    bool has_unsent_results = !wants_results && has_results();
+    sync_data_disks();
+    if (has_unsent_results || was_command_stopped())
+        sync();
+    if (wants_results)
+        send_results();
+    if (has_unsent_results)
+        send_record((struct header){.kind = UNSENT}, "", "");
+}
+
 static void power_off(void) {
     sync();
     mount(NULL, "/", NULL, MS_REMOUNT | MS_RDONLY, NULL);
@@ -60,12 +91,12 @@ int main(void) {
 
     send_record((struct header){.kind = START}, "", "");
     start_command(request.arguments);
+    pthread_t obeying = start_thread(obey_host, NULL);
     int status = finish_command();
 
-    if (request.wants_results)
-        send_results();
-    sync_data_disks();
+    hand_over(request.wants_results);
+    finish_output();
     send_record((struct header){.kind = EXIT, .mode = status}, "", "");
-    wait_for_host_to_finish();
+    pthread_join(obeying, NULL);
     power_off();
 }

@@ -124,11 +124,12 @@ void send_record(struct header header, const char *name, const void *data) {
     pthread_mutex_unlock(&lock);
 }
 
-// The client stops the guest when it reads this. Powering off now could lose the message.
+// The client stops the guest when it reads this, and keeps its disks. Powering off now could lose the message.
 void fail(const char *action, const char *subject) {
     char message[512];
     snprintf(message, sizeof message, "cannot %s %.300s: %m", action, subject);
     fprintf(stderr, "runner: %s\n", message);
+    sync();
     send_record((struct header){.kind = FAILURE, .data_bytes = strlen(message)}, "", message);
     for (;;)
         pause();

@@ -4,11 +4,25 @@
 #include <stddef.h>
 #include <stdint.h>
 
-enum { VERSION = 1, MAX_NAME_BYTES = 4096, MAX_DATA_BYTES = 16 << 10 };
+enum { VERSION = 2, MAX_NAME_BYTES = 4096, MAX_DATA_BYTES = 16 << 10 };
 
 enum port { PORT_JOB = 1, PORT_STDIO, PORT_STDERR };
 
-enum kind { READY = 1, ARGUMENT, FOLDER, REGULAR_FILE, LINK, START, END, DATA, CLOSE, EXIT, FAILURE };
+enum kind {
+    READY = 1,
+    ARGUMENT,
+    FOLDER,
+    REGULAR_FILE,
+    LINK,
+    START,
+    END,
+    DATA,
+    CLOSE,
+    EXIT,
+    FAILURE,
+    SIGNAL,
+    UNSENT,
+};
 
 struct header {
     uint32_t kind;

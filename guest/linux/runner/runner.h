@@ -24,9 +24,14 @@ _Noreturn void fail(const char *action, const char *subject);
 // files.c
 void receive_entry(struct record record);
 void send_results(void);
+bool has_results(void);
 void sync_data_disks(void);
 
 // command.c
+pthread_t start_thread(void *(*run)(void *), void *argument);
 void start_command(char **arguments);
+void end_input_at(uint64_t offset);
+void stop_command(int signal, unsigned grace_s);
+bool was_command_stopped(void);
 int finish_command(void);
-void wait_for_host_to_finish(void);
+void finish_output(void);

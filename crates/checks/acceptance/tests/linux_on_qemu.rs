@@ -37,6 +37,7 @@ impl Scene {
             command: command.iter().map(Into::into).collect(),
             inputs: inputs.iter().map(|name| self.path(name)).collect(),
             out: Some(self.path("out")),
+            ..Request::default()
         };
         self.qemu.run(&request, stdin, self.folder.path()).unwrap().status
     }

@@ -44,7 +44,7 @@ impl Workload {
         let mut inputs = vec![sample.reads.clone()];
         inputs.extend((self == Self::Kmers).then(|| built_guest("kmers")));
         let command = ["bash", "-c", WRAPPER, "job", &command, answer].map(Into::into).into();
-        Request { command, inputs, out: Some(out.to_owned()) }
+        Request { command, inputs, out: Some(out.to_owned()), ..Request::default() }
     }
 
     /// The shell command, and the file in which it leaves its answer.

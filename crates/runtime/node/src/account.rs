@@ -48,7 +48,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
 
 pub(crate) fn usage(guest: Option<&Guest>) -> Usage {
     let readings = guest.map(Guest::readings).unwrap_or_default();
-    Usage { readings, peak_resident_bytes: peak_resident_bytes().unwrap_or(0) }
+    Usage { readings, peak_resident_bytes: peak_resident_bytes().unwrap_or(0), backlog: None }
 }
 
 fn peak_resident_bytes() -> Option<u64> {

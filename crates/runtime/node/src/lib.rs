@@ -7,6 +7,7 @@
 mod account;
 mod anchor;
 mod audit;
+mod backlog;
 mod crew;
 mod dibs;
 mod guest;

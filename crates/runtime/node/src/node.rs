@@ -1,14 +1,14 @@
 //! What a node is doing. It goes from idle to a guest once, by a client's loading it or by joining, never both.
 
 use std::net::{SocketAddr, TcpListener};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
 use parking_lot::Mutex;
 use spanvm_control::folder::{NodeFolder, load_json, save_json};
-use spanvm_control::{Activity, Description};
+use spanvm_control::{Activity, Backlog, Description, Usage};
 use spanvm_disk::RunId;
 use spanvm_membership::{Departure, Member};
 use spanvm_transport::{Keys, Transport};
@@ -24,6 +24,10 @@ pub(crate) struct Node {
     pub options: NodeOptions,
     /// Counts sessions. Only the last one goes on.
     pub sessions: AtomicU64,
+    /// How many sessions have not ended.
+    pub open_sessions: AtomicU64,
+    /// The guest's output that waits here, while this node runs the devices.
+    pub backlog: Mutex<Option<Backlog>>,
     transport: Arc<Transport>,
     state: Mutex<State>,
     partings: Sender<Parting>,
@@ -74,7 +78,18 @@ impl Node {
         let folder = NodeFolder(options.state.clone());
         let state = Mutex::new(State { phase: Phase::Idle, ended: load_json(&folder.ended()).ok() });
         let (transport, sessions) = (Arc::new(transport), AtomicU64::new(0));
-        let node = Self { me, folder, keys, options, sessions, transport, state, partings };
+        let node = Self {
+            me,
+            folder,
+            keys,
+            options,
+            sessions,
+            open_sessions: 0.into(),
+            backlog: None.into(),
+            transport,
+            state,
+            partings,
+        };
         Ok(slot.get_or_init(|| Arc::new(node)).clone())
     }
 
@@ -130,6 +145,10 @@ impl Node {
         }
     }
 
+    pub fn has_session(&self) -> bool {
+        self.open_sessions.load(Ordering::Relaxed) > 0
+    }
+
     pub fn is_idle(&self) -> bool {
         matches!(self.state.lock().phase, Phase::Idle)
     }
@@ -146,7 +165,8 @@ impl Node {
                 (account::status(run, &guest).map_or(Activity::Joining(run), Activity::Member), Some(guest))
             }
         };
-        Description { member: self.me, activity, ended, usage: account::usage(guest.as_deref()) }
+        let usage = Usage { backlog: *self.backlog.lock(), ..account::usage(guest.as_deref()) };
+        Description { member: self.me, activity, ended, usage }
     }
 
     /// Where to dial to reach a peer.

@@ -28,7 +28,7 @@ use spanvm_transport::{KeyError, Keys};
 use spanvm_units::{NodeId, PAGE_BYTES};
 
 use crate::node::{Node, Parting};
-use crate::{log, lookout};
+use crate::{backlog, log, lookout};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Long enough for a client to hear that this node's disk has failed.
@@ -139,6 +139,8 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     let node = start().map_err(|error| NodeError::Host("start the transport", error))?;
     let lookout = node.clone();
     thread::spawn(move || lookout::run(&lookout));
+    let watched = node.clone();
+    thread::spawn(move || backlog::watch(&watched));
 
     let parting = wait_for_parting(&node, &partings);
     tracing::info!("node {} leaves: {parting}", me.id);

@@ -76,7 +76,9 @@ pub(crate) fn serve(
             outcome
         });
         let is_superseded = || node.sessions.load(Ordering::Relaxed) != number;
+        node.open_sessions.fetch_add(1, Ordering::Relaxed);
         let told = session.tell(run, wanted, &mut writer, is_superseded);
+        node.open_sessions.fetch_sub(1, Ordering::Relaxed);
         let _ = writer.socket().shutdown(Shutdown::Both);
         listening.join().expect("a panic ends the process").and(told)
     })

@@ -20,7 +20,7 @@ pub struct Arguments {
     pub command: Command,
     /// A cluster file, which gives the flags that the command line does not
     #[arg(long, value_name = "FILE", global = true)]
-    config: Option<PathBuf>,
+    pub config: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]
@@ -82,9 +82,36 @@ pub enum Command {
     /// Work out whether a guest fits some servers, and what the loss of one would do
     #[command(after_help = examples::PLAN)]
     Plan(Plan),
-    /// Stop a guest that has no client, and write its disk back
+    /// Fetch files from the guest's root disk
+    #[command(after_help = examples::CP)]
+    Cp {
+        #[command(flatten)]
+        state: State,
+        /// A node's folder to read, in place of --state; name every one that is left
+        #[arg(long, value_name = "DIR", conflicts_with = "state")]
+        from: Vec<PathBuf>,
+        /// Which run's disk, if those folders hold several
+        #[arg(long, value_name = "ID", requires = "from")]
+        run: Option<RunId>,
+        /// A file, or a folder whose contents are wanted. A relative path starts at /job
+        #[arg(value_name = "GUEST_PATH")]
+        path: PathBuf,
+        /// The folder to put them in
+        #[arg(value_name = "DIR")]
+        folder: PathBuf,
+    },
+    /// End a guest that has no client as SIGTERM would, with its results fetched and its disk written back
     #[command(after_help = examples::STOP)]
-    Stop(State),
+    Stop {
+        #[command(flatten)]
+        state: State,
+        /// Cut the power, and do not tell the command
+        #[arg(long)]
+        force: bool,
+    },
+    /// Free what is kept of a run that has ended
+    #[command(after_help = examples::RM)]
+    Rm(State),
     /// Start one more node on this machine, which joins the guest
     #[command(after_help = examples::ADD_NODE)]
     AddNode {
@@ -223,6 +250,9 @@ pub struct Run {
     /// The folder that takes what COMMAND leaves in /job/out
     #[arg(long, value_name = "DIR", requires = "command")]
     out: Option<PathBuf>,
+    /// How long COMMAND has to end after Ctrl-C or SIGTERM, before it is killed
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    grace: u32,
     /// Write the run's figures to this file, as JSON
     #[arg(long, value_name = "FILE")]
     summary: Option<PathBuf>,
@@ -288,7 +318,13 @@ impl From<Run> for RunOptions {
             node_disk: run.node_disk,
             protect: !run.no_protect,
             interpret: run.interpret,
-            job: (!command.is_empty()).then_some(spanvm_job::Request { command, inputs, out }),
+            job: (!command.is_empty()).then_some(spanvm_job::Request {
+                command,
+                inputs,
+                out,
+                reserved: Vec::new(),
+            }),
+            grace_s: run.grace,
             forwards: run.forward,
             state: run.state.state,
             summary: run.summary,

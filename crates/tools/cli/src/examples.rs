@@ -17,7 +17,7 @@ Sizes are written 512M, 4G or 1.5T. QEMU's -m, -smp, -kernel, -initrd, -append, 
 
 Exit status:
   COMMAND's own, which is 128+N if signal N ended it, and so 137 if the guest killed it for memory
-  125  spanvm's own error            130, 143  stopped by Ctrl-C or SIGTERM
+  125  spanvm's own error            130, 143  a second Ctrl-C or SIGTERM cut the power
   126  COMMAND cannot be run         141       whatever read stdout went away
   127  COMMAND was not found         129       a hangup; the guest runs on";
 
@@ -53,8 +53,18 @@ Exit status:
   0  the guest fits in RAM, protected      1  it needs disk, is not protected, or cannot run";
 
 pub const STOP: &str = "\
+Examples:
+  spanvm stop --state run1 >>job.out
+  spanvm stop --state run1 --force";
+
+pub const CP: &str = "\
+Examples:
+  spanvm cp --state run1 /job/out result
+  spanvm cp --from copy-of-node1 --from copy-of-node2 /job/out result";
+
+pub const RM: &str = "\
 Example:
-  spanvm stop --state run1";
+  spanvm rm --state run1";
 
 pub const ADD_NODE: &str = "\
 Example:

@@ -15,22 +15,26 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::CommandFactory;
 use serde::Serialize;
-use spanvm_client::{self as client, OWN_ERROR, StateFolder, Subject, say};
+use spanvm_client::{self as client, OWN_ERROR, RunOptions, StateFolder, Subject, say};
 
 use crate::arguments::{Arguments, Cluster, Command, State};
 
 fn main() -> ExitCode {
     let arguments = command_line::parse(std::env::args_os());
-    let outcome = arguments.and_then(|parsed| parsed.map_or(Ok(0), |arguments| execute(arguments.command)));
+    let outcome = arguments.and_then(|parsed| parsed.map_or(Ok(0), execute));
     ExitCode::from(outcome.unwrap_or_else(|error| {
         say(format!("{error:#}").replace('\n', " "));
         OWN_ERROR
     }))
 }
 
-fn execute(command: Command) -> Result<u8> {
+fn execute(Arguments { command, config }: Arguments) -> Result<u8> {
     match command {
-        Command::Run(run) => return Ok(client::run(&(*run).into())?),
+        Command::Run(run) => {
+            let mut options = RunOptions::from(*run);
+            options.job.iter_mut().for_each(|job| job.reserved.extend(config.clone()));
+            return Ok(client::run(&options)?);
+        }
         Command::Attach(state) => return Ok(client::attach(&find(state)?)?),
         Command::Status { state, cluster, json } => status(&subject(state, cluster)?, json)?,
         Command::Top { state, cluster } => client::top(subject(state, cluster)?)?,
@@ -44,7 +48,12 @@ fn execute(command: Command) -> Result<u8> {
             print(&client::profile(&find(state)?, seconds, rows)?, json)?;
         }
         Command::Plan(plan) => return plan.execute(),
-        Command::Stop(state) => client::stop(&find(state)?)?,
+        Command::Cp { from, run, path, folder, .. } if !from.is_empty() => {
+            client::copy_from(&from, run, &path, &folder)?
+        }
+        Command::Cp { state, path, folder, .. } => client::copy(&find(state)?, &path, &folder)?,
+        Command::Stop { state, force } => client::stop(&find(state)?, force)?,
+        Command::Rm(state) => client::remove(&find(state)?)?,
         Command::AddNode { state, node_memory } => {
             writeln!(io::stdout(), "{}", client::add_node(&find(state)?, node_memory)?)?;
         }

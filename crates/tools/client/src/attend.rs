@@ -4,11 +4,13 @@
 //! thread only waits for the first reason to end, so a signal is always heard.
 
 use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::thread;
 use std::time::Duration;
 
-use signal_hook::consts::{SIGHUP, SIGINT, SIGPIPE, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use spanvm_board::Halt;
 use spanvm_control::key_file;
@@ -24,12 +26,13 @@ use crate::notice::{Notice, Notifier};
 use crate::report::Survey;
 use crate::session::Outbound;
 use crate::state::{Run, Stage};
+use crate::stopping::{Stopping, signal_status};
 use crate::streams::Streams;
 use crate::terminal::{Escape, RawTerminal};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::Painter;
 use crate::watch::summary;
-use crate::{Error, StateFolder, ending, say};
+use crate::{Error, StateFolder, ending, kernel_log, say};
 
 /// How often the client looks whether its local nodes still exist.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -49,6 +52,7 @@ pub(crate) struct Client {
     /// Whether the guest has been switched on, by this client or an earlier one.
     has_started: bool,
     ports: Ports,
+    takes_stdin: bool,
     notifier: Notifier,
     inbox: Receiver<Notice>,
     _lock: File,
@@ -64,21 +68,20 @@ pub fn attach(state: &StateFolder) -> Result<u8, Error> {
         Stage::Ended => Err(Error::Ended),
         // It could misread the folder, and then end a guest that is well.
         Stage::Started if run.version != VERSION => Err(Error::AnotherBuild),
-        Stage::Started => {
-            let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
-            let job = run.has_job.then(|| Job::resume(&state.streams().join("job"))).transpose()?;
-            let follower = client.prepare(&run, job)?;
-            events::record(state, &Event::Attached);
-            client.attend(&run, follower, None)
-        }
+        Stage::Started => client.resume(&run),
     }
 }
 
-/// Ends a guest that has no client, and writes its disk back.
-pub fn stop(state: &StateFolder) -> Result<(), Error> {
+/// Ends a guest that has no client, and writes its disk back. A job is ended as by SIGTERM, unless `force` cuts the power.
+pub fn stop(state: &StateFolder, force: bool) -> Result<(), Error> {
     let (mut client, run) = Client::take_over(state)?;
-    catch_up(state, run)?;
-    ending::end(state, &mut client.nodes, signal_status(SIGTERM))
+    let run = catch_up(state, run)?;
+    if force || !run.has_job || run.stage != Stage::Started || run.version != VERSION {
+        return ending::end(state, &mut client.nodes, signal_status(SIGTERM));
+    }
+    client.takes_stdin = false;
+    client.notifier.send(Notice::Signal(SIGTERM));
+    client.resume(&Run { forwards: Vec::new(), ..run }).map(drop)
 }
 
 /// A folder from a backup may not know that its guest has started, so only the nodes can say that it has not.
@@ -104,12 +107,29 @@ impl Client {
         let listener = notifier.clone();
         thread::spawn(move || signals.forever().for_each(|signal| listener.send(Notice::Signal(signal))));
         let (nodes, ports) = (LocalNodes::of(state), Ports::default());
-        Ok(Self { state: state.clone(), nodes, has_started: false, ports, notifier, inbox, _lock: lock })
+        Ok(Self {
+            state: state.clone(),
+            nodes,
+            has_started: false,
+            ports,
+            takes_stdin: true,
+            notifier,
+            inbox,
+            _lock: lock,
+        })
     }
 
     fn take_over(state: &StateFolder) -> Result<(Self, Run), Error> {
         state.run()?;
         Ok((Self::new(state, heed_signals()?)?, state.run()?))
+    }
+
+    fn resume(self, run: &Run) -> Result<u8, Error> {
+        let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
+        let job = run.has_job.then(|| Job::resume(&self.state.streams().join("job"))).transpose()?;
+        let follower = self.prepare(run, job)?;
+        events::record(&self.state, &Event::Attached);
+        self.attend(run, follower, None)
     }
 
     /// Opens the streams and the forwarded ports. If this fails, the guest is as it was.
@@ -124,13 +144,26 @@ impl Client {
 
     /// Launches the guest if it is new, sees it to its end, and returns the run's exit status.
     pub fn attend(mut self, run: &Run, follower: Follower, launch: Option<Launch>) -> Result<u8, Error> {
+        let streams = follower.streams();
         let outcome = self.wait_for_outcome(run, follower, launch);
+        let leaves_nothing = match &outcome {
+            Ok(Outcome::Finished(_)) => !streams.has_unsent_results(),
+            Ok(Outcome::Stopped(_)) => !streams.has_command(),
+            Ok(Outcome::Detached(_)) => false,
+            Err(error) => error.means_guest_is_over() && !streams.has_command(),
+        };
+        if run.has_job && leaves_nothing {
+            // If this cannot be saved, the root disk is kept although it need not be.
+            let _ = self.state.set_holds_results(false);
+        }
         // This hands the host the last bytes of its connections.
         drop(self.ports.lock().take());
         let Self { ref state, ref mut nodes, has_started, .. } = self;
         match outcome {
             Ok(Outcome::Finished(status)) => {
-                ending::tell_if_out_of_memory(state, status);
+                if streams.has_unsent_results() {
+                    say("the command left files in /job/out, and no --out was given to put them in");
+                }
                 let summary = summary::give(state, run);
                 ending::end(state, nodes, status).and(summary).map(|()| status)
             }
@@ -168,7 +201,8 @@ impl Client {
             match self.inbox.recv().expect("this client holds a sender") {
                 Notice::Loaded(loaded) => loaded.start(&self.state)?,
                 Notice::Signal(signal) => return Ok(Outcome::Stopped(signal_status(signal))),
-                notice => return outcome_of(notice),
+                Notice::Failed(error) => return Err(error),
+                _ => unreachable!("a guest that has not started has no streams"),
             }
         }
         self.has_started = true;
@@ -176,12 +210,33 @@ impl Client {
         let _painter = run.has_job.then_some(painter);
         let _raw =
             if run.has_job { None } else { RawTerminal::enter().map_err(Error::host("set the terminal"))? };
+        let streams = follower.streams();
         self.follow(follower);
+        self.wait_for_end(run, streams)
+    }
+
+    fn wait_for_end(&mut self, run: &Run, streams: Arc<Streams>) -> Result<Outcome, Error> {
+        let mut stopping = Stopping::new(streams, run.grace_s);
         loop {
-            match self.inbox.recv_timeout(WATCH_INTERVAL) {
-                Ok(notice) => return outcome_of(notice),
-                Err(_) if run.is_local() => self.check_local_nodes()?,
-                Err(_) => {}
+            let notice = self.inbox.recv_timeout(WATCH_INTERVAL).ok();
+            let lost = || self.check_local_nodes(run).err().map(Notice::Failed);
+            match (notice.or_else(lost), stopping.status_if_cut_short()) {
+                (Some(Notice::Finished(status)), _) => return Ok(Outcome::Finished(stopping.status(status))),
+                (Some(Notice::Signal(SIGHUP)), _) => return Ok(Outcome::Detached(signal_status(SIGHUP))),
+                (Some(Notice::Signal(signal)), _) => stopping.handle_signal(signal)?,
+                (Some(Notice::ReaderGone), _) => stopping.handle_reader_gone()?,
+                (Some(Notice::Escape(Escape::Stop)), _) => return Ok(Outcome::Stopped(0)),
+                (Some(Notice::Escape(Escape::Detach)), _) => return Ok(Outcome::Detached(0)),
+                // The guest was to end anyway.
+                (Some(Notice::Failed(Error::AllNodesLost | Error::Unprotected(_))), Some(status)) => {
+                    return Ok(Outcome::Stopped(status));
+                }
+                (Some(Notice::Failed(error)), _) => return Err(error),
+                (Some(Notice::Loaded(_)), _) => unreachable!("a guest is loaded once"),
+                (None, _) => {}
+            }
+            if let Some(status) = stopping.poll() {
+                return Ok(Outcome::Stopped(status));
             }
         }
     }
@@ -189,12 +244,14 @@ impl Client {
     fn follow(&self, follower: Follower) {
         let (notifier, streams, log) = (self.notifier.clone(), follower.streams(), self.state.console_log());
         let has_job = streams.has_job();
-        streams.read_stdin();
+        if self.takes_stdin {
+            streams.read_stdin();
+        }
         thread::spawn(move || {
             // A job that ended has said so before this.
             notifier.send(match follower.follow() {
                 Ok(Halt::DiskFailed) => Notice::Failed(Error::DiskFailed),
-                Ok(_) if has_job => Notice::Failed(Error::HaltedEarly(log)),
+                Ok(_) if has_job => Notice::Failed(halted_early(&log)),
                 Ok(halt) => Notice::Finished(halt.exit_status()),
                 Err(error) => Notice::Failed(error),
             });
@@ -202,7 +259,10 @@ impl Client {
     }
 
     /// On this machine a dead node can be told from a silent one, so there is no need to wait for it.
-    fn check_local_nodes(&mut self) -> Result<(), Error> {
+    fn check_local_nodes(&mut self, run: &Run) -> Result<(), Error> {
+        if !run.is_local() {
+            return Ok(());
+        }
         self.nodes.reap();
         // A folder that cannot be read says nothing about its nodes.
         let (roster, Ok(live)) = (self.state.roster(), self.state.census()) else { return Ok(()) };
@@ -215,28 +275,17 @@ impl Client {
     }
 }
 
-fn outcome_of(notice: Notice) -> Result<Outcome, Error> {
-    Ok(match notice {
-        Notice::Finished(status) => Outcome::Finished(status),
-        Notice::Signal(SIGHUP) => Outcome::Detached(signal_status(SIGHUP)),
-        Notice::Signal(signal) => Outcome::Stopped(signal_status(signal)),
-        Notice::Escape(Escape::Stop) => Outcome::Stopped(0),
-        Notice::Escape(Escape::Detach) => Outcome::Detached(0),
-        Notice::Failed(Error::ReaderGone) => Outcome::Stopped(signal_status(SIGPIPE)),
-        Notice::Failed(error) => return Err(error),
-        Notice::Loaded(_) => unreachable!("a guest is loaded once"),
-    })
+fn halted_early(log: &Path) -> Error {
+    match kernel_log::panic_in(log) {
+        Some(quote) => Error::Panicked { quote, log: log.to_owned() },
+        None => Error::HaltedEarly(log.to_owned()),
+    }
 }
 
 /// From now on, a signal waits for a [`Client`], and does not end the process before the guest is seen to.
 pub(crate) fn heed_signals() -> Result<Signals, Error> {
     let heeded = [SIGINT, SIGTERM].into_iter().chain((!is_ignored(SIGHUP)).then_some(SIGHUP));
     Signals::new(heeded).map_err(Error::host("listen for signals"))
-}
-
-/// What a shell reports for a command that a signal ended.
-fn signal_status(signal: i32) -> u8 {
-    128 + signal as u8
 }
 
 /// Under `nohup`, a hangup must stay ignored.

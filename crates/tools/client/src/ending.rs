@@ -15,9 +15,10 @@ use spanvm_transport::Keys;
 
 use crate::fanout::fan_out;
 use crate::local::LocalNodes;
+use crate::machine::DATA_SERIAL;
 use crate::state::{Run, Stage};
 use crate::watch::events::{self, Event};
-use crate::{Error, StateFolder, load_keys, replicas, say};
+use crate::{Error, StateFolder, load_keys, remains, replicas, say};
 
 /// The exit status for spanvm's own errors.
 pub const OWN_ERROR: u8 = 125;
@@ -32,7 +33,9 @@ pub(crate) fn end(state: &StateFolder, nodes: &mut LocalNodes, status: u8) -> Re
     if run.stage != Stage::Ended {
         events::record(state, &Event::Ended { status });
     }
-    if run.temporary {
+    if run.holds_results {
+        say(remains::advice(state));
+    } else if run.temporary {
         fs::remove_dir_all(state.path()).map_err(Error::file("remove", state.path()))?;
     }
     Ok(())
@@ -57,13 +60,16 @@ pub(crate) fn fail(state: &StateFolder, nodes: &mut LocalNodes, error: Error) ->
         }
         _ => {}
     }
+    if state.run().is_ok_and(|run| run.holds_results) {
+        return Err(error.with_advice(remains::advice(state)));
+    }
     Err(error)
 }
 
-/// Writes the disk back, if there is one, and frees the replicas. The nodes have left the guest.
+/// Writes the disk back, if there is one, and frees the replicas unless they hold results. The nodes have left the guest.
 pub(crate) fn conclude(state: &StateFolder, run: &Run) -> Result<(), Error> {
     if let Some(disk) = run.disk.as_ref().filter(|_| run.has_unsaved_disk()) {
-        replicas::export(state, run, disk).inspect_err(|_| {
+        replicas::export(state, run, DATA_SERIAL, disk).inspect_err(|_| {
             say(format_args!(
                 "the disk is still in its replicas: see `spanvm recover-disk --state {}`",
                 state.path().display()
@@ -71,7 +77,9 @@ pub(crate) fn conclude(state: &StateFolder, run: &Run) -> Result<(), Error> {
         })?;
     }
     state.enter_stage(Stage::Ended)?;
-    replicas::discard(state, run);
+    if !run.holds_results {
+        replicas::discard(state, run);
+    }
     Ok(())
 }
 
@@ -142,15 +150,5 @@ fn dismiss(address: SocketAddr, keys: &Keys, run: RunId) -> Result<Option<Member
             node => return node.and(Err(CallError::Unexpected)),
         }
         std::thread::sleep(Duration::from_millis(5));
-    }
-}
-
-/// Linux kills with SIGKILL for memory, and only its console tells that from any other kill.
-pub(crate) fn tell_if_out_of_memory(state: &StateFolder, status: u8) {
-    const KILLED: u8 = 137;
-    const SIGN: &[u8] = b"invoked oom-killer";
-    let has_sign = |log: Vec<u8>| log.windows(SIGN.len()).any(|window| window == SIGN);
-    if status == KILLED && fs::read(state.console_log()).is_ok_and(has_sign) {
-        say("the guest ran out of memory, and the command was killed: raise --memory");
     }
 }

@@ -103,8 +103,18 @@ pub enum Error {
         "no replica could read or write the guest's disk, so the guest was halted before it could use wrong data: if the nodes' folders are full, `spanvm plan` says how much room they need"
     )]
     DiskFailed,
-    #[error("whatever read the output has gone")]
-    ReaderGone,
+    #[error("the guest's kernel stopped with \"{quote}\": see {}", log.display())]
+    Panicked { quote: String, log: PathBuf },
+    #[error("the guest in {0} has not ended: `spanvm stop --state {0}` ends it", .folder.display())]
+    NotEnded { folder: PathBuf },
+    #[error("the guest has ended, and its disk was not kept")]
+    NoRemains,
+    #[error("{0} of the guest's files could not be read, since it had not synced them; the rest are saved")]
+    PartlySalvaged(usize),
+    #[error("{} is a part of the state folder, which the guest must not write: name another folder", .0.display())]
+    InStateFolder(PathBuf),
+    #[error("{error}; {advice}")]
+    Advised { error: String, advice: String },
 
     #[error("a guest without protection cannot change its nodes: run it on three or more")]
     FixedMembers,
@@ -134,6 +144,12 @@ pub enum Error {
 }
 
 impl Error {
+    /// The same line, with what the user can do next at its end.
+    pub(crate) fn with_advice(self, advice: String) -> Self {
+        let chain = std::iter::successors(Some(&self as &dyn std::error::Error), |error| error.source());
+        Self::Advised { error: chain.map(ToString::to_string).collect::<Vec<_>>().join(": "), advice }
+    }
+
     /// Whether the guest has nothing left to lose: it is dead, it has halted, or its job can never run.
     /// After any other error, another client may be able to go on.
     pub(crate) fn means_guest_is_over(&self) -> bool {
@@ -143,6 +159,7 @@ impl Error {
             Self::Unprotected(_)
                 | Self::AllNodesLost
                 | Self::HaltedEarly(_)
+                | Self::Panicked { .. }
                 | Self::DiskFailed
                 | Self::Job(Runner(_) | Version(_) | InputChanged(_))
         )

@@ -130,6 +130,7 @@ impl Follower {
         self.learn_view(status)?;
         self.tell(status);
         if matches!(status.state, GuestState::Running | GuestState::Booting) {
+            self.outbound.streams.handle_guest_running();
             self.canvass = None;
             return Ok(());
         }

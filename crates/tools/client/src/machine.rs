@@ -18,7 +18,7 @@ use crate::{Error, Size};
 
 /// The serial of the disk that `--disk` names.
 pub(crate) const DATA_SERIAL: &str = "data";
-const ROOT_SERIAL: &str = "root";
+pub(crate) const ROOT_SERIAL: &str = "root";
 const SECTOR_BYTES: u64 = 512;
 const MIN_RAM_BYTES: u64 = 1 << 20;
 const IMAGE_ADVICE: &str = "give --image a folder with Image and rootfs.ext4, such as `make` builds";

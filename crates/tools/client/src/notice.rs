@@ -12,6 +12,8 @@ pub(crate) enum Notice {
     Escape(Escape),
     /// The job has ended, or the guest has halted, with this exit status.
     Finished(u8),
+    /// Whatever read the job's output has gone, and the rest of it is dropped.
+    ReaderGone,
     Failed(Error),
 }
 

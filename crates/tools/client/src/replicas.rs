@@ -34,7 +34,7 @@ pub fn recover_disk(state: &StateFolder, target: Option<&Path>) -> Result<PathBu
     match (target, run.stage) {
         (None, Stage::Ended) => {}
         (Some(_), Stage::Ended) => return Err(Error::DiskSaved(disk)),
-        (Some(target), _) => return export(state, &run, target).map(|()| target.to_owned()),
+        (Some(target), _) => return export(state, &run, DATA_SERIAL, target).map(|()| target.to_owned()),
         (None, _) => {
             let _lock = state.lock()?;
             ending::conclude(state, &ending::stop_nodes(state, &mut LocalNodes::of(state), OWN_ERROR)?)?;
@@ -49,8 +49,8 @@ pub fn recover_disk_from(folders: &[PathBuf], run: Option<RunId>, target: &Path)
     Ok(())
 }
 
-/// Replaces `target` by the newest complete copy of the disk.
-pub(crate) fn export(state: &StateFolder, run: &Run, target: &Path) -> Result<(), Error> {
+/// Replaces `target` by the newest complete copy of the disk with a serial.
+pub(crate) fn export(state: &StateFolder, run: &Run, serial: &str, target: &Path) -> Result<(), Error> {
     let keys = load_keys(&run.keys)?;
     let folders = if run.is_local() { state.nodes() } else { Vec::new() };
     let mut sources = Vec::new();
@@ -74,7 +74,7 @@ pub(crate) fn export(state: &StateFolder, run: &Run, target: &Path) -> Result<()
     let mut failure = Error::NoReplica;
     while let Some(best) = choose_copy(newest.as_ref(), copies.iter().map(|&(_, seal)| seal)) {
         let (source, seal) = copies.swap_remove(best);
-        match source.export(&keys, seal, target) {
+        match source.export(&keys, seal, serial, target) {
             Ok(()) => return Ok(()),
             Err(error) => failure = error,
         }
@@ -100,26 +100,30 @@ enum Source {
 }
 
 impl Source {
-    fn export(&self, keys: &Keys, seal: &Seal, target: &Path) -> Result<(), Error> {
-        let disk = seal.catalog.position(DATA_SERIAL).ok_or(Error::NoDisk)?;
+    fn export(&self, keys: &Keys, seal: &Seal, serial: &str, target: &Path) -> Result<(), Error> {
+        let disk = seal.catalog.position(serial).ok_or(Error::NoDisk)?;
         let mut export = Export::begin(target, seal.catalog.disks[disk].bytes)?;
         match *self {
             Self::Folder(ref folder) => {
-                spanvm_disk::read_copy(folder, seal, DATA_SERIAL)?
+                spanvm_disk::read_copy(folder, seal, serial)?
                     .try_for_each(|extent| export.write(&extent?))?;
             }
-            Self::Node(address) => download(address, keys, seal, &mut export)?,
+            Self::Node(address) => download(address, keys, seal, serial, &mut export)?,
         }
         Ok(export.finish()?)
     }
 }
 
-fn download(address: SocketAddr, keys: &Keys, seal: &Seal, export: &mut Export) -> Result<(), Error> {
+fn download(
+    address: SocketAddr,
+    keys: &Keys,
+    seal: &Seal,
+    serial: &str,
+    export: &mut Export,
+) -> Result<(), Error> {
     let failed = Error::node(address);
     let mut connection = Connection::open(address, keys, READING_PATIENCE).map_err(&failed)?;
-    connection
-        .send(&Request::ReadCopy { seal: seal.clone(), serial: DATA_SERIAL.into() })
-        .map_err(&failed)?;
+    connection.send(&Request::ReadCopy { seal: seal.clone(), serial: serial.into() }).map_err(&failed)?;
     loop {
         match connection.receive().map_err(&failed)? {
             Reply::Extent(extent) => export.write(&extent)?,

@@ -115,7 +115,9 @@ impl Survey {
                 Ok(node) => survey.handle_answer(sighting.address, node, run),
                 Err(error) => survey.handle_failure(sighting.address, error),
             }
-            if survey.best.is_some() {
+            if let Some(best) = &survey.best {
+                // Only that node knows of a halt, or of output that waits.
+                best.roster.member(best.roster.devices).map(|devices| canvass.ask(devices.address));
                 deadline = deadline.min(Instant::now() + SECOND_OPINION);
             }
         }
@@ -202,6 +204,9 @@ impl Survey {
             history: with_rollback(status.history, status.rollback),
             ..Report::new(status.state, &status.roster, status.leader)
         };
+        if let Some(backlog) = self.usages.get(&status.roster.devices).and_then(|usage| usage.backlog) {
+            report.note_backlog(backlog);
+        }
         for node in &mut report.nodes {
             node.vcpus_now = readings.placement.get(node.id) as usize;
             node.dials = self.usages.get(&node.id).map(Into::into);

@@ -19,7 +19,8 @@ use crate::machine::{Machine, claim_disk};
 use crate::state::{LocalSettings, Nodes, Run, Stage};
 use crate::watch::events::{self, Event};
 use crate::{
-    Error, MachineOptions, PlanOptions, Size, StateFolder, Subject, ending, keygen, load_keys, status,
+    Error, MachineOptions, PlanOptions, Size, StateFolder, Subject, ending, keygen, load_keys, replicas, say,
+    status,
 };
 
 /// All that `spanvm run` is given.
@@ -37,6 +38,8 @@ pub struct RunOptions {
     pub interpret: bool,
     /// The command to run in it. Without one, stdin and stdout are its console.
     pub job: Option<spanvm_job::Request>,
+    /// How long the command has to end after a signal, before it is killed.
+    pub grace_s: u32,
     /// Ports of this machine that lead into it.
     pub forwards: Vec<Forward>,
     /// The state folder.
@@ -71,6 +74,10 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     vacate(&state)?;
     let mut client = Client::new(&state, signals)?;
     if let Ok(earlier) = state.run() {
+        if earlier.holds_results {
+            say("this run takes the place of an earlier one in its folder, whose disk had been kept");
+            replicas::discard(&state, &earlier);
+        }
         state.clear(&earlier)?;
     }
     let run = options.record(id, &state, &machine)?;
@@ -125,13 +132,20 @@ fn set_up(
         folder::create_private(&run.keys).map_err(Error::file("keep the key in", &run.keys))?;
         load_keys(&run.keys).map(drop).or_else(|_| keygen(&run.keys))?;
     }
-    let job = options.job.as_ref().map(|request| Job::create(&streams.join("job"), request)).transpose()?;
+    let job = options.job.as_ref().map(|request| create_job(&client.state, run, request)).transpose()?;
     let follower = client.prepare(run, job)?;
     let addresses = match &run.nodes {
         Nodes::Local(settings) => client.nodes.start(options.nodes.count(), *settings)?,
         Nodes::Cluster(addresses) => addresses.clone(),
     };
     Ok((follower, addresses))
+}
+
+fn create_job(state: &StateFolder, run: &Run, request: &spanvm_job::Request) -> Result<Job, Error> {
+    request.out.iter().try_for_each(|out| state.check_apart_from(out))?;
+    let mut request = request.clone();
+    request.reserved.extend(run.reserved_paths(state));
+    Ok(Job::create(&state.streams().join("job"), &request)?)
 }
 
 impl RunOptions {
@@ -177,6 +191,8 @@ impl RunOptions {
             nodes,
             keys,
             has_job: self.job.is_some(),
+            grace_s: self.grace_s,
+            holds_results: false,
             disk: self.machine.disk.as_deref().map(absolute).transpose()?,
             forwards: self.forwards.clone(),
             summary: self.summary.as_deref().map(absolute).transpose()?,

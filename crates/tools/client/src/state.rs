@@ -11,8 +11,8 @@ use std::time::{Duration, SystemTime};
 use std::{env, io};
 
 use serde::{Deserialize, Serialize};
-use spanvm_control::Roster;
 use spanvm_control::folder::{self, NodeFolder};
+use spanvm_control::{Roster, key_file};
 use spanvm_disk::RunId;
 use spanvm_forward::Forward;
 use spanvm_symbols::Sources;
@@ -37,6 +37,12 @@ pub(crate) struct Run {
     pub nodes: Nodes,
     pub keys: PathBuf,
     pub has_job: bool,
+    /// How long the job's command has to end, once it is told to.
+    #[serde(default)]
+    pub grace_s: u32,
+    /// Whether the root disk may have results that are nowhere else, so that it must outlive the run.
+    #[serde(default)]
+    pub holds_results: bool,
     pub disk: Option<PathBuf>,
     pub forwards: Vec<Forward>,
     pub summary: Option<PathBuf>,
@@ -74,6 +80,15 @@ pub(crate) struct LocalSettings {
 impl Run {
     pub fn is_local(&self) -> bool {
         matches!(self.nodes, Nodes::Local(_))
+    }
+
+    /// What this run or a later one relies on, and a guest's files must therefore not replace.
+    pub fn reserved_paths(&self, state: &StateFolder) -> Vec<PathBuf> {
+        let always =
+            [state.path.clone(), self.keys.clone(), key_file(&self.keys), self.sources.kernel.clone()];
+        let sometimes =
+            [&self.disk, &self.summary, &self.sources.root_disk, &env::current_exe().ok()].map(Clone::clone);
+        always.into_iter().chain(sometimes.into_iter().flatten()).collect()
     }
 
     /// Whether the replicas may hold writes that the user's file does not.
@@ -164,7 +179,28 @@ impl StateFolder {
     }
 
     pub(crate) fn enter_stage(&self, stage: Stage) -> Result<(), Error> {
-        self.save_run(&Run { stage, ..self.run()? })
+        let run = self.run()?;
+        let holds_results = run.holds_results || stage == Stage::Started && run.has_job;
+        self.save_run(&Run { stage, holds_results, ..run })
+    }
+
+    pub(crate) fn set_holds_results(&self, holds_results: bool) -> Result<(), Error> {
+        self.save_run(&Run { holds_results, ..self.run()? })
+    }
+
+    /// Refuses a folder for the guest's files that is this one, or is in one of its parts.
+    pub(crate) fn check_apart_from(&self, folder: &Path) -> Result<(), Error> {
+        let own = fs::canonicalize(&self.path).map_err(Error::file("use", &self.path))?;
+        let is_part = |name: &str| {
+            ["streams", "keys"].contains(&name)
+                || name.strip_prefix("node").is_some_and(|n| n.parse::<usize>().is_ok())
+        };
+        match resolve(folder).strip_prefix(own).map(|rest| rest.iter().next()) {
+            Ok(first) if first.is_none_or(|name| is_part(&name.to_string_lossy())) => {
+                Err(Error::InStateFolder(folder.to_owned()))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The newest view that a client has seen. It is empty before the first.
@@ -244,6 +280,18 @@ impl StateFolder {
         }
         Ok(())
     }
+}
+
+/// Where a path will lead, once those of its folders that are missing have been made.
+fn resolve(path: &Path) -> PathBuf {
+    std::path::absolute(path).unwrap_or_default().iter().fold(PathBuf::new(), |mut place, step| {
+        if step == ".." {
+            _ = place.pop()
+        } else {
+            place.push(step)
+        }
+        fs::canonicalize(&place).unwrap_or(place)
+    })
 }
 
 /// Where folders go that the user did not name. A replica should outlive a reboot, so `/tmp` comes last.

@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 use spanvm_board::StreamId;
@@ -24,6 +24,7 @@ use spanvm_job::{Job, Phase, Stream};
 
 use crate::console::Console;
 use crate::doorbell::Doorbell;
+use crate::kernel_log::KillWatch;
 use crate::notice::{Notice, Notifier};
 use crate::outlet::Outlet;
 use crate::syncer::Syncer;
@@ -45,6 +46,9 @@ pub(crate) struct Streams {
     settled: Mutex<Offsets>,
     /// How much input the guest has had from earlier clients, once it has said.
     earlier_input: OnceLock<Offsets>,
+    /// How much of the job stream's input the guest has for good, once a node has said.
+    job_input_committed: Mutex<Option<u64>>,
+    guest_ran_at: Mutex<Instant>,
     notifier: Notifier,
 }
 
@@ -52,6 +56,7 @@ pub(crate) struct Streams {
 pub(crate) struct Sinks {
     streams: Arc<Streams>,
     wanted: Offsets,
+    kills: KillWatch,
     queues: [Option<Sender<Piece>>; StreamId::COUNT],
     threads: Vec<JoinHandle<()>>,
 }
@@ -82,10 +87,21 @@ impl Streams {
             vec![(StreamId::Console, Some(stdout))]
         };
         let (bell, state) = (Doorbell::default(), Mutex::new(state.clone()));
-        let (settled, earlier_input) = Default::default();
-        let streams = Arc::new(Self { bell, console, job, state, settled, earlier_input, notifier });
-        let mut sinks =
-            Sinks { streams: streams.clone(), wanted, queues: Default::default(), threads: vec![] };
+        let (settled, earlier_input, job_input_committed) = Default::default();
+        let guest_ran_at = Mutex::new(Instant::now());
+        let streams = Arc::new(Self {
+            bell,
+            console,
+            job,
+            state,
+            settled,
+            earlier_input,
+            job_input_committed,
+            guest_ran_at,
+            notifier,
+        });
+        let (kills, queues, threads) = Default::default();
+        let mut sinks = Sinks { streams: streams.clone(), wanted, kills, queues, threads };
         outlets.into_iter().try_for_each(|(stream, outlet)| sinks.add(stream, outlet))?;
         // The last client may have passed on all that the guest can hold, and acknowledged none of it.
         StreamId::ALL
@@ -97,6 +113,36 @@ impl Streams {
 
     pub fn has_job(&self) -> bool {
         self.job.is_some()
+    }
+
+    /// Whether the guest may be running a command of ours, or have its results.
+    pub fn has_command(&self) -> bool {
+        self.job.as_ref().is_some_and(|job| match job.phase() {
+            // The guest may have gone on for days while it had no client.
+            Phase::Booting | Phase::Loading => {
+                self.job_input_committed.lock().is_none_or(|bytes| bytes >= job.request_bytes())
+            }
+            Phase::Running | Phase::Exited(_) => true,
+        })
+    }
+
+    pub fn has_unsent_results(&self) -> bool {
+        self.job.as_ref().is_some_and(Job::has_unsent_results)
+    }
+
+    pub fn stop_job(&self, signal: i32, grace_s: u32) -> Result<(), Error> {
+        self.job.iter().try_for_each(|job| job.stop(signal as u8, grace_s))?;
+        self.bell.ring();
+        Ok(())
+    }
+
+    pub fn handle_guest_running(&self) {
+        *self.guest_ran_at.lock() = Instant::now();
+    }
+
+    /// How long ago a node last said that the guest runs, or else this client began.
+    pub fn since_guest_ran(&self) -> Duration {
+        self.guest_ran_at.lock().elapsed()
     }
 
     /// Reads stdin, on a thread of its own, until it ends.
@@ -153,6 +199,7 @@ impl Streams {
     pub fn handle_progress(&self, InputProgress { accepted, committed }: InputProgress) {
         self.console.forget_input_before(committed[StreamId::Console.index()]);
         if let Some(job) = &self.job {
+            *self.job_input_committed.lock() = Some(committed[StreamId::Job.index()]);
             progress::advance(Step::Staging, |_| committed[StreamId::Job.index()]);
             job.acknowledge_input(Stream::Stdio, committed[StreamId::Stdio.index()]);
         }
@@ -177,20 +224,24 @@ impl Streams {
     fn pass(
         &self,
         stream: StreamId,
-        outlet: Option<&mut Outlet>,
+        outlet: &mut Option<Outlet>,
         offset: u64,
         bytes: &[u8],
     ) -> Result<u64, Error> {
-        outlet.map_or(Ok(()), |outlet| outlet.pass(offset, bytes)).map_err(|error| match error.kind() {
-            io::ErrorKind::BrokenPipe => Error::ReaderGone,
-            _ => Error::host("pass on the guest's output")(error),
-        })?;
+        match outlet.as_mut().map_or(Ok(()), |outlet| outlet.pass(offset, bytes)) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+                *outlet = None;
+                self.notifier.send(Notice::ReaderGone);
+            }
+            passed => passed.map_err(Error::host("pass on the guest's output"))?,
+        }
         let end = offset + bytes.len() as u64;
         let Some((job, job_stream)) = self.job_stream(stream) else { return Ok(end) };
         if offset > job.received(job_stream) {
             job.continue_output_from(job_stream, offset)?;
         }
         job.handle_output(job_stream, offset, bytes, &mut io::sink())?;
+        job.take_remarks().into_iter().for_each(say);
         self.follow_job()?;
         self.bell.ring();
         Ok(if job_stream == Stream::Job { job.synced() } else { end })
@@ -227,7 +278,7 @@ impl Sinks {
         self.queues[stream.index()] = Some(queue);
         self.threads.push(thread::spawn(move || {
             for (offset, bytes) in pieces {
-                match (streams.pass(stream, outlet.as_mut(), offset, &bytes), &syncer) {
+                match (streams.pass(stream, &mut outlet, offset, &bytes), &syncer) {
                     (Ok(passed), Some(syncer)) => syncer.handle_write(passed),
                     (Ok(passed), None) => streams.settle(stream, passed),
                     (Err(error), _) => return streams.notifier.send(Notice::Failed(error)),
@@ -258,6 +309,9 @@ impl Sinks {
         if stream == StreamId::Console {
             let missed = offset.saturating_sub(self.streams.console.logged());
             self.streams.console.log(offset, &bytes)?;
+            if self.streams.has_job() {
+                self.kills.handle_output(&bytes).into_iter().for_each(say);
+            }
             if missed > 0 {
                 say(format_args!(
                     "the guest no longer has {missed} bytes of console output that the log lacks"

@@ -13,4 +13,6 @@ pub mod wire;
 pub use connection::{CallError, Connection, key_file};
 pub use request::{LONGEST_PROFILE, Plan, Reply, Request};
 pub use session::{Downstream, HEARTBEAT, INPUT_WINDOW_BYTES, InputProgress, Offsets, Upstream};
-pub use status::{Activity, Assignment, Description, GuestState, GuestStatus, Rollback, Roster, Usage};
+pub use status::{
+    Activity, Assignment, Backlog, Description, GuestState, GuestStatus, Rollback, Roster, Usage,
+};

@@ -45,6 +45,19 @@ pub struct Usage {
     pub readings: Readings,
     /// The peak resident size of the process.
     pub peak_resident_bytes: u64,
+    /// The job's output that waits there, if it runs the devices.
+    pub backlog: Option<Backlog>,
+}
+
+/// A job's output that is ready for its client, and that the client has not taken.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Backlog {
+    /// Whether a client is connected.
+    pub has_client: bool,
+    /// How much there is.
+    pub bytes: u64,
+    /// How long a stream has been full with none of it taken. The job blocks when it writes to that stream.
+    pub blocked: Duration,
 }
 
 /// A member's account of the guest.

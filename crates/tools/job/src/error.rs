@@ -19,6 +19,8 @@ pub enum JobError {
     Command,
     #[error("cannot write {}: choose a writable --out", path.display())]
     Output { path: PathBuf, source: io::Error },
+    #[error("cannot read {path} on the guest's root disk: {reason}")]
+    Salvage { path: String, reason: String },
     #[error("cannot keep the job's state in {}", path.display())]
     State { path: PathBuf, source: io::Error },
     #[error("another client is attached to this job: detach it first")]

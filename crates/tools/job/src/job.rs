@@ -17,12 +17,11 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
-use crate::progress::{Progress, ProgressFile};
+use crate::progress::{Progress, ProgressFile, Stop};
 use crate::record::{self, Kind, Record};
 use crate::request::{SavedRequest, Script};
-use crate::results::Results;
 use crate::stdin::{self, Spool};
-use crate::{JobError, Phase, Request, Stream};
+use crate::{JobError, Phase, Remark, Request, Results, Stream, printable};
 
 const REQUEST_FILE: &str = "request";
 const PROGRESS_FILE: &str = "progress";
@@ -109,7 +108,7 @@ impl Job {
         };
         Ok(Self {
             script: request.script,
-            results: request.out.map(|out| Results::open(Path::new(&out))).transpose()?,
+            results: request.out.as_ref().map(Results::open).transpose()?,
             spool: Spool::open(&folder.join(STDIN_FILE))?,
             unsettled: Default::default(),
             state: Mutex::new(state),
@@ -214,6 +213,26 @@ impl Job {
         self.state.lock().file.sync()
     }
 
+    /// Has the guest give the command a signal, and kill it after `grace_s` seconds. The job then ends as any other,
+    /// with its results. Only the first such order counts.
+    pub fn stop(&self, signal: u8, grace_s: u32) -> Result<(), JobError> {
+        self.update(|progress| {
+            if progress.stop.is_none() && !matches!(progress.phase(), Phase::Exited(_)) {
+                progress.stop = Some(Stop { signal, grace_s, follows_stdin: progress.stdin_closed });
+            }
+        })
+    }
+
+    /// Whether the command has left files in `/job/out`, although the request named no folder for them.
+    pub fn has_unsent_results(&self) -> bool {
+        self.progress().has_unsent_results
+    }
+
+    /// What the user should know about the results that have come since the last call.
+    pub fn take_remarks(&self) -> Vec<Remark> {
+        self.results.iter().flat_map(Results::take_remarks).collect()
+    }
+
     fn wait_for_stdin_room(&self) -> bool {
         let mut state = self.state.lock();
         self.changed.wait_while(&mut state, |State { progress, stdin_acknowledged, .. }| {
@@ -313,6 +332,7 @@ impl Job {
                 self.sync_if_due(results, record)?;
                 results.apply(record)?;
             }
+            (Phase::Running, Kind::Unsent, None) => {}
             (Phase::Running, Kind::End, _) => {
                 let stream = u8::try_from(record.mode).ok().and_then(Stream::from_port);
                 ends[stream.ok_or(JobError::Protocol("the end of an unknown stream"))?.index()] =
@@ -331,6 +351,7 @@ impl Job {
             }
             (progress.announced, progress.ends) = (announced, ends);
             progress.stdin_closed |= record.kind == Kind::Exit;
+            progress.has_unsent_results |= record.kind == Kind::Unsent;
         })
     }
 
@@ -371,20 +392,21 @@ impl Job {
     }
 }
 
-/// The job stream's input after the script. An exit closes standard input, so the order is always the same.
+/// The job stream's input after the script. Records are only ever added at its end, since the guest may have the rest.
 fn epilogue(progress: &Progress) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    if progress.stdin_closed {
-        let mode = Stream::Stdio.port().into();
-        bytes.extend(Record { mode, number: progress.stdin_bytes, ..Record::new(Kind::End) }.encode());
-    }
-    if let Phase::Exited(_) = progress.phase() {
-        bytes.extend(Record::new(Kind::Exit).encode());
-    }
-    bytes
-}
-
-/// The guest's words, made safe for one line of a terminal.
-fn printable(bytes: &[u8]) -> String {
-    String::from_utf8_lossy(bytes).replace(char::is_control, " ")
+    let end = progress.stdin_closed.then(|| Record {
+        mode: Stream::Stdio.port().into(),
+        number: progress.stdin_bytes,
+        ..Record::new(Kind::End)
+    });
+    let signal = progress.stop.map(|stop| Record {
+        mode: stop.signal.into(),
+        number: stop.grace_s.into(),
+        ..Record::new(Kind::Signal)
+    });
+    let exit = matches!(progress.phase(), Phase::Exited(_)).then(|| Record::new(Kind::Exit));
+    let signal_is_first = progress.stop.is_some_and(|stop| !stop.follows_stdin);
+    // An old folder may not know that the guest has had the end of input. Then the guest skips one of the two signals.
+    let records = if signal_is_first { [signal, signal, end, exit] } else { [end, signal, signal, exit] };
+    records.iter().flatten().flat_map(Record::encode).collect()
 }

@@ -13,10 +13,13 @@
 
 mod error;
 mod job;
+mod links;
 mod progress;
 pub mod record;
 mod request;
+mod reserved;
 mod results;
+mod salvage;
 mod siphon;
 mod stdin;
 mod stream;
@@ -25,6 +28,8 @@ pub use error::JobError;
 pub use job::Job;
 pub use progress::Phase;
 pub use request::{Request, staged_bytes};
+pub use results::{Destination, RESULTS_PATH, Remark, Results};
+pub use salvage::{open_root_disk, salvage};
 pub use siphon::siphon;
 pub use stream::Stream;
 
@@ -33,3 +38,8 @@ pub const SHELL_COMMAND_LINE: &str = "console=ttyS0 root=/dev/vda rw panic=-1";
 /// The kernel command line that boots an image to run a job. A damaged root file system ends the job.
 pub const JOB_COMMAND_LINE: &str =
     "console=ttyS0 root=/dev/vda rw rootflags=errors=panic panic=-1 spanvm.job";
+
+/// The guest's words, made safe for one line of a terminal.
+pub fn printable(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(bytes).replace(char::is_control, " ")
+}

@@ -39,6 +39,18 @@ pub(crate) struct Progress {
     pub(crate) ends: [u64; 3],
     pub(crate) stdin_bytes: u64,
     pub(crate) stdin_closed: bool,
+    pub(crate) stop: Option<Stop>,
+    /// Whether the guest has said that it holds results that nobody asked for.
+    pub(crate) has_unsent_results: bool,
+}
+
+/// The order to end the command before its time. A job gets one at most.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Stop {
+    pub(crate) signal: u8,
+    pub(crate) grace_s: u32,
+    /// Whether standard input had ended by then, which fixes the order of the two records.
+    pub(crate) follows_stdin: bool,
 }
 
 impl Progress {

@@ -9,7 +9,7 @@
 use crate::JobError;
 
 /// The version that the runner must state in [`Kind::Ready`].
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 /// The longest name in a record.
 pub const MAX_NAME_BYTES: usize = 4096;
 /// The most data in a record from the guest.
@@ -45,11 +45,15 @@ pub enum Kind {
     Exit,
     /// Out: the runner gave up, and `data` says why.
     Failure,
+    /// In: give the command the signal `mode`, and kill it if it has not ended `number` seconds later.
+    Signal,
+    /// Out: `/job/out` was not asked for and is not empty. It is synced to the root disk.
+    Unsent,
 }
 
 impl Kind {
     /// Every kind.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 13] = [
         Self::Ready,
         Self::Argument,
         Self::Folder,
@@ -61,6 +65,8 @@ impl Kind {
         Self::Close,
         Self::Exit,
         Self::Failure,
+        Self::Signal,
+        Self::Unsent,
     ];
 }
 

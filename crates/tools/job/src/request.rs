@@ -8,12 +8,12 @@ use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{self, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::JobError;
 use crate::record::{Kind, Record};
+use crate::{Destination, JobError, RESULTS_PATH};
 
 /// Linux's `MAX_ARG_STRLEN`, which counts the final zero.
 const MAX_ARGUMENT_BYTES: usize = 128 << 10;
@@ -28,6 +28,8 @@ pub struct Request {
     pub inputs: Vec<PathBuf>,
     /// The folder that takes what is left in `/job/out`.
     pub out: Option<PathBuf>,
+    /// Paths that no result may take or lead elsewhere, should they lie inside `out`.
+    pub reserved: Vec<PathBuf>,
 }
 
 /// The room that some `--in` paths take on the guest's disk.
@@ -196,12 +198,13 @@ fn read_unchanged(
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SavedRequest {
     pub(crate) script: Script,
-    pub(crate) out: Option<OsString>,
+    pub(crate) out: Option<Destination>,
 }
 
 impl SavedRequest {
     pub(crate) fn new(request: &Request) -> Result<Self, JobError> {
-        let out = request.out.as_deref().map(|out| path::absolute(out).map_err(JobError::output(out)));
-        Ok(Self { script: Script::new(request)?, out: out.transpose()?.map(OsString::from) })
+        let out =
+            request.out.as_deref().map(|out| Destination::new(RESULTS_PATH.as_ref(), out, &request.reserved));
+        Ok(Self { script: Script::new(request)?, out: out.transpose()? })
     }
 }

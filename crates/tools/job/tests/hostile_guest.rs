@@ -119,3 +119,21 @@ proptest! {
         host.assert_unharmed();
     }
 }
+
+#[test]
+fn only_links_that_stay_among_the_results_are_made() {
+    for (target, made) in [
+        ("../b/c", Some("../b/c")),
+        ("/job/out/b", Some("../b")),
+        ("../../outside", None),
+        ("/etc/passwd", None),
+        ("/job/out/../reads", None),
+        ("up/..", None),
+    ] {
+        let host = Host::new();
+        let links = [entry(Kind::Link, "a/up", b".."), entry(Kind::Link, "a/link", target.as_bytes())];
+        host.hear(&[entry(Kind::Folder, "a", &[]), links.concat()].concat()).unwrap();
+        assert_eq!(fs::read_link(host.path("out/a/link")).ok(), made.map(PathBuf::from), "{target}");
+        assert_eq!(host.job.take_remarks().len(), usize::from(made.is_none()));
+    }
+}

@@ -182,3 +182,20 @@ fn results_that_a_loss_of_power_takes_are_asked_for_again() {
     job.handle_output(Stream::Job, synced, &bytes[synced as usize..], &mut sink()).unwrap();
     assert!(job.phase() == Phase::Exited(7) && fs::read(root.path().join("out/a/b")).unwrap() == data);
 }
+
+#[test]
+fn signal_and_end_of_input_keep_their_order_for_the_next_client() {
+    for signal_is_first in [false, true] {
+        let root = tempdir().unwrap();
+        let folder = root.path().join("job");
+        let job = Job::create(&folder, &request(root.path())).unwrap();
+        start(&job);
+        if signal_is_first { job.stop(15, 30) } else { job.close_stdin() }.unwrap();
+        let sent = input(&job, Stream::Job, 0, 100).unwrap();
+        drop(job);
+        let job = Job::resume(&folder).unwrap();
+        job.stop(2, 1).and_then(|()| job.close_stdin()).unwrap();
+        let whole = input(&job, Stream::Job, 0, 100).unwrap();
+        assert!(whole.starts_with(&sent) && whole.len() > sent.len());
+    }
+}

@@ -2,10 +2,10 @@
 
 use std::fs::{self, File};
 use std::io::Read;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use ext4_view::Ext4;
+use spanvm_job::open_root_disk;
 use spanvm_units::PAGE_BYTES;
 
 use crate::Sources;
@@ -24,7 +24,7 @@ type Visit<'a> = &'a mut dyn FnMut(&str, &[u8]);
 
 pub(crate) fn for_each_elf(sources: &Sources, visit: Visit) {
     sources.inputs.iter().for_each(|path| _ = on_host(&fs::canonicalize(path).unwrap_or_default(), visit));
-    if let Some((disk, bytes)) = sources.root_disk.as_deref().and_then(open_disk) {
+    if let Some((disk, bytes)) = sources.root_disk.as_deref().and_then(open_root_disk) {
         on_disk(&disk, bytes, visit);
     }
     // Linux carries the library that it maps into every process.
@@ -41,21 +41,6 @@ fn on_host(path: &Path, visit: Visit) -> Option<()> {
         visit(&path.file_name()?.to_string_lossy(), &fs::read(path).ok()?);
     }
     Some(())
-}
-
-/// The library takes memory on the superblock's word, so that must first claim no more blocks than the file has.
-fn open_disk(path: &Path) -> Option<(Ext4, u64)> {
-    const BLOCKS_LOW_AT: u64 = 0x404;
-    const BLOCKS_HIGH_AT: u64 = 0x550;
-    const LEAST_BLOCK_BYTES: u64 = 1024;
-    let file = File::open(path).ok()?;
-    let word = |offset| {
-        let mut bytes = [0; 4];
-        file.read_exact_at(&mut bytes, offset).ok().map(|()| u64::from(u32::from_le_bytes(bytes)))
-    };
-    let blocks = word(BLOCKS_HIGH_AT)? << 32 | word(BLOCKS_LOW_AT)?;
-    let bytes = file.metadata().ok()?.len();
-    (blocks <= bytes / LEAST_BLOCK_BYTES).then(|| Some((Ext4::load_from_path(path).ok()?, bytes)))?
 }
 
 /// Folders may contain themselves, and files may claim any size. So the work is held to what the disk has room for.

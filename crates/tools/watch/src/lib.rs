@@ -8,6 +8,6 @@ mod top;
 mod words;
 
 pub use findings::{Findings, NodeProfile};
-pub use report::{Dials, NodeReport, Report};
+pub use report::{Dials, NodeReport, Output, Report};
 pub use summary::Summary;
 pub use top::Top;

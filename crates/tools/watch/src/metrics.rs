@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 use spanvm_control::GuestState::*;
 use spanvm_profile::{Count, Doing};
 
-use crate::{Dials, NodeReport, Report};
+use crate::{Dials, NodeReport, Output, Report};
 
 const MOST_REQUEST_BYTES: u64 = 16 << 10;
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -27,6 +27,7 @@ struct Page(Registry);
 pub fn text(report: &Report) -> String {
     let mut page = Page(Registry::with_prefix("spanvm"));
     page.add_guest(report);
+    page.add_output(report.output);
     page.add_members(&report.nodes);
     page.add_dials(&report.nodes);
     let mut text = String::new();
@@ -68,6 +69,21 @@ impl Page {
             "failovers",
             "Members that the guest has lost and outlived",
             [alone(report.failovers.into())],
+        );
+    }
+
+    fn add_output(&mut self, output: Option<Output>) {
+        let of = |value: fn(Output) -> f64| output.map(|output| (Labels::new(), value(output)));
+        self.gauge("client_attached", "1 if the guest has a client", of(|it| it.client_attached.into()));
+        self.gauge(
+            "output_waiting_bytes",
+            "The job's output that the client has not taken",
+            of(|it| it.waiting_bytes as f64),
+        );
+        self.gauge(
+            "output_blocked_seconds",
+            "How long the job has been unable to write its output",
+            of(|it| it.blocked_seconds),
         );
     }
 

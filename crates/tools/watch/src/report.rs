@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::Serialize;
-use spanvm_control::{Assignment, GuestState, Roster, Usage};
+use spanvm_control::{Assignment, Backlog, GuestState, Roster, Usage};
 use spanvm_profile::{Count, Doing, Tally};
 use spanvm_units::{Epoch, NodeId, PAGE_BYTES, ViewId};
 
@@ -28,12 +28,25 @@ pub struct Report {
     pub failovers: u32,
     /// What is wrong, and what the operator can do.
     pub detail: Option<String>,
+    /// The job's output that waits for the client, if the node with the devices has answered.
+    pub output: Option<Output>,
     /// What has happened to it, oldest first.
     pub history: Vec<String>,
     /// The members of the current view.
     pub nodes: Vec<NodeReport>,
     /// Those of a cluster's nodes that said that they have no guest.
     pub idle: Vec<SocketAddr>,
+}
+
+/// A job's output on its way to the client.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Output {
+    /// Whether a client is connected.
+    pub client_attached: bool,
+    /// What the client has not taken.
+    pub waiting_bytes: u64,
+    /// How long a stream has been full with none of it taken, which blocks the job.
+    pub blocked_seconds: f64,
 }
 
 /// One member in a [`Report`].
@@ -87,6 +100,7 @@ impl Report {
             checkpoint_age_seconds: None,
             failovers: 0,
             detail: None,
+            output: None,
             history: Vec::new(),
             idle: Vec::new(),
             nodes: roster
@@ -95,6 +109,27 @@ impl Report {
                 .map(|assignment| NodeReport::new(assignment, roster, leader))
                 .collect(),
         }
+    }
+
+    /// Takes the word of the node with the devices, and says so if the job is held up or may be.
+    pub fn note_backlog(&mut self, Backlog { has_client, bytes: waiting_bytes, blocked }: Backlog) {
+        const LASTING: Duration = Duration::from_secs(2);
+        let blocked_seconds = blocked.as_secs_f64();
+        self.output = Some(Output { client_attached: has_client, waiting_bytes, blocked_seconds });
+        let blockage =
+            format!("the job is blocked: none of its output has been taken for {}", duration(blocked));
+        let trouble = match (blocked >= LASTING, has_client) {
+            (true, true) => format!("{blockage}; check the client, and whatever reads its output"),
+            (true, false) => format!("{blockage}, and it has no client; `spanvm attach` lets it go on"),
+            (false, false) if waiting_bytes > 0 => {
+                format!(
+                    "the job has no client, and {} of output waits for `spanvm attach`",
+                    bytes(waiting_bytes as f64)
+                )
+            }
+            (false, _) => return,
+        };
+        self.detail.get_or_insert(trouble);
     }
 
     /// What is left to do before the guest is protected, on the nodes that answered.

@@ -7,6 +7,8 @@ mod cluster_file;
 mod code;
 mod console;
 mod disks;
+mod endings;
+mod escapes;
 mod finding;
 mod habits;
 mod jobs;

@@ -101,7 +101,7 @@ impl<'a> Case<'a> {
     fn request(&self) -> Request {
         let Some(assembler) = self.job.assembler() else {
             let command = ["sh", "-c", BOOT, "job", &self.cpus.to_string()].map(Into::into).into();
-            return Request { command, inputs: Vec::new(), out: None };
+            return Request { command, ..Request::default() };
         };
         let (command, answer) = assembler.command(self.cpus);
         Request {

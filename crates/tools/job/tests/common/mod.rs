@@ -6,7 +6,7 @@ use spanvm_job::Request;
 use spanvm_job::record::{Kind, Record, VERSION};
 
 pub fn request(root: &Path) -> Request {
-    Request { command: vec!["true".into()], inputs: Vec::new(), out: Some(root.join("out")) }
+    Request { command: vec!["true".into()], out: Some(root.join("out")), ..Request::default() }
 }
 
 pub fn started() -> Vec<u8> {

@@ -1,0 +1,53 @@
+//! The root disk of a job whose results did not reach `--out`.
+//!
+//! From the moment that a job starts, its replicas are kept at any ending, until the client has all the results or
+//! the user lets them go. So an ending that nobody foresaw loses nothing that the guest had synced.
+
+use std::fs;
+use std::path::Path;
+
+use spanvm_job::{RESULTS_PATH, Results, salvage};
+
+use crate::state::Stage;
+use crate::{Error, StateFolder, replicas, say};
+
+/// How to get at a root disk that was kept.
+pub(crate) fn advice(state: &StateFolder) -> String {
+    let path = state.path().display();
+    format!(
+        "the guest's disk is kept: `spanvm cp --state {path} {RESULTS_PATH} DIR` fetches its files, \
+         and `spanvm rm --state {path}` frees it"
+    )
+}
+
+/// Copies what is at `origin` on a root disk, which `export` writes to the path that it is given.
+pub(crate) fn fetch(
+    origin: &Path,
+    results: &Results,
+    export: impl FnOnce(&Path) -> Result<(), Error>,
+) -> Result<(), Error> {
+    // Where there is room for the results is the likeliest place to have room for the disk.
+    let scratch = tempfile::Builder::new().prefix(".spanvm-root-").tempdir_in(results.path());
+    let scratch = scratch.map_err(Error::file("write in", results.path()))?;
+    let disk = scratch.path().join("rootfs.ext4");
+    export(&disk)?;
+    let unread = salvage(&disk, origin, results)?;
+    results.take_remarks().into_iter().for_each(say);
+    unread.iter().for_each(say);
+    if unread.is_empty() { Ok(()) } else { Err(Error::PartlySalvaged(unread.len())) }
+}
+
+/// Frees all that a run which has ended still holds, and removes its state folder unless the user named that.
+pub fn remove(state: &StateFolder) -> Result<(), Error> {
+    let run = state.run()?;
+    if run.stage != Stage::Ended {
+        return Err(Error::NotEnded { folder: state.path().to_owned() });
+    }
+    let _lock = state.lock()?;
+    state.set_holds_results(false)?;
+    replicas::discard(state, &run);
+    if run.temporary {
+        fs::remove_dir_all(state.path()).map_err(Error::file("remove", state.path()))?;
+    }
+    Ok(())
+}
