@@ -117,19 +117,19 @@ impl Report {
         let blocked_seconds = blocked.as_secs_f64();
         self.output = Some(Output { client_attached: has_client, waiting_bytes, blocked_seconds });
         let blockage =
-            format!("the job is blocked: none of its output has been taken for {}", duration(blocked));
+            format!("The job is blocked: none of its output has been taken for {}", duration(blocked));
         let trouble = match (blocked >= LASTING, has_client) {
-            (true, true) => format!("{blockage}; check the client, and whatever reads its output"),
-            (true, false) => format!("{blockage}, and it has no client; `spanvm attach` lets it go on"),
+            (true, true) => format!("{blockage}. Check the client, and whatever reads its output."),
+            (true, false) => format!("{blockage}, and it has no client. `spanvm attach` lets it go on."),
             (false, false) if waiting_bytes > 0 => {
                 format!(
-                    "the job has no client, and {} of output waits for `spanvm attach`",
+                    "The job has no client, and {} of output waits for `spanvm attach`.",
                     bytes(waiting_bytes as f64)
                 )
             }
             (false, _) => return,
         };
-        self.detail.get_or_insert(trouble);
+        self.detail = Some(self.detail.take().into_iter().chain([trouble]).collect::<Vec<_>>().join(" "));
     }
 
     /// What is left to do before the guest is protected, on the nodes that answered.

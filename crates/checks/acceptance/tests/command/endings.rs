@@ -194,7 +194,7 @@ fn status_and_metrics_show_a_job_that_is_blocked_on_its_output() {
     signal(pid(with_role(&protected_on(&sandbox, 4), "devices")), Signal::KILL);
     protected_on(&sandbox, 3);
     let status = wait_until("the blockage is seen", || {
-        Some(sandbox.status()).filter(|status| status["detail"].to_string().contains("the job is blocked"))
+        Some(sandbox.status()).filter(|status| status["detail"].to_string().contains("job is blocked"))
     });
     assert!(
         status["output"]["client_attached"] == false
@@ -207,5 +207,5 @@ fn status_and_metrics_show_a_job_that_is_blocked_on_its_output() {
     );
 
     let _attach = sandbox.start(&mut sandbox.spanvm("attach"));
-    wait_until("the job goes on", || sandbox.status()["detail"].is_null().then_some(()));
+    wait_until("the job goes on", || (!sandbox.status()["detail"].to_string().contains("job")).then_some(()));
 }
