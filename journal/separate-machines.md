@@ -38,7 +38,7 @@ For the next 100 s the guest wrote 4 to 15 MiB/s, down from 70. Commits took abo
 167 ms, so it could only fall.
 
 Now a view starts at 512 of each, a limit that is used creeps up while commits take under 350 ms, and each shard starts to seed at another slab. The same fault in the same guest, with
-less of its memory written, then gave a silence of 2.3 s and 9 to 30 MiB/s. The build had other changes to failover by then, such as [the respite](../crates/runtime/engine/src/machine/respite.rs), so the gain is not all theirs.
+less of its memory written, then gave a silence of 2.3 s and 9 to 30 MiB/s. The build had other changes to failover by then, such as the respite, so the gain is not all theirs.
 
 ## Wrong guesses
 

@@ -3,22 +3,22 @@
 
 #![allow(unsafe_code)]
 
-mod attic;
 mod bank;
+mod compressed;
+mod compressed_cache;
 mod frame;
 mod heap;
 mod line_cache;
-mod packed;
 mod pool;
 mod region;
 mod rows;
 mod table;
 
-pub use attic::Attic;
+pub use compressed::{Compressed, Compressor};
+pub use compressed_cache::CompressedCache;
 pub use frame::{Frame, LineFrame};
 pub use heap::{return_free_pages, return_large_blocks};
 pub use line_cache::{Geometry, LineCache, Marks, SetFull, tag};
-pub use packed::{Packed, Packer};
 pub use pool::{Pool, Usage};
 pub use rows::Rows;
 pub use table::{huge_table, sparse_table};

@@ -50,7 +50,7 @@ fn boot(step: Step) -> Node {
     let setup =
         Setup { faults: Faults::Network, work: Work::Mixed, cores: Cores::One, frames: Frames::Plenty };
     let clock = Skew { ahead: Duration::ZERO, rate: 1.0 };
-    Node::new(me, clock, setup, usize::MAX, Duration::ZERO, |host, pool| {
+    Node::new(me, clock, setup, Default::default(), usize::MAX, Duration::ZERO, |host, pool| {
         Engine::boot(me.id, host, pool, &spec, &segments)
     })
 }

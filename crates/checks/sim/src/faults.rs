@@ -173,9 +173,15 @@ impl World {
         let me = member(self.nemesis.last_id, like.address.port(), like.budget_pages);
         self.note(format!("node {} starts on server {}", me.id, me.address.port()));
         let (clock, contacts) = (self.skewed_clock(), self.nodes.values().map(|node| node.member).collect());
-        self.add(Node::new(me, clock, self.scenario.setup, self.most_meshed(), self.now, |host, pool| {
-            Engine::join(me, host, pool, contacts)
-        }));
+        self.add(Node::new(
+            me,
+            clock,
+            self.scenario.setup,
+            self.scenario.switches,
+            self.most_meshed(),
+            self.now,
+            |host, pool| Engine::join(me, host, pool, contacts),
+        ));
     }
 
     fn pause(&mut self, id: NodeId) {

@@ -18,6 +18,7 @@ use std::fmt;
 use std::time::Duration;
 
 pub use scenario::{Cores, Faults, Frames, Setup, Work};
+pub use spanvm_engine::Switches;
 
 /// What went wrong in a run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -80,7 +81,12 @@ pub struct Coverage {
 
 /// Runs one seed.
 pub fn run(seed: u64, setup: Setup) -> Report {
-    world::World::new(seed, setup).run()
+    run_with(seed, setup, Switches::default())
+}
+
+/// Runs one seed, with only some of the heuristics.
+pub fn run_with(seed: u64, setup: Setup, switches: Switches) -> Report {
+    world::World::new(seed, setup, switches).run()
 }
 
 impl fmt::Display for Report {

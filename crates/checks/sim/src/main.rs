@@ -6,7 +6,7 @@ use std::thread;
 
 use clap::Parser;
 use parking_lot::Mutex;
-use spanvm_sim::{Coverage, Setup};
+use spanvm_sim::{Coverage, Setup, Switches};
 
 /// Runs whole clusters under a seeded clock, network and faults.
 #[derive(Parser)]
@@ -19,19 +19,22 @@ struct Arguments {
     seeds: u64,
     #[command(flatten)]
     setup: Setup,
+    /// The heuristics to switch off, with commas between them, or `all`.
+    #[arg(long, default_value = "")]
+    without: Switches,
     /// How many to run at once. The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, setup, threads } = Arguments::parse();
+    let Arguments { seed, seeds, setup, without, threads } = Arguments::parse();
     let (next, failures, coverage) = (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Coverage::default()));
     let run_seeds = || {
         while let Some(number) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&number| number < seeds) {
             // A broken invariant panics, and the message names the thread.
             let runner = thread::Builder::new().name(format!("seed {}", seed + number));
-            let running = runner.spawn(move || spanvm_sim::run(seed + number, setup));
+            let running = runner.spawn(move || spanvm_sim::run_with(seed + number, setup, without));
             let report = running.expect("the host can start a thread").join().expect("no invariant breaks");
             if report.violation.is_some() || seeds == 1 {
                 println!("{report}");

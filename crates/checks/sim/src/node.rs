@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use spanvm_board::DiskRequest;
-use spanvm_engine::{Engine, Handover, Host, Translation, Worker};
+use spanvm_engine::{Engine, Handover, Host, Switches, Translation, Worker};
 use spanvm_membership::{Member, View};
 use spanvm_memory::Pool;
 use spanvm_units::{Lane, NodeId, ViewId};
@@ -36,6 +36,7 @@ pub(crate) struct SimulatedHost {
     translates: bool,
     cores: usize,
     most_meshed: usize,
+    switches: Switches,
     pub now: Mutex<Duration>,
     pub effects: Mutex<Vec<Effect>>,
 }
@@ -55,6 +56,7 @@ impl Node {
         member: Member,
         clock: Skew,
         setup: Setup,
+        switches: Switches,
         most_meshed: usize,
         now: Duration,
         start: impl FnOnce(Arc<dyn Host>, Pool) -> Engine,
@@ -63,6 +65,7 @@ impl Node {
             translates: member.id.0 % 2 == 1,
             cores: setup.cores.of(member.id),
             most_meshed,
+            switches,
             now: Mutex::new(clock.host_time(now)),
             ..SimulatedHost::default()
         });
@@ -104,6 +107,10 @@ impl Host for SimulatedHost {
 
     fn most_meshed(&self) -> usize {
         self.most_meshed
+    }
+
+    fn switches(&self) -> Switches {
+        self.switches
     }
 
     fn cores(&self) -> usize {

@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use spanvm_board::Config;
 use spanvm_board::boot::Segment;
-use spanvm_engine::BootSpec;
+use spanvm_engine::{BootSpec, Switches};
 use spanvm_membership::{Member, Shape, first_view};
 use spanvm_units::{GuestTime, NodeId, PAGE_BYTES, PageNumber};
 
@@ -68,7 +68,7 @@ pub enum Cores {
     One,
     /// One, two or many, so that vCPUs move between nodes that share TLBs and nodes that do not.
     Unequal,
-    /// One, and half of the time one of the two workers runs only hasty vCPUs.
+    /// One, and half of the time one of the two workers runs only boosted vCPUs.
     Ushered,
 }
 
@@ -104,6 +104,7 @@ impl Cores {
 
 pub(crate) struct Scenario {
     pub setup: Setup,
+    pub switches: Switches,
     pub spec: BootSpec,
     pub segments: Vec<Segment>,
     /// The usual delay of a message, and the usual length of a worker's turn.
@@ -114,7 +115,7 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
-    pub fn choose(rng: &mut ChaCha8Rng, setup: Setup) -> Self {
+    pub fn choose(rng: &mut ChaCha8Rng, setup: Setup, switches: Switches) -> Self {
         let Setup { faults, work, .. } = setup;
         let (nodes, protect, seconds) = match faults {
             Faults::Network => (rng.random_range(1..=6), rng.random(), 1),
@@ -144,6 +145,7 @@ impl Scenario {
             |choices: &[u64], rng: &mut ChaCha8Rng| Duration::from_micros(*choices.choose(rng).unwrap());
         Self {
             setup,
+            switches,
             spec: boot_spec(rng, shape, nodes),
             segments: vec![segment(0, code.to_vec()), segment(1, plan.map(u64::to_le_bytes).concat())],
             latency: micros(&[10, 200, 1500, 4000], rng),

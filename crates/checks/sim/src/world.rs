@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxBuildHasher;
-use spanvm_engine::{Counters, Engine, Worked};
+use spanvm_engine::{Counters, Engine, Switches, Worked};
 use spanvm_membership::{Departure, View};
 use spanvm_profile::Count;
 use spanvm_units::NodeId;
@@ -54,9 +54,9 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, setup: Setup) -> Self {
+    pub fn new(seed: u64, setup: Setup, switches: Switches) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let scenario = Scenario::choose(&mut rng, setup);
+        let scenario = Scenario::choose(&mut rng, setup, switches);
         let view = View::clone(&scenario.spec.view);
         let (now, events, planned, nodes, held, client, fingerprint, timeline, coverage) = Default::default();
         let (network, ledger) = (Network::new(scenario.latency), Ledger::new(&view, &scenario.segments));
@@ -95,10 +95,12 @@ impl World {
             self.scenario.latency
         ));
         for member in self.view.members.clone() {
-            let (clock, Scenario { spec, segments, setup, .. }) = (self.skewed_clock(), &self.scenario);
-            let node = Node::new(member, clock, *setup, self.most_meshed(), self.now, |host, pool| {
-                Engine::boot(member.id, host, pool, spec, segments)
-            });
+            let (clock, Scenario { spec, segments, setup, switches, .. }) =
+                (self.skewed_clock(), &self.scenario);
+            let node =
+                Node::new(member, clock, *setup, *switches, self.most_meshed(), self.now, |host, pool| {
+                    Engine::boot(member.id, host, pool, spec, segments)
+                });
             self.add(node);
         }
         self.plan_fault();
@@ -112,17 +114,17 @@ impl World {
             accounts.into_iter().for_each(|account| self.note(account));
         }
         for counts in self.nodes.values().map(|node| node.engine.readings().counts) {
-            self.coverage.visits += counts.get(Count::Visits);
-            self.coverage.visit_waits += counts.get(Count::VisitWaits);
-            self.coverage.crossing_visits += counts.get(Count::CrossingVisits);
-            self.coverage.turns += counts.get(Count::Turns);
+            self.coverage.visits += counts.get(Count::Delegations);
+            self.coverage.visit_waits += counts.get(Count::DelegationWaits);
+            self.coverage.crossing_visits += counts.get(Count::CrossingDelegations);
+            self.coverage.turns += counts.get(Count::TimeSlices);
             self.coverage.evictions += counts.get(Count::Evictions);
             self.coverage.credited_writes += counts.get(Count::CreditedWrites);
-            self.coverage.loans += counts.get(Count::Loans);
+            self.coverage.loans += counts.get(Count::TemporaryFrames);
             self.coverage.promotions += counts.get(Count::Promotions);
             self.coverage.prefetches += counts.get(Count::Prefetches);
-            self.coverage.scouted_pages += counts.get(Count::ScoutedPages);
-            self.coverage.warmed_pages += counts.get(Count::WarmedPages);
+            self.coverage.scouted_pages += counts.get(Count::RunaheadPages);
+            self.coverage.warmed_pages += counts.get(Count::WorkingSetPages);
         }
         let Self { seed, fingerprint, timeline, coverage, .. } = self;
         Report { seed, violation, fingerprint, timeline, coverage }
@@ -164,7 +166,7 @@ impl World {
         node.turn_at = None;
         let has_usher = self.scenario.setup.cores == Cores::Ushered && self.now.as_millis() % 16 < 8;
         let [first, second] = &mut node.workers;
-        let first = if has_usher { node.engine.work_for_hasty(first) } else { node.engine.work(first) };
+        let first = if has_usher { node.engine.work_for_boosted(first) } else { node.engine.work(first) };
         let worked = [first, node.engine.work(second)] != [Worked::No; 2];
         let alarm = node.clock.world_time(node.engine.handle_time());
         let next = if worked || node.engine.has_work() { self.now } else { alarm.max(self.now) };

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::thread;
 
-use spanvm_sim::{Cores, Coverage, Faults, Frames, Setup, Work, run};
+use spanvm_sim::{Cores, Coverage, Faults, Frames, Setup, Switches, Work, run, run_with};
 
 fn run_one(seed: u64, setup: Setup) -> Coverage {
     let report = run(seed, setup);
@@ -73,7 +73,7 @@ fn both_hold_where_vcpus_share_tlbs() {
 }
 
 #[test]
-fn both_hold_where_a_worker_is_kept_for_hasty_vcpus() {
+fn both_hold_where_a_worker_is_kept_for_boosted_vcpus() {
     run_all(0..60, Faults::Network, Work::Mixed, Cores::Ushered);
     assert!(run_all(0..60, Faults::All, Work::Mixed, Cores::Ushered).views > 30);
 }
@@ -128,6 +128,26 @@ fn all_of_that_holds_where_copies_are_packed_and_evicted() {
     }
     assert!(coverage.evictions > 1000 && coverage.loans > 1000 && coverage.promotions > 1000, "{coverage:?}");
     assert!(coverage.views > 100 && coverage.rebuilds > 10, "{coverage:?}");
+}
+
+#[test]
+fn safety_rests_on_no_heuristic() {
+    let mut coverage = Coverage::default();
+    for (work, cores, frames) in
+        [(Work::Sweeping, Cores::Unequal, Frames::Few), (Work::Contended, Cores::One, Frames::Plenty)]
+    {
+        for (seed, faults) in (0..40).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
+            let report = run_with(seed, Setup { faults, work, cores, frames }, Switches::ALL_OFF);
+            assert!(report.violation.is_none(), "{work:?}, {faults:?}\n{report}");
+            coverage += report.coverage;
+        }
+    }
+    assert!(coverage.views > 40 && coverage.evictions > 1000, "{coverage:?}");
+    assert_eq!(
+        coverage.gatherings + coverage.prefetches + coverage.promotions + coverage.visits,
+        0,
+        "{coverage:?}"
+    );
 }
 
 #[test]

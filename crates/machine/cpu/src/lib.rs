@@ -26,7 +26,7 @@ mod walk;
 pub use bus::{AccessFault, Bus, DeviceAccess, Exit, Lookup};
 pub use hart::{Hart, Privilege, Reservation};
 pub use inspect::Touch;
-pub use interpreter::{Progress, Standstill, Visit, Watch, run};
+pub use interpreter::{Delegation, Progress, Standstill, Watch, run};
 pub use interrupts::{Interrupt, InterruptController};
 pub use spin::run_looking_for_spin;
 pub use tlb::Tlb;

@@ -3,7 +3,7 @@
 //! A target keeps repeats of one interrupt as a count, so only a *run* takes room: an interrupt that differs from the
 //! last one between the same pair. A sender may start a *window* of runs at each target, and must then ask for the
 //! next. The target grants it while it has few runs in all, or has taken all but one of that sender's. So a masked
-//! sender never blocks another, and no delay of a letter can make a target hold more than [`most_queued_runs`].
+//! sender never blocks another, and no delay of a message can make a target hold more than [`most_queued_runs`].
 
 use std::collections::BTreeMap;
 

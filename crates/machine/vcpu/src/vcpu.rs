@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use spanvm_board::sbi::{self, Call, Fence, HartSet};
 use spanvm_board::{LINE_CHANGES_PER_RECEIPT, MOST_UNHEARD_LINE_CHANGES, Request, imsic};
-use spanvm_cpu::{AccessFault, DeviceAccess, Hart, Interrupt};
+use spanvm_cpu::{AccessFault, DeviceAccess, Hart, Interrupt, Progress};
 use spanvm_units::{GuestTime, VcpuId};
 
 use crate::room::{Windows, has_room};
-use crate::{Letter, Post};
+use crate::{Payload, VcpuMessage};
 
 /// About ten times what Linux spends on a tick.
 const TIMER_SPACING_INSTRUCTIONS: u64 = 50_000;
@@ -20,8 +20,8 @@ const TIMER_SPACING_INSTRUCTIONS: u64 = 50_000;
 /// What a vCPU needs done.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Deliver a letter.
-    Send(Letter),
+    /// Deliver a message.
+    Send(VcpuMessage),
     /// Fence these vCPUs, and do not run this one until they all have.
     Fence(HartSet, Fence),
 }
@@ -58,6 +58,11 @@ impl Vcpu {
         Self { hart, id, activity: Activity::Stopped, windows, throttling, line_changes }
     }
 
+    /// Its number.
+    pub fn id(&self) -> VcpuId {
+        self.id
+    }
+
     /// Starts it, as firmware would.
     pub fn start(&mut self, pc: u64, opaque: u64) {
         self.hart.start(pc, opaque);
@@ -84,6 +89,21 @@ impl Vcpu {
         self.activity == Activity::AccessingDevice
     }
 
+    /// Whether it waits for the devices or another vCPU to answer it.
+    pub fn awaits_reply(&self) -> bool {
+        self.hart.unanswered().is_some()
+    }
+
+    /// Some of its instructions have been run at a page's home.
+    pub fn handle_delegation(&mut self, progress: &Progress) {
+        self.hart.take_back(progress);
+    }
+
+    /// Another vCPU interrupts it.
+    pub fn queue_interrupt(&mut self, from: VcpuId, interrupt: Interrupt) {
+        self.hart.interrupts.push(from, interrupt);
+    }
+
     /// Whether it waits for an interrupt.
     pub fn is_idle(&self) -> bool {
         self.activity == Activity::Idle
@@ -97,10 +117,10 @@ impl Vcpu {
     /// The hart has run, and may have taken interrupts.
     pub fn handle_progress(&mut self, out: &mut Vec<Action>) {
         let unblocked = self.throttling.extract_if(.., |&sender| has_room(&self.hart.interrupts, sender));
-        out.extend(unblocked.map(|sender| send(sender, Post::RoomGranted { by: self.id })));
+        out.extend(unblocked.map(|sender| send(sender, Payload::RoomGranted { by: self.id })));
         while self.line_changes >= LINE_CHANGES_PER_RECEIPT {
             self.line_changes -= LINE_CHANGES_PER_RECEIPT;
-            out.push(Action::Send(Letter::ToDevices(self.id, Request::LineReceipt)));
+            out.push(Action::Send(VcpuMessage::ToDevices(self.id, Request::LineReceipt)));
         }
     }
 
@@ -138,9 +158,9 @@ impl Vcpu {
             Call::Return { error, value } => return self.hart.complete_sbi(error, value),
             Call::Board(request) => return self.ask_board(request, Activity::InCall, out),
             Call::HartStart { hart, pc, opaque } => {
-                return self.ask_hart(hart, Post::Start { from, pc, opaque }, out);
+                return self.ask_hart(hart, Payload::Start { from, pc, opaque }, out);
             }
-            Call::HartStatus(hart) => return self.ask_hart(hart, Post::Status { from }, out),
+            Call::HartStatus(hart) => return self.ask_hart(hart, Payload::Status { from }, out),
             Call::SendIpi(harts) => {
                 if !self.interrupt(|| harts.iter(), Interrupt::Software, vcpus, has_credit, out) {
                     return;
@@ -158,43 +178,43 @@ impl Vcpu {
         self.hart.complete_sbi(sbi::SUCCESS, 0);
     }
 
-    /// A letter for it has come.
-    pub fn handle_post(&mut self, post: Post, out: &mut Vec<Action>) {
+    /// A message for it has come.
+    pub fn handle_message(&mut self, payload: Payload, out: &mut Vec<Action>) {
         let stopped = self.activity == Activity::Stopped;
-        match post {
-            Post::Interrupt { from, interrupt } => self.hart.interrupts.push(from, interrupt),
-            Post::RoomWanted { from } if has_room(&self.hart.interrupts, from) => {
-                out.push(send(from, Post::RoomGranted { by: self.id }))
+        match payload {
+            Payload::Interrupt { from, interrupt } => self.queue_interrupt(from, interrupt),
+            Payload::RoomWanted { from } if has_room(&self.hart.interrupts, from) => {
+                out.push(send(from, Payload::RoomGranted { by: self.id }))
             }
-            Post::RoomWanted { from } => _ = self.throttling.insert(from),
-            Post::RoomGranted { by } => {
+            Payload::RoomWanted { from } => _ = self.throttling.insert(from),
+            Payload::RoomGranted { by } => {
                 self.windows.handle_grant(by);
                 // If it was in a `wfi` instead, that may end for no reason.
                 if self.is_idle() {
                     self.activity = Activity::Running;
                 }
             }
-            Post::ExternalLine(raised) => {
+            Payload::ExternalLine(raised) => {
                 self.hart.interrupts.set_external(raised);
                 self.line_changes = self.line_changes.saturating_add(1);
             }
-            Post::Start { from, pc, opaque } => {
+            Payload::Start { from, pc, opaque } => {
                 if stopped {
                     self.start(pc, opaque);
                 }
                 let error = if stopped { sbi::SUCCESS } else { sbi::ERR_ALREADY_AVAILABLE };
-                out.push(send(from, Post::HartReply { error, value: 0 }));
+                out.push(send(from, Payload::HartReply { error, value: 0 }));
             }
-            Post::Status { from } => {
+            Payload::Status { from } => {
                 let value = if stopped { sbi::HART_STOPPED } else { sbi::HART_STARTED };
-                out.push(send(from, Post::HartReply { error: sbi::SUCCESS, value }));
+                out.push(send(from, Payload::HartReply { error: sbi::SUCCESS, value }));
             }
-            Post::BoardReply(result) if self.is_accessing_device() => {
+            Payload::BoardReply(result) if self.is_accessing_device() => {
                 self.hart.complete_device(result.map_err(|_| AccessFault));
                 self.activity = Activity::Running;
             }
-            Post::BoardReply(result) => self.return_from_call(sbi::outcome(result)),
-            Post::HartReply { error, value } => self.return_from_call((error, value)),
+            Payload::BoardReply(result) => self.return_from_call(sbi::outcome(result)),
+            Payload::HartReply { error, value } => self.return_from_call((error, value)),
         }
     }
 
@@ -216,9 +236,9 @@ impl Vcpu {
             return false;
         }
         for to in targets() {
-            out.push(send(to, Post::Interrupt { from: self.id, interrupt }));
+            out.push(send(to, Payload::Interrupt { from: self.id, interrupt }));
             if self.windows.handle_send(to, interrupt, vcpus) {
-                out.push(send(to, Post::RoomWanted { from: self.id }));
+                out.push(send(to, Payload::RoomWanted { from: self.id }));
             }
         }
         true
@@ -226,10 +246,10 @@ impl Vcpu {
 
     fn ask_board(&mut self, request: Request, waiting: Activity, out: &mut Vec<Action>) {
         self.activity = waiting;
-        out.push(Action::Send(Letter::ToDevices(self.id, request)));
+        out.push(Action::Send(VcpuMessage::ToDevices(self.id, request)));
     }
 
-    fn ask_hart(&mut self, hart: VcpuId, question: Post, out: &mut Vec<Action>) {
+    fn ask_hart(&mut self, hart: VcpuId, question: Payload, out: &mut Vec<Action>) {
         self.activity = Activity::InCall;
         out.push(send(hart, question));
     }
@@ -241,6 +261,6 @@ impl Vcpu {
     }
 }
 
-fn send(to: VcpuId, post: Post) -> Action {
-    Action::Send(Letter::ToVcpu(to, post))
+fn send(to: VcpuId, payload: Payload) -> Action {
+    Action::Send(VcpuMessage::ToVcpu(to, payload))
 }

@@ -1,4 +1,4 @@
-//! vCPUs that run one instruction at a time, with the test as their post office.
+//! vCPUs that run one instruction at a time, with the test as their payload office.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
@@ -8,7 +8,7 @@ use spanvm_board::{LINE_CHANGES_PER_RECEIPT, MOST_UNHEARD_LINE_CHANGES, Request}
 use spanvm_cpu::{Bus, Exit, Lookup, Tlb};
 use spanvm_memory::Frame;
 use spanvm_units::{Access, GuestTime, PageNumber, RAM_BASE, VcpuId};
-use spanvm_vcpu::{Action, Letter, Post, Vcpu, most_queued_runs};
+use spanvm_vcpu::{Action, Payload, Vcpu, VcpuMessage, most_queued_runs};
 
 const VCPUS: usize = 3;
 const TARGET: u16 = 1;
@@ -100,15 +100,17 @@ impl Rig {
         Some(self.vcpu.hart.x[10] >> 16).filter(|&vector| vector != 0)
     }
 
-    fn take(&mut self, post: Post) {
-        self.vcpu.handle_post(post, &mut self.out);
+    fn take(&mut self, payload: Payload) {
+        self.vcpu.handle_message(payload, &mut self.out);
     }
 
     fn deliver_to(&mut self, other: &mut Self) {
         for action in self.out.drain(..) {
-            let Action::Send(Letter::ToVcpu(to, post)) = action else { panic!("{action:?} is no post") };
+            let Action::Send(VcpuMessage::ToVcpu(to, payload)) = action else {
+                panic!("{action:?} is no payload")
+            };
             assert_eq!(to, other.vcpu.hart.id());
-            other.take(post);
+            other.take(payload);
         }
     }
 
@@ -149,7 +151,7 @@ fn repeats_of_one_interrupt_are_counted_and_never_throttled() {
 }
 
 #[test]
-fn flood_from_every_vcpu_is_bounded_however_late_its_letters_come() {
+fn flood_from_every_vcpu_is_bounded_however_late_its_messages_come() {
     const SENDERS: u16 = 200;
     let (vcpus, mut target) = (usize::from(SENDERS) + 2, Rig::new(TARGET));
     let mut senders: Vec<Rig> = (2..2 + SENDERS).map(|id| Rig { vcpus, ..Rig::new(id) }).collect();
@@ -191,12 +193,12 @@ fn only_the_target_that_was_asked_can_grant_room() {
     let mut sender = Rig::new(0);
     sender.flood(TARGETS_FILE);
     assert!(sender.execute(STORE, &[OTHERS_FILE, 7]), "a full target has blocked another");
-    sender.take(Post::RoomGranted { by: VcpuId(2) });
+    sender.take(Payload::RoomGranted { by: VcpuId(2) });
     assert!(
         !sender.send(7) && !sender.vcpu.poll_runnable(|| GuestTime(0)),
         "it must sleep until there is room"
     );
-    sender.take(Post::RoomGranted { by: VcpuId(TARGET) });
+    sender.take(Payload::RoomGranted { by: VcpuId(TARGET) });
     assert!(sender.vcpu.poll_runnable(|| GuestTime(0)) && sender.send(7));
 }
 
@@ -207,7 +209,7 @@ fn an_ipi_to_several_goes_to_all_or_is_repeated_with_none_sent() {
     sender.flood(OTHERS_FILE);
     sender.out.clear();
     assert_eq!(send(&mut sender), (false, 0));
-    sender.take(Post::RoomGranted { by: VcpuId(2) });
+    sender.take(Payload::RoomGranted { by: VcpuId(2) });
     sender.has_credit = false;
     assert_eq!(send(&mut sender), (false, 0));
     assert_eq!(sender.vcpu.hart.x[10], 0b110, "the call's arguments must be there for the next try");
@@ -230,7 +232,7 @@ fn a_device_access_holds_fences_up_until_its_reply() {
     assert!(!rig.execute(STORE, &[0x1000_0000, 0]));
     rig.save_and_restore();
     assert!(rig.vcpu.is_accessing_device() && !rig.vcpu.poll_runnable(|| GuestTime(0)));
-    rig.take(Post::BoardReply(Ok(0)));
+    rig.take(Payload::BoardReply(Ok(0)));
     assert!(!rig.vcpu.is_accessing_device() && rig.vcpu.hart.pc == RAM_BASE + 4);
 }
 
@@ -252,9 +254,9 @@ fn idle_vcpu_wakes_to_confirm_line_changes_before_its_line_can_go_stale() {
     rig.vcpu.handle_idle();
     for change in 0..MOST_UNHEARD_LINE_CHANGES {
         assert!(!rig.vcpu.poll_runnable(|| GuestTime(0)));
-        rig.take(Post::ExternalLine(change % 2 == 0));
+        rig.take(Payload::ExternalLine(change % 2 == 0));
     }
     assert!(rig.vcpu.poll_runnable(|| GuestTime(0)) && rig.execute(CLAIM, &[]));
-    let receipt = Action::Send(Letter::ToDevices(VcpuId(0), Request::LineReceipt));
+    let receipt = Action::Send(VcpuMessage::ToDevices(VcpuId(0), Request::LineReceipt));
     assert_eq!(rig.out, vec![receipt; (MOST_UNHEARD_LINE_CHANGES / LINE_CHANGES_PER_RECEIPT).into()]);
 }

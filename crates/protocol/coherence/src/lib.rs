@@ -1,6 +1,6 @@
 //! Coherence of guest memory, as two state machines that never see a page's bytes.
 //!
-//! The [`Directory`] is the home's side, and [`Holdings`] is the side of a node that uses pages. A home is
+//! The [`Directory`] is the home's side, and [`PageCache`] is the side of a node that uses pages. A home is
 //! a holder like any other, and talks to itself. Between them go four messages:
 //!
 //! ```text
@@ -13,13 +13,13 @@
 //!
 //! Both rely on one thing: messages about a page between two nodes arrive in the order in which they were made.
 
-mod cache;
 mod directory;
-mod holdings;
+mod eviction;
+mod page_cache;
 mod page_map;
 
 pub use directory::{Directory, HomeAction};
-pub use holdings::{Fate, HolderAction, Holdings, Place, Reason, User, Users, Waiter};
+pub use page_cache::{Fate, HolderAction, PageCache, Place, Reason, TlbId, TlbSet, Waiter};
 pub use page_map::PageMap;
 
 /// A message that a correct peer cannot have sent.

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use spanvm_membership::{Member, Shape, Stripe, first_view};
 use spanvm_memory::{PageBytes, Pool};
-use spanvm_protection::{Action, Shard, Vault};
+use spanvm_protection::{Action, HomeStore, Shard};
 use spanvm_units::{Epoch, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId};
 
 /// Too many for the host's caches.
@@ -32,7 +32,7 @@ fn main() {
 
 fn measure(name: &str, write: fn(&mut PageBytes, &mut ChaCha8Rng)) {
     let pool = Arc::new(Pool::new(5 * PAGES as usize, None).expect("the host has the memory"));
-    let [mut home, mut holder] = vaults(&pool);
+    let [mut home, mut holder] = home_stores(&pool);
     let (mut rng, mut pages) = (ChaCha8Rng::seed_from_u64(0), vec![[0; PAGE_BYTES]; PAGES as usize]);
     let (mut best, mut sent, mut held) = ([u128::MAX; 4], 0, 0);
     for epoch in (1..=EPOCHS).map(Epoch) {
@@ -53,24 +53,24 @@ fn measure(name: &str, write: fn(&mut PageBytes, &mut ChaCha8Rng)) {
         time(2, &mut || wire.iter().for_each(|bytes| receive(&mut holder, bytes)));
         sent = wire.iter().map(Vec::len).sum::<usize>() / PAGES as usize;
         held = (pool.usage().ram_pages - before) * PAGE_BYTES / PAGES as usize;
-        time(3, &mut || [&mut home, &mut holder].into_iter().for_each(Vault::commit));
+        time(3, &mut || [&mut home, &mut holder].into_iter().for_each(HomeStore::commit));
     }
     println!("{name:18} {best:5?} {sent:5} {held:5}");
 }
 
 /// A home, and its mirror.
-fn vaults(pool: &Arc<Pool>) -> [Vault; 2] {
+fn home_stores(pool: &Arc<Pool>) -> [HomeStore; 2] {
     let member = |id| Member { id, address: ([127, 0, 0, 1], 0).into(), pid: 0, budget_pages: 4 * PAGES };
     let mut view = first_view(SHAPE, NODES.map(member).into()).expect("it fits");
     view.stripes = vec![Stripe { id: StripeId(0), slabs: vec![SlabId(0)], holder: NODES[1], seeded: true }];
     NODES.map(|id| {
-        let mut vault = Vault::new(id, SHAPE, Shard { number: 0, count: 1 }, pool.clone());
-        vault.enter_view(&view, &mut Vec::new());
-        vault
+        let mut home_store = HomeStore::new(id, SHAPE, Shard { number: 0, count: 1 }, pool.clone());
+        home_store.enter_view(&view, &mut Vec::new());
+        home_store
     })
 }
 
-fn stage(home: &mut Vault) -> Vec<Vec<u8>> {
+fn stage(home: &mut HomeStore) -> Vec<Vec<u8>> {
     let mut actions = Vec::new();
     home.stage(0, &mut actions);
     let encode = |action| match action {
@@ -80,7 +80,7 @@ fn stage(home: &mut Vault) -> Vec<Vec<u8>> {
     actions.into_iter().filter_map(encode).collect()
 }
 
-fn receive(holder: &mut Vault, bytes: &[u8]) {
+fn receive(holder: &mut HomeStore, bytes: &[u8]) {
     let (page, message) = postcard::from_bytes(bytes).expect("it was just encoded");
     holder.handle_message(page, message, &mut Vec::new()).expect("it is sound");
 }

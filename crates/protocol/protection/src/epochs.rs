@@ -21,7 +21,7 @@ use crate::Violation;
 pub enum Step {
     /// Stage every shard, and call [`Epochs::handle_shard_staged`] for each.
     StagePages,
-    /// Send the checkpoint to the second node, before taking another step.
+    /// Send the checkpoint to the backup node, before taking another step.
     SendCheckpoint,
     /// Send every peer a marker on the bulk lane.
     SendBulkMarkers,

@@ -1,7 +1,7 @@
 //! What lets the guest outlive any one node, as state machines.
 //!
 //! [`Epochs`] is a node's progress through cut, stage and commit, and [`Pace`] says how much an epoch may
-//! hold. A [`Vault`] keeps one shard of the node's lasting memory: its home pages, their undo, and the
+//! hold. A [`HomeStore`] keeps one shard of the node's lasting memory: its home pages, their undo, and the
 //! parity that it holds for others. [`Checkpoints`] keeps the rest of the guest: vCPUs and devices.
 
 mod changes;
@@ -9,6 +9,7 @@ mod checkpoints;
 mod column;
 mod delta;
 mod epochs;
+mod home_store;
 mod pace;
 mod parity;
 mod piece;
@@ -19,17 +20,16 @@ mod seeding;
 mod shelf;
 mod store;
 mod undo;
-mod vault;
 
 pub use changes::Changes;
 pub use checkpoints::Checkpoints;
 pub use column::Shard;
 pub use delta::Delta;
 pub use epochs::{Epochs, Step};
+pub use home_store::{Action, HomeStore, Message, StagedShard};
 pub use pace::{Awaited, Pace};
 pub use piece::Piece;
 pub use seeding::Seeding;
-pub use vault::{Action, Message, Vault};
 
 /// A message that a correct peer cannot have sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,8 +1,8 @@
 //! Rebuilding a lost slab in the place of its parity.
 //!
-//! The parity's holder is the slab's *heir*. Each other slab of the stripe *contributes* each of its pages
-//! exactly once, as of the commit that the view started from: when the heir asks, or just before that
-//! version would be forgotten. The heir XORs them out, and when the last is in, the frame is the lost page.
+//! The parity's holder is the slab's *rebuild target*. Each other slab of the stripe *contributes* each of its pages
+//! exactly once, as of the commit that the view started from: when the rebuild target asks, or just before that
+//! version would be forgotten. The rebuild target XORs them out, and when the last is in, the frame is the lost page.
 //!
 //! A contribution is of committed data, so it needs no undo. It cannot be made twice, so no new view may
 //! come until the rebuild is over.
@@ -16,12 +16,12 @@ use spanvm_units::{NodeId, SlabId};
 use crate::Delta;
 use crate::column::Column;
 
-/// How many pages of a column may be asked for at once. The rest of a fault storm waits at the heir.
+/// How many pages of a column may be asked for at once. The rest of a fault storm waits at the rebuild target.
 const MAX_ASKED: usize = 2;
 
-/// The heir's side: one column of a lost slab.
+/// The rebuild target's side: one column of a lost slab.
 #[derive(Debug)]
-pub(crate) struct Heritage {
+pub(crate) struct Rebuild {
     /// The rows that are still lost. A row without a frame was zero, or has been rebuilt.
     parity: Column,
     /// The stripe's other slabs, and their homes.
@@ -34,7 +34,7 @@ pub(crate) struct Heritage {
     swept: usize,
 }
 
-impl Heritage {
+impl Rebuild {
     pub fn new(parity: Column, contributors: Vec<(SlabId, NodeId)>) -> Self {
         let (arrived, asked, demanded) = Default::default();
         Self { parity, contributors, arrived, asked, demanded, swept: 0 }
@@ -89,17 +89,17 @@ impl Heritage {
     }
 }
 
-/// A contributor's side: what one column of a surviving slab owes to an heir.
+/// A contributor's side: what one column of a surviving slab owes to a rebuild target.
 #[derive(Debug)]
 pub(crate) struct Debt {
     pub lost: SlabId,
-    pub heir: NodeId,
+    pub target: NodeId,
     paid: Vec<u64>,
 }
 
 impl Debt {
-    pub fn new(lost: SlabId, heir: NodeId) -> Self {
-        Self { lost, heir, paid: Vec::new() }
+    pub fn new(lost: SlabId, target: NodeId) -> Self {
+        Self { lost, target, paid: Vec::new() }
     }
 
     /// Notes that a row is being contributed, and says whether this is the first time.

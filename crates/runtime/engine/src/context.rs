@@ -5,17 +5,15 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use spanvm_jit::Translator;
 use spanvm_membership::Staged;
 use spanvm_memory::Pool;
+use spanvm_policy::Switches;
 use spanvm_profile::{Count, Meter, Readings};
+use spanvm_sync::Mutex;
 use spanvm_units::{Access, Epoch, NodeId, ViewId};
 
-use crate::foresight::Foresight;
-use crate::machine::Debris;
 use crate::probe::Recordings;
-use crate::sharing::Sharing;
 use crate::turnover::Turnover;
 use crate::{Counters, Host};
 
@@ -23,17 +21,15 @@ pub(crate) struct Context {
     pub me: NodeId,
     pub host: Arc<dyn Host>,
     pub pool: Arc<Pool>,
-    pub debris: Mutex<Debris>,
     pub alarm: Alarm,
-    pub foresight: Foresight,
-    pub translator: Option<Translator>,
+    pub translator: Option<Arc<Translator>>,
+    pub switches: Switches,
     /// Set while membership wants the guest stopped for lack of a node.
     pub frozen: AtomicBool,
-    /// A staged epoch that membership has not heard of yet. Its lock comes before the gate, so it must wait.
+    /// A staged epoch that membership has not heard of yet. Its lock comes before the stop-the-world lock, so it must wait.
     pub report: Mutex<Option<(ViewId, Epoch, Staged)>>,
     pub epochs: AtomicU64,
     pub meter: Meter,
-    pub sharing: Sharing,
     pub turnover: Turnover,
     pub recordings: Recordings,
 }
@@ -46,23 +42,21 @@ pub(crate) struct Alarm {
 
 impl Context {
     pub fn new(me: NodeId, host: Arc<dyn Host>, pool: Pool) -> Self {
-        let (alarm, foresight, frozen, report, epochs) = Default::default();
+        let (alarm, frozen, report, epochs) = Default::default();
         let translator = host.translation().and_then(|options| {
             Translator::new(options).inspect_err(|why| tracing::warn!("only interpreting: {why}")).ok()
         });
         Self {
-            translator,
+            translator: translator.map(Arc::new),
+            switches: host.switches(),
             me,
             host,
             pool: Arc::new(pool),
-            debris: Mutex::default(),
             alarm,
-            foresight,
             frozen,
             report,
             epochs,
             meter: Meter::default(),
-            sharing: Sharing::default(),
             turnover: Turnover::default(),
             recordings: Recordings::default(),
         }

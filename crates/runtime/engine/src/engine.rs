@@ -1,51 +1,39 @@
-//! The engine's doors: messages, time, work and the board.
+//! The engine's entry points: messages, time, work and the board.
 //!
-//! Membership decides, and the machine follows: its events are applied in order, under its own lock.
+//! Membership decides, and the guest follows: its events are applied in order, under its own lock. Workers hold the
+//! stop-the-world lock as readers while they run a task or handle a message. A cut or a new view stops the world.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use spanvm_board::boot::Segment;
-use spanvm_board::{Board, Config, DiskError, Mark};
+use spanvm_board::{Board, DiskError, Mark};
 use spanvm_membership::{Departure, DrainRefused, Event, Member, Membership, View};
 use spanvm_memory::Pool;
 use spanvm_profile::{Profile, Readings};
+use spanvm_sync::{Level, Mutex, Stopped, WorldLock};
 use spanvm_units::{Lane, NodeId, ViewId};
 
 use crate::context::Context;
-use crate::gate::Gate;
-use crate::hinge::{Hinge, Shut};
-use crate::machine::Machine;
+use crate::dispatch::{BootSpec, Dispatcher, Inbox};
+use crate::memory::DeferredFree;
 use crate::probe::Recording;
 use crate::wire::{Envelope, Refused};
 use crate::{Host, Status, Worked, Worker};
 
 const MEMBERSHIP_TICK: Duration = Duration::from_millis(25);
 
-/// What every founding node needs to know to switch a guest on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BootSpec {
-    /// The first view.
-    pub view: Arc<View>,
-    /// The board.
-    pub board: Config,
-    /// Where vCPU 0 starts.
-    pub entry: u64,
-    /// The address of the device tree.
-    pub device_tree: u64,
-}
-
 /// One node's share of a guest.
 pub struct Engine {
     cx: Arc<Context>,
-    council: Mutex<Council>,
-    gate: Hinge<Gate>,
+    group: Mutex<Group>,
+    world: WorldLock<Inbox>,
+    /// What earlier views have left behind.
+    deferred: Mutex<DeferredFree>,
 }
 
-struct Council {
+struct Group {
     membership: Membership,
     next_tick: Duration,
     departure: Option<Departure>,
@@ -56,20 +44,25 @@ impl Engine {
     pub fn boot(me: NodeId, host: Arc<dyn Host>, pool: Pool, spec: &BootSpec, segments: &[Segment]) -> Self {
         spec.view.members.iter().filter(|member| member.id != me).for_each(|member| host.connect(member));
         let cx = Arc::new(Context::new(me, host, pool));
-        let machine = Machine::power_on(cx.clone(), spec, segments);
-        Self::new(Membership::found(me, spec.view.clone(), cx.host.now()), Some(machine), cx)
+        let inbox = Inbox::power_on(cx.clone(), spec, segments);
+        Self::new(Membership::found(me, spec.view.clone(), cx.host.now()), inbox, cx)
     }
 
     /// A node that asks to join a running guest.
     pub fn join(me: Member, host: Arc<dyn Host>, pool: Pool, contacts: Vec<Member>) -> Self {
         contacts.iter().for_each(|member| host.connect(member));
         let cx = Arc::new(Context::new(me.id, host, pool));
-        Self::new(Membership::join(me, contacts, cx.host.now()), None, cx)
+        Self::new(Membership::join(me, contacts, cx.host.now()), Inbox::default(), cx)
     }
 
-    fn new(membership: Membership, machine: Option<Machine>, cx: Arc<Context>) -> Self {
-        let council = Council { membership, next_tick: Duration::ZERO, departure: None };
-        Self { cx, council: Mutex::new(council), gate: Hinge::new(Gate::new(machine)) }
+    fn new(membership: Membership, inbox: Inbox, cx: Arc<Context>) -> Self {
+        let group = Group { membership, next_tick: Duration::ZERO, departure: None };
+        Self {
+            cx,
+            group: Mutex::new(Level::Membership, group),
+            world: WorldLock::new(inbox),
+            deferred: Mutex::default(),
+        }
     }
 
     /// Where its frames come from.
@@ -85,15 +78,8 @@ impl Engine {
             }
             Envelope::Disks(message) => self.cx.host.handle_disk_message(from, message),
             Envelope::Guest(stamp, message) => {
-                let gate = self.gate.read();
-                if let Some(machine) = gate.open_to(from, stamp) {
-                    machine.handle_message(from, stamp, message)?;
-                } else if !gate.is_stale(stamp) {
-                    drop(gate);
-                    self.shut_gate().admit(from, bytes)?;
-                } else if let Some(machine) = &gate.machine {
-                    machine.mishandle_stale(message);
-                }
+                let taken = self.world.read().try_admit(from, stamp, message);
+                taken.unwrap_or_else(|| self.stop_world().admit(from, bytes))?;
             }
         }
         Ok(())
@@ -105,11 +91,11 @@ impl Engine {
         let now = self.cx.host.now();
         if self.cx.alarm.answer(now) {
             self.report_and_tick(now);
-            if self.with_machine(|machine| machine.handle_time(now)) == Some(true) {
-                self.shut_gate().machine.as_mut().map(Machine::handle_time_exclusively);
+            if self.with_guest(|guest| guest.handle_time(now)) == Some(true) {
+                self.stop_world().guest.as_mut().map(Dispatcher::handle_time_stopped);
             }
-            if let Some(mut debris) = self.cx.debris.try_lock() {
-                debris.clear_some(&self.cx);
+            if let Some(mut deferred) = self.deferred.try_lock() {
+                deferred.free_some(&self.cx);
             }
         }
         self.alarm()
@@ -123,27 +109,27 @@ impl Engine {
 
     /// Runs a vCPU for a slice, or the devices, or a part of staging.
     pub fn work(&self, worker: &mut Worker) -> Worked {
-        self.with_machine(|machine| machine.work(worker)).unwrap_or(Worked::No)
+        self.with_guest(|guest| guest.work(worker)).unwrap_or(Worked::No)
     }
 
     /// As [`Engine::work`], but only for a vCPU that others wait for. Other workers must do the rest.
-    pub fn work_for_hasty(&self, worker: &mut Worker) -> Worked {
-        self.with_machine(|machine| machine.work_for_hasty(worker)).unwrap_or(Worked::No)
+    pub fn work_for_boosted(&self, worker: &mut Worker) -> Worked {
+        self.with_guest(|guest| guest.work_for_boosted(worker)).unwrap_or(Worked::No)
     }
 
     /// Whether something is waiting for a worker.
     pub fn has_work(&self) -> bool {
-        self.with_machine(Machine::has_work) == Some(true)
+        self.with_guest(Dispatcher::has_work) == Some(true)
     }
 
     /// Whether an epoch's work is waiting for a worker, and so every other node for this one.
     pub fn has_staging(&self) -> bool {
-        self.with_machine(Machine::has_staging) == Some(true)
+        self.with_guest(Dispatcher::has_staging) == Some(true)
     }
 
     /// Lends the board, with the mark up to which its output may leave, if this node runs it in `view`.
     pub fn with_board<R>(&self, view: ViewId, use_board: impl FnOnce(&mut Board, &Mark) -> R) -> Option<R> {
-        self.gate.read().machine.as_ref().filter(|machine| machine.view.id == view)?.with_board(use_board)
+        self.world.read().guest.as_ref().filter(|guest| guest.view().id == view)?.with_board(use_board)
     }
 
     /// A disk request has ended. One from an earlier view means nothing: its id may be another's by now.
@@ -158,27 +144,27 @@ impl Engine {
 
     /// The present view, unless this node is still joining.
     pub fn view(&self) -> Option<Arc<View>> {
-        self.with_machine(|machine| machine.view.clone())
+        self.with_guest(|guest| guest.view().clone())
     }
 
     /// Why this node is no longer a member, if it is not.
     pub fn departure(&self) -> Option<Departure> {
-        self.council.lock().departure
+        self.group.lock().departure
     }
 
     /// This node's account of the guest.
     pub fn status(&self) -> Status {
-        let membership = self.council.lock().membership.status();
-        Status { membership, rollback: self.gate.read().rollback, counters: self.cx.counters() }
+        let membership = self.group.lock().membership.status();
+        Status { membership, rollback: self.world.read().rollback, counters: self.cx.counters() }
     }
 
-    /// Running vCPUs are called back, so that this does not wait for their slices to end.
-    fn shut_gate(&self) -> Shut<'_, Gate> {
-        self.gate.write(|gate| gate.machine.iter().for_each(Machine::call_back_vcpus))
+    /// Running vCPUs are kicked, so that this does not wait for their slices to end.
+    fn stop_world(&self) -> Stopped<'_, Inbox> {
+        self.world.stop(|inbox| inbox.guest.iter().for_each(Dispatcher::kick_vcpus))
     }
 
-    fn with_machine<R>(&self, use_machine: impl FnOnce(&Machine) -> R) -> Option<R> {
-        self.gate.read().machine.as_ref().map(use_machine)
+    fn with_guest<R>(&self, use_guest: impl FnOnce(&Dispatcher) -> R) -> Option<R> {
+        self.world.read().guest.as_ref().map(use_guest)
     }
 }
 
@@ -187,7 +173,7 @@ impl Engine {
     /// The dials, less those that only the host can read: traffic and the vCPUs' time.
     pub fn readings(&self) -> Readings {
         let mut readings = self.cx.readings();
-        self.with_machine(|machine| machine.read_dials(&mut readings));
+        self.with_guest(|guest| guest.read_dials(&mut readings));
         readings
     }
 
@@ -199,47 +185,47 @@ impl Engine {
         recording.take()
     }
 
-    /// Looks at every vCPU once. That may wait for the gate, after which `weigh` says what time it stands for.
+    /// Looks at every vCPU once. That may wait for the world to run, after which `weigh` says what time it stands for.
     pub fn sample(&self, recording: &Arc<Recording>, weigh: impl FnOnce() -> Duration) {
-        let open = self.gate.try_read();
-        let was_shut = open.is_none();
-        let gate = open.unwrap_or_else(|| self.gate.read());
+        let open = self.world.try_read();
+        let was_stopped = open.is_none();
+        let inbox = open.unwrap_or_else(|| self.world.read());
         let weight = weigh();
-        gate.machine.iter().for_each(|machine| machine.sample(recording, weight, was_shut));
+        inbox.guest.iter().for_each(|guest| guest.sample(recording, weight, was_stopped));
     }
 }
 
 /// Membership.
 impl Engine {
     fn report_and_tick(&self, now: Duration) {
-        let council = &mut *self.council.lock();
+        let group = &mut *self.group.lock();
         if let Some((view, epoch, staged)) = self.cx.report.lock().take() {
-            council.membership.handle_staged(view, epoch, staged);
+            group.membership.handle_staged(view, epoch, staged);
         }
-        if now >= council.next_tick {
-            council.next_tick = now + MEMBERSHIP_TICK;
-            council.membership.handle_tick(self.cx.host.now());
+        if now >= group.next_tick {
+            group.next_tick = now + MEMBERSHIP_TICK;
+            group.membership.handle_tick(self.cx.host.now());
         }
-        self.cx.alarm.ring_by(council.next_tick);
-        self.follow(council);
+        self.cx.alarm.ring_by(group.next_tick);
+        self.follow(group);
     }
 
     fn consult<R>(&self, ask: impl FnOnce(&mut Membership, Duration) -> R) -> R {
-        let council = &mut *self.council.lock();
-        let answer = ask(&mut council.membership, self.cx.host.now());
-        self.follow(council);
+        let group = &mut *self.group.lock();
+        let answer = ask(&mut group.membership, self.cx.host.now());
+        self.follow(group);
         answer
     }
 
-    fn follow(&self, council: &mut Council) {
+    fn follow(&self, group: &mut Group) {
         // Events first, since a message may be for a node that one of them connects to.
-        while let Some(event) = council.membership.poll_event() {
+        while let Some(event) = group.membership.poll_event() {
             if let Event::Dropped(departure) = event {
-                council.departure = Some(departure);
+                group.departure = Some(departure);
             }
             self.apply(event);
         }
-        while let Some((to, message)) = council.membership.poll_message() {
+        while let Some((to, message)) = group.membership.poll_message() {
             Envelope::Membership(message).encode(|bytes| self.cx.host.send(to, Lane::Urgent, bytes));
         }
     }
@@ -248,13 +234,15 @@ impl Engine {
         let host = &self.cx.host;
         match event {
             Event::Committed(epoch) => {
-                return self.with_machine(|machine| machine.commit(epoch)).unwrap_or(());
+                return self.with_guest(|guest| guest.commit(epoch)).unwrap_or(());
             }
             Event::Connect(member) => return host.connect(&member),
             Event::Disconnect(node) => return host.disconnect(node),
             Event::Enter(view) => {
                 tracing::info!("entering view {}, of {} nodes", view.id, view.members.len());
-                self.shut_gate().enter(&self.cx, view);
+                let mut deferred = std::mem::take(&mut *self.deferred.lock());
+                self.stop_world().enter(&self.cx, view, &mut deferred);
+                *self.deferred.lock() = deferred;
             }
             Event::Quiesce => self.set_quiescing(true),
             Event::Freeze(reason) => {
@@ -277,14 +265,14 @@ impl Engine {
     }
 
     fn set_frozen(&self, frozen: bool) {
-        let mut gate = self.shut_gate();
+        let mut inbox = self.stop_world();
         self.cx.frozen.store(frozen, Relaxed);
-        gate.frozen_at = frozen.then(|| gate.frozen_at.unwrap_or(self.cx.host.now()));
+        inbox.frozen_at = frozen.then(|| inbox.frozen_at.unwrap_or(self.cx.host.now()));
     }
 
     fn set_quiescing(&self, quiescing: bool) {
-        if let Some(machine) = &mut self.shut_gate().machine {
-            machine.set_quiescing(quiescing);
+        if let Some(guest) = &mut self.stop_world().guest {
+            guest.set_view_planned(quiescing);
         }
     }
 }

@@ -6,6 +6,7 @@ use spanvm_board::DiskRequest;
 pub use spanvm_jit::Options as Translation;
 use spanvm_membership::{Member, View};
 use spanvm_memory::Frame;
+use spanvm_policy::Switches;
 use spanvm_units::{Access, Epoch, Lane, NodeId, PageNumber, ViewId};
 
 /// A change in what a node may do with a page. A view's end ends all of its rights, and is not reported.
@@ -53,13 +54,17 @@ pub trait Host: Send + Sync {
     fn may_gather(&self) -> bool {
         true
     }
+    /// Which heuristics this node uses. Every node must give the same answer.
+    fn switches(&self) -> Switches {
+        Switches::default()
+    }
     /// How many vCPUs this node can run at once.
     fn cores(&self) -> usize;
     /// This node is about to run so many vCPUs.
     fn expect_vcpus(&self, count: usize);
     /// So many of its vCPUs have been interrupted or fenced from another node, or have done that to others. More of
-    /// the same is likely, and [`Engine::work_for_hasty`](crate::Engine::work_for_hasty) would serve it best.
-    fn expect_haste(&self, _vcpus: usize) {}
+    /// the same is likely, and [`Engine::work_for_boosted`](crate::Engine::work_for_boosted) would serve it best.
+    fn expect_boosts(&self, _vcpus: usize) {}
     /// How to translate guest code, unless this node only interprets.
     fn translation(&self) -> Option<Translation>;
 

@@ -4,42 +4,39 @@
 //! either a real node or the simulator, and does nothing except when it is called. Any number of threads
 //! may call it at once.
 //!
-//! Locks are taken in this order: membership, the gate, staging, the board, a shard, a seat or a TLB.
+//! Its modules are in three layers, and each imports only from the layers below.
+//!
+//! | Layer | Modules | Rule |
+//! |---|---|---|
+//! | Routing | `engine`, `dispatch` | Gives each event to its owner, and routes the effects that come back. |
+//! | Owners | `memory`, `vcpus`, `checkpoint`, `devices` | Each keeps its state and its locks private, and never calls another. |
+//! | Services | `node`, `scheduler`, `backend`, `clock`, `wire` | What any owner may use: sending, time, run queues, the CPU, and policy. |
+//!
+//! [`spanvm_sync::Level`] gives the order of all locks. Methods that take `&self` run on many threads at once. Those that
+//! take `&mut self` run while the world is stopped: no vCPU is running, and no message is half handled.
 
-mod benches;
-mod chores;
+mod backend;
+mod checkpoint;
 mod clock;
 mod context;
+mod devices;
+mod dispatch;
 mod engine;
-mod foresight;
-mod gate;
-mod habits;
-mod haste;
-mod hinge;
 mod host;
-mod machine;
-mod patience;
-mod pins;
-mod pressing;
+mod memory;
+mod node;
 mod probe;
-mod runs;
-mod schedule;
-mod scouting;
-mod seat;
-mod sharing;
+mod scheduler;
 mod status;
-mod steering;
-mod stint;
-mod timesheet;
-mod tlbs;
 mod turnover;
-mod waiting;
+mod vcpus;
 pub mod wire;
 
-pub use engine::{BootSpec, Engine};
+pub use backend::TlbSizes;
+pub use dispatch::{BootSpec, Worked, Worker};
+pub use engine::Engine;
 pub use host::{Handover, Host, Translation};
-pub use machine::packing_table_bytes;
+pub use memory::compression_table_bytes;
 pub use probe::Recording;
-pub use schedule::{Worked, Worker};
+pub use spanvm_policy::{Heuristic, Switches};
 pub use status::{Counters, Rollback, Status};
-pub use tlbs::TlbSizes;

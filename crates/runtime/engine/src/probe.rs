@@ -1,19 +1,17 @@
 //! Probes: how a profile looks at a vCPU.
 //!
-//! A probe is a note like any other. A vCPU in its seat is looked at on the spot. One that is running is called
-//! back, and looked at where it stops. So a slice costs nothing until somebody asks.
+//! A probe is a request like any other. A vCPU in its slot is looked at on the spot. One that is running is kicked,
+//! and looked at where it stops. So a slice costs nothing until somebody asks.
 
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
-use spanvm_cpu::{Exit, Hart, Privilege, Tlb};
+use spanvm_policy::Cpu;
 use spanvm_profile::{Code, CodePage, Doing, MissKind, Profile, Sample, Target, Weight};
-use spanvm_units::Access;
-
-use crate::seat::Occupant;
+use spanvm_sync::Mutex;
+use spanvm_units::{Access, PageNumber, VcpuId};
 
 /// One miss in this many is looked at, while anybody wants to know.
 const MISSES_PER_PROBE: u64 = 16;
@@ -22,7 +20,6 @@ const MISSES_PER_PROBE: u64 = 16;
 pub struct Recording {
     /// Whether it wants instructions, pages and misses, or only each vCPU's time.
     is_detailed: bool,
-    /// Taken after every other lock.
     profile: Mutex<Profile>,
 }
 
@@ -36,9 +33,20 @@ pub(crate) struct Recordings {
 /// What a vCPU's TLB knew when its last slice ended, if anybody wanted to know then. Later it may be gone.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Clues {
-    code_page: Option<CodePage>,
+    pub code_page: Option<CodePage>,
     /// The virtual address that it missed.
-    address: Option<u64>,
+    pub address: Option<u64>,
+}
+
+/// A vCPU that is not running, as a probe sees it.
+pub(crate) struct Subject {
+    pub id: VcpuId,
+    pub cpu: Cpu,
+    pub clues: Clues,
+    /// What its last slice ended with.
+    pub was_spinning: bool,
+    pub missed: Option<(PageNumber, Access)>,
+    pub is_waiting: bool,
 }
 
 #[derive(Clone)]
@@ -99,46 +107,22 @@ impl Recordings {
 }
 
 impl Probe {
-    pub fn look_at(self, occupant: &Occupant) {
-        let weight = match (self.question, occupant.last_exit) {
-            (Question::Time(Doing::Running | Doing::Core, nanos), Exit::Spin) => {
+    pub fn look_at(self, Subject { id, cpu, clues, was_spinning, missed, is_waiting }: Subject) {
+        let weight = match (self.question, missed) {
+            (Question::Time(Doing::Running | Doing::Core, nanos), _) if was_spinning => {
                 Weight::Time(Doing::Spinning, nanos)
             }
             (Question::Time(doing, nanos), _) => Weight::Time(doing, nanos),
-            (Question::Miss, _) => Weight::Misses(kind_of_miss(occupant), MISSES_PER_PROBE),
+            (Question::Miss, _) if !is_waiting => Weight::Misses(MissKind::Local, MISSES_PER_PROBE),
+            (Question::Miss, Some((_, Access::Write))) => Weight::Misses(MissKind::Write, MISSES_PER_PROBE),
+            (Question::Miss, _) => Weight::Misses(MissKind::Read, MISSES_PER_PROBE),
         };
         let is_placed = self.recording.is_detailed && !matches!(weight, Weight::Time(Doing::Idle, _));
-        let code = is_placed.then(|| code_of(occupant));
+        let code = is_placed.then_some(Code { pc: cpu.pc, is_user: cpu.is_user, page: clues.code_page });
         let has_missed = matches!(weight, Weight::Time(Doing::Page, _) | Weight::Misses(..));
-        let target = (is_placed && has_missed).then(|| target_of(occupant)).flatten();
-        self.recording.profile.lock().add(Sample { vcpu: occupant.vcpu.hart.id(), weight, code, target });
-    }
-}
-
-fn kind_of_miss(occupant: &Occupant) -> MissKind {
-    match occupant.last_exit {
-        _ if !occupant.parked => MissKind::Local,
-        Exit::Miss { access: Access::Write, .. } => MissKind::Write,
-        _ => MissKind::Read,
-    }
-}
-
-fn code_of(Occupant { vcpu, clues, .. }: &Occupant) -> Code {
-    Code { pc: vcpu.hart.pc, is_user: vcpu.hart.privilege() == Privilege::User, page: clues.code_page }
-}
-
-fn target_of(Occupant { last_exit, clues, .. }: &Occupant) -> Option<Target> {
-    let &Exit::Miss { page, .. } = last_exit else { return None };
-    Some(Target { page, address: clues.address })
-}
-
-impl Clues {
-    pub fn gather(hart: &Hart, tlb: &Tlb, exit: Exit) -> Self {
-        let frame = (hart.privilege() == Privilege::User).then(|| tlb.code_frame(hart)).flatten();
-        Self {
-            code_page: frame.map(|frame| CodePage::of(|offset| frame.load::<8>(offset))),
-            address: if let Exit::Miss { page, .. } = exit { tlb.address_in(hart, page) } else { None },
-        }
+        let missed = missed.filter(|_| is_placed && has_missed);
+        let target = missed.map(|(page, _)| Target { page, address: clues.address });
+        self.recording.profile.lock().add(Sample { vcpu: id, weight, code, target });
     }
 }
 

@@ -8,12 +8,11 @@ use std::io::{self, BufWriter, Write};
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::sbi::{Fence, HartSet};
-use spanvm_memory::{Frame, Packed, Packer, PageBytes, Pool};
+use spanvm_cpu::{Delegation, Progress};
+use spanvm_memory::{Compressed, Compressor, Frame, PageBytes, Pool};
+use spanvm_policy::{Hint, Tally};
 use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId};
-use spanvm_vcpu::{Letter, Part};
-
-use crate::machine::{Errand, Hint};
-use crate::steering::Tally;
+use spanvm_vcpu::{Part, VcpuMessage};
 
 const PIECE_BYTES: usize = 32 << 10;
 /// What a thread keeps of the memory in which it has encoded a long message.
@@ -53,14 +52,14 @@ pub(crate) struct Stamp {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message<'a> {
     Coherence(PageNumber, #[serde(borrow)] Coherence<'a>),
-    Vault(PageNumber, spanvm_protection::Message),
+    Store(PageNumber, spanvm_protection::Message),
     /// For a home: the sender has little room left for writing its dormant copies.
     CreditWanted,
     /// The answer, in pages.
     Credit(u16),
-    Letter(Letter),
-    /// About this vCPU's visit to a page.
-    Errand(VcpuId, PageNumber, Errand),
+    Vcpu(VcpuMessage),
+    /// About this vCPU's delegation to a page.
+    Delegation(VcpuId, PageNumber, Step),
     /// This vCPU fences those of the harts that the receiver runs.
     Fence(VcpuId, HartSet, Fence),
     /// The sender's vCPUs have all done this vCPU's fence.
@@ -69,9 +68,9 @@ pub(crate) enum Message<'a> {
     Marker(Lane),
     /// The marker of the urgent lane, with what the sender's vCPUs did in the epoch.
     Tally(Tally),
-    /// For a lane's teller: the sender has sent its markers, to these peers.
+    /// For a lane's aggregator: the sender has sent its markers, to these peers.
     Marked(Lane, Vec<NodeId>, Option<Tally>),
-    /// From the teller: how many peers have marked the receiver, and the sum of all tallies.
+    /// From the aggregator: how many peers have marked the receiver, and the sum of all tallies.
     MarkersDue(Lane, u32, Option<Tally>),
     /// Without protection there is no log, so the node with the devices hears that the sender has staged.
     Staged,
@@ -79,7 +78,7 @@ pub(crate) enum Message<'a> {
     Committed(Epoch),
     /// For the receiver to run, since the vCPUs moved at the last cut.
     Arrival(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
-    /// For the sender's second to keep: the piece that starts at this offset.
+    /// For the sender's backup to keep: the piece that starts at this offset.
     Checkpoint(Part, usize, #[serde(with = "serde_bytes")] &'a [u8]),
     /// For the receiver to run, at the start of a view.
     Restore(Part, #[serde(with = "serde_bytes")] &'a [u8]),
@@ -112,7 +111,7 @@ pub(crate) enum Claim {
     #[default]
     Ordinary,
     /// Others wait for the writer, so it may use the room that is kept back from ordinary ones.
-    Hasty,
+    Boosted,
     /// The page completes a store across two, and the cut would take the other away. It needs no room.
     Overdraft,
 }
@@ -123,22 +122,55 @@ pub(crate) enum Content<'a> {
     /// The receiver has them.
     Unchanged,
     Zero,
-    Packed(#[serde(with = "packed_bytes", borrow)] Packed<'a>),
+    Compressed(#[serde(with = "compressed_bytes", borrow)] Compressed<'a>),
+}
+
+/// A step of a delegation.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Step {
+    Run(Box<Delegation>),
+    /// The same, on the urgent lane.
+    RunBoosted(Box<Delegation>),
+    /// An interrupt or a fence has come for the vCPU.
+    Recall,
+    Return(Box<Outcome>),
+}
+
+/// What came of a delegation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Outcome {
+    pub progress: Progress,
+    pub has_waited: bool,
+}
+
+impl Coherence<'_> {
+    pub fn is_for_home(&self) -> bool {
+        matches!(self, Self::Request(..) | Self::Release(..) | Self::WriteBack { .. })
+    }
 }
 
 impl Message<'_> {
+    pub fn returning(vcpu: VcpuId, page: PageNumber, outcome: Outcome) -> Self {
+        Self::Delegation(vcpu, page, Step::Return(Box::new(outcome)))
+    }
+
+    /// Whether its lane must be marked at the end of the epoch.
+    pub fn needs_marker(&self) -> bool {
+        !matches!(self, Self::Marker(_) | Self::Marked(..) | Self::MarkersDue(..))
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Letter(_) | Self::Fence(..) | Self::Fenced(_) => Lane::Urgent,
+            Self::Vcpu(_) | Self::Fence(..) | Self::Fenced(_) => Lane::Urgent,
             Self::Tally(_) | Self::Staged | Self::Committed(_) => Lane::Urgent,
             Self::Marked(..) | Self::MarkersDue(..) => Lane::Urgent,
-            Self::Errand(_, _, Errand::Return(_) | Errand::Summon | Errand::HastyVisit(_)) => Lane::Urgent,
-            Self::Coherence(..) | Self::Errand(..) => Lane::Pages,
+            Self::Delegation(_, _, Step::Return(_) | Step::Recall | Step::RunBoosted(_)) => Lane::Urgent,
+            Self::Coherence(..) | Self::Delegation(..) => Lane::Pages,
             Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) => Lane::Bulk,
             Self::Hint(Hint::WorkingSet(_)) => Lane::Bulk,
             Self::Hint(_) => Lane::Urgent,
             Self::CreditWanted | Self::Credit(_) => Lane::Pages,
-            Self::Vault(_, message) => message.lane(),
+            Self::Store(_, message) => message.lane(),
             Self::Marker(lane) => *lane,
         }
     }
@@ -146,11 +178,11 @@ impl Message<'_> {
 
 impl<'a> Content<'a> {
     /// Of a frame that nothing is writing. A missing one is zero.
-    pub fn of(frame: Option<Frame>, packer: &'a mut Packer) -> Self {
+    pub fn of(frame: Option<Frame>, compressor: &'a mut Compressor) -> Self {
         frame
-            .map(|frame| packer.pack(frame))
-            .filter(|packed| !packed.is_blank())
-            .map_or(Self::Zero, Self::Packed)
+            .map(|frame| compressor.compress(frame))
+            .filter(|compressed| !compressed.is_blank())
+            .map_or(Self::Zero, Self::Compressed)
     }
 
     /// The bytes, unless the receiver has them.
@@ -158,7 +190,7 @@ impl<'a> Content<'a> {
         match self {
             Self::Unchanged => None,
             Self::Zero => Some([0; PAGE_BYTES]),
-            Self::Packed(packed) => Some(packed.to_page()),
+            Self::Compressed(compressed) => Some(compressed.to_page()),
         }
     }
 
@@ -167,22 +199,25 @@ impl<'a> Content<'a> {
         match self {
             Self::Unchanged => None,
             Self::Zero => Some(pool.allocate_zeroed()),
-            Self::Packed(packed) => Some(pool.allocate()).inspect(|&frame| packed.unpack(frame)),
+            Self::Compressed(compressed) => {
+                Some(pool.allocate()).inspect(|&frame| compressed.decompress(frame))
+            }
         }
     }
 }
 
-mod packed_bytes {
+mod compressed_bytes {
     use serde::de::Error;
     use serde::{Deserializer, Serializer};
-    use spanvm_memory::Packed;
+    use spanvm_memory::Compressed;
 
-    pub fn serialize<S: Serializer>(packed: &Packed, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(packed.bytes())
+    pub fn serialize<S: Serializer>(compressed: &Compressed, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(compressed.bytes())
     }
 
-    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Packed<'a>, D::Error> {
-        Packed::parse(serde_bytes::deserialize(from)?).ok_or_else(|| D::Error::custom("not a packed page"))
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Compressed<'a>, D::Error> {
+        Compressed::parse(serde_bytes::deserialize(from)?)
+            .ok_or_else(|| D::Error::custom("not a compressed page"))
     }
 }
 

@@ -14,7 +14,7 @@ use parking_lot::{Condvar, Mutex};
 use spanvm_board::boot::Segment;
 use spanvm_board::{Board, DiskRequest, Mark};
 use spanvm_disk::Disks;
-use spanvm_engine::{BootSpec, Engine, Handover, Host, Status, Translation, wire};
+use spanvm_engine::{BootSpec, Engine, Handover, Host, Status, Switches, Translation, wire};
 use spanvm_membership::{Departure, DrainRefused, Member, View};
 use spanvm_memory::Pool;
 use spanvm_profile::{Count, Meter, Profile, Readings};
@@ -69,6 +69,7 @@ struct NodeHost {
     crew: Arc<Crew>,
     audit: Option<Audit>,
     may_gather: bool,
+    switches: Switches,
     most_meshed: usize,
     /// Counts the changes that a client may be waiting for.
     changes: Mutex<u64>,
@@ -89,6 +90,10 @@ impl Guest {
             crew: Arc::new(Crew::new(transport)),
             audit: Audit::if_asked_for(&setup.folder, me.id)?,
             may_gather: std::env::var_os("SPANVM_NO_GATHER").is_none(),
+            switches: std::env::var("SPANVM_WITHOUT")
+                .unwrap_or_default()
+                .parse()
+                .map_err(io::Error::other)?,
             most_meshed: if std::env::var_os("SPANVM_CENSUS").is_some() { 0 } else { MOST_MESHED },
             changes: Mutex::new(0),
             changed: Condvar::new(),
@@ -223,7 +228,7 @@ impl Host for NodeHost {
         Some(Translation::beside(budget_bytes))
     }
 
-    fn expect_haste(&self, vcpus: usize) {
+    fn expect_boosts(&self, vcpus: usize) {
         self.crew.duty.handle_targets(vcpus as u32, self.now());
     }
 
@@ -255,6 +260,10 @@ impl Host for NodeHost {
 
     fn may_gather(&self) -> bool {
         self.may_gather && self.crew.may_gather()
+    }
+
+    fn switches(&self) -> Switches {
+        self.switches
     }
 
     fn cores(&self) -> usize {

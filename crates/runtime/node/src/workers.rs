@@ -166,7 +166,7 @@ impl WorkerThread {
             transport.flush_urgent();
             let mut has_worked = false;
             while self.origin.elapsed() - now < USHERS_ROUND
-                && self.engine.work_for_hasty(&mut self.worker) != Worked::No
+                && self.engine.work_for_boosted(&mut self.worker) != Worked::No
             {
                 has_worked = true;
             }

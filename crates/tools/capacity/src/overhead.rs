@@ -5,7 +5,7 @@
 //! Code, TLBs, packed copies and lanes are held to their terms by whatever allocates them. `docs/scale.md` explains each.
 
 use serde::Serialize;
-use spanvm_engine::{TlbSizes, Translation, packing_table_bytes};
+use spanvm_engine::{TlbSizes, Translation, compression_table_bytes};
 
 /// The program itself, the devices' checkpoints with their pending disk writes, and what the allocator keeps.
 const PROGRAM_BYTES: u64 = 56 << 20;
@@ -47,7 +47,7 @@ impl Overhead {
         let tlbs = (0..=vcpus).map(|seats| TlbSizes::of(seats, cores, budget_bytes as usize));
         let tlbs = tlbs.max_by_key(|tlbs| tlbs.table_bytes() + tlbs.window_bytes()).expect("there is one");
         let history_bytes = MOST_HISTORY_BYTES.min(budget_bytes / BUDGET_PER_HISTORY_BYTE);
-        let packing_bytes = packing_table_bytes(budget_bytes as usize) as u64;
+        let packing_bytes = compression_table_bytes(budget_bytes as usize) as u64;
         Self {
             program_bytes: PROGRAM_BYTES
                 + cores.min(vcpus + 1) as u64 * WORKER_BYTES

@@ -1,19 +1,19 @@
-//! The directory protocol: one [`Directory`] and each node's [`Holdings`], for one page, with no bound on
+//! The directory protocol: one [`Directory`] and each node's [`PageCache`], for one page, with no bound on
 //! how often anything happens.
 //!
 //! The bytes are reduced to whether they are the latest. Every TLB takes all that it is allowed, and every
 //! writer writes all the time, which is the worst case for both rules. Node 0 is the home, and what it says to
 //! itself is delayed like any other message. One node may also translate code from the page, and lose its
 //! vCPUs to a move. One may be *idle*: it writes only now and then, so its write-backs matter, and its copy can return
-//! without its bytes. Every other writer may give up writing unasked, in each way that there is. One may pack its copy,
-//! and unpack it for good or on loan.
+//! without its bytes. Every other writer may give up writing unasked, in each way that there is. One may compress its copy,
+//! and decompress it for good or on temporary frame.
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::hash::{Hash, Hasher};
 use std::rc::Rc;
 
-use spanvm_coherence::{Directory, Fate, HolderAction, Holdings, HomeAction, Place, User, Users, Waiter};
+use spanvm_coherence::{Directory, Fate, HolderAction, HomeAction, PageCache, Place, TlbId, TlbSet, Waiter};
 use spanvm_units::{Access, NodeId, PageNumber};
 
 use crate::search::{Flaw, Model, hash_of, require, search};
@@ -42,12 +42,12 @@ struct State {
 
 #[derive(Clone, Hash)]
 struct Node {
-    holdings: Printed<Holdings<()>>,
+    page_cache: Printed<PageCache<()>>,
     copy: Latest,
     vcpus: [Option<Vcpu>; 2],
-    unmapping: Option<(Keep, Users)>,
+    unmapping: Option<(Keep, TlbSet)>,
     is_idle: bool,
-    has_loan: bool,
+    has_temporary_frame: bool,
 }
 
 #[derive(Clone, Copy, Default, Hash)]
@@ -83,10 +83,10 @@ enum Step {
     Wake { node: usize },
     LoseWritingAtCut { node: usize },
     GiveUpWriting { node: usize },
-    Pack { node: usize },
+    Compress { node: usize },
     Borrow { node: usize },
     Promote { node: usize },
-    EvictPacked { node: usize },
+    EvictCompressed { node: usize },
     Seal { node: usize, vcpu: u16 },
     Move { node: usize },
     Unpin { node: usize, vcpu: u16 },
@@ -98,9 +98,9 @@ struct Protocol {
     links_keep_order: bool,
     /// The node that seals the page, and whose vCPUs move.
     versatile: Option<usize>,
-    /// The node that packs its copy, and how often that has left it without a frame.
-    packer: Option<usize>,
-    packings: usize,
+    /// The node that compresses its copy, and how often that has left it without a frame.
+    compressor: Option<usize>,
+    compressings: usize,
     loses_write_backs: bool,
     writers_give_up: bool,
     /// How many steps have begun an eviction.
@@ -115,7 +115,7 @@ impl Model for Protocol {
 
     fn steps(&self, state: &State) -> Vec<Step> {
         let mut steps = Vec::new();
-        for (node, Node { holdings, vcpus, unmapping, is_idle, .. }) in state.nodes.iter().enumerate() {
+        for (node, Node { page_cache, vcpus, unmapping, is_idle, .. }) in state.nodes.iter().enumerate() {
             for (vcpu, Vcpu { awaits, has_pin, .. }) in (0..).zip(vcpus.iter().flatten()) {
                 if *has_pin {
                     steps.push(Step::Unpin { node, vcpu });
@@ -127,8 +127,8 @@ impl Model for Protocol {
                     }));
                 }
             }
-            let holds = |access| holdings.0.lookup(PAGE, access).is_some();
-            steps.extend(holdings.0.is_dormant(PAGE).then_some(Step::Wake { node }));
+            let holds = |access| page_cache.0.lookup(PAGE, access).is_some();
+            steps.extend(page_cache.0.is_dormant(PAGE).then_some(Step::Wake { node }));
             steps.extend(unmapping.map(|_| Step::FinishUnmap { node }));
             if *is_idle && holds(Access::Write) {
                 steps.extend((0..).zip(vcpus.iter().flatten()).map(|(vcpu, _)| Step::Store { node, vcpu }));
@@ -150,8 +150,8 @@ impl Model for Protocol {
             steps.extend(running.map(|(vcpu, _)| Step::Seal { node, vcpu }));
             steps.extend(unmapping.is_none().then_some(Step::Move { node }));
         }
-        if let Some(node) = self.packer {
-            state.adjust_for_packing(node, &mut steps);
+        if let Some(node) = self.compressor {
+            state.adjust_for_compressing(node, &mut steps);
         }
         for (position, &(link, _)) in state.in_flight.iter().enumerate() {
             let is_oldest = position == 0 || state.in_flight[position - 1].0 != link;
@@ -164,20 +164,21 @@ impl Model for Protocol {
         match step {
             Step::Miss { node, vcpu, access } => {
                 state.nodes[node].vcpu(Waiter(vcpu)).awaits = Some(access);
-                state
-                    .as_holder(node, |holdings, out| holdings.handle_miss(PAGE, access, Waiter(vcpu), out))?;
+                state.as_holder(node, |page_cache, out| {
+                    page_cache.handle_miss(PAGE, access, Waiter(vcpu), out)
+                })?;
             }
             Step::Store { node, vcpu } => {
-                state.as_holder(node, |holdings, _| _ = holdings.map(PAGE, Access::Write, User(vcpu)))?
+                state.as_holder(node, |page_cache, _| _ = page_cache.map(PAGE, Access::Write, TlbId(vcpu)))?
             }
             Step::Evict { node } => {
                 state.as_holder(node, let_the_intruder_through)?;
                 self.evictions += usize::from(state.nodes[node].held().is_none());
             }
-            Step::Wake { node } => state.as_holder(node, |holdings, _| holdings.wake(PAGE))?,
+            Step::Wake { node } => state.as_holder(node, |page_cache, _| page_cache.wake(PAGE))?,
             Step::EndEpoch { node, fate } => {
                 state.nodes[node].protect_tlbs();
-                state.as_holder(node, |holdings, out| holdings.end_epoch(|_| fate, out))?
+                state.as_holder(node, |page_cache, out| page_cache.end_epoch(|_| fate, out))?
             }
             Step::LoseWritingAtCut { node } => {
                 state.lose_writing_at_cut(node)?;
@@ -187,40 +188,42 @@ impl Model for Protocol {
             }
             // As when it wants to translate code from the page. The bytes go with the release.
             Step::GiveUpWriting { node } => state
-                .as_holder(node, |holdings, out| holdings.handle_recall(PAGE, Some(Access::Read), out))?,
-            Step::Pack { node } => {
-                state.nodes[node].has_loan = false;
-                state.as_holder(node, |holdings, out| holdings.pack(PAGE, out))?;
+                .as_holder(node, |page_cache, out| page_cache.handle_recall(PAGE, Some(Access::Read), out))?,
+            Step::Compress { node } => {
+                state.nodes[node].has_temporary_frame = false;
+                state.as_holder(node, |page_cache, out| page_cache.compress(PAGE, out))?;
             }
             Step::Borrow { node } => {
-                (state.nodes[node].has_loan, self.packings) = (true, self.packings + 1);
-                state.as_holder(node, |holdings, _| holdings.handle_unpacked(PAGE, ()))?;
+                (state.nodes[node].has_temporary_frame, self.compressings) = (true, self.compressings + 1);
+                state.as_holder(node, |page_cache, _| page_cache.handle_decompressed(PAGE, ()))?;
             }
-            Step::Promote { node } => state.as_holder(node, |holdings, _| {
-                holdings.handle_unpacked(PAGE, ());
-                holdings.keep_unpacked(PAGE);
+            Step::Promote { node } => state.as_holder(node, |page_cache, _| {
+                page_cache.handle_decompressed(PAGE, ());
+                page_cache.keep_decompressed(PAGE);
             })?,
-            Step::EvictPacked { node } => state.as_holder(node, |holdings, out| holdings.evict(PAGE, out))?,
+            Step::EvictCompressed { node } => {
+                state.as_holder(node, |page_cache, out| page_cache.evict(PAGE, out))?
+            }
             Step::Seal { node, vcpu } => {
                 let mut frame = None;
-                state.as_holder(node, |holdings, out| frame = holdings.seal(PAGE, User(vcpu), out))?;
+                state.as_holder(node, |page_cache, out| frame = page_cache.seal(PAGE, TlbId(vcpu), out))?;
                 state.nodes[node].vcpu(Waiter(vcpu)).has_code |= frame.is_some();
             }
             Step::Move { node } => {
                 let vcpus = state.nodes[node].vcpus.iter_mut().flatten();
                 let pins = vcpus.map(std::mem::take).filter(|vcpu| vcpu.has_pin).count();
-                state.as_holder(node, |holdings, out| {
-                    holdings.forget_waiters(|_| true);
-                    (0..pins).for_each(|_| holdings.unpin(PAGE, out));
+                state.as_holder(node, |page_cache, out| {
+                    page_cache.forget_waiters(|_| true);
+                    (0..pins).for_each(|_| page_cache.unpin(PAGE, out));
                 })?;
             }
             Step::Unpin { node, vcpu } => {
                 state.nodes[node].vcpu(Waiter(vcpu)).has_pin = false;
-                state.as_holder(node, |holdings, out| holdings.unpin(PAGE, out))?;
+                state.as_holder(node, |page_cache, out| page_cache.unpin(PAGE, out))?;
             }
             Step::FinishUnmap { node } => {
                 state.nodes[node].cut_down_tlbs();
-                state.as_holder(node, |holdings, out| holdings.handle_unmapped(PAGE, out))?;
+                state.as_holder(node, |page_cache, out| page_cache.handle_unmapped(PAGE, out))?;
             }
             Step::Deliver { link: Link::From(node) | Link::To(node), position } => {
                 let (_, message) = state.in_flight.remove(position);
@@ -250,12 +253,12 @@ impl Model for Protocol {
 impl State {
     fn new(vcpus_per_node: &[usize]) -> Self {
         let node = |&vcpus: &usize| Node {
-            holdings: Printed::new(Holdings::new(1)),
+            page_cache: Printed::new(PageCache::new(1)),
             copy: false,
             vcpus: [0, 1].map(|vcpu| (vcpu < vcpus).then(Vcpu::default)),
             unmapping: None,
             is_idle: false,
-            has_loan: false,
+            has_temporary_frame: false,
         };
         let nodes = vcpus_per_node.iter().map(node).collect();
         Self {
@@ -266,24 +269,26 @@ impl State {
         }
     }
 
-    /// Nothing waits for a packed page, and no epoch ends during a loan.
-    fn adjust_for_packing(&self, node: usize, steps: &mut Vec<Step>) {
-        let Node { has_loan, unmapping, .. } = self.nodes[node];
-        let packed = self.nodes[node].packed();
+    /// Nothing waits for a compressed page, and no epoch ends during a temporary frame.
+    fn adjust_for_compressing(&self, node: usize, steps: &mut Vec<Step>) {
+        let Node { has_temporary_frame, unmapping, .. } = self.nodes[node];
+        let compressed = self.nodes[node].compressed();
         steps.retain(|step| match *step {
-            Step::Miss { node: other, .. } => other != node || packed.is_none(),
+            Step::Miss { node: other, .. } => other != node || compressed.is_none(),
             Step::EndEpoch { node: other, .. } | Step::LoseWritingAtCut { node: other } => {
-                other != node || !has_loan
+                other != node || !has_temporary_frame
             }
             _ => true,
         });
-        if packed.is_none() {
-            return steps
-                .extend((has_loan || self.nodes[node].held().is_some()).then_some(Step::Pack { node }));
+        if compressed.is_none() {
+            return steps.extend(
+                (has_temporary_frame || self.nodes[node].held().is_some()).then_some(Step::Compress { node }),
+            );
         }
-        steps.extend([Step::Borrow { node }, Step::Promote { node }, Step::EvictPacked { node }]);
+        steps.extend([Step::Borrow { node }, Step::Promote { node }, Step::EvictCompressed { node }]);
         let is_staging = self.in_flight.iter().any(|(_, message)| matches!(message, Message::WriteBack(_)));
-        let can_cut = packed == Some(Access::Write) && unmapping.is_none() && !has_loan && !is_staging;
+        let can_cut =
+            compressed == Some(Access::Write) && unmapping.is_none() && !has_temporary_frame && !is_staging;
         steps.extend(self.nodes[node].fates().map(|fate| Step::EndEpoch { node, fate }).filter(|_| can_cut));
     }
 
@@ -295,11 +300,11 @@ impl State {
     /// The home loses it at any cut, and here writes to the last moment. A copy takes two, with no write between them.
     fn lose_writing_at_cut(&mut self, node: usize) -> Result<(), Flaw> {
         if node == HOME {
-            return self.as_holder(node, |holdings, out| holdings.end_epoch(|_| Fate::KeptIfUsed, out));
+            return self.as_holder(node, |page_cache, out| page_cache.end_epoch(|_| Fate::KeptIfUsed, out));
         }
         self.nodes[node].protect_tlbs();
-        self.as_holder(node, |holdings, out| {
-            (0..2).for_each(|_| holdings.end_epoch(|_| Fate::KeptIfUsed, out))
+        self.as_holder(node, |page_cache, out| {
+            (0..2).for_each(|_| page_cache.end_epoch(|_| Fate::KeptIfUsed, out))
         })
     }
 
@@ -329,7 +334,7 @@ impl State {
                 self.home_frame = bytes;
             }
             Message::Recall(keep) => {
-                self.as_holder(node, |holdings, out| holdings.handle_recall(PAGE, keep, out))?
+                self.as_holder(node, |page_cache, out| page_cache.handle_recall(PAGE, keep, out))?
             }
             Message::Grant(access, bytes) => {
                 let place = match bytes {
@@ -340,8 +345,8 @@ impl State {
                         Place::Copy(())
                     }
                 };
-                self.as_holder(node, |holdings, out| {
-                    outcome = holdings.handle_grant(PAGE, access, place, out)
+                self.as_holder(node, |page_cache, out| {
+                    outcome = page_cache.handle_grant(PAGE, access, place, out)
                 })?;
             }
         }
@@ -367,14 +372,14 @@ impl State {
     fn as_holder(
         &mut self,
         number: usize,
-        event: impl FnOnce(&mut Holdings<()>, &mut Vec<HolderAction<()>>),
+        event: impl FnOnce(&mut PageCache<()>, &mut Vec<HolderAction<()>>),
     ) -> Result<(), Flaw> {
-        let (mut actions, Node { holdings, vcpus, is_idle, .. }) = (Vec::new(), &mut self.nodes[number]);
-        holdings.change(|holdings| {
-            event(holdings, &mut actions);
-            for (user, vcpu) in (0..).zip(vcpus.iter_mut().flatten()) {
+        let (mut actions, Node { page_cache, vcpus, is_idle, .. }) = (Vec::new(), &mut self.nodes[number]);
+        page_cache.change(|page_cache| {
+            event(page_cache, &mut actions);
+            for (tlb, vcpu) in (0..).zip(vcpus.iter_mut().flatten()) {
                 let mut accesses = [Access::Write, Access::Read].into_iter().skip((*is_idle).into());
-                let mapped = accesses.find_map(|access| holdings.map(PAGE, access, User(user)));
+                let mapped = accesses.find_map(|access| page_cache.map(PAGE, access, TlbId(tlb)));
                 vcpu.tlb = vcpu.tlb.max(mapped.map(|((), access)| access));
             }
         });
@@ -387,7 +392,7 @@ impl State {
             HolderAction::Request { page: PAGE, access } => {
                 self.send(Link::From(number), Message::Request(access))
             }
-            HolderAction::Unmap { page: PAGE, keep, users, .. } => node.unmapping = Some((keep, users)),
+            HolderAction::Unmap { page: PAGE, keep, tlbs, .. } => node.unmapping = Some((keep, tlbs)),
             HolderAction::Release { page: PAGE, is_written, keep, .. } => {
                 let bytes = (is_written && number != HOME).then_some(node.copy);
                 node.copy &= keep.is_some();
@@ -403,7 +408,7 @@ impl State {
             HolderAction::Wake { page: PAGE, waiter } => {
                 let need = node.vcpu(waiter).awaits.take().ok_or("a vCPU is woken twice")?;
                 node.vcpu(waiter).has_pin = true;
-                require(node.holdings.0.lookup(PAGE, need).is_some(), "a vCPU is woken for nothing")?;
+                require(node.page_cache.0.lookup(PAGE, need).is_some(), "a vCPU is woken for nothing")?;
             }
             _about_the_intruder => {}
         }
@@ -442,8 +447,8 @@ impl Node {
 
     /// An idle node has rights that it has not yet put in a TLB.
     fn access(&self) -> Option<Access> {
-        let dormant = self.holdings.0.is_dormant(PAGE).then_some(Access::Write);
-        self.mapped().max(self.held().filter(|_| self.is_idle)).max(self.packed()).max(dormant)
+        let dormant = self.page_cache.0.is_dormant(PAGE).then_some(Access::Write);
+        self.mapped().max(self.held().filter(|_| self.is_idle)).max(self.compressed()).max(dormant)
     }
 
     /// Only an idle node has write-backs that matter, which a dormant copy's do.
@@ -451,14 +456,14 @@ impl Node {
         [Fate::KeptIfUsed, Fate::Kept].into_iter().chain(self.is_idle.then_some(Fate::Dormant))
     }
 
-    fn packed(&self) -> Option<Access> {
-        self.holdings.0.pages().find(|(_, _, frame)| frame.is_none()).map(|(_, access, _)| access)
+    fn compressed(&self) -> Option<Access> {
+        self.page_cache.0.pages().find(|(_, _, frame)| frame.is_none()).map(|(_, access, _)| access)
     }
 
     fn held(&self) -> Option<Access> {
         [Access::Write, Access::Read]
             .into_iter()
-            .find(|&access| self.holdings.0.lookup(PAGE, access).is_some())
+            .find(|&access| self.page_cache.0.lookup(PAGE, access).is_some())
     }
 
     fn mapped(&self) -> Option<Access> {
@@ -471,7 +476,7 @@ impl Node {
 
     fn keeps_what_is_pinned(&self) -> bool {
         self.vcpus.iter().flatten().all(|vcpu| !vcpu.has_pin)
-            || self.holdings.0.lookup(PAGE, Access::Read).is_some()
+            || self.page_cache.0.lookup(PAGE, Access::Read).is_some()
     }
 
     fn protect_tlbs(&mut self) {
@@ -479,10 +484,10 @@ impl Node {
     }
 
     fn cut_down_tlbs(&mut self) {
-        let (keep, users) = self.unmapping.take().expect("an unmap is under way");
-        for user in users.below(self.vcpus.len()).map(|User(number)| Waiter(number)) {
-            self.vcpu(user).tlb = self.vcpu(user).tlb.min(keep);
-            self.vcpu(user).has_code &= keep.is_some();
+        let (keep, tlbs) = self.unmapping.take().expect("an unmap is under way");
+        for tlb in tlbs.below(self.vcpus.len()).map(|TlbId(number)| Waiter(number)) {
+            self.vcpu(tlb).tlb = self.vcpu(tlb).tlb.min(keep);
+            self.vcpu(tlb).has_code &= keep.is_some();
         }
     }
 }
@@ -526,20 +531,20 @@ fn id(node: usize) -> NodeId {
     NodeId(node as u32)
 }
 
-fn let_the_intruder_through(holdings: &mut Holdings<()>, out: &mut Vec<HolderAction<()>>) {
-    holdings.handle_miss(INTRUDER, Access::Read, Waiter(0), out);
-    holdings.handle_grant(INTRUDER, Access::Read, Place::Copy(()), out).expect("it was requested");
+fn let_the_intruder_through(page_cache: &mut PageCache<()>, out: &mut Vec<HolderAction<()>>) {
+    page_cache.handle_miss(INTRUDER, Access::Read, Waiter(0), out);
+    page_cache.handle_grant(INTRUDER, Access::Read, Place::Copy(()), out).expect("it was requested");
     // Often, since the turn mostly falls on the intruder, which is pinned.
     for _ in 0..600 {
-        if holdings.has_surplus()
-            && let Some(page) = holdings.choose_copy()
+        if page_cache.has_surplus()
+            && let Some(page) = page_cache.choose_copy()
         {
-            holdings.evict(page, out);
+            page_cache.evict(page, out);
         }
     }
-    holdings.unpin(INTRUDER, out);
-    holdings.handle_recall(INTRUDER, None, out);
-    holdings.handle_unmapped(INTRUDER, out);
+    page_cache.unpin(INTRUDER, out);
+    page_cache.handle_recall(INTRUDER, None, out);
+    page_cache.handle_unmapped(INTRUDER, out);
 }
 
 impl Protocol {
@@ -547,8 +552,8 @@ impl Protocol {
         Self {
             links_keep_order: true,
             versatile,
-            packer: None,
-            packings: 0,
+            compressor: None,
+            compressings: 0,
             loses_write_backs: false,
             writers_give_up: true,
             evictions: 0,
@@ -609,12 +614,12 @@ fn a_copy_that_returns_without_its_bytes_has_lost_no_write() {
 }
 
 #[test]
-fn a_packed_copy_keeps_its_rights_and_its_writes() {
+fn a_compressed_copy_keeps_its_rights_and_its_writes() {
     for (vcpus, versatile) in [([1, 1], Some(1)), ([1, 2], None)] {
-        let mut protocol = Protocol { packer: Some(1), ..Protocol::sound(versatile) };
+        let mut protocol = Protocol { compressor: Some(1), ..Protocol::sound(versatile) };
         let states = search(&mut protocol, State::new(&vcpus).with_idle(1)).unwrap();
-        assert!(protocol.packings > 0, "the page is never packed");
-        println!("directory, with {vcpus:?} vCPUs and packing: {states} states");
+        assert!(protocol.compressings > 0, "the page is never compressed");
+        println!("directory, with {vcpus:?} vCPUs and compressing: {states} states");
     }
 }
 

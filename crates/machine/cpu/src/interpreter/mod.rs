@@ -4,12 +4,12 @@
 //! it checks none of them. The outer loop deals with whatever ended the stretch, and looks at all three again.
 
 mod atomic;
+mod delegation;
 mod fetch;
 mod float;
 mod integer;
 mod memory;
 mod system;
-mod visit;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -24,8 +24,8 @@ use crate::mmu::{Mmu, Obstacle, offset_of};
 use crate::tlb::Tlb;
 use crate::trap::Exception;
 pub use atomic::leads_to_store_conditional;
+pub use delegation::{Delegation, Progress, Standstill, Watch};
 use fetch::{CodePage, DecodeCache};
-pub use visit::{Progress, Standstill, Visit, Watch};
 
 /// Runs a hart until it needs something from outside.
 ///

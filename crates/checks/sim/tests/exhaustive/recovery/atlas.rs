@@ -1,6 +1,6 @@
 //! The states of single nodes, by number.
 //!
-//! A vault owns frames, and cannot be copied. So a node's state is kept as inputs that lead to it, and each
+//! A home store owns frames, and cannot be copied. So a node's state is kept as inputs that lead to it, and each
 //! new input is tried once, on a replay. There are far fewer states of a node than of the cluster.
 
 use std::rc::Rc;

@@ -1,10 +1,10 @@
-//! One node: the production [`Epochs`] and [`Vault`], joined as the engine joins them.
+//! One node: the production [`Epochs`] and [`HomeStore`], joined as the engine joins them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use spanvm_memory::{Frame, Pool};
-use spanvm_protection::{self as protection, Action, Epochs, Shard, Step, Vault, Violation};
+use spanvm_protection::{self as protection, Action, Epochs, HomeStore, Shard, Step, Violation};
 use spanvm_units::{Epoch, Lane, NodeId, PAGE_BYTES, PageNumber};
 
 use super::history::{History, SHAPE};
@@ -17,8 +17,8 @@ const SEEDS_PER_EPOCH: usize = 1;
 pub enum Message {
     /// A writer gives a page back, with these bits of its first word flipped.
     Release(PageNumber, u64),
-    Vault(PageNumber, protection::Message),
-    /// The one on the pages lane also stands for the urgent lane's, which guards nothing in a vault.
+    HomeStore(PageNumber, protection::Message),
+    /// The one on the pages lane also stands for the urgent lane's, which guards nothing in a home store.
     Marker(Lane),
 }
 
@@ -50,7 +50,7 @@ pub struct Facts {
 
 pub struct Node {
     me: NodeId,
-    vault: Vault,
+    home_store: HomeStore,
     frames: Vec<Frame>,
     pub facts: Facts,
     pub sent: Vec<(NodeId, Message)>,
@@ -60,7 +60,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Release(..) => Lane::Pages,
-            Self::Vault(_, message) => message.lane(),
+            Self::HomeStore(_, message) => message.lane(),
             Self::Marker(lane) => *lane,
         }
     }
@@ -75,8 +75,8 @@ impl Node {
         let (history, must_stage, report, demanded, pages) = Default::default();
         let facts =
             Facts { history, epochs: Epochs::new(Epoch(0), 0, 1), must_stage, report, demanded, pages };
-        let vault = Vault::new(me, SHAPE, Shard { number: 0, count: 1 }, pool);
-        Self { me, vault, frames, facts, sent: Vec::new() }
+        let home_store = HomeStore::new(me, SHAPE, Shard { number: 0, count: 1 }, pool);
+        Self { me, home_store, frames, facts, sent: Vec::new() }
     }
 
     /// All of its state, with each frame's content in the place of its address.
@@ -89,7 +89,7 @@ impl Node {
                 text
             }
         };
-        self.frames.iter().fold(format!("{:?} {:?}", self.facts, self.vault), with_content)
+        self.frames.iter().fold(format!("{:?} {:?}", self.facts, self.home_store), with_content)
     }
 
     pub fn handle(&mut self, input: &Input) -> Result<(), Violation> {
@@ -98,31 +98,31 @@ impl Node {
         match *input {
             Input::Receive(epoch, ref message) => self.receive(epoch, message, &mut actions)?,
             Input::Write(page, bits) => {
-                let frame = self.vault.frame_to_write(page, self.facts.epochs.running());
+                let frame = self.home_store.frame_to_write(page, self.facts.epochs.running());
                 frame.store::<8>(0, frame.load::<8>(0) ^ bits);
             }
             Input::Demand(page) => {
                 self.facts.demanded.insert(page);
-                self.vault.demand(page, &mut actions);
+                self.home_store.demand(page, &mut actions);
             }
             Input::Cut => self.cut(),
             Input::Stage => {
                 self.facts.must_stage = false;
-                self.facts.epochs.handle_shard_staged(self.vault.stage(SEEDS_PER_EPOCH, &mut actions));
+                self.facts.epochs.handle_shard_staged(self.home_store.stage(SEEDS_PER_EPOCH, &mut actions));
             }
             Input::Commit => self.commit(),
             Input::Enter(history) => self.enter(history, &mut actions),
         }
         for action in actions {
             match action {
-                Action::Send(to, page, message) => self.sent.push((to, Message::Vault(page, message))),
+                Action::Send(to, page, message) => self.sent.push((to, Message::HomeStore(page, message))),
                 Action::Found(page) => drop(self.facts.demanded.remove(&page)),
             }
         }
         self.take_steps();
         for (page, word) in &mut self.facts.pages {
-            let content = self.vault.frame(*page).map_or(0, |frame| frame.load::<8>(0));
-            *word = (!self.vault.is_lost(*page)).then_some(content);
+            let content = self.home_store.frame(*page).map_or(0, |frame| frame.load::<8>(0));
+            *word = (!self.home_store.is_lost(*page)).then_some(content);
         }
         Ok(())
     }
@@ -137,12 +137,14 @@ impl Node {
         }
         match *message {
             Message::Release(page, bits) => {
-                let mut content = self.vault.frame(page).map_or([0; PAGE_BYTES], Frame::to_bytes);
+                let mut content = self.home_store.frame(page).map_or([0; PAGE_BYTES], Frame::to_bytes);
                 content.iter_mut().zip(bits.to_le_bytes()).for_each(|(byte, flips)| *byte ^= flips);
-                self.vault.take_back(page, epoch, &content);
+                self.home_store.take_back(page, epoch, &content);
                 Ok(())
             }
-            Message::Vault(page, ref message) => self.vault.handle_message(page, message.clone(), out),
+            Message::HomeStore(page, ref message) => {
+                self.home_store.handle_message(page, message.clone(), out)
+            }
             Message::Marker(Lane::Bulk) => self.facts.epochs.handle_marker(Lane::Bulk),
             Message::Marker(_) => [Lane::Urgent, Lane::Pages]
                 .into_iter()
@@ -157,7 +159,7 @@ impl Node {
 
     fn commit(&mut self) {
         self.facts.epochs.commit();
-        self.vault.commit();
+        self.home_store.commit();
         self.facts.report = None;
     }
 
@@ -166,7 +168,7 @@ impl Node {
             self.commit();
         }
         let view = history.view();
-        self.vault.enter_view(&view, out);
+        self.home_store.enter_view(&view, out);
         let at_home = (0..SHAPE.ram_pages).map(PageNumber).filter(|&page| view.home_of(page) == self.me);
         self.facts = Facts {
             history,

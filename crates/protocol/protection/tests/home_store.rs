@@ -1,0 +1,246 @@
+//! Two homes and their parity, under writes of every density, against plain copies of the pages.
+
+use std::sync::Arc;
+
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use spanvm_membership::{Inheritance, Member, Resume, Shape, Stripe, View};
+use spanvm_memory::{Frame, PageBytes, Pool};
+use spanvm_protection::{Action, Changes, Delta, HomeStore, Message, Piece, Shard, Violation};
+use spanvm_units::{Epoch, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId, ViewId};
+
+const SHAPE: Shape =
+    Shape { vcpus: 1, ram_pages: 64, slab_pages: 32, protect: true, interpret: false, disk_pages: 0 };
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+const HOLDER: usize = 2;
+
+struct Cluster {
+    view: View,
+    pool: Arc<Pool>,
+    home_stores: [HomeStore; 3],
+    pages: Vec<PageBytes>,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let member = |id| Member { id, address: ([127, 0, 0, 1], 0).into(), pid: 0, budget_pages: 1024 };
+        let mut view = spanvm_membership::first_view(SHAPE, NODES.map(member).into()).unwrap();
+        let slabs = vec![SlabId(0), SlabId(1)];
+        view.homes = NODES[..HOLDER].into();
+        view.stripes = vec![Stripe { id: StripeId(0), slabs, holder: NODES[HOLDER], seeded: true }];
+        let pool = Arc::new(Pool::new(1024, None).unwrap());
+        let mut home_stores =
+            NODES.map(|id| HomeStore::new(id, SHAPE, Shard { number: 0, count: 1 }, pool.clone()));
+        home_stores.iter_mut().for_each(|home_store| home_store.enter_view(&view, &mut Vec::new()));
+        Self { view, pool, home_stores, pages: vec![[0; PAGE_BYTES]; SHAPE.ram_pages as usize] }
+    }
+
+    fn home(&mut self, page: PageNumber) -> &mut HomeStore {
+        &mut self.home_stores[self.view.home_of(page).index() - 1]
+    }
+
+    fn write(&mut self, page: PageNumber, epoch: u64, in_place: bool, change: impl FnOnce(&mut PageBytes)) {
+        change(&mut self.pages[page.index()]);
+        let content = self.pages[page.index()];
+        match in_place {
+            true => self.home(page).frame_to_write(page, Epoch(epoch)).write(0, &content),
+            false => self.home(page).take_back(page, Epoch(epoch), &content),
+        }
+    }
+
+    fn write_at_random(&mut self, epoch: u64, rng: &mut ChaCha8Rng) {
+        for _ in 0..rng.random_range(0..150) {
+            let (page, in_place) = (PageNumber(rng.random_range(0..SHAPE.ram_pages)), rng.random_ratio(1, 8));
+            let (stores, longest) = ((1 << rng.random_range(0..10)) - 1, 1 << rng.random_range(0..8));
+            self.write(page, epoch, in_place, |bytes| {
+                for _ in 0..stores {
+                    let start = rng.random_range(0..PAGE_BYTES);
+                    let run = &mut bytes[start..PAGE_BYTES.min(start + rng.random_range(1..=longest))];
+                    if rng.random() { rng.fill(run) } else { run.fill(0) }
+                }
+            });
+        }
+    }
+
+    /// Stages the oldest open epoch.
+    fn stage(&mut self) {
+        self.stage_and_seed(0);
+    }
+
+    fn stage_and_seed(&mut self, pages: usize) {
+        let mut actions = Vec::new();
+        self.home_stores.iter_mut().for_each(|home_store| assert!(home_store.stage(pages, &mut actions)));
+        self.deliver(actions);
+    }
+
+    fn deliver(&mut self, mut actions: Vec<Action>) {
+        while let Some(action) = actions.pop() {
+            if let Action::Send(to, page, message) = action {
+                self.home_stores[to.index() - 1].handle_message(page, message, &mut actions).unwrap();
+            }
+        }
+    }
+
+    /// The first home is lost, and the others go back to a commit.
+    fn fail_over(&mut self, committed: u64) {
+        let from = self.view.stripes.remove(0);
+        let resume = Resume { epoch: Epoch(committed), vcpu_sources: Vec::new(), devices_source: NODES[1] };
+        (self.view.id, self.view.resume, self.view.homes[0]) = (ViewId(2), Some(resume), NODES[HOLDER]);
+        self.view.inheritances = vec![Inheritance { slab: SlabId(0), from }];
+        let mut actions = Vec::new();
+        self.home_stores[1..]
+            .iter_mut()
+            .for_each(|home_store| home_store.enter_view(&self.view, &mut actions));
+        self.deliver(actions);
+    }
+}
+
+fn assert_pages_are(cluster: &mut Cluster, committed: Vec<[u8; PAGE_BYTES]>, seed: u64) {
+    for (page, wanted) in (0..).map(PageNumber).zip(committed) {
+        let found = cluster.home(page).frame(page).map_or([0; PAGE_BYTES], Frame::to_bytes);
+        assert!(!cluster.home(page).is_lost(page) && found == wanted, "seed {seed}, page {page}");
+    }
+}
+
+#[test]
+fn writes_of_every_density_are_undone_and_rebuilt_as_of_the_last_commit() {
+    for (seed, seeded_pages) in (0..200).flat_map(|seed| [(seed, 0), (seed, usize::MAX)]) {
+        let (mut rng, mut cluster) = (ChaCha8Rng::seed_from_u64(seed), Cluster::new());
+        let (last_commit, mut committed) = (rng.random_range(0..5), cluster.pages.clone());
+        cluster.write_at_random(1, &mut rng);
+        for epoch in 1..=last_commit + 1 {
+            let staged = cluster.pages.clone();
+            cluster.write_at_random(epoch + 1, &mut rng);
+            cluster.stage_and_seed(seeded_pages);
+            if epoch <= last_commit {
+                cluster.home_stores.iter_mut().for_each(HomeStore::commit);
+                committed = staged;
+            }
+        }
+        cluster.fail_over(last_commit);
+        assert_pages_are(&mut cluster, committed, seed);
+    }
+}
+
+#[test]
+fn writes_and_losses_between_the_pieces_of_staging_and_of_a_commit_spoil_nothing() {
+    for seed in 0..200 {
+        let (mut rng, mut cluster) = (ChaCha8Rng::seed_from_u64(seed), Cluster::new());
+        let (last_commit, mut committed) = (rng.random_range(0..4), cluster.pages.clone());
+        cluster.write_at_random(1, &mut rng);
+        for epoch in 1..=last_commit + 1 {
+            let staged = cluster.pages.clone();
+            for _ in 0..rng.random_range(0..4) {
+                let (piece, mut actions) = (Piece::of_bytes(rng.random_range(0..30_000)), Vec::new());
+                cluster.home_stores[HOLDER].update_parity(piece);
+                cluster.home_stores[rng.random_range(0..HOLDER)].stage_some(piece, &mut actions);
+                cluster.deliver(actions);
+                cluster.write_at_random(epoch + 1, &mut rng);
+            }
+            if epoch <= last_commit {
+                cluster.stage();
+                cluster.home_stores.iter_mut().for_each(HomeStore::commit);
+                committed = staged;
+            }
+        }
+        cluster.fail_over(last_commit);
+        assert_pages_are(&mut cluster, committed, seed);
+    }
+}
+
+#[test]
+fn scattered_store_takes_one_cell_of_undo_and_a_commit_frees_it() {
+    let mut cluster = Cluster::new();
+    let pages = || (0..SHAPE.slab_pages).map(PageNumber);
+    pages().for_each(|page| cluster.write(page, 1, false, |bytes| bytes[808..816].fill(7)));
+    assert_eq!(cluster.home_stores[0].undo_bytes(Epoch(1)), 64 * pages().count());
+    cluster.stage();
+    assert_eq!(cluster.pool.usage().ram_pages, pages().count() + 2);
+    cluster.home_stores.iter_mut().for_each(HomeStore::commit);
+    assert!(!cluster.home_stores[HOLDER].update_parity(Piece::WHOLE));
+    assert_eq!(cluster.pool.usage().ram_pages, 2 * pages().count());
+}
+
+#[test]
+fn page_that_comes_back_again_and_again_takes_no_more_undo() {
+    let mut cluster = Cluster::new();
+    for count in 0..10_000u64 {
+        cluster.write(PageNumber(3), 1, false, |bytes| bytes[..8].copy_from_slice(&count.to_le_bytes()));
+    }
+    assert_eq!(cluster.home_stores[0].undo_bytes(Epoch(1)), 64);
+}
+
+#[test]
+fn page_that_changes_wholly_takes_one_page_of_undo() {
+    let mut cluster = Cluster::new();
+    (1..10).for_each(|byte| cluster.write(PageNumber(3), 1, false, |bytes| bytes.fill(byte)));
+    assert_eq!(cluster.home_stores[0].undo_bytes(Epoch(1)), PAGE_BYTES);
+}
+
+#[test]
+fn page_that_is_cleared_after_a_cut_is_still_seeded_as_the_cut_found_it() {
+    let (mut cluster, page) = (Cluster::new(), PageNumber(3));
+    cluster.view.stripes[0].seeded = false;
+    cluster
+        .home_stores
+        .iter_mut()
+        .for_each(|home_store| home_store.enter_view(&cluster.view, &mut Vec::new()));
+    cluster.write(page, 1, false, |bytes| bytes[9] = 1);
+    cluster.write(page, 2, true, |bytes| bytes.fill(0));
+    cluster.home(page).shed_if_blank(page);
+    for _ in 1..=2 {
+        cluster.stage_and_seed(usize::MAX);
+        cluster.home_stores.iter_mut().for_each(HomeStore::commit);
+    }
+    cluster.fail_over(2);
+    assert!(cluster.home(page).frame(page).is_none_or(Frame::is_blank));
+}
+
+#[test]
+fn mangled_deltas_from_a_peer_are_refused_or_harmless() {
+    let (mut rng, mut cluster) = (ChaCha8Rng::seed_from_u64(1), Cluster::new());
+    cluster.write(PageNumber(0), 1, false, |bytes| bytes[40..200].fill(1));
+    let mut actions = Vec::new();
+    cluster.home_stores[0].stage(0, &mut actions);
+    let [Action::Send(_, page, Message::Changes(changes))] = &actions[..] else { panic!("{actions:?}") };
+    let sound: Vec<u8> = postcard::from_bytes(&postcard::to_stdvec(changes).unwrap()).unwrap();
+    let mut receive = |bytes: &[u8]| {
+        let bytes = postcard::to_stdvec(bytes).unwrap();
+        let changes: Changes = postcard::from_bytes(&bytes).unwrap();
+        let _ = postcard::from_bytes::<Delta>(&bytes).unwrap().check();
+        cluster.home_stores[HOLDER].handle_message(*page, Message::Changes(changes), &mut Vec::new())
+    };
+    (1..sound.len()).for_each(|cut| assert_eq!(receive(&sound[..cut]), Err(Violation::MalformedDelta)));
+    for _ in 0..20_000 {
+        let mut mangled = sound.clone();
+        mangled[rng.random_range(4..sound.len())] = rng.random();
+        mangled[rng.random_range(12..sound.len())..].shuffle(&mut rng);
+        let _ = receive(&mangled);
+    }
+    cluster.home_stores[HOLDER].commit();
+    cluster.home_stores[HOLDER].update_parity(Piece::WHOLE);
+}
+
+#[test]
+fn held_rebuild_brings_back_only_what_is_demanded_until_it_is_resumed() {
+    let (mut cluster, mut actions) = (Cluster::new(), Vec::new());
+    let pages = [PageNumber(0), PageNumber(1)];
+    for page in pages {
+        cluster.home(page).take_back(page, Epoch(1), &[7; PAGE_BYTES]);
+    }
+    cluster.stage();
+    cluster.home_stores.iter_mut().for_each(HomeStore::commit);
+    cluster.home_stores[HOLDER].hold_background_rebuild();
+    cluster.fail_over(1);
+
+    cluster.home_stores[HOLDER].demand(pages[1], &mut actions);
+    cluster.deliver(std::mem::take(&mut actions));
+    assert_eq!(pages.map(|page| cluster.home(page).is_lost(page)), [true, false]);
+    cluster.home_stores[HOLDER].resume_background_rebuild(&mut actions);
+    cluster.deliver(actions);
+    assert_eq!(
+        pages.map(|page| cluster.home(page).frame(page).map(Frame::to_bytes)),
+        [Some([7; PAGE_BYTES]); 2]
+    );
+}

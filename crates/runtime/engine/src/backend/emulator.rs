@@ -1,0 +1,263 @@
+//! The emulator as a backend: a hart runs in the translator or the interpreter, with a TLB that it borrows for the run.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use spanvm_coherence::{TlbId, TlbSet};
+use spanvm_cpu::{Bus, Delegation, Exit, Hart, Lookup, Privilege, Satp, Tlb};
+use spanvm_jit::Translator;
+use spanvm_membership::View;
+use spanvm_memory::Frame;
+use spanvm_policy::{Advice, Guess, SliceAdvice};
+use spanvm_profile::CodePage;
+use spanvm_units::{Access, GuestTime, PageNumber};
+use spanvm_vcpu::Vcpu;
+
+use super::runahead::Runahead;
+use super::tlbs::{Fenced, Tlbs};
+use super::{Backend, GuestMemory, Run, Serial, Stop, Survey, observe, time_slice};
+use crate::context::Context;
+use crate::probe::Clues;
+
+/// The longest that a worker stays away from the network and the other vCPUs.
+const INTERPRETED_SLICE_INSTRUCTIONS: u64 = 20_000;
+const TRANSLATED_SLICE_INSTRUCTIONS: u64 = 200_000;
+/// A slice looks for a spin after these too, since a parked vCPU often holds the lock that another wants.
+const EARLY_PIECES_INSTRUCTIONS: [u64; 2] = [8_000, 32_000];
+
+pub(crate) struct Emulator {
+    translator: Option<Arc<Translator>>,
+    tlbs: Tlbs,
+    /// One for each slot.
+    kicks: Box<[Kick]>,
+}
+
+#[derive(Default)]
+#[repr(align(64))]
+struct Kick(AtomicBool);
+
+#[derive(Default)]
+pub(crate) struct EmulatorWorker {
+    /// The TLB that is in this thread's caches.
+    tlb: TlbId,
+    runahead: Runahead,
+}
+
+/// A hart with all that it needs to run.
+pub(super) struct Core<'a, M> {
+    pub hart: &'a mut Hart,
+    pub tlb: &'a mut Tlb,
+    bus: MemoryBus<'a, M>,
+    translator: Option<&'a Translator>,
+    kick: &'a AtomicBool,
+    /// The address space for which the TLB was lent.
+    satp: Satp,
+}
+
+struct MemoryBus<'a, M> {
+    memory: &'a mut M,
+    tlb: TlbId,
+    fenced: &'a mut Fenced,
+    has_missed_load: bool,
+}
+
+impl Emulator {
+    /// For a node that is about to run so many vCPUs.
+    pub fn new(cx: &Context, view: &View, vcpus: usize) -> Self {
+        Self {
+            translator: cx.translator.clone().filter(|_| !view.shape.interpret),
+            tlbs: Tlbs::new(vcpus, cx, view),
+            kicks: (0..vcpus).map(|_| Kick::default()).collect(),
+        }
+    }
+}
+
+impl Backend for Emulator {
+    type VcpuContext = Fenced;
+    type WorkerContext = EmulatorWorker;
+
+    fn run(&self, run: Run, memory: &mut impl GuestMemory) -> Stop {
+        let Run { slot, vcpu, context: fenced, worker, advice, .. } = run;
+        if let Some(hold) = advice.timer_hold {
+            vcpu.hart.hold_timer(hold.instructions, hold.most_instructions, hold.ticks);
+        }
+        let (id, mut tlb) = self.tlbs.lend(slot, &vcpu.hart, fenced, worker.tlb);
+        let mut core = Core {
+            satp: vcpu.hart.satp(),
+            hart: &mut vcpu.hart,
+            tlb: &mut tlb,
+            bus: MemoryBus { memory, tlb: id, fenced, has_missed_load: false },
+            translator: self.translator.as_deref(),
+            kick: &self.kicks[slot].0,
+        };
+        let mut exit = core.run_slice(advice, run.time_slice, self.kicks.len());
+        let full_slice = core.slice_instructions();
+        if let Exit::Miss { page, access } = &mut exit {
+            let load_at = core.bus.has_missed_load.then_some(vcpu.hart.pc);
+            *access = follow_advice(
+                memory.handle_miss(*page, *access, load_at),
+                *page,
+                vcpu,
+                (id, &mut tlb),
+                memory,
+            );
+        }
+        let clues = if run.wants_clues { gather_clues(&vcpu.hart, &tlb, exit) } else { Clues::default() };
+        self.tlbs.take_back(id, tlb, fenced, |page| memory.handle_revoked(page));
+        worker.tlb = id;
+        Stop { exit, clues, full_slice }
+    }
+
+    fn set_kicked(&self, slot: usize, is_kicked: bool) {
+        self.kicks[slot].0.store(is_kicked, Relaxed);
+    }
+
+    fn is_kicked(&self, slot: usize) -> bool {
+        self.kicks[slot].0.load(Relaxed)
+    }
+
+    fn revoke(&self, page: PageNumber, keep: Option<Access>, tlbs: TlbSet, is_awaited: bool) -> usize {
+        let kick = |slot: usize| {
+            if is_awaited {
+                self.set_kicked(slot, true)
+            }
+        };
+        tlbs.below(self.tlbs.len()).filter(|&tlb| !self.tlbs.forget(tlb, page, keep, kick)).count()
+    }
+
+    fn revoke_writes(&mut self) {
+        self.tlbs.forget_writes();
+    }
+
+    fn next_fence(&self) -> Serial {
+        self.tlbs.next_serial()
+    }
+
+    fn fence(&self, vcpu: &mut Fenced, range: Option<Range<u64>>, asid: Option<u16>, fence: Option<Serial>) {
+        vcpu.add(range, asid, fence);
+    }
+
+    fn fork(&self, vcpu: &Vcpu, worker: &mut EmulatorWorker) {
+        worker.runahead.fork(&vcpu.hart);
+    }
+
+    fn run_ahead(&self, worker: &mut EmulatorWorker, memory: &impl Survey, now: GuestTime) -> Vec<Guess> {
+        worker.runahead.run(memory, self.translator.as_deref(), now)
+    }
+}
+
+/// Returns the access to request.
+fn follow_advice(
+    advice: Advice,
+    page: PageNumber,
+    vcpu: &Vcpu,
+    (id, tlb): (TlbId, &mut Tlb),
+    memory: &mut impl GuestMemory,
+) -> Access {
+    match advice {
+        Advice::FetchPage(access) => access,
+        Advice::TimeSlice => Access::Write,
+        Advice::Delegate(access) => {
+            let pin_code = |code| memory.pin_code(code, id, vcpu.hart.retired());
+            if let Some(delegation) = Delegation::begin(&vcpu.hart, tlb, page, pin_code) {
+                memory.delegate(page, delegation, observe(vcpu));
+            }
+            access
+        }
+    }
+}
+
+fn gather_clues(hart: &Hart, tlb: &Tlb, exit: Exit) -> Clues {
+    let frame = (hart.privilege() == Privilege::User).then(|| tlb.code_frame(hart)).flatten();
+    Clues {
+        code_page: frame.map(|frame| CodePage::of(|offset| frame.load::<8>(offset))),
+        address: if let Exit::Miss { page, .. } = exit { tlb.address_in(hart, page) } else { None },
+    }
+}
+
+impl<M: GuestMemory> Core<'_, M> {
+    fn run_slice(&mut self, advice: SliceAdvice, time_slice: Option<PageNumber>, vcpus: usize) -> Exit {
+        let limit = advice.limit.unwrap_or(self.slice_instructions());
+        let exit = match time_slice {
+            Some(page) => time_slice::run(self, page, vcpus),
+            None if advice.looks_for_spin => self.execute_in_pieces(limit),
+            None => self.execute(limit),
+        };
+        if advice.looks_for_spin { self.look_for_spin(exit) } else { exit }
+    }
+
+    fn execute_in_pieces(&mut self, mut left: u64) -> Exit {
+        for piece in EARLY_PIECES_INSTRUCTIONS {
+            if left < 2 * piece {
+                break;
+            }
+            let exit = self.execute(piece);
+            let exit = self.look_for_spin(exit);
+            if exit != Exit::Limit || !self.may_go_on() || self.kick.load(Relaxed) {
+                return exit;
+            }
+            left -= piece;
+        }
+        self.execute(left)
+    }
+
+    fn look_for_spin(&mut self, exit: Exit) -> Exit {
+        match exit {
+            Exit::Limit if self.may_go_on() => {
+                spanvm_cpu::run_looking_for_spin(self.hart, self.tlb, &mut self.bus)
+            }
+            exit => exit,
+        }
+    }
+
+    pub fn execute(&mut self, limit: u64) -> Exit {
+        assert!(self.may_go_on(), "a slice ends with its address space");
+        match self.translator {
+            Some(translator) => translator.run(self.hart, self.tlb, &mut self.bus, limit, self.kick),
+            None => spanvm_cpu::run(self.hart, self.tlb, &mut self.bus, limit, self.kick),
+        }
+    }
+
+    /// Only the interpreter can stop after exactly one instruction.
+    pub fn step(&mut self) -> Exit {
+        assert!(self.may_go_on(), "a slice ends with its address space");
+        spanvm_cpu::run(self.hart, self.tlb, &mut self.bus, 1, self.kick)
+    }
+
+    /// Whether the hart may still use its TLB. For any other address space, that may have another vCPU's old translations.
+    pub fn may_go_on(&self) -> bool {
+        self.hart.satp() == self.satp
+    }
+
+    pub fn slice_instructions(&self) -> u64 {
+        if self.translator.is_some() { TRANSLATED_SLICE_INSTRUCTIONS } else { INTERPRETED_SLICE_INSTRUCTIONS }
+    }
+
+    pub fn memory(&mut self) -> &mut M {
+        self.bus.memory
+    }
+}
+
+impl<M: GuestMemory> Bus for MemoryBus<'_, M> {
+    fn frame(&mut self, page: PageNumber, access: Access) -> Lookup {
+        self.memory.map(page, access, self.tlb)
+    }
+
+    fn seal(&mut self, page: PageNumber) -> Option<Frame> {
+        self.memory.seal(page, self.tlb)
+    }
+
+    fn note_missed_load(&mut self) {
+        self.has_missed_load = true;
+    }
+
+    fn note_fence(&mut self, range: Option<Range<u64>>, asid: Option<u16>) {
+        self.fenced.add_done(self.tlb.0.into(), range, asid);
+    }
+
+    fn now(&self) -> GuestTime {
+        self.memory.now()
+    }
+}

@@ -1,0 +1,329 @@
+//! Ending an epoch on a node: the cut, the staging and the commit. [`Epochs`] gives the order.
+//!
+//! A guest that is not protected has epochs only so that its vCPUs can move. Nothing is kept from them, and no output waits
+//! for them. It has no log, so the node with the devices counts the nodes that have staged, and says when all have.
+
+mod markers;
+mod saved;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use spanvm_membership::Staged;
+use spanvm_policy::{Tally, WINDOW_TICKS};
+use spanvm_profile::Count;
+use spanvm_protection::{self as protection, Awaited, Epochs, Pace, Seeding, StagedShard, Step};
+use spanvm_sync::{Level, Mutex};
+use spanvm_units::{Epoch, GuestTime, Lane, NodeId, VcpuId};
+use spanvm_vcpu::Part;
+
+use self::markers::Markers;
+pub(crate) use self::saved::{InFlight, Saved, SavedState};
+use crate::node::{Crossing, LocalNode};
+use crate::scheduler::{Rank, Task};
+use crate::wire::{Message, Refused, encode_in_pieces};
+
+pub(crate) struct Checkpoints(Mutex<State>);
+
+/// The checkpoints that a node keeps from view to view: its own parts', and those of the node that it is the backup of.
+#[derive(Default)]
+pub(crate) struct Kept {
+    parts: protection::Checkpoints<Part>,
+    /// The guest's time once every node had cut the committed epoch. Nothing in that epoch can have seen a later one.
+    pub time: GuestTime,
+}
+
+/// Something that has happened to the epoch that is being staged.
+pub(crate) enum Event<'a> {
+    /// This node has nothing more on a lane for it. The urgent lane has this node's tally.
+    LaneDone(Lane, Option<Tally>),
+    Marker(Lane, Option<Tally>),
+    Marked(Lane, &'a [NodeId], Option<Tally>),
+    MarkersDue(Lane, u32, Option<Tally>),
+    ShardStaged(StagedShard),
+    /// A node has staged an epoch of an unprotected guest.
+    PeerStaged,
+    Committed(Epoch),
+}
+
+/// What staging needs of the other owners.
+pub(crate) enum Effect {
+    /// A vCPU that has moved at the cut stays on this node.
+    Arrive(VcpuId, Saved),
+    /// The vCPUs have moved, and every message that crossed the cut is in their checkpoints.
+    CrossingDone,
+    /// The epoch has committed. [`Checkpoints::handle_undo_freed`] must follow.
+    Commit(Epoch),
+}
+
+/// What else may make a cut due.
+#[derive(Clone, Copy)]
+pub(crate) struct Demands {
+    pub is_quiescing: bool,
+    pub output_waits: bool,
+    pub halt_waits: bool,
+    pub is_nearly_full: bool,
+}
+
+struct State {
+    epochs: Epochs,
+    shards: usize,
+    pace: Pace,
+    seeding: Seeding,
+    markers: Markers,
+    kept: Kept,
+    /// This node's parts as the cut found them, until all that was in flight to them has come.
+    saving: BTreeMap<Part, Saved>,
+    cut_at: Duration,
+    /// When the last committed epoch was cut.
+    committed_at: Duration,
+    /// The guest's time once every node had cut the epoch that is being staged.
+    staged_time: GuestTime,
+    /// How many pages each shard may seed in this epoch, and how many they have all sent.
+    seeds: usize,
+    sent_seeds: usize,
+    /// Whether this node had nothing left to seed or rebuild when it last staged.
+    is_whole: bool,
+    /// Whether the guest has done nothing here since the cut.
+    is_quiesced: bool,
+    /// How many nodes have staged, if this one counts them for an unprotected guest.
+    reports: usize,
+}
+
+impl Checkpoints {
+    pub fn new(node: &LocalNode, kept: Kept, shards: usize, pace: Pace, undo_pages: usize) -> Self {
+        let (committed, now) = (Epoch(node.epoch.0 - 1), node.host_time());
+        let epochs = match node.has_sparse_markers() {
+            true => Epochs::with_census(committed, shards),
+            false => Epochs::new(committed, node.view.members.len() - 1, shards),
+        };
+        let (markers, saving, seeds, sent_seeds, is_whole, is_quiesced, reports) = Default::default();
+        let state = State {
+            epochs,
+            shards,
+            pace,
+            seeding: Seeding::new(undo_pages),
+            markers,
+            staged_time: kept.time,
+            kept,
+            saving,
+            cut_at: now,
+            committed_at: now,
+            seeds,
+            sent_seeds,
+            is_whole,
+            is_quiesced,
+            reports,
+        };
+        Self(Mutex::new(Level::Checkpoints, state))
+    }
+
+    /// Ends the view, and drops what has not committed.
+    pub fn leave(self) -> Kept {
+        let mut kept = self.0.into_inner().kept;
+        kept.parts.roll_back();
+        kept
+    }
+
+    /// A part as of the last commit, which this node must have.
+    pub fn committed(&mut self, part: Part) -> Vec<u8> {
+        self.0.get_mut().kept.parts.committed(&part).expect("a source has the part").to_vec()
+    }
+
+    /// When the last committed epoch was cut.
+    pub fn committed_at(&self) -> Duration {
+        self.0.lock().committed_at
+    }
+
+    /// Whether the guest has done nothing here since the last cut.
+    pub fn is_quiesced(&self) -> bool {
+        self.0.lock().is_quiesced
+    }
+
+    /// The guest runs again, though it had stopped for a planned view.
+    pub fn handle_resumed(&mut self) {
+        self.0.get_mut().is_quiesced = false;
+    }
+
+    /// When this node should end the epoch, if it can.
+    pub fn cut_due_at(&self, node: &LocalNode, demands: Demands) -> Option<Duration> {
+        let state = self.0.lock();
+        if state.epochs.staging().is_some() {
+            return None;
+        } else if node.is_move_due() || demands.halt_waits {
+            return Some(Duration::ZERO);
+        }
+        let awaited = match (demands.is_quiescing, demands.output_waits || !state.is_whole) {
+            (true, _) => Awaited::AtStandstill,
+            (false, true) => Awaited::InPassing,
+            (false, false) => Awaited::No,
+        };
+        let paced = node.is_protected().then(|| state.pace.cut_due_at(demands.is_nearly_full, awaited));
+        let window = Duration::from_nanos(WINDOW_TICKS * GuestTime::NANOS_PER_TICK);
+        let judged = node.policy.placer.awaits_tally(node.now()).then_some(state.cut_at + window);
+        paced.into_iter().chain(judged).min()
+    }
+
+    /// A peer is running in a later epoch. Returns the one that must have committed, if this node is still staging it.
+    pub fn check_later(&mut self, epoch: Epoch) -> Result<Option<Epoch>, Refused> {
+        let epochs = &self.0.get_mut().epochs;
+        epochs.check_later(epoch)?;
+        Ok(epochs.staging())
+    }
+
+    /// Ends the running epoch, which was allowed to change so many of this home's pages. Returns the limit for the next.
+    pub fn cut(
+        &mut self,
+        node: &LocalNode,
+        parts: BTreeMap<Part, Saved>,
+        written_pages: usize,
+        is_quiesced: bool,
+    ) -> usize {
+        let (state, now) = (self.0.get_mut(), node.host_time());
+        let seeds = if node.policy.grace.defers_rebuild() { 0 } else { state.seeding.pages() };
+        state.seeds = seeds.div_ceil(state.shards);
+        (state.saving, state.cut_at, state.is_quiesced) = (parts, now, is_quiesced);
+        state.pace.handle_cut(written_pages, now);
+        state.epochs.cut();
+        assert_eq!(state.epochs.running(), node.epoch.next());
+        state.pace.limit_pages()
+    }
+
+    /// Adds what was in flight at the cut to the checkpoint of the part that it is for.
+    pub fn amend(&self, work: InFlight) -> Result<(), Refused> {
+        let mut state = self.0.lock();
+        let saved = state.saving.get_mut(&work.recipient());
+        saved.map(|saved| saved.amend(work)).ok_or(Refused::Misplaced("work that came after its marker"))
+    }
+
+    /// Keeps a piece of another node's checkpoint.
+    pub fn keep_piece(&self, part: Part, offset: usize, piece: &[u8]) -> Result<(), Refused> {
+        let mut state = self.0.lock();
+        state.epochs.staging().ok_or(Refused::Misplaced("a checkpoint before its cut"))?;
+        Ok(state.kept.parts.stage(part, offset, piece)?)
+    }
+
+    /// How many pages each shard may seed in the epoch that is being staged.
+    pub fn seeds_per_shard(&self) -> usize {
+        self.0.lock().seeds
+    }
+
+    /// Takes an event, and every step that it allows.
+    pub fn handle(&self, node: &LocalNode, event: Event, out: &mut Vec<Effect>) -> Result<(), Refused> {
+        let state = &mut *self.0.lock();
+        let State { markers, epochs, .. } = state;
+        match event {
+            Event::LaneDone(lane, tally) => markers.send(node, epochs, lane, tally),
+            Event::Marker(lane, tally) => markers::receive(node, epochs, lane, tally)?,
+            Event::Marked(lane, peers, tally) => markers.aggregate(node, epochs, lane, peers, tally)?,
+            Event::MarkersDue(lane, count, tally) => markers::expect(node, epochs, lane, count, tally)?,
+            Event::ShardStaged(StagedShard { is_whole, seeds }) => {
+                epochs.handle_shard_staged(is_whole);
+                state.sent_seeds += seeds;
+            }
+            Event::PeerStaged => state.count_report(node, out)?,
+            Event::Committed(epoch) => state.commit(epoch, out),
+        }
+        while let Some(step) = state.epochs.poll_step() {
+            state.take_step(node, step, out);
+        }
+        Ok(())
+    }
+
+    /// The epoch that has just committed had taken so much undo.
+    pub fn handle_undo_freed(&self, node: &LocalNode, undo_bytes: usize) {
+        let (state, now) = (&mut *self.0.lock(), node.host_time());
+        let (took, seeds) = (now - state.cut_at, std::mem::take(&mut state.sent_seeds));
+        state.pace.handle_commit(undo_bytes, now);
+        if state.seeding.is_tried_by(seeds) {
+            state.seeding.handle_commit(took, state.pace.limit_pages());
+        }
+        node.count(Count::CommitMicros, took.as_micros() as u64);
+        tracing::debug!(
+            lasted = ?state.cut_at - state.committed_at,
+            ?took,
+            limit_pages = state.pace.limit_pages(),
+            seeds,
+            whole = state.is_whole,
+            instructions = node.cx.meter.total(Count::Instructions),
+            misses = node.cx.meter.total(Count::Misses),
+            "epoch {} commits",
+            state.epochs.committed()
+        );
+        state.committed_at = state.cut_at;
+        node.cx.alarm.ring_now();
+    }
+}
+
+impl State {
+    fn take_step(&mut self, node: &LocalNode, step: Step, out: &mut Vec<Effect>) {
+        match step {
+            Step::StagePages => {
+                (0..self.shards).for_each(|shard| node.enqueue(Task::Stage(shard), Rank::Pinning))
+            }
+            Step::SendCheckpoint => {
+                let have_moved = node.crossing(self.epochs.committed().next()) == Crossing::Move;
+                self.staged_time = node.now();
+                self.pace.handle_busiest_writer(node.policy.placer.decide(have_moved).written_pages);
+                self.send_checkpoints(node, have_moved, out);
+            }
+            Step::SendBulkMarkers => self.markers.send(node, &mut self.epochs, Lane::Bulk, None),
+            Step::Report { epoch, whole } if node.is_protected() => {
+                self.is_whole = whole && node.cx.host.are_disks_whole(node.view.id);
+                let staged = Staged { whole: self.is_whole, quiesced: self.is_quiesced };
+                *node.cx.report.lock() = Some((node.view.id, epoch, staged));
+                node.cx.alarm.ring_now();
+            }
+            Step::Report { .. } if node.view.devices == node.id => {
+                self.count_report(node, out).expect("the epoch has been cut")
+            }
+            Step::Report { .. } => node.send(node.view.devices, Message::Staged),
+        }
+    }
+
+    /// Each goes to the node that the view names for its part, and to that node's backup.
+    fn send_checkpoints(&mut self, node: &LocalNode, have_moved: bool, out: &mut Vec<Effect>) {
+        for (part, saved) in std::mem::take(&mut self.saving) {
+            let host = if let Part::Vcpu(vcpu) = part { node.view.host_of(vcpu) } else { node.view.devices };
+            for keeper in node.view.seconds.get(&host).into_iter().flat_map(|&backup| [host, backup]) {
+                encode_in_pieces(&saved, |offset, piece| match keeper == node.id {
+                    true => self.kept.parts.stage(part, offset, piece).expect("a part is saved once"),
+                    false => node.send(keeper, Message::Checkpoint(part, offset, piece)),
+                });
+            }
+            match part {
+                Part::Vcpu(vcpu) if have_moved && node.host_of(vcpu) == node.id => {
+                    out.push(Effect::Arrive(vcpu, saved))
+                }
+                Part::Vcpu(vcpu) if have_moved => {
+                    let bytes = postcard::to_stdvec(&saved).expect("a checkpoint can be encoded");
+                    node.send(node.host_of(vcpu), Message::Arrival(vcpu, &bytes));
+                }
+                _ => {}
+            }
+        }
+        out.extend(have_moved.then_some(Effect::CrossingDone));
+    }
+
+    fn count_report(&mut self, node: &LocalNode, out: &mut Vec<Effect>) -> Result<(), Refused> {
+        let epoch =
+            self.epochs.staging().filter(|_| !node.is_protected()).ok_or(Refused::Misplaced("a report"))?;
+        self.reports = (self.reports + 1) % node.view.members.len();
+        if self.reports == 0 {
+            node.view.peers_of(node.id).for_each(|peer| node.send(peer, Message::Committed(epoch)));
+            self.commit(epoch, out);
+        }
+        Ok(())
+    }
+
+    /// A peer's message may have said so already.
+    fn commit(&mut self, epoch: Epoch, out: &mut Vec<Effect>) {
+        if epoch > self.epochs.committed() {
+            self.epochs.commit();
+            assert_eq!(self.epochs.committed(), epoch, "epochs commit in order");
+            self.kept.parts.commit();
+            self.kept.time = self.staged_time;
+            out.push(Effect::Commit(epoch));
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The checkpoint of a part: one vCPU, or all of the devices.
+
+use serde::{Deserialize, Serialize};
+use spanvm_board::Board;
+use spanvm_cpu::Progress;
+use spanvm_units::{GuestTime, VcpuId};
+use spanvm_vcpu::{Part, Payload, Vcpu, VcpuMessage};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Saved {
+    pub state: SavedState,
+    /// No later than this can the part have seen the clock.
+    pub time: GuestTime,
+    /// Sent before their senders' cuts, and delivered after this one.
+    pub crossing: Vec<VcpuMessage>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum SavedState {
+    Vcpu(Box<Vcpu>),
+    Devices(Box<Board>),
+}
+
+/// Work that was in flight to a part at its cut, and so [belongs in its checkpoint](crate::node::Crossing).
+pub(crate) enum InFlight<'a> {
+    Message(VcpuMessage),
+    /// What a delegation has done. The vCPU was parked at the cut, so its checkpoint is the state in which it left.
+    Delegation(VcpuId, &'a Progress),
+}
+
+impl InFlight<'_> {
+    pub fn recipient(&self) -> Part {
+        match *self {
+            Self::Message(message) => message.recipient(),
+            Self::Delegation(vcpu, _) => Part::Vcpu(vcpu),
+        }
+    }
+}
+
+impl Saved {
+    pub(super) fn amend(&mut self, work: InFlight) {
+        match (work, &mut self.state) {
+            // The queue keeps repeats as a count, so it is bounded where a list of messages is not.
+            (
+                InFlight::Message(VcpuMessage::ToVcpu(_, Payload::Interrupt { from, interrupt })),
+                SavedState::Vcpu(vcpu),
+            ) => vcpu.queue_interrupt(from, interrupt),
+            (InFlight::Message(message), _) => self.crossing.push(message),
+            (InFlight::Delegation(_, progress), SavedState::Vcpu(vcpu)) => vcpu.handle_delegation(progress),
+            (InFlight::Delegation(..), SavedState::Devices(_)) => unreachable!("a delegation is a vCPU's"),
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Running the board, and holding back what it says to the world.
+//!
+//! The board is scheduled like a vCPU, and waits for pages like one. What it sends out is *released* up to
+//! the mark that it had at the cut of the last committed epoch, or at once if the guest is not protected.
+//!
+//! Its effects must happen in the order in which it made them: a line that is raised and then lowered must not arrive the
+//! other way round. So they are not returned, but handed to the caller's [`Wiring`] while the board is still locked.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use spanvm_board::{Board, DiskOp, DiskRequest, Dma, Mark, Miss, Progress, StreamId};
+use spanvm_planted::{planted, strikes};
+use spanvm_sync::{Level, Mutex};
+use spanvm_units::{GuestTime, PageNumber};
+use spanvm_vcpu::VcpuMessage;
+
+use crate::node::LocalNode;
+use crate::scheduler::{Rank, Task};
+
+/// The rest of the guest, as the devices see it.
+pub(crate) trait Wiring: Dma {
+    fn send(&mut self, message: VcpuMessage);
+    /// Requests a page. [`Devices::handle_grant`] follows.
+    fn request(&mut self, miss: Miss);
+    fn unpin(&mut self, page: PageNumber);
+}
+
+pub(crate) struct Devices {
+    state: Mutex<State>,
+    is_scheduled: AtomicBool,
+    /// Pages that were granted for the board's next turn.
+    pins: Mutex<Vec<PageNumber>>,
+    /// Whether the world waits for something that the running epoch has done.
+    output_waits: AtomicBool,
+    /// Whether that is the guest's end, so that a longer epoch would gain nothing.
+    halt_waits: AtomicBool,
+}
+
+struct State {
+    board: Board,
+    released: Mark,
+    at_cut: Mark,
+    next_disk_request: u64,
+    alarm: Option<GuestTime>,
+}
+
+impl Devices {
+    /// Devices at power-on or as of a commit, so that all their output so far is safe.
+    pub fn new(board: Board) -> Self {
+        let state =
+            State { released: board.mark(), at_cut: board.mark(), board, next_disk_request: 0, alarm: None };
+        let (is_scheduled, pins, output_waits, halt_waits) = Default::default();
+        Self { state: Mutex::new(Level::Board, state), is_scheduled, pins, output_waits, halt_waits }
+    }
+
+    pub fn output_waits(&self) -> bool {
+        self.output_waits.load(SeqCst)
+    }
+
+    pub fn halt_waits(&self) -> bool {
+        self.halt_waits.load(SeqCst)
+    }
+
+    /// Lends the board, with the mark up to which its output is released.
+    pub fn with_board<R>(
+        &self,
+        node: &LocalNode,
+        wiring: &mut impl Wiring,
+        use_board: impl FnOnce(&mut Board, &Mark) -> R,
+    ) -> R {
+        let state = &mut *self.state.lock();
+        let result = use_board(&mut state.board, &state.released);
+        self.follow_board(node, state, wiring);
+        self.schedule(node);
+        result
+    }
+
+    /// Gives the board its turn.
+    pub fn run(&self, node: &LocalNode, wiring: &mut impl Wiring) {
+        let state = &mut *self.state.lock();
+        self.is_scheduled.store(false, SeqCst);
+        let pins = std::mem::take(&mut *self.pins.lock());
+        let input_room = |board: &Board| StreamId::ALL.map(|stream| board.input_room(stream));
+        let room_before = input_room(&state.board);
+
+        let progress = state.board.advance(wiring, node.now());
+        pins.into_iter().for_each(|page| wiring.unpin(page));
+        match progress {
+            Ok(Progress::Idle) => {}
+            Ok(Progress::More) => self.schedule(node),
+            Err(miss) => wiring.request(miss),
+        }
+        self.follow_board(node, state, wiring);
+        // The alarm may have gone off, and the deadline be the same.
+        node.set_alarm(Task::Devices, &mut state.alarm, None);
+        node.set_alarm(Task::Devices, &mut state.alarm, state.board.deadline());
+        if input_room(&state.board) != room_before {
+            node.cx.host.wake_clients();
+        }
+    }
+
+    pub fn schedule(&self, node: &LocalNode) {
+        if !self.is_scheduled.swap(true, SeqCst) {
+            node.enqueue(Task::Devices, Rank::Pinning);
+        }
+    }
+
+    /// The node has a new scheduler.
+    pub fn reschedule(&mut self, node: &LocalNode) {
+        *self.is_scheduled.get_mut() = false;
+        self.schedule(node);
+    }
+
+    /// A page that the board has requested is here, and pinned.
+    pub fn handle_grant(&self, node: &LocalNode, page: PageNumber) {
+        self.pins.lock().push(page);
+        self.schedule(node);
+    }
+
+    /// The board as this epoch leaves it.
+    pub fn cut(&mut self) -> Board {
+        (*self.output_waits.get_mut(), *self.halt_waits.get_mut()) = (false, false);
+        let state = self.state.get_mut();
+        state.at_cut = state.board.mark();
+        state.board.clone()
+    }
+
+    /// The epoch that was cut last has committed, so its output may leave.
+    pub fn commit(&self, node: &LocalNode, wiring: &mut impl Wiring) {
+        let state = &mut *self.state.lock();
+        if node.is_protected() && state.released != state.at_cut {
+            state.released = state.at_cut.clone();
+            self.follow_board(node, state, wiring);
+            node.cx.host.wake_clients();
+        }
+    }
+
+    /// Passes on what the board has for vCPUs, disks and clients.
+    fn follow_board(&self, node: &LocalNode, state: &mut State, wiring: &mut impl Wiring) {
+        while let Some(event) = state.board.poll_event() {
+            wiring.send(event.into());
+        }
+        let (mark, host) = (state.board.mark(), &node.cx.host);
+        let releases_early = planted("early-output") || planted("no-freeze") && node.is_frozen();
+        if (!node.is_protected() || releases_early) && mark != state.released {
+            state.released = mark;
+            host.wake_clients();
+        } else if node.is_protected() && mark != state.at_cut {
+            let has_just_halted = mark.halted && !state.at_cut.halted && !self.halt_waits.swap(true, SeqCst);
+            if !self.output_waits.swap(true, SeqCst) || has_just_halted {
+                node.cx.alarm.ring_now();
+            }
+        }
+        for request in state.board.disk_requests(state.next_disk_request, &state.released) {
+            match request.op {
+                DiskOp::Write { .. } if strikes("dropped-disk-write", 10) => {
+                    host.submit_to_disks(node.view.id, &DiskRequest { op: DiskOp::Flush, ..*request })
+                }
+                _ => host.submit_to_disks(node.view.id, request),
+            }
+            state.next_disk_request = request.id + 1;
+        }
+    }
+}

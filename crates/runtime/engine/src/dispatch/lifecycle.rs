@@ -1,0 +1,297 @@
+//! What concerns every owner at once: starting a view, cutting an epoch, and leaving the view. The world is stopped for each.
+//!
+//! A new view keeps the home stores, the committed checkpoints and the time of their commit, and otherwise only hints. Every
+//! part is restored from its checkpoint, even one that stays where it was, so a failover, a join and a drain all take the
+//! same path. Nothing here takes time in proportion to the guest's memory.
+//!
+//! The clock goes back with everything else. If it ran on, a kernel would charge the time that was undone to whichever
+//! tasks were running at the commit, and then keep each of them waiting for as long.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use spanvm_board::boot::Segment;
+use spanvm_board::{Board, Config};
+use spanvm_membership::View;
+use spanvm_planted::planted;
+use spanvm_policy::{Offer, Policy, Tally};
+use spanvm_protection::Pace;
+use spanvm_units::{Epoch, GuestTime, Lane, NodeId, PageNumber, VcpuId};
+use spanvm_vcpu::{Part, VcpuMessage};
+
+use super::Dispatcher;
+use crate::backend::Backend;
+use crate::checkpoint::{Checkpoints, Demands, Event, Kept, Saved, SavedState};
+use crate::clock::Clock;
+use crate::context::Context;
+use crate::devices::Devices;
+use crate::memory::{DeferredFree, LastingMemory, Memory};
+use crate::node::LocalNode;
+use crate::vcpus::Vcpus;
+use crate::wire::{Message, Refused};
+
+/// What every founding node needs to know to switch a guest on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BootSpec {
+    /// The first view.
+    pub view: Arc<View>,
+    /// The board.
+    pub board: Config,
+    /// Where vCPU 0 starts.
+    pub entry: u64,
+    /// The address of the device tree.
+    pub device_tree: u64,
+}
+
+/// What outlives a view.
+pub(super) struct Legacy {
+    memory: LastingMemory,
+    checkpoints: Kept,
+    policy: Policy,
+    /// Whether work was undone, so that the guest has paused.
+    has_rolled_back: bool,
+}
+
+/// What a view needs before the guest can run in it.
+#[derive(Default)]
+pub(super) struct Restoring {
+    /// The parts that have yet to be restored, and the messages that were saved with those that have.
+    missing: BTreeSet<Part>,
+    undelivered: Vec<VcpuMessage>,
+    /// Pages to request at the start.
+    busiest_copies: Vec<PageNumber>,
+    pub began_at: Duration,
+}
+
+impl Legacy {
+    /// That of a node that has been in no view.
+    pub fn empty(cx: &Context, view: &View) -> Self {
+        let (memory, policy) = (LastingMemory::empty(cx, view), Policy::new(cx.switches));
+        Self { memory, checkpoints: Kept::default(), policy, has_rolled_back: false }
+    }
+}
+
+/// Views.
+impl Dispatcher {
+    /// Switches the guest on, with the pages of the boot image that this node is the home of.
+    pub(super) fn power_on(cx: Arc<Context>, spec: &BootSpec, segments: &[Segment]) -> Self {
+        let legacy = Legacy::empty(&cx, &spec.view);
+        let mut guest = Self::new(cx, spec.view.clone(), legacy);
+        guest.memory(|memory| segments.iter().for_each(|segment| memory.load(segment)));
+        // Only one node has vCPU 0.
+        let _ = guest.vcpus.install(VcpuId(0), |vcpu| vcpu.start(spec.entry, spec.device_tree));
+        guest.devices = (spec.view.devices == guest.node.id).then(|| Devices::new(Board::new(&spec.board)));
+        guest.start();
+        guest
+    }
+
+    /// Enters a view that starts from a commit, and sends out the checkpoints that others need.
+    pub(super) fn resume(cx: Arc<Context>, view: Arc<View>, legacy: Legacy) -> Self {
+        let (me, mut guest) = (cx.me, Self::new(cx, view.clone(), legacy));
+        let resume = view.resume.as_ref().expect("every view but the first starts from a commit");
+        let vcpus = (0..).map(|vcpu| Part::Vcpu(VcpuId(vcpu))).zip(resume.vcpu_sources.iter().copied());
+        let parts: Vec<(Part, NodeId)> = vcpus.chain([(Part::Devices, resume.devices_source)]).collect();
+        guest.restoring.missing =
+            parts.iter().map(|&(part, _)| part).filter(|&part| guest.node.node_of(part) == me).collect();
+        for (part, _) in parts.into_iter().filter(|&(_, source)| source == me) {
+            let saved = guest.checkpoints.committed(part);
+            match guest.node.node_of(part) {
+                host if host == me => guest.restore(part, &saved).expect("our own checkpoint is sound"),
+                host => guest.node.send(host, Message::Restore(part, &saved)),
+            }
+        }
+        guest
+    }
+
+    fn new(cx: Arc<Context>, view: Arc<View>, legacy: Legacy) -> Self {
+        let Legacy { mut memory, checkpoints, mut policy, has_rolled_back } = legacy;
+        let room = view.room(cx.me).expect("a node enters only its own views");
+        if let Some(lasting_pages) = room.lasting_pages {
+            let divided = cx.pool.divide(lasting_pages as usize, room.working_pages as usize);
+            divided.expect("the host has addresses for the budget");
+        }
+        cx.host.enter_view(&view);
+
+        let (now, time) = (cx.host.now(), checkpoints.time);
+        let may_gather = cx.host.may_gather() && view.members.len() > 1;
+        let offer = Offer::of(cx.me, cx.host.cores(), view.shape.vcpus.into()).filter(|_| may_gather);
+        policy.on_view(time, offer, has_rolled_back.then_some(now));
+        let epoch = view.resume.as_ref().map_or(Epoch(0), |resume| resume.epoch).next();
+        let node = LocalNode::new(cx, view, epoch, time, policy);
+
+        // Three times this is needed: for the undo of two epochs, and for the deltas of one.
+        let undo_pages = room.undo_pages.max(2) as usize;
+        let (pace, shards) = (Pace::new(undo_pages, now), memory.shards());
+        let guest = Self {
+            restoring: Restoring {
+                busiest_copies: memory.take_busiest_copies(),
+                began_at: now,
+                ..Restoring::default()
+            },
+            memory: Memory::new(&node, memory, room.working_pages as usize, &pace),
+            vcpus: Vcpus::new(&node),
+            checkpoints: Checkpoints::new(&node, checkpoints, shards, pace, undo_pages),
+            devices: None,
+            is_view_planned: false,
+            node,
+        };
+        guest.memory(|memory| memory.enter_view());
+        guest
+    }
+
+    pub(super) fn is_restoring(&self) -> bool {
+        !self.restoring.missing.is_empty()
+    }
+
+    /// Takes the checkpoint of a part that this node is to run.
+    pub(super) fn restore(&mut self, part: Part, saved: &[u8]) -> Result<(), Refused> {
+        let Saved { state, time, mut crossing } = postcard::from_bytes(saved)?;
+        match (part, state) {
+            _ if !self.restoring.missing.contains(&part) => {
+                return Err(Refused::Misplaced("a part that is not missing"));
+            }
+            (Part::Vcpu(id), SavedState::Vcpu(vcpu)) => self.vcpus.install(id, |place| *place = *vcpu)?,
+            (Part::Devices, SavedState::Devices(board)) => self.devices = Some(Devices::new(*board)),
+            _ => return Err(Refused::Misplaced("the checkpoint of another part")),
+        }
+        self.restoring.missing.remove(&part);
+        if !planted("rewound-clock") {
+            self.node.clock.observe(time, self.node.host_time());
+        }
+        self.restoring.undelivered.append(&mut crossing);
+        Ok(())
+    }
+
+    /// Lets the guest run, once every part is here.
+    pub(super) fn start(&mut self) {
+        std::mem::take(&mut self.restoring.undelivered).into_iter().for_each(|message| self.send(message));
+        let pages = std::mem::take(&mut self.restoring.busiest_copies);
+        self.memory(|memory| pages.into_iter().for_each(|page| memory.refetch(page)));
+        self.vcpus.start(&self.node);
+        self.with_board(|_, _| ());
+        self.node.cx.alarm.ring_now();
+        self.node.cx.host.wake_clients();
+    }
+
+    /// Stops or restarts the guest's work for the sake of a planned view.
+    pub fn set_view_planned(&mut self, is_planned: bool) {
+        self.is_view_planned = is_planned;
+        if !is_planned {
+            self.checkpoints.handle_resumed();
+        }
+    }
+
+    /// How long the guest had run since the last commit's cut when it stopped, unless it stopped for a planned
+    /// view. A node can be lost while the others are stopped for one, and then they are frozen too.
+    pub(super) fn uncommitted_work(&self, frozen_at: Option<Duration>) -> Option<Duration> {
+        let is_planned = self.checkpoints.is_quiesced() && frozen_at.is_none();
+        let stopped_at = frozen_at.unwrap_or(self.node.host_time());
+        (!is_planned).then(|| stopped_at.saturating_sub(self.checkpoints.committed_at()))
+    }
+
+    /// Ends the view, and drops every copy.
+    pub(super) fn leave(self, has_rolled_back: bool, deferred: &mut DeferredFree) -> Legacy {
+        let (memory, mut checkpoints) = (self.memory.leave(&self.node, deferred), self.checkpoints.leave());
+        deferred.free_some(&self.node.cx);
+        if planted("rewound-clock") {
+            checkpoints.time = GuestTime(0);
+        }
+        Legacy { memory, checkpoints, policy: self.node.policy, has_rolled_back }
+    }
+}
+
+/// Epochs.
+impl Dispatcher {
+    pub fn handle_time_stopped(&mut self) {
+        let (now, node) = (self.node.host_time(), &mut self.node);
+        if !node.clock.renew(now) {
+            node.clock = Clock::starting_at(node.clock.now(now), now);
+        }
+        if node.policy.grace.next_step_at().is_some_and(|due| due <= now) {
+            node.policy.grace.advance();
+            self.memory(|memory| memory.resume_rebuild());
+        }
+        if self.cut_due_at().is_some_and(|due| due <= now) {
+            self.cut();
+        }
+        self.node.cx.alarm.ring_now();
+    }
+
+    /// When this node should end the epoch, if it can.
+    pub(super) fn cut_due_at(&self) -> Option<Duration> {
+        let demands = Demands {
+            is_quiescing: self.is_quiescing(),
+            output_waits: self.devices.as_ref().is_some_and(Devices::output_waits),
+            halt_waits: self.devices.as_ref().is_some_and(Devices::halt_waits),
+            is_nearly_full: self.memory.is_nearly_full(&self.node),
+        };
+        self.checkpoints.cut_due_at(&self.node, demands).filter(|_| !self.is_restoring())
+    }
+
+    /// Follows a peer that is running in the next epoch.
+    pub(super) fn catch_up(&mut self, epoch: Epoch) -> Result<(), Refused> {
+        self.checkpoints.check_later(epoch)?.into_iter().for_each(|staged| self.commit(staged));
+        self.cut();
+        Ok(())
+    }
+
+    /// An epoch has committed. A peer's message may have said so already.
+    pub fn commit(&self, epoch: Epoch) {
+        self.stage_own(Event::Committed(epoch));
+    }
+
+    fn cut(&mut self) {
+        self.memory.end_delegations(&self.node);
+        let (parts, tally, is_moving) = (self.save_parts(), self.close_tally(), self.node.is_move_due());
+        if is_moving {
+            self.drop_waits_and_pins();
+        }
+        let (written_pages, is_quiesced) = (self.memory.end_epoch(), self.is_quiescing());
+        let write_limit_pages = self.checkpoints.cut(&self.node, parts, written_pages, is_quiesced);
+
+        self.node.epoch = self.node.epoch.next();
+        self.node.cx.epochs.fetch_add(1, Relaxed);
+        if is_moving {
+            self.node.move_vcpus();
+            self.vcpus = Vcpus::arriving(&self.node);
+            self.devices.iter_mut().for_each(|devices| devices.reschedule(&self.node));
+        }
+        if self.node.is_protected() {
+            self.node.cpus.revoke_writes();
+        }
+        self.memory.begin_epoch(&self.node, write_limit_pages);
+        self.stage_own(Event::LaneDone(Lane::Urgent, Some(tally)));
+    }
+
+    fn save_parts(&mut self) -> BTreeMap<Part, Saved> {
+        let time = self.node.now();
+        let vcpus = self
+            .vcpus
+            .iter_mut()
+            .map(|state| (Part::Vcpu(state.vcpu.id()), SavedState::Vcpu(state.vcpu.clone().into())));
+        let devices =
+            self.devices.as_mut().map(|devices| (Part::Devices, SavedState::Devices(devices.cut().into())));
+        vcpus
+            .chain(devices)
+            .map(|(part, state)| (part, Saved { state, time, crossing: Vec::new() }))
+            .collect()
+    }
+
+    fn close_tally(&mut self) -> Tally {
+        let (node, now) = (&self.node, self.node.now());
+        self.vcpus.iter_mut().for_each(|state| node.policy.on_cut(&mut state.history, now));
+        let (pages, has_vcpus) = (self.memory.cache_pages(node), node.is_gathered_here());
+        self.node.policy.placer.on_cut(now, pages, has_vcpus, self.devices.is_some())
+    }
+
+    /// The vCPUs are saved, and are about to leave this node.
+    fn drop_waits_and_pins(&mut self) {
+        self.memory.forget_vcpus();
+        let mut pinned = Vec::new();
+        self.vcpus.iter_mut().for_each(|state| state.pins.clear(|page| pinned.push(page)));
+        self.memory(|memory| pinned.into_iter().for_each(|page| memory.unpin(page)));
+    }
+}

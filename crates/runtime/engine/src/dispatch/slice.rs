@@ -1,0 +1,217 @@
+//! A slice: a worker takes a vCPU out of its slot, runs it until it must wait or has had its share, and puts it back.
+
+use spanvm_coherence::TlbId;
+use spanvm_cpu::{Delegation, Exit, Lookup};
+use spanvm_memory::Frame;
+use spanvm_policy::{Advice, Cpu, Effort, Ending, History, Miss};
+use spanvm_profile::Count;
+use spanvm_units::{Access, GuestTime, PageNumber};
+
+use super::{Dispatcher, Worked, Worker, prefetch};
+use crate::backend::{Backend, GuestMemory, Run, Stop};
+use crate::memory::{Requester, TemporaryFrames};
+use crate::scheduler::Rank;
+use crate::vcpus::{Pins, Request, VcpuState, Wait};
+use crate::wire::{Message, Step};
+
+pub(super) fn run(guest: &Dispatcher, slot: usize, worker: &mut Worker) -> Worked {
+    let Some(mut state) = guest.vcpus.take(slot) else { return Worked::Yes };
+    let exit = if state.time_slice.is_none_or(|page| guest.vcpus.begin_time_slice(slot, page)) {
+        Some(Slice { guest, slot, state: &mut state, worker }.run())
+    } else {
+        state.park(Wait::TimeSlice);
+        None
+    };
+    guest.route(slot, guest.vcpus.put_back(&guest.node, slot, state, &mut worker.runner));
+    if exit.is_some() {
+        guest.memory(|memory| memory.serve_delegations_if_due());
+    }
+    if exit == Some(Exit::Spin) { Worked::Spun } else { Worked::Yes }
+}
+
+struct Slice<'a> {
+    guest: &'a Dispatcher,
+    slot: usize,
+    state: &'a mut VcpuState,
+    worker: &'a mut Worker,
+}
+
+impl Slice<'_> {
+    fn run(mut self) -> Exit {
+        let (guest, slot, before) = (self.guest, self.slot, self.state.cpu());
+        if self.state.rank() == Rank::Ordinary {
+            self.state.history.quantum = guest.node.scheduler.new_quantum(&self.worker.runner);
+        }
+        let stop = self.execute(before);
+        let (exit, cpu) = (stop.exit, self.state.cpu());
+        self.account(&stop, cpu, cpu.retired.wrapping_sub(before.retired));
+        self.update_pins(exit, cpu);
+        let awaited = match exit {
+            Exit::Miss { page, access } => self.handle_miss(page, access, cpu).then_some((page, access)),
+            _ => None,
+        };
+        // Before the vCPU can run again, so that what it sends stays in order.
+        guest.route(slot, self.state.handle_stop(&guest.node, stop));
+        if let Some(missed) = awaited {
+            prefetch::look_ahead(guest, self.state, missed, self.worker);
+        }
+        exit
+    }
+
+    fn execute(&mut self, cpu: Cpu) -> Stop {
+        let (guest, slot, node) = (self.guest, self.slot, &self.guest.node);
+        let VcpuState { vcpu, context, history, pins, time_slice, .. } = self.state;
+        let pinned = pins.instructions_left(cpu.retired);
+        let run = Run {
+            slot,
+            vcpu,
+            context,
+            worker: &mut self.worker.context,
+            advice: node.policy.on_slice_start(history, cpu, node.now(), pinned, node.is_gathered()),
+            time_slice: time_slice.take(),
+            wants_clues: node.cx.recordings.are_any(),
+        };
+        let temporary_frames = &mut self.worker.temporary_frames;
+        let mut memory =
+            SliceMemory { guest, slot, history, pins, temporary_frames, time_slice, delegated_to: None };
+        let stop = node.cpus.run(run, &mut memory);
+        if let Some(page) = memory.delegated_to {
+            self.state.park(Wait::Delegation { page, is_recalled: false });
+        }
+        guest.memory(|memory| memory.return_temporary_frames(&mut self.worker.temporary_frames));
+        stop
+    }
+
+    /// Tells all who keep accounts.
+    fn account(&mut self, &Stop { exit, full_slice, .. }: &Stop, cpu: Cpu, instructions: u64) {
+        let node = &self.guest.node;
+        node.count(Count::Instructions, instructions);
+        self.state
+            .history
+            .quantum
+            .handle_slice(instructions, exit != Exit::Limit || instructions < full_slice / 2);
+        let effort = Effort { instructions, misses: matches!(exit, Exit::Miss { .. }).into() };
+        let is_thrashing =
+            exit != Exit::Spin && node.policy.controls_load(node.is_gathered()) && node.cx.pool.is_full();
+        node.scheduler.handle_slice(&mut self.worker.runner, self.slot, effort, cpu.is_user, is_thrashing);
+        let ending = match exit {
+            Exit::Limit => Ending::Preempted,
+            Exit::Spin => Ending::Spinning,
+            // Time slices already give the page one node's speed, so gathering would gain nothing.
+            Exit::Miss { page, .. } if self.state.time_slice.is_none() => Ending::Missed(page),
+            _ => Ending::Other,
+        };
+        node.policy.on_slice_end(&mut self.state.history, node.now(), instructions, ending);
+    }
+
+    fn update_pins(&mut self, exit: Exit, cpu: Cpu) {
+        let unpin = |page| self.guest.memory(|memory| memory.unpin(page));
+        match exit {
+            _ if self.state.is_delegated() => {}
+            Exit::Miss { page, access } => self.state.pins.handle_miss(page, access, cpu.retired, unpin),
+            Exit::Limit if self.guest.node.cpus.is_kicked(self.slot) => {
+                self.state.pins.handle_pause(cpu.retired, unpin)
+            }
+            _ => self.state.pins.clear(unpin),
+        }
+    }
+
+    /// Parks the vCPU and requests the page, unless it has been delegated. Says whether it waits for the page.
+    fn handle_miss(&mut self, page: PageNumber, access: Access, cpu: Cpu) -> bool {
+        let (guest, policy) = (self.guest, &self.guest.node.policy);
+        if self.state.is_boosted() && policy.is_contested(page) {
+            policy.on_urgent_miss(page);
+        }
+        let claim = self.state.claim_for(access);
+        let must_wait = if self.state.is_delegated() {
+            guest.memory(|memory| memory.raise_claim(page, claim));
+            false
+        } else {
+            self.state.park(Wait::Page(page));
+            guest.memory(|memory| memory.request(page, access, claim, Requester::Slot(self.slot)))
+        };
+        // After any immediate grant, so that a probe can tell whether the miss had to wait.
+        for probe in guest.node.cx.recordings.probes_for_miss(cpu.retired) {
+            guest.request(self.slot, Request::Probe(probe));
+        }
+        must_wait
+    }
+}
+
+/// Guest memory, for the vCPU that a slice runs.
+struct SliceMemory<'a> {
+    guest: &'a Dispatcher,
+    slot: usize,
+    history: &'a mut History,
+    pins: &'a mut Pins,
+    temporary_frames: &'a mut TemporaryFrames,
+    time_slice: &'a mut Option<PageNumber>,
+    delegated_to: Option<PageNumber>,
+}
+
+impl GuestMemory for SliceMemory<'_> {
+    fn map(&mut self, page: PageNumber, access: Access, tlb: TlbId) -> Lookup {
+        let (guest, node) = (self.guest, &self.guest.node);
+        if !node.is_ram(page) {
+            return Lookup::NotRam;
+        }
+        if node.policy.on_tlb_fill(self.history, page, access, node.is_gathered()) {
+            prefetch::follow_stride(guest, self.history);
+        }
+        let mapped = guest.memory(|memory| memory.map(page, access, tlb, self.temporary_frames));
+        if self.temporary_frames.are_many() {
+            node.cpus.set_kicked(self.slot, true);
+        }
+        match mapped {
+            Some((frame, Access::Read)) => Lookup::Present(frame),
+            Some((frame, Access::Write)) => Lookup::Writable(frame),
+            None => Lookup::Missing,
+        }
+    }
+
+    fn seal(&mut self, page: PageNumber, tlb: TlbId) -> Option<Frame> {
+        self.guest.memory(|memory| memory.seal(page, tlb))
+    }
+
+    fn handle_revoked(&mut self, page: PageNumber) {
+        self.guest.memory(|memory| memory.handle_revoked(page));
+    }
+
+    fn handle_miss(&mut self, page: PageNumber, access: Access, load_at: Option<u64>) -> Advice {
+        let node = &self.guest.node;
+        let miss = Miss { page, access, load_at, is_remote: !node.is_home_of(page) };
+        let advice = node.policy.on_miss(self.history, miss, self.guest.situation());
+        *self.time_slice = (advice == Advice::TimeSlice).then_some(page);
+        advice
+    }
+
+    fn pin_code(&mut self, page: PageNumber, tlb: TlbId, retired: u64) -> Option<Frame> {
+        let frame = self.guest.memory(|memory| memory.seal_and_pin(page, tlb))?;
+        self.pins.replace_with(page, retired, |page| self.guest.memory(|memory| memory.unpin(page)));
+        Some(frame)
+    }
+
+    fn delegate(&mut self, page: PageNumber, delegation: Delegation, cpu: Cpu) {
+        let (node, id) = (&self.guest.node, self.guest.vcpus.id_in(self.slot));
+        node.count(Count::Delegations, 1);
+        node.count(Count::Misses, 1);
+        let step = if self.history.is_boosted(cpu) { Step::RunBoosted } else { Step::Run };
+        node.send(node.view.home_of(page), Message::Delegation(id, page, step(Box::new(delegation))));
+        self.delegated_to = Some(page);
+    }
+
+    fn end_time_slice(&mut self, page: PageNumber, kept_writing: bool) -> bool {
+        let guest = self.guest;
+        let is_wanted = guest.memory(|memory| memory.is_recalled(page));
+        guest.node.policy.on_time_slice(page, kept_writing && is_wanted, guest.situation());
+        guest.node.count(Count::TimeSlices, (kept_writing && is_wanted).into());
+        if let Some(next) = guest.vcpus.end_time_slice(page) {
+            guest.request(next, Request::TimeSlice);
+        }
+        is_wanted
+    }
+
+    fn now(&self) -> GuestTime {
+        self.guest.node.now()
+    }
+}

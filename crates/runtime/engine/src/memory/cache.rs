@@ -1,0 +1,220 @@
+//! The holder's half of a shard: the pages that this node may use, joined to their frames and to the TLBs.
+//!
+//! The cache has whatever the pool has free, and gives way as home pages, parity and undo need it. A copy that comes up
+//! for eviction is first [compressed](super::compression), and goes home only if that gains little or it stays idle.
+
+use rustc_hash::FxHashMap;
+use spanvm_coherence::{Fate, HolderAction, PageCache, Place, Reason, TlbSet, Violation};
+use spanvm_memory::{CompressedCache, Frame};
+use spanvm_planted::{planted, strikes, strikes_in_run};
+use spanvm_policy::{Heuristic, RecentWrites, WORKING_SET_PAGES_PER_SHARD, compression as advice};
+use spanvm_profile::Count;
+use spanvm_units::{Access, PageNumber};
+
+use super::compression::CompressedCopies;
+use crate::backend::Backend;
+use crate::node::LocalNode;
+use crate::wire::{Claim, Request};
+
+/// Each eviction touches what other cores have in their caches, and several can share that cost.
+const EVICTIONS_AT_ONCE: usize = 8;
+
+pub(super) struct Cache {
+    pub pages: PageCache<Frame>,
+    /// What `pages` has asked for. It is empty whenever the shard is unlocked.
+    pub actions: Vec<HolderAction<Frame>>,
+    pub recent_writes: RecentWrites,
+    compressed: CompressedCopies,
+    /// For each page that is being revoked, how many TLBs that are in use still have it.
+    revoking: FxHashMap<PageNumber, usize>,
+    /// Pages that are wanted for writing with more than an ordinary claim.
+    claims: FxHashMap<PageNumber, Claim>,
+}
+
+/// Coherence.
+impl Cache {
+    pub fn new(least_copies: usize) -> Self {
+        let (actions, recent_writes, compressed, revoking, claims) = Default::default();
+        Self { pages: PageCache::new(least_copies), actions, recent_writes, compressed, revoking, claims }
+    }
+
+    pub fn leave(self) -> (PageCache<Frame>, CompressedCache) {
+        (self.pages, self.compressed.into_inner())
+    }
+
+    /// The page is about to be missed for writing.
+    pub fn raise_claim(&mut self, page: PageNumber, claim: Claim) {
+        if claim != Claim::Ordinary {
+            self.claims.entry(page).and_modify(|earlier| *earlier = claim.max(*earlier)).or_insert(claim);
+        }
+    }
+
+    pub fn request_for(&self, node: &LocalNode, page: PageNumber, access: Access) -> Request {
+        let is_urgent = access == Access::Read && node.policy.is_urgent(page);
+        let unraised = if is_urgent { Claim::Boosted } else { Claim::Ordinary };
+        Request { access, claim: self.claims.get(&page).copied().unwrap_or(unraised) }
+    }
+
+    pub fn handle_grant(
+        &mut self,
+        page: PageNumber,
+        access: Access,
+        place: Place<Frame>,
+    ) -> Result<Frame, Violation> {
+        let frame = self.pages.handle_grant(page, access, place, &mut self.actions)?;
+        if access == Access::Write {
+            self.claims.remove(&page);
+        }
+        Ok(frame)
+    }
+
+    pub fn handle_recall(&mut self, node: &LocalNode, page: PageNumber, keep: Option<Access>) {
+        node.count(Count::OwnerChanges, self.pages.lookup(page, Access::Write).is_some().into());
+        node.policy.on_recall(page);
+        let stays_mapped = planted("stale-copy")
+            && keep.is_none()
+            && !self.pages.has_right(page, Access::Write)
+            && strikes_in_run("stale-copy", page.0.into());
+        self.pages.handle_recall(page, keep, &mut self.actions);
+        if stays_mapped && let Some(HolderAction::Unmap { tlbs, .. }) = self.actions.last_mut() {
+            *tlbs = TlbSet::default();
+        }
+    }
+
+    pub fn unmap(
+        &mut self,
+        node: &LocalNode,
+        page: PageNumber,
+        keep: Option<Access>,
+        tlbs: TlbSet,
+        reason: Reason,
+    ) {
+        let in_use = match reason {
+            // The cut itself took the right to write out of every TLB.
+            Reason::Cut => 0,
+            _ if keep.is_none() && !node.is_home_of(page) && strikes("skipped-invalidation", 200) => 0,
+            _ => node.cpus.revoke(page, keep, tlbs, reason == Reason::Recall),
+        };
+        match in_use {
+            0 => self.pages.handle_unmapped(page, &mut self.actions),
+            _ => {
+                assert!(self.revoking.insert(page, in_use).is_none(), "page {page} is revoked once at a time")
+            }
+        }
+    }
+
+    /// A TLB that was in use has given up a page. Says whether it was the last.
+    pub fn handle_revoked(&mut self, page: PageNumber) -> bool {
+        let remaining = self.revoking.get_mut(&page).expect("the page is being revoked");
+        *remaining -= 1;
+        let is_last = *remaining == 0;
+        if is_last {
+            self.revoking.remove(&page);
+            self.pages.handle_unmapped(page, &mut self.actions);
+        }
+        is_last
+    }
+
+    /// Gives up the rights to write that an epoch's end takes, and asks to write back what it wrote.
+    pub fn end_epoch(&mut self, node: &LocalNode, shards: usize) {
+        assert!(self.revoking.is_empty(), "no TLB is in use at a cut");
+        let most = most_recent_writes(node, shards);
+        self.recent_writes.age(most);
+        let has_credit = node.is_gathered_here() && most == 0 && node.policy.uses(Heuristic::Credit);
+        let usual = if has_credit { Fate::Dormant } else { Fate::KeptIfUsed };
+        let fate = |page| if self.recent_writes.contains(page) { Fate::Kept } else { usual };
+        self.pages.end_epoch(fate, &mut self.actions);
+        for &action in self.actions.iter().filter(|_| most > 0) {
+            match action {
+                HolderAction::WriteBack { page, .. } => self.recent_writes.add(page, most),
+                // A home's own pages are given up at every cut, but the next node will have to fetch them.
+                HolderAction::Unmap { page, .. } if node.is_home_of(page) => {
+                    self.recent_writes.add(page, most)
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// How many pages the running epoch would have to write back.
+    pub fn written_pages(&self) -> usize {
+        self.pages.writable_pages().saturating_sub(self.recent_writes.pages().len())
+    }
+}
+
+/// Frames.
+impl Cache {
+    /// How many frames the copies take.
+    pub fn frames(&self) -> usize {
+        self.pages.copies() + self.compressed.frames()
+    }
+
+    /// Starts to compress or to evict some copies, unless the last are still leaving the TLBs. Says whether it has.
+    pub fn trim(&mut self, node: &LocalNode) -> bool {
+        let Self { pages, compressed, actions, revoking, .. } = self;
+        let evictions =
+            if revoking.is_empty() || node.cx.pool.is_nearly_empty() { EVICTIONS_AT_ONCE } else { 0 };
+        for _ in 0..evictions {
+            let is_due = |&(_, cost): &_| advice::is_too_idle(cost, pages.copies()) || !pages.has_surplus();
+            match compressed.find_idle().filter(is_due) {
+                Some((page, _)) if pages.is_compressed(page) => pages.evict(page, actions),
+                // It has a temporary frame, or was wanted before it could be compressed again.
+                Some((page, _)) => compressed.remove(node, page),
+                None if pages.has_surplus() => {
+                    compressed.tick();
+                    match pages.choose_copy() {
+                        Some(page) if node.policy.uses(Heuristic::Compression) => {
+                            pages.compress(page, actions)
+                        }
+                        Some(page) => pages.evict(page, actions),
+                        None => {}
+                    }
+                }
+                None => break,
+            }
+        }
+        !actions.is_empty()
+    }
+
+    /// A copy has left the TLBs, to be compressed.
+    pub fn compress(&mut self, node: &LocalNode, page: PageNumber, frame: Frame, shards: usize) {
+        if !self.compressed.put(node, page, frame, shards) && self.pages.is_compressed(page) {
+            self.pages.evict(page, &mut self.actions);
+        }
+    }
+
+    /// Gives a compressed copy a frame, for now. Says whether the page is busy enough to keep it.
+    pub fn decompress(&mut self, node: &LocalNode, page: PageNumber) -> bool {
+        let (frame, is_busy) = self.compressed.take(node, page, self.pages.copies());
+        self.pages.handle_decompressed(page, frame);
+        is_busy
+    }
+
+    /// A copy that was decompressed keeps its frame.
+    pub fn promote(&mut self, node: &LocalNode, page: PageNumber) {
+        node.count(Count::Promotions, 1);
+        self.compressed.remove(node, page);
+        self.pages.keep_decompressed(page);
+    }
+
+    /// A held page's own frame. If it has none, one with its content that lasts until this thread's next call.
+    pub fn frame_to_read(&self, page: PageNumber, own: Option<Frame>) -> Frame {
+        own.unwrap_or_else(|| self.compressed.peek(page))
+    }
+
+    /// Frees a copy that has been released.
+    pub fn free(&mut self, node: &LocalNode, page: PageNumber, own: Option<Frame>) {
+        own.into_iter().for_each(|frame| node.cx.pool.free(frame));
+        self.compressed.remove(node, page);
+    }
+}
+
+/// How many of a shard's pages may stay writable through epochs that leave them alone. No home has reserved undo for
+/// them, so all of them must fit in any home's room.
+pub(super) fn most_recent_writes(node: &LocalNode, shards: usize) -> usize {
+    if !node.policy.working_set.is_link_slow() {
+        return 0;
+    }
+    let least_room = node.view.rooms().map(|(_, room)| room.undo_pages as usize).min().unwrap_or(0);
+    WORKING_SET_PAGES_PER_SHARD.min(least_room.div_ceil(shards))
+}

@@ -1,0 +1,248 @@
+//! The home's half of a shard: the directory, and the store of pages with their undo and parity.
+//!
+//! A request reaches the directory only once its page exists, which after a loss means that it has been rebuilt, and only
+//! once the epoch has room for the page's undo, if it is to be written.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use spanvm_coherence::{Directory, HomeAction, Violation};
+use spanvm_membership::View;
+use spanvm_memory::Frame;
+use spanvm_policy::Heuristic;
+use spanvm_profile::Count;
+use spanvm_protection::{self as protection, HomeStore, Piece, StagedShard};
+use spanvm_units::{Access, Epoch, NodeId, PageNumber};
+
+use super::undo_budget::UndoBudget;
+use crate::node::LocalNode;
+use crate::wire::{Claim, Content, Message, Request};
+
+pub(super) struct Home {
+    directory: Directory,
+    store: HomeStore,
+    /// Requests for pages that are being rebuilt.
+    awaiting_rebuild: FxHashMap<PageNumber, Vec<(NodeId, Request)>>,
+    /// The pages that this epoch has room to change.
+    reserved: FxHashSet<PageNumber>,
+    /// Requests to write for which this epoch has no room.
+    awaiting_cut: Vec<(PageNumber, NodeId)>,
+    /// The pages that have got their frames since the last sweep, and in the interval before it.
+    new_pages: [Vec<PageNumber>; 2],
+    /// What the state machines have asked for. Both are empty whenever the shard is unlocked.
+    pub actions: Vec<HomeAction>,
+    store_actions: Vec<protection::Action>,
+}
+
+/// Coherence.
+impl Home {
+    pub fn new(me: NodeId, store: HomeStore) -> Self {
+        let (awaiting_rebuild, reserved, awaiting_cut, new_pages, actions, store_actions) =
+            Default::default();
+        let directory = Directory::new(me);
+        Self { directory, store, awaiting_rebuild, reserved, awaiting_cut, new_pages, actions, store_actions }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        node: &LocalNode,
+        undo: &UndoBudget,
+        page: PageNumber,
+        from: NodeId,
+        request: Request,
+    ) -> Result<(), Violation> {
+        if request.claim == Claim::Boosted && from != node.id {
+            node.policy.on_urgent_miss(page);
+        }
+        if self.store.is_lost(page) {
+            self.awaiting_rebuild.entry(page).or_default().push((from, request));
+            self.store.demand(page, &mut self.store_actions);
+        } else if request.access == Access::Write && !self.reserve_undo(node, undo, page, request.claim) {
+            self.awaiting_cut.push((page, from));
+        } else {
+            self.directory.handle_request(page, from, request.access, &mut self.actions)?;
+        }
+        Ok(())
+    }
+
+    pub fn handle_release(
+        &mut self,
+        page: PageNumber,
+        from: NodeId,
+        keep: Option<Access>,
+    ) -> Result<(), Violation> {
+        self.directory.handle_release(page, from, keep, &mut self.actions)
+    }
+
+    /// This node gives up a page of its own. One that holds only zeros needs no frame.
+    pub fn handle_own_release(
+        &mut self,
+        node: &LocalNode,
+        page: PageNumber,
+        keep: Option<Access>,
+    ) -> Result<(), Violation> {
+        if keep.is_none() && node.policy.uses(Heuristic::ShedFrames) {
+            node.count(Count::ShedFrames, self.store.shed_if_blank(page).into());
+        }
+        self.handle_release(page, node.id, keep)
+    }
+
+    /// Only a page's writer writes it back, and only just after a cut.
+    pub fn check_write_back(
+        &self,
+        page: PageNumber,
+        from: NodeId,
+        is_in_new_epoch: bool,
+    ) -> Result<(), Violation> {
+        let is_writer = self.directory.access_of(page, from) == Some(Access::Write);
+        (is_writer && is_in_new_epoch).then_some(()).ok_or(Violation::NotHeld(page))
+    }
+
+    /// Another node returns a page, as its writes in an epoch have left it.
+    pub fn take_back(&mut self, undo: &UndoBudget, page: PageNumber, written_in: Epoch, content: Content) {
+        let stays_untouched = matches!(content, Content::Zero) && self.store.frame(page).is_none();
+        if let Some(bytes) = content.bytes().filter(|_| !stays_untouched) {
+            undo.meter(&mut self.store, written_in, |store| store.take_back(page, written_in, &bytes));
+        }
+    }
+
+    /// Whether this node holds a page, and no other does.
+    pub fn is_only_holder(&self, page: PageNumber) -> bool {
+        self.directory.is_only_at_home(page)
+    }
+
+    /// A page's frame, unless it is untouched.
+    pub fn frame(&self, page: PageNumber) -> Option<Frame> {
+        self.store.frame(page)
+    }
+
+    /// A page's frame, for this node to read or to write in place.
+    pub fn frame_for_own_use(
+        &mut self,
+        node: &LocalNode,
+        undo: &UndoBudget,
+        page: PageNumber,
+        access: Access,
+    ) -> Frame {
+        if self.store.frame(page).is_none() && node.policy.uses(Heuristic::ShedFrames) {
+            self.new_pages[0].push(page);
+        }
+        match access {
+            Access::Read => self.store.frame_to_read(page),
+            Access::Write => {
+                undo.meter(&mut self.store, node.epoch, |store| store.frame_to_write(page, node.epoch))
+            }
+        }
+    }
+
+    /// Writes a page that nobody holds.
+    pub fn overwrite(&mut self, page: PageNumber, epoch: Epoch, offset: usize, bytes: &[u8]) {
+        self.store.frame_to_write(page, epoch).write(offset, bytes);
+    }
+
+    pub fn has_new_pages(&self) -> bool {
+        self.new_pages.iter().any(|pages| !pages.is_empty())
+    }
+
+    /// Those of the pages that were new at the last call which hold only zeros.
+    pub fn take_blank_pages(&mut self) -> impl Iterator<Item = PageNumber> {
+        self.new_pages.swap(0, 1);
+        self.new_pages[0].drain(..).filter(|&page| self.store.frame(page).is_some_and(Frame::is_blank))
+    }
+}
+
+/// Epochs and views.
+impl Home {
+    /// Makes sure that the epoch has room for a page's undo, unless it is full.
+    pub fn reserve_undo(
+        &mut self,
+        node: &LocalNode,
+        undo: &UndoBudget,
+        page: PageNumber,
+        claim: Claim,
+    ) -> bool {
+        !node.is_protected()
+            || self.reserved.contains(&page)
+            || undo.reserve(node, 1, claim) && self.reserved.insert(page)
+    }
+
+    /// Admits the requests that waited for this epoch, whatever its limit.
+    pub fn begin_epoch(&mut self, undo: &UndoBudget) {
+        self.reserved.clear();
+        for (page, from) in self.awaiting_cut.drain(..) {
+            undo.charge(self.reserved.insert(page).into());
+            report_if_refused(
+                from,
+                self.directory.handle_request(page, from, Access::Write, &mut self.actions),
+            );
+        }
+    }
+
+    pub fn stage_piece(&mut self, piece: Piece, seeds: usize) -> Option<StagedShard> {
+        if self.store.stage_some(piece, &mut self.store_actions) {
+            return None;
+        }
+        let is_whole = self.store.stage(seeds, &mut self.store_actions);
+        let is_seed =
+            |action: &&_| matches!(action, protection::Action::Send(_, _, protection::Message::Seed(..)));
+        Some(StagedShard { is_whole, seeds: self.store_actions.iter().filter(is_seed).count() })
+    }
+
+    pub fn commit(&mut self) {
+        self.store.commit();
+    }
+
+    pub fn update_parity(&mut self, piece: Piece) -> bool {
+        self.store.update_parity(piece)
+    }
+
+    pub fn enter_view(&mut self, view: &View, defers_rebuild: bool) {
+        if defers_rebuild {
+            self.store.hold_background_rebuild();
+        }
+        self.store.enter_view(view, &mut self.store_actions);
+    }
+
+    pub fn resume_rebuild(&mut self) {
+        self.store.resume_background_rebuild(&mut self.store_actions);
+    }
+
+    pub fn rows_left(&self) -> usize {
+        self.store.rows_left()
+    }
+
+    pub fn leave(self) -> (HomeStore, Directory) {
+        (self.store, self.directory)
+    }
+
+    pub fn handle_store_message(
+        &mut self,
+        page: PageNumber,
+        message: protection::Message,
+    ) -> Result<(), protection::Violation> {
+        self.store.handle_message(page, message, &mut self.store_actions)
+    }
+
+    pub fn has_actions(&self) -> bool {
+        !(self.actions.is_empty() && self.store_actions.is_empty())
+    }
+
+    /// Does what the store has asked for so far. That may make it ask for more.
+    pub fn act_for_store(&mut self, node: &LocalNode, undo: &UndoBudget) {
+        for action in std::mem::take(&mut self.store_actions) {
+            match action {
+                protection::Action::Send(to, page, message) => node.send(to, Message::Store(page, message)),
+                protection::Action::Found(page) => {
+                    for (from, request) in self.awaiting_rebuild.remove(&page).unwrap_or_default() {
+                        report_if_refused(from, self.handle_request(node, undo, page, from, request));
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// For a request that had to wait, and so can no longer be refused on arrival.
+fn report_if_refused(from: NodeId, outcome: Result<(), Violation>) {
+    if let Err(violation) = outcome {
+        tracing::error!("refused from node {from}: {violation}");
+    }
+}

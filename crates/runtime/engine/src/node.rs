@@ -1,0 +1,220 @@
+//! What every owner may use: this node's view, epoch and clock, its links, its run queues, its CPU and its policy.
+//!
+//! The view, the epoch and the vCPUs' placement change only while the world is stopped.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use spanvm_membership::View;
+use spanvm_policy::{Placement, Policy};
+use spanvm_profile::Count;
+use spanvm_units::{Epoch, GuestTime, Lane, NodeId, PageNumber, VcpuId};
+use spanvm_vcpu::Part;
+
+use crate::backend::Cpus;
+use crate::clock::Clock;
+use crate::context::Context;
+use crate::scheduler::{Rank, Scheduler, Task};
+use crate::wire::{Envelope, Message, Stamp};
+
+/// This node, in one view.
+pub(crate) struct LocalNode {
+    pub cx: Arc<Context>,
+    pub id: NodeId,
+    pub view: Arc<View>,
+    /// The epoch that the guest runs in.
+    pub epoch: Epoch,
+    pub clock: Clock,
+    pub scheduler: Scheduler,
+    pub cpus: Cpus,
+    pub policy: Policy,
+    placement: Placement,
+    /// The first epoch in which the vCPUs have been where they are.
+    moved_in: Epoch,
+    /// Only in a cluster that is too large for every node to mark every other: the peers that are owed a marker.
+    unmarked: Option<FxHashMap<NodeId, [AtomicBool; Lane::ALL.len()]>>,
+}
+
+/// Where a message stands to this node's last cut.
+///
+/// One rule covers all work that is in flight at a cut. **It belongs to the epoch in which it was sent.** So whatever it
+/// does to a vCPU or the devices is done to their checkpoint of that epoch as well. If the vCPUs moved at the cut, it is
+/// done only to the checkpoint, which is what their new node starts from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Crossing {
+    /// It was sent in the running epoch.
+    None,
+    /// It was sent before the cut.
+    Cut,
+    /// It was sent before the cut, at which the vCPUs moved.
+    Move,
+}
+
+/// How soon a message should leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    Unhurried,
+    Ordinary,
+    AtOnce,
+}
+
+impl LocalNode {
+    pub fn new(cx: Arc<Context>, view: Arc<View>, epoch: Epoch, time: GuestTime, policy: Policy) -> Self {
+        let (id, vcpus) = (cx.me, view.vcpus_on(cx.me).count());
+        let is_large = view.members.len() > cx.host.most_meshed();
+        Self {
+            id,
+            epoch,
+            clock: Clock::starting_at(time, cx.host.now()),
+            scheduler: Scheduler::new(&cx, &view, epoch, vcpus),
+            cpus: Cpus::new(&cx, &view, vcpus),
+            policy,
+            placement: None,
+            moved_in: Epoch(0),
+            unmarked: is_large.then(|| view.peers_of(id).map(|peer| (peer, Default::default())).collect()),
+            view,
+            cx,
+        }
+    }
+
+    pub fn now(&self) -> GuestTime {
+        self.clock.now(self.cx.host.now())
+    }
+
+    pub fn host_time(&self) -> Duration {
+        self.cx.host.now()
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.cx.frozen.load(Relaxed)
+    }
+
+    pub fn is_protected(&self) -> bool {
+        self.view.shape.protect
+    }
+
+    pub fn is_ram(&self, page: PageNumber) -> bool {
+        page.0 < self.view.shape.ram_pages
+    }
+
+    pub fn is_home_of(&self, page: PageNumber) -> bool {
+        self.view.home_of(page) == self.id
+    }
+
+    pub fn count(&self, count: Count, amount: u64) {
+        self.cx.meter.add(count, amount);
+    }
+
+    /// Queues a task, and sees to it that a worker looks.
+    pub fn enqueue(&self, task: Task, rank: Rank) {
+        self.scheduler.push(task, rank);
+        self.cx.host.wake_worker();
+    }
+
+    /// Replaces a task's alarm, of which `current` is the caller's record.
+    pub fn set_alarm(&self, task: Task, current: &mut Option<GuestTime>, new: Option<GuestTime>) {
+        if let (true, Some(time)) = (self.scheduler.set_alarm(task, current, new), new) {
+            self.cx.alarm.ring_by(self.clock.host_time_of(time));
+        }
+    }
+}
+
+/// Where the vCPUs run. That is a property of the epoch, which membership knows nothing of: checkpoints are kept where the
+/// view says, and a new view starts with every vCPU where it says.
+impl LocalNode {
+    pub fn placement(&self) -> Placement {
+        self.placement
+    }
+
+    pub fn is_gathered(&self) -> bool {
+        self.placement.is_some()
+    }
+
+    pub fn is_gathered_here(&self) -> bool {
+        self.placement == Some(self.id)
+    }
+
+    pub fn host_of(&self, vcpu: VcpuId) -> NodeId {
+        self.placement.unwrap_or_else(|| self.view.host_of(vcpu))
+    }
+
+    pub fn node_of(&self, part: Part) -> NodeId {
+        match part {
+            Part::Vcpu(vcpu) => self.host_of(vcpu),
+            Part::Devices => self.view.devices,
+        }
+    }
+
+    /// The vCPUs that this node runs, in order.
+    pub fn vcpus(&self) -> impl Iterator<Item = VcpuId> {
+        (0..self.view.shape.vcpus).map(VcpuId).filter(|&vcpu| self.host_of(vcpu) == self.id)
+    }
+
+    /// Whether the next cut moves the vCPUs.
+    pub fn is_move_due(&self) -> bool {
+        self.policy.placer.next() != self.placement
+    }
+
+    /// Makes that move, at the start of an epoch. It ends every task and every TLB.
+    pub fn move_vcpus(&mut self) {
+        (self.placement, self.moved_in) = (self.policy.placer.next(), self.epoch);
+        tracing::debug!(gathered_on = ?self.placement, "the vCPUs move in epoch {}", self.epoch);
+        self.count(Count::Gatherings, self.is_gathered_here().into());
+        let vcpus = self.vcpus().count();
+        self.cpus = Cpus::new(&self.cx, &self.view, vcpus);
+        self.scheduler = Scheduler::new(&self.cx, &self.view, self.epoch, vcpus);
+        self.policy.on_move();
+    }
+
+    pub fn crossing(&self, sent_in: Epoch) -> Crossing {
+        match sent_in {
+            _ if sent_in < self.moved_in => Crossing::Move,
+            _ if sent_in < self.epoch => Crossing::Cut,
+            _ => Crossing::None,
+        }
+    }
+}
+
+/// Sending.
+impl LocalNode {
+    pub fn send(&self, to: NodeId, message: Message) {
+        self.send_in(self.epoch, to, message, Urgency::Ordinary);
+    }
+
+    /// Sends a message that belongs to `epoch`, which is the running one or the one before.
+    pub fn send_in(&self, epoch: Epoch, to: NodeId, message: Message, urgency: Urgency) {
+        match message {
+            Message::Fence(..) | Message::Fenced(_) => self.count(Count::FenceMessages, 1),
+            Message::Vcpu(_) => self.count(Count::VcpuMessages, 1),
+            _ => {}
+        }
+        let (host, lane, needs_marker) = (&self.cx.host, message.lane(), message.needs_marker());
+        let stamp = Stamp { view: self.view.id, epoch, time: self.now() };
+        Envelope::Guest(stamp, message).encode(|bytes| match urgency {
+            Urgency::Unhurried => host.send_unhurried(to, lane, bytes),
+            Urgency::Ordinary => host.send(to, lane, bytes),
+            Urgency::AtOnce => host.send_at_once(to, lane, bytes),
+        });
+        // The message is queued by now, so it either comes before a marker that is being sent, or is owed the next.
+        // Its stamp does not matter, since some that are stamped with the new epoch carry the old one's writes.
+        if let Some(lanes) = self.unmarked.as_ref().filter(|_| needs_marker).and_then(|peers| peers.get(&to))
+        {
+            lanes[lane as usize].store(true, Release);
+        }
+    }
+
+    /// Whether only those peers get markers that have been sent something.
+    pub fn has_sparse_markers(&self) -> bool {
+        self.unmarked.is_some()
+    }
+
+    /// The peers that have been sent something on a lane since the last call, or else all of them.
+    pub fn take_unmarked(&self, lane: Lane, with_everyone: bool) -> Vec<NodeId> {
+        let peers = self.unmarked.iter().flatten();
+        let owed = peers.filter(|(_, lanes)| lanes[lane as usize].swap(false, Acquire) || with_everyone);
+        owed.map(|(&peer, _)| peer).collect()
+    }
+}

@@ -1,0 +1,268 @@
+//! A vCPU's state on its node: what is saved with it, why it waits, and what it does with a request.
+//!
+//! An access that needs a missing page parks the vCPU with the instruction not begun. So it can give up that wait to
+//! take an interrupt.
+
+use spanvm_board::sbi::Fence;
+use spanvm_cpu::Exit;
+use spanvm_planted::strikes;
+use spanvm_policy::{Cpu, History};
+use spanvm_profile::Doing;
+use spanvm_units::{Access, GuestTime, Lane, PageNumber, VcpuId};
+use spanvm_vcpu::{Action, Payload, Vcpu, VcpuMessage};
+
+use super::pins::Pins;
+use crate::backend::{Backend, Serial, Stop, VcpuContext, observe};
+use crate::node::LocalNode;
+use crate::probe::{Clues, Probe, Subject};
+use crate::scheduler::{Rank, Task};
+use crate::wire::{Claim, Outcome};
+
+/// A vCPU, with all that a new view starts without. It belongs to its slot, or to the worker that has taken it out.
+pub(crate) struct VcpuState {
+    pub vcpu: Vcpu,
+    pub context: VcpuContext,
+    pub history: History,
+    pub pins: Pins,
+    /// The hot page on which it has a time slice when it next runs.
+    pub time_slice: Option<PageNumber>,
+    /// Only those waits that a checkpoint forgets. The others are part of `vcpu`.
+    parked: Option<Wait>,
+    alarm: Option<GuestTime>,
+    /// The count of retired instructions when it last missed a page that it would write.
+    write_missed_at: Option<u64>,
+    /// Senders of fences that wait for its device access or its delegation to end.
+    fences_owed: Vec<VcpuId>,
+    /// For probes: the miss that ended its last slice, and what its TLB knew then.
+    missed: Option<(PageNumber, Access)>,
+    clues: Clues,
+}
+
+/// Why a vCPU is not running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Wait {
+    /// For a page that it has missed.
+    Page(PageNumber),
+    /// For its time slice on a hot page, which it has pinned.
+    TimeSlice,
+    /// For its instructions to come back from a page's home, which it may have asked them to.
+    Delegation { page: PageNumber, is_recalled: bool },
+    /// For the targets of its remote fence.
+    Fence,
+    /// For the devices or another vCPU to answer it.
+    Reply,
+    /// For an interrupt, or to be started.
+    Interrupt,
+}
+
+/// Something that concerns a vCPU, from any thread.
+#[derive(Clone, Debug)]
+pub(crate) enum Request {
+    Deliver(Payload),
+    /// The page that it missed is here, and pinned.
+    Granted,
+    /// It no longer waits for the page that it missed.
+    Withdrawn,
+    /// Its delegation has ended.
+    Returned(Box<Outcome>),
+    /// It may run on the hot page that it has pinned.
+    TimeSlice,
+    Fence(VcpuId, Fence, Serial),
+    FenceDone,
+    Alarm,
+    Probe(Probe),
+}
+
+/// What a vCPU needs done, in this order, once its slot is unlocked.
+#[derive(Default)]
+#[must_use]
+pub(crate) struct Effects {
+    /// Stop its wait for this page, so that it can take an interrupt.
+    pub withdraw: Option<PageNumber>,
+    /// Ask its delegation to come back from this page.
+    pub recall: Option<PageNumber>,
+    /// Tell these senders that it has done their fences.
+    pub fenced: Vec<VcpuId>,
+    pub actions: Vec<Action>,
+}
+
+impl VcpuState {
+    pub(super) fn new(id: VcpuId, node: &LocalNode) -> Self {
+        let (context, history, time_slice, parked, alarm, write_missed_at, fences_owed, missed, clues) =
+            Default::default();
+        let (vcpu, pins) = (Vcpu::new(id), Pins::new(node.policy.pin_hold()));
+        Self {
+            vcpu,
+            context,
+            history,
+            pins,
+            time_slice,
+            parked,
+            alarm,
+            write_missed_at,
+            fences_owed,
+            missed,
+            clues,
+        }
+    }
+
+    pub fn cpu(&self) -> Cpu {
+        observe(&self.vcpu)
+    }
+
+    pub fn is_boosted(&self) -> bool {
+        self.history.is_boosted(self.cpu())
+    }
+
+    pub fn park(&mut self, wait: Wait) {
+        assert_eq!(self.parked.replace(wait), None, "a vCPU waits for one thing at a time");
+    }
+
+    pub fn is_delegated(&self) -> bool {
+        matches!(self.parked, Some(Wait::Delegation { .. }))
+    }
+
+    /// How full an epoch may be, and still serve the miss that has just ended a slice.
+    pub fn claim_for(&mut self, access: Access) -> Claim {
+        let retired = self.cpu().retired;
+        match access {
+            Access::Write if self.write_missed_at.replace(retired) == Some(retired) => Claim::Overdraft,
+            Access::Write if self.is_boosted() => Claim::Boosted,
+            _ => Claim::Ordinary,
+        }
+    }
+
+    /// A slice has ended. The caller has seen to a miss.
+    pub fn handle_stop(&mut self, node: &LocalNode, Stop { exit, clues, .. }: Stop) -> Effects {
+        (self.missed, self.clues) = (None, clues);
+        let (vcpus, mut actions) = (node.view.hosts.len(), Vec::new());
+        let has_credit = |target| {
+            let host = node.host_of(target);
+            host == node.id || node.cx.host.has_credit(host, Lane::Urgent)
+        };
+        match exit {
+            Exit::Limit | Exit::Spin => {}
+            Exit::Miss { page, access } => self.missed = Some((page, access)),
+            Exit::Idle => self.vcpu.handle_idle(),
+            Exit::Device(access) => self.vcpu.handle_device_access(access, vcpus, has_credit, &mut actions),
+            Exit::Sbi => self.vcpu.handle_sbi_call(vcpus, has_credit, &mut actions),
+        }
+        self.vcpu.handle_progress(&mut actions);
+        let fences = actions.iter().any(|action| matches!(action, Action::Fence(..)));
+        let is_interrupt =
+            |action: &_| matches!(action, Action::Send(VcpuMessage::ToVcpu(_, Payload::Interrupt { .. })));
+        if fences {
+            self.park(Wait::Fence);
+        }
+        if fences || actions.iter().any(is_interrupt) {
+            node.policy.on_interrupt(&mut self.history, observe(&self.vcpu), true);
+        }
+        Effects { actions, ..Effects::default() }
+    }
+
+    pub(super) fn apply(&mut self, node: &LocalNode, request: Request, effects: &mut Effects) {
+        if let (Request::Deliver(_) | Request::Fence(..), Some(Wait::Delegation { page, is_recalled })) =
+            (&request, &mut self.parked)
+            && !std::mem::replace(is_recalled, true)
+        {
+            effects.recall = Some(*page);
+        }
+        match request {
+            Request::Deliver(payload) => self.deliver(node, payload, effects),
+            Request::Granted => {
+                self.parked = None;
+                self.pins.handle_grant();
+            }
+            Request::Withdrawn => (self.parked, self.time_slice) = (None, None),
+            Request::Returned(outcome) if self.is_delegated() => {
+                self.vcpu.handle_delegation(&outcome.progress);
+                self.history.on_return(outcome.progress.retired.into(), outcome.has_waited);
+                self.parked = None;
+            }
+            Request::Returned(_) => {}
+            Request::Fence(sender, fence, serial) => {
+                // Every fetch goes to coherent memory, so a fence of instructions has nothing to forget.
+                if let Fence::Translations { range, asid } = fence
+                    && !strikes("stale-tlb-entry", 20)
+                {
+                    let serial = (!self.is_using_translation()).then_some(serial);
+                    node.cpus.fence(&mut self.context, range, asid, serial);
+                }
+                self.fences_owed.push(sender);
+            }
+            Request::FenceDone | Request::TimeSlice => self.parked = None,
+            Request::Alarm => self.alarm = None,
+            Request::Probe(probe) => probe.look_at(self.subject()),
+        }
+        if !self.is_using_translation() {
+            effects.fenced.append(&mut self.fences_owed);
+        }
+    }
+
+    /// Whether an access that it has translated is still under way, which a fence must wait for.
+    fn is_using_translation(&self) -> bool {
+        self.vcpu.is_accessing_device() || self.is_delegated()
+    }
+
+    fn deliver(&mut self, node: &LocalNode, payload: Payload, effects: &mut Effects) {
+        let is_interrupt = matches!(payload, Payload::Interrupt { .. });
+        if is_interrupt {
+            node.policy.on_interrupt(&mut self.history, observe(&self.vcpu), self.vcpu.is_idle());
+        }
+        self.vcpu.handle_message(payload, &mut effects.actions);
+        if is_interrupt {
+            effects.withdraw = match self.parked {
+                Some(Wait::Page(page)) if self.cpu().is_interrupt_due => Some(page),
+                _ => None,
+            };
+        }
+    }
+
+    /// Whether it can run. If it is idle, its timer will wake it.
+    pub(super) fn poll_runnable(&mut self, node: &LocalNode, slot: usize) -> bool {
+        let is_runnable = self.parked.is_none() && self.vcpu.poll_runnable(|| node.now());
+        if let Some(alarm) = self.vcpu.alarm() {
+            node.set_alarm(Task::Vcpu(slot), &mut self.alarm, Some(alarm));
+        }
+        is_runnable
+    }
+
+    pub fn rank(&self) -> Rank {
+        let cpu = self.cpu();
+        match () {
+            _ if self.history.was_spinning() && !cpu.is_interrupt_due => Rank::Spinning,
+            _ if self.history.is_boosted(cpu) => Rank::Boosted,
+            _ if !self.pins.is_empty() => Rank::Pinning,
+            _ if self.history.quantum.is_spent() => Rank::Ordinary,
+            _ if self.history.quantum.was_cut_short() => Rank::Resuming,
+            _ => Rank::Continuing,
+        }
+    }
+
+    /// What a vCPU that cannot run waits for.
+    pub(super) fn wait(&self) -> Wait {
+        self.parked.unwrap_or(if self.vcpu.awaits_reply() { Wait::Reply } else { Wait::Interrupt })
+    }
+
+    fn subject(&self) -> Subject {
+        Subject {
+            id: self.vcpu.id(),
+            cpu: self.cpu(),
+            clues: self.clues,
+            was_spinning: self.history.was_spinning(),
+            missed: self.missed,
+            is_waiting: self.parked.is_some(),
+        }
+    }
+}
+
+impl From<Wait> for Doing {
+    fn from(wait: Wait) -> Self {
+        match wait {
+            Wait::Page(_) | Wait::TimeSlice | Wait::Delegation { .. } => Self::Page,
+            Wait::Fence => Self::Fence,
+            Wait::Reply => Self::Device,
+            Wait::Interrupt => Self::Idle,
+        }
+    }
+}

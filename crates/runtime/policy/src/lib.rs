@@ -1,0 +1,43 @@
+//! Everything in a node that is there only for speed.
+//!
+//! Like a congestion controller, policy observes and advises. It holds no page, runs no vCPU and sends no message, and
+//! this crate cannot reach the code that does. So bad advice costs time and nothing else, and many of the tables here
+//! let their updates race. Each [`Heuristic`] has a switch, for measuring what it is worth.
+//!
+//! [`Policy`] is what a node has learned, and [`History`] is what one vCPU has done lately.
+
+mod background;
+mod boost;
+pub mod compression;
+mod delegation;
+mod grace;
+mod load_control;
+mod placement;
+mod policy;
+mod quantum;
+mod recent_pages;
+mod runahead;
+mod slices;
+mod steering;
+mod stride_prefetch;
+mod switches;
+mod time_slicing;
+mod timesheet;
+mod working_set;
+mod write_predictor;
+
+pub use background::{Backlog, LastLook, Staffing};
+pub use grace::RecoveryGrace;
+pub use load_control::{Effort, LoadControl, Term};
+pub use placement::{CachePages, Placer};
+pub use policy::{Advice, History, Lookahead, Miss, Policy, Situation};
+pub use quantum::Quantum;
+pub use runahead::Account;
+pub use slices::{Cpu, Ending, PinHold, SliceAdvice, TimerHold};
+pub use steering::{Lesson, Offer, Placement, Steering, Tally, WINDOW_TICKS};
+pub use stride_prefetch::Streams;
+pub use switches::{Heuristic, Switches, UnknownHeuristic};
+pub use working_set::{Hint, RecentWrites, WORKING_SET_PAGES_PER_SHARD, WorkingSet, WorkingSetAdvice};
+
+/// A page that is expected to be missed. It may lie outside RAM.
+pub type Guess = (spanvm_units::PageNumber, spanvm_units::Access);

@@ -1,0 +1,104 @@
+//! One node's part in choosing where the vCPUs run.
+//!
+//! Each node's marker carries its [`Tally`] of the epoch. Every node adds up the same tallies and gives them to the
+//! same [`Steering`], so all decide alike, and all make the change at the following cut.
+
+use spanvm_sync::Mutex;
+use spanvm_units::{GuestTime, NodeId};
+
+use crate::{Offer, Placement, Steering, Tally};
+
+/// With more, even a trial of gathering takes seconds to give each vCPU a few slices, which a failover does not have.
+const MOST_GATHERED_PER_CORE: usize = 48;
+
+/// A node's tallies, and what they have led to.
+#[derive(Default)]
+pub struct Placer {
+    /// When the running epoch began.
+    since: GuestTime,
+    /// What this node offers, but for its room, which changes.
+    offer: Option<Offer>,
+    tallies: Mutex<Tallies>,
+}
+
+#[derive(Default)]
+struct Tallies {
+    /// This node's, of the running epoch.
+    running: Tally,
+    /// All nodes', as far as they have come, of the epoch that is being staged.
+    staging: Tally,
+    steering: Steering,
+    /// Where the vCPUs are to be after the next cut.
+    next: Placement,
+}
+
+impl Offer {
+    /// What a node with so many cores offers a guest with so many vCPUs, unless they are too many for it.
+    pub fn of(node: NodeId, cores: usize, vcpus: usize) -> Option<Self> {
+        (vcpus <= MOST_GATHERED_PER_CORE * cores).then_some(Self { cores: cores as u64, room_pages: 0, node })
+    }
+}
+
+impl Placer {
+    /// Starts afresh in a new view, with only the lesson of the last.
+    pub(crate) fn enter_view(&mut self, now: GuestTime, offer: Option<Offer>) {
+        let Tallies { running, staging, steering, .. } = self.tallies.get_mut();
+        let lesson = steering.lesson().or(staging.lesson).or(running.lesson);
+        let tallies = Tallies { running: Tally { lesson, ..Tally::default() }, ..Tallies::default() };
+        *self = Self { since: now, offer, tallies: Mutex::leaf(tallies) };
+    }
+
+    /// One of this node's vCPUs hands in its timesheet.
+    pub fn on_timesheet(&self, sheet: Tally) {
+        self.tallies.lock().running.merge(sheet);
+    }
+
+    /// Ends this node's tally of an epoch. A node that has the vCPUs already, or else the devices, is worth more than
+    /// its room.
+    pub fn on_cut(&mut self, now: GuestTime, pages: CachePages, has_vcpus: bool, has_devices: bool) -> Tally {
+        let eighths = if has_vcpus { 10 } else { 8 + u64::from(has_devices) };
+        Tally {
+            elapsed: now.0.saturating_sub(std::mem::replace(&mut self.since, now).0),
+            written_pages: pages.written as u64,
+            offer: self.offer.map(|offer| Offer { room_pages: pages.room as u64 * eighths / 8, ..offer }),
+            ..std::mem::take(&mut self.tallies.get_mut().running)
+        }
+    }
+
+    /// Some nodes' tally of the epoch that is being staged has come.
+    pub fn on_tally(&self, tally: Tally) {
+        self.tallies.lock().staging.merge(tally);
+    }
+
+    /// Every node's tally has come. Returns their sum. An epoch that `ended_with_move` says nothing about where the
+    /// vCPUs are now.
+    pub fn decide(&self, ended_with_move: bool) -> Tally {
+        let tallies = &mut *self.tallies.lock();
+        let tally = std::mem::take(&mut tallies.staging);
+        if !ended_with_move {
+            tallies.next = tallies.steering.handle_tally(tally);
+        }
+        tally
+    }
+
+    /// Where the vCPUs are to be after the next cut.
+    pub fn next(&self) -> Placement {
+        self.tallies.lock().next
+    }
+
+    /// Whether the running epoch may lead to a move, and so should end soon.
+    pub fn awaits_tally(&self, now: GuestTime) -> bool {
+        let tallies = self.tallies.lock();
+        let elapsed = now.0.saturating_sub(self.since.0);
+        tallies.steering.awaits_tally(&Tally { elapsed, offer: self.offer, ..tallies.running })
+    }
+}
+
+/// The state of a node's cache at a cut.
+#[derive(Clone, Copy, Debug)]
+pub struct CachePages {
+    /// How many pages the epoch has to write back.
+    pub written: usize,
+    /// How many the node could keep for vCPUs that were gathered on it.
+    pub room: usize,
+}

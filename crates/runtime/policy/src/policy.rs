@@ -1,0 +1,329 @@
+//! The seam between the engine and its heuristics. Methods that begin with `on_` observe an event, and some answer it
+//! with advice. The others only advise.
+
+use std::time::Duration;
+
+use spanvm_units::{Access, Epoch, GuestTime, PageNumber};
+
+use crate::boost::Boost;
+use crate::delegation::Scores;
+use crate::recent_pages::{RecentPages, RecentRequests};
+use crate::runahead::Accounts;
+use crate::slices::SPINNERS_SLICE_INSTRUCTIONS;
+use crate::time_slicing::{HotPages, WriteStreak};
+use crate::timesheet::{Between, Timesheet};
+use crate::write_predictor::{RecentLoads, WritePredictor};
+use crate::{
+    Account, Cpu, Ending, Guess, Heuristic, Offer, PinHold, Placer, Quantum, RecoveryGrace, SliceAdvice,
+    Streams, Switches, TimerHold, WorkingSet,
+};
+
+/// What a node has learned.
+#[derive(Default)]
+pub struct Policy {
+    switches: Switches,
+    /// Where the vCPUs should run.
+    pub placer: Placer,
+    /// What they should find there.
+    pub working_set: WorkingSet,
+    /// What should wait after a failover.
+    pub grace: RecoveryGrace,
+    write_predictor: WritePredictor,
+    delegation: Scores,
+    hot_pages: HotPages,
+    /// Pages that another node has taken away lately.
+    contested: RecentPages<4096>,
+    /// Pages that boosted vCPUs have missed lately, here or on a node that asked this home.
+    urgent: RecentPages<251>,
+    requested: RecentRequests,
+    runahead: Accounts,
+}
+
+/// What one vCPU has done lately. It starts afresh when the vCPU moves.
+#[derive(Default)]
+pub struct History {
+    /// Its share of the present round.
+    pub quantum: Quantum,
+    recent_loads: RecentLoads,
+    streams: Streams,
+    write_streak: WriteStreak,
+    boost: Boost,
+    timesheet: Timesheet,
+    was_spinning: bool,
+    /// Its last delegation did nothing, so it should fetch the page, to be sure of progress.
+    was_delegated_in_vain: bool,
+}
+
+/// The state of a node, as far as advice depends on it.
+#[derive(Clone, Copy, Debug)]
+pub struct Situation {
+    /// The running epoch.
+    pub epoch: Epoch,
+    /// How many vCPUs the node runs.
+    pub vcpus: usize,
+    /// Whether all vCPUs are on one node.
+    pub is_gathered: bool,
+    /// How many of a home's pages the epoch may change, if there is a limit.
+    pub write_limit_pages: Option<usize>,
+}
+
+/// An access that could not be made.
+#[derive(Clone, Copy, Debug)]
+pub struct Miss {
+    /// The page.
+    pub page: PageNumber,
+    /// What the instruction needs to do with it.
+    pub access: Access,
+    /// The address of the instruction, if it is an ordinary load.
+    pub load_at: Option<u64>,
+    /// Whether another node is the page's home.
+    pub is_remote: bool,
+}
+
+/// How to serve a miss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Advice {
+    /// Request the page.
+    FetchPage(Access),
+    /// Request the page for writing, and then wait for a time slice on it.
+    TimeSlice,
+    /// Run the next few instructions at the page's home. If they cannot travel, request the page.
+    Delegate(Access),
+}
+
+/// How to find the misses that come after one that is being waited for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lookahead {
+    /// Follow [`Policy::prefetches`].
+    Stride,
+    /// Run ahead, if a core is free and [`Policy::approve_runahead`] agrees.
+    Runahead,
+}
+
+/// Views and moves.
+impl Policy {
+    /// A node that has learned nothing.
+    pub fn new(switches: Switches) -> Self {
+        Self { switches, ..Self::default() }
+    }
+
+    /// Whether a heuristic is in use.
+    pub fn uses(&self, heuristic: Heuristic) -> bool {
+        self.switches.is_on(heuristic)
+    }
+
+    /// A view begins, after a failover at that host time if `failed_over_at` says so.
+    pub fn on_view(&mut self, time: GuestTime, offer: Option<Offer>, failed_over_at: Option<Duration>) {
+        self.placer.enter_view(time, offer.filter(|_| self.switches.is_on(Heuristic::Gathering)));
+        self.working_set.enter_view();
+        let graced_since = failed_over_at.filter(|_| self.uses(Heuristic::RecoveryGrace));
+        self.grace = graced_since.map_or(RecoveryGrace::Over, RecoveryGrace::Full);
+        (self.urgent, self.requested, self.runahead) = Default::default();
+        self.on_move();
+    }
+
+    /// The vCPUs have moved between nodes.
+    pub fn on_move(&mut self) {
+        (self.contested, self.hot_pages) = Default::default();
+    }
+
+    /// An epoch ends for a vCPU.
+    pub fn on_cut(&self, history: &mut History, now: GuestTime) {
+        self.placer.on_timesheet(history.timesheet.close(now));
+    }
+}
+
+/// Slices.
+impl Policy {
+    /// A vCPU is about to run. Its pins last for `pinned_instructions` more, if it has any.
+    pub fn on_slice_start(
+        &self,
+        history: &mut History,
+        cpu: Cpu,
+        now: GuestTime,
+        pinned_instructions: Option<u64>,
+        is_gathered: bool,
+    ) -> SliceAdvice {
+        let contested_ticks = history.timesheet.begin_slice(now);
+        let holds_timer = contested_ticks > 0 && !cpu.is_user && self.uses(Heuristic::TimerHold);
+        // No other node waits for the pins of gathered vCPUs.
+        let pinned = pinned_instructions.filter(|_| !is_gathered);
+        let spinning = history.was_spinning.then_some(SPINNERS_SLICE_INSTRUCTIONS);
+        SliceAdvice {
+            limit: spinning.or(pinned).or_else(|| history.boost.instructions_left(cpu)),
+            looks_for_spin: self.uses(Heuristic::SpinDetection),
+            timer_hold: holds_timer.then(|| TimerHold::after(contested_ticks)),
+        }
+    }
+
+    /// A vCPU has stopped, after so many instructions.
+    pub fn on_slice_end(&self, history: &mut History, now: GuestTime, instructions: u64, ending: Ending) {
+        let between = match ending {
+            Ending::Preempted => Between::Core,
+            Ending::Missed(page) if self.is_contested(page) => Between::ContestedPage,
+            Ending::Missed(_) => Between::Page,
+            Ending::Spinning | Ending::Other => Between::Other,
+        };
+        history.was_spinning = ending == Ending::Spinning;
+        history.timesheet.end_slice(now, (!history.was_spinning).then_some(instructions), between);
+        if let Some(sheet) = history.timesheet.poll_full() {
+            self.placer.on_timesheet(sheet);
+        }
+    }
+
+    /// A vCPU is interrupted. Sending an interrupt or a fence counts as being woken from idleness.
+    pub fn on_interrupt(&self, history: &mut History, cpu: Cpu, was_idle: bool) {
+        if self.uses(Heuristic::Boost) {
+            history.boost.handle_interrupt(cpu, was_idle);
+        }
+    }
+
+    /// Whether workers should prefer one vCPU each, if the cache is full.
+    pub fn controls_load(&self, is_gathered: bool) -> bool {
+        is_gathered && !self.grace.defers_rebuild() && self.uses(Heuristic::LoadControl)
+    }
+
+    /// How long a vCPU should keep a page that it was granted for writing.
+    pub fn pin_hold(&self) -> PinHold {
+        if self.uses(Heuristic::PinHold) { PinHold::USUAL } else { PinHold::LEAST }
+    }
+}
+
+/// Misses.
+impl Policy {
+    /// A vCPU's access has missed.
+    pub fn on_miss(&self, history: &mut History, miss: Miss, situation: Situation) -> Advice {
+        let Miss { page, load_at, .. } = miss;
+        let access = match load_at.filter(|_| self.uses(Heuristic::WritePredictor)) {
+            Some(pc) => self.write_predictor.handle_load_miss(&mut history.recent_loads, page, pc),
+            None => miss.access,
+        };
+        if history.was_spinning {
+            self.delegation.handle_wait(page);
+        }
+        if self.uses(Heuristic::TimeSlicing)
+            && self.hot_pages.handle_miss(&mut history.write_streak, page, access, situation.vcpus)
+        {
+            return Advice::TimeSlice;
+        }
+        let delegates = !std::mem::take(&mut history.was_delegated_in_vain)
+            && self.uses(Heuristic::Delegation)
+            && self.delegation.is_worthwhile(page)
+            && !situation.is_gathered
+            && miss.is_remote;
+        if delegates { Advice::Delegate(access) } else { Advice::FetchPage(access) }
+    }
+
+    /// A time slice has ended. It was useful if the vCPU kept writing the page, and another node wanted it.
+    pub fn on_time_slice(&self, page: PageNumber, was_useful: bool, situation: Situation) {
+        self.hot_pages.handle_time_slice(page, was_useful, situation.vcpus);
+    }
+
+    /// A delegation that ran some instructions has come back to this node.
+    pub fn on_delegation(&self, page: PageNumber, has_waited: bool) {
+        if has_waited { self.delegation.handle_wait(page) } else { self.delegation.handle_short_run(page) }
+    }
+
+    /// A page has been recalled from this node.
+    pub fn on_recall(&self, page: PageNumber) {
+        self.contested.add(page);
+    }
+
+    /// Whether another node has taken a page away lately. Such a page should not be prefetched.
+    pub fn is_contested(&self, page: PageNumber) -> bool {
+        self.contested.has(page)
+    }
+
+    /// A boosted vCPU waits for a page, and many others may wait for that vCPU.
+    pub fn on_urgent_miss(&self, page: PageNumber) {
+        self.urgent.add(page);
+    }
+
+    /// Whether messages about a page should leave at once, and not wait for a batch.
+    pub fn is_urgent(&self, page: PageNumber) -> bool {
+        self.urgent.has(page)
+    }
+}
+
+/// Prefetching.
+impl Policy {
+    /// A vCPU wants a page in its TLB. Says whether there may be new [`Policy::prefetches`].
+    pub fn on_tlb_fill(
+        &self,
+        history: &mut History,
+        page: PageNumber,
+        access: Access,
+        is_gathered: bool,
+    ) -> bool {
+        if access == Access::Write {
+            self.write_predictor.handle_store(&mut history.recent_loads, page, !is_gathered);
+        }
+        let is_in_stream = history.streams.handle_use(page, access);
+        // Runahead may have hidden the waits that start a stream.
+        is_in_stream | (self.runahead.handle_use(page) && self.follows_stride(history, page, access))
+    }
+
+    /// A vCPU must wait for a page that has been requested.
+    pub fn on_wait(&self, history: &mut History, (page, access): Guess, epoch: Epoch) -> Option<Lookahead> {
+        let was_foreseen = self.requested.has(page, access, epoch);
+        self.requested.add(page, access, epoch);
+        if !self.is_contested(page) && self.follows_stride(history, page, access) {
+            return Some(Lookahead::Stride);
+        }
+        (!was_foreseen && self.uses(Heuristic::Runahead)).then_some(Lookahead::Runahead)
+    }
+
+    fn follows_stride(&self, history: &mut History, page: PageNumber, access: Access) -> bool {
+        self.uses(Heuristic::StridePrefetch) && history.streams.handle_wait(page, access)
+    }
+
+    /// Names the pages that lie ahead of a vCPU's latest stream.
+    pub fn prefetches(&self, history: &mut History, situation: Situation, prefetch: impl FnMut(Guess)) {
+        history.streams.extend(|access| Streams::widest_window(access, situation), prefetch);
+    }
+
+    /// A page is requested ahead of need.
+    pub fn on_prefetch(&self, (page, access): Guess, epoch: Epoch) {
+        self.requested.add(page, access, epoch);
+    }
+
+    /// Whether runahead should report a page that it finds missing.
+    pub fn is_worth_finding(&self, (page, access): Guess, epoch: Epoch) -> bool {
+        !self.requested.has(page, access, epoch) && !self.is_contested(page)
+    }
+
+    /// The account to charge for running ahead from a miss at `pc`, if that is worth it.
+    pub fn approve_runahead(&self, pc: u64) -> Option<Account> {
+        self.runahead.approve(pc)
+    }
+
+    /// Runahead has taken so long.
+    pub fn on_runahead(&self, account: Account, took: Duration) {
+        self.runahead.handle_episode(account, took);
+    }
+
+    /// A page that runahead found has been requested.
+    pub fn on_runahead_request(&self, account: Account, page: PageNumber) {
+        self.runahead.handle_request(account, page);
+    }
+}
+
+impl History {
+    /// Whether others are likely to be waiting for the vCPU.
+    pub fn is_boosted(&self, cpu: Cpu) -> bool {
+        self.boost.instructions_left(cpu).is_some()
+    }
+
+    /// Whether its last slice ended in a spin.
+    pub fn was_spinning(&self) -> bool {
+        self.was_spinning
+    }
+
+    /// Its delegation has come back, having run so many instructions.
+    pub fn on_return(&mut self, instructions: u64, has_waited: bool) {
+        if has_waited {
+            self.timesheet.handle_spinning_elsewhere();
+        }
+        self.was_delegated_in_vain = instructions == 0;
+    }
+}

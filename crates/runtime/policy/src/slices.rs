@@ -1,0 +1,83 @@
+//! How long a vCPU's next slice should be, and how long it should keep what it has waited for.
+
+use spanvm_units::{GuestTime, PageNumber};
+
+/// A vCPU that was spinning is likely to be so still.
+pub(crate) const SPINNERS_SLICE_INSTRUCTIONS: u64 = 200;
+
+const HELD_INSTRUCTIONS_PER_NANO: u64 = 16;
+const HELD_TIME_PER_WAIT: u64 = 8;
+const MOST_HELD_INSTRUCTIONS: u64 = 100_000_000;
+
+/// What policy may know of a processor's state.
+#[derive(Clone, Copy, Debug)]
+#[expect(missing_docs, reason = "the names are those of the architecture")]
+pub struct Cpu {
+    pub pc: u64,
+    pub retired: u64,
+    pub is_user: bool,
+    pub is_interrupt_due: bool,
+    pub are_interrupts_masked: bool,
+}
+
+/// How to run a slice.
+#[derive(Clone, Copy, Debug)]
+pub struct SliceAdvice {
+    /// The most instructions, if that is fewer than usual.
+    pub limit: Option<u64>,
+    /// Whether to stop now and then, and see if the vCPU spins.
+    pub looks_for_spin: bool,
+    /// For how long to hold its timer back first.
+    pub timer_hold: Option<TimerHold>,
+}
+
+/// Why a slice has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// The vCPU has had its share, and can go on.
+    Preempted,
+    /// It waits for another vCPU to change a word.
+    Spinning,
+    /// It waits for a page.
+    Missed(PageNumber),
+    /// It waits for something else, or is to have a time slice on a hot page.
+    Other,
+}
+
+/// A kernel's tick touches data that every vCPU shares. When that is slow, ticks should come less often, so that a vCPU
+/// spends several times as long between them as it has waited in the kernel.
+#[derive(Clone, Copy, Debug)]
+pub struct TimerHold {
+    /// The timer waits for so many more instructions.
+    pub instructions: u64,
+    /// But never for more than this in all.
+    pub most_instructions: u64,
+    /// Nor for more than so many more ticks of the clock.
+    pub ticks: u64,
+}
+
+/// How long a vCPU keeps a page that it was granted for writing. Such a page often has a lock or a count that will be
+/// written again in a moment.
+#[derive(Clone, Copy, Debug)]
+pub struct PinHold {
+    /// The most instructions. It is at least one.
+    pub instructions: u64,
+    /// The most further misses.
+    pub misses: u64,
+}
+
+impl TimerHold {
+    /// For a kernel that has waited so long for a contested page.
+    pub(crate) fn after(waited_ticks: u64) -> Self {
+        Self {
+            instructions: waited_ticks * GuestTime::NANOS_PER_TICK * HELD_INSTRUCTIONS_PER_NANO,
+            most_instructions: MOST_HELD_INSTRUCTIONS,
+            ticks: waited_ticks * HELD_TIME_PER_WAIT,
+        }
+    }
+}
+
+impl PinHold {
+    pub(crate) const USUAL: Self = Self { instructions: 1_000, misses: 8 };
+    pub(crate) const LEAST: Self = Self { instructions: 1, misses: 0 };
+}

@@ -1,0 +1,241 @@
+//! Deciding whether the vCPUs are spread over the nodes or gathered on one.
+//!
+//! Spread, they have every core, but a page that they fight over costs round trips. Gathered, they share for nothing,
+//! but have one node's cores and cache. Which is faster changes as a program goes along, so the other is *tried*
+//! whenever it looks promising, and kept if the guest then gets through more instructions.
+//!
+//! A new view starts spread. If gathering had won in the view before, its first tally says so, and nothing is tried anew.
+//!
+//! Every node is given the same tallies, and so makes the same decisions with no message of their own.
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{GuestTime, NodeId};
+
+const MILLISECOND: u64 = GuestTime::TICKS_PER_SECOND / 1000;
+/// The least that is judged.
+pub const WINDOW_TICKS: u64 = 100 * MILLISECOND;
+/// Caches are cold after a move, so a trial is given some time even if it thrashes, and more if it does not.
+const SHORTEST_TRIAL: u64 = 300 * MILLISECOND;
+const LONGEST_TRIAL: u64 = 1200 * MILLISECOND;
+/// The stay after a trial grows each time that it ends the same way, the more so the clearer the result. It is always
+/// long beside the trial, and spreading in vain costs more than it takes, since the cache must then be filled again.
+const SHORTEST_STAY: u64 = 1000 * MILLISECOND;
+const MOST_GROWTH: u64 = 4;
+const STAY_PER_TRIAL: u64 = 12;
+const LONGEST_STAY: u64 = 60_000 * MILLISECOND;
+/// A new view has cold caches, and parity to make, so a trial would say little for this long.
+const STAY_IN_NEW_VIEW: u64 = 6000 * MILLISECOND;
+const LONG_LULL: u64 = 3000 * MILLISECOND;
+/// The speed to beat is the best lately, so that a passing stall does not flatter a trial. It fades over this long.
+const MEMORY: u64 = 4000 * MILLISECOND;
+
+/// What some nodes' vCPUs did in some epochs. Times are in ticks, summed over vCPUs. Spinning is in none of it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// The length of the epochs.
+    pub elapsed: u64,
+    /// How many were retired.
+    pub instructions: u64,
+    /// Time on a core.
+    pub running: u64,
+    /// Running, or waiting for a core or a page.
+    pub active: u64,
+    /// Waiting for pages that another node had taken away.
+    pub fighting: u64,
+    /// The most pages that one node wrote.
+    pub written_pages: u64,
+    /// The best node to gather on, if any will have them.
+    pub offer: Option<Offer>,
+    /// Only in a view's first epoch. Nodes may remember different ones, and a newcomer has none.
+    pub lesson: Option<Lesson>,
+}
+
+/// That gathering has won, for the next view to know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lesson {
+    stay: u64,
+    stay_left: u64,
+}
+
+/// What a node has for gathered vCPUs. More cores are better, and then more room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Offer {
+    /// How many vCPUs it can run at once.
+    pub cores: u64,
+    /// How many pages it can cache.
+    pub room_pages: u64,
+    /// The node.
+    pub node: NodeId,
+}
+
+/// The node that runs every vCPU, or `None` for the nodes that the view names.
+pub type Placement = Option<NodeId>;
+
+/// The choice between gathering and spreading, of which every node has an identical copy.
+#[derive(Debug, Default)]
+pub struct Steering {
+    placement: Placement,
+    /// The sum of all that has been tallied, which is this module's clock.
+    now: u64,
+    window: Tally,
+    best_speed: u64,
+    /// For how long one node has had cores enough.
+    lull: u64,
+    trial: Option<Trial>,
+    /// How the last trial ended.
+    winner: Option<Winner>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Trial {
+    began: u64,
+    /// The speed to beat, in instructions a millisecond.
+    rival_speed: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Winner {
+    is_gathered: bool,
+    loser_speed: u64,
+    stay: u64,
+    stays_until: u64,
+}
+
+impl Tally {
+    /// Adds another node's tally of the same epoch.
+    pub fn merge(&mut self, other: Self) {
+        self.elapsed = self.elapsed.max(other.elapsed);
+        self.instructions = self.instructions.saturating_add(other.instructions);
+        self.running = self.running.saturating_add(other.running);
+        self.active = self.active.saturating_add(other.active);
+        self.fighting = self.fighting.saturating_add(other.fighting);
+        self.written_pages = self.written_pages.max(other.written_pages);
+        self.offer = self.offer.max(other.offer);
+        self.lesson = self.lesson.max(other.lesson);
+    }
+
+    /// Adds the next epoch.
+    fn extend(&mut self, next: Self) {
+        let elapsed = self.elapsed.saturating_add(next.elapsed);
+        self.merge(next);
+        (self.elapsed, self.offer) = (elapsed, next.offer);
+    }
+
+    fn speed(&self) -> u64 {
+        self.instructions.saturating_mul(MILLISECOND) / self.elapsed.max(1)
+    }
+
+    /// The time that the offered node's cores have.
+    fn one_node(&self) -> u64 {
+        self.offer.map_or(0, |offer| offer.cores.saturating_mul(self.elapsed))
+    }
+
+    /// Whether vCPUs lose much to each other, and one node could do most of what they get done.
+    fn is_thrashing(&self) -> bool {
+        self.fighting >= self.active / 3
+            && self.fighting > self.elapsed / 4
+            && self.running / 2 < self.one_node()
+    }
+
+    /// Whether more vCPUs have work than one node has cores.
+    fn lacks_cores(&self) -> bool {
+        self.active - self.active / 5 > self.one_node()
+    }
+}
+
+impl Steering {
+    /// Whether the epoch should end soon, to be judged. `so_far` is this node's tally of it.
+    pub fn awaits_tally(&self, so_far: &Tally) -> bool {
+        let may_leave = self.winner.is_none_or(|winner| self.now + so_far.elapsed >= winner.stays_until);
+        self.trial.is_some()
+            || if self.placement.is_some() {
+                may_leave && so_far.lacks_cores()
+            } else {
+                so_far.is_thrashing()
+            }
+    }
+
+    /// Takes all nodes' tally of an epoch, and says where the vCPUs are to run.
+    pub fn handle_tally(&mut self, tally: Tally) -> Placement {
+        self.now = self.now.saturating_add(tally.elapsed);
+        if let Some((lesson, offer)) = tally.lesson.zip(tally.offer) {
+            self.recall(lesson, offer);
+            return self.placement;
+        }
+        self.window.extend(tally);
+        if self.window.elapsed >= WINDOW_TICKS {
+            let window = std::mem::take(&mut self.window);
+            match self.trial {
+                Some(trial) => self.judge(trial, &window),
+                None => self.consider(&window),
+            }
+        }
+        self.placement
+    }
+
+    /// What the next view should know.
+    pub fn lesson(&self) -> Option<Lesson> {
+        let winner = self.winner.filter(|winner| winner.is_gathered)?;
+        Some(Lesson { stay: winner.stay, stay_left: winner.stays_until.saturating_sub(self.now) })
+    }
+
+    fn recall(&mut self, Lesson { stay, stay_left }: Lesson, offer: Offer) {
+        let stays_until = self.now.saturating_add(stay_left.clamp(STAY_IN_NEW_VIEW, LONGEST_STAY));
+        let stay = stay.min(LONGEST_STAY);
+        self.winner = Some(Winner { is_gathered: true, loser_speed: 0, stay, stays_until });
+        self.placement = Some(offer.node);
+    }
+
+    fn consider(&mut self, window: &Tally) {
+        let faded = self.best_speed - self.best_speed.saturating_mul(window.elapsed.min(MEMORY)) / MEMORY;
+        self.best_speed = if self.placement.is_some() { window.speed().max(faded) } else { window.speed() };
+        self.note_lull(window);
+        let has_stayed = self.winner.is_none_or(|winner| self.now >= winner.stays_until);
+        // Thrashing can cost a hundred times the speed, and so does not wait for the end of a stay.
+        let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);
+        let is_promising = match self.placement {
+            Some(_) => has_stayed && window.lacks_cores(),
+            None => (has_stayed || has_collapsed) && window.is_thrashing(),
+        };
+        if is_promising {
+            self.trial = Some(Trial { began: self.now, rival_speed: self.best_speed });
+            self.switch(window);
+        } else if self.placement.is_some() {
+            self.placement = window.offer.map(|offer| offer.node);
+        }
+    }
+
+    /// After a lull, what comes may be another program, and what was learnt of the last says little.
+    fn note_lull(&mut self, window: &Tally) {
+        self.lull = if window.lacks_cores() { 0 } else { self.lull.saturating_add(window.elapsed) };
+        if let Some(winner) = self.winner.as_mut().filter(|_| self.lull >= LONG_LULL) {
+            winner.stays_until = winner.stays_until.min(self.now + SHORTEST_STAY);
+        }
+    }
+
+    fn judge(&mut self, Trial { began, rival_speed }: Trial, window: &Tally) {
+        let (took, is_gathered) = (self.now - began, self.placement.is_some());
+        let is_hopeless = !is_gathered && took >= SHORTEST_TRIAL && window.is_thrashing();
+        if window.speed() > rival_speed || is_gathered && !window.lacks_cores() {
+            self.end_trial(took, window.speed(), rival_speed);
+        } else if is_hopeless || took >= LONGEST_TRIAL {
+            self.switch(window);
+            self.end_trial(took, rival_speed, window.speed());
+        }
+    }
+
+    fn switch(&mut self, window: &Tally) {
+        self.placement = window.offer.filter(|_| self.placement.is_none()).map(|offer| offer.node);
+    }
+
+    fn end_trial(&mut self, took: u64, speed: u64, loser_speed: u64) {
+        let is_gathered = self.placement.is_some();
+        let growth = (speed / loser_speed.max(1)).clamp(2, MOST_GROWTH);
+        let before = self.winner.filter(|winner| winner.is_gathered == is_gathered);
+        let stay = LONGEST_STAY.min(before.map_or(SHORTEST_STAY, |winner| growth * winner.stay));
+        let cost = if is_gathered && before.is_some() { took.saturating_mul(growth) } else { took };
+        let stays_until = self.now + cost.saturating_mul(STAY_PER_TRIAL).clamp(stay, LONGEST_STAY);
+        (self.trial, self.best_speed) = (None, speed);
+        self.winner = Some(Winner { is_gathered, loser_speed, stay, stays_until });
+    }
+}

@@ -1,0 +1,69 @@
+//! Where the vCPUs' time goes, for [steering](crate::steering).
+//!
+//! Each vCPU keeps a sheet of its own, and hands it in now and then, so that a short slice touches nothing shared.
+
+use spanvm_units::GuestTime;
+
+use crate::steering::Tally;
+
+/// A sheet is handed in when it covers this long.
+const SHEET_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 1000;
+
+/// What a vCPU does between two slices.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Between {
+    /// It is idle, spins, or waits for a device or a fence.
+    #[default]
+    Other,
+    Core,
+    Page,
+    /// For a page that another node had taken away.
+    ContestedPage,
+}
+
+#[derive(Default)]
+pub(crate) struct Timesheet {
+    tally: Tally,
+    wait: Between,
+    since: GuestTime,
+}
+
+impl Timesheet {
+    /// Notes the wait that a slice ended, and returns how much of it was for a contested page.
+    pub fn begin_slice(&mut self, now: GuestTime) -> u64 {
+        let waited = self.advance(now);
+        self.tally.active += if self.wait == Between::Other { 0 } else { waited };
+        let fought = if self.wait == Between::ContestedPage { waited } else { 0 };
+        self.tally.fighting += fought;
+        fought
+    }
+
+    /// Notes a slice that got through so many instructions, or `None` if it spun.
+    pub fn end_slice(&mut self, now: GuestTime, instructions: Option<u64>, wait: Between) {
+        let ran = self.advance(now);
+        if let Some(instructions) = instructions {
+            self.tally.merge(Tally { instructions, running: ran, active: ran, ..Tally::default() });
+        }
+        self.wait = wait;
+    }
+
+    /// What seemed to be a wait for a page was a wait for another vCPU.
+    pub fn handle_spinning_elsewhere(&mut self) {
+        self.wait = Between::Other;
+    }
+
+    /// What has been noted, if it is time to hand it in.
+    pub fn poll_full(&mut self) -> Option<Tally> {
+        (self.tally.active >= SHEET_TICKS).then(|| std::mem::take(&mut self.tally))
+    }
+
+    /// All that has been noted, and the wait so far, for the end of an epoch.
+    pub fn close(&mut self, now: GuestTime) -> Tally {
+        self.begin_slice(now);
+        std::mem::take(&mut self.tally)
+    }
+
+    fn advance(&mut self, now: GuestTime) -> u64 {
+        now.0.saturating_sub(std::mem::replace(&mut self.since, now).0)
+    }
+}

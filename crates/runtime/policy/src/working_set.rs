@@ -1,0 +1,183 @@
+//! Keeping a gathered node's cache warm, where a miss takes milliseconds.
+//!
+//! On such a link a guest that must miss even a few thousand pages, one after the other, stands still for seconds.
+//! So a gathered node times its round trips, and while they are slow:
+//!
+//! - a copy that it has written lately stays writable through epochs that leave it alone;
+//! - it tells its backup its *working set* now and then. Whichever node the vCPUs are gathered on next, be it in a
+//!   later view, is given that list, and prefetches all of it at once.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use spanvm_sync::Mutex;
+use spanvm_units::{NodeId, PageNumber};
+
+use crate::{Guess, Placement};
+
+/// A working set has so many written pages of each shard, and as many others: 32 MiB, or half a second at 65 MB/s.
+pub const WORKING_SET_PAGES_PER_SHARD: usize = 64;
+
+const PING_INTERVAL: Duration = Duration::from_millis(250);
+const LIST_INTERVAL: Duration = Duration::from_secs(1);
+/// A link is slow if so many round trips in a row have taken this long.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(1);
+const SLOW_IN_A_ROW: u32 = 4;
+/// Each epoch that writes a page keeps it writable for so many more.
+const EPOCHS_PER_WRITE: u8 = 32;
+
+/// What nodes say to each other for the sake of this.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Hint {
+    /// Asks for an echo of the sender's time.
+    Ping(Duration),
+    /// That echo.
+    Echo(Duration),
+    /// The pages that gathered vCPUs were using.
+    WorkingSet(Vec<Guess>),
+}
+
+/// What a node should do for its working set.
+#[derive(Debug)]
+pub enum WorkingSetAdvice {
+    /// Send a hint.
+    Send(NodeId, Hint),
+    /// Prefetch these pages.
+    Prefetch(Vec<Guess>),
+    /// List the working set, give it to [`WorkingSet::on_list`], and send it to this node.
+    List(NodeId),
+}
+
+/// A node's side of this.
+#[derive(Default)]
+pub struct WorkingSet {
+    is_link_slow: AtomicBool,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    slow_in_a_row: u32,
+    pinged_at: Duration,
+    listed_at: Duration,
+    /// The latest list that this node has made or been sent.
+    pages: Vec<Guess>,
+    /// Where the vCPUs were at the last look.
+    placement: Placement,
+}
+
+/// One shard's pages that were written lately, each with the number of idle epochs that it has left.
+#[derive(Default)]
+pub struct RecentWrites(FxHashMap<PageNumber, u8>);
+
+impl WorkingSet {
+    pub(crate) fn enter_view(&mut self) {
+        let pages = std::mem::take(&mut self.state.get_mut().pages);
+        *self = Self { is_link_slow: false.into(), state: Mutex::leaf(State { pages, ..State::default() }) };
+    }
+
+    /// Whether the vCPUs are gathered here, behind a slow link.
+    pub fn is_link_slow(&self) -> bool {
+        self.is_link_slow.load(Relaxed)
+    }
+
+    /// Time has passed on the node `me`, whose checkpoints `backup` keeps.
+    pub fn on_time(
+        &self,
+        now: Duration,
+        me: NodeId,
+        backup: Option<NodeId>,
+        placement: Placement,
+    ) -> Vec<WorkingSetAdvice> {
+        let mut advice = Vec::new();
+        let Some(mut state) = self.state.try_lock() else { return advice };
+        if std::mem::replace(&mut state.placement, placement) != placement {
+            self.set_slow_in_a_row(&mut state, 0);
+            state.listed_at = now;
+            if let Some(node) = placement.filter(|_| !state.pages.is_empty()) {
+                advice.push(match std::mem::take(&mut state.pages) {
+                    pages if node == me => self.prefetch(&mut state, pages),
+                    pages => WorkingSetAdvice::Send(node, Hint::WorkingSet(pages)),
+                });
+            }
+        }
+        let Some(backup) = backup.filter(|_| placement == Some(me)) else { return advice };
+        if now >= state.pinged_at + PING_INTERVAL {
+            state.pinged_at = now;
+            advice.push(WorkingSetAdvice::Send(backup, Hint::Ping(now)));
+        }
+        if self.is_link_slow() && now >= state.listed_at + LIST_INTERVAL {
+            state.listed_at = now;
+            advice.push(WorkingSetAdvice::List(backup));
+        }
+        advice
+    }
+
+    /// A hint has come.
+    pub fn on_hint(
+        &self,
+        now: Duration,
+        from: NodeId,
+        hint: Hint,
+        has_vcpus: bool,
+    ) -> Option<WorkingSetAdvice> {
+        let state = &mut *self.state.lock();
+        match hint {
+            Hint::Ping(at) => return Some(WorkingSetAdvice::Send(from, Hint::Echo(at))),
+            Hint::Echo(at) => {
+                let is_slow = has_vcpus && now.saturating_sub(at) >= SLOW_ROUND_TRIP;
+                self.set_slow_in_a_row(state, if is_slow { state.slow_in_a_row + 1 } else { 0 });
+            }
+            Hint::WorkingSet(pages) if has_vcpus => return Some(self.prefetch(state, pages)),
+            Hint::WorkingSet(pages) => state.pages = pages,
+        }
+        None
+    }
+
+    /// This node has listed its working set.
+    pub fn on_list(&self, pages: Vec<Guess>) {
+        self.state.lock().pages = pages;
+    }
+
+    /// Only a node on a slow link makes a list, so having one says that this node's link is slow too.
+    fn prefetch(&self, state: &mut State, pages: Vec<Guess>) -> WorkingSetAdvice {
+        self.set_slow_in_a_row(state, SLOW_IN_A_ROW);
+        WorkingSetAdvice::Prefetch(pages)
+    }
+
+    fn set_slow_in_a_row(&self, state: &mut State, count: u32) {
+        state.slow_in_a_row = count.min(SLOW_IN_A_ROW);
+        self.is_link_slow.store(count >= SLOW_IN_A_ROW, Relaxed);
+    }
+}
+
+impl RecentWrites {
+    /// The pages, in no order.
+    pub fn pages(&self) -> impl ExactSizeIterator<Item = PageNumber> {
+        self.0.keys().copied()
+    }
+
+    /// Whether a page should stay writable.
+    pub fn contains(&self, page: PageNumber) -> bool {
+        self.0.contains_key(&page)
+    }
+
+    /// A page has been written. It is left out if there are `most` others.
+    pub fn add(&mut self, page: PageNumber, most: usize) {
+        if self.0.len() < most || self.contains(page) {
+            let epochs = self.0.entry(page).or_default();
+            *epochs = epochs.saturating_add(EPOCHS_PER_WRITE);
+        }
+    }
+
+    /// An epoch has ended. If the `most` is none, all are forgotten.
+    pub fn age(&mut self, most: usize) {
+        self.0.retain(|_, epochs| {
+            *epochs -= 1;
+            *epochs > 0 && most > 0
+        });
+    }
+}

@@ -1,0 +1,65 @@
+//! Steering, against made-up guests whose speeds are known.
+
+use spanvm_policy::{Offer, Steering, Tally, WINDOW_TICKS};
+use spanvm_units::NodeId;
+
+const HUB: NodeId = NodeId(7);
+const CORES: u64 = 3;
+
+/// A window in which so many vCPUs had work, ran and fought, and got through so many million instructions.
+fn window(active: u64, running: u64, fighting: u64, millions: u64) -> Tally {
+    let [active, running, fighting] = [active, running, fighting].map(|vcpus| vcpus * WINDOW_TICKS);
+    let offer = Some(Offer { cores: CORES, room_pages: 1000, node: HUB });
+    let instructions = millions * 1_000_000;
+    Tally { elapsed: WINDOW_TICKS, instructions, running, active, fighting, offer, ..Tally::default() }
+}
+
+/// How many of so many windows the vCPUs spend gathered.
+fn windows_gathered(steering: &mut Steering, count: usize, spread: Tally, gathered: Tally) -> usize {
+    let mut seating = steering.handle_tally(Tally::default());
+    let mut next = |_: &usize| {
+        seating = steering.handle_tally(if seating.is_some() { gathered } else { spread });
+        seating == Some(HUB)
+    };
+    (0..count).filter(&mut next).count()
+}
+
+#[test]
+fn vcpus_that_keep_to_themselves_are_never_gathered() {
+    let (spread, gathered) = (window(20, 19, 1, 2000), window(20, 3, 0, 300));
+    assert_eq!(windows_gathered(&mut Steering::default(), 1000, spread, gathered), 0);
+}
+
+#[test]
+fn vcpus_that_thrash_stay_gathered_but_for_the_odd_trial() {
+    let (spread, gathered) = (window(20, 1, 18, 10), window(20, 3, 0, 300));
+    let windows = windows_gathered(&mut Steering::default(), 3000, spread, gathered);
+    assert!((2900..3000).contains(&windows), "{windows}");
+}
+
+#[test]
+fn a_gathering_that_turns_out_slower_is_undone() {
+    let (spread, gathered) = (window(20, 5, 12, 500), window(20, 3, 0, 300));
+    assert!(windows_gathered(&mut Steering::default(), 3000, spread, gathered) < 300);
+}
+
+#[test]
+fn a_new_program_after_a_lull_is_soon_spread() {
+    let (steering, crowded, idle) = (&mut Steering::default(), window(20, 3, 0, 300), window(1, 1, 0, 100));
+    windows_gathered(steering, 1000, window(20, 1, 18, 10), crowded);
+    assert_eq!(windows_gathered(steering, 50, window(1, 0, 1, 1), idle), 50);
+    assert!(windows_gathered(steering, 100, window(20, 19, 0, 2000), crowded) < 15);
+}
+
+#[test]
+fn a_new_view_gathers_at_once_if_that_had_won_and_tries_again_later() {
+    let (spread, gathered) = (window(20, 1, 18, 10), window(20, 3, 0, 300));
+    let (before, after) = (&mut Steering::default(), &mut Steering::default());
+    windows_gathered(before, 20, spread, gathered);
+    // A newcomer's tally has no lesson.
+    let mut first = Tally { offer: spread.offer, ..Tally::default() };
+    first.merge(Tally { lesson: before.lesson(), ..Tally::default() });
+    assert_eq!(after.handle_tally(first), Some(HUB));
+    assert_eq!(windows_gathered(after, 50, spread, gathered), 50);
+    assert!(windows_gathered(after, 400, window(20, 19, 0, 2000), gathered) < 100);
+}
