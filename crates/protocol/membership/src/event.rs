@@ -37,6 +37,8 @@ pub enum Event {
     Connect(Member),
     /// Close the lanes to a node, for good.
     Disconnect(NodeId),
+    /// Put a full-size packet ahead of the next message to a node, so that a path which loses those falls silent.
+    Probe(NodeId),
 }
 
 /// Why a node has stopped its vCPUs.

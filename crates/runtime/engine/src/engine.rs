@@ -73,6 +73,7 @@ impl Engine {
     /// Takes a message from a peer. Those of one lane must be given in order, one at a time.
     pub fn handle_message(&self, from: NodeId, bytes: &[u8]) -> Result<(), Refused> {
         match Envelope::decode(bytes)? {
+            Envelope::Membership(_) if self.cx.host.is_stuck(from) => {}
             Envelope::Membership(message) => {
                 self.consult(|membership, now| membership.handle_message(from, message, now))
             }
@@ -226,7 +227,9 @@ impl Engine {
             self.apply(event);
         }
         while let Some((to, message)) = group.membership.poll_message() {
-            Envelope::Membership(message).encode(|bytes| self.cx.host.send(to, Lane::Urgent, bytes));
+            if !self.cx.host.is_stuck(to) {
+                Envelope::Membership(message).encode(|bytes| self.cx.host.send(to, Lane::Urgent, bytes));
+            }
         }
     }
 
@@ -238,6 +241,7 @@ impl Engine {
             }
             Event::Connect(member) => return host.connect(&member),
             Event::Disconnect(node) => return host.disconnect(node),
+            Event::Probe(node) => return host.probe_path(node),
             Event::Enter(view) => {
                 tracing::info!("entering view {}, of {} nodes", view.id, view.members.len());
                 let mut deferred = std::mem::take(&mut *self.deferred.lock());

@@ -47,6 +47,13 @@ pub trait Host: Send + Sync {
     fn connect(&self, member: &Member);
     /// Closes the lanes to a node for good.
     fn disconnect(&self, node: NodeId);
+    /// Puts a packet of full size ahead of the next urgent message to a node.
+    fn probe_path(&self, _to: NodeId) {}
+    /// Whether work that involves a peer stands still, in a lane to it or on this node. Membership's messages to and
+    /// from that peer are then dropped, so that a lack of progress looks like silence.
+    fn is_stuck(&self, _peer: NodeId) -> bool {
+        false
+    }
 
     /// The most members that all send each other markers. Every node must give the same answer.
     fn most_meshed(&self) -> usize;

@@ -50,6 +50,7 @@ impl Engine {
             Event::Disconnect(node) => {
                 assert!(self.lanes.remove(&node));
             }
+            Event::Probe(_) => {}
         }
     }
 
