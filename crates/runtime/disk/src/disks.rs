@@ -26,6 +26,9 @@ const STUCK: Duration = Duration::from_secs(30);
 pub struct Disks {
     events: Sender<Event>,
     status: Arc<Mutex<Status>>,
+    me: NodeId,
+    /// The present view, if it asks nothing of this node. The thread, which may hang in a file, then has no say.
+    idle_view: Mutex<Option<ViewId>>,
 }
 
 enum Event {
@@ -67,13 +70,15 @@ impl Disks {
         };
         let thread = std::thread::Builder::new().name("disks".into());
         thread.spawn(move || driver.run(&queue)).expect("the host can start a thread");
-        Self { events, status }
+        Self { events, status, me, idle_view: Mutex::default() }
     }
 
     /// Forgets every request of the view before. The caller submits again those that its checkpoint holds.
     ///
     /// A replica of the first view must have finished its [`Import`] by now, unless the guest has no disks.
     pub fn enter_view(&self, view: &View) {
+        *self.idle_view.lock() =
+            view.replicas.iter().all(|replica| replica.node != self.me).then_some(view.id);
         self.post(Event::View(view.into()));
     }
 
@@ -92,7 +97,7 @@ impl Disks {
     /// Whether every copy that this node keeps or fills in a view is complete and synced. When that holds on all
     /// the members, the next view may call every replica seeded.
     pub fn is_whole(&self, view: ViewId) -> bool {
-        self.status.lock().whole_view == Some(view)
+        *self.idle_view.lock() == Some(view) || self.status.lock().whole_view == Some(view)
     }
 
     /// How the disks are. Each change is also logged.

@@ -27,8 +27,9 @@ use spanvm_membership::{Departure, Member};
 use spanvm_transport::{KeyError, Keys};
 use spanvm_units::{NodeId, PAGE_BYTES};
 
+use crate::log::Log;
 use crate::node::{Node, Parting};
-use crate::{backlog, log, lookout};
+use crate::{backlog, lookout};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Long enough for a client to hear that this node's disk has failed.
@@ -128,7 +129,8 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     if env::var_os(DISK_FAILED).is_some() {
         wait_for_disk(&options.state);
     }
-    log::start(&folder.log()).and_then(|()| folder.announce(&me)).map_err(unwritable)?;
+    let log = Log::start(&folder.log()).map_err(unwritable)?;
+    folder.announce(&me).map_err(unwritable)?;
     tracing::info!("node {} listens at {}", me.id, me.address);
     warn_if_exposed(&options.keys);
     warn_if_greedy(&options, &me);
@@ -144,6 +146,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
 
     let parting = wait_for_parting(&node, &partings);
     tracing::info!("node {} leaves: {parting}", me.id);
+    drop(log);
     match parting {
         Parting::Failed(error) => Err(error),
         Parting::Dropped(Departure::Drained) => Ok(()),
