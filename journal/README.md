@@ -60,6 +60,7 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [rebuild](rebuild.md) | One mechanism for rebuilding, moving and reseeding. |
 | [views-and-the-log](views-and-the-log.md) | Agreeing on commits and views, with Raft. |
 | [failure-detection](failure-detection.md) | Telling a crash from a cut. |
+| [progress](progress.md) | Nodes that send heartbeats while the guest stands still. |
 | [storm](storm.md) | Losing a node that has written 20 GB. |
 | [pause](pause.md) | Where the seconds after a loss went. |
 

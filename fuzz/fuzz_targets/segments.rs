@@ -47,10 +47,13 @@ fn frames_by_segments(stream: &[u8], cuts: &[(u8, u8)]) -> Vec<Vec<u8>> {
 }
 
 fn frames_of(mut stream: &[u8]) -> Vec<Vec<u8>> {
+    const PADDED_PROBE: u32 = u32::MAX - 1;
+    const PADDING_BYTES: usize = 9216;
     let mut frames = Vec::new();
     while let Some((&length, rest)) = stream.split_first_chunk() {
         stream = match u32::from_le_bytes(length) {
             u32::MAX => rest,
+            PADDED_PROBE => rest.get(PADDING_BYTES..).unwrap_or_default(),
             length if length as usize > MAX_FRAME_BYTES.min(rest.len()) => break,
             length => {
                 frames.push(rest[..length as usize].to_vec());

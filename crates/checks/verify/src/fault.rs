@@ -33,6 +33,14 @@ pub enum Kind {
     CutLink,
     /// One link is cut in one direction.
     CutOneWay,
+    /// Large packets to it and from it are lost, and small ones pass.
+    LoseLargePackets,
+    /// Only large packets to it are lost.
+    LoseLargeInbound,
+    /// Only large packets from it are lost.
+    LoseLargeOutbound,
+    /// One link loses its large packets.
+    NarrowLink,
     /// Two nodes stop together, and wake together.
     PauseTwo,
     /// Its connections, or everyone's, are reset several times over.
@@ -106,7 +114,9 @@ impl Kind {
         match self {
             Kill | Wipe | Bounce | Silence | ShortPause | LongPause | Isolate | Reset | SlowLinks
             | SlowLoss | ResetInRecovery | ResetInRebuild | Drain | KillClient => Outcome::Survives,
+            LoseLargePackets | LoseLargeInbound | LoseLargeOutbound => Outcome::Survives,
             Split | LongSplit | CutLink | CutOneWay | PauseTwo | KillTwo => Outcome::Freezes,
+            NarrowLink => Outcome::Freezes,
             // A node whose links all fail one way cannot keep a connection up, and then looks like one cut off.
             Mute | Deafen | SecondFault | FaultInRebuild | FullDisk | PowerLoss => Outcome::Either,
         }
@@ -125,6 +135,9 @@ impl Kind {
                 | SlowLoss
                 | ResetInRecovery
                 | ResetInRebuild
+                | LoseLargePackets
+                | LoseLargeInbound
+                | LoseLargeOutbound
         )
     }
 

@@ -108,6 +108,10 @@ impl Nemesis {
             Split | LongSplit => cluster.network.cut(|from, to| pair.contains(&from) != pair.contains(&to)),
             CutLink => cluster.network.cut(|from, to| pair.contains(&from) && pair.contains(&to)),
             CutOneWay => cluster.network.cut(|from, to| [from, to] == pair),
+            LoseLargePackets => cluster.network.narrow(touches(victim)),
+            LoseLargeInbound => cluster.network.narrow(|_, to| to == victim),
+            LoseLargeOutbound => cluster.network.narrow(|from, _| from == victim),
+            NarrowLink => cluster.network.narrow(|from, to| pair.contains(&from) && pair.contains(&to)),
             Reset => cluster.network.reset(touches(victim)),
             SlowLinks => cluster.network.slow_down(),
             SlowLoss => {
@@ -128,6 +132,8 @@ impl Nemesis {
             Bounce | PowerLoss => Ok(()),
             ShortPause => self.linger(20..2500),
             Kill | LongPause | Isolate | SlowLoss => self.await_work_and_linger(),
+            LoseLargePackets | LoseLargeInbound | LoseLargeOutbound => self.await_loss(),
+            NarrowLink => self.hold(FREEZE_MS),
             Wipe | Silence => {
                 self.await_work_and_linger()?;
                 self.cluster.kill(&[victim])?;
@@ -226,6 +232,15 @@ impl Nemesis {
     fn await_work_and_linger(&mut self) -> Result<()> {
         self.await_work()?;
         self.linger(0..1500)
+    }
+
+    /// The guest may work on for a moment, until it needs a page that is lost on the way.
+    fn await_loss(&mut self) -> Result<()> {
+        self.wait("a member to be dropped", PATIENCE, |it| {
+            thread::sleep(STATUS_POLL);
+            Ok(it.cluster.status()?.nodes.len() < it.cluster.size())
+        })?;
+        self.await_work_and_linger()
     }
 
     fn await_whole(&mut self) -> Result<Status> {

@@ -78,6 +78,7 @@ const HOT_PAGE: Workload = Toy("test=counter rounds=20000 method=atomic");
 const MUCH_MEMORY: Workload = Toy("test=memory rounds=1 bytes=4M");
 
 const IN_REBUILD: &[Kind] = &[FaultInRebuild, ResetInRebuild, FaultInRebuild, FaultInRebuild];
+const LARGE_PACKETS: &[Kind] = &[LoseLargePackets, LoseLargeInbound, LoseLargeOutbound, NarrowLink];
 
 const fn shape(nodes: usize, cpus: usize, memory: &'static str, node_memory: &'static str) -> Shape {
     Shape { nodes, cpus, memory, node_memory, is_spread: false, cores: None }
@@ -112,6 +113,7 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("two-lost", Linux, SMALL_LINUX, Against("disk", &[Wipe, KillTwo])),
         scenario("full-disk", Linux, SMALL_LINUX, Against("disk", &[FullDisk, Wipe])),
         scenario("partitions", RACE, STRIPED, Listed(&[Isolate, Split, CutLink, CutOneWay, Mute, Deafen])),
+        scenario("large-packets", MEMORY, spread(STRIPED), Listed(LARGE_PACKETS)),
         scenario("crashes", MEMORY, STRIPED, Listed(&[Kill, Wipe, Bounce, Silence, Kill, Wipe])),
         scenario("pauses", RACE, MIRRORED, Listed(&[ShortPause, LongPause, PauseTwo, ShortPause, LongPause])),
         scenario("zombies", MEMORY, STRIPED, Listed(&[Isolate, LongPause, Isolate, LongPause])),

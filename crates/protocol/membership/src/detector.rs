@@ -3,6 +3,9 @@
 //! Every pair of nodes exchanges heartbeats, but only the links to a few relays, which include the voters,
 //! keep the full rate in a large cluster. Relays pass on what they are told, so one cut link freezes everyone.
 //! Silence is measured in time that this node was awake for: one that was paused or starved blames nobody.
+//!
+//! Heartbeats are small, and would pass where pages do not. So some of them follow a probe of full size in their
+//! lane, and a path that loses large packets falls silent like one that is cut.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,7 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spanvm_units::{NodeId, ViewId};
 
-use crate::event::FreezeReason;
+use crate::event::{Event, FreezeReason};
 use crate::ledger::MAX_VOTERS;
 use crate::message::{Body, Outbox};
 use crate::roll_call::{Call, RollCall};
@@ -28,10 +31,15 @@ const FAR_SPACING: Duration = Duration::from_millis(20);
 /// How long the last silent member is waited for after wider trouble, since cuts heal in stages.
 const HEALING_GRACE: Duration = Duration::from_secs(4);
 /// How long a far suspect has to answer a roll call, since its usual silence says little.
-const FAR_PROBE: Duration = Duration::from_millis(250);
+const FAR_PATIENCE: Duration = Duration::from_millis(250);
 /// The oldest members are relays: the voters, and one to stand in for a voter that is drained.
 const RELAYS: usize = MAX_VOTERS + 1;
 const MAX_NAMED: usize = 16;
+/// All of a node's close links must fall silent within `SILENCE` of each other. Otherwise its complaint of the first
+/// gets out over the last, and the others take it for wider trouble.
+const PROBE_PERIOD: Duration = Duration::from_millis(400);
+/// A relay sends at most one probe this often, however many members there are.
+const PROBE_SPACING: Duration = Duration::from_millis(4);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
@@ -44,6 +52,8 @@ pub(crate) struct Heartbeat {
     call: Option<Call>,
     /// Whether it hears everyone but that call's suspect.
     confirms: bool,
+    /// Whether it came behind a probe, as all do that a suspect sends once it knows that it is one.
+    follows_probe: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,10 +69,14 @@ struct Report {
 struct Link {
     /// An applicant's silence troubles nobody.
     is_member: bool,
+    is_relay: bool,
     period: Duration,
     heard_at: Duration,
+    /// When a heartbeat last came behind a probe.
+    proven_at: Duration,
     /// By this node's clock.
     next_beat_at: Duration,
+    next_probe_at: Duration,
     /// By the peer's clock.
     echo: Option<Duration>,
     has_answered: bool,
@@ -150,7 +164,7 @@ impl Detector {
             if period == HEARTBEAT && !link.is_close() {
                 (link.heard_at, link.next_beat_at, link.report) = (self.awake, self.now, Report::default());
             }
-            self.links.insert(node, Link { is_member, period, ..link });
+            self.links.insert(node, Link { is_member, is_relay: is_relay(node), period, ..link });
         }
     }
 
@@ -186,6 +200,9 @@ impl Detector {
         }
         (link.echo, link.report) = (Some(beat.sent_at), beat.report);
         link.has_answered |= beat.echo.is_some();
+        if beat.follows_probe {
+            link.proven_at = self.awake;
+        }
         self.renewed_at = self.renewed_at.max(beat.echo.unwrap_or_default().min(self.now));
         if let Some(call) = beat.call {
             let is_new = self.join_call(call);
@@ -213,14 +230,47 @@ impl Detector {
         if std::mem::replace(&mut self.roll.confirms, confirms) != confirms {
             self.hurry(|node, _| call.is_some_and(|call| call.caller == node));
         }
+        self.send_heartbeats(call, confirms, out);
+    }
+
+    /// Far links are too many to probe, except those of a node that is in doubt or is not yet a member. A member that
+    /// hears no relay cannot be told that it is in doubt, so it assumes that it is.
+    fn send_heartbeats(&mut self, call: Option<Call>, confirms: bool, out: &mut Outbox) {
+        let hears_a_relay = self.members().any(|(_, link)| link.is_close() && !link.is_silent(self.awake));
+        let is_in_doubt =
+            |node: NodeId| self.troubled.contains(&node) || call.is_some_and(|call| call.suspect == node);
+        let probes_all = !self.is_member || !hears_a_relay || is_in_doubt(self.me);
+        let probe_period = PROBE_PERIOD.max(PROBE_SPACING * self.member_links as u32);
         for (&node, link) in self.links.iter_mut().filter(|(_, link)| link.next_beat_at <= self.now) {
             link.next_beat_at = self.now + link.period;
-            let report = self.report.clone();
+            let is_routine = link.is_close() && link.next_probe_at <= self.now;
+            let follows_probe = is_routine || probes_all || !link.is_member || is_in_doubt(node);
+            if follows_probe {
+                link.next_probe_at = self.now + probe_period;
+                out.emit(Event::Probe(node));
+            }
+            let (sent_at, echo, report) = (self.now, link.echo, self.report.clone());
             out.send(
                 node,
-                Body::Heartbeat(Heartbeat { sent_at: self.now, echo: link.echo, report, call, confirms }),
+                Body::Heartbeat(Heartbeat { sent_at, echo, report, call, confirms, follows_probe }),
             );
         }
+    }
+
+    /// The pairs of members that do not hear each other, in one direction at least, though others hear both.
+    pub fn broken_links(&self) -> BTreeSet<(NodeId, NodeId)> {
+        let heard = || self.members().filter(|(_, link)| link.is_close() && !link.is_silent(self.awake));
+        let theirs =
+            heard().flat_map(|(node, link)| link.report.silent.iter().map(move |&other| (node, other)));
+        let ours = self.report.silent.iter().map(|&other| (self.me, other));
+        let is_heard_by_a_peer = |node: NodeId| {
+            heard().any(|(_, link)| {
+                link.is_relay && link.report.silent.len() < MAX_NAMED && !link.report.silent.contains(&node)
+            })
+        };
+        let broken =
+            theirs.chain(ours).filter(|&(_, other)| !self.is_silent(other) || is_heard_by_a_peer(other));
+        broken.map(|(node, other)| (node.min(other), node.max(other))).collect()
     }
 
     pub fn freeze_reason(&self) -> Option<FreezeReason> {
@@ -314,13 +364,12 @@ impl Detector {
         };
         let called_at = self.roll.joined_at;
         let had_its_chance = if suspect.is_close() {
-            suspect.is_silent(self.awake)
+            suspect.is_silent(self.awake) && suspect.heard_at < called_at
         } else {
-            self.awake >= called_at + FAR_PROBE
+            self.awake >= called_at + FAR_PATIENCE && suspect.proven_at < called_at
         };
         let mut others = self.members().filter(|&(node, _)| node != call.suspect);
         had_its_chance
-            && suspect.heard_at < called_at
             && !self.is_in_grace(call.suspect, self.several_silent_at)
             && others.all(|(node, link)| self.roll.is_present(node) && !link.is_silent(self.awake))
     }

@@ -13,6 +13,7 @@ use crate::placement::MIN_PROTECTED_MEMBERS;
 
 /// A failover that has not come by now is not coming: somebody still hears the suspect.
 const FAILOVER_EXPECTED_WITHIN: Duration = Duration::from_secs(2);
+const MOST_LINKS_NAMED: usize = 3;
 
 /// What the guest is doing, as one node sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -105,6 +106,14 @@ impl Membership {
         }
     }
 
+    /// A sentence for each of the first few.
+    fn describe_broken_links(&self) -> String {
+        let describe = |(a, b)| {
+            format!("The link between nodes {a} and {b} is cut or stuck, perhaps only for large packets. ")
+        };
+        self.detector.broken_links().into_iter().take(MOST_LINKS_NAMED).map(describe).collect()
+    }
+
     fn advice(&self, state: State, freeze: Option<FreezeReason>) -> Option<String> {
         if let Some(departure) = self.departure {
             let remedy =
@@ -119,9 +128,10 @@ impl Membership {
                     }
                     _ => "it is not protected",
                 };
+                let links = self.describe_broken_links();
                 Some(format!(
-                    "The guest is frozen: {reason}, and {cause}. Resume or reconnect the nodes, and it goes on \
-                     unharmed. If they are gone for good, so is its memory: stop it, and recover its disk, which \
+                    "The guest is frozen: {reason}, and {cause}. {links}Resume or reconnect the nodes, and it goes \
+                     on unharmed. If they are gone for good, so is its memory: stop it, and recover its disk, which \
                      has every confirmed write, from a replica."
                 ))
             }

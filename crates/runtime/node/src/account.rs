@@ -15,8 +15,14 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
     let mut membership = status.membership;
     let has_halted =
         guest.with_board(view.id, |board, released| board.halt(released).is_some()) == Some(true);
+    let has_hung_worker = guest.has_hung_worker();
+    if has_hung_worker {
+        membership.protected = false;
+        membership.advice = Some("A worker of this node hangs: check its server's disk and memory.".into());
+    }
     let state = match membership.state {
         _ if has_halted => GuestState::Stopped,
+        _ if has_hung_worker => GuestState::Frozen,
         // Without protection nothing is ever committed.
         State::Booting if !view.shape.protect => GuestState::Running,
         State::Booting => GuestState::Booting,

@@ -16,6 +16,7 @@ use crate::dibs::Dibs;
 use crate::neighbours::Neighbours;
 use crate::patience::Vigil;
 use crate::usher::{self, Duty};
+use crate::watchdog::Watchdog;
 
 /// A task that leaves more than this on a pages lane has *flooded* it. Its worker takes no other until that has
 /// drained, so that a cut's pages go as they are copied.
@@ -49,6 +50,7 @@ pub(crate) struct Crew {
     pub has_sentry: AtomicBool,
     pub sleepers: Mutex<Sleepers>,
     pub roused: Condvar,
+    pub watchdog: Arc<Watchdog>,
 }
 
 #[derive(Default)]
@@ -80,6 +82,7 @@ impl Crew {
             has_sentry,
             sleepers,
             roused,
+            watchdog: Watchdog::start(),
         }
     }
 

@@ -165,6 +165,11 @@ impl Guest {
         self.engine.departure()
     }
 
+    /// Whether one of this node's workers hangs, so that what the node believes of the guest may be out of date.
+    pub fn has_hung_worker(&self) -> bool {
+        self.host.crew.watchdog.is_alarmed()
+    }
+
     /// The guest's disks, as far as this node has them.
     pub fn disks(&self) -> &Disks {
         &self.host.disks
@@ -221,6 +226,14 @@ impl Host for NodeHost {
 
     fn disconnect(&self, node: NodeId) {
         self.setup.transport.remove_peer(node);
+    }
+
+    fn probe_path(&self, to: NodeId) {
+        self.setup.transport.probe_path(to);
+    }
+
+    fn is_stuck(&self, peer: NodeId) -> bool {
+        self.setup.transport.is_stuck(peer) || self.crew.watchdog.is_alarmed()
     }
 
     fn translation(&self) -> Option<Translation> {

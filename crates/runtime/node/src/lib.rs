@@ -23,6 +23,7 @@ mod requests;
 mod sampler;
 mod session;
 mod usher;
+mod watchdog;
 mod workers;
 
 pub use process::{NodeError, NodeOptions, run_node};

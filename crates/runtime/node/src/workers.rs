@@ -25,6 +25,7 @@ use crate::crew::{Crew, FLOOD_BYTES, FLOODED, POLLING};
 use crate::patience::Patience;
 use crate::ration::{Ration, TURN};
 use crate::usher::{NUDGE, Nudges};
+use crate::watchdog::Pulse;
 
 /// After a slice this long, a write adds little. Nor does a worker stay from the lanes for longer between slices.
 const SHORT_SLICE: Duration = Duration::from_micros(50);
@@ -64,6 +65,7 @@ pub(crate) fn start(crew: &Arc<Crew>, engine: &Arc<Engine>, origin: Instant) {
             is_brisk: false,
             is_sentry: false,
             ration: Ration::default(),
+            pulse: crew.watchdog.watch(),
         };
         let builder = thread::Builder::new().name(format!("worker {number}"));
         builder.spawn(move || thread.run()).expect("the host can start a thread");
@@ -84,6 +86,7 @@ struct WorkerThread {
     polled_at: Duration,
     is_sentry: bool,
     ration: Ration,
+    pulse: Arc<Pulse>,
 }
 
 impl WorkerThread {
@@ -98,6 +101,7 @@ impl WorkerThread {
     fn work(&mut self) {
         let (mut began, mut turn_began, mut last) = (self.polled_at, self.polled_at, Worked::No);
         loop {
+            self.pulse.beat();
             if self.crew.needs_usher(began) {
                 self.anchor.hold(self.number, self.crew.wanted.load(Relaxed), began);
                 began = if self.number == 0 { self.usher() } else { began };
@@ -149,6 +153,7 @@ impl WorkerThread {
         let (transport, mut nudges) = (&self.crew.transport, Nudges::default());
         self.crew.usherings.fetch_add(1, Relaxed);
         loop {
+            self.pulse.beat();
             let now = self.origin.elapsed();
             if !self.crew.needs_usher(now) {
                 return now;
@@ -270,6 +275,7 @@ impl WorkerThread {
     /// Stays awake meanwhile: were it to sleep on the sockets, every message would have to wake it.
     fn respect_dibs(&mut self) {
         while self.crew.dibs.are_anothers(self.number, self.polled_at) {
+            self.pulse.beat();
             self.patience.handle_activity(self.polled_at);
             self.patience.offer_core(self.polled_at);
             self.polled_at = self.origin.elapsed();
@@ -347,14 +353,16 @@ impl WorkerThread {
             Some(until) if alarm < until => crew.transport.wake(),
             _ => {}
         }
-        crew.roused.wait(&mut sleepers);
+        self.pulse.sleep(|| crew.roused.wait(&mut sleepers));
         true
     }
 
     fn poll(&self, wait: Option<Duration>) -> bool {
+        self.pulse.beat();
         POLLING.set(true);
         let (mut messages, mut about_pages) = (0, 0);
         let had_message = self.crew.transport.poll(wait, |from, lane, bytes| {
+            self.pulse.beat();
             messages += 1;
             if messages == BACKLOG_MESSAGES {
                 self.rouse_helper();

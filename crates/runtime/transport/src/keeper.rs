@@ -157,6 +157,7 @@ impl Keeper {
         let needs =
             self.watches.entry(link.id).or_default().handle_ticks(sample, ticks, dials_first, dialing);
         self.is_hurried |= sample.is_held && sample.connection.is_some();
+        note_progress(link, needs.is_stuck);
         if needs.next_tick {
             self.context.shared.peers.stir(link);
         }
@@ -179,5 +180,18 @@ impl Keeper {
         if needs.abandon {
             link.abandon_unless_added();
         }
+    }
+}
+
+fn note_progress(link: &Link, is_stuck: bool) {
+    if link.is_stuck.load(Ordering::Relaxed) == is_stuck {
+        return;
+    }
+    link.is_stuck.store(is_stuck, Ordering::Relaxed);
+    let LinkId { peer, lane } = link.id;
+    if is_stuck {
+        tracing::info!(%peer, ?lane, "a lane is stuck");
+    } else {
+        tracing::info!(%peer, ?lane, "a lane is no longer stuck");
     }
 }

@@ -72,6 +72,8 @@ pub struct Link {
     awaits_room: AtomicBool,
     /// Whether the keeper has it on its list of links that have had traffic.
     pub is_stirred: AtomicBool,
+    /// Whether it has long made no progress. See [`crate::Transport::is_stuck`].
+    pub is_stuck: AtomicBool,
     /// How many polls in a row have found it ready, and had no time for it.
     pub times_put_off: AtomicU32,
     reading: Turn,
@@ -117,6 +119,7 @@ impl Link {
             writing: Turn::default(),
             awaits_room: AtomicBool::new(false),
             is_stirred: AtomicBool::new(false),
+            is_stuck: AtomicBool::new(false),
             times_put_off: AtomicU32::new(0),
             reading: Turn::default(),
             receiver: Mutex::default(),
@@ -262,6 +265,11 @@ impl Link {
         self.write();
     }
 
+    /// Puts a full-size packet ahead of the next frame.
+    pub fn pad(&self) {
+        self.state().sender.push_padded_probe();
+    }
+
     /// The number for a connection that we are about to offer.
     pub fn next_attempt(&self) -> u64 {
         let mut state = self.state();
@@ -337,6 +345,7 @@ impl Link {
             acknowledged: state.sender.acknowledged(),
             received: self.received(),
             announced: state.sender.announced(),
+            peer_heard_ns: self.contact.heard_ns.load(Ordering::Relaxed),
             can_dial: self.contact.can_dial.load(Ordering::Relaxed),
             can_dial_back: self.contact.can_dial_back.load(Ordering::Relaxed),
         }

@@ -18,6 +18,10 @@ pub const SEGMENT_HEADER_BYTES: usize = 17;
 const LENGTH_BYTES: usize = 4;
 /// In place of a length: no frame, only something to acknowledge.
 const PROBE: u32 = u32::MAX;
+/// The same, followed by [`PADDING_BYTES`].
+const PADDED_PROBE: u32 = u32::MAX - 1;
+/// More than a jumbo frame holds, so that TCP has to send a packet of full size.
+const PADDING_BYTES: usize = 9216;
 /// A buffer that has grown beyond this is given back when it is no longer in use.
 const KEPT_CAPACITY_BYTES: usize = 256 << 10;
 /// Beyond any real offset, and low enough that sums of offsets cannot overflow.
@@ -98,6 +102,8 @@ pub struct Sender {
     gap_end: u64,
     /// The last acknowledgment that the current connection took for the opposite direction.
     announced: u64,
+    /// Where the last padded probe ends.
+    padding_end: u64,
 }
 
 impl Sender {
@@ -111,6 +117,15 @@ impl Sender {
     /// Appends something that the receiver acknowledges but does not deliver.
     pub fn push_probe(&mut self) {
         self.kept.push(&PROBE.to_le_bytes());
+    }
+
+    /// Appends a probe that fills a packet, unless the last one is still on its way.
+    pub fn push_padded_probe(&mut self) {
+        if self.acknowledged >= self.padding_end {
+            self.kept.push(&PADDED_PROBE.to_le_bytes());
+            self.kept.push(&[0; PADDING_BYTES]);
+            self.padding_end = self.acknowledged + self.kept.len() as u64;
+        }
     }
 
     /// Appends the next segment, of at most `max_bytes`, to `out`. False if there is nothing to say.
@@ -259,6 +274,7 @@ impl Receiver {
 fn wanted_bytes(bytes: &[u8]) -> Result<usize, StreamError> {
     match bytes.first_chunk().map(|&length| u32::from_le_bytes(length)) {
         None | Some(PROBE) => Ok(LENGTH_BYTES),
+        Some(PADDED_PROBE) => Ok(LENGTH_BYTES + PADDING_BYTES),
         Some(length) if length as usize <= MAX_FRAME_BYTES => Ok(LENGTH_BYTES + length as usize),
         Some(length) => Err(StreamError::Oversized(length)),
     }
@@ -266,7 +282,7 @@ fn wanted_bytes(bytes: &[u8]) -> Result<usize, StreamError> {
 
 fn deliver_entry(entry: &[u8], deliver: &mut impl FnMut(&[u8])) {
     let (length, frame) = entry.split_at(LENGTH_BYTES);
-    if length != PROBE.to_le_bytes() {
+    if length != PROBE.to_le_bytes() && length != PADDED_PROBE.to_le_bytes() {
         deliver(frame);
     }
 }

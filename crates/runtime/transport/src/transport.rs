@@ -320,6 +320,19 @@ impl Transport {
         self.shared.peers.find(to).map_or(0, |peer| peer.links[lane as usize].backlog_bytes())
     }
 
+    /// Puts a packet of full size ahead of the next urgent frame to `peer`, which therefore arrives only if the path
+    /// carries such packets. No handler sees it.
+    pub fn probe_path(&self, peer: NodeId) {
+        self.shared.peers.find(peer).inspect(|peer| peer.urgent().pad());
+    }
+
+    /// Whether some lane to `peer` has had frames to deliver and has delivered none: for most of a second in which the
+    /// peer was heard, or for five seconds. A lane that is only slow is not stuck.
+    pub fn is_stuck(&self, peer: NodeId) -> bool {
+        let is_stuck = |link: &Link| link.is_stuck.load(Ordering::Relaxed);
+        self.shared.peers.find(peer).is_some_and(|peer| peer.links.iter().any(is_stuck))
+    }
+
     /// When a poll last found anything from `peer`, if only an acknowledgment or a piece of a frame.
     pub fn last_heard(&self, peer: NodeId) -> Option<Instant> {
         let heard_ns = self.shared.peers.find(peer)?.contact.heard_ns.load(Ordering::Relaxed);

@@ -29,6 +29,13 @@ const VISITOR_TICKS: u32 = ticks(60_000);
 const TRIM_TICKS: u32 = ticks(1000);
 /// This much in a tick shows a busy connection, where our acknowledgment may be queued behind data.
 const BUSY_BYTES: u64 = 8 << 10;
+/// A lane is stuck after so long without progress while its peer is heard. Pauses of the peer do not count.
+const OVERTAKEN_TICKS: u32 = ticks(800);
+/// A peer counts as heard for a little longer than the gap between heartbeats.
+const HEARD_TICKS: u32 = ticks(300);
+/// A lane is stuck after so long without progress in any case. Among many peers this is the only rule, since a lane
+/// may wait for seconds behind thousands of handshakes.
+const STUCK_TICKS: u32 = ticks(5000);
 
 const fn ticks(millis: u32) -> u32 {
     millis / TICK.as_millis() as u32
@@ -44,6 +51,8 @@ pub struct Sample {
     pub acknowledged: u64,
     pub received: u64,
     pub announced: u64,
+    /// When anything last came from the peer, on any lane.
+    pub peer_heard_ns: u64,
     pub can_dial: bool,
     pub can_dial_back: bool,
 }
@@ -65,6 +74,7 @@ pub struct Needs {
     pub probe: bool,
     pub trim: bool,
     pub abandon: bool,
+    pub is_stuck: bool,
 }
 
 #[derive(Default)]
@@ -80,6 +90,39 @@ pub struct Watch {
     /// With something to keep, and nothing acknowledged or received.
     quiet_ticks: u32,
     doublings: u32,
+    stall: Stall,
+}
+
+/// How long a link has had a backlog with none of it acknowledged, over however many connections.
+#[derive(Default)]
+struct Stall {
+    ticks: u32,
+    /// Those of them in which the peer was heard.
+    overtaken_ticks: u32,
+    unheard_ticks: u32,
+}
+
+impl Stall {
+    fn handle_ticks(&mut self, last: &Sample, now: &Sample, ticks: u32) {
+        let is_heard = now.peer_heard_ns != last.peer_heard_ns;
+        self.unheard_ticks = if is_heard { 0 } else { self.unheard_ticks.saturating_add(ticks) };
+        if now.acknowledged != last.acknowledged || now.backlog_bytes == 0 {
+            (self.ticks, self.overtaken_ticks) = (0, 0);
+        } else if !is_busy(last, now) {
+            self.ticks = self.ticks.saturating_add(ticks);
+            if self.unheard_ticks < HEARD_TICKS {
+                self.overtaken_ticks = self.overtaken_ticks.saturating_add(ticks);
+            }
+        }
+    }
+
+    fn is_stuck(&self, dialing: Dialing) -> bool {
+        self.ticks >= STUCK_TICKS || dialing == Dialing::Always && self.overtaken_ticks >= OVERTAKEN_TICKS
+    }
+}
+
+fn is_busy(last: &Sample, now: &Sample) -> bool {
+    now.received - last.received >= BUSY_BYTES
 }
 
 impl Watch {
@@ -88,7 +131,7 @@ impl Watch {
         let connected = now.connection.is_some();
         let reconnected = now.connection != last.connection;
         let advanced = now.acknowledged != last.acknowledged;
-        let busy = now.received - last.received >= BUSY_BYTES;
+        let busy = is_busy(&last, &now);
         let waiting = now.backlog_bytes > 0;
 
         if advanced || !waiting {
@@ -103,6 +146,7 @@ impl Watch {
         count(&mut self.owing_ticks, now.received > now.announced && now.announced == last.announced);
         let quiet = !advanced && !reconnected && now.received == last.received;
         count(&mut self.quiet_ticks, quiet && (connected || waiting));
+        self.stall.handle_ticks(&last, &now, ticks);
 
         let courtesy = if dials_first { 0 } else { COURTESY_TICKS };
         let (is_missed, acknowledge_ticks) = match dialing {
@@ -118,6 +162,7 @@ impl Watch {
             probe: now.can_dial && !now.can_dial_back && !waiting && self.quiet_ticks >= PROBE_TICKS,
             trim: self.age_ticks % TRIM_TICKS < ticks,
             abandon: !now.can_dial && self.quiet_ticks >= VISITOR_TICKS,
+            is_stuck: self.stall.is_stuck(dialing),
         }
     }
 

@@ -18,6 +18,8 @@ use super::crew;
 
 const SLOW_DELAY: Duration = Duration::from_micros(1500);
 const SLOW_BYTES_PER_SECOND: f64 = 65e6;
+/// A handshake passes, and a page does not.
+const LARGE_BYTES: usize = 4000;
 const CHUNK_BYTES: usize = 64 << 10;
 /// How soon an idle thread notices a change.
 const GLANCE: Duration = Duration::from_millis(20);
@@ -25,6 +27,8 @@ const GLANCE: Duration = Duration::from_millis(20);
 /// One direction between two nodes, shared by all their connections.
 struct Wire {
     cut: AtomicBool,
+    /// Whether a large packet is held back, and with it all that follows in its connection.
+    narrow: AtomicBool,
     /// A connection ends when this changes.
     resets: AtomicU64,
     busy_until: Mutex<Instant>,
@@ -46,7 +50,12 @@ pub(crate) struct Network {
 
 impl Network {
     pub fn between(nodes: &[SocketAddr]) -> io::Result<Self> {
-        let wire = |_| Wire { cut: false.into(), resets: 0.into(), busy_until: Instant::now().into() };
+        let wire = |_| Wire {
+            cut: false.into(),
+            narrow: false.into(),
+            resets: 0.into(),
+            busy_until: Instant::now().into(),
+        };
         let between = nodes.iter().map(|_| nodes.iter().map(wire).collect()).collect();
         let wires = Arc::new(Wires { between, slow: false.into(), closed: false.into() });
         let mut proxies = vec![Vec::new(); nodes.len()];
@@ -71,6 +80,11 @@ impl Network {
         self.wires(chosen).for_each(|wire| wire.cut.store(true, SeqCst));
     }
 
+    /// Has each chosen direction lose large packets, as a switch port with too small an MTU does.
+    pub fn narrow(&self, chosen: impl Fn(usize, usize) -> bool) {
+        self.wires(chosen).for_each(|wire| wire.narrow.store(true, SeqCst));
+    }
+
     /// Resets connections, losing whatever they have in flight.
     pub fn reset(&self, chosen: impl Fn(usize, usize) -> bool) {
         self.wires(chosen).for_each(|wire| _ = wire.resets.fetch_add(1, SeqCst));
@@ -83,6 +97,7 @@ impl Network {
     pub fn heal(&self) {
         self.wires.slow.store(false, SeqCst);
         self.wires(|_, _| true).for_each(|wire| wire.cut.store(false, SeqCst));
+        self.wires(|_, _| true).for_each(|wire| wire.narrow.store(false, SeqCst));
     }
 
     fn wires(&self, chosen: impl Fn(usize, usize) -> bool) -> impl Iterator<Item = &Wire> {
@@ -130,7 +145,9 @@ impl Wires {
                 return Ok(rustix::net::sockopt::set_socket_linger(sink, Some(Duration::ZERO))?);
             }
             let until_due = in_flight.front().map(|(due, _)| due.saturating_duration_since(Instant::now()));
+            let is_large = in_flight.front().is_some_and(|(_, bytes)| bytes.len() >= LARGE_BYTES);
             match until_due {
+                _ if is_large && wire.narrow.load(SeqCst) => thread::sleep(GLANCE),
                 _ if wire.cut.load(SeqCst) => thread::sleep(GLANCE),
                 Some(Duration::ZERO) => {
                     in_flight.pop_front().map_or(Ok(()), |(_, bytes)| sink.write_all(&bytes))?

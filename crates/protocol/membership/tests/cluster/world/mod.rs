@@ -75,6 +75,7 @@ pub struct World {
     /// The processes that exist, dropped ones included.
     pub nodes: BTreeMap<NodeId, Box<Node>>,
     pub messages: u64,
+    pub probes: u64,
     /// Every message so far, with its link and its time.
     pub trace: DefaultHasher,
 }
@@ -85,9 +86,18 @@ impl World {
         let mut rng = ChaCha8Rng::seed_from_u64(setup.seed);
         let members: Vec<Member> = (0..setup.nodes).map(|_| new_member(&mut rng, &setup)).collect();
         let first = Arc::new(first_view(setup.shape, members.clone()).unwrap());
-        let (now, network, nodes, messages, trace) = Default::default();
-        let mut world =
-            Self { setup, now, rng, network, oracle: Oracle::new(first.clone()), nodes, messages, trace };
+        let (now, network, nodes, messages, probes, trace) = Default::default();
+        let mut world = Self {
+            setup,
+            now,
+            rng,
+            network,
+            oracle: Oracle::new(first.clone()),
+            nodes,
+            messages,
+            probes,
+            trace,
+        };
         for Member { id, .. } in members {
             let mut engine = Engine::default();
             engine.lanes = first.peers_of(id).collect();
@@ -247,6 +257,9 @@ impl World {
         let mut node = self.nodes.remove(&id).unwrap();
         loop {
             if let Some(event) = node.membership.poll_event() {
+                if let Event::Probe(to) = event {
+                    self.probe((id, to));
+                }
                 self.observe(&mut node.engine, &event);
                 node.engine.handle_event(event);
             } else if let Some((to, message)) = node.membership.poll_message() {
@@ -286,6 +299,13 @@ impl World {
                 engine.next_cut_at = self.now;
             }
             _ => {}
+        }
+    }
+
+    fn probe(&mut self, link: Link) {
+        self.probes += 1;
+        if self.network.narrow.contains(&link) {
+            self.network.cut(link);
         }
     }
 

@@ -19,6 +19,8 @@ pub enum Packet {
 pub struct Network {
     /// Whether a cut loses membership's messages.
     pub is_lossy: bool,
+    /// Links that lose large packets. Since a lane keeps its order, the first probe cuts one.
+    pub narrow: BTreeSet<Link>,
     cuts: BTreeSet<Link>,
     /// Nodes that read nothing for now.
     paused: BTreeSet<NodeId>,
@@ -56,6 +58,7 @@ impl Network {
     }
 
     pub fn heal(&mut self, is_chosen: impl Fn(Link) -> bool, now: Duration) {
+        self.narrow.retain(|&link| !is_chosen(link));
         self.cuts.retain(|&link| !is_chosen(link));
         self.release(now);
     }
