@@ -50,6 +50,10 @@ pub(crate) fn fail(state: &StateFolder, nodes: &mut LocalNodes, error: Error) ->
         let _ = end(state, nodes, OWN_ERROR);
         return Err(error);
     }
+    if matches!(error, Error::AllNodesLost | Error::Unprotected(_)) {
+        // This is only for `status`, so a failure to note it must not hide the error.
+        let _ = state.run().and_then(|run| state.save_run(&Run { is_lost: true, ..run }));
+    }
     let path = state.path().display();
     match stop_nodes(state, nodes, OWN_ERROR) {
         Ok(run) if run.disk.is_some() => {

@@ -2,7 +2,7 @@
 //!
 //! It is asked for most when nodes are silent, so it never waits for all of them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -43,6 +43,8 @@ pub(crate) struct Survey {
     idle: Vec<SocketAddr>,
     /// Addresses at which a node answered that gives another as its own.
     redirected: Vec<SocketAddr>,
+    /// The guests that some node was told are over.
+    ended: HashSet<RunId>,
     /// Whether some node may be a member, but did not say.
     pub has_silence: bool,
     wrong_peer: Option<(SocketAddr, CallError)>,
@@ -88,9 +90,15 @@ impl Subject {
         let run = state.run()?;
         Ok(match run.stage {
             Stage::Loading if state.has_client() => Report::new(GuestState::Booting, &state.roster(), None),
-            Stage::Started => survey(&load_keys(&run.keys)?, state.addresses(&run), Some(run.id))
-                .understood(&state.roster())?
-                .report(&state.roster()),
+            Stage::Started => {
+                let survey = survey(&load_keys(&run.keys)?, state.addresses(&run), Some(run.id))
+                    .understood(&state.roster())?;
+                // A client notes that a run is ending before it stops the nodes, so the stage is read again.
+                let is_lost = survey.has_lost(run.id)
+                    && state.run().is_ok_and(|run| run.stage == Stage::Started || run.is_lost);
+                if is_lost { lost() } else { survey.report(&state.roster()) }
+            }
+            _ if run.is_lost => lost(),
             _ => stopped(),
         })
     }
@@ -98,6 +106,12 @@ impl Subject {
 
 pub(crate) fn stopped() -> Report {
     Report::new(GuestState::Stopped, &Roster::default(), None)
+}
+
+pub(crate) fn lost() -> Report {
+    let detail =
+        "The guest's nodes have died, and its memory is gone. `spanvm recover-disk` saves any --disk.";
+    Report { lost: true, detail: Some(detail.into()), ..stopped() }
 }
 
 impl Survey {
@@ -146,10 +160,20 @@ impl Survey {
         self.is_loading || self.has_silence
     }
 
+    /// Whether no guest is to be found, although no node knows of this one's end.
+    pub fn has_lost(&self, run: RunId) -> bool {
+        self.best.is_none() && !self.may_have_members() && !self.has_seen_end_of(run)
+    }
+
+    pub fn has_seen_end_of(&self, run: RunId) -> bool {
+        self.ended.contains(&run)
+    }
+
     pub fn handle_answer(&mut self, address: SocketAddr, node: Description, run: Option<RunId>) {
         if node.member.address != address {
             self.redirected.push(address);
         }
+        self.ended.extend(node.ended);
         match node.activity {
             activity if run.is_some() && activity.run() != run => {}
             Activity::Member(status) => {
@@ -180,8 +204,10 @@ impl Survey {
             detail: Some(detail.into()),
             ..Report::new(GuestState::Frozen, last_known, None)
         };
+        // A member of a view that has only just begun may have answered before it entered it.
+        let is_member = last_known.member(self.witness).is_some();
         match self.best.take() {
-            Some(status) if status.roster.view >= last_known.view => self.report_of(status),
+            Some(status) if status.roster.view >= last_known.view || is_member => self.report_of(status),
             Some(_) => {
                 frozen("only nodes that are behind the times answer: check the members and the network")
             }
@@ -225,7 +251,65 @@ fn with_rollback(mut history: Vec<String>, rollback: Option<Rollback>) -> Vec<St
     history
 }
 
-/// Within a view, only the node with the devices knows of a halt, and the leader knows most of the rest.
+/// Within a view, only the node with the devices knows of a halt, and the leader knows most of the rest. A node that
+/// is being lost says that the guest is frozen, so that is believed only when every answer says so.
 fn authority(status: &GuestStatus, witness: NodeId) -> impl Ord + use<> {
-    (status.roster.view, status.state == GuestState::Stopped, status.epoch, status.leader == Some(witness))
+    let (has_halted, is_frozen) = (status.state == GuestState::Stopped, status.state == GuestState::Frozen);
+    (status.roster.view, has_halted, !is_frozen, status.epoch, status.leader == Some(witness))
+}
+
+#[cfg(test)]
+mod tests {
+    use spanvm_control::Assignment;
+    use spanvm_membership::Member;
+    use spanvm_units::{Epoch, ViewId};
+
+    use super::*;
+
+    fn member(id: u32) -> Member {
+        Member { id: NodeId(id), address: ([127, 0, 0, 1], id as u16).into(), pid: id, budget_pages: 1 }
+    }
+
+    fn roster(view: u32, members: &[u32]) -> Roster {
+        let assignments =
+            members.iter().map(|&id| Assignment { member: member(id), vcpus: 1, is_hub: false });
+        Roster { view: ViewId(view), assignments: assignments.collect(), ..Roster::default() }
+    }
+
+    /// What is reported when these nodes answer from the first view, which node 1 leads.
+    fn verdict(answers: &[(u32, GuestState)], last_known: &Roster) -> GuestState {
+        let mut survey = Survey::default();
+        for &(id, state) in answers {
+            let status = GuestStatus {
+                run: RunId(1),
+                state,
+                protected: false,
+                epoch: Epoch(1),
+                leader: Some(NodeId(1)),
+                roster: roster(1, &[1, 2, 3]),
+                failovers: 0,
+                history: Vec::new(),
+                rollback: None,
+                detail: None,
+            };
+            let (member, activity) = (member(id), Activity::Member(status));
+            let node = Description { member, activity, ended: None, usage: Usage::default() };
+            survey.handle_answer(member.address, node, None);
+        }
+        survey.report(last_known).state
+    }
+
+    #[test]
+    fn guest_is_not_frozen_because_its_client_has_seen_the_next_view_first() {
+        let next = roster(2, &[2, 3]);
+        assert_eq!(verdict(&[(2, GuestState::Recovering)], &next), GuestState::Recovering);
+        assert_eq!(verdict(&[(1, GuestState::Running)], &next), GuestState::Frozen);
+    }
+
+    #[test]
+    fn guest_is_not_frozen_because_a_leader_that_is_cut_off_says_so() {
+        let (first, cut_off) = (roster(1, &[1, 2, 3]), (1, GuestState::Frozen));
+        assert_eq!(verdict(&[cut_off, (2, GuestState::Recovering)], &first), GuestState::Recovering);
+        assert_eq!(verdict(&[cut_off, (2, GuestState::Frozen)], &first), GuestState::Frozen);
+    }
 }

@@ -198,6 +198,7 @@ impl RunOptions {
             summary: self.summary.as_deref().map(absolute).transpose()?,
             sources: machine.sources(self.job.as_ref().map_or(&[], |job| &job.inputs)),
             temporary: self.state.is_none(),
+            is_lost: false,
         })
     }
 }

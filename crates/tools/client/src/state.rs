@@ -50,6 +50,9 @@ pub(crate) struct Run {
     pub sources: Sources,
     /// Whether the user did not name the folder, so that it goes when the run ends well.
     pub temporary: bool,
+    /// Whether its client ended it because its nodes had died.
+    #[serde(default)]
+    pub is_lost: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -62,6 +62,7 @@ impl Page {
             "1 if the guest would survive the loss of a node",
             [alone(report.protected.into())],
         );
+        self.gauge("lost", "1 if the guest has stopped because its nodes died", [alone(report.lost.into())]);
         self.gauge("view", "The current view", [alone(report.view.0.into())]);
         self.gauge("epoch", "The last commit", [alone(report.epoch.0 as f64)]);
         self.gauge("checkpoint_age_seconds", "The work that a failure would undo", age);

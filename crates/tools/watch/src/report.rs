@@ -18,6 +18,8 @@ pub struct Report {
     pub state: GuestState,
     /// Whether it would survive the loss of any one node.
     pub protected: bool,
+    /// Whether it has stopped because its nodes have died, and not because it ended or was told to.
+    pub lost: bool,
     /// The current view.
     pub view: ViewId,
     /// The last commit.
@@ -95,6 +97,7 @@ impl Report {
         Self {
             state,
             protected: false,
+            lost: false,
             view: roster.view,
             epoch: Epoch(0),
             checkpoint_age_seconds: None,

@@ -12,6 +12,7 @@ mod escapes;
 mod finding;
 mod habits;
 mod jobs;
+mod liveness;
 mod members;
 mod mistakes;
 mod network;

@@ -17,7 +17,7 @@ fn events(sandbox: &Sandbox, kind: &str) -> Vec<Value> {
     all.inspect(|event| assert!(event["time"].is_string())).filter(|event| event["event"] == kind).collect()
 }
 
-fn get(address: &str, path: &str) -> String {
+pub fn get(address: &str, path: &str) -> String {
     let (mut server, mut page) = (TcpStream::connect(address).unwrap(), String::new());
     server.write_all(format!("GET {path} HTTP/1.1\r\nHost: {address}\r\n\r\n").as_bytes()).unwrap();
     server.read_to_string(&mut page).unwrap();

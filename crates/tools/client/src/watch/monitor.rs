@@ -17,7 +17,7 @@ use spanvm_transport::Keys;
 use spanvm_watch::{NodeProfile, Report};
 
 use super::profile::{PATIENCE, PIECE, take_piece};
-use crate::report::{Survey, stopped};
+use crate::report::{Survey, lost, stopped};
 use crate::{Error, Subject, status};
 
 const OLD: Duration = Duration::from_secs(3);
@@ -28,6 +28,8 @@ pub(super) struct Monitor {
     /// A node's thread ends soon after its post has gone.
     posts: HashMap<SocketAddr, Arc<Mutex<Post>>>,
     members: Vec<SocketAddr>,
+    /// The last guest that was seen, unless it has ended. Without a state folder, nothing else tells a loss from an end.
+    unended: Option<RunId>,
 }
 
 #[derive(Default)]
@@ -43,7 +45,7 @@ impl Monitor {
     /// Returns when the nodes have had time for their first answers.
     pub fn start(subject: Subject, takes_profiles: bool) -> Result<Self, Error> {
         let members = status(&subject)?.nodes.iter().map(|node| node.address).collect();
-        let mut monitor = Self { subject, takes_profiles, posts: HashMap::new(), members };
+        let mut monitor = Self { subject, takes_profiles, posts: HashMap::new(), members, unended: None };
         monitor.look();
         let deadline = Instant::now() + OLD;
         while Instant::now() < deadline && !monitor.posts.values().all(|post| post.lock().is_tried) {
@@ -54,11 +56,16 @@ impl Monitor {
 
     /// How things stand. A state folder that has gone is a guest that has stopped.
     pub fn look(&mut self) -> Report {
+        let mut is_lost = false;
         let report = self.subject.clone().report(|keys, addresses, run| {
             self.keep_posts(keys, addresses);
-            self.survey(run)
+            let survey = self.survey(run);
+            let latest = survey.best.as_ref().map(|status| status.run).or(self.unended);
+            self.unended = latest.filter(|&latest| !survey.has_seen_end_of(latest));
+            is_lost = run.is_none() && self.unended.is_some_and(|unended| survey.has_lost(unended));
+            survey
         });
-        let report = report.unwrap_or_else(|_| stopped());
+        let report = if is_lost { lost() } else { report.unwrap_or_else(|_| stopped()) };
         self.members = report.nodes.iter().map(|node| node.address).collect();
         report
     }
