@@ -1,11 +1,12 @@
 # Everything here works on a fresh Debian 12 machine that has Rust. What is slow to build or fetch is kept in
 # ~/.cache/spanvm, so a second checkout takes seconds.
 
+PREFIX := /usr/local
 GUESTS := build/guest
 TEST := $(if $(shell command -v cargo-nextest),cargo nextest run --no-fail-fast,cargo test --no-fail-fast)
 
 # The planted bugs that are caught in seconds. `spanvm-verify --planted` tries them all.
-QUICK_PLANTS := two-writers repeated-interrupt misdirected-interrupt rewound-clock slow-failover dropped-disk-write
+QUICK_PLANTS := repeated-interrupt misdirected-interrupt rewound-clock slow-failover dropped-disk-write
 
 all: programs guests qemu
 
@@ -64,8 +65,19 @@ test: lint all fuzzers planted
 demo: programs linux
 	target/release/spanvm-bench demo
 
+install: programs linux
+	@scripts/install $(PREFIX) $(DESTDIR)
+
+deb: programs linux
+	@scripts/package build
+
+# Records the formats of all messages, and raises the protocol's version. `make protocol SAME=1` leaves the version,
+# which is right only if no byte has changed, as when something was renamed.
+protocol: packages
+	RECORD_PROTOCOL=$(if $(SAME),same,next) cargo test -q -p spanvm-acceptance --test protocol
+
 clean:
 	rm -rf build target fuzz/target
 
-.PHONY: all programs guests packages qemu fuzzers toy linux stock-linux planted lint test demo clean
+.PHONY: all programs guests packages qemu fuzzers toy linux stock-linux planted lint test demo install deb protocol clean
 .DELETE_ON_ERROR:

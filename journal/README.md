@@ -98,7 +98,7 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [old-folders](old-folders.md) | A client whose state folder is behind its guest, and what may end a guest. |
 | [endings](endings.md) | Keeping a job's results however it ends, and keeping them inside `--out`. |
 | [node-lives](node-lives.md) | How a node starts, ends and comes back. |
-| [versions](versions.md) | Keeping different builds from talking to each other. |
+| [versions](versions.md) | Which builds may talk to each other, and how a forgotten version is caught. |
 | [launching](launching.md) | The cluster file, Slurm and systemd. |
 | [linux-image](linux-image.md) | Building a stock Debian guest without root. |
 | [toy-guest](toy-guest.md) | A small kernel for more vCPUs than cores. |

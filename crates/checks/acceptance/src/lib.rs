@@ -37,6 +37,7 @@ fn built(folder: &str, name: &str) -> PathBuf {
     path
 }
 
-fn repository() -> &'static Path {
+/// The root of the tree that the tests were built in.
+pub fn repository() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(3).expect("this crate is three folders deep")
 }

@@ -1,4 +1,6 @@
 //! Many pages' deltas in one message, since most are far smaller than a message's own cost.
+//!
+//! This file is part of the wire format: see `make protocol`.
 
 use serde::{Deserialize, Serialize};
 use spanvm_units::{PageNumber, StripeId};

@@ -8,6 +8,8 @@
 //! ```
 //!
 //! So one changed byte takes 11, and a whole page 4,168. Deltas of a page may be applied in any order.
+//!
+//! This file is part of the wire format: see `make protocol`.
 
 use serde::{Deserialize, Serialize};
 use spanvm_memory::{Frame, PageBytes};

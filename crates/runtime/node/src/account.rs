@@ -52,9 +52,14 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
     })
 }
 
-pub(crate) fn usage(guest: Option<&Guest>) -> Usage {
+pub(crate) fn usage(guest: Option<&Guest>, build: &str) -> Usage {
     let readings = guest.map(Guest::readings).unwrap_or_default();
-    Usage { readings, peak_resident_bytes: peak_resident_bytes().unwrap_or(0), backlog: None }
+    Usage {
+        readings,
+        peak_resident_bytes: peak_resident_bytes().unwrap_or(0),
+        backlog: None,
+        build: build.into(),
+    }
 }
 
 fn peak_resident_bytes() -> Option<u64> {

@@ -165,7 +165,8 @@ impl Node {
                 (account::status(run, &guest).map_or(Activity::Joining(run), Activity::Member), Some(guest))
             }
         };
-        let usage = Usage { backlog: *self.backlog.lock(), ..account::usage(guest.as_deref()) };
+        let usage =
+            Usage { backlog: *self.backlog.lock(), ..account::usage(guest.as_deref(), &self.options.build) };
         Description { member: self.me, activity, ended, usage }
     }
 

@@ -24,7 +24,7 @@ use spanvm_control::folder::NodeFolder;
 use spanvm_control::key_file;
 use spanvm_disk::Health;
 use spanvm_membership::{Departure, Member};
-use spanvm_transport::{KeyError, Keys};
+use spanvm_transport::{KeyError, Keys, VERSION};
 use spanvm_units::{NodeId, PAGE_BYTES};
 
 use crate::log::Log;
@@ -66,6 +66,8 @@ pub struct NodeOptions {
     pub added_round_trip: Duration,
     /// Whether it exits when its guest ends, and does not wait for another.
     pub once: bool,
+    /// The program's build id, which the node tells whoever asks.
+    pub build: String,
 }
 
 impl NodeOptions {
@@ -132,6 +134,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     let log = Log::start(&folder.log()).map_err(unwritable)?;
     folder.announce(&me).map_err(unwritable)?;
     tracing::info!("node {} listens at {}", me.id, me.address);
+    tracing::info!("it is build {}, and speaks version {VERSION} of the protocol", options.build);
     warn_if_exposed(&options.keys);
     warn_if_greedy(&options, &me);
 

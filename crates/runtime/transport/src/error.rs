@@ -26,10 +26,10 @@ pub enum ConnectionError {
     /// The other side belongs to another cluster, or to none.
     #[error("the other side does not have this cluster's key")]
     WrongKey,
-    /// The other side was built from other sources.
+    /// The other side speaks another version of the protocol.
     #[error(
-        "the other side is another build of spanvm: it speaks version {theirs:08x} of the protocol, and this one \
-         {ours:08x}; use the same program on every server and on the client"
+        "the other side is another build of spanvm: it speaks version {theirs} of the protocol, and this one \
+         {ours}; `spanvm --version` must give the same protocol on every server and on the client"
     )]
     WrongVersion {
         /// Our version.

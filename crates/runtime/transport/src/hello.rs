@@ -7,11 +7,10 @@ use spanvm_units::{Lane, NodeId};
 
 use crate::ConnectionError;
 
-/// Nodes and clients talk only to their own version. It is a hash of the sources, which `build.rs` works out.
-pub const VERSION: u32 = match u32::from_str_radix(env!("PROTOCOL_VERSION"), 16) {
-    Ok(version) => version,
-    Err(_) => panic!("the build script gives a number"),
-};
+/// Nodes and clients talk only to their own version of the protocol, whatever their build.
+///
+/// `make protocol` raises it. Do that when a message changes its meaning. A test asks for it when one changes its form.
+pub const VERSION: u32 = include!("../protocol/version");
 
 /// What one side says first.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

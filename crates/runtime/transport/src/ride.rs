@@ -6,6 +6,8 @@
 //!
 //! The first frame that finds no room *alights*, and the lane is on its own for good. It keeps its order, since it is
 //! held until the peer has acknowledged the last rider.
+//!
+//! This file is part of the wire format: see `make protocol`.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -7,6 +7,8 @@
 //! goes on from there, so even the largest crosses a link that keeps breaking.
 //!
 //! There is no socket, thread or clock here.
+//!
+//! This file is part of the wire format: see `make protocol`.
 
 use crate::backlog::Backlog;
 

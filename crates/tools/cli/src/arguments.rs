@@ -9,12 +9,12 @@ use clap::{Args, Parser, Subcommand, value_parser};
 use spanvm_client::{MachineOptions, NodeName, NodeOptions, RunId, RunOptions, Size};
 use spanvm_forward::Forward;
 
-use crate::examples;
 use crate::plan::Plan;
+use crate::{examples, version};
 
 /// Runs one unmodified RISC-V guest across many servers.
 #[derive(Parser)]
-#[command(name = "spanvm", version, after_help = examples::PROGRAM)]
+#[command(name = "spanvm", version = version::LINE.as_str(), after_help = examples::PROGRAM)]
 pub struct Arguments {
     #[command(subcommand)]
     pub command: Command,
@@ -173,6 +173,13 @@ pub enum Command {
         /// The shell
         shell: clap_complete::Shell,
     },
+    /// Write a manual page for each command, as `make install` does
+    #[command(hide = true)]
+    Manuals {
+        /// The folder that takes them
+        #[arg(value_name = "DIR")]
+        folder: PathBuf,
+    },
 }
 
 #[derive(Args)]
@@ -226,7 +233,7 @@ pub struct Run {
     cluster: Cluster,
     #[command(flatten)]
     state: State,
-    /// A folder with Image and rootfs.ext4 [default: $SPANVM_IMAGE, or build/guest/linux]
+    /// A folder with Image and rootfs.ext4 [default: $SPANVM_IMAGE, or the one that came with this program]
     #[arg(long, value_name = "DIR")]
     image: Option<PathBuf>,
     /// An ELF file or a Linux Image to boot
@@ -349,6 +356,7 @@ impl From<Node> for spanvm_node::NodeOptions {
             cores,
             added_round_trip,
             once,
+            build: version::build().into(),
         }
     }
 }

@@ -1,7 +1,8 @@
 //! The cluster file: flags, written down once in TOML.
 //!
 //! A setting has the name of a flag. One at the top is for every command that has that flag, and one in a table
-//! such as `[run]` is for that command alone. The command line beats the table, which beats the top.
+//! such as `[run]` is for that command alone. The command line beats the table, which beats the top. `plan`
+//! is about the run and the nodes that the file describes, so it takes their tables too, after its own.
 //!
 //! The file has no schema but the command line's own: it is turned into flags, which are parsed with the rest.
 //! So the two cannot drift apart. A relative path starts at the file's folder, wherever the command is run.
@@ -37,13 +38,15 @@ pub fn flags(
     verb: &str,
 ) -> Result<Vec<(Id, OsString)>, Mistake> {
     let file: Table = text.parse().map_err(|error| syntax(text, &error))?;
-    let (tables, top): (Vec<_>, Vec<_>) = file.iter().partition(|(_, value)| value.is_table());
+    let (mut tables, top): (Vec<_>, Vec<_>) = file.iter().partition(|(_, value)| value.is_table());
+    tables.sort_by_key(|(title, _)| *title == verb);
+    let own_flag = |name: &str| program.find_subcommand(verb).and_then(|command| flag(command, name));
     let mut chosen = BTreeMap::new();
     for (name, value) in top {
         if program.get_subcommands().all(|command| flag(command, name).is_none()) {
             return Err(Mistake::NoFlag { name: name.clone(), of: "any command".into() });
         }
-        if let Some(flag) = program.find_subcommand(verb).and_then(|command| flag(command, name)) {
+        if let Some(flag) = own_flag(name) {
             chosen.insert(flag.get_id(), words(flag, name, value, folder)?);
         }
     }
@@ -53,7 +56,8 @@ pub fn flags(
             let unknown = || Mistake::NoFlag { name: name.clone(), of: format!("`spanvm {title}`") };
             let flag = flag(command, name).ok_or_else(unknown)?;
             let words = words(flag, name, value, folder)?;
-            chosen.extend((title == verb).then_some((flag.get_id(), words)));
+            let applies = title == verb || verb == "plan" && ["run", "node"].contains(&title.as_str());
+            chosen.extend(own_flag(name).filter(|_| applies).map(|flag| (flag.get_id(), words)));
         }
     }
     Ok(chosen.into_iter().flat_map(|(id, words)| words.into_iter().map(|word| (id.clone(), word))).collect())

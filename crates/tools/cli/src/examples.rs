@@ -48,6 +48,7 @@ pub const PLAN: &str = "\
 Examples:
   spanvm plan --cpus 384 --memory 1536G --nodes 10 --server-memory 192G --server-cores 48
   spanvm plan --cpus 384 --memory 1536G --nodes 8 --node-memory 174G --link-gbit 100 --json
+  spanvm plan --config lab/cluster.toml --memory 1.6T
 
 Exit status:
   0  the guest fits in RAM, protected      1  it needs disk, is not protected, or cannot run";

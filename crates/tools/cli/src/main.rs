@@ -5,8 +5,10 @@ mod cluster_file;
 mod command_line;
 mod examples;
 mod init;
+mod manuals;
 mod plan;
 mod qemu;
+mod version;
 
 use std::fmt::Display;
 use std::io::{self, Write};
@@ -77,6 +79,7 @@ fn execute(Arguments { command, config }: Arguments) -> Result<u8> {
             clap_complete::generate(shell, &mut Arguments::command(), "spanvm", &mut script);
             io::stdout().write_all(&script)?;
         }
+        Command::Manuals { folder } => manuals::write(&folder)?,
     }
     Ok(0)
 }

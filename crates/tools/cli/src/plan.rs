@@ -10,7 +10,11 @@ use spanvm_client::{PlanOptions, Size, StorageOptions};
 pub struct Plan {
     /// How many servers there are
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=4096))]
-    nodes: u16,
+    #[arg(required_unless_present = "cluster")]
+    nodes: Option<u16>,
+    /// Their addresses, which are only counted
+    #[arg(long, value_name = "ADDR,…", value_delimiter = ',')]
+    cluster: Vec<String>,
     /// The guest's vCPUs [default: one for each node]
     #[arg(long, value_name = "C")]
     cpus: Option<usize>,
@@ -64,7 +68,7 @@ pub struct Plan {
 impl Plan {
     pub fn execute(self) -> Result<u8> {
         let Self { memory, node_disk, .. } = self;
-        let (nodes, protect) = (usize::from(self.nodes), !self.no_protect);
+        let (nodes, protect) = (self.nodes.map_or(self.cluster.len(), usize::from), !self.no_protect);
         let vcpus = self.cpus.unwrap_or(nodes);
         let cores = self.server_cores.map_or(vcpus.div_ceil(nodes).clamp(1, 4096), usize::from);
         let safe = self.server_memory.map(|server| Size(spanvm_capacity::budget_within(server.0, cores)));

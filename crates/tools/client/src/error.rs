@@ -19,6 +19,8 @@ pub enum Error {
     Vcpus(usize),
     #[error("a guest cannot have {0} bytes of RAM: give --memory from 1M to {most}, in steps of 4K", most = Size(MAX_RAM_BYTES))]
     Memory(Size),
+    #[error("cannot boot Linux in {memory}: with these vCPUs, give --memory {least} or more")]
+    TooSmallForLinux { memory: Size, least: Size },
     #[error("cannot read {}: {reason}; {advice}", path.display())]
     Unreadable { path: PathBuf, reason: io::Error, advice: &'static str },
     #[error("cannot boot {}: {reason}", kernel.display())]
@@ -90,7 +92,7 @@ pub enum Error {
     #[error("the guest never started, since its client was killed before that: run it again")]
     NeverStarted,
     #[error(
-        "another build of spanvm began this run: attach with that one, or end the run with `spanvm stop`"
+        "another build of spanvm, with another protocol, began this run: attach with that one, or end the run with `spanvm stop`"
     )]
     AnotherBuild,
     #[error("node {0} died, and a guest without protection cannot survive that: its node.log may say why")]

@@ -21,6 +21,9 @@ pub(crate) const DATA_SERIAL: &str = "data";
 pub(crate) const ROOT_SERIAL: &str = "root";
 const SECTOR_BYTES: u64 = 512;
 const MIN_RAM_BYTES: u64 = 1 << 20;
+/// With less, an image's Linux hangs or panics before it runs a command. These were measured from 1 to 128 vCPUs.
+const LINUX_BYTES: u64 = 32 << 20;
+const LINUX_BYTES_PER_VCPU: u64 = 1 << 20;
 const IMAGE_ADVICE: &str = "give --image a folder with Image and rootfs.ext4, such as `make` builds";
 
 /// The guest's hardware, and what it boots.
@@ -108,6 +111,10 @@ impl Machine {
             command_line: Vec::from_iter(start_of_line.into_iter().chain(options.append.as_deref()))
                 .join(" "),
         };
+        let least = Size(LINUX_BYTES + options.vcpus as u64 * LINUX_BYTES_PER_VCPU);
+        if options.kernel.is_none() && options.memory < least {
+            return Err(Error::TooSmallForLinux { memory: options.memory, least });
+        }
         if let Some(image) = image {
             let root = machine.add_disk(ROOT_SERIAL, &root_disk_of(&image), true, IMAGE_ADVICE)?;
             let staged_bytes = staged_bytes(job.map_or(&[], |job| &job.inputs))?;
@@ -203,11 +210,13 @@ fn root_disk_of(image: &Path) -> PathBuf {
     image.join("rootfs.ext4")
 }
 
-/// `$SPANVM_IMAGE`, or the image in the tree that this program was built in, or else in the current folder.
+/// `$SPANVM_IMAGE`, or the image that was installed or built with this program, or else the current folder's.
 fn default_image() -> PathBuf {
     const IN_TREE: &str = "build/guest/linux";
     let program = std::env::current_exe().unwrap_or_default();
-    let beside_program = || program.ancestors().map(|tree| tree.join(IN_TREE)).find(|image| image.is_dir());
+    let installed = program.ancestors().nth(2).map(|prefix| prefix.join("share/spanvm/image"));
+    let built = program.ancestors().map(|tree| tree.join(IN_TREE));
+    let beside_program = || installed.into_iter().chain(built).find(|image| image.is_dir());
     std::env::var_os("SPANVM_IMAGE").map(PathBuf::from).or_else(beside_program).unwrap_or(IN_TREE.into())
 }
 

@@ -9,6 +9,8 @@ use spanvm_units::PAGE_BYTES;
 const UNITS: [(char, u32); 4] = [('T', 40), ('G', 30), ('M', 20), ('K', 10)];
 
 /// A number of bytes, written `512M`, `1.5T` or `4GiB`, in powers of 1024.
+///
+/// A fraction of a `G` or a `T` is rounded up to a whole MiB, and a fraction of an `M` to a whole page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Size(pub u64);
@@ -34,7 +36,13 @@ impl FromStr for Size {
         let with_unit = UNITS.iter().find_map(|&(letter, shift)| Some((text.strip_suffix(letter)?, shift)));
         let (number, shift) = with_unit.unwrap_or((text, 0));
         let is_plain = number.chars().all(|c| c.is_ascii_digit() || c == '.');
-        let bytes = number.parse::<f64>().map_err(|_| NotASize)? * (1_u64 << shift) as f64;
+        let exact = number.parse::<f64>().map_err(|_| NotASize)? * (1_u64 << shift) as f64;
+        let step = match shift {
+            30.. => 1 << 20,
+            20.. => PAGE_BYTES,
+            _ => 1,
+        };
+        let bytes = (exact / step as f64).ceil() * step as f64;
         if is_plain && bytes < u64::MAX as f64 { Ok(Self(bytes as u64)) } else { Err(NotASize) }
     }
 }

@@ -21,6 +21,13 @@ fn sizes_are_read_in_powers_of_1024() {
 }
 
 #[test]
+fn fractions_of_large_units_are_whole_pages() {
+    for (text, rounded) in [("1.6T", "1677722M"), ("0.3G", "308M"), ("1.1M", "1128K"), ("1.5K", "1536")] {
+        assert_eq!(text.parse::<Size>().unwrap().to_string(), rounded);
+    }
+}
+
+#[test]
 fn escape_is_found_across_reads_and_other_keys_pass() {
     let mut keyboard = Keyboard::default();
     assert_eq!(keyboard.handle_keys(b"x\x01\x01d\x01e\x01"), (b"x\x01d\x01e".to_vec(), None));

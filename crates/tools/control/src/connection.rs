@@ -38,7 +38,7 @@ impl CallError {
         matches!(self, Self::Connect(ConnectionError::Io(error)) if error.kind() == ErrorKind::ConnectionRefused)
     }
 
-    /// Whether a node has the key, but was built from other sources. It may well be running the guest.
+    /// Whether a node has the key, but speaks another version of the protocol. It may well be running the guest.
     pub fn is_another_build(&self) -> bool {
         matches!(self, Self::Connect(ConnectionError::WrongVersion { .. }))
     }

@@ -47,6 +47,8 @@ pub struct Usage {
     pub peak_resident_bytes: u64,
     /// The job's output that waits there, if it runs the devices.
     pub backlog: Option<Backlog>,
+    /// The build id of its program.
+    pub build: String,
 }
 
 /// A job's output that is ready for its client, and that the client has not taken.

@@ -2,6 +2,8 @@
 //!
 //! A frame that is too long, cut short or not understood ends the connection. Memory is taken as a
 //! frame's bytes arrive, never on the word of its length.
+//!
+//! This file is part of the wire format: see `make protocol`.
 
 use std::io::{self, Read, Write};
 

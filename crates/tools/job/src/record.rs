@@ -5,6 +5,8 @@
 //!
 //! A record from the guest means the same without those before it, and does no harm if it is repeated. So a
 //! new client needs to know only where the last whole record ended.
+//!
+//! This file is part of the wire format: see `make protocol`.
 
 use crate::JobError;
 

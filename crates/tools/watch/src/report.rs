@@ -1,5 +1,6 @@
 //! `spanvm status`'s answer. Its JSON form is part of the interface: add to it, and rename nothing.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Formatter};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -75,6 +76,8 @@ pub struct NodeReport {
 /// What one node says of itself. Totals are since it took up the guest.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Dials {
+    /// The build id of its program.
+    pub build: String,
     /// What it holds for the guest in RAM.
     pub ram_bytes: u64,
     /// The most that it has held so.
@@ -213,8 +216,9 @@ impl NodeReport {
 }
 
 impl From<&Usage> for Dials {
-    fn from(Usage { readings, peak_resident_bytes, .. }: &Usage) -> Self {
+    fn from(Usage { readings, peak_resident_bytes, build, .. }: &Usage) -> Self {
         Self {
+            build: build.clone(),
             ram_bytes: in_bytes(readings.ram_pages),
             peak_ram_bytes: in_bytes(readings.peak_ram_pages),
             spilled_bytes: in_bytes(readings.spilled_pages),
@@ -249,6 +253,21 @@ impl fmt::Display for Report {
 }
 
 impl Report {
+    /// Says which nodes run which build, while they differ.
+    fn write_builds(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let mut builds = BTreeMap::<_, Vec<_>>::new();
+        for (node, dials) in self.nodes.iter().filter_map(|node| Some((node, node.dials.as_ref()?))) {
+            builds.entry(&dials.build).or_default().push(node.address.to_string());
+        }
+        if builds.len() > 1 {
+            writeln!(f)?;
+            builds
+                .iter()
+                .try_for_each(|(build, nodes)| writeln!(f, "build {build}: {}", nodes.join(", ")))?;
+        }
+        Ok(())
+    }
+
     fn write_nodes(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let heads = ["node", "pid", "address", "vCPUs", "memory", "roles"].map(String::from);
         let cells = |node @ NodeReport { id, pid, address, roles, .. }: &NodeReport| {
@@ -276,6 +295,7 @@ impl Report {
                 "\nvCPUs have moved, to share memory faster. In brackets are those that belong to a node."
             )?;
         }
+        self.write_builds(f)?;
         if self.nodes.iter().any(|node| node.dials.is_none()) {
             writeln!(
                 f,

@@ -2,6 +2,8 @@
 //!
 //! Small counts, pointers and padding leave most programs' memory half zeros. Leaving those out saves about as much as
 //! a general compressor does, in a tenth of the time.
+//!
+//! This file is part of the wire format: see `make protocol`.
 
 mod narrow;
 mod wide;

@@ -125,7 +125,7 @@ fn strangers_are_refused_and_logged_while_the_guest_runs_on() {
         logged(words);
     }
     say_with_key(&sandbox, target, &[&client_hello(0x99)]);
-    logged("version 00000099");
+    logged("version 153 ");
     say_with_key(&sandbox, target, &[&client_hello(VERSION), &[255; 4]]);
     logged("too long");
     say_with_key(&sandbox, target, &[&client_hello(VERSION), &[2, 0, 0, 0, 99, 99]]);

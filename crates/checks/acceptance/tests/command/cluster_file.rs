@@ -88,3 +88,15 @@ fn init_replaces_nothing() {
     fs::remove_file(sandbox.path("lab/cluster.toml")).unwrap();
     refused(&sandbox, &mut spanvm("init lab --cluster 127.0.0.1:2"), "exists already");
 }
+
+#[test]
+fn plan_is_about_the_servers_and_the_run_in_the_file() {
+    let sandbox = Sandbox::new();
+    let file =
+        "cluster = ['a:1', 'b:1', 'c:1', 'd:1']\nkeys = 'keys'\n[node]\nnode-memory = '8G'\nstate = 'x'
+        [plan]\ncpus = 12\n[run]\ncpus = 8\nmemory = '1.6G'\nout = 'y'";
+    fs::write(sandbox.path("file"), file).unwrap();
+    let plan = |flags| succeed(&sandbox, &mut spanvm(&format!("plan --json {flags}"))).stdout;
+    assert_eq!(plan("--config file"), plan("--nodes 4 --node-memory 8G --cpus 12 --memory 1639M"));
+    assert_eq!(plan("--config file --nodes 6"), plan("--nodes 6 --node-memory 8G --cpus 12 --memory 1639M"));
+}

@@ -11,6 +11,7 @@ mod endings;
 mod escapes;
 mod finding;
 mod habits;
+mod install;
 mod jobs;
 mod liveness;
 mod members;
@@ -22,6 +23,7 @@ mod profile;
 mod room;
 mod spared;
 mod terminal;
+mod upgrade;
 mod watch;
 
 use std::fs::File;

@@ -91,3 +91,11 @@ fn commands_need_a_guest() {
     refused(&sandbox, &mut sandbox.spanvm("add-node"), "already ended");
     refused(&sandbox, &mut sandbox.spanvm("recover-disk"), "no --disk");
 }
+
+#[test]
+fn guest_too_small_for_linux_is_told_a_size_that_boots() {
+    let sandbox = Sandbox::new();
+    refused(&sandbox, &mut script(&sandbox, "--cpus 8 --memory 16M", "true"), "--memory 40M or more");
+    succeed(&sandbox, &mut script(&sandbox, "--cpus 8 --memory 40M", "true"));
+    succeed(&sandbox, &mut script(&sandbox, "--cpus 8 --memory 0.1G", "true"));
+}

@@ -1,6 +1,6 @@
-//! Works out the version of the protocol: a hash of the sources that a node is built from.
+//! Works out the build id: a hash of the sources that the program is built from.
 //!
-//! Messages are defined in a dozen crates, and their meaning in more. Nobody has to notice that one has changed.
+//! It needs no repository, counts what is not committed, and is the same on every server that builds those sources.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -18,7 +18,7 @@ fn main() {
             hash = (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
         }
     }
-    println!("cargo::rustc-env=PROTOCOL_VERSION={hash:08x}");
+    println!("cargo::rustc-env=BUILD_ID={hash:08x}");
 }
 
 /// A file, or all the sources in a folder. What an editor leaves among them does not count.

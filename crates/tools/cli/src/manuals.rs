@@ -1,0 +1,25 @@
+//! The manual pages, which are made from the command line's help so that the two cannot differ.
+
+use std::path::Path;
+use std::{fs, io};
+
+use clap::{Command, CommandFactory};
+use clap_mangen::Man;
+
+use crate::arguments::Arguments;
+
+/// Writes one page for the program, and one for each command.
+pub fn write(folder: &Path) -> io::Result<()> {
+    let mut program = Arguments::command().disable_help_subcommand(true);
+    program.build();
+    let commands = program.get_subcommands().filter(|command| !command.is_hide_set());
+    commands.chain([&program]).try_for_each(|command| write_page(command, folder))
+}
+
+fn write_page(command: &Command, folder: &Path) -> io::Result<()> {
+    let (page, mut roff) = (Man::new(command.clone()).source("spanvm"), Vec::new());
+    page.render(&mut roff)?;
+    // The examples are laid out by hand, so their lines must not be filled.
+    let roff = String::from_utf8_lossy(&roff).replace(".SH EXTRA\n", ".SH NOTES\n.nf\n");
+    fs::write(folder.join(page.get_filename()), roff)
+}
