@@ -25,6 +25,7 @@ struct pump {
     int pipe;
     pthread_t thread;
     bool is_joined;
+    uint64_t sent_bytes;
 };
 
 static struct pump input = {.port = PORT_STDIO};
@@ -38,14 +39,12 @@ static uint64_t input_bytes, input_end = UINT64_MAX;  // guarded by input_lock
 static void *pump_output(void *argument) {
     struct pump *pump = argument;
     char buffer[COPY_BYTES];
-    uint64_t total = 0;
     ssize_t count;
-    for (; (count = read(pump->pipe, buffer, sizeof buffer)) > 0; total += count)
+    for (; (count = read(pump->pipe, buffer, sizeof buffer)) > 0; pump->sent_bytes += count)
         if (!write_all(ports[pump->port], buffer, count))
             fail("pass on", "the output");
     if (count < 0)
         fail("read", "the output");
-    send_record((struct header){.kind = END, .mode = pump->port, .number = total}, "", "");
     return NULL;
 }
 
@@ -171,8 +170,11 @@ int finish_command(void) {
 }
 
 // Waits until all output is on its way, which takes as long as its reader on the host likes.
+// Its ends are told after the results, since only those records are kept for a client whose folder is old.
 void finish_output(void) {
-    for (int i = 0; i < 2; i++)
-        if (!outputs[i].is_joined)
-            pthread_join(outputs[i].thread, NULL);
+    for (struct pump *pump = outputs; pump < outputs + 2; pump++) {
+        if (!pump->is_joined)
+            pthread_join(pump->thread, NULL);
+        send_record((struct header){.kind = END, .mode = pump->port, .number = pump->sent_bytes}, "", "");
+    }
 }

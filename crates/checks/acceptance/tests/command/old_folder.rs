@@ -69,3 +69,26 @@ fn results_and_the_exit_status_arrive_though_the_guest_has_forgotten_some() {
         assert!(fs::read(sandbox.path(name)).unwrap() == noise(4 << 20), "{name}");
     }
 }
+
+#[test]
+fn job_is_not_over_before_its_stdout_though_the_guest_has_forgotten_results() {
+    let sandbox = Sandbox::new();
+    let job = "echo ready; read; seq 100000; head -c 4M /dev/zero >out/zeros";
+    let run = script(&sandbox, "--out result", job);
+    // The first client's reader takes one line, so the rest of stdout is still in the guest after the results.
+    let mut stalled = Command::new("bash");
+    stalled.args(["-c", r#"exec "$@" > >(head -1; sleep 1000)"#, "-"]);
+    let mut first = sandbox.start(stalled.arg(run.get_program()).args(run.get_args()));
+    first.wait_for("ready\n", LIMIT);
+    back_up(&sandbox, &first);
+    first.send(b"\n");
+    wait_until("the result has come", || sandbox.path("result/zeros").exists().then_some(()));
+    signal(first.id(), Signal::KILL);
+    first.finish(LIMIT);
+    restore(&sandbox);
+
+    let attach = sandbox.spanvm("attach");
+    let mut slow = Command::new("bash");
+    slow.args(["-c", r#""$@" | { sleep 2; tail -1; }"#, "-"]).arg(attach.get_program());
+    assert_eq!(succeed(&sandbox, slow.args(attach.get_args())).stdout, "100000\n");
+}
