@@ -145,7 +145,7 @@ fn wrong_version_is_refused_and_told_ours() {
         let (mut stream, mut version) = (tls(victim.address(), keys, Some(keys)), [0; 4]);
         stream.write_all(&client_hello(0x99)).and_then(|()| stream.read_exact(&mut version)).unwrap();
         assert_eq!(version, VERSION.to_le_bytes());
-        expect_refusal(&stream.sock, "version 00000099");
+        expect_refusal(&stream.sock, "version 153 ");
     });
 }
 
