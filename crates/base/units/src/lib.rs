@@ -1,8 +1,20 @@
-//! A type for each kind of number that more than one crate speaks of.
+//! A type for each kind of number that more than one crate speaks of, and the [`View`], which says where
+//! everything is.
+
+mod check;
+mod load;
+mod room;
+mod view;
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+
+pub use check::Violation;
+pub use load::Load;
+pub use room::Room;
+pub use view::{Inheritance, Member, Replica, Resume, Shape, Stripe, View};
+pub use view::{MAX_STRIPE_WIDTH, MIN_PROTECTED_MEMBERS};
 
 /// The size of a guest page, which is the unit of coherence.
 pub const PAGE_BYTES: usize = 4096;

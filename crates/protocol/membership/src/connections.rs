@@ -6,11 +6,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
-use spanvm_units::NodeId;
+use spanvm_units::{Member, NodeId};
 
 use crate::event::{Departure, Event};
 use crate::message::{Body, Outbox};
-use crate::view::Member;
 
 const MAX_UNTOLD: usize = 8;
 

@@ -10,14 +10,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use spanvm_units::{NodeId, ViewId};
+use spanvm_units::{NodeId, View, ViewId};
 
 use crate::event::{Event, FreezeReason};
 use crate::ledger::MAX_VOTERS;
-use crate::message::{Body, Outbox};
+use crate::message::{Body, Heartbeat, Outbox, Report};
 use crate::roll_call::{Call, RollCall};
-use crate::view::View;
 
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(200);
 /// Room for a heartbeat that is a second late, and two more periods.
@@ -40,29 +38,6 @@ const MAX_NAMED: usize = 16;
 const PROBE_PERIOD: Duration = Duration::from_millis(400);
 /// A relay sends at most one probe this often, however many members there are.
 const PROBE_SPACING: Duration = Duration::from_millis(4);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Heartbeat {
-    /// By the sender's clock.
-    sent_at: Duration,
-    /// The latest `sent_at` that the sender has had from the receiver.
-    echo: Option<Duration>,
-    report: Report,
-    /// The roll call that the sender is answering.
-    call: Option<Call>,
-    /// Whether it hears everyone but that call's suspect.
-    confirms: bool,
-    /// Whether it came behind a probe, as all do that a suspect sends once it knows that it is one.
-    follows_probe: bool,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Report {
-    /// The members that the sender does not hear.
-    silent: Vec<NodeId>,
-    /// From a relay: those that others say they do not hear. It is never passed on, so it ends with its cause.
-    hearsay: Vec<NodeId>,
-}
 
 /// What is known of one peer. Times are awake times, unless they say otherwise.
 #[derive(Default)]

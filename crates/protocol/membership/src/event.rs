@@ -4,9 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Epoch, NodeId};
-
-use crate::view::{Member, View};
+use spanvm_units::{Epoch, Member, NodeId, View};
 
 /// What a member says of an epoch that it has staged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

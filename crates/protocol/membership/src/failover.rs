@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use spanvm_units::NodeId;
+use spanvm_units::{Inheritance, Member, NodeId, Replica, Stripe, View};
 
+use crate::assign::ids;
 use crate::hub;
-use crate::planner::{Planner, ids, target_replicas};
+use crate::planner::{Planner, target_replicas};
 use crate::stripes::Striper;
-use crate::view::{Inheritance, Member, Replica, Stripe, View};
 
 impl Planner {
     /// Finds a new place for everything that a view still gives to `lost`, which is no longer a member.
@@ -28,7 +28,7 @@ impl Planner {
     }
 
     fn inherit_slabs(&mut self, view: &mut View, lost: NodeId, staying: &[Member]) {
-        let (mut uncovered, hub) = (Vec::new(), view.hub());
+        let (mut uncovered, hub) = (Vec::new(), hub::hub_of(view));
         for stripe in std::mem::take(&mut view.stripes) {
             let orphan = stripe.slabs.iter().copied().find(|slab| view.homes[slab.index()] == lost);
             if orphan.is_none() && stripe.holder != lost {

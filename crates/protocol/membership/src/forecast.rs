@@ -4,12 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use spanvm_units::NodeId;
+use spanvm_units::{MIN_PROTECTED_MEMBERS, NodeId, Room, View};
 
-use crate::placement::MIN_PROTECTED_MEMBERS;
 use crate::planner::Planner;
-use crate::room::Room;
-use crate::view::View;
 
 /// Nodes differ by a slab or two at most, and the first are the fullest.
 const MOST_VICTIMS_TRIED: usize = 16;
@@ -41,55 +38,53 @@ pub struct Aftermath {
     pub most_file_pages: u64,
 }
 
-impl View {
-    /// This view, by its fullest member.
-    pub fn layout(&self) -> Layout {
-        let fullness = |room: &Room| (room.file_pages, room.ram_pages());
-        let vcpus = self.members.iter().map(|member| self.vcpus_on(member.id).count());
-        Layout {
-            nodes: self.members.len(),
-            vcpus: vcpus.max().unwrap_or(0),
-            stripe_width: self.stripes.iter().map(|stripe| stripe.slabs.len()).max().unwrap_or(0),
-            protected: self.shape.protect && self.members.len() >= MIN_PROTECTED_MEMBERS,
-            room: self.rooms().map(|(_, room)| room).max_by_key(fullness).expect("a view has a member"),
+/// A view, by its fullest member.
+pub fn layout_of(view: &View) -> Layout {
+    let fullness = |room: &Room| (room.file_pages, room.ram_pages());
+    let vcpus = view.members.iter().map(|member| view.vcpus_on(member.id).count());
+    Layout {
+        nodes: view.members.len(),
+        vcpus: vcpus.max().unwrap_or(0),
+        stripe_width: view.stripes.iter().map(|stripe| stripe.slabs.len()).max().unwrap_or(0),
+        protected: view.shape.protect && view.members.len() >= MIN_PROTECTED_MEMBERS,
+        room: view.rooms().map(|(_, room)| room).max_by_key(fullness).expect("a view has a member"),
+    }
+}
+
+/// What would follow a loss in a first view, unless that would end the guest.
+pub fn aftermath_of(view: &View) -> Option<Aftermath> {
+    let victims = view.members.iter().take(MOST_VICTIMS_TRIED).filter(|_| view.shape.protect);
+    victims.map(|member| aftermath_of_losing(view, member.id)).reduce(|a, b| Aftermath {
+        layout: std::cmp::max_by_key(a.layout, b.layout, |it| (it.room.file_pages, it.room.ram_pages())),
+        traffic_pages: a.traffic_pages.max(b.traffic_pages),
+        most_file_pages: a.most_file_pages.max(b.most_file_pages),
+    })
+}
+
+fn aftermath_of_losing(view: &View, lost: NodeId) -> Aftermath {
+    let (mut planner, mut rest) = (Planner::new(view), view.successor(true));
+    let mut replacements: Vec<_> = rest.members.extract_if(.., |member| member.id == lost).collect();
+    let mut after = planner.fail_over(rest, lost);
+    let (layout, traffic_pages) = (layout_of(&after), busiest_link_pages(&after));
+    let mut most_file_pages = layout.room.most_file_pages();
+    while let Some(next) = planner.plan(after.successor(true), &std::mem::take(&mut replacements)) {
+        most_file_pages = most_file_pages.max(layout_of(&next).room.most_file_pages());
+        after = next;
+    }
+    Aftermath { layout, traffic_pages, most_file_pages }
+}
+
+/// The most that a member sends or receives to make a view whole.
+fn busiest_link_pages(view: &View) -> u64 {
+    let rebuilt = view.inheritances.iter().map(|inheritance| (&inheritance.from, Some(inheritance.slab)));
+    let seeded = view.stripes.iter().filter(|stripe| !stripe.seeded).map(|stripe| (stripe, None));
+    let (mut sent, mut received) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
+    for (stripe, lost) in rebuilt.chain(seeded) {
+        for &slab in stripe.slabs.iter().filter(|&&slab| Some(slab) != lost) {
+            let pages = u64::from(view.shape.pages_in(slab));
+            *sent.entry(view.homes[slab.index()]).or_default() += pages;
+            *received.entry(stripe.holder).or_default() += pages;
         }
     }
-
-    /// What would follow a loss in this first view, unless that would end the guest.
-    pub fn aftermath(&self) -> Option<Aftermath> {
-        let victims = self.members.iter().take(MOST_VICTIMS_TRIED).filter(|_| self.shape.protect);
-        victims.map(|member| self.aftermath_of(member.id)).reduce(|a, b| Aftermath {
-            layout: std::cmp::max_by_key(a.layout, b.layout, |it| (it.room.file_pages, it.room.ram_pages())),
-            traffic_pages: a.traffic_pages.max(b.traffic_pages),
-            most_file_pages: a.most_file_pages.max(b.most_file_pages),
-        })
-    }
-
-    fn aftermath_of(&self, lost: NodeId) -> Aftermath {
-        let (mut planner, mut rest) = (Planner::new(self), self.successor(true));
-        let mut replacements: Vec<_> = rest.members.extract_if(.., |member| member.id == lost).collect();
-        let mut view = planner.fail_over(rest, lost);
-        let (layout, traffic_pages) = (view.layout(), view.busiest_link_pages());
-        let mut most_file_pages = layout.room.most_file_pages();
-        while let Some(next) = planner.plan(view.successor(true), &std::mem::take(&mut replacements)) {
-            most_file_pages = most_file_pages.max(next.layout().room.most_file_pages());
-            view = next;
-        }
-        Aftermath { layout, traffic_pages, most_file_pages }
-    }
-
-    /// The most that a member sends or receives to make this view whole.
-    fn busiest_link_pages(&self) -> u64 {
-        let rebuilt = self.inheritances.iter().map(|inheritance| (&inheritance.from, Some(inheritance.slab)));
-        let seeded = self.stripes.iter().filter(|stripe| !stripe.seeded).map(|stripe| (stripe, None));
-        let (mut sent, mut received) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
-        for (stripe, lost) in rebuilt.chain(seeded) {
-            for &slab in stripe.slabs.iter().filter(|&&slab| Some(slab) != lost) {
-                let pages = u64::from(self.shape.pages_in(slab));
-                *sent.entry(self.homes[slab.index()]).or_default() += pages;
-                *received.entry(stripe.holder).or_default() += pages;
-            }
-        }
-        sent.into_values().chain(received.into_values()).max().unwrap_or(0)
-    }
+    sent.into_values().chain(received.into_values()).max().unwrap_or(0)
 }

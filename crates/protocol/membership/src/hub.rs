@@ -9,23 +9,17 @@
 
 use std::collections::BTreeSet;
 
-use spanvm_units::NodeId;
+use spanvm_units::{MAX_STRIPE_WIDTH, MIN_PROTECTED_MEMBERS, Member, NodeId, Shape, View};
 
-use crate::placement::MIN_PROTECTED_MEMBERS;
-use crate::stripes::MAX_STRIPE_WIDTH;
-use crate::view::{Member, Shape, View};
-
-impl View {
-    /// The hub, if there is one. A node that has just joined has no slabs either, but is younger.
-    pub fn hub(&self) -> Option<NodeId> {
-        let homes: BTreeSet<NodeId> = self.homes.iter().copied().collect();
-        let without_slabs = self.members.iter().map(|member| member.id).find(|node| !homes.contains(node));
-        let has_nothing = |node: &NodeId| self.stripes.iter().all(|stripe| stripe.holder != *node);
-        without_slabs.filter(|node| {
-            is_worthwhile(self.shape, &self.members)
-                || has_nothing(node) && is_worth_keeping(self.shape, &self.members)
-        })
-    }
+/// The hub, if there is one. A node that has just joined has no slabs either, but is younger.
+pub fn hub_of(view: &View) -> Option<NodeId> {
+    let homes: BTreeSet<NodeId> = view.homes.iter().copied().collect();
+    let without_slabs = view.members.iter().map(|member| member.id).find(|node| !homes.contains(node));
+    let has_nothing = |node: &NodeId| view.stripes.iter().all(|stripe| stripe.holder != *node);
+    without_slabs.filter(|node| {
+        is_worthwhile(view.shape, &view.members)
+            || has_nothing(node) && is_worth_keeping(view.shape, &view.members)
+    })
 }
 
 /// The members that keep slabs and parity: all, or all but the first of the `candidates` for the hub.

@@ -10,7 +10,8 @@ use spanvm_units::{Epoch, NodeId, ViewId};
 
 use crate::detector::Detector;
 use crate::ledger::{Command, Ledger};
-use crate::log::{Log, Role};
+use crate::log::Log;
+use crate::record::Role;
 use crate::roll_call::Call;
 use crate::stagings::Stagings;
 

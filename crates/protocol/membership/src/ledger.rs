@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Epoch, NodeId, ViewId};
+use spanvm_units::{Epoch, MIN_PROTECTED_MEMBERS, Member, NodeId, Resume, View, ViewId};
 
+use crate::assign::ids;
 use crate::event::{Departure, Staged};
-use crate::placement::{DoesNotFit, MIN_PROTECTED_MEMBERS};
-use crate::planner::{Planner, ids};
-use crate::view::{Member, Resume, View};
+use crate::fit::DoesNotFit;
+use crate::planner::Planner;
 
 /// The most members that vote in the log.
 pub(crate) const MAX_VOTERS: usize = 5;

@@ -5,11 +5,12 @@
 //! has no socket, thread, clock or randomness of its own. Time decides only when a member is given up
 //! on: whether a commit or a view stands is decided by its place in the log.
 
-mod check;
+mod assign;
 mod connections;
 mod detector;
 mod event;
 mod failover;
+mod fit;
 mod forecast;
 mod hub;
 mod leader;
@@ -19,22 +20,21 @@ mod membership;
 mod message;
 mod placement;
 mod planner;
+mod record;
 mod roll_call;
-mod room;
 mod stagings;
 mod status;
 mod store;
 mod stripes;
-mod view;
 
-pub use check::Violation;
 pub use event::{Departure, Event, FreezeReason, Staged};
-pub use forecast::{Aftermath, Layout};
+pub use fit::DoesNotFit;
+pub use forecast::{Aftermath, Layout, aftermath_of, layout_of};
+pub use hub::hub_of;
 pub use ledger::DrainRefused;
 pub use membership::Membership;
 pub use message::Message;
-pub use placement::{DoesNotFit, MIN_PROTECTED_MEMBERS, NumaRange, first_view, place};
-pub use room::Room;
+pub use placement::{NumaRange, first_view, numa_ranges, place};
+pub use spanvm_units::{Inheritance, Member, Replica, Resume, Room, Shape, Stripe, View, Violation};
+pub use spanvm_units::{MAX_STRIPE_WIDTH, MIN_PROTECTED_MEMBERS};
 pub use status::{State, Status};
-pub use stripes::MAX_STRIPE_WIDTH;
-pub use view::{Inheritance, Member, Replica, Resume, Shape, Stripe, View};

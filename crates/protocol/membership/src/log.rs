@@ -6,14 +6,14 @@
 
 use std::time::Duration;
 
-use raft::eraftpb::{self, ConfChange, ConfChangeType, ConfState, Entry, MessageType};
+use raft::eraftpb::{self, ConfState, Entry, MessageType};
 use raft::{Config, RawNode, SnapshotStatus, StateRole};
-use serde::{Deserialize, Serialize};
 use spanvm_units::NodeId;
 
 use crate::detector::{Detector, HEARTBEAT, SILENCE};
 use crate::ledger::{Change, Command, Ledger, MAX_VOTERS};
 use crate::message::{Body, Outbox, RaftMessage};
+use crate::record::{Record, Role};
 use crate::store::Store;
 
 /// Short of `SILENCE`, so that a silent leader has a successor by the time that it is suspected.
@@ -23,50 +23,12 @@ const ELECTION_TURN: Duration = Duration::from_millis(150);
 const MAX_TURN_DOUBLINGS: u32 = 3;
 const MAX_APPEND_BYTES: u64 = 64 << 10;
 
-/// What an entry says. It is kept in the entry's context, which the library never reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Record {
-    /// A command, and the index up to which every node had the log when it was proposed.
-    Command(Command, u64),
-    /// A node's new part in the log.
-    Role(NodeId, Role),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Role {
-    Voter,
-    Learner,
-    Out,
-}
-
 pub(crate) struct Log {
     raft: RawNode<Store>,
     /// The last node known to lead, and when it was last heard doing so, by the detector's clock.
     last_led: (Option<NodeId>, Duration),
     /// How often this node has stood since then, and when it last did.
     stood: (u32, Duration),
-}
-
-impl Record {
-    pub fn of(entry: &Entry) -> Option<Self> {
-        let decode = || postcard::from_bytes(&entry.context).expect("this node encoded the record");
-        (!entry.context.is_empty()).then(decode)
-    }
-
-    pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a record can be encoded")
-    }
-}
-
-impl Role {
-    fn given_to(self, node: NodeId) -> ConfChange {
-        let change_type = match self {
-            Self::Voter => ConfChangeType::AddNode,
-            Self::Learner => ConfChangeType::AddLearnerNode,
-            Self::Out => ConfChangeType::RemoveNode,
-        };
-        ConfChange { change_type, node_id: node.0.into(), ..ConfChange::default() }
-    }
 }
 
 impl Log {

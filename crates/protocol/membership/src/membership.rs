@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use spanvm_units::{Epoch, NodeId, ViewId};
+use spanvm_units::{Epoch, Member, NodeId, View, ViewId};
 
 use crate::connections::Connections;
 use crate::detector::{Detector, HEARTBEAT};
@@ -16,7 +16,6 @@ use crate::ledger::{Change, Command, DrainRefused, Ledger};
 use crate::log::Log;
 use crate::message::{Body, Message, Outbox};
 use crate::stagings::Stagings;
-use crate::view::{Member, View};
 
 /// One node's part in agreeing on commits and views.
 ///

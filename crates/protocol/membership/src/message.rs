@@ -3,17 +3,17 @@
 //! Raft's messages travel in a form of our own, so its protobuf parser never sees a peer's bytes.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use raft::eraftpb::{self, ConfState, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Epoch, NodeId, ViewId};
+use spanvm_units::{Epoch, Member, NodeId, ViewId};
 
-use crate::detector::Heartbeat;
 use crate::event::{Departure, Event, Staged};
 use crate::ledger::Ledger;
-use crate::log::Record;
+use crate::record::Record;
+use crate::roll_call::Call;
 use crate::store;
-use crate::view::Member;
 
 /// A message from one node's membership to another's, for the urgent lane. It belongs to no view.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,29 @@ pub(crate) enum Body {
     Dropped(Departure),
     /// Its answer: it need not be told again.
     Farewell,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    /// By the sender's clock.
+    pub sent_at: Duration,
+    /// The latest `sent_at` that the sender has had from the receiver.
+    pub echo: Option<Duration>,
+    pub report: Report,
+    /// The roll call that the sender is answering.
+    pub call: Option<Call>,
+    /// Whether it hears everyone but that call's suspect.
+    pub confirms: bool,
+    /// Whether it came behind a probe, as all do that a suspect sends once it knows that it is one.
+    pub follows_probe: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// The members that the sender does not hear.
+    pub silent: Vec<NodeId>,
+    /// From a relay: those that others say they do not hear. It is never passed on, so it ends with its cause.
+    pub hearsay: Vec<NodeId>,
 }
 
 /// What waits to be polled.

@@ -7,12 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{NodeId, SlabId, StripeId};
+use spanvm_units::{
+    Inheritance, Load, MIN_PROTECTED_MEMBERS, Member, NodeId, Replica, SlabId, Stripe, StripeId, View,
+};
 
+use crate::assign::{ids, ring, spread};
+use crate::fit::{DoesNotFit, check_fit};
 use crate::hub;
-use crate::placement::{DoesNotFit, Load, MIN_PROTECTED_MEMBERS, check_fit, deal, ring};
 use crate::stripes::{Striper, leaves_ample_room};
-use crate::view::{Inheritance, Member, Replica, Stripe, View};
 
 /// What has to be remembered from one view to the next in order to make it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,30 +171,6 @@ pub(crate) fn target_replicas(view: &View, staying: &[NodeId]) -> Vec<NodeId> {
     nodes
 }
 
-/// Shares slabs or vCPUs evenly. Each goes to the owner of its NUMA node if it can, else stays put if it can.
-///
-/// Spreading what was spread changes nothing, so planning comes to an end.
-pub(crate) fn spread(current: &[NodeId], owners: &[NodeId], nodes: &[NodeId]) -> Vec<NodeId> {
-    let (share, mut odd_ones) = (current.len() / nodes.len(), current.len() % nodes.len());
-    let mut counts: BTreeMap<NodeId, usize> = nodes.iter().map(|&node| (node, 0)).collect();
-    let mut claim = |node: &NodeId| {
-        let count = counts.get_mut(node).filter(|count| **count < share + usize::from(odd_ones > 0))?;
-        odd_ones -= usize::from(*count == share);
-        *count += 1;
-        Some(*node)
-    };
-    let mut placed: Vec<Option<NodeId>> = deal(current.len() as u32, owners).iter().map(&mut claim).collect();
-    for (place, node) in placed.iter_mut().zip(current) {
-        *place = place.or_else(|| claim(node));
-    }
-    let mut anywhere = || nodes.iter().find_map(&mut claim).expect("the shares add up");
-    placed.into_iter().map(|place| place.unwrap_or_else(&mut anywhere)).collect()
-}
-
 fn all_slabs(view: &View) -> impl Iterator<Item = SlabId> + use<> {
     (0..view.shape.slabs()).map(SlabId)
-}
-
-pub(crate) fn ids(members: &[Member]) -> Vec<NodeId> {
-    members.iter().map(|member| member.id).collect()
 }

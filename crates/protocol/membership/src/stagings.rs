@@ -4,10 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use spanvm_units::{Epoch, NodeId, ViewId};
+use spanvm_units::{Epoch, NodeId, View, ViewId};
 
 use crate::event::Staged;
-use crate::view::View;
 
 /// Reports for later epochs than this many are dropped, and sent again.
 const MAX_OPEN_EPOCHS: usize = 64;

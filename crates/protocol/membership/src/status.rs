@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Epoch, NodeId, ViewId};
+use spanvm_units::{Epoch, MIN_PROTECTED_MEMBERS, NodeId, ViewId};
 
 use crate::event::{Departure, FreezeReason};
 use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::membership::Membership;
-use crate::placement::MIN_PROTECTED_MEMBERS;
 
 /// A failover that has not come by now is not coming: somebody still hears the suspect.
 const FAILOVER_EXPECTED_WITHIN: Duration = Duration::from_secs(2);

@@ -7,14 +7,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-use spanvm_units::{NodeId, SlabId, StripeId};
+use spanvm_units::{Load, MAX_STRIPE_WIDTH, Member, NodeId, Shape, SlabId, Stripe, StripeId};
 
 use crate::hub;
-use crate::placement::Load;
-use crate::view::{Member, Shape, Stripe};
-
-/// The most slabs in a stripe. Rebuilding a page reads this many.
-pub const MAX_STRIPE_WIDTH: usize = 9;
 
 /// Makes stripes for a layout.
 pub(crate) struct Striper<'a> {

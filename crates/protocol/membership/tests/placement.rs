@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use spanvm_membership::{DoesNotFit, MAX_STRIPE_WIDTH, Member, Shape, View, first_view};
+use spanvm_membership::{DoesNotFit, MAX_STRIPE_WIDTH, Member, Shape, View, first_view, hub_of, numa_ranges};
 use spanvm_units::NodeId;
 
 const MIB: u32 = 256;
@@ -48,9 +48,9 @@ fn the_first_node_is_left_as_a_hub_only_where_memory_is_short_but_not_too_short(
     let views =
         [GIB, 160 * MIB, 130 * MIB].map(|budget_pages| place(20, GIB, 10, budget_pages, true).unwrap());
     assert_eq!(views.each_ref().map(|view| keepers(view).count()), [10, 9, 10]);
-    assert_eq!(views.each_ref().map(View::hub), [None, Some(views[1].devices), None]);
+    assert_eq!(views.each_ref().map(hub_of), [None, Some(views[1].devices), None]);
     assert_eq!(views[1].spare_pages(views[1].devices), 160 * MIB);
-    assert_eq!(views[1].numa(), views[0].numa(), "the guest can tell");
+    assert_eq!(numa_ranges(&views[1]), numa_ranges(&views[0]), "the guest can tell");
 }
 
 #[test]
@@ -96,7 +96,7 @@ fn numa_ranges_tile_the_guest_and_match_the_homes() {
     for (vcpus, ram_pages, nodes) in [(20, GIB + 7, 10), (2, 64 * MIB, 5), (1024, 4 * GIB, 256)] {
         let view = place(vcpus, ram_pages, nodes, GIB, true).unwrap();
         let (mut vcpu, mut page) = (0, 0);
-        for range in view.numa() {
+        for range in numa_ranges(&view) {
             assert_eq!((range.vcpus.start, range.pages.start), (vcpu, page));
             assert!(range.vcpus.clone().all(|vcpu| view.hosts[vcpu as usize] == range.node));
             assert!(

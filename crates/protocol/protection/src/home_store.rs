@@ -8,10 +8,9 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use spanvm_membership::{Inheritance, Shape, View};
 use spanvm_memory::{Frame, PageBytes, Pool};
 use spanvm_planted::strikes;
-use spanvm_units::{Epoch, Lane, NodeId, PageNumber, SlabId, StripeId};
+use spanvm_units::{Epoch, Inheritance, Lane, NodeId, PageNumber, Shape, SlabId, StripeId, View};
 
 use crate::column::{Column, Shard};
 use crate::parity::Parities;

@@ -6,10 +6,9 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use spanvm_membership::Shape;
 use spanvm_memory::{Frame, PageBytes, Pool};
 use spanvm_planted::planted;
-use spanvm_units::{Epoch, PAGE_BYTES, PageNumber, SlabId};
+use spanvm_units::{Epoch, PAGE_BYTES, PageNumber, Shape, SlabId};
 
 use crate::Delta;
 use crate::column::{Column, Shard};

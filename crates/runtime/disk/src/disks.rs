@@ -10,8 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use spanvm_board::{DiskError, DiskRequest};
-use spanvm_membership::View;
-use spanvm_units::{NodeId, ViewId};
+use spanvm_units::{NodeId, View, ViewId};
 
 use crate::{Catalog, Error, Extents, Folder, Health, Import, Message, Outside, Replication, ViewRecord};
 

@@ -3,8 +3,7 @@
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use spanvm_membership::{Replica, View};
-use spanvm_units::{NodeId, ViewId};
+use spanvm_units::{NodeId, Replica, View, ViewId};
 
 use crate::{Catalog, RunId};
 

@@ -2,8 +2,7 @@
 
 use std::fmt;
 
-use spanvm_membership::Shape;
-use spanvm_units::{Lane, PAGE_BYTES};
+use spanvm_units::{Lane, PAGE_BYTES, Shape};
 
 use crate::{Bytes, Limit, Limits, Overhead, budget_within, cores};
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use spanvm_capacity::{Limit, Limits, Needs, Resource};
-use spanvm_membership::Shape;
+use spanvm_units::Shape;
 
 const GIB_PAGES: u32 = 1 << 18;
 

@@ -12,7 +12,7 @@ use spanvm_board::boot::Boot;
 use spanvm_capacity::Bytes;
 use spanvm_control::{Activity, CallError, Connection, Plan, Request, Roster};
 use spanvm_disk::{Extents, RunId};
-use spanvm_membership::{Member, Shape, View, place};
+use spanvm_membership::{Member, Shape, View, layout_of, place};
 use spanvm_transport::{ConnectionError, Keys};
 use spanvm_units::{NodeId, PAGE_BYTES, PageNumber};
 
@@ -64,7 +64,7 @@ impl Launch {
         let plan = self.plan(run.id, view, &boot);
         try_fan_out(&mut recruits, |recruit| recruit.load(&plan, &self.machine, &boot))?;
         progress::end(Step::Loading);
-        if let pages @ 1.. = plan.view.layout().room.file_pages {
+        if let pages @ 1.. = layout_of(&plan.view).room.file_pages {
             let most = Bytes(pages * PAGE_BYTES as u64);
             say(format_args!(
                 "the guest does not fit in RAM, so a node keeps up to {most} of it on disk; see `spanvm plan`"

@@ -10,7 +10,7 @@ use spanvm_board::boot::{self, Boot, NumaNode};
 use spanvm_board::{Config, DiskConfig};
 use spanvm_disk::Export;
 use spanvm_job::{JOB_COMMAND_LINE, Request, SHELL_COMMAND_LINE, staged_bytes};
-use spanvm_membership::View;
+use spanvm_membership::{View, numa_ranges};
 use spanvm_symbols::Sources;
 use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, PAGE_BYTES, PageNumber};
 
@@ -166,7 +166,7 @@ impl Machine {
 
     /// What RAM holds at power-on, with a device tree that shows the guest where the first view puts it.
     pub fn boot(&self, view: &View) -> Result<Boot, Error> {
-        let ranges = view.numa().into_iter().map(|range| NumaNode {
+        let ranges = numa_ranges(view).into_iter().map(|range| NumaNode {
             vcpus: range.vcpus,
             ram: PageNumber(range.pages.start).address()..PageNumber(range.pages.end).address(),
         });

@@ -8,7 +8,7 @@ use std::net::Ipv4Addr;
 
 use serde::Serialize;
 use spanvm_capacity::{Bytes, Overhead};
-use spanvm_membership::{Aftermath, Layout, Member, Shape, View, place};
+use spanvm_membership::{Aftermath, Layout, Member, Shape, View, aftermath_of, layout_of, place};
 use spanvm_units::{NodeId, PAGE_BYTES};
 
 use crate::machine::check_size;
@@ -95,8 +95,8 @@ pub fn plan(
     let overhead = Overhead::of(budget_bytes, cores, options.vcpus);
     let server = Server { cores, bytes: budget_bytes + overhead.bytes(), budget_bytes, overhead };
     let view = options.first_view();
-    let start = view.as_ref().ok().map(|view| Fullest::from(view.layout()));
-    let aftermath = view.as_ref().ok().and_then(View::aftermath);
+    let start = view.as_ref().ok().map(|view| Fullest::from(layout_of(view)));
+    let aftermath = view.as_ref().ok().and_then(aftermath_of);
     let after_loss = aftermath.map(|aftermath| Loss::new(aftermath, link_gbit_s));
     let spill_bytes = after_loss.map(|loss| loss.free_disk_bytes).or(start.map(|start| start.on_disk_bytes));
     let storage = Storage::of(files, spill_bytes.unwrap_or(0))?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spanvm_disk::RunId;
-use spanvm_membership::{Member, Replica, View};
+use spanvm_membership::{Member, Replica, View, hub_of};
 use spanvm_profile::Readings;
 use spanvm_units::{Epoch, NodeId, ViewId};
 
@@ -178,7 +178,7 @@ impl From<&View> for Roster {
         hosts.sort_unstable();
         let vcpus =
             |node| hosts.partition_point(|&host| host <= node) - hosts.partition_point(|&host| host < node);
-        let hub = view.hub();
+        let hub = hub_of(view);
         let assignment =
             |&member: &Member| Assignment { member, vcpus: vcpus(member.id), is_hub: hub == Some(member.id) };
         Self {

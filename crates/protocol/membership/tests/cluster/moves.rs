@@ -1,6 +1,6 @@
 //! Joins and drains. The oracle sees to it that each planned view keeps the guest protected.
 
-use spanvm_membership::{Departure, DrainRefused, View};
+use spanvm_membership::{Departure, DrainRefused, View, hub_of, numa_ranges};
 use spanvm_units::NodeId;
 
 use crate::world::{RAM_PAGES, Setup, World, ms, secs};
@@ -61,9 +61,9 @@ fn a_replacement_gets_the_lost_nodes_numa_range_and_the_next_loss_is_survived() 
 fn a_hub_keeps_its_whole_cache_while_another_node_is_lost_and_replaced() {
     let mut world = World::start(Setup { budget_pages: RAM_PAGES / 8 + RAM_PAGES / 28, ..Setup::new(10, 1) });
     let (first, victim) = (world.view(), world.members()[5]);
-    let hub = first.hub().expect("memory is short");
+    let hub = hub_of(&first).expect("memory is short");
     let has_nothing =
-        |view: &View| view.hub() == Some(hub) && view.spare_pages(hub) == first.spare_pages(hub);
+        |view: &View| hub_of(view) == Some(hub) && view.spare_pages(hub) == first.spare_pages(hub);
     world.crash(victim);
     world.settle();
     assert!(has_nothing(&world.view()) && world.view().members.len() == 9);
@@ -71,7 +71,8 @@ fn a_hub_keeps_its_whole_cache_while_another_node_is_lost_and_replaced() {
     world.settle();
     assert!(has_nothing(&world.view()));
     // The hub's own range is nobody's, so it may be dealt out differently.
-    let (hubs_slabs, mut expected) = (first.numa()[1].pages.start / first.shape.slab_pages, (*first).clone());
+    let (hubs_slabs, mut expected) =
+        (numa_ranges(&first)[1].pages.start / first.shape.slab_pages, (*first).clone());
     expected.homes.splice(..hubs_slabs as usize, world.view().homes[..hubs_slabs as usize].to_vec());
     assert_replaced(&expected, &world.view(), victim, joiner);
     assert_even(&world.view());
@@ -86,7 +87,7 @@ fn a_hub_that_inherits_a_slab_gets_a_stripe_for_it() {
             seeding: secs(5)..secs(6),
             ..Setup::new(7, 1)
         });
-        assert!(world.view().hub().is_some());
+        assert!(hub_of(&world.view()).is_some());
         // Six are too few to spare a hub, so it takes parity. With two more on their way, it is a hub again.
         world.crash(world.members()[6]);
         world.settle();

@@ -9,8 +9,7 @@ use std::time::{Duration, Instant};
 
 use spanvm_board::{DiskError, DiskOp, DiskRequest};
 use spanvm_disk::{Catalog, DiskSpec, Disks, Extent, Import, RunId};
-use spanvm_membership::{Member, Replica, Shape, View};
-use spanvm_units::{NodeId, ViewId};
+use spanvm_units::{Member, NodeId, Replica, Shape, View, ViewId};
 
 pub const RUN: RunId = RunId(7);
 pub const DISK_BYTES: u64 = 64 << 20;

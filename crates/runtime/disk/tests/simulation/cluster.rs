@@ -9,8 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use spanvm_board::{DiskError, DiskOp};
 use spanvm_disk::{Health, Message, Outside, Replication, Seal, Storage, ViewRecord, choose_copy};
-use spanvm_membership::Replica;
-use spanvm_units::{NodeId, ViewId};
+use spanvm_units::{NodeId, Replica, ViewId};
 
 use crate::drive::{Content, Drive, Fault, Mount, sector_of};
 use crate::guest::{self, Guest};

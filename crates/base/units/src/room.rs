@@ -4,9 +4,8 @@
 //! an eighth of its budget as working room all the same, since it is better to spill than to crawl. A guest that does
 //! not fit in RAM has just that eighth from the start. Nodes, `spanvm run` and `spanvm plan` all go by this.
 
-use spanvm_units::NodeId;
-
-use crate::placement::Load;
+use crate::NodeId;
+use crate::load::Load;
 use crate::view::{Member, Shape, View};
 
 const WORKING_SHARE: u64 = 8;
@@ -37,7 +36,7 @@ pub struct Room {
 
 impl Room {
     /// `has_resumed` says that the view is not the first, and so was never checked to fit.
-    pub(crate) fn of(shape: Shape, member: &Member, load: Load, has_resumed: bool) -> Self {
+    pub fn of(shape: Shape, member: &Member, load: Load, has_resumed: bool) -> Self {
         let (budget, spare) = (u64::from(member.budget_pages), load.spare_on(member).max(0) as u64);
         let eighth = budget / WORKING_SHARE;
         let (working_pages, lasting_pages) = match (shape.disk_pages, has_resumed) {
@@ -73,6 +72,12 @@ impl View {
             let load = loads.get(&member.id).copied().unwrap_or_default();
             (member.id, Room::of(self.shape, member, load, has_resumed))
         })
+    }
+
+    /// A member's budget less its homes and its parity: zero if those alone exceed it.
+    pub fn spare_pages(&self, node: NodeId) -> u32 {
+        let load = Load::of_all(self.shape, &self.homes, &self.stripes).remove(&node).unwrap_or_default();
+        self.member(node).map_or(0, |member| load.spare_on(member).max(0) as u32)
     }
 
     /// How one member shares out its budget.

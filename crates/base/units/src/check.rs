@@ -1,11 +1,9 @@
-//! The rules that every view keeps, on its own and towards the view before, as checks for tests.
+//! The rules that every view keeps, on its own and towards the view before.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use spanvm_units::{NodeId, SlabId, StripeId};
-
-use crate::stripes::MAX_STRIPE_WIDTH;
-use crate::view::{Inheritance, Stripe, View};
+use crate::view::{Inheritance, MAX_STRIPE_WIDTH, Stripe, View};
+use crate::{NodeId, SlabId, StripeId};
 
 /// A rule that a view breaks.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -115,13 +113,5 @@ impl View {
         }
         require!(covered.len() == self.homes.len(), "a slab is in no stripe");
         Ok(())
-    }
-}
-
-impl Stripe {
-    /// Whether its slabs and its parity would all be on different nodes, given these homes.
-    pub(crate) fn is_spread_over(&self, homes: &[NodeId]) -> bool {
-        let mut nodes = BTreeSet::from([self.holder]);
-        self.slabs.iter().all(|slab| nodes.insert(homes[slab.index()]))
     }
 }

@@ -3,11 +3,21 @@
 //! A view never changes. Every view but the first starts from a commit, with no copies and an empty
 //! directory. A slab changes its home in one way only: the new home inherits a parity that covers it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Epoch, NodeId, PageNumber, SlabId, StripeId, VcpuId, ViewId};
+
+use crate::{Epoch, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId, VcpuId, ViewId};
+
+/// The most slabs in a stripe. Rebuilding a page reads this many.
+pub const MAX_STRIPE_WIDTH: usize = 9;
+/// The fewest members that can survive the loss of one: a majority must be left.
+pub const MIN_PROTECTED_MEMBERS: usize = 3;
+const MIN_SLAB_PAGES: u32 = 64;
+/// Enough that one slab more or less is about 2% of a node's share.
+const MIN_SLABS_PER_NODE: u32 = 48;
+const RESERVE_PAGES: u32 = (4 << 20) / PAGE_BYTES as u32;
 
 /// The size of the guest, which is the same in every view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -113,6 +123,23 @@ pub struct View {
 }
 
 impl Shape {
+    /// Cuts a guest into slabs for a number of nodes. Fewer than three nodes are never protected.
+    pub fn new(vcpus: u16, ram_pages: u32, nodes: usize, protect: bool) -> Self {
+        let at_most = (ram_pages / nodes.max(1) as u32 / MIN_SLABS_PER_NODE).max(MIN_SLAB_PAGES);
+        let protect = protect && nodes >= MIN_PROTECTED_MEMBERS;
+        Self { vcpus, ram_pages, slab_pages: 1 << at_most.ilog2(), protect, interpret: false, disk_pages: 0 }
+    }
+
+    /// How many pages a slab has. Only the last can be short.
+    pub fn pages_in(&self, slab: SlabId) -> u32 {
+        self.slab_pages.min(self.ram_pages - slab.0 * self.slab_pages)
+    }
+
+    /// The least that each of several nodes needs for copies and undo.
+    pub fn reserve_pages(&self) -> u32 {
+        RESERVE_PAGES.min(self.ram_pages / 4)
+    }
+
     /// How many slabs RAM is cut into.
     pub fn slabs(&self) -> u32 {
         self.ram_pages.div_ceil(self.slab_pages)
@@ -126,6 +153,14 @@ impl Shape {
     /// The page at an offset in a slab.
     pub fn page(&self, slab: SlabId, offset: u32) -> PageNumber {
         PageNumber(slab.0 * self.slab_pages + offset)
+    }
+}
+
+impl Stripe {
+    /// Whether its slabs and its parity would all be on different nodes, given these homes.
+    pub fn is_spread_over(&self, homes: &[NodeId]) -> bool {
+        let mut nodes = BTreeSet::from([self.holder]);
+        self.slabs.iter().all(|slab| nodes.insert(homes[slab.index()]))
     }
 }
 
@@ -160,7 +195,8 @@ impl View {
     }
 
     /// This view, renumbered, as the next one finds it. If it became `whole`, all that it was seeding is seeded.
-    pub(crate) fn successor(&self, whole: bool) -> Self {
+    #[must_use]
+    pub fn successor(&self, whole: bool) -> Self {
         let mut view = Self { id: self.id.next(), inheritances: Vec::new(), ..self.clone() };
         view.stripes.iter_mut().for_each(|stripe| stripe.seeded |= whole);
         view.replicas.iter_mut().for_each(|replica| replica.seeded |= whole);

@@ -1,0 +1,52 @@
+//! How much of the slabs and the parity each node holds.
+
+use std::collections::BTreeMap;
+
+use crate::view::{Member, Shape, Stripe};
+use crate::{NodeId, SlabId};
+
+/// What a node holds of a layout.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
+    /// The guest memory that it is home to.
+    pub home_pages: u64,
+    /// The parity that it holds.
+    pub parity_pages: u64,
+}
+
+impl Load {
+    /// What every node holds. One that holds nothing is left out.
+    pub fn of_all(shape: Shape, homes: &[NodeId], stripes: &[Stripe]) -> BTreeMap<NodeId, Self> {
+        let mut loads = BTreeMap::<NodeId, Self>::new();
+        for (slab, &home) in (0..).map(SlabId).zip(homes) {
+            loads.entry(home).or_default().home_pages += u64::from(shape.pages_in(slab));
+        }
+        for stripe in stripes {
+            loads.entry(stripe.holder).or_default().parity_pages += u64::from(shape.slab_pages);
+        }
+        loads
+    }
+
+    /// The member with the least room left, and what it holds.
+    pub fn tightest(
+        shape: Shape,
+        members: &[Member],
+        homes: &[NodeId],
+        stripes: &[Stripe],
+    ) -> (Member, Self) {
+        let loads = Self::of_all(shape, homes, stripes);
+        let loaded =
+            members.iter().map(|&member| (member, loads.get(&member.id).copied().unwrap_or_default()));
+        loaded.min_by_key(|(member, load)| load.spare_on(member)).expect("a layout has a member")
+    }
+
+    /// Both together.
+    pub fn pages(&self) -> u64 {
+        self.home_pages + self.parity_pages
+    }
+
+    /// What is left of a member's budget: negative if it has to spill.
+    pub fn spare_on(&self, member: &Member) -> i64 {
+        i64::from(member.budget_pages) - self.pages() as i64
+    }
+}
