@@ -108,10 +108,10 @@ impl Nemesis {
             Split | LongSplit => cluster.network.cut(|from, to| pair.contains(&from) != pair.contains(&to)),
             CutLink => cluster.network.cut(|from, to| pair.contains(&from) && pair.contains(&to)),
             CutOneWay => cluster.network.cut(|from, to| [from, to] == pair),
-            LoseLargePackets => cluster.network.narrow(touches(victim)),
-            LoseLargeInbound => cluster.network.narrow(|_, to| to == victim),
-            LoseLargeOutbound => cluster.network.narrow(|from, _| from == victim),
-            NarrowLink => cluster.network.narrow(|from, to| pair.contains(&from) && pair.contains(&to)),
+            LoseLargePackets => self.narrow(touches(victim))?,
+            LoseLargeInbound => self.narrow(|_, to| to == victim)?,
+            LoseLargeOutbound => self.narrow(|from, _| from == victim)?,
+            NarrowLink => self.narrow(|from, to| pair.contains(&from) && pair.contains(&to))?,
             Reset => cluster.network.reset(touches(victim)),
             SlowLinks => cluster.network.slow_down(),
             SlowLoss => {
@@ -234,7 +234,12 @@ impl Nemesis {
         self.linger(0..1500)
     }
 
-    /// The guest may work on for a moment, until it needs a page that is lost on the way.
+    /// Nothing is wrong until a large packet is lost, so the beacon must wait for that.
+    fn narrow(&mut self, chosen: impl Fn(usize, usize) -> bool) -> Result<()> {
+        self.cluster.network.narrow(chosen);
+        self.wait("a large packet to be lost", PATIENCE, |it| Ok(it.cluster.network.has_lost_a_packet()))
+    }
+
     fn await_loss(&mut self) -> Result<()> {
         self.wait("a member to be dropped", PATIENCE, |it| {
             thread::sleep(STATUS_POLL);

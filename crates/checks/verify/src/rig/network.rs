@@ -38,6 +38,8 @@ struct Wires {
     /// By sender, then by receiver.
     between: Vec<Vec<Wire>>,
     slow: AtomicBool,
+    /// Whether a narrow wire has held a packet back since it became narrow.
+    has_lost_a_packet: AtomicBool,
     closed: AtomicBool,
 }
 
@@ -57,7 +59,12 @@ impl Network {
             busy_until: Instant::now().into(),
         };
         let between = nodes.iter().map(|_| nodes.iter().map(wire).collect()).collect();
-        let wires = Arc::new(Wires { between, slow: false.into(), closed: false.into() });
+        let wires = Arc::new(Wires {
+            between,
+            slow: false.into(),
+            has_lost_a_packet: false.into(),
+            closed: false.into(),
+        });
         let mut proxies = vec![Vec::new(); nodes.len()];
         for (from, proxies) in proxies.iter_mut().enumerate() {
             for (to, &address) in nodes.iter().enumerate() {
@@ -82,7 +89,12 @@ impl Network {
 
     /// Has each chosen direction lose large packets, as a switch port with too small an MTU does.
     pub fn narrow(&self, chosen: impl Fn(usize, usize) -> bool) {
+        self.wires.has_lost_a_packet.store(false, SeqCst);
         self.wires(chosen).for_each(|wire| wire.narrow.store(true, SeqCst));
+    }
+
+    pub fn has_lost_a_packet(&self) -> bool {
+        self.wires.has_lost_a_packet.load(SeqCst)
     }
 
     /// Resets connections, losing whatever they have in flight.
@@ -147,7 +159,10 @@ impl Wires {
             let until_due = in_flight.front().map(|(due, _)| due.saturating_duration_since(Instant::now()));
             let is_large = in_flight.front().is_some_and(|(_, bytes)| bytes.len() >= LARGE_BYTES);
             match until_due {
-                _ if is_large && wire.narrow.load(SeqCst) => thread::sleep(GLANCE),
+                _ if is_large && wire.narrow.load(SeqCst) => {
+                    self.has_lost_a_packet.store(true, SeqCst);
+                    thread::sleep(GLANCE);
+                }
                 _ if wire.cut.load(SeqCst) => thread::sleep(GLANCE),
                 Some(Duration::ZERO) => {
                     in_flight.pop_front().map_or(Ok(()), |(_, bytes)| sink.write_all(&bytes))?
