@@ -86,6 +86,7 @@ impl Board {
     /// Takes a vCPU's request. The reply is an event: at once, or after some [`Board::advance`].
     pub fn handle_request(&mut self, from: VcpuId, request: Request, now: GuestTime) {
         self.rtc.handle_time(now);
+        self.plic.handle_time(now);
         let result = match request {
             Request::Load { address, bytes } => self.load(from, address, bytes, now).map(Some),
             Request::Store { address, bytes, value } => self.store(from, address, bytes, value, now),
@@ -116,6 +117,7 @@ impl Board {
     /// the page is here, or sooner.
     pub fn advance(&mut self, dma: &mut impl Dma, now: GuestTime) -> Result<Progress, Miss> {
         self.rtc.handle_time(now);
+        self.plic.handle_time(now);
         let mut pass = Pass::new(dma, self.ram);
         let console = self.outside.stream_mut(StreamId::Console);
         pass.run(|ram| self.terminal.advance(ram, console, &mut self.events, now));
@@ -138,7 +140,7 @@ impl Board {
 
     /// When to [`Board::advance`] even if nothing else has happened.
     pub fn deadline(&self) -> Option<GuestTime> {
-        self.rtc.deadline().into_iter().chain(self.terminal.deadline()).min()
+        [self.rtc.deadline(), self.terminal.deadline(), self.plic.deadline()].into_iter().flatten().min()
     }
 
     fn load(&mut self, from: VcpuId, address: u64, bytes: u8, now: GuestTime) -> Result<u64, AccessFault> {
@@ -146,7 +148,7 @@ impl Board {
         Ok(match Register::decode(address, bytes)? {
             Register::Uart(offset) => self.uart.load(from, offset, &mut console.input).into(),
             Register::Rtc(offset) => self.rtc.load(offset, now).into(),
-            Register::Plic(offset) => self.plic.load(offset).into(),
+            Register::Plic(offset) => self.plic.load(offset, now).into(),
             Register::Virtio { slot, offset } => self.virtio[slot].load(offset, bytes)?,
         })
     }
@@ -167,7 +169,7 @@ impl Board {
                 }
             }
             Register::Rtc(offset) => self.rtc.store(offset, value as u32, now),
-            Register::Plic(offset) => self.plic.store(offset, value as u32),
+            Register::Plic(offset) => self.plic.store(offset, value as u32, now),
             Register::Virtio { slot, offset } => self.virtio[slot].store(offset, bytes, value as u32)?,
         }
         Ok(Some(0))

@@ -11,6 +11,7 @@ mod config;
 mod dma;
 pub mod imsic;
 pub mod layout;
+mod moderation;
 mod outside;
 mod plic;
 mod request;

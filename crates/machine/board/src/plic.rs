@@ -1,7 +1,8 @@
 //! The platform-level interrupt controller (RISC-V PLIC 1.0), with context `n` wired to vCPU `n`.
 //!
-//! Sources are level-triggered: one is pending while its device holds it high and nobody has claimed
-//! it. Each change of a context's line is reported once. A set of sources is a word with a bit for each.
+//! Sources are level-triggered: one is pending while its device holds it high, nobody has claimed it, and it is not
+//! [resting](crate::moderation). Each change of a context's line is reported once. A set of sources is a word with a
+//! bit for each.
 //!
 //! One store can change every context's line, faster than the vCPUs can hear of it. So they send receipts, and a line
 //! that is too far ahead of its vCPU keeps its level until one comes.
@@ -9,10 +10,11 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::VcpuId;
+use spanvm_units::{GuestTime, VcpuId};
 
 use crate::Event;
 use crate::layout::PLIC_SOURCES;
+use crate::moderation::Moderation;
 
 /// How many changes of its line a vCPU confirms at a time.
 pub const LINE_CHANGES_PER_RECEIPT: u8 = 32;
@@ -33,6 +35,7 @@ pub(crate) struct Plic {
     priorities: [u8; PLIC_SOURCES as usize + 1],
     levels: u32,
     claimed: u32,
+    moderation: Moderation,
     contexts: Vec<Context>,
     /// Whether some line may differ from what was last reported.
     stale: bool,
@@ -58,27 +61,28 @@ enum Register {
 impl Plic {
     pub fn new(vcpus: usize) -> Self {
         let contexts = vec![Context::default(); vcpus];
-        Self { priorities: Default::default(), levels: 0, claimed: 0, contexts, stale: false }
+        let (priorities, moderation) = Default::default();
+        Self { priorities, levels: 0, claimed: 0, moderation, contexts, stale: false }
     }
 
-    pub fn load(&mut self, offset: u64) -> u32 {
+    pub fn load(&mut self, offset: u64, now: GuestTime) -> u32 {
         match self.decode(offset) {
             Register::Priority { source } => self.priorities[source].into(),
             Register::Pending => self.pending(),
             Register::Enable { context } => self.contexts[context].enabled,
             Register::Threshold { context } => self.contexts[context].threshold.into(),
-            Register::Claim { context } => self.claim(context),
+            Register::Claim { context } => self.claim(context, now),
             Register::Reserved => 0,
         }
     }
 
-    pub fn store(&mut self, offset: u64, value: u32) {
+    pub fn store(&mut self, offset: u64, value: u32, now: GuestTime) {
         let priority = (value & PRIORITY_MASK) as u8;
         match self.decode(offset) {
             Register::Priority { source } => self.priorities[source] = priority,
             Register::Enable { context } => self.contexts[context].enabled = value & ALL_SOURCES,
             Register::Threshold { context } => self.contexts[context].threshold = priority,
-            Register::Claim { .. } => self.claimed &= !1u32.checked_shl(value).unwrap_or(0),
+            Register::Claim { .. } => self.complete(value, now),
             Register::Pending | Register::Reserved => return,
         }
         self.stale = true;
@@ -90,8 +94,18 @@ impl Plic {
         *unheard = unheard.saturating_sub(LINE_CHANGES_PER_RECEIPT);
     }
 
+    pub fn handle_time(&mut self, now: GuestTime) {
+        self.moderation.handle_time(now);
+    }
+
+    /// When a line may rise although no device has changed.
+    pub fn deadline(&self) -> Option<GuestTime> {
+        self.moderation.deadline()
+    }
+
     /// Takes the devices' levels, and reports the lines that have changed.
     pub fn update(&mut self, levels: u32, events: &mut VecDeque<Event>) {
+        let levels = self.moderation.admit(levels);
         if !std::mem::take(&mut self.stale) && levels == self.levels {
             return;
         }
@@ -109,13 +123,22 @@ impl Plic {
     }
 
     /// The highest priority wins, then the lowest number. The threshold has no say (chapter 8).
-    fn claim(&mut self, context: usize) -> u32 {
+    fn claim(&mut self, context: usize, now: GuestTime) -> u32 {
         let candidates = self.pending_above(0) & self.contexts[context].enabled;
         let best = sources(candidates).rev().max_by_key(|&source| self.priorities[source as usize]);
         let Some(source) = best else { return 0 };
         self.claimed |= 1 << source;
+        self.moderation.handle_claim(source, now);
         self.stale = true;
         source
+    }
+
+    fn complete(&mut self, source: u32, now: GuestTime) {
+        let bit = 1u32.checked_shl(source).unwrap_or(0);
+        if self.claimed & bit != 0 {
+            self.claimed &= !bit;
+            self.moderation.handle_completion(source, now);
+        }
     }
 
     fn pending(&self) -> u32 {

@@ -2,7 +2,7 @@
 
 use spanvm_board::layout::{PLIC, RTC, RTC_IRQ, UART, UART_IRQ};
 use spanvm_board::{Event, MOST_UNHEARD_LINE_CHANGES, Request};
-use spanvm_units::{MAX_VCPUS, VcpuId};
+use spanvm_units::{GuestTime, MAX_VCPUS, VcpuId};
 
 use crate::rig::*;
 
@@ -94,4 +94,45 @@ fn line_that_flaps_waits_for_its_vcpu_and_then_takes_its_latest_level() {
     let told: Vec<bool> = (0..=1000).flat_map(|count| changes(0, flap(count % 2))).collect();
     assert_eq!((told.len(), told.last()), (MOST_UNHEARD_LINE_CHANGES.into(), Some(&true)));
     assert_eq!(changes(1, Request::LineReceipt), [false]);
+}
+
+const MILLISECOND: u64 = GuestTime::TICKS_PER_SECOND / 1000;
+
+/// How many milliseconds of a second go to the handlers of the UART and of the clock, which both ask without end.
+fn milliseconds_in_handlers(handler_milliseconds: u64) -> [u64; 2] {
+    let (mut rig, mut spent) = (rig_with_two_sources(1), [0; 2]);
+    rig.store(enable(0), 4, u32::MAX.into());
+    let end = rig.now.0 + 1000 * MILLISECOND;
+    while rig.now.0 < end {
+        if rig.lines[0] {
+            let source = rig.load(claim(0), 4);
+            rig.now.0 += handler_milliseconds * MILLISECOND;
+            spent[usize::from(source == RTC_IRQ.into())] += handler_milliseconds;
+            rig.store(claim(0), 4, source);
+        } else {
+            rig.now = rig.board.deadline().expect("a line that is held back will rise");
+            rig.settle();
+        }
+    }
+    spent
+}
+
+#[test]
+fn slow_handlers_take_turns_and_leave_most_of_the_time_to_the_guest() {
+    for handler_milliseconds in [1, 5, 25] {
+        let [uart, clock] = milliseconds_in_handlers(handler_milliseconds);
+        assert!((100..200).contains(&uart) && (100..200).contains(&clock), "{uart} and {clock} ms");
+    }
+}
+
+#[test]
+fn handler_that_was_paused_delays_its_source_only_briefly() {
+    let mut rig = rig_with_two_sources(1);
+    rig.store(enable(0), 4, 1 << UART_IRQ);
+    let source = rig.load(claim(0), 4);
+    rig.now.0 += 60_000 * MILLISECOND;
+    rig.store(claim(0), 4, source);
+    rig.now.0 += 200 * MILLISECOND;
+    rig.settle();
+    assert_eq!(raised(&rig), [0]);
 }
