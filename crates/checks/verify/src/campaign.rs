@@ -43,7 +43,10 @@ impl Campaign {
             let mut totals = totals.lock();
             let name = format!("{} --seed {seed} ({:.0?})", scenario.name, began.elapsed());
             match &outcome {
-                Ok(verdict) if verdict.violations.is_empty() => println!("ok      {name} {}", verdict.reach),
+                Ok(verdict) if verdict.violations.is_empty() => {
+                    let stall = verdict.stall.map(|stall| stall.length).unwrap_or_default();
+                    println!("ok      {name} longest stall {stall:.2?}, {}", verdict.reach)
+                }
                 Ok(verdict) => {
                     println!("FAILED  {name}: see {}", folder.display());
                     verdict.violations.iter().for_each(|violation| println!("  {violation}"));
@@ -77,6 +80,7 @@ pub struct Totals {
     runs: usize,
     /// Every fault's pause, where it has one.
     faults: BTreeMap<Kind, Vec<Option<Duration>>>,
+    stall: Duration,
     lines: usize,
     records: usize,
     audited: usize,
@@ -89,6 +93,7 @@ impl Totals {
         self.failures += usize::from(verdict.as_ref().is_none_or(|verdict| !verdict.violations.is_empty()));
         let verdict = verdict.unwrap_or_default();
         verdict.faults.into_iter().for_each(|(kind, pause)| self.faults.entry(kind).or_default().push(pause));
+        self.stall = self.stall.max(verdict.stall.map(|stall| stall.length).unwrap_or_default());
         self.lines += verdict.lines;
         self.records += verdict.records;
         self.audited += verdict.audited;
@@ -118,6 +123,7 @@ impl fmt::Display for Totals {
             "judged {lines} lines, {records} confirmed records and {audited} changes of a right to a page"
         )?;
         let worst = seconds(self.faults.values().flatten().flatten().max());
+        writeln!(out, "longest stall outside a freeze {}", seconds(Some(&self.stall)))?;
         write!(out, "{runs} runs, {failures} failed, {} faults, worst pause {worst}", self.fault_count())
     }
 }

@@ -63,6 +63,36 @@ pub enum Kind {
     KillClient,
     /// Every write to a file fails for a while.
     FullDisk,
+    /// Its links carry no packet of more than 1,500 bytes, for ten seconds, whether or not it is dropped.
+    ShrinkMtu,
+    /// The disk under its folder hangs, and it has a replica there.
+    HungReplica,
+    /// It is killed while the disk under another node's folder hangs.
+    LossBesideHungFolder,
+    /// The same, where only the other node's log hangs.
+    LossBesideHungLog,
+    /// A byte changes in every block of its replica. It may stop.
+    DamagedReplica,
+    /// A byte changes in every page of its spill file. It may stop, and is killed in the end.
+    DamagedSpill,
+    /// The client is killed, and `spanvm attach` takes over with the state folder of some seconds before.
+    OldClient,
+    /// The client's connections lead to an idle node of the same cluster for a while.
+    Redirect,
+    /// It is killed, just before or after the client gets SIGTERM. It ends a job.
+    Terminate,
+    /// The same with SIGINT, as from Ctrl-C.
+    Interrupt,
+    /// It is killed while the results are copied out, and the client gets SIGTERM. It ends a job.
+    TerminateInCopyOut,
+    /// The same, and a second SIGTERM follows.
+    ForceInCopyOut,
+    /// Every node's disk fills while the job writes its results. It ends a job.
+    FullDisks,
+    /// A result is damaged in its replica, and the node with the other replica is killed. It ends a job.
+    DamagedLastReplica,
+    /// It is killed, and then all lose power, and come back with old, empty or damaged files. It ends a run.
+    PowerLossAndMishaps,
     /// Two nodes are killed together, and then all lose power. It ends a run.
     KillTwo,
     /// All nodes and the client are killed together. It ends a run.
@@ -115,6 +145,11 @@ impl Kind {
             Kill | Wipe | Bounce | Silence | ShortPause | LongPause | Isolate | Reset | SlowLinks
             | SlowLoss | ResetInRecovery | ResetInRebuild | Drain | KillClient => Outcome::Survives,
             LoseLargePackets | LoseLargeInbound | LoseLargeOutbound => Outcome::Survives,
+            ShrinkMtu | LossBesideHungFolder | LossBesideHungLog | DamagedReplica | DamagedSpill
+            | OldClient => Outcome::Survives,
+            // A hung replica has a limit of its own. The others keep the guest from its client, or end it.
+            HungReplica | Redirect | Terminate | Interrupt | TerminateInCopyOut | ForceInCopyOut
+            | FullDisks | DamagedLastReplica | PowerLossAndMishaps => Outcome::Either,
             Split | LongSplit | CutLink | CutOneWay | PauseTwo | KillTwo => Outcome::Freezes,
             NarrowLink => Outcome::Freezes,
             // A node whose links all fail one way cannot keep a connection up, and then looks like one cut off.
@@ -138,12 +173,24 @@ impl Kind {
                 | LoseLargePackets
                 | LoseLargeInbound
                 | LoseLargeOutbound
+                | LossBesideHungFolder
+                | LossBesideHungLog
+                | DamagedSpill
         )
     }
 
     /// Whether the guest's memory is gone afterwards.
     pub fn is_fatal(self) -> bool {
-        matches!(self, Self::KillTwo | Self::PowerLoss)
+        matches!(self, Self::KillTwo | Self::PowerLoss | Self::PowerLossAndMishaps)
+    }
+
+    /// Whether the client exits in the course of it, with a status that need not be 0.
+    pub fn ends_the_job(self) -> bool {
+        use Kind::*;
+        matches!(
+            self,
+            Terminate | Interrupt | TerminateInCopyOut | ForceInCopyOut | FullDisks | DamagedLastReplica
+        )
     }
 }
 
@@ -152,6 +199,10 @@ impl Kind {
 pub enum Target {
     /// A node that `status` gives this role.
     Role(&'static str),
+    /// The node with the replica that is not beside the devices.
+    SecondReplica,
+    /// The node that has most of the guest's memory on its disk.
+    MostSpilled,
     /// Whichever the seed picks.
     Any,
     /// The node in this folder.
@@ -176,6 +227,8 @@ impl fmt::Display for Fault {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self.target {
             Target::Role(role) => write!(out, "{:?} of the {role} node", self.kind),
+            Target::SecondReplica => write!(out, "{:?} of the node with the second replica", self.kind),
+            Target::MostSpilled => write!(out, "{:?} of the node that has spilled most", self.kind),
             Target::Any => write!(out, "{:?} of any node", self.kind),
             Target::Node(node) => write!(out, "{:?} of node{node}", self.kind),
         }

@@ -17,9 +17,14 @@ use serde::{Deserialize, Serialize};
 use crate::fault::Fault;
 use crate::seal::Sealed;
 
+/// The byte of the steady input.
+pub const CHATTER: u8 = b'.';
+
 /// One thing that happened.
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub enum Event {
+    /// Every vCPU has reported, and steady input begins.
+    Booted,
     /// A fault is about to be injected. Its episode lasts until the next one.
     Fault(Fault),
     /// The fault is about to be lifted.
@@ -30,10 +35,19 @@ pub enum Event {
     Sent(u8),
     /// A line of the guest's output.
     Line(String),
+    /// Output that came once more, from a client whose state folder was put back from a backup.
+    Repeated(String),
     /// A line of the client's stderr.
     Notice(String),
     /// An answer from `spanvm status`.
     Status(Status),
+    /// The gist of an answer to a question that was asked at no particular moment.
+    Glimpsed {
+        /// [`Status::state`].
+        state: String,
+        /// [`Status::detail`].
+        detail: Option<String>,
+    },
     /// A record for the guest to store.
     Offered(Record),
     /// The guest's word that a record is synced.
@@ -75,9 +89,18 @@ pub struct Member {
     pub dials: Option<Dials>,
 }
 
+impl Member {
+    /// Whether [`roles`](Self::roles) has this one.
+    pub fn has_role(&self, role: &str) -> bool {
+        self.roles.iter().any(|it| it == role)
+    }
+}
+
 /// What a [`Member`] says of itself.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Dials {
+    /// How much of the guest's memory it keeps on its disk.
+    pub spilled_bytes: u64,
     /// Its events so far, by name.
     pub counts: BTreeMap<String, u64>,
 }
@@ -181,7 +204,8 @@ pub fn save(entries: &[Entry], folder: &Path) -> anyhow::Result<()> {
     for entry in entries {
         writeln!(history, "{}", serde_json::to_string(entry)?)?;
         match &entry.event {
-            Event::Offered(_) | Event::Confirmed(_) => continue,
+            Event::Offered(_) | Event::Confirmed(_) | Event::Sent(CHATTER) => continue,
+            Event::Glimpsed { state, .. } if state != "frozen" => continue,
             Event::Line(line) if entry.sealed().is_some() && !line.starts_with("WRONG") => {
                 if entry.at < next_line_shown {
                     continue;

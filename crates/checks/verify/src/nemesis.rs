@@ -3,6 +3,9 @@
 //! Every fault is followed at once by a beacon on the guest's input. The limits here only end a run that hangs, and
 //! are far longer than any promise.
 
+mod endings;
+mod mishaps;
+
 use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,10 +14,12 @@ use anyhow::{Context, Result, bail, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
+use rustix::process::Signal;
 
 use crate::fault::{Fault, Kind, Outcome, Target};
 use crate::history::{Event, Member, Recorder, Status};
-use crate::rig::{Client, Cluster, Ledger, Process};
+use crate::judge::Recovery;
+use crate::rig::{CLIENT_FOLDER, Client, Cluster, Ledger, Monitor, Process, files};
 
 const PATIENCE: Duration = Duration::from_secs(40);
 /// For a boot, a last pass or a rebuild, which take as long as the machine needs.
@@ -26,6 +31,11 @@ const FREEZE_MS: Range<u64> = 6000..7000;
 const LONG_FREEZE_MS: Range<u64> = 60_000..61_000;
 /// From the guest's first work after a failover until the end of its one-second respite, and a little beyond.
 const RESPITE_MS: Range<u64> = 600..1400;
+/// Long enough for a stall to show, if it begins some seconds after its fault.
+const STALL_MS: Range<u64> = 9000..10_000;
+/// Longer than a client looks for its guest before it might give up.
+const REDIRECT_MS: Range<u64> = 15_000..16_000;
+const WORTH_DAMAGING_BYTES: u64 = 2 << 20;
 
 pub(crate) struct Nemesis {
     pub cluster: Cluster,
@@ -33,6 +43,9 @@ pub(crate) struct Nemesis {
     pub ledger: Option<Ledger>,
     pub recorder: Recorder,
     pub random: ChaCha8Rng,
+    pub recoveries: Vec<Recovery>,
+    /// The node that has good cause to stop by itself.
+    pub may_stop: Option<usize>,
 }
 
 impl Nemesis {
@@ -41,27 +54,43 @@ impl Nemesis {
     }
 
     pub fn await_boot(&mut self) -> Result<()> {
-        self.wait("every vCPU to report", LONG_PATIENCE, |it| Ok(it.client.is_up_to_date()))
+        self.wait("every vCPU to report", LONG_PATIENCE, |it| Ok(it.client.is_up_to_date()))?;
+        self.recorder.record(Event::Booted);
+        self.client.set_chatty(true);
+        Ok(())
     }
 
     /// Strikes a whole, protected cluster at a random moment.
     pub fn inflict(&mut self, fault: Fault) -> Result<()> {
+        if fault.target == Target::MostSpilled {
+            self.await_spill()?;
+        }
         let status = self.await_whole()?;
         let victim = self.choose(fault.target, &status);
         let other = (victim + self.random.random_range(1..self.cluster.size())) % self.cluster.size();
         self.linger(0..1200)?;
         self.recorder.record(Event::Fault(fault));
+        if fault.kind.ends_the_job() {
+            self.ledger = None;
+            return endings::end_job(self, fault.kind, victim);
+        }
+        if fault.kind == Kind::PowerLossAndMishaps {
+            return mishaps::cut_power_and_meddle(self, victim);
+        }
         self.strike(fault.kind, victim, other)?;
         self.client.send_beacon()?;
+        let monitor = self.cluster.is_monitored().then(|| Monitor::start(&self.cluster, &self.recorder));
         self.endure(fault.kind, victim, other)?;
         if fault.kind.is_fatal() {
             return self.cut_power();
         }
         self.recorder.record(Event::Healing);
+        self.may_stop = None;
         self.cluster.heal()?;
         if fault.kind.outcome() == Outcome::Survives {
             self.await_work()?;
         }
+        drop(monitor);
         self.client.send_beacon()?;
         self.await_work()
     }
@@ -71,17 +100,19 @@ impl Nemesis {
         self.await_whole()?;
         self.ledger = None;
         self.client.tell_guest_to_stop()?;
-        let deadline = Instant::now() + LONG_PATIENCE;
-        while self.client.reap().is_none() {
-            ensure!(Instant::now() < deadline, "waited {LONG_PATIENCE:?} for the guest to stop");
-            thread::sleep(POLL);
-        }
+        ensure!(self.client.ends_within(LONG_PATIENCE), "waited {LONG_PATIENCE:?} for the guest to stop");
         Ok(())
     }
 
     fn choose(&mut self, target: Target, status: &Status) -> usize {
         let any = self.random.random_range(0..self.cluster.size());
-        let fits = |member: &&Member| matches!(target, Target::Role(role) if member.roles.iter().any(|it| it == role));
+        let spilled = |member: &Member| member.dials.as_ref().map(|dials| dials.spilled_bytes);
+        let fits = |member: &&Member| match target {
+            Target::Role(role) => member.has_role(role),
+            Target::SecondReplica => member.has_role("disk") && !member.has_role("devices"),
+            Target::MostSpilled => status.nodes.iter().all(|other| spilled(other) <= spilled(member)),
+            Target::Any | Target::Node(_) => false,
+        };
         let fitting: Vec<_> =
             status.nodes.iter().filter(fits).filter_map(|it| self.cluster.node_of(it)).collect();
         match target {
@@ -120,7 +151,26 @@ impl Nemesis {
             }
             FullDisk => cluster.fill_disk(victim)?,
             KillClient => self.client.kill(),
-            Drain | PowerLoss => {}
+            ShrinkMtu => cluster.network.shrink_mtu(touches(victim)),
+            HungReplica => cluster.hang_disk(victim, "")?,
+            LossBesideHungFolder | LossBesideHungLog => {
+                cluster.hang_disk(other, if kind == LossBesideHungLog { "node.log" } else { "" })?;
+                cluster.kill(&[victim])?
+            }
+            DamagedReplica | DamagedSpill => {
+                self.may_stop = Some(victim);
+                if kind == DamagedSpill {
+                    cluster.damage_spill_file(victim)?
+                } else {
+                    cluster.damage_replica(victim, |_| true)?
+                }
+            }
+            Redirect => cluster.divert_clients_to_idle_node()?,
+            Drain | OldClient | PowerLoss => {}
+            Terminate | Interrupt | TerminateInCopyOut | ForceInCopyOut | FullDisks | DamagedLastReplica
+            | PowerLossAndMishaps => {
+                unreachable!("{kind:?} takes a course of its own")
+            }
         }
         Ok(())
     }
@@ -154,7 +204,39 @@ impl Nemesis {
                 self.linger(0..500)?;
                 Ok(self.client.start(self.cluster.client_command("attach"))?)
             }
+            ShrinkMtu | DamagedReplica => self.hold(STALL_MS),
+            HungReplica => self.await_record(PATIENCE).and_then(|()| self.await_work_and_linger()),
+            LossBesideHungFolder | LossBesideHungLog => {
+                self.await_work().and_then(|()| self.hold(2000..4000))
+            }
+            // Damage that nothing has read yet would meet the next fault, and make it a second one.
+            DamagedSpill => self.hold(STALL_MS).and_then(|()| self.cluster.kill(&[victim])),
+            OldClient => self.attach_with_old_folder(),
+            Redirect => self.linger(REDIRECT_MS),
+            Terminate | Interrupt | TerminateInCopyOut | ForceInCopyOut | FullDisks | DamagedLastReplica
+            | PowerLossAndMishaps => {
+                unreachable!("{kind:?} takes a course of its own")
+            }
         }
+    }
+
+    fn attach_with_old_folder(&mut self) -> Result<()> {
+        let (folder, backup) = (self.cluster.path(CLIENT_FOLDER), self.cluster.path("backup/client"));
+        self.client.signal(Signal::STOP)?;
+        thread::sleep(POLL);
+        files::replace(&folder, &backup)?;
+        self.client.signal(Signal::CONT)?;
+        self.linger(2000..4000)?;
+        // Input that only the newer folder has would rightly be lost with it.
+        self.client.set_chatty(false);
+        self.client.send_beacon()?;
+        self.await_work()?;
+        self.client.kill();
+        files::replace(&backup, &folder)?;
+        self.linger(200..500)?;
+        self.client.forgive_repeats();
+        self.client.set_chatty(true);
+        Ok(self.client.start(self.cluster.client_command("attach"))?)
     }
 
     fn reset_repeatedly(&mut self, node: usize) -> Result<()> {
@@ -213,13 +295,15 @@ impl Nemesis {
                 ),
             }
             self.cluster.status()?;
+            self.client.chatter()?;
             thread::sleep(STATUS_POLL);
         }
     }
 
     fn cut_power(&mut self) -> Result<()> {
         self.ledger = None;
-        self.cluster.kill(&(0..self.cluster.size()).collect::<Vec<_>>())?;
+        self.client.set_chatty(false);
+        self.cluster.kill_all()?;
         self.client.kill();
         self.cluster.recover_disk(crate::run::DISK_FILE).context("`spanvm recover-disk` failed")
     }
@@ -234,10 +318,13 @@ impl Nemesis {
         self.linger(0..1500)
     }
 
-    /// Nothing is wrong until a large packet is lost, so the beacon must wait for that.
+    /// Nothing is wrong until a large packet is lost, so all input must wait for that.
     fn narrow(&mut self, chosen: impl Fn(usize, usize) -> bool) -> Result<()> {
         self.cluster.network.narrow(chosen);
-        self.wait("a large packet to be lost", PATIENCE, |it| Ok(it.cluster.network.has_lost_a_packet()))
+        self.client.set_chatty(false);
+        self.wait("a large packet to be lost", PATIENCE, |it| Ok(it.cluster.network.has_lost_a_packet()))?;
+        self.client.set_chatty(true);
+        Ok(())
     }
 
     fn await_loss(&mut self) -> Result<()> {
@@ -248,11 +335,24 @@ impl Nemesis {
         self.await_work_and_linger()
     }
 
-    fn await_whole(&mut self) -> Result<Status> {
+    /// Waits until a record is confirmed that has not been offered yet.
+    fn await_record(&mut self, limit: Duration) -> Result<()> {
         let offered = self.ledger.as_ref().map_or(0, Ledger::offered);
-        self.wait("a record to be confirmed", LONG_PATIENCE, |it| {
+        self.wait("a record to be confirmed", limit, |it| {
             Ok(it.ledger.as_ref().is_none_or(|ledger| ledger.has_confirmed_beyond(offered)))
-        })?;
+        })
+    }
+
+    fn await_spill(&mut self) -> Result<()> {
+        self.wait("a node to keep memory on its disk", 3 * PATIENCE, |it| {
+            thread::sleep(STATUS_POLL);
+            let mut dials = it.cluster.status()?.nodes.into_iter().filter_map(|member| member.dials);
+            Ok(dials.any(|dials| dials.spilled_bytes >= WORTH_DAMAGING_BYTES))
+        })
+    }
+
+    fn await_whole(&mut self) -> Result<Status> {
+        self.await_record(LONG_PATIENCE)?;
         let mut status = Status::default();
         self.wait("every node to be a member of a protected guest", 3 * PATIENCE, |it| {
             thread::sleep(STATUS_POLL);
@@ -284,13 +384,17 @@ impl Nemesis {
         let began = Instant::now();
         while !is_done(self)? {
             for node in 0..self.cluster.size() {
-                if let Some(status) = self.cluster.reap(node) {
+                let Some(status) = self.cluster.reap(node) else { continue };
+                if self.may_stop == Some(node) {
+                    self.cluster.did(format!("see node{node} stop with {status}"));
+                } else {
                     self.recorder.record(Event::NodeDied(format!("node{node} ended with {status}")));
                     bail!("a node died while we waited for {what}");
                 }
             }
             ensure!(self.client.reap().is_none(), "the client ended while we waited for {what}");
             ensure!(began.elapsed() < limit, "waited {limit:?} for {what}");
+            self.client.chatter()?;
             thread::sleep(POLL);
         }
         Ok(())

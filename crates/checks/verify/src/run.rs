@@ -7,17 +7,17 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use rand::SeedableRng;
+use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::fault::Fault;
-use crate::history::{self, Event, Recorder};
-use crate::judge::{self, Evidence, Verdict, audit};
+use crate::fault::{Fault, Kind};
+use crate::history::{self, Entry, Event, Recorder};
+use crate::judge::{self, Evidence, Results, Verdict, audit};
 use crate::nemesis::Nemesis;
-use crate::rig::{Client, Cluster, Ledger, Subject};
+use crate::rig::{CLIENT_FOLDER, Client, Cluster, Ledger, Subject};
 use crate::scenario::Scenario;
 use crate::seal::digest;
-use crate::workload::{DISK_BYTES, Workload};
+use crate::workload::{DISK_BYTES, OUT_FOLDER, READS_BYTES, READS_FILE, Workload};
 
 pub(crate) const DISK_FILE: &str = "disk.img";
 
@@ -35,7 +35,7 @@ pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> 
     let mut command = cluster.command("run");
     command.args([
         "--state",
-        "client",
+        CLIENT_FOLDER,
         "--memory",
         scenario.shape.memory,
         "--cpus",
@@ -45,29 +45,46 @@ pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> 
         File::create(folder.join(DISK_FILE))?.set_len(DISK_BYTES)?;
         command.args(["--disk", DISK_FILE]);
     }
+    command.args(scenario.shape.node_disk.map(|size| format!("--node-disk={size}")));
+    if scenario.workload.has_reads() {
+        let mut reads = vec![0; READS_BYTES];
+        random.fill_bytes(&mut reads);
+        fs::write(folder.join(READS_FILE), reads)?;
+    }
     scenario.workload.add_arguments(&mut command, &subject.guests, seed, cluster.forwarded_port);
 
-    let mut nemesis = Nemesis { cluster, client, ledger: None, recorder: recorder.clone(), random };
+    let mut nemesis = Nemesis {
+        cluster,
+        client,
+        ledger: None,
+        recorder: recorder.clone(),
+        random,
+        recoveries: Vec::new(),
+        may_stop: None,
+    };
     let played = play(&mut nemesis, command, scenario.workload, &plan);
     if let Err(error) = &played {
         recorder.record(Event::GaveUp(format!("{error:#}")));
         // For the timeline alone, so it may fail.
         let _ = nemesis.cluster.status();
     }
-    let Nemesis { cluster, client, ledger, .. } = nemesis;
+    let Nemesis { cluster, client, ledger, recoveries, .. } = nemesis;
     drop(ledger);
     client.close();
     drop(cluster);
 
     let entries = recorder.entries();
-    let disk = (played.is_ok() && scenario.workload.has_disk())
+    let disk = (played.is_ok() && scenario.workload.has_disk() && !may_leave_disk_unsaved(&plan, &entries))
         .then(|| fs::read(folder.join(DISK_FILE)))
         .transpose()?;
+    let results = (scenario.workload == Workload::Job).then(|| read_results(folder)).transpose()?;
     let audits = audit::read_all(folder)?;
     let verdict = judge::judge(&Evidence {
         cpus: scenario.shape.cpus,
         entries: &entries,
         disk: disk.as_deref(),
+        recoveries: &recoveries,
+        results: results.as_ref(),
         audits: &audits,
         paths: scenario.paths,
     });
@@ -98,7 +115,28 @@ fn play(
         nemesis.ledger = Some(Ledger::start(nemesis.cluster.forwarded_port, &nemesis.recorder));
     }
     plan.iter().try_for_each(|&fault| nemesis.inflict(fault))?;
-    if plan.last().is_some_and(|fault| fault.kind.is_fatal()) { Ok(()) } else { nemesis.finish() }
+    if plan.last().is_some_and(|fault| fault.kind.is_fatal() || fault.kind.ends_the_job()) {
+        Ok(())
+    } else {
+        nemesis.finish()
+    }
+}
+
+/// A run that is forced to end, or ends in spanvm's own error, need not write `--disk` back.
+fn may_leave_disk_unsaved(plan: &[Fault], entries: &[Entry]) -> bool {
+    plan.last().is_some_and(|fault| {
+        matches!(fault.kind, Kind::ForceInCopyOut | Kind::FullDisks | Kind::DamagedLastReplica)
+    }) && entries.iter().all(|entry| entry.event != Event::ClientExited(Some(0)))
+}
+
+fn read_results(folder: &Path) -> Result<Results> {
+    let mut results = Results { reads: fs::read(folder.join(READS_FILE))?, ..Results::default() };
+    for file in fs::read_dir(folder.join(OUT_FOLDER)).into_iter().flatten().flatten() {
+        if file.file_type()?.is_file() {
+            results.files.insert(file.file_name().to_string_lossy().into_owned(), fs::read(file.path())?);
+        }
+    }
+    Ok(results)
 }
 
 /// Notes each time that a sleeping thread of ours wakes late, until the result is dropped. That excuses nothing, but

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 
 use crate::fault::Kind::{self, *};
 use crate::fault::{Fault, Target};
-use crate::workload::Workload::{self, Linux, OverflowingLinux, ThrashingLinux, Toy, ToyDisk};
+use crate::workload::Workload::{self, *};
 
 /// A cluster, a workload and the faults that it meets.
 #[derive(Debug, Clone, Copy)]
@@ -36,6 +36,16 @@ pub struct Shape {
     pub is_spread: bool,
     /// How many cores each node takes itself to have, if not the host's. vCPUs that outnumber them share TLBs.
     pub cores: Option<usize>,
+    /// `--node-disk`, if not the default.
+    pub node_disk: Option<&'static str>,
+    /// `--add-round-trip`.
+    pub round_trip_us: Option<u32>,
+    /// Whether the nodes run on disks that can hang or fill, which slows their system calls.
+    pub has_faulty_disks: bool,
+    /// Whether clients reach the nodes through a switchboard, and an idle node stands by.
+    pub has_switchboard: bool,
+    /// Whether `status` is asked without a rest while a fault lasts.
+    pub is_monitored: bool,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -46,6 +56,8 @@ enum Faults {
     Listed(&'static [Kind]),
     /// These, in this order, against one role.
     Against(&'static str, &'static [Kind]),
+    /// These, in this order, each against its own target.
+    Aimed(&'static [(Kind, Target)]),
     /// Every node in turn is killed or silently stopped.
     EachNode,
 }
@@ -63,6 +75,8 @@ const USHERED: Shape = Shape { cores: Some(6), ..shape(4, 32, "128M", "1G") };
 const WITH_HUB: Shape = shape(8, 8, "64M", "16M");
 /// The same for Linux, with more vCPUs than the hub has cores.
 const LINUX_WITH_HUB: Shape = Shape { cores: Some(2), ..shape(8, 8, "256M", "56M") };
+/// Slow links draw each step of a failover out, so that `status` is sure to be asked during it.
+const MONITORED: Shape = Shape { is_monitored: true, round_trip_us: Some(10_000), ..STRIPED };
 
 const RACE: Workload = Toy("test=race");
 /// Its vCPUs seldom need each other, so it would run on across a cut unless it is frozen.
@@ -77,15 +91,32 @@ const SHOOTDOWN: Workload = Toy("test=shootdown rounds=4");
 const HOT_PAGE: Workload = Toy("test=counter rounds=20000 method=atomic");
 const MUCH_MEMORY: Workload = Toy("test=memory rounds=1 bytes=4M");
 
+const DEVICES: Target = Target::Role("devices");
 const IN_REBUILD: &[Kind] = &[FaultInRebuild, ResetInRebuild, FaultInRebuild, FaultInRebuild];
 const LARGE_PACKETS: &[Kind] = &[LoseLargePackets, LoseLargeInbound, LoseLargeOutbound, NarrowLink];
 
 const fn shape(nodes: usize, cpus: usize, memory: &'static str, node_memory: &'static str) -> Shape {
-    Shape { nodes, cpus, memory, node_memory, is_spread: false, cores: None }
+    Shape {
+        nodes,
+        cpus,
+        memory,
+        node_memory,
+        is_spread: false,
+        cores: None,
+        node_disk: None,
+        round_trip_us: None,
+        has_faulty_disks: false,
+        has_switchboard: false,
+        is_monitored: false,
+    }
 }
 
 const fn spread(shape: Shape) -> Shape {
     Shape { is_spread: true, ..shape }
+}
+
+const fn on_faulty_disks(shape: Shape) -> Shape {
+    Shape { has_faulty_disks: true, ..shape }
 }
 
 const fn scenario(name: &'static str, workload: Workload, shape: Shape, faults: Faults) -> Scenario {
@@ -112,6 +143,38 @@ pub const SCENARIOS: &[Scenario] = {
         ),
         scenario("two-lost", Linux, SMALL_LINUX, Against("disk", &[Wipe, KillTwo])),
         scenario("full-disk", Linux, SMALL_LINUX, Against("disk", &[FullDisk, Wipe])),
+        scenario("small-mtu", Linux, SMALL_LINUX, Aimed(&[(ShrinkMtu, Target::Any), (ShrinkMtu, DEVICES)])),
+        scenario("spread-small-mtu", MEMORY, spread(STRIPED), Listed(&[ShrinkMtu])),
+        scenario(
+            "hung-log",
+            Linux,
+            on_faulty_disks(SMALL_LINUX),
+            Listed(&[LossBesideHungLog, LossBesideHungLog]),
+        ),
+        scenario(
+            "hung-folder",
+            RACE,
+            on_faulty_disks(MIRRORED),
+            Listed(&[LossBesideHungFolder, LossBesideHungFolder]),
+        ),
+        scenario("full-disks", Job, on_faulty_disks(SMALL_LINUX), Listed(&[FullDisks])),
+        scenario("terminate", Job, SMALL_LINUX, Against("devices", &[Terminate])),
+        scenario("interrupt", Job, SMALL_LINUX, Listed(&[Interrupt])),
+        scenario("copy-out", Job, SMALL_LINUX, Against("devices", &[TerminateInCopyOut])),
+        scenario("forced-copy-out", Job, SMALL_LINUX, Against("devices", &[ForceInCopyOut])),
+        scenario(
+            "old-client",
+            Linux,
+            SMALL_LINUX,
+            Aimed(&[(OldClient, Target::Any), (Kill, DEVICES), (OldClient, Target::Any)]),
+        ),
+        scenario("redirect", Linux, Shape { has_switchboard: true, ..SMALL_LINUX }, Listed(&[Redirect])),
+        scenario(
+            "monitored",
+            LONERS,
+            MONITORED,
+            Listed(&[Isolate, Silence, Isolate, Kill, Isolate, LongPause]),
+        ),
         scenario("partitions", RACE, STRIPED, Listed(&[Isolate, Split, CutLink, CutOneWay, Mute, Deafen])),
         scenario("large-packets", MEMORY, spread(STRIPED), Listed(LARGE_PACKETS)),
         scenario("crashes", MEMORY, STRIPED, Listed(&[Kill, Wipe, Bounce, Silence, Kill, Wipe])),
@@ -161,6 +224,7 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("counter", Toy("test=counter rounds=50"), MIRRORED, Mixed(4)),
         scenario("interrupts", INTERRUPTS, MIRRORED, Mixed(4)),
         scenario("shootdown", SHOOTDOWN, STRIPED, Mixed(4)),
+        scenario("asid", Toy("test=asid rounds=1"), CROWDED, Listed(&[Kill, Drain])),
         scenario("timer", Toy("test=timer rounds=8"), MIRRORED, Mixed(4)),
         scenario("clock", Toy("test=clock rounds=8"), STRIPED, Mixed(4)),
         scenario("disk", ToyDisk, STRIPED, Mixed(4)),
@@ -188,6 +252,7 @@ impl Scenario {
         let kinds: Vec<Kind> = match self.faults {
             Faults::Mixed(count) => Kind::MIXED.choose_multiple(random, count).copied().collect(),
             Faults::Listed(kinds) | Faults::Against(_, kinds) => kinds.to_vec(),
+            Faults::Aimed(faults) => faults.iter().map(|&(kind, _)| kind).collect(),
             Faults::EachNode => [Kill, Silence]
                 .into_iter()
                 .cycle()
@@ -195,8 +260,9 @@ impl Scenario {
                 .take(self.shape.nodes)
                 .collect(),
         };
-        let mut target = |turn| match self.faults {
+        let mut target = |turn: usize| match self.faults {
             Faults::Against(role, _) => Target::Role(role),
+            Faults::Aimed(faults) => faults[turn].1,
             Faults::EachNode => Target::Node(turn),
             _ => Target::MIXED[random.random_range(0..Target::MIXED.len())],
         };

@@ -1,13 +1,60 @@
 //! What the guest does while things fail. Every workload seals its lines, and runs until it reads a `q`.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 /// The size of the `--disk`: a sector for each record that the Linux witness has room for.
 pub const DISK_BYTES: u64 = 8 << 20;
 /// How many blocks of 4 KiB the toy's `disk` program writes.
 pub const TOY_DISK_BLOCKS: u64 = 16;
+/// How many results the job writes at its end.
+pub const LATE_RESULTS: usize = 8;
+/// The job's exit status after a signal.
+pub const SIGNALLED_STATUS: i32 = 3;
+pub(crate) const READS_FILE: &str = "reads";
+pub(crate) const READS_BYTES: usize = 4 << 20;
+pub(crate) const OUT_FOLDER: &str = "out";
 const GUEST_PORT: u16 = 7000;
+
+/// Runs its arguments between writing one result and the rest. Those pass through the root disk twice, and like most
+/// programs it does not ask whether a write that the kernel took has reached the disk. A signal that came twice would
+/// be noted twice.
+fn with_results() -> String {
+    format!(
+        r#"
+told() {{ echo $1 >>out/signals; kill -KILL $!; sleep 1; exit {SIGNALLED_STATUS}; }}
+forget() {{ sync; echo 3 >/proc/sys/vm/drop_caches; }}
+trap 'told TERM' TERM
+trap 'told INT' INT
+cp reads out/early && sync || exit
+"$@" <&0 &
+wait $! && cp reads scratch || exit
+forget
+for i in {{1..{LATE_RESULTS}}}; do cat scratch scratch >out/late$i || exit; done
+forget
+"#
+    )
+}
+
+/// Runs its arguments while it reads a file from the root disk itself, again and again.
+const BESIDE_READER: &str = r#"
+sync
+right=$(md5sum <reads)
+while found=$(dd if=reads iflag=direct bs=1M status=none | md5sum); do
+    [ "$found" = "$right" ] || { echo "WRONG reads sums to $found, not $right"; break; }
+    sleep .3
+done &
+"$@"
+"#;
+
+/// Runs its arguments once 1 GiB is filled, beside a loop on each vCPU that never sleeps.
+const BESIDE_BUSY_LOOPS: &str = r#"
+exec 3< <(sleep infinity | ./ballast 1)
+read -r _ <&3
+cat <&3 >/dev/null &
+for _ in $(seq $(nproc)); do while :; do :; done & done
+"$@"
+"#;
 
 /// Runs its arguments while eight threads count k-mers, again and again, all over a table of 64 MiB.
 fn beside_counter(distinct_mib: u32, repeats: u32) -> String {
@@ -34,6 +81,12 @@ pub enum Workload {
     ThrashingLinux,
     /// The same, with five times the distinct k-mers, so that the table packs worse as it fills.
     OverflowingLinux,
+    /// The witness, beside `guest/ballast` and a busy loop for each vCPU.
+    BusyLinux,
+    /// The witness, beside a reader of the root disk.
+    ReadingLinux,
+    /// The witness, in a job that has an input, writes results and notes signals.
+    Job,
 }
 
 impl Workload {
@@ -44,7 +97,12 @@ impl Workload {
 
     /// Whether the guest is Linux, with the witness.
     pub fn is_linux(self) -> bool {
-        matches!(self, Self::Linux | Self::ThrashingLinux | Self::OverflowingLinux)
+        !matches!(self, Self::Toy(_) | Self::ToyDisk)
+    }
+
+    /// Whether it needs a file of random bytes, [`READS_FILE`].
+    pub(crate) fn has_reads(self) -> bool {
+        matches!(self, Self::ReadingLinux | Self::Job)
     }
 
     /// Completes a `spanvm run` command. `guests` is `build/guest`.
@@ -52,16 +110,17 @@ impl Workload {
         let toy_keys = match self {
             Self::Toy(keys) => keys.to_owned(),
             Self::ToyDisk => format!("test=disk rounds=1 blocks={TOY_DISK_BLOCKS} announce=1"),
-            Self::Linux | Self::ThrashingLinux | Self::OverflowingLinux => {
+            _ => {
                 run.arg("--image").arg(guests.join("linux")).arg("--in").arg(guests.join("witness"));
                 run.args(["--forward", &format!("{host_port}:{GUEST_PORT}")]);
-                let counter =
-                    if self == Self::OverflowingLinux { beside_counter(5, 3) } else { beside_counter(1, 12) };
-                match self {
-                    Self::Linux => run.arg("--"),
-                    _ => {
-                        run.arg("--in").arg(guests.join("kmers")).args(["--", "bash", "-c", &counter, "job"])
+                if self == Self::Job {
+                    run.args(["--out", OUT_FOLDER]);
+                }
+                match self.script(guests) {
+                    Some((input, script)) => {
+                        run.arg("--in").arg(input).args(["--", "bash", "-c", &script, "job"])
                     }
+                    None => run.arg("--"),
                 };
                 run.args(["./witness", "/dev/vdb", &GUEST_PORT.to_string()]);
                 return;
@@ -69,5 +128,17 @@ impl Workload {
         };
         run.arg("--kernel").arg(guests.join("toy.elf"));
         run.args(["--append", &format!("{toy_keys} witness=1 seed={seed}")]);
+    }
+
+    /// The script that starts the witness, if one does, and the file that it needs.
+    fn script(self, guests: &Path) -> Option<(PathBuf, String)> {
+        match self {
+            Self::Toy(_) | Self::ToyDisk | Self::Linux => None,
+            Self::ThrashingLinux => Some((guests.join("kmers"), beside_counter(1, 12))),
+            Self::OverflowingLinux => Some((guests.join("kmers"), beside_counter(5, 3))),
+            Self::BusyLinux => Some((guests.join("ballast"), BESIDE_BUSY_LOOPS.into())),
+            Self::ReadingLinux => Some((READS_FILE.into(), BESIDE_READER.into())),
+            Self::Job => Some((READS_FILE.into(), with_results())),
+        }
     }
 }

@@ -6,13 +6,15 @@
 //! - whoever gains a page finds what its last writer left;
 //! - only members gain pages, and no node goes back to an older view. So one that was dropped gains nothing newer.
 //!
-//! A node that is killed loses the end of its log, so its silence after its last line proves nothing.
+//! A node that is killed loses the end of its log, so its silence after its last line proves nothing. But logs that say
+//! nothing prove nothing either: a member that ran vCPUs must have one, and one that says it missed must have logged a gain.
 
 use std::path::Path;
 use std::{fs, io};
 
 use rustc_hash::FxHashMap;
 
+use super::operation::statuses;
 use super::{Evidence, Ruling};
 use crate::history::Event;
 
@@ -87,6 +89,7 @@ pub fn read_all(run: &Path) -> io::Result<Vec<Log>> {
 }
 
 pub(super) fn pages_have_one_writer(evidence: &Evidence) -> Ruling {
+    members_keep_logs(evidence)?;
     only_members_gain_pages(evidence)?;
     let logs = evidence.audits;
     let mut changes: Vec<_> =
@@ -134,6 +137,29 @@ fn check_page(changes: &[(&Change, &Log)], complete_until_ns: u64) -> Ruling {
         if right != Right::None {
             holders.push((log, right));
         }
+    }
+    Ok(())
+}
+
+fn members_keep_logs(evidence: &Evidence) -> Ruling {
+    let has_gained = |log: &Log, right| log.changes.iter().any(|change| change.right >= right);
+    for member in statuses(evidence.entries).flat_map(|status| &status.nodes) {
+        let count =
+            |name| member.dials.as_ref().and_then(|dials| dials.counts.get(name)).copied().unwrap_or(0);
+        let (id, misses) = (member.id, count("misses"));
+        match evidence.audits.iter().find(|log| log.node == id) {
+            None if count("instructions") > 0 => {
+                return Err(format!("node {id} ran vCPUs, and has no audit log"));
+            }
+            Some(log) if misses > 0 && !has_gained(log, Right::Read) => {
+                return Err(format!("node {id} missed {misses} times, and its audit log has no gain"));
+            }
+            _ => {}
+        }
+    }
+    let has_booted = evidence.entries.iter().any(|entry| entry.event == Event::Booted);
+    if has_booted && !evidence.audits.iter().any(|log| has_gained(log, Right::Write)) {
+        return Err("the guest booted, and no audit log has a write".into());
     }
     Ok(())
 }

@@ -9,7 +9,7 @@ use super::{Episode, Evidence, Ruling, episodes};
 use crate::fault::Outcome;
 use crate::history::Event;
 
-const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// A client tries another node after a silent second, and at most two are silent. What comes later than this is new,
 /// even if it comes from a side that the beacon never reached.
 const LAST_OLD_OUTPUT: Duration = Duration::from_secs(4);

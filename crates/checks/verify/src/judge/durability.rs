@@ -10,9 +10,30 @@ use crate::workload::TOY_DISK_BLOCKS;
 const SECTOR_BYTES: usize = 512;
 const BLOCK_BYTES: usize = 4096;
 
+/// One try of `recover-disk`.
+#[derive(Debug, Clone)]
+pub struct Recovery {
+    /// How it was called, and on what, in words.
+    pub how: String,
+    /// Whether so much was lost that it need not succeed.
+    pub may_refuse: bool,
+    /// What it wrote, or why it failed.
+    pub disk: Result<Vec<u8>, String>,
+}
+
 pub fn confirmed_writes_last(evidence: &Evidence) -> Ruling {
     records_last(evidence)?;
-    flushed_blocks_last(evidence)
+    flushed_blocks_last(evidence)?;
+    let rule = |Recovery { how, may_refuse, disk }: &Recovery| {
+        let ruling = match disk {
+            Ok(disk) => confirmed_writes_last(&Evidence { disk: Some(disk), recoveries: &[], ..*evidence }),
+            Err(_) if *may_refuse => Ok(()),
+            Err(error) => Err(format!("it failed with {error}")),
+        };
+        ruling.err().map(|detail| format!("{how}: {detail}"))
+    };
+    let failures: Vec<_> = evidence.recoveries.iter().filter_map(rule).collect();
+    if failures.is_empty() { Ok(()) } else { Err(failures.join("\n    ")) }
 }
 
 /// The Linux witness lists the records in its memory just before its verdict.

@@ -5,13 +5,18 @@ mod availability;
 mod durability;
 mod operation;
 mod output;
+mod progress;
 mod reach;
+mod results;
 mod tso;
 
 use std::fmt;
 use std::time::Duration;
 
+pub use self::durability::Recovery;
+pub use self::progress::Stall;
 pub use self::reach::Reach;
+pub use self::results::Results;
 use crate::fault::{Fault, Kind};
 use crate::history::{Entry, Event};
 
@@ -24,6 +29,10 @@ pub struct Evidence<'a> {
     pub entries: &'a [Entry],
     /// The guest's `--disk`, if it had one and the run got as far as saving it.
     pub disk: Option<&'a [u8]>,
+    /// What `recover-disk` made of the same disk after mishaps.
+    pub recoveries: &'a [Recovery],
+    /// The job's files, if the workload was one with results.
+    pub results: Option<&'a Results>,
     /// The nodes' own records of their rights to pages.
     pub audits: &'a [audit::Log],
     /// The paths that the run was meant to reach.
@@ -51,6 +60,10 @@ pub enum Check {
     Freeze,
     /// Every vCPU works again within five seconds.
     Pause,
+    /// Outside a freeze, no vCPU and no stream ever stands still for five seconds.
+    Stall,
+    /// A file in `--out` is right, and the exit status says whether all are there.
+    Results,
     /// A forwarded connection outlives any node.
     Connection,
     /// The guest resumes, nodes rejoin, protection returns, and no process ends unasked.
@@ -85,6 +98,8 @@ pub struct Verdict {
     pub violations: Vec<Violation>,
     /// Each fault, with its pause if the guest had to survive it and did.
     pub faults: Vec<(Kind, Option<Duration>)>,
+    /// The longest that a vCPU or a stream stood still outside a freeze.
+    pub stall: Option<Stall>,
     /// Lines of output.
     pub lines: usize,
     /// Confirmed records.
@@ -111,10 +126,13 @@ pub fn judge(evidence: &Evidence) -> Verdict {
         (Check::OneWriter, audit::pages_have_one_writer(evidence)),
         (Check::Freeze, availability::frozen_guests_release_nothing(evidence)),
         (Check::Pause, availability::pauses_are_short(evidence)),
+        (Check::Stall, progress::nothing_stalls(evidence)),
+        (Check::Results, results::results_are_right(evidence)),
         (Check::Connection, operation::connections_outlive_nodes(evidence)),
         (Check::Liveness, operation::everything_comes_back(evidence)),
         (Check::Membership, operation::members_are_kept(evidence)),
         (Check::Reporting, operation::the_operator_is_told(evidence)),
+        (Check::Reporting, operation::failovers_raise_no_alarm(evidence)),
         (Check::Reach, reach.covers(evidence.paths)),
     ];
     let violation = |(check, ruling): (Check, Ruling)| Some(Violation { check, detail: ruling.err()? });
@@ -124,6 +142,7 @@ pub fn judge(evidence: &Evidence) -> Verdict {
         faults: episodes(evidence)
             .map(|it| (it.fault.kind, availability::pause(&it, evidence.cpus)))
             .collect(),
+        stall: progress::longest_stall(evidence),
         lines: count(|event| matches!(event, Event::Line(_))),
         records: count(|event| matches!(event, Event::Confirmed(_))),
         audited: evidence.audits.iter().map(|log| log.changes.len()).sum(),

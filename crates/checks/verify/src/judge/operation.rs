@@ -7,9 +7,11 @@ use crate::fault::{Kind, Outcome};
 use crate::history::{Entry, Event, Status};
 
 pub fn everything_comes_back(evidence: &Evidence) -> Ruling {
+    // The check of the results then says which exit statuses are right.
+    let was_ended = episodes(evidence).any(|episode| episode.fault.kind.ends_the_job());
     let is_failure = |entry: &&Entry| match entry.event {
         Event::NodeDied(_) | Event::GaveUp(_) => true,
-        Event::ClientExited(code) => code != Some(0),
+        Event::ClientExited(code) => code != Some(0) && !was_ended,
         _ => false,
     };
     let Some(failure) = evidence.entries.iter().find(is_failure) else { return Ok(()) };
@@ -21,11 +23,11 @@ pub fn everything_comes_back(evidence: &Evidence) -> Ruling {
 
 /// The client carries forwarded connections, so they may end with it.
 pub fn connections_outlive_nodes(evidence: &Evidence) -> Ruling {
-    let mut last_fault = None;
+    let mut may_end = false;
     for entry in evidence.entries {
         match entry.event {
-            Event::Fault(fault) => last_fault = Some(fault.kind),
-            Event::Disconnected(_) if last_fault != Some(Kind::KillClient) => return Err(entry.to_string()),
+            Event::Fault(fault) => may_end = matches!(fault.kind, Kind::KillClient | Kind::OldClient),
+            Event::Disconnected(_) if !may_end => return Err(entry.to_string()),
             _ => {}
         }
     }
@@ -35,7 +37,7 @@ pub fn connections_outlive_nodes(evidence: &Evidence) -> Ruling {
 pub fn members_are_kept(evidence: &Evidence) -> Ruling {
     for episode in episodes(evidence) {
         let may_leave = match episode.fault.kind {
-            Kind::Reset | Kind::SlowLinks | Kind::KillClient => 0,
+            Kind::Reset | Kind::SlowLinks | Kind::KillClient | Kind::OldClient | Kind::Redirect => 0,
             Kind::Drain => 1,
             _ => continue,
         };
@@ -66,6 +68,17 @@ pub fn the_operator_is_told(evidence: &Evidence) -> Ruling {
             && (status.state != "frozen" || status.detail.is_none())
         {
             return Err(format!("status says {} ({:?}) long after {episode}", status.state, status.detail));
+        }
+    }
+    Ok(())
+}
+
+/// `frozen` is what wakes the operator, so it may not be said even for a moment of a fault that must be survived.
+pub fn failovers_raise_no_alarm(evidence: &Evidence) -> Ruling {
+    let is_alarm = |entry: &&Entry| matches!(&entry.event, Event::Status(Status { state, .. }) | Event::Glimpsed { state, .. } if state == "frozen");
+    for episode in episodes(evidence).filter(|episode| episode.fault.kind.outcome() == Outcome::Survives) {
+        if let Some(alarm) = episode.after.iter().find(is_alarm) {
+            return Err(format!("{episode} is no freeze, but: {alarm}"));
         }
     }
     Ok(())

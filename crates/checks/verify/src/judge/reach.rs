@@ -76,5 +76,5 @@ fn is_gathered(status: &Status) -> bool {
 }
 
 fn has_hub(status: &Status) -> bool {
-    status.nodes.iter().any(|member| member.roles.iter().any(|role| role == "hub"))
+    status.nodes.iter().any(|member| member.has_role("hub"))
 }

@@ -4,12 +4,44 @@ use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Write};
 use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::Process;
-use crate::history::{Event, Recorder};
+use crate::history::{CHATTER, Event, Recorder};
 use crate::seal::Sealed;
+
+const CHATTER_EVERY: Duration = Duration::from_millis(100);
+const POLL: Duration = Duration::from_millis(20);
+
+/// What the reader of stdout has learnt.
+#[derive(Default)]
+struct Output {
+    /// For each vCPU, how much input its latest line had heard. `None` before its first.
+    heard: Vec<Option<usize>>,
+    lines: Vec<String>,
+    /// Whether the next line may be one that has come before, or the end of one.
+    may_repeat: bool,
+}
+
+impl Output {
+    fn take(&mut self, line: String) -> Event {
+        if self.may_repeat && self.lines.iter().rev().any(|seen| seen.ends_with(&line)) {
+            return Event::Repeated(line);
+        }
+        if let Some(line) = Sealed::parse(&line)
+            && let Some(heard) = line.cpu().and_then(|cpu| self.heard.get_mut(cpu))
+        {
+            *heard = Some(line.heard);
+        }
+        self.may_repeat = false;
+        self.lines.push(line.clone());
+        Event::Line(line)
+    }
+}
 
 pub(crate) struct Client {
     process: Option<Process>,
@@ -18,27 +50,33 @@ pub(crate) struct Client {
     stdio: (PipeReader, PipeWriter, PipeWriter),
     readers: [JoinHandle<()>; 2],
     sent: usize,
-    /// For each vCPU, how much input its latest line had heard. `None` before its first.
-    heard: Arc<Mutex<Vec<Option<usize>>>>,
+    /// How much had been sent with the last beacon.
+    awaited: usize,
+    /// When steady input is next due, unless it is hushed.
+    next_chatter: Option<Instant>,
+    output: Arc<Mutex<Output>>,
     recorder: Recorder,
 }
 
 impl Client {
     pub fn new(cpus: usize, recorder: &Recorder) -> io::Result<Self> {
-        let ((stdin, input), (output, stdout), (notices, stderr)) = (io::pipe()?, io::pipe()?, io::pipe()?);
-        let heard = Arc::new(Mutex::new(vec![None; cpus]));
-        let latest = heard.clone();
-        let guest = record_lines(output, recorder, move |line| {
-            if let Some(line) = Sealed::parse(&line)
-                && let Some(cpu) = line.cpu().filter(|&cpu| cpu < cpus)
-            {
-                latest.lock()[cpu] = Some(line.heard);
-            }
-            Event::Line(line)
-        });
+        let ((stdin, input), (lines, stdout), (notices, stderr)) = (io::pipe()?, io::pipe()?, io::pipe()?);
+        let output = Arc::new(Mutex::new(Output { heard: vec![None; cpus], ..Output::default() }));
+        let shared = output.clone();
+        let guest = record_lines(lines, recorder, move |line| shared.lock().take(line));
         let readers = [guest, record_lines(notices, recorder, Event::Notice)];
         let recorder = recorder.clone();
-        Ok(Self { process: None, input, stdio: (stdin, stdout, stderr), readers, sent: 0, heard, recorder })
+        Ok(Self {
+            process: None,
+            input,
+            stdio: (stdin, stdout, stderr),
+            readers,
+            sent: 0,
+            awaited: 0,
+            next_chatter: None,
+            output,
+            recorder,
+        })
     }
 
     pub fn start(&mut self, mut command: Command) -> io::Result<()> {
@@ -53,6 +91,25 @@ impl Client {
         self.process = None;
     }
 
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        self.recorder.record(Event::Did(format!("send the client {signal:?}")));
+        let process = self.process.as_ref().context("the client has gone")?;
+        Ok(kill_process(Pid::from_child(&process.0), signal)?)
+    }
+
+    /// Lets the next client begin with output that has come before, since it cannot know how far its forerunner got.
+    pub fn forgive_repeats(&self) {
+        self.output.lock().may_repeat = true;
+    }
+
+    pub fn ends_within(&mut self, limit: Duration) -> bool {
+        let began = Instant::now();
+        while self.reap().is_none() && self.process.is_some() && began.elapsed() < limit {
+            thread::sleep(POLL);
+        }
+        self.process.is_none()
+    }
+
     /// How it ended, the first time that it is found to have.
     pub fn reap(&mut self) -> Option<ExitStatus> {
         let status = self.process.as_mut()?.0.try_wait().ok()??;
@@ -63,10 +120,27 @@ impl Client {
 
     /// Sends a byte that means nothing. Lines that have heard it are provably newer than this moment.
     pub fn send_beacon(&mut self) -> io::Result<()> {
+        self.awaited = self.sent + 1;
         self.send(b'A' + (self.sent % 26) as u8)
     }
 
+    /// Starts or stops the steady input.
+    pub fn set_chatty(&mut self, is_chatty: bool) {
+        self.next_chatter = is_chatty.then(Instant::now);
+    }
+
+    /// Sends the steady input that is due. No thread does this, so that no byte can fall between a fault's entry in
+    /// the history and the fault itself.
+    pub fn chatter(&mut self) -> io::Result<()> {
+        if self.next_chatter.is_none_or(|due| Instant::now() < due) {
+            return Ok(());
+        }
+        self.next_chatter = Some(Instant::now() + CHATTER_EVERY);
+        self.send(CHATTER)
+    }
+
     pub fn tell_guest_to_stop(&mut self) -> io::Result<()> {
+        self.set_chatty(false);
         self.send(b'q')
     }
 
@@ -78,7 +152,7 @@ impl Client {
 
     /// Whether every vCPU has reported work since the last beacon.
     pub fn is_up_to_date(&self) -> bool {
-        self.heard.lock().iter().all(|&heard| heard >= Some(self.sent))
+        self.output.lock().heard.iter().all(|&heard| heard >= Some(self.awaited))
     }
 
     /// Returns once all output is in the history.

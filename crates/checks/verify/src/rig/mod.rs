@@ -5,15 +5,20 @@
 mod client;
 mod cluster;
 mod crew;
+mod disk;
+pub(crate) mod files;
 mod ledger;
+mod monitor;
 mod network;
+mod switchboard;
 
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 pub(crate) use client::Client;
-pub(crate) use cluster::Cluster;
+pub(crate) use cluster::{CLIENT_FOLDER, Cluster, succeed};
 pub(crate) use ledger::Ledger;
+pub(crate) use monitor::Monitor;
 pub(crate) use network::Network;
 
 /// The build that is under test.

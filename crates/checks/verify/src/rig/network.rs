@@ -7,7 +7,7 @@ use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -20,6 +20,8 @@ const SLOW_DELAY: Duration = Duration::from_micros(1500);
 const SLOW_BYTES_PER_SECOND: f64 = 65e6;
 /// A handshake passes, and a page does not.
 const LARGE_BYTES: usize = 4000;
+/// The least that needs a packet of more than 1,500 bytes.
+const JUMBO_BYTES: usize = 1449;
 const CHUNK_BYTES: usize = 64 << 10;
 /// How soon an idle thread notices a change.
 const GLANCE: Duration = Duration::from_millis(20);
@@ -27,8 +29,8 @@ const GLANCE: Duration = Duration::from_millis(20);
 /// One direction between two nodes, shared by all their connections.
 struct Wire {
     cut: AtomicBool,
-    /// Whether a large packet is held back, and with it all that follows in its connection.
-    narrow: AtomicBool,
+    /// A packet of this size or more is held back, and with it all that follows in its connection.
+    too_large: AtomicUsize,
     /// A connection ends when this changes.
     resets: AtomicU64,
     busy_until: Mutex<Instant>,
@@ -54,7 +56,7 @@ impl Network {
     pub fn between(nodes: &[SocketAddr]) -> io::Result<Self> {
         let wire = |_| Wire {
             cut: false.into(),
-            narrow: false.into(),
+            too_large: usize::MAX.into(),
             resets: 0.into(),
             busy_until: Instant::now().into(),
         };
@@ -90,7 +92,12 @@ impl Network {
     /// Has each chosen direction lose large packets, as a switch port with too small an MTU does.
     pub fn narrow(&self, chosen: impl Fn(usize, usize) -> bool) {
         self.wires.has_lost_a_packet.store(false, SeqCst);
-        self.wires(chosen).for_each(|wire| wire.narrow.store(true, SeqCst));
+        self.wires(chosen).for_each(|wire| wire.too_large.store(LARGE_BYTES, SeqCst));
+    }
+
+    /// The same, from the first byte that an ordinary Ethernet packet has no room for.
+    pub fn shrink_mtu(&self, chosen: impl Fn(usize, usize) -> bool) {
+        self.wires(chosen).for_each(|wire| wire.too_large.store(JUMBO_BYTES, SeqCst));
     }
 
     pub fn has_lost_a_packet(&self) -> bool {
@@ -109,7 +116,7 @@ impl Network {
     pub fn heal(&self) {
         self.wires.slow.store(false, SeqCst);
         self.wires(|_, _| true).for_each(|wire| wire.cut.store(false, SeqCst));
-        self.wires(|_, _| true).for_each(|wire| wire.narrow.store(false, SeqCst));
+        self.wires(|_, _| true).for_each(|wire| wire.too_large.store(usize::MAX, SeqCst));
     }
 
     fn wires(&self, chosen: impl Fn(usize, usize) -> bool) -> impl Iterator<Item = &Wire> {
@@ -157,9 +164,10 @@ impl Wires {
                 return Ok(rustix::net::sockopt::set_socket_linger(sink, Some(Duration::ZERO))?);
             }
             let until_due = in_flight.front().map(|(due, _)| due.saturating_duration_since(Instant::now()));
-            let is_large = in_flight.front().is_some_and(|(_, bytes)| bytes.len() >= LARGE_BYTES);
+            let is_large =
+                in_flight.front().is_some_and(|(_, bytes)| bytes.len() >= wire.too_large.load(SeqCst));
             match until_due {
-                _ if is_large && wire.narrow.load(SeqCst) => {
+                _ if is_large => {
                     self.has_lost_a_packet.store(true, SeqCst);
                     thread::sleep(GLANCE);
                 }

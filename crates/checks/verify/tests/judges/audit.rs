@@ -40,3 +40,26 @@ fn a_dropped_node_keeps_to_its_own_view() {
     assert!(!is_sound(&["1 2 1 5 write a"], &[]));
     assert!(!is_sound(&[], &["1 2 1 5 write a", "2 1 1 6 write a"]));
 }
+
+#[test]
+fn logs_that_are_missing_or_empty_prove_nothing() {
+    let broken = |logs: &[(u64, &str)]| {
+        let counts = [("instructions".into(), 9), ("misses".into(), 1)].into();
+        let dials = Some(Dials { counts, ..Dials::default() });
+        let nodes = [1, 2].map(|id| Member { id, dials: dials.clone(), ..Member::default() }).into();
+        let audits = logs.iter().map(|&(node, text)| Log::parse(node, text)).collect();
+        let mut story = Story { audits, ..Story::default() };
+        story.then(Event::Booted).then(Event::Status(Status { view: 1, nodes, ..Status::default() })).broken()
+    };
+    let (writes, reads) = ("1 1 1 5 write a\n", "1 1 1 6 read a\n");
+    assert_eq!(broken(&[(1, writes), (2, reads)]), []);
+    for logs in [
+        &[][..],
+        &[(1, writes)],
+        &[(1, writes), (2, "")],
+        &[(1, writes), (2, "junk\n")],
+        &[(1, reads), (2, reads)],
+    ] {
+        assert_eq!(broken(logs), [Check::OneWriter]);
+    }
+}

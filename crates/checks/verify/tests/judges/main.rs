@@ -4,13 +4,15 @@ mod audit;
 mod availability;
 mod durability;
 mod output;
+mod progress;
+mod results;
 mod tso;
 
 use std::time::Duration;
 
 use spanvm_verify::fault::{Fault, Kind, Target};
 use spanvm_verify::history::{Dials, Entry, Event, Member, Status};
-use spanvm_verify::judge::{Check, Evidence, audit::Log, judge};
+use spanvm_verify::judge::{Check, Evidence, Recovery, Results, audit::Log, judge};
 use spanvm_verify::seal::digest;
 
 /// What a guest with two vCPUs remembers.
@@ -29,6 +31,8 @@ struct Story {
     entries: Vec<Entry>,
     disk: Option<Vec<u8>>,
     audits: Vec<Log>,
+    recoveries: Vec<Recovery>,
+    results: Option<Results>,
 }
 
 impl Story {
@@ -87,6 +91,8 @@ impl Story {
             entries: &self.entries,
             disk: self.disk.as_deref(),
             audits: &self.audits,
+            recoveries: &self.recoveries,
+            results: self.results.as_ref(),
             paths: &[],
         };
         judge(&evidence).violations.iter().map(|violation| violation.check).collect()
@@ -96,7 +102,7 @@ impl Story {
 #[test]
 fn a_run_that_misses_a_path_of_its_scenario_fails() {
     let status = |visits| {
-        let dials = Some(Dials { counts: [("visits".into(), visits)].into() });
+        let dials = Some(Dials { counts: [("visits".into(), visits)].into(), ..Dials::default() });
         let event =
             Event::Status(Status { nodes: vec![Member { dials, ..Member::default() }], ..Status::default() });
         [Entry { at: Duration::ZERO, event }]
