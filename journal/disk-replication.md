@@ -68,6 +68,9 @@ change in it, and a copy gets a seal when it is complete. Recovery takes the new
 sealed copy that this record calls seeded, or that was sealed in that view. Members with no copy keep the record too, so
 that a stale copy is refused even when the good one's folder is missing. Paths carry the run and the node's identity.
 
+That copies differ only if a view left one out was a wrong guess: a folder can be restored from a backup. Copies now carry a counter
+after all, and checksums: see [replica-checksums](replica-checksums.md).
+
 Limits: a stale copy that is offered with no newer folder beside it cannot be told from a good one. A write with no flush
 after it can be lost when a copy's host loses power and recovery picks that copy, as on any disk with a write cache.
 

@@ -12,22 +12,26 @@ use parking_lot::Mutex;
 use spanvm_board::{DiskError, DiskRequest};
 use spanvm_units::{NodeId, View, ViewId};
 
+use crate::pulse::Pulse;
 use crate::{Catalog, Error, Extents, Folder, Health, Import, Message, Outside, Replication, ViewRecord};
 
 /// How often what has failed is tried again.
 const TICK: Duration = Duration::from_secs(2);
-/// How long the host may take over one event before the operator hears of it.
-const STUCK: Duration = Duration::from_secs(30);
+/// How long the thread must have had nothing to do before it scrubs another chunk.
+const IDLE: Duration = Duration::from_millis(100);
+/// How long the host may take over one step of work before its disk counts as stalled.
+const STALLED: Duration = Duration::from_secs(10);
 
 /// A node's handle on the guest's disks. Every node has one, whether or not it is a replica.
 ///
 /// The thread ends, after the work it has been given, when this is dropped.
 pub struct Disks {
+    me: NodeId,
+    /// The last view that was given, which a thread that is stuck has not seen.
+    view: Mutex<ViewRecord>,
     events: Sender<Event>,
     status: Arc<Mutex<Status>>,
-    me: NodeId,
-    /// The present view, if it asks nothing of this node. The thread, which may hang in a file, then has no say.
-    idle_view: Mutex<Option<ViewId>>,
+    pulse: Pulse,
 }
 
 enum Event {
@@ -36,6 +40,7 @@ enum Event {
     Message(NodeId, Message),
     ReadOut(String, Sender<Result<Extents, Error>>),
     Tick,
+    Idle,
 }
 
 /// What the thread shows of itself. The lock is never held across a file operation or a callback.
@@ -43,7 +48,6 @@ enum Event {
 struct Status {
     whole_view: Option<ViewId>,
     health: Health,
-    busy_since: Option<Instant>,
 }
 
 impl Disks {
@@ -60,24 +64,26 @@ impl Disks {
     ) -> Self {
         let (events, queue) = mpsc::channel();
         let status = Arc::new(Mutex::new(Status::default()));
+        let storage = Folder::new(folder.as_ref(), me);
+        let pulse = storage.pulse();
         let driver = Driver {
             folder: folder.as_ref().to_owned(),
             me,
-            replication: Replication::new(me, Folder::new(folder.as_ref(), me)),
+            replication: Replication::new(me, storage),
+            pulse: pulse.clone(),
             outside: Callbacks { send, done },
             status: Arc::clone(&status),
         };
         let thread = std::thread::Builder::new().name("disks".into());
         thread.spawn(move || driver.run(&queue)).expect("the host can start a thread");
-        Self { events, status, me, idle_view: Mutex::default() }
+        Self { me, view: Mutex::default(), events, status, pulse }
     }
 
     /// Forgets every request of the view before. The caller submits again those that its checkpoint holds.
     ///
     /// A replica of the first view must have finished its [`Import`] by now, unless the guest has no disks.
     pub fn enter_view(&self, view: &View) {
-        *self.idle_view.lock() =
-            view.replicas.iter().all(|replica| replica.node != self.me).then_some(view.id);
+        *self.view.lock() = view.into();
         self.post(Event::View(view.into()));
     }
 
@@ -96,18 +102,15 @@ impl Disks {
     /// Whether every copy that this node keeps or fills in a view is complete and synced. When that holds on all
     /// the members, the next view may call every replica seeded.
     pub fn is_whole(&self, view: ViewId) -> bool {
-        *self.idle_view.lock() == Some(view) || self.status.lock().whole_view == Some(view)
+        let given = self.view.lock();
+        (given.id == view && !given.has_fill_for(self.me)) || self.status.lock().whole_view == Some(view)
     }
 
-    /// How the disks are. Each change is also logged.
+    /// How the disks are. It never waits for them.
     pub fn health(&self) -> Health {
-        let status = self.status.lock();
-        match status.busy_since.map(|since| since.elapsed()) {
-            Some(wait) if wait > STUCK && status.health == Health::Good => {
-                Health::Degraded(format!("this node's own disk has not answered for {} s", wait.as_secs()))
-            }
-            _ => status.health.clone(),
-        }
+        let (health, silence) = (self.status.lock().health.clone(), self.pulse.silence());
+        let is_stalled = silence > STALLED && self.view.lock().replica(self.me).is_some();
+        if is_stalled && !matches!(health, Health::MustLeave(_)) { Health::Stalled(silence) } else { health }
     }
 
     /// The content of a disk, on a seeded replica, after the guest has stopped. Unlike the other methods this one
@@ -142,6 +145,7 @@ struct Driver<O> {
     folder: PathBuf,
     me: NodeId,
     replication: Replication<Folder>,
+    pulse: Pulse,
     outside: O,
     status: Arc<Mutex<Status>>,
 }
@@ -150,9 +154,10 @@ impl<O: Outside> Driver<O> {
     fn run(mut self, queue: &Receiver<Event>) {
         let mut next_tick = Instant::now() + TICK;
         loop {
-            match queue.recv_timeout(next_tick.saturating_duration_since(Instant::now())) {
+            let wait = if self.replication.can_scrub() { IDLE } else { TICK };
+            match queue.recv_timeout(wait.min(next_tick.saturating_duration_since(Instant::now()))) {
                 Ok(event) => self.handle(event),
-                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Timeout) => self.handle(Event::Idle),
                 Err(RecvTimeoutError::Disconnected) => return,
             }
             if Instant::now() >= next_tick {
@@ -163,7 +168,6 @@ impl<O: Outside> Driver<O> {
     }
 
     fn handle(&mut self, event: Event) {
-        self.status.lock().busy_since = Some(Instant::now());
         match event {
             Event::View(view) => self.enter_view(view),
             Event::Request(view, request) => self.replication.submit(view, request, &mut self.outside),
@@ -171,11 +175,13 @@ impl<O: Outside> Driver<O> {
                 self.replication.handle_message(from, message, &mut self.outside)
             }
             Event::Tick => self.replication.handle_tick(&mut self.outside),
+            Event::Idle => self.replication.scrub(&mut self.outside),
             Event::ReadOut(serial, reply) => {
                 let extents = self.replication.sealed_copy().map(|copy| copy.extents(&serial));
                 let _ = reply.send(extents.unwrap_or(Err(Error::NoCopy(serial))));
             }
         }
+        self.pulse.beat();
         self.publish();
     }
 
@@ -192,11 +198,11 @@ impl<O: Outside> Driver<O> {
 
     fn publish(&mut self) {
         let (whole_view, health) = (self.replication.whole_view(), self.replication.health());
-        let now = Status { whole_view, health: health.clone(), busy_since: None };
+        let now = Status { whole_view, health: health.clone() };
         let before = std::mem::replace(&mut *self.status.lock(), now);
         match health {
             _ if health == before.health => {}
-            Health::Good => {}
+            Health::Good | Health::Stalled(_) => {}
             Health::Degraded(why) => tracing::error!("{why}"),
             Health::MustLeave(why) => tracing::error!("this node's disk has failed, so it must leave: {why}"),
         }

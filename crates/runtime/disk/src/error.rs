@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use spanvm_units::ViewId;
+use spanvm_units::{NodeId, ViewId};
 
 /// Why an import, an export, a recovery or a message was refused. Each reads as one complete line.
 #[derive(Debug, thiserror::Error)]
@@ -18,6 +18,24 @@ pub enum Error {
         /// The host's answer.
         reason: io::Error,
     },
+    /// A copy's files could not be read. The reason names the file.
+    #[error("cannot read a copy of the disk: {0}")]
+    Copy(io::Error),
+    /// A node did not hand over its copy.
+    #[error("{0}")]
+    Remote(String),
+    /// Some blocks are damaged in every copy that could be read.
+    #[error("{blocks} blocks of the disk are damaged, and no other replica that can be read has them")]
+    Damaged {
+        /// How many.
+        blocks: usize,
+    },
+    /// A record is lost that may have shown the copies to be stale.
+    #[error(
+        "cannot tell whether the copy that was found is up to date ({0}): bring more of the run's nodes back, or \
+         delete that file and take the copy as it is with `spanvm recover-disk --from`"
+    )]
+    CannotTell(String),
     /// A peer sent bytes that are not a message.
     #[error("a peer sent a malformed disk message")]
     Malformed,
@@ -29,12 +47,12 @@ pub enum Error {
     SeveralRuns(String),
     /// The only complete copies had been left behind by the guest.
     #[error(
-        "the copy in {} may lack confirmed writes: in view {view} the disk was kept by node {nodes}; \
-         add the folder of one of those", stale.display()
+        "the copy of node {stale} may lack confirmed writes: in view {view} the disk was kept by node {nodes}; \
+         add the folder of one of those"
     )]
     OnlyStale {
-        /// The best of the copies that were found.
-        stale: PathBuf,
+        /// Who kept the best of the copies that were found.
+        stale: NodeId,
         /// The last view that any folder knows of.
         view: ViewId,
         /// The seeded replicas of that view.

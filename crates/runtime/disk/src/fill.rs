@@ -6,10 +6,11 @@
 
 use std::io;
 
-use crate::Storage;
+use crate::cursor::Cursor;
 use crate::keeper::Keeper;
 use crate::message::Order;
-use crate::sparse::{CHUNK_BYTES, non_zero_extents};
+use crate::sparse::non_zero_extents;
+use crate::{Stamp, Storage};
 
 /// How many chunks may wait for a sync, and so how long a guest's flush can be stuck behind them.
 const CHUNKS_PER_SYNC: u32 = 64;
@@ -18,15 +19,14 @@ const CHUNKS_PER_SYNC: u32 = 64;
 #[derive(Default)]
 pub(crate) struct Fill {
     begun: bool,
-    disk: usize,
-    offset: u64,
+    cursor: Cursor,
     unsynced_chunks: u32,
 }
 
 impl Fill {
-    /// The next order, of which the last is the seal. A chunk of zeros is still an order, so that the answers
-    /// pace the reading as well as the sending.
-    pub fn next_order(&mut self, source: &mut Keeper<impl Storage>) -> io::Result<Order> {
+    /// The next order, of which the last is the seal, as often as it is asked for. A chunk of zeros is still an order,
+    /// so that the answers pace the reading as well as the sending.
+    pub fn next_order(&mut self, source: &mut Keeper<impl Storage>, stamp: Stamp) -> io::Result<Order> {
         source.check_intact()?;
         if !std::mem::replace(&mut self.begun, true) {
             let catalog = source.catalog()?.clone();
@@ -34,22 +34,12 @@ impl Fill {
         }
         if self.unsynced_chunks == CHUNKS_PER_SYNC {
             self.unsynced_chunks = 0;
-            return Ok(Order::Sync);
+            return Ok(Order::Sync(stamp));
         }
-        while let Some(disk_bytes) = source.catalog()?.disks.get(self.disk).map(|disk| disk.bytes) {
-            match source.storage.next_data(self.disk, self.offset)?.filter(|&start| start < disk_bytes) {
-                Some(start) => return self.read_chunk(source, start, disk_bytes),
-                None => (self.disk, self.offset) = (self.disk + 1, 0),
-            }
-        }
-        Ok(Order::Seal)
-    }
-
-    fn read_chunk(&mut self, source: &mut Keeper<impl Storage>, start: u64, end: u64) -> io::Result<Order> {
-        let bytes = CHUNK_BYTES.min(end - start);
-        let chunk = source.read(self.disk, start, bytes as usize)?;
-        self.offset = start + bytes;
+        let Some(span) = self.cursor.next_chunk(source)? else { return Ok(Order::Seal(stamp)) };
+        let chunk = source.read(span)?;
+        self.cursor.pass(span);
         self.unsynced_chunks += 1;
-        Ok(Order::Write { disk: self.disk, extents: non_zero_extents(start, &chunk) })
+        Ok(Order::Write { disk: span.disk, extents: non_zero_extents(span.offset, &chunk) })
     }
 }

@@ -1,25 +1,25 @@
-//! A node's own folder as its storage: one sparse file for each disk.
+//! A node's own folder as its storage: an image for each disk.
 //!
 //! A new copy is made beside the old ones, which go only once it is sealed, because until then one of them may
 //! be the last good copy anywhere.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::FallocateFlags;
-use rustix::io::Errno;
 use spanvm_units::{NodeId, ViewId};
 
-use crate::sparse::{self, CHUNK_BYTES};
-use crate::{Catalog, Error, Extents, RunId, Seal, Storage, ViewRecord, layout};
+use crate::image::Image;
+use crate::layout::{self, at};
+use crate::paced_file::Access;
+use crate::pulse::Pulse;
+use crate::{Catalog, Error, Extents, RunId, Seal, Stamp, Storage, ViewRecord};
 
 /// One life of a node's folder.
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
     me: NodeId,
+    pulse: Pulse,
     copy: Option<OpenCopy>,
 }
 
@@ -28,20 +28,19 @@ struct OpenCopy {
     seal: Seal,
     path: PathBuf,
     images: Vec<Image>,
-}
-
-#[derive(Debug)]
-struct Image {
-    path: PathBuf,
-    file: File,
-    unsynced: bool,
+    is_sealed: bool,
 }
 
 impl Folder {
     /// A folder with no copy open. It need not exist yet.
     pub fn new(path: &Path, me: NodeId) -> Self {
         layout::survive_file_size_limit();
-        Self { path: path.to_owned(), me, copy: None }
+        Self { path: path.to_owned(), me, pulse: Pulse::new(), copy: None }
+    }
+
+    /// Beats whenever a step of work on the copy is done.
+    pub(crate) fn pulse(&self) -> Pulse {
+        self.pulse.clone()
     }
 
     /// Opens the copy that this life of the node imported before boot, and says whether there is one.
@@ -52,35 +51,36 @@ impl Folder {
         if let Some((_, other)) = imports.next() {
             return Err(Error::SeveralRuns(format!("{}, {}", seal.catalog.run, other.catalog.run)));
         }
-        self.copy = Some(OpenCopy::open(path.clone(), seal, false).map_err(Error::on("open", &path))?);
+        self.copy = Some(
+            OpenCopy::open(path.clone(), seal, Access::Write, &self.pulse)
+                .map_err(Error::on("open", &path))?,
+        );
         Ok(true)
     }
 
-    /// The content of a disk of the open copy.
+    /// The content of a disk of the open copy, unchecked.
     pub(crate) fn extents(&self, serial: &str) -> Result<Extents, Error> {
-        let image = self.copy.as_ref().and_then(|copy| copy.images.get(copy.seal.catalog.position(serial)?));
-        Extents::open(&image.ok_or_else(|| Error::NoCopy(serial.to_owned()))?.path)
+        let path =
+            |copy: &OpenCopy| Some(layout::image_path(&copy.path, copy.seal.catalog.position(serial)?));
+        Extents::open(&self.copy.as_ref().and_then(path).ok_or_else(|| Error::NoCopy(serial.to_owned()))?)
     }
 
     fn copy(&mut self) -> &mut OpenCopy {
         self.copy.as_mut().expect("a copy is open")
     }
 
-    fn with_image<T>(&mut self, disk: usize, act: impl FnOnce(&mut Image) -> io::Result<T>) -> io::Result<T> {
-        let image = &mut self.copy().images[disk];
-        act(image).map_err(at(&image.path))
-    }
-
     fn remove_copies_before(&self, run: RunId, view: ViewId) -> Result<(), Error> {
         let older = layout::copies_before(&self.path, run, view)?;
-        older.iter().try_for_each(|copy| layout::remove_copy(copy).map_err(Error::on("remove", copy)))
+        older
+            .iter()
+            .try_for_each(|copy| layout::remove_copy(copy, &self.pulse).map_err(Error::on("remove", copy)))
     }
 
     /// Frees the room of the fills that earlier lives of the node left unfinished.
     fn remove_unsealed_before(&self, run: RunId, view: ViewId) -> io::Result<()> {
         for copy in layout::copies_before(&self.path, run, view).map_err(io::Error::other)? {
             if !layout::seal_path(&copy).try_exists()? {
-                layout::remove_copy(&copy)?;
+                layout::remove_copy(&copy, &self.pulse)?;
             }
         }
         Ok(())
@@ -88,7 +88,7 @@ impl Folder {
 
     fn create_copy(&self, path: &Path, seal: Seal, used_bytes: u64) -> io::Result<OpenCopy> {
         self.remove_unsealed_before(seal.catalog.run, seal.born)?;
-        layout::remove_copy(path)?;
+        layout::remove_copy(path, &self.pulse)?;
         layout::create_directory(path)?;
         // Better not to start than to fill a file system that a good copy may share.
         let room = rustix::fs::statvfs(path)?;
@@ -97,22 +97,25 @@ impl Folder {
             let shortage = format!("no space for {} MiB", used_bytes.div_ceil(1 << 20));
             return Err(io::Error::new(io::ErrorKind::StorageFull, shortage));
         }
-        OpenCopy::open(path.to_owned(), seal, true)
+        OpenCopy::open(path.to_owned(), seal, Access::Create, &self.pulse)
     }
 }
 
 impl OpenCopy {
-    fn open(path: PathBuf, seal: Seal, create: bool) -> io::Result<Self> {
-        let mut images = Vec::new();
-        for (disk, spec) in seal.catalog.disks.iter().enumerate() {
-            let path = layout::image_path(&path, disk);
-            let file = File::options().read(true).write(true).create_new(create).mode(0o600).open(&path)?;
-            if create {
-                file.set_len(spec.bytes)?;
-            }
-            images.push(Image { path, file, unsynced: create });
-        }
-        Ok(Self { seal, path, images })
+    fn open(path: PathBuf, seal: Seal, access: Access, pulse: &Pulse) -> io::Result<Self> {
+        let disks = seal.catalog.disks.iter().enumerate();
+        let images = disks.map(|(disk, spec)| Image::open(&path, disk, spec.bytes, access, pulse));
+        Ok(Self {
+            images: images.collect::<io::Result<_>>()?,
+            seal,
+            path,
+            is_sealed: access != Access::Create,
+        })
+    }
+
+    /// Until it is sealed, nobody will recover from a copy, and one window over each disk saves their syncs.
+    fn close_windows(&mut self) -> io::Result<()> {
+        self.images.iter_mut().filter(|_| self.is_sealed).try_for_each(Image::close_windows)
     }
 }
 
@@ -138,6 +141,8 @@ impl Storage for Folder {
     fn seal_copy(&mut self) -> io::Result<()> {
         let copy = self.copy();
         let (path, run, born) = (layout::seal_path(&copy.path), copy.seal.catalog.run, copy.seal.born);
+        copy.is_sealed = true;
+        copy.close_windows()?;
         // The images' names must be durable before the seal's can be.
         layout::sync_parent(&path).and_then(|()| layout::store(&path, &copy.seal)).map_err(at(&path))?;
         if let Err(error) = self.remove_copies_before(run, born) {
@@ -148,63 +153,36 @@ impl Storage for Folder {
 
     fn abandon_copy(&mut self) {
         let Some(copy) = self.copy.take() else { return };
-        if let Err(error) = layout::remove_copy(&copy.path) {
+        if let Err(error) = layout::remove_copy(&copy.path, &self.pulse) {
             tracing::warn!("cannot remove {}: {error}", copy.path.display());
         }
     }
 
     fn read(&mut self, disk: usize, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.with_image(disk, |image| image.file.read_exact_at(buffer, offset))
+        self.copy().images[disk].read(offset, buffer)
     }
 
     fn write(&mut self, disk: usize, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.with_image(disk, |image| {
-            image.unsynced = true;
-            image.file.write_all_at(data, offset)
-        })
+        self.copy().images[disk].write(offset, data)
     }
 
     fn zero(&mut self, disk: usize, offset: u64, bytes: u64) -> io::Result<()> {
-        self.with_image(disk, |image| {
-            image.unsynced = true;
-            punch_hole(&image.file, offset, bytes)
-        })
+        self.copy().images[disk].zero(offset, bytes)
     }
 
-    fn sync(&mut self) -> io::Result<()> {
-        for image in self.copy().images.iter_mut().filter(|image| image.unsynced) {
-            image.file.sync_data().map_err(at(&image.path))?;
-            image.unsynced = false;
-        }
-        Ok(())
+    /// The stamp goes with the last disk, which is the one that a job flushes, and so costs no sync of its own.
+    fn sync(&mut self, stamp: Stamp) -> io::Result<()> {
+        let Some((last, others)) = self.copy().images.split_last_mut() else { return Ok(()) };
+        others.iter_mut().try_for_each(|image| image.sync(None))?;
+        last.sync(Some(stamp))?;
+        self.copy().close_windows()
     }
 
     fn next_data(&mut self, disk: usize, from: u64) -> io::Result<Option<u64>> {
-        self.with_image(disk, |image| sparse::next_data(&image.file, from))
+        self.copy().images[disk].next_data(from)
     }
 
     fn used_bytes(&mut self) -> io::Result<u64> {
-        self.copy().images.iter().map(|image| Ok(image.file.metadata()?.blocks() * 512)).sum()
+        self.copy().images.iter().map(Image::used_bytes).sum()
     }
-}
-
-fn punch_hole(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
-    if bytes == 0 {
-        return Ok(());
-    }
-    match rustix::fs::fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, bytes) {
-        Err(Errno::NOTSUP | Errno::NOSYS) => {
-            let (zeros, end) = (vec![0; CHUNK_BYTES as usize], offset + bytes);
-            let mut starts = (offset..end).step_by(zeros.len());
-            starts.try_for_each(|start| {
-                file.write_all_at(&zeros[..CHUNK_BYTES.min(end - start) as usize], start)
-            })
-        }
-        other => Ok(other?),
-    }
-}
-
-/// For `map_err`: puts the path into an error, which is what the operator needs to know.
-fn at(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
-    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }

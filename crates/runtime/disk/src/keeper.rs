@@ -9,8 +9,10 @@ use std::io;
 
 use spanvm_units::NodeId;
 
+use crate::cursor::Cursor;
 use crate::message::{Order, Outcome};
-use crate::{Catalog, RunId, Seal, Storage, ViewRecord};
+use crate::sparse::CHUNK_BYTES;
+use crate::{Catalog, Damage, RunId, Seal, Span, Stamp, Storage, ViewRecord};
 
 pub(crate) struct Keeper<S> {
     pub me: NodeId,
@@ -22,12 +24,18 @@ pub(crate) struct Keeper<S> {
     filling: bool,
     view_recorded: bool,
     sync_failure: Option<String>,
+    /// The latest that the primaries have sent.
+    stamp: Stamp,
+    /// The last damage that was found, until someone takes it to be mended.
+    damage: Option<Span>,
+    scrubbed: Cursor,
 }
 
 impl<S: Storage> Keeper<S> {
     pub fn new(me: NodeId, storage: S) -> Self {
-        let view = ViewRecord::default();
-        Self { me, view, storage, sealed: false, filling: false, view_recorded: false, sync_failure: None }
+        let (view, sealed, filling, view_recorded, sync_failure, stamp, damage, scrubbed) =
+            Default::default();
+        Self { me, view, storage, sealed, filling, view_recorded, sync_failure, stamp, damage, scrubbed }
     }
 
     pub fn enter_view(&mut self, view: ViewRecord) {
@@ -52,17 +60,45 @@ impl<S: Storage> Keeper<S> {
 
     pub fn carry_out(&mut self, order: &Order) -> Outcome {
         self.try_order(order).map_err(|error| {
+            self.note_damage(&error);
             self.abandon_fill();
             error.to_string()
         })
     }
 
-    pub fn read(&mut self, disk: usize, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {
-        self.catalog()?.check_range(disk, offset, bytes as u64)?;
-        self.check_intact()?;
-        let mut data = vec![0; bytes];
-        self.storage.read(disk, offset, &mut data)?;
-        Ok(data)
+    pub fn read(&mut self, span: Span) -> io::Result<Vec<u8>> {
+        self.try_read(span).inspect_err(|error| self.note_damage(error))
+    }
+
+    /// Reads what another copy has lost. Damage here is not taken to be mended, since that copy cannot.
+    pub fn read_for_peer(&mut self, span: Span) -> Result<Vec<u8>, String> {
+        if !self.sealed || span.bytes > CHUNK_BYTES {
+            return Err("it has no such blocks to give".into());
+        }
+        self.try_read(span).map_err(|error| error.to_string())
+    }
+
+    /// Checks the next chunk of a sealed copy, so that damage is found while another copy can still mend it.
+    /// Only a failure that is not damage is returned.
+    pub fn scrub(&mut self) -> io::Result<()> {
+        if !self.can_scrub() {
+            return Ok(());
+        }
+        let mut cursor = std::mem::take(&mut self.scrubbed);
+        let Some(span) = cursor.next_chunk(self)? else { return Ok(()) };
+        let error = self.read(span).err();
+        let damage = error.as_ref().and_then(Damage::span_of);
+        cursor.pass(damage.unwrap_or(span));
+        self.scrubbed = cursor;
+        error.filter(|_| damage.is_none()).map_or(Ok(()), Err)
+    }
+
+    pub fn can_scrub(&self) -> bool {
+        self.sealed && self.sync_failure.is_none() && self.catalog().is_ok_and(|it| !it.disks.is_empty())
+    }
+
+    pub fn take_damage(&mut self) -> Option<Span> {
+        self.damage.take().filter(|_| self.sealed)
     }
 
     /// What this node's copy holds, unless it has none that belongs to this view.
@@ -74,6 +110,21 @@ impl<S: Storage> Keeper<S> {
     /// Refuses a copy that may have lost writes which it had accepted.
     pub fn check_intact(&self) -> io::Result<()> {
         self.sync_failure.as_deref().map_or(Ok(()), |reason| Err(io::Error::other(reason)))
+    }
+
+    fn note_damage(&mut self, error: &io::Error) {
+        if let Some(span) = Damage::span_of(error) {
+            tracing::warn!("{error}");
+            self.damage = Some(span);
+        }
+    }
+
+    fn try_read(&mut self, Span { disk, offset, bytes }: Span) -> io::Result<Vec<u8>> {
+        self.catalog()?.check_range(disk, offset, bytes)?;
+        self.check_intact()?;
+        let mut data = vec![0; bytes as usize];
+        self.storage.read(disk, offset, &mut data)?;
+        Ok(data)
     }
 
     fn try_order(&mut self, order: &Order) -> io::Result<()> {
@@ -91,15 +142,16 @@ impl<S: Storage> Keeper<S> {
                 self.catalog()?.check_range(disk, offset, bytes)?;
                 self.storage.zero(disk, offset, bytes)
             }
-            Order::Sync => self.sync(),
+            &Order::Sync(stamp) => self.sync(stamp),
             Order::Begin { catalog, used_bytes } => self.begin(catalog, *used_bytes),
-            Order::Seal => self.seal(),
+            &Order::Seal(stamp) => self.seal(stamp),
         }
     }
 
-    fn sync(&mut self) -> io::Result<()> {
+    fn sync(&mut self, stamp: Stamp) -> io::Result<()> {
         self.check_intact()?;
-        self.storage.sync().inspect_err(|error| self.sync_failure = Some(error.to_string()))
+        self.stamp = self.stamp.merge(stamp);
+        self.storage.sync(self.stamp).inspect_err(|error| self.sync_failure = Some(error.to_string()))
     }
 
     fn begin(&mut self, catalog: &Catalog, used_bytes: u64) -> io::Result<()> {
@@ -114,8 +166,8 @@ impl<S: Storage> Keeper<S> {
         Ok(())
     }
 
-    fn seal(&mut self) -> io::Result<()> {
-        self.sync()?;
+    fn seal(&mut self, stamp: Stamp) -> io::Result<()> {
+        self.sync(stamp)?;
         self.storage.seal_copy()?;
         self.filling = false;
         self.sealed = true;

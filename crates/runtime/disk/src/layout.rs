@@ -3,6 +3,7 @@
 //! ```text
 //! disks/run-RUN/view-NODE.json                the last view that a life of the node entered
 //! disks/run-RUN/copy-BORN-NODE/0.img, 1.img…  a copy
+//! disks/run-RUN/copy-BORN-NODE/0.sums…        its checksums; the last disk's hold its stamp too
 //! disks/run-RUN/copy-BORN-NODE/seal.json      there only while the copy is complete
 //! ```
 //!
@@ -10,6 +11,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once};
 
@@ -17,7 +19,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use spanvm_units::{NodeId, ViewId};
 
-use crate::{Error, RunId, Seal, ViewRecord};
+use crate::pulse::Pulse;
+use crate::{Error, RunId, Seal};
 
 pub(crate) fn run_path(folder: &Path, run: RunId) -> PathBuf {
     folder.join(format!("disks/run-{run}"))
@@ -35,19 +38,38 @@ pub(crate) fn image_path(copy: &Path, disk: usize) -> PathBuf {
     copy.join(format!("{disk}.img"))
 }
 
+pub(crate) fn sums_path(copy: &Path, disk: usize) -> PathBuf {
+    copy.join(format!("{disk}.sums"))
+}
+
 pub(crate) fn seal_path(copy: &Path) -> PathBuf {
     copy.join("seal.json")
 }
 
-/// The sealed copies in a folder, of every run.
+/// The sealed copies in a folder, of every run. One whose seal cannot be read is not among them.
 pub(crate) fn sealed_copies(folder: &Path) -> Result<Vec<(PathBuf, Seal)>, Error> {
-    let mut found = Vec::new();
-    for run in entries(&folder.join("disks"), "run-")? {
-        for (copy, _) in entries(&run.0, "copy-")? {
-            found.extend(load(&seal_path(&copy))?.map(|seal| (copy, seal)));
+    let runs = entries(&folder.join("disks"), "run-")?;
+    let copies = runs.iter().flat_map(|(run, _)| entries(run, "copy-").unwrap_or_default());
+    Ok(copies
+        .filter_map(|(copy, _)| Some((load_seal(folder, &copy).ok()??, copy)))
+        .map(|(seal, copy)| (copy, seal))
+        .collect())
+}
+
+/// A copy's seal, if it has one. It must agree with the copy's path.
+pub(crate) fn load_seal(folder: &Path, copy: &Path) -> Result<Option<Seal>, Error> {
+    let path = seal_path(copy);
+    match load::<Seal>(&path)? {
+        Some(seal) if copy_path(folder, &seal) != copy => {
+            Err(Error::on("use", &path)(io::Error::other("it is another copy's")))
         }
+        seal => Ok(seal),
     }
-    Ok(found)
+}
+
+/// A run's copies in a folder, sealed or not.
+pub(crate) fn copies(folder: &Path, run: RunId) -> Result<Vec<PathBuf>, Error> {
+    copies_before(folder, run, ViewId(u32::MAX))
 }
 
 /// A run's copies in a folder, sealed or not, that were begun before a view.
@@ -57,13 +79,11 @@ pub(crate) fn copies_before(folder: &Path, run: RunId, view: ViewId) -> Result<V
     Ok(copies.filter(|(_, name)| born(name).is_some_and(|born| born < view)).map(|(path, _)| path).collect())
 }
 
-/// A run's records in a folder: one for each life of the node.
-pub(crate) fn view_records(folder: &Path, run: RunId) -> Result<Vec<ViewRecord>, Error> {
+/// The files of a run's records in a folder, each with the life of the node that wrote it.
+pub(crate) fn records(folder: &Path, run: RunId) -> Result<Vec<(PathBuf, NodeId)>, Error> {
+    let node = |name: &str| name.strip_suffix(".json")?.parse().ok().map(NodeId);
     let files = entries(&run_path(folder, run), "view-")?.into_iter();
-    files
-        .filter(|(_, name)| name.ends_with(".json"))
-        .filter_map(|(path, _)| load(&path).transpose())
-        .collect()
+    Ok(files.filter_map(|(path, name)| Some((path, node(&name)?))).collect())
 }
 
 /// Replaces a small file, so that a loss of power leaves either the old one or the new one.
@@ -86,10 +106,29 @@ pub(crate) fn create_directory(path: &Path) -> io::Result<()> {
 }
 
 /// Removes a copy. The seal goes first, so that what a loss of power leaves is not taken for a complete copy.
-pub(crate) fn remove_copy(copy: &Path) -> io::Result<()> {
+pub(crate) fn remove_copy(copy: &Path, pulse: &Pulse) -> io::Result<()> {
     let seal = seal_path(copy);
     if_present(fs::remove_file(&seal).and_then(|()| sync_parent(&seal)))?;
+    for entry in fs::read_dir(copy).into_iter().flatten().flatten() {
+        // Whatever this leaves is removed below.
+        let _ = shrink(&entry, pulse);
+    }
     if_present(fs::remove_dir_all(copy)).map(drop)
+}
+
+/// Frees a file's room in steps, since freeing a terabyte at once would look like a hung disk.
+fn shrink(entry: &fs::DirEntry, pulse: &Pulse) -> io::Result<()> {
+    const STEP_BYTES: u64 = 1 << 30;
+    let metadata = entry.metadata()?;
+    // Another name for the file may be someone's backup.
+    if metadata.is_file() && metadata.nlink() == 1 && metadata.blocks() * 512 > STEP_BYTES {
+        let file = File::options().write(true).open(entry.path())?;
+        for steps in (0..metadata.len().div_ceil(STEP_BYTES)).rev() {
+            file.set_len(steps * STEP_BYTES)?;
+            pulse.beat();
+        }
+    }
+    Ok(())
 }
 
 /// Makes a write beyond the process's file-size limit an error like any other. By default it kills the process.
@@ -115,7 +154,12 @@ pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Error> {
+/// For `map_err`: puts the path into an error, which is what the operator needs to know.
+pub(crate) fn at(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+pub(crate) fn load<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Error> {
     let parsed = fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
     if_present(parsed).map_err(Error::on("read", path))
 }

@@ -1,28 +1,38 @@
 //! The guest's disks.
 //!
 //! A **replica** is a node that the view tells to keep the disks, and its **copy** is a sparse file for each of
-//! them, in the node's own folder. A copy is **sealed** once it is complete and synced. The node with the devices
+//! them, with checksums, in the node's own folder. A copy is **sealed** once it is complete and synced. The node with the devices
 //! is the **primary**: it serves reads from its own copy, and sends every change to all the replicas.
 //!
 //! | When | What |
 //! |---|---|
 //! | Before boot | The client reads [`Extents`] and each replica of the first view writes them to an [`Import`]. |
 //! | While the guest runs | [`Disks`] runs the [`Replication`] state machine over a [`Folder`], on a thread. |
-//! | When it has stopped | The client has [`choose_copy`] pick one, and [`read_copy`] feed an [`Export`]. [`discard`] frees them. |
-//! | With only the folders left | [`recover`] does the choosing and the export in one. |
+//! | When it has stopped | The client gathers the nodes' [`Holdings`], and has [`recover_from`] feed an [`Export`]. [`discard`] frees them. |
+//! | With only the folders left | [`recover`] does the same. |
 
 mod catalog;
+mod checksums;
+mod cursor;
 mod disks;
 mod error;
+mod fetch;
 mod fill;
 mod folder;
+mod follower;
+mod holdings;
+mod image;
 mod keeper;
 mod layout;
 mod message;
+mod paced_file;
 mod primary;
+mod pulse;
 mod recovery;
 mod replication;
+mod salvage;
 mod sparse;
+mod stamp;
 mod storage;
 mod transfer;
 
@@ -30,10 +40,14 @@ pub use catalog::{Catalog, DiskSpec, RunId};
 pub use disks::Disks;
 pub use error::Error;
 pub use folder::Folder;
+pub use holdings::{Holdings, SealedCopy};
+pub use image::Piece;
 pub use layout::survive_file_size_limit;
 pub use message::Message;
-pub use recovery::{Holdings, Recovered, choose_copy, discard, read_copy, recover};
+pub use recovery::{Recovered, discard, recover, recover_from};
 pub use replication::{Health, Outside, Replication};
+pub use salvage::{Sink, Source};
 pub use sparse::{Extent, Extents};
-pub use storage::{Seal, Storage, ViewRecord};
+pub use stamp::{FlushNumber, Stamp};
+pub use storage::{Damage, Seal, Span, Storage, ViewRecord};
 pub use transfer::{Export, Import};

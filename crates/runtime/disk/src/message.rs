@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use spanvm_units::ViewId;
 
-use crate::{Catalog, Error, Extent, RunId};
+use crate::{Catalog, Error, Extent, RunId, Span, Stamp};
 
 /// One message between two nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +24,14 @@ pub(crate) enum Body {
     Witness(RunId),
     /// To a replica: it failed where another did not, and holds the guest up.
     Leave(String),
+    /// To the primary: these blocks of my copy are damaged.
+    Damaged(Span),
+    /// To the primary: my copy cannot be read, and not for damage that a write would mend.
+    Unreadable(String),
+    /// To a replica: these blocks of the primary's copy are damaged.
+    Fetch(Span),
+    /// To the primary: the reply to that.
+    Fetched(Result<serde_bytes::ByteBuf, String>),
 }
 
 /// Success, or the reason in words.
@@ -34,9 +42,22 @@ pub(crate) type Outcome = Result<(), String>;
 pub(crate) enum Order {
     Write { disk: usize, extents: Vec<Extent> },
     Zero { disk: usize, offset: u64, bytes: u64 },
-    Sync,
+    Sync(Stamp),
     Begin { catalog: Catalog, used_bytes: u64 },
-    Seal,
+    Seal(Stamp),
+}
+
+impl Order {
+    /// Whether it changes any byte of a span.
+    pub fn touches(&self, span: Span) -> bool {
+        match *self {
+            Self::Write { disk, ref extents } => extents.iter().any(|extent| {
+                span.overlaps(Span { disk, offset: extent.offset, bytes: extent.data.len() as u64 })
+            }),
+            Self::Zero { disk, offset, bytes } => span.overlaps(Span { disk, offset, bytes }),
+            Self::Sync(_) | Self::Begin { .. } | Self::Seal(_) => false,
+        }
+    }
 }
 
 impl Message {

@@ -9,6 +9,9 @@
 //! tick, and the replica that failed is asked to leave. At most one is asked in a view, so a disk that fills up
 //! under all of them cannot stop them all. A replica that the cluster cannot do without is never asked, and its
 //! failure is the guest's error. A copy that fails while it is being filled holds nothing up.
+//!
+//! Damaged blocks in any copy are written again from another. A replica whose copy cannot be mended is asked to
+//! leave in the same way.
 
 use std::collections::VecDeque;
 use std::io::ErrorKind;
@@ -16,45 +19,28 @@ use std::io::ErrorKind;
 use spanvm_board::{DiskError, DiskOp, DiskRequest};
 use spanvm_units::NodeId;
 
-use crate::fill::Fill;
+use crate::fetch::{Fetch, Unmended};
+use crate::follower::{Follower, Sent};
 use crate::keeper::Keeper;
 use crate::message::{Body, Message, Order, Outcome};
-use crate::{Extent, Health, Outside, Storage, ViewRecord};
-
-/// How many of a fill's orders may be unanswered. It bounds what checkpoints can queue behind on the lane.
-const FILL_WINDOW: usize = 8;
+use crate::{Damage, Extent, FlushNumber, Health, Outside, Span, Stamp, Storage, ViewRecord};
 
 #[derive(Default)]
 pub(crate) struct Primary {
     others: Vec<Follower>,
     /// Changes not yet reported, oldest first.
     changes: VecDeque<Change>,
-    /// Reads that this node's copy failed, and that wait for another node to take the devices.
-    failed_reads: Vec<DiskRequest>,
+    /// The last flush that was ordered, and the last that was reported done.
+    stamp: Stamp,
+    /// Reads that this node's copy failed, by their ids. They wait until it is mended, or another node has the devices.
+    failed_reads: Vec<(u64, Span)>,
+    fetch: Option<Fetch>,
     /// The replica that has been asked to leave, and why.
     leaving: Option<(NodeId, String)>,
     /// Why the guest was given an error, unless a change has succeeded since.
     guest_error: Option<String>,
-}
-
-/// Another replica.
-struct Follower {
-    node: NodeId,
-    copy: CopyState,
-    unanswered: VecDeque<Sent>,
-}
-
-enum CopyState {
-    Sealed,
-    Filling(Fill),
-    Abandoned(String),
-}
-
-#[derive(PartialEq)]
-enum Sent {
-    Change(u64),
-    Fill,
-    Seal,
+    /// The last flaw in a copy that nothing could be done about.
+    flaw: Option<String>,
 }
 
 struct Change {
@@ -69,23 +55,18 @@ struct Change {
 
 impl Primary {
     pub fn new(view: &ViewRecord) -> Self {
-        let others = view.replicas.iter().filter(|replica| replica.node != view.primary).map(|replica| {
-            let copy = if replica.seeded { CopyState::Sealed } else { CopyState::Filling(Fill::default()) };
-            Follower { node: replica.node, copy, unanswered: VecDeque::new() }
-        });
-        Self { others: others.collect(), ..Self::default() }
+        let others = view.replicas.iter().filter(|replica| replica.node != view.primary).map(Follower::new);
+        let stamp = Stamp { synced: FlushNumber { view: view.id, count: 0 }, ..Stamp::default() };
+        Self { others: others.collect(), stamp, ..Self::default() }
     }
 
     pub fn is_whole(&self) -> bool {
-        self.others.iter().all(|other| matches!(other.copy, CopyState::Sealed))
+        self.others.iter().all(Follower::is_sealed)
     }
 
     pub fn health(&self, me: NodeId) -> Health {
-        let abandoned = self.others.iter().find_map(|other| match &other.copy {
-            CopyState::Abandoned(why) => {
-                Some(format!("node {} cannot take a copy of the disks: {why}", other.node))
-            }
-            _ => None,
+        let abandoned = self.others.iter().find_map(|other| {
+            Some(format!("node {} cannot take a copy of the disks: {}", other.node, other.abandoned()?))
         });
         let disputed =
             self.changes.front().and_then(|change| change.failure.as_ref().filter(|_| change.kept));
@@ -95,98 +76,205 @@ impl Primary {
             (.., Some((node, why))) => {
                 Health::Degraded(format!("disk writes are waiting for node {node}: {why}"))
             }
-            _ => abandoned.map_or(Health::Good, Health::Degraded),
+            _ => abandoned.or_else(|| self.flaw.clone()).map_or(Health::Good, Health::Degraded),
         }
     }
 
     pub fn submit(&mut self, request: DiskRequest, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
-        let disk = request.disk;
-        let order = match request.op {
-            DiskOp::Read { offset, len } => return self.read(request, offset, len as usize, own, out),
+        let DiskRequest { id, disk, op } = request;
+        let order = match op {
+            DiskOp::Read { offset, len } => {
+                return self.read(id, Span { disk, offset, bytes: len.into() }, own, out);
+            }
             DiskOp::Write { offset, data } => {
                 Order::Write { disk, extents: vec![Extent { offset, data: data.into() }] }
             }
             DiskOp::Zero { offset, len } => Order::Zero { disk, offset, bytes: len.into() },
-            DiskOp::Flush => Order::Sync,
+            DiskOp::Flush => Order::Sync(Stamp::default()),
         };
-        self.distribute(request.id, order, own, out);
+        self.distribute(id, order, own, out);
     }
 
-    pub fn handle_answer(&mut self, from: NodeId, outcome: Outcome) {
-        let Some(other) = self.others.iter_mut().find(|other| other.node == from) else { return };
-        let Some(sent) = other.unanswered.pop_front() else { return };
-        if let Sent::Change(id) = sent {
-            let position = self.changes.partition_point(|change| change.id < id);
-            let change = &mut self.changes[position];
-            change.unanswered -= 1;
-            if let CopyState::Sealed = other.copy {
-                return change.count(from, outcome);
+    /// Takes what another replica says.
+    pub fn handle_message(
+        &mut self,
+        from: NodeId,
+        body: Body,
+        own: &mut Keeper<impl Storage>,
+        out: &mut impl Outside,
+    ) {
+        match body {
+            Body::Answer(outcome) => self.handle_answer(from, outcome, own, out),
+            Body::Damaged(span) => self.mend_other(from, span, own, out),
+            Body::Unreadable(why) if self.others.iter().any(|other| other.node == from) => {
+                self.handle_bad_disk(from, why, own, out)
             }
+            Body::Fetched(reply) => self.handle_fetched(from, reply.map(|data| data.into_vec()), own, out),
+            Body::Unreadable(_) | Body::Order(_) | Body::Witness(_) | Body::Leave(_) | Body::Fetch(_) => {}
         }
-        match (&other.copy, outcome) {
-            (CopyState::Filling(_), Err(why)) => other.copy = CopyState::Abandoned(why),
-            (CopyState::Filling(_), Ok(())) if sent == Sent::Seal => other.copy = CopyState::Sealed,
-            _ => {}
+    }
+
+    /// A replica's disk has failed outside any request.
+    pub fn handle_bad_disk(
+        &mut self,
+        node: NodeId,
+        why: String,
+        own: &Keeper<impl Storage>,
+        out: &mut impl Outside,
+    ) {
+        self.flaw = Some(format!("the disk of node {node} is failing: {why}"));
+        if self.can_spare(node, &own.view) {
+            self.ask_to_leave(node, why, own, out);
         }
     }
 
     /// Tries again whatever has failed, since room may have been made.
     pub fn handle_tick(&mut self, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
+        for id in Vec::from_iter(self.others.iter_mut().flat_map(Follower::release_if_silent)) {
+            self.change(id).unanswered -= 1;
+        }
+        // A change that has just been released is done, and must not be made again.
+        self.report_changes(own, out);
         if self.changes.iter().all(|change| change.unanswered == 0) {
             for change in std::mem::take(&mut self.changes) {
                 self.distribute(change.id, change.order, own, out);
             }
         }
-        for request in std::mem::take(&mut self.failed_reads) {
-            self.submit(request, own, out);
-        }
+        self.retry_reads(own, out);
         // Last, because a fill's first order must reach the replica before any change does.
-        for other in &mut self.others {
-            if matches!(other.copy, CopyState::Abandoned(_)) && other.unanswered.is_empty() {
-                other.copy = CopyState::Filling(Fill::default());
-            }
-        }
+        self.others.iter_mut().for_each(Follower::restart_abandoned_fill);
     }
 
     /// Does all that the last event has made possible.
     pub fn advance(&mut self, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
         self.report_changes(own, out);
         for other in &mut self.others {
-            other.continue_fill(own, out);
+            other.continue_fill(own, self.stamp, out);
+        }
+        // Damage that is passed over here is found again, by the read that waits or by the scrub.
+        if let Some(span) = own.take_damage().filter(|_| self.fetch.is_none()) {
+            self.mend_own(span, own, out);
         }
     }
 
-    fn read(
+    fn handle_answer(
         &mut self,
-        request: DiskRequest,
-        offset: u64,
-        bytes: usize,
+        from: NodeId,
+        outcome: Outcome,
+        own: &Keeper<impl Storage>,
+        out: &mut impl Outside,
+    ) {
+        let Some(other) = self.others.iter_mut().find(|other| other.node == from) else { return };
+        match (other.handle_answer(&outcome), other.is_sealed(), outcome) {
+            (Some(Sent::Change(id)), is_sealed, outcome) => {
+                let change = self.change(id);
+                change.unanswered -= 1;
+                if is_sealed {
+                    change.count(from, outcome);
+                }
+            }
+            (Some(Sent::Mend), _, Err(why)) => self.handle_bad_disk(from, why, own, out),
+            _ => {}
+        }
+    }
+
+    fn change(&mut self, id: u64) -> &mut Change {
+        let position = self.changes.partition_point(|change| change.id < id);
+        &mut self.changes[position]
+    }
+
+    fn read(&mut self, id: u64, span: Span, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
+        let error = match own.read(span) {
+            Ok(data) => return out.done(own.view.id, id, Ok(data)),
+            Err(error) => error,
+        };
+        let can_mend = Damage::span_of(&error).is_some() && self.others.iter().any(Follower::is_sealed);
+        let another_can = error.kind() != ErrorKind::InvalidInput && self.can_spare(own.me, &own.view);
+        if can_mend || (another_can && self.leaving.get_or_insert((own.me, error.to_string())).0 == own.me) {
+            self.failed_reads.push((id, span));
+        } else {
+            self.guest_error = Some(error.to_string());
+            out.done(own.view.id, id, Err(DiskError));
+        }
+    }
+
+    fn retry_reads(&mut self, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
+        for (id, span) in std::mem::take(&mut self.failed_reads) {
+            self.read(id, span, own, out);
+        }
+    }
+
+    /// The blocks join the replica's stream of orders as a fill's do, so later changes land on top of them.
+    fn mend_other(
+        &mut self,
+        node: NodeId,
+        span: Span,
         own: &mut Keeper<impl Storage>,
         out: &mut impl Outside,
     ) {
-        let error = match own.read(request.disk, offset, bytes) {
-            Ok(data) => return out.done(own.view.id, request.id, Ok(data)),
-            Err(error) => error,
+        let Some(other) = self.others.iter_mut().find(|other| other.node == node && other.is_sealed()) else {
+            return;
         };
-        let another_can = error.kind() != ErrorKind::InvalidInput && self.can_spare(own.me, &own.view);
-        if another_can && self.leaving.get_or_insert((own.me, error.to_string())).0 == own.me {
-            self.failed_reads.push(request);
-        } else {
-            self.guest_error = Some(error.to_string());
-            out.done(own.view.id, request.id, Err(DiskError));
+        match own.read_for_peer(span) {
+            Ok(data) => other.send(own.view.id, span.order_to_write(data), Sent::Mend, out),
+            Err(why) => self.flaw = Some(format!("damage on node {node} cannot be mended: {why}")),
+        }
+    }
+
+    fn mend_own(&mut self, span: Span, own: &Keeper<impl Storage>, out: &mut impl Outside) {
+        let Some(source) = self.others.iter().find(|other| other.is_sealed()) else {
+            return self.flaw = Some(format!("the only copy of the disks, on node {}, is damaged", own.me));
+        };
+        self.fetch = Some(Fetch::new(source.node, span));
+        out.send(source.node, Message { view: own.view.id, body: Body::Fetch(span) });
+    }
+
+    fn handle_fetched(
+        &mut self,
+        from: NodeId,
+        reply: Result<Vec<u8>, String>,
+        own: &mut Keeper<impl Storage>,
+        out: &mut impl Outside,
+    ) {
+        let Some(fetch) = self.fetch.take_if(|fetch| fetch.from == from) else { return };
+        let damaged = fetch.span;
+        let why = match fetch.finish(reply, own) {
+            Ok(()) => return self.retry_reads(own, out),
+            Err(Unmended::Lost(why)) => self.flaw.insert(why).clone(),
+            Err(Unmended::OwnDisk(why)) => {
+                self.handle_bad_disk(own.me, why.clone(), own, out);
+                if self.leaving.as_ref().is_some_and(|(node, _)| *node == own.me) {
+                    return;
+                }
+                why
+            }
+        };
+        for (id, _) in self.failed_reads.extract_if(.., |(_, span)| span.overlaps(damaged)) {
+            self.guest_error = Some(why.clone());
+            out.done(own.view.id, id, Err(DiskError));
         }
     }
 
     /// The others are told first, so that all the replicas work at once.
-    fn distribute(&mut self, id: u64, order: Order, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
+    fn distribute(
+        &mut self,
+        id: u64,
+        mut order: Order,
+        own: &mut Keeper<impl Storage>,
+        out: &mut impl Outside,
+    ) {
         assert!(
             self.changes.back().is_none_or(|last| last.id < id),
             "changes come in the order of their ids"
         );
+        if let Order::Sync(stamp) = &mut order {
+            self.stamp.synced.count += 1;
+            *stamp = self.stamp;
+        }
+        self.fetch.iter_mut().for_each(|fetch| fetch.handle_change(&order));
         let mut change = Change { id, order, unanswered: 0, kept: false, failure: None };
-        for other in self.others.iter_mut().filter(|other| !matches!(other.copy, CopyState::Abandoned(_))) {
-            out.send(other.node, Message { view: own.view.id, body: Body::Order(change.order.clone()) });
-            other.unanswered.push_back(Sent::Change(id));
+        for other in self.others.iter_mut().filter(|other| other.abandoned().is_none()) {
+            other.send(own.view.id, change.order.clone(), Sent::Change(id), out);
             change.unanswered += 1;
         }
         let outcome = own.carry_out(&change.order);
@@ -199,6 +287,9 @@ impl Primary {
             match change.failure.clone() {
                 None => {
                     self.guest_error = None;
+                    if let Order::Sync(stamp) = change.order {
+                        self.stamp.confirmed = stamp.synced;
+                    }
                     out.done(own.view.id, change.id, Ok(Vec::new()));
                 }
                 Some((node, why)) if !change.kept || !self.can_spare(node, &own.view) => {
@@ -238,28 +329,6 @@ impl Change {
         match outcome {
             Ok(()) => self.kept = true,
             Err(why) => self.failure = Some((sealed_copy, why)),
-        }
-    }
-}
-
-impl Follower {
-    fn continue_fill(&mut self, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
-        let CopyState::Filling(fill) = &mut self.copy else { return };
-        // A seal that is on its way must be heard out, whatever happens to the source meanwhile.
-        if self.unanswered.contains(&Sent::Seal) {
-            return;
-        }
-        for _ in self.unanswered.iter().filter(|&sent| *sent == Sent::Fill).count()..FILL_WINDOW {
-            let order = match fill.next_order(own) {
-                Ok(order) => order,
-                Err(error) => return self.copy = CopyState::Abandoned(format!("the source failed: {error}")),
-            };
-            let last = matches!(order, Order::Seal);
-            self.unanswered.push_back(if last { Sent::Seal } else { Sent::Fill });
-            out.send(self.node, Message { view: own.view.id, body: Body::Order(order) });
-            if last {
-                return;
-            }
         }
     }
 }

@@ -4,6 +4,8 @@
 //! entered it. So a primary that has been replaced can reach only a replica that has not yet heard from its
 //! successor, and only with committed changes, which the successor is about to make again.
 
+use std::time::Duration;
+
 use spanvm_board::{DiskError, DiskRequest};
 use spanvm_units::{NodeId, ViewId};
 
@@ -31,6 +33,8 @@ pub enum Health {
     /// This node's disk has failed and another replica's has not. The guest's writes wait until it works again
     /// or a view leaves this node out, so the node should stop as soon as the guest can survive that.
     MustLeave(String),
+    /// This node is a replica, and its disk has finished nothing for so long. The guest's writes wait for it.
+    Stalled(Duration),
 }
 
 enum Input {
@@ -86,7 +90,24 @@ impl<S: Storage> Replication<S> {
         if let Some(primary) = &mut self.primary {
             primary.handle_tick(&mut self.keeper, out);
         }
+        self.scrub(out);
+    }
+
+    /// Checks one more chunk of this node's copy. Each tick does, so call it only when there is nothing else to do.
+    pub fn scrub(&mut self, out: &mut impl Outside) {
+        match (self.keeper.scrub(), &mut self.primary) {
+            (Ok(()), _) => {}
+            (Err(error), Some(primary)) => {
+                primary.handle_bad_disk(self.keeper.me, error.to_string(), &self.keeper, out)
+            }
+            (Err(error), None) => self.tell_primary(Body::Unreadable(error.to_string()), out),
+        }
         self.advance(out);
+    }
+
+    /// Whether this node has a copy to scrub.
+    pub fn can_scrub(&self) -> bool {
+        self.keeper.can_scrub()
     }
 
     /// The current view, if every copy that this node keeps or fills in it is sealed.
@@ -121,27 +142,33 @@ impl<S: Storage> Replication<S> {
         match (input, &mut self.primary) {
             (Input::Request(request), Some(primary)) => primary.submit(request, &mut self.keeper, out),
             (Input::Request(_), None) => panic!("only the node with the devices has disk requests"),
-            (Input::Message(from, Body::Answer(outcome)), Some(primary)) => {
-                primary.handle_answer(from, outcome)
+            (Input::Message(from, body), Some(primary)) => {
+                primary.handle_message(from, body, &mut self.keeper, out)
             }
-            (Input::Message(from, body), None) if from == self.keeper.view.primary => {
-                self.obey(from, body, out)
-            }
+            (Input::Message(from, body), None) if from == self.keeper.view.primary => self.obey(body, out),
             (Input::Message(..), _) => {}
         }
         self.advance(out);
     }
 
-    fn obey(&mut self, primary: NodeId, body: Body, out: &mut impl Outside) {
+    fn obey(&mut self, body: Body, out: &mut impl Outside) {
         match body {
             Body::Order(order) => {
                 let outcome = self.keeper.carry_out(&order);
-                out.send(primary, Message { view: self.keeper.view.id, body: Body::Answer(outcome) });
+                self.tell_primary(Body::Answer(outcome), out);
+            }
+            Body::Fetch(span) => {
+                let reply = self.keeper.read_for_peer(span);
+                self.tell_primary(Body::Fetched(reply.map(Into::into)), out);
             }
             Body::Witness(run) => self.witness(run),
             Body::Leave(why) => self.health = Health::MustLeave(why),
-            Body::Answer(_) => {}
+            Body::Answer(_) | Body::Damaged(_) | Body::Unreadable(_) | Body::Fetched(_) => {}
         }
+    }
+
+    fn tell_primary(&self, body: Body, out: &mut impl Outside) {
+        out.send(self.keeper.view.primary, Message { view: self.keeper.view.id, body });
     }
 
     /// Has every member record the view, so that recovery can tell a stale copy even without the current ones.
@@ -164,6 +191,8 @@ impl<S: Storage> Replication<S> {
     fn advance(&mut self, out: &mut impl Outside) {
         if let Some(primary) = &mut self.primary {
             primary.advance(&mut self.keeper, out);
+        } else if let Some(span) = self.keeper.take_damage() {
+            self.tell_primary(Body::Damaged(span), out);
         }
     }
 }

@@ -15,8 +15,8 @@ use crate::Error;
 
 /// How much of a disk is read at a time, and so the size of the largest extent.
 pub(crate) const CHUNK_BYTES: u64 = 256 << 10;
-/// The smallest run of zeros that is left out: the smallest hole that a host's file can have.
-const BLOCK_BYTES: usize = 4096;
+/// The smallest hole that a host's file can have. Zeros are left out, and checksums kept, block by block.
+pub(crate) const BLOCK_BYTES: u64 = 4096;
 
 /// Some consecutive bytes of a disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,9 +89,10 @@ pub(crate) fn next_data(file: &File, from: u64) -> io::Result<Option<u64>> {
 
 /// The runs of blocks that are not zero, in a chunk that was read at `start`.
 pub(crate) fn non_zero_extents(start: u64, chunk: &[u8]) -> Vec<Extent> {
+    const BLOCK: usize = BLOCK_BYTES as usize;
     let mut runs: Vec<Range<usize>> = Vec::new();
-    for (at, block) in (0..).step_by(BLOCK_BYTES).zip(chunk.chunks(BLOCK_BYTES)) {
-        if block == &[0; BLOCK_BYTES][..block.len()] {
+    for (at, block) in (0..).step_by(BLOCK).zip(chunk.chunks(BLOCK)) {
+        if block == &[0; BLOCK][..block.len()] {
             continue;
         }
         match runs.last_mut() {

@@ -1,11 +1,12 @@
 //! What replication needs from a node's own disk, and the facts that it keeps there for recovery.
 
 use std::io;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use spanvm_units::{NodeId, Replica, View, ViewId};
 
-use crate::{Catalog, RunId};
+use crate::{Catalog, RunId, Stamp};
 
 /// The part of a view that says who keeps the disks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +25,11 @@ impl ViewRecord {
     /// A node's place among the replicas.
     pub fn replica(&self, node: NodeId) -> Option<Replica> {
         self.replicas.iter().copied().find(|replica| replica.node == node)
+    }
+
+    /// Whether a node has to fill a copy in this view, or have its own filled.
+    pub(crate) fn has_fill_for(&self, node: NodeId) -> bool {
+        self.replicas.iter().any(|replica| !replica.seeded && [replica.node, self.primary].contains(&node))
     }
 }
 
@@ -45,6 +51,47 @@ pub struct Seal {
     pub catalog: Catalog,
 }
 
+/// Some consecutive bytes of one of the disks, by their place alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// The disk's position in the catalog.
+    pub disk: usize,
+    /// Where they start.
+    pub offset: u64,
+    /// How many there are.
+    pub bytes: u64,
+}
+
+impl Span {
+    pub(crate) fn overlaps(self, other: Self) -> bool {
+        let end = |span: Self| span.offset.saturating_add(span.bytes);
+        self.disk == other.disk && self.offset < end(other) && other.offset < end(self)
+    }
+}
+
+/// What a [`Storage`] puts in an error when blocks do not match their checksums. Writing them whole mends them.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {} bytes at offset {} do not match their checksums", file.display(), span.bytes, span.offset)]
+pub struct Damage {
+    /// Where they are kept.
+    pub file: PathBuf,
+    /// The blocks, which are at most a chunk.
+    pub span: Span,
+}
+
+impl Damage {
+    /// The damaged blocks, if an error is about any.
+    pub(crate) fn span_of(error: &io::Error) -> Option<Span> {
+        Some(error.get_ref()?.downcast_ref::<Self>()?.span)
+    }
+}
+
+impl From<Damage> for io::Error {
+    fn from(damage: Damage) -> Self {
+        Self::new(io::ErrorKind::InvalidData, damage)
+    }
+}
+
 /// A node's own disk, with at most one copy open. Ranges have been checked against the catalog.
 pub trait Storage {
     /// Durably replaces this node's record of the last view that it entered.
@@ -59,14 +106,14 @@ pub trait Storage {
     /// Removes the open copy, which is incomplete.
     fn abandon_copy(&mut self);
 
-    /// Reads from the open copy.
+    /// Reads from the open copy what was written there, or fails.
     fn read(&mut self, disk: usize, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes to the open copy.
     fn write(&mut self, disk: usize, offset: u64, data: &[u8]) -> io::Result<()>;
     /// Writes zeros to the open copy.
     fn zero(&mut self, disk: usize, offset: u64, bytes: u64) -> io::Result<()>;
-    /// Makes every write so far survive a loss of power.
-    fn sync(&mut self) -> io::Result<()>;
+    /// Makes every write so far survive a loss of power, and after them the stamp.
+    fn sync(&mut self, stamp: Stamp) -> io::Result<()>;
 
     /// Skips holes: an offset, at or after `from`, before which there are only zeros. `None` if all the rest is.
     fn next_data(&mut self, disk: usize, from: u64) -> io::Result<Option<u64>>;

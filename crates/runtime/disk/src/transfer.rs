@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use spanvm_units::{NodeId, ViewId};
 use tempfile::NamedTempFile;
 
-use crate::{Catalog, Error, Extent, Folder, Seal, Storage, layout};
+use crate::{Catalog, Error, Extent, Folder, Seal, Stamp, Storage, layout};
 
 /// The copy that a replica of the first view starts with, while it arrives.
 #[derive(Debug)]
@@ -41,7 +41,7 @@ impl Import {
 
     /// Syncs and seals the copy. [`Disks`](crate::Disks) opens it on entering the first view.
     pub fn finish(mut self) -> Result<(), Error> {
-        let sealed = self.folder.sync().and_then(|()| self.folder.seal_copy());
+        let sealed = self.folder.sync(Stamp::default()).and_then(|()| self.folder.seal_copy());
         self.sealed = sealed.is_ok();
         sealed.map_err(Error::on("import the disks into", &self.path))
     }

@@ -31,7 +31,8 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
         State::Frozen => GuestState::Frozen,
         State::Stopped => return None,
     };
-    if let Health::Degraded(why) | Health::MustLeave(why) = guest.disks().health() {
+    let disks = guest.disks().health();
+    if let Health::Degraded(why) | Health::MustLeave(why) = &disks {
         membership.history.push(format!("disk trouble: {why}"));
     }
     Some(GuestStatus {
@@ -49,6 +50,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
             work_lost: last.work_lost,
         }),
         detail: membership.advice,
+        disks,
     })
 }
 

@@ -10,6 +10,7 @@ mod audit;
 mod backlog;
 mod crew;
 mod dibs;
+mod disk_watch;
 mod guest;
 mod loading;
 mod log;

@@ -22,18 +22,17 @@ use rustix::fs::Mode;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use spanvm_control::folder::NodeFolder;
 use spanvm_control::key_file;
-use spanvm_disk::Health;
 use spanvm_membership::{Departure, Member};
 use spanvm_transport::{KeyError, Keys, VERSION};
 use spanvm_units::{NodeId, PAGE_BYTES};
 
+use crate::disk_watch::DiskWatch;
 use crate::log::Log;
 use crate::node::{Node, Parting};
 use crate::{backlog, lookout};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// Long enough for a client to hear that this node's disk has failed.
-const NOTICE: Duration = Duration::from_secs(1);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the last process on this node's address may take to let go of it.
 const DYING_TIME: Duration = Duration::from_secs(10);
 
@@ -230,23 +229,16 @@ fn introduce(options: &NodeOptions, listener: &TcpListener) -> Result<Member, No
 }
 
 fn wait_for_parting(node: &Arc<Node>, partings: &Receiver<Parting>) -> Parting {
-    let mut disk_failed_at = None;
+    let mut disk_watch = DiskWatch::default();
     loop {
         if let Ok(parting) = partings.recv_timeout(WATCH_INTERVAL) {
             return parting;
         }
-        let Some((_, guest)) = node.guest() else { continue };
+        let Some((run, guest)) = node.guest() else { continue };
         if let Some(departure) = guest.departure() {
             return Parting::Dropped(departure);
         }
-        let Health::MustLeave(why) = guest.disks().health() else {
-            disk_failed_at = None;
-            continue;
-        };
-        // Leaving is a loss like any other, so it must wait until the guest can survive one.
-        if disk_failed_at.get_or_insert_with(Instant::now).elapsed() > NOTICE
-            && guest.status().membership.protected
-        {
+        if let Some(why) = disk_watch.reason_to_leave(node, run, &guest) {
             return Parting::DiskFailed(why);
         }
     }
@@ -261,7 +253,7 @@ fn wait_for_disk(folder: &Path) {
     };
     while write().is_err() {
         let _ = fs::remove_file(&probe);
-        thread::sleep(NOTICE);
+        thread::sleep(PROBE_INTERVAL);
     }
     let _ = fs::remove_file(&probe);
 }

@@ -4,11 +4,12 @@
 //! request that cannot be granted is refused with a reason, and one that cannot be read ends the connection.
 
 use std::fmt::Display;
+use std::ops::Range;
 use std::sync::Arc;
 
 use spanvm_control::wire::{self, WireError};
 use spanvm_control::{LONGEST_PROFILE, Reply, Request};
-use spanvm_disk::{Holdings, RunId, Seal};
+use spanvm_disk::{Holdings, RunId, Seal, Source};
 use spanvm_transport::ClientStream;
 
 use crate::guest::Guest;
@@ -45,7 +46,7 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
             }
             Request::Stop(_) => Reply::Done,
             Request::Holdings(run) => Holdings::of(&node.folder.0, run).map_or_else(refusal, Reply::Holdings),
-            Request::ReadCopy { seal, serial } => send_copy(node, &mut client, &seal, &serial)?,
+            Request::ReadCopy { seal, serial, range } => send_copy(node, &mut client, &seal, &serial, range),
             Request::Discard(run) if guest_of(node, run).is_ok() => refusal("the guest has not ended"),
             Request::Discard(run) => reply(spanvm_disk::discard(&node.folder.0, run)),
             Request::Profile { run, duration } => guest_of(node, run).map_or_else(Reply::Refused, |guest| {
@@ -59,19 +60,14 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
     }
 }
 
-/// Sends the extents, and returns the reply that ends them.
-fn send_copy(node: &Node, client: &mut ClientStream, seal: &Seal, serial: &str) -> Result<Reply, WireError> {
-    let extents = match spanvm_disk::read_copy(&node.folder.0, seal, serial) {
-        Ok(extents) => extents,
-        Err(error) => return Ok(refusal(error)),
-    };
-    for extent in extents {
-        match extent {
-            Ok(extent) => wire::send(client, &Reply::Extent(extent))?,
-            Err(error) => return Ok(refusal(error)),
-        }
-    }
-    Ok(Reply::Done)
+/// Sends the pieces, and returns the reply that ends them.
+fn send_copy(node: &Node, client: &mut ClientStream, seal: &Seal, serial: &str, range: Range<u64>) -> Reply {
+    let gone = |error: WireError| spanvm_disk::Error::Remote(error.to_string());
+    reply(
+        node.folder
+            .0
+            .read(seal, serial, range, &mut |piece| wire::send(client, &Reply::Piece(piece)).map_err(gone)),
+    )
 }
 
 fn guest_of(node: &Node, run: RunId) -> Result<Arc<Guest>, String> {

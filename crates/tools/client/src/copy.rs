@@ -20,14 +20,16 @@ pub fn copy(state: &StateFolder, path: &Path, folder: &Path) -> Result<(), Error
     }
     state.check_apart_from(folder)?;
     let results = Results::open(&Destination::new(&origin, folder, &run.reserved_paths(state))?)?;
-    remains::fetch(&origin, &results, |disk| replicas::export(state, &run, ROOT_SERIAL, disk))
+    remains::fetch(&origin, &results, |disk| replicas::export(state, &run, ROOT_SERIAL, disk).map(drop))
 }
 
 /// The same, from the root disk in some nodes' folders. If they hold those of several runs, `run` says which.
 pub fn copy_from(nodes: &[PathBuf], run: Option<RunId>, path: &Path, folder: &Path) -> Result<(), Error> {
     let origin = in_guest(path);
     let results = Results::open(&Destination::new(&origin, folder, nodes)?)?;
-    remains::fetch(&origin, &results, |disk| Ok(recover(nodes, run, ROOT_SERIAL, disk).map(drop)?))
+    remains::fetch(&origin, &results, |disk| {
+        Ok(recover(nodes, run, ROOT_SERIAL, disk).map(replicas::tell).map(drop)?)
+    })
 }
 
 fn in_guest(path: &Path) -> PathBuf {

@@ -72,17 +72,23 @@ pub(crate) fn fail(state: &StateFolder, nodes: &mut LocalNodes, error: Error) ->
 
 /// Writes the disk back, if there is one, and frees the replicas unless they hold results. The nodes have left the guest.
 pub(crate) fn conclude(state: &StateFolder, run: &Run) -> Result<(), Error> {
+    let mut unread = None;
     if let Some(disk) = run.disk.as_ref().filter(|_| run.has_unsaved_disk()) {
-        replicas::export(state, run, DATA_SERIAL, disk).inspect_err(|_| {
+        let recovered = replicas::export(state, run, DATA_SERIAL, disk).inspect_err(|_| {
             say(format_args!(
                 "the disk is still in its replicas: see `spanvm recover-disk --state {}`",
                 state.path().display()
             ));
         })?;
+        unread = recovered.unread;
     }
     state.enter_stage(Stage::Ended)?;
-    if !run.holds_results {
-        replicas::discard(state, run);
+    match unread {
+        Some(node) => say(format_args!(
+            "so the replicas are kept; `spanvm recover-disk --from` reads the folder of node {node}"
+        )),
+        None if run.holds_results => {}
+        None => replicas::discard(state, run),
     }
     Ok(())
 }

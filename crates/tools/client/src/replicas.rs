@@ -5,11 +5,14 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use spanvm_control::{CallError, Connection, Reply, Request, Roster};
-use spanvm_disk::{Export, Holdings, RunId, Seal, ViewRecord, choose_copy, recover};
+use spanvm_control::{CallError, Connection, Reply, Request};
+use spanvm_disk::{
+    Error as DiskError, Holdings, Recovered, RunId, Seal, Sink, Source, ViewRecord, recover, recover_from,
+};
 use spanvm_transport::Keys;
 
 use crate::fanout::fan_out;
@@ -34,7 +37,7 @@ pub fn recover_disk(state: &StateFolder, target: Option<&Path>) -> Result<PathBu
     match (target, run.stage) {
         (None, Stage::Ended) => {}
         (Some(_), Stage::Ended) => return Err(Error::DiskSaved(disk)),
-        (Some(target), _) => return export(state, &run, DATA_SERIAL, target).map(|()| target.to_owned()),
+        (Some(target), _) => return export(state, &run, DATA_SERIAL, target).map(|_| target.to_owned()),
         (None, _) => {
             let _lock = state.lock()?;
             ending::conclude(state, &ending::stop_nodes(state, &mut LocalNodes::of(state), OWN_ERROR)?)?;
@@ -45,41 +48,40 @@ pub fn recover_disk(state: &StateFolder, target: Option<&Path>) -> Result<PathBu
 
 /// Writes the disk in some nodes' folders to `target`. If they hold those of several runs, `run` says which.
 pub fn recover_disk_from(folders: &[PathBuf], run: Option<RunId>, target: &Path) -> Result<(), Error> {
-    recover(folders, run, DATA_SERIAL, target)?;
+    tell(recover(folders, run, DATA_SERIAL, target)?);
     Ok(())
 }
 
-/// Replaces `target` by the newest complete copy of the disk with a serial.
-pub(crate) fn export(state: &StateFolder, run: &Run, serial: &str, target: &Path) -> Result<(), Error> {
+/// Replaces `target` by the disk with a serial, as the replicas that have got furthest hold it.
+pub(crate) fn export(
+    state: &StateFolder,
+    run: &Run,
+    serial: &str,
+    target: &Path,
+) -> Result<Recovered, Error> {
     let keys = load_keys(&run.keys)?;
     let folders = if run.is_local() { state.nodes() } else { Vec::new() };
     let mut sources = Vec::new();
     for folder in folders {
         match Holdings::of(&folder.0, run.id) {
-            Ok(holdings) => sources.push((Source::Folder(folder.0), holdings)),
+            Ok(holdings) => sources.push((holdings, Place::Folder(folder.0))),
             Err(error) => say(error),
         }
     }
     let answers = fan_out(remote_nodes(state, run), |address| {
-        Some((Source::Node(address), ask(address, &keys, run.id).ok()?))
+        Some((ask(address, &keys, run.id).ok()?, Place::Node(address, &keys)))
     });
     sources.extend(answers.into_iter().flatten());
-
-    let records = sources.iter().filter_map(|(_, holdings)| holdings.newest.clone());
-    let newest = records.chain(last_seen(&state.roster())).max_by_key(|record| record.id);
-    let mut copies: Vec<_> = sources
-        .iter()
-        .flat_map(|(source, holdings)| holdings.seals.iter().map(move |seal| (source, seal)))
-        .collect();
-    let mut failure = Error::NoReplica;
-    while let Some(best) = choose_copy(newest.as_ref(), copies.iter().map(|&(_, seal)| seal)) {
-        let (source, seal) = copies.swap_remove(best);
-        match source.export(&keys, seal, serial, target) {
-            Ok(()) => return Ok(()),
-            Err(error) => failure = error,
-        }
+    match recover_from(&sources, last_seen(state), serial, target) {
+        Ok(recovered) => Ok(tell(recovered)),
+        Err(DiskError::NoCopy(_) | DiskError::OnlyStale { .. }) => Err(Error::NoReplica),
+        Err(error) => Err(error.into()),
     }
-    Err(failure)
+}
+
+pub(crate) fn tell(recovered: Recovered) -> Recovered {
+    recovered.warnings.iter().for_each(say);
+    recovered
 }
 
 /// Frees the room that a run's replicas take. One that is missed only wastes that room.
@@ -94,41 +96,28 @@ pub(crate) fn discard(state: &StateFolder, run: &Run) {
 }
 
 /// Where a copy can be read.
-enum Source {
+enum Place<'a> {
     Folder(PathBuf),
-    Node(SocketAddr),
+    Node(SocketAddr, &'a Keys),
 }
 
-impl Source {
-    fn export(&self, keys: &Keys, seal: &Seal, serial: &str, target: &Path) -> Result<(), Error> {
-        let disk = seal.catalog.position(serial).ok_or(Error::NoDisk)?;
-        let mut export = Export::begin(target, seal.catalog.disks[disk].bytes)?;
-        match *self {
-            Self::Folder(ref folder) => {
-                spanvm_disk::read_copy(folder, seal, serial)?
-                    .try_for_each(|extent| export.write(&extent?))?;
+impl Source for Place<'_> {
+    fn read(&self, seal: &Seal, serial: &str, range: Range<u64>, sink: Sink) -> Result<(), DiskError> {
+        let (address, keys) = match *self {
+            Self::Folder(ref folder) => return folder.read(seal, serial, range, sink),
+            Self::Node(address, keys) => (address, keys),
+        };
+        let failed = |reason| DiskError::Remote(Error::node(address)(reason).to_string());
+        let mut connection = Connection::open(address, keys, READING_PATIENCE).map_err(failed)?;
+        connection
+            .send(&Request::ReadCopy { seal: seal.clone(), serial: serial.into(), range })
+            .map_err(failed)?;
+        loop {
+            match connection.receive().map_err(failed)? {
+                Reply::Piece(piece) => sink(piece)?,
+                Reply::Done => return Ok(()),
+                _ => return Err(failed(CallError::Unexpected)),
             }
-            Self::Node(address) => download(address, keys, seal, serial, &mut export)?,
-        }
-        Ok(export.finish()?)
-    }
-}
-
-fn download(
-    address: SocketAddr,
-    keys: &Keys,
-    seal: &Seal,
-    serial: &str,
-    export: &mut Export,
-) -> Result<(), Error> {
-    let failed = Error::node(address);
-    let mut connection = Connection::open(address, keys, READING_PATIENCE).map_err(&failed)?;
-    connection.send(&Request::ReadCopy { seal: seal.clone(), serial: serial.into() }).map_err(&failed)?;
-    loop {
-        match connection.receive().map_err(&failed)? {
-            Reply::Extent(extent) => export.write(&extent)?,
-            Reply::Done => return Ok(()),
-            _ => return Err(failed(CallError::Unexpected)),
         }
     }
 }
@@ -151,10 +140,14 @@ pub(crate) fn remote_nodes(state: &StateFolder, run: &Run) -> BTreeSet<SocketAdd
     addresses
 }
 
-/// The client's last view exposes a stale copy just as a node's record does.
-fn last_seen(roster: &Roster) -> Option<ViewRecord> {
+/// The client's last view exposes a stale copy just as a node's record does, and is missed in the same way.
+fn last_seen(state: &StateFolder) -> Holdings {
+    let roster = state.roster();
     let members: Vec<_> = roster.members().map(|member| member.id).collect();
-    let record =
-        ViewRecord { id: roster.view, primary: roster.devices, replicas: roster.replicas.clone(), members };
-    (!record.members.is_empty()).then_some(record)
+    if members.is_empty() {
+        let lost = format!("cannot read {}", state.path().join("view.json").display());
+        return Holdings { lost_record: Some(lost), ..Holdings::default() };
+    }
+    let record = ViewRecord { id: roster.view, primary: roster.devices, replicas: roster.replicas, members };
+    Holdings { newest: Some(record), ..Holdings::default() }
 }

@@ -39,6 +39,8 @@ pub(crate) struct Survey {
     /// Whose that is.
     witness: NodeId,
     usages: HashMap<NodeId, Usage>,
+    /// What each member whose disk has stalled says of that.
+    stalls: HashMap<NodeId, String>,
     is_loading: bool,
     idle: Vec<SocketAddr>,
     /// Addresses at which a node answered that gives another as its own.
@@ -177,6 +179,10 @@ impl Survey {
         match node.activity {
             activity if run.is_some() && activity.run() != run => {}
             Activity::Member(status) => {
+                match status.disk_stall(node.member.id) {
+                    Some(stall) => self.stalls.insert(node.member.id, stall),
+                    None => self.stalls.remove(&node.member.id),
+                };
                 let best = self.best.as_ref().map(|best| authority(best, self.witness));
                 if Some(authority(&status, node.member.id)) > best {
                     (self.best, self.witness) = (Some(status), node.member.id);
@@ -221,12 +227,14 @@ impl Survey {
 
     fn report_of(&self, status: GuestStatus) -> Report {
         let readings = &self.usages[&self.witness].readings;
+        // Only a replica knows of its own stall. While it lasts, the guest cannot do without the other one.
+        let stall = status.roster.replicas.iter().find_map(|replica| self.stalls.get(&replica.node));
         let mut report = Report {
-            protected: status.protected,
+            protected: status.protected && stall.is_none(),
             epoch: status.epoch,
             checkpoint_age_seconds: readings.checkpoint_age.map(|age| age.as_secs_f64()),
             failovers: status.failovers,
-            detail: status.detail,
+            detail: stall.filter(|_| status.state != GuestState::Frozen).cloned().or(status.detail),
             history: with_rollback(status.history, status.rollback),
             ..Report::new(status.state, &status.roster, status.leader)
         };
@@ -291,6 +299,7 @@ mod tests {
                 history: Vec::new(),
                 rollback: None,
                 detail: None,
+                disks: Default::default(),
             };
             let (member, activity) = (member(id), Activity::Member(status));
             let node = Description { member, activity, ended: None, usage: Usage::default() };

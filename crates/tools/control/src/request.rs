@@ -2,12 +2,13 @@
 //!
 //! Every request about a guest names its run, so that a client left over from one guest cannot touch the next.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::Config;
-use spanvm_disk::{Extent, Holdings, RunId, Seal};
+use spanvm_disk::{Extent, Holdings, Piece, RunId, Seal};
 use spanvm_membership::View;
 use spanvm_profile::Profile;
 use spanvm_units::{NodeId, ViewId};
@@ -45,8 +46,8 @@ pub enum Request {
     Stop(RunId),
     /// What does your folder hold of a run's disks? The reply is [`Reply::Holdings`].
     Holdings(RunId),
-    /// The replies are the [`Reply::Extent`]s of one disk in a sealed copy, and then `Done`.
-    ReadCopy { seal: Seal, serial: String },
+    /// The replies are the [`Reply::Piece`]s of a range of one disk in a sealed copy, and then `Done`.
+    ReadCopy { seal: Seal, serial: String, range: Range<u64> },
     /// Frees the room that an ended run's disks take.
     Discard(RunId),
     /// Watch your vCPUs for this long, up to [`LONGEST_PROFILE`]. The reply is [`Reply::Profile`].
@@ -65,7 +66,7 @@ pub enum Reply {
     /// See [`Request::Holdings`].
     Holdings(Holdings),
     /// See [`Request::ReadCopy`].
-    Extent(Extent),
+    Piece(Piece),
     /// See [`Request::Profile`].
     Profile(Box<Profile>),
 }

@@ -7,7 +7,7 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spanvm_disk::RunId;
+use spanvm_disk::{Health, RunId};
 use spanvm_membership::{Member, Replica, View, hub_of};
 use spanvm_profile::Readings;
 use spanvm_units::{Epoch, NodeId, ViewId};
@@ -85,6 +85,8 @@ pub struct GuestStatus {
     pub rollback: Option<Rollback>,
     /// What is wrong now, and what the operator can do.
     pub detail: Option<String>,
+    /// How the disks are, as far as this member knows.
+    pub disks: Health,
 }
 
 /// Work that was undone, and done again.
@@ -147,6 +149,18 @@ impl Description {
             Activity::Member(status) if status.run == run => Some(status),
             _ => None,
         }
+    }
+}
+
+impl GuestStatus {
+    /// What to tell the operator, if the disk of the member whose account this is holds the guest up.
+    pub fn disk_stall(&self, member: NodeId) -> Option<String> {
+        matches!(self.disks, Health::Stalled(_)).then(|| {
+            format!(
+                "The disk of node {member} does not answer, and the guest's writes wait for it. If the guest can \
+                 do without that node, the node soon leaves, and its replica moves."
+            )
+        })
     }
 }
 

@@ -1,12 +1,18 @@
 //! The disks under the nodes fill up, hang or are damaged. A run may fail then, but never give a wrong answer.
 
 use std::fs::{self, File};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{FileExt, symlink};
+use std::path::PathBuf;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
-use spanvm_acceptance::{Sandbox, guest};
+use serde_json::Value;
+use spanvm_acceptance::{Process, Sandbox, Signal, guest, signal};
 
-use crate::{LIMIT, pid, protected_on, refused, script, spanvm};
+use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
+use crate::{LIMIT, blank_disk, pid, protected_on, refused, script, spanvm, succeed, toy, wait_until};
 
 fn sparse_file(sandbox: &Sandbox, name: &str, bytes: u64) {
     File::create(sandbox.path(name)).unwrap().set_len(bytes).unwrap();
@@ -65,4 +71,90 @@ fn plan_counts_inputs_scratch_and_results() {
     assert_eq!(plan("--scratch 4G --server-disk 8G"), (Some(0), 7));
     assert_eq!(plan("--scratch 4G --server-disk 7G"), (Some(1), 7));
     assert_eq!(plan("--scratch 14G"), (Some(1), 17), "the image has 16 GiB");
+}
+
+/// A guest on three nodes that writes to its disk for ever. The replicas are in `node0` and `node1`.
+fn start_writing(sandbox: &Sandbox) -> (Process, Vec<Value>) {
+    blank_disk(sandbox);
+    let mut run = sandbox.start(&mut toy(sandbox, "--nodes 3 --disk data.img", ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    (run, protected_on(sandbox, 3))
+}
+
+fn see_more_flushes(run: &mut Process) {
+    run.wait_for(&format!("flushed version={}\n", run.stdout().lines().count() + 5), LIMIT);
+}
+
+/// Kills the client and every node, and returns what the guest had said.
+fn cut_power(sandbox: &Sandbox, run: Process) -> String {
+    signal(run.id(), Signal::KILL);
+    let console = run.finish(LIMIT).stdout;
+    sandbox.processes().into_iter().for_each(|node| signal(node, Signal::STOP));
+    sandbox.processes().into_iter().for_each(|node| signal(node, Signal::KILL));
+    wait_until("every node has died", || sandbox.processes().is_empty().then_some(()));
+    console
+}
+
+fn run_folder(sandbox: &Sandbox, node: usize) -> PathBuf {
+    fs::read_dir(sandbox.path(&format!("state/node{node}/disks"))).unwrap().next().unwrap().unwrap().path()
+}
+
+#[test]
+fn recovery_prefers_a_current_replica_to_one_from_a_backup() {
+    let sandbox = Sandbox::new();
+    let (mut run, _) = start_writing(&sandbox);
+    succeed(&sandbox, Command::new("cp").args(["-a", "state/node0/disks", "backup"]));
+    see_more_flushes(&mut run);
+    let console = cut_power(&sandbox, run);
+    fs::remove_dir_all(sandbox.path("state/node0/disks")).unwrap();
+    fs::rename(sandbox.path("backup"), sandbox.path("state/node0/disks")).unwrap();
+    succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
+    assert_flushed_writes_saved(&sandbox, &console);
+}
+
+#[test]
+fn recovery_mends_a_damaged_replica_from_the_other() {
+    let sandbox = Sandbox::new();
+    let (run, nodes) = start_writing(&sandbox);
+    let console = cut_power(&sandbox, run);
+    let image = run_folder(&sandbox, 0).join(format!("copy-0-{}/0.img", nodes[0]["id"]));
+    File::options().write(true).open(image).unwrap().write_all_at(&vec![7; 16 << 20], 0).unwrap();
+    succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
+    assert_flushed_writes_saved(&sandbox, &console);
+}
+
+#[test]
+fn recovery_refuses_a_replica_that_only_a_lost_view_could_show_to_be_stale() {
+    let sandbox = Sandbox::new();
+    let (mut run, nodes) = start_writing(&sandbox);
+    signal(pid(&nodes[0]), Signal::KILL);
+    see_more_flushes(&mut run);
+    cut_power(&sandbox, run);
+    File::create(sandbox.path("state/view.json")).unwrap();
+    (1..3).for_each(|node| fs::remove_dir_all(run_folder(&sandbox, node)).unwrap());
+    refused(&sandbox, sandbox.spanvm("recover-disk").args(["--to", "copy"]), "view.json");
+}
+
+#[test]
+fn replica_whose_disk_hangs_is_reported_and_leaves_unless_the_other_hangs_too() {
+    let sandbox = Sandbox::new();
+    let (mut run, nodes) = start_writing(&sandbox);
+    // A replica records each view through this name, and opening a pipe that nobody reads blocks for ever.
+    let pipes = [0, 1].map(|node| run_folder(&sandbox, node).join(format!("view-{}.new", nodes[node]["id"])));
+    succeed(&sandbox, Command::new("mkfifo").args(&pipes));
+    succeed(&sandbox, &mut sandbox.spanvm("add-node"));
+    let is_member =
+        |node: &Value| sandbox.status()["nodes"].as_array().unwrap().iter().any(|it| it["id"] == node["id"]);
+    sleep(Duration::from_secs(24));
+    let status = sandbox.status();
+    assert!(status["detail"].as_str().is_some_and(|detail| detail.contains("does not answer")), "{status}");
+    assert!(status["protected"] == false && nodes.iter().all(is_member), "{status}");
+
+    fs::rename(&pipes[0], sandbox.path("pipe")).unwrap();
+    fs::read(sandbox.path("pipe")).unwrap();
+    let mended = Instant::now();
+    see_more_flushes(&mut run);
+    assert!(mended.elapsed() < Duration::from_secs(30) && is_member(&nodes[0]) && !is_member(&nodes[1]));
+    signal(run.id(), Signal::INT);
+    assert_flushed_writes_saved(&sandbox, &run.finish(LIMIT).stdout);
 }

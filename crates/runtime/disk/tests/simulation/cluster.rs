@@ -8,10 +8,12 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use spanvm_board::{DiskError, DiskOp};
-use spanvm_disk::{Health, Message, Outside, Replication, Seal, Storage, ViewRecord, choose_copy};
+use spanvm_disk::{
+    Health, Holdings, Message, Outside, Replication, Seal, SealedCopy, Stamp, Storage, ViewRecord,
+};
 use spanvm_units::{NodeId, Replica, ViewId};
 
-use crate::drive::{Content, Drive, Fault, Mount, sector_of};
+use crate::drive::{Content, Drive, Fault, Mount, Sector, sector_of};
 use crate::guest::{self, Guest};
 
 const MEMBERS: usize = 4;
@@ -53,6 +55,8 @@ pub struct Cluster {
     pub committed: Guest,
     /// Whether a commit of this view found every member whole.
     pub whole: bool,
+    /// A node that takes no messages.
+    pub hung: Option<NodeId>,
     nodes: BTreeMap<NodeId, Node>,
 }
 
@@ -60,7 +64,8 @@ impl Cluster {
     pub fn boot(seed: u64) -> Self {
         let (rng, guest) = (ChaCha8Rng::seed_from_u64(seed), Guest::new());
         let (drives, view, nodes) = Default::default();
-        let mut cluster = Self { rng, drives, view, committed: guest.clone(), guest, whole: false, nodes };
+        let mut cluster =
+            Self { rng, drives, view, committed: guest.clone(), guest, whole: false, hung: None, nodes };
         let members: Vec<_> = (0..MEMBERS).map(|n| cluster.start_node(None, n < 2)).collect();
         let replicas = members[..2].iter().map(|&node| Replica { node, seeded: true }).collect();
         cluster.change_view(members, replicas);
@@ -82,6 +87,7 @@ impl Cluster {
             2..5 => self.enter_next_view(id),
             5..15 => self.submit_next(id),
             15..19 => self.report_next(),
+            _ if self.hung == Some(id) => {}
             _ => self.deliver_next(id),
         }
     }
@@ -158,7 +164,30 @@ impl Cluster {
         let newest = drives.iter().flat_map(|drive| &drive.records).max_by_key(|record| record.id);
         let sealed: Vec<_> =
             drives.iter().flat_map(|drive| &drive.copies).filter(|copy| copy.sealed).collect();
-        choose_copy(newest, sealed.iter().map(|copy| &copy.seal)).map(|best| sealed[best].cached.clone())
+        let copies =
+            sealed.iter().map(|copy| SealedCopy { seal: copy.seal.clone(), stamp: Some(copy.stamp) });
+        let stamps = drives.iter().flat_map(|drive| &drive.copies).map(|copy| copy.stamp);
+        let furthest = stamps.fold(Stamp::default(), Stamp::merge);
+        let holdings =
+            Holdings { newest: newest.cloned(), copies: copies.collect(), furthest, ..Holdings::default() };
+        holdings.ranking().first().map(|&best| sealed[best].cached.clone())
+    }
+
+    /// Damages a sector of one replica, unless another has lost that sector too.
+    pub fn damage_a_sector(&mut self) {
+        let sector = guest::initial_content().into_keys().take(6).choose(&mut self.rng).unwrap();
+        let node = self.view.replicas.choose(&mut self.rng).unwrap().node;
+        if !self.damaged_sectors().contains(&sector) {
+            let mut drive = self.nodes[&node].drive.borrow_mut();
+            drive.copy_of(node).cached.insert(sector, self.rng.random());
+            drive.copy_of(node).damaged.insert(sector);
+        }
+    }
+
+    pub fn damaged_sectors(&self) -> Vec<Sector> {
+        let damaged =
+            |drive: &Drive| Vec::from_iter(drive.copies.iter().flat_map(|copy| copy.damaged.clone()));
+        self.drives.iter().flat_map(|drive| damaged(&drive.borrow())).collect()
     }
 
     fn start_node(&mut self, old_drive: Option<Rc<RefCell<Drive>>>, import: bool) -> NodeId {
@@ -175,7 +204,7 @@ impl Cluster {
             {
                 mount.write(disk, offset, &sector_of(value)).unwrap();
             }
-            mount.sync().and_then(|()| mount.seal_copy()).unwrap();
+            mount.sync(Stamp::default()).and_then(|()| mount.seal_copy()).unwrap();
         }
         let replication = Some(Replication::new(id, mount));
         let (port, views, entered, released, submitted) = Default::default();

@@ -1,12 +1,12 @@
 //! A node's own disk, in memory. It outlives the node's processes, fails on demand and can lose power.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 
 use rand::Rng;
-use spanvm_disk::{Catalog, RunId, Seal, Storage, ViewRecord};
+use spanvm_disk::{Catalog, Damage, RunId, Seal, Span, Stamp, Storage, ViewRecord};
 use spanvm_units::NodeId;
 
 pub const SECTOR_BYTES: usize = 512;
@@ -35,15 +35,19 @@ pub enum Fault {
     LosesWrites,
 }
 
+#[derive(Clone)]
 pub struct StoredCopy {
     pub seal: Seal,
     pub sealed: bool,
+    pub stamp: Stamp,
+    /// The sectors that do not match their checksums.
+    pub damaged: BTreeSet<Sector>,
     pub cached: Content,
     durable: Content,
     unsynced: Vec<(Sector, u64)>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Drive {
     pub fault: Fault,
     pub has_lost_writes: bool,
@@ -96,8 +100,16 @@ impl Storage for Mount {
         self.open = None;
         self.check(Fault::Full)?;
         self.open = Some(seal.clone());
-        let (cached, durable, unsynced) = Default::default();
-        self.drive.borrow_mut().copies.push(StoredCopy { seal, sealed: false, cached, durable, unsynced });
+        let (stamp, damaged, cached, durable, unsynced) = Default::default();
+        self.drive.borrow_mut().copies.push(StoredCopy {
+            seal,
+            sealed: false,
+            stamp,
+            damaged,
+            cached,
+            durable,
+            unsynced,
+        });
         Ok(())
     }
 
@@ -118,6 +130,14 @@ impl Storage for Mount {
 
     fn read(&mut self, disk: usize, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.check(Fault::Unreadable)?;
+        let sectors = (disk, offset)..(disk, offset + buffer.len() as u64);
+        if let Some((disk, offset)) = self.with_copy(|copy| copy.damaged.range(sectors).next().copied()) {
+            return Err(Damage {
+                file: "drive".into(),
+                span: Span { disk, offset, bytes: SECTOR_BYTES as u64 },
+            }
+            .into());
+        }
         buffer.fill(0);
         self.with_copy(|copy| {
             for (&(_, at), &value) in copy.cached.range((disk, offset)..(disk, offset + buffer.len() as u64))
@@ -131,6 +151,7 @@ impl Storage for Mount {
     fn write(&mut self, disk: usize, offset: u64, data: &[u8]) -> io::Result<()> {
         for (at, sector) in (offset..).step_by(SECTOR_BYTES).zip(data.chunks(SECTOR_BYTES)) {
             self.with_copy(|copy| {
+                copy.damaged.remove(&(disk, at));
                 copy.cached.insert((disk, at), value_of(sector));
                 copy.unsynced.push(((disk, at), value_of(sector)));
             });
@@ -143,12 +164,14 @@ impl Storage for Mount {
         self.write(disk, offset, &vec![0; bytes as usize])
     }
 
-    fn sync(&mut self) -> io::Result<()> {
+    fn sync(&mut self, stamp: Stamp) -> io::Result<()> {
         let outcome = self.check(Fault::LosesWrites);
         self.drive.borrow_mut().has_lost_writes |= outcome.is_err();
         self.with_copy(|copy| {
             copy.durable.extend(copy.unsynced.drain(..).filter(|_| outcome.is_ok()));
             copy.cached = copy.durable.clone();
+            // The stamp is written last, so a sync that fails does not get as far.
+            copy.stamp = if outcome.is_ok() { stamp } else { copy.stamp };
         });
         outcome
     }

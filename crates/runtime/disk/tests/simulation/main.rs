@@ -124,3 +124,61 @@ fn recovery_without_any_one_folder_is_right_or_refuses() {
         }
     });
 }
+
+/// Lets the guest work for a while, with nothing going wrong.
+fn work(cluster: &mut Cluster, steps: u32) {
+    for _ in 0..steps {
+        cluster.step();
+        if cluster.rng.random_ratio(1, 8) {
+            cluster.guest.issue(&mut cluster.rng);
+        }
+    }
+}
+
+#[test]
+fn recovery_is_right_when_any_one_folder_has_been_restored_from_a_backup() {
+    for_each_seed(&[], |cluster| {
+        settle(cluster);
+        let backups = Vec::from_iter(cluster.drives.iter().map(|drive| drive.borrow().clone()));
+        work(cluster, 2000);
+        lose_all_power(cluster);
+        for (drive, backup) in cluster.drives.iter().zip(backups) {
+            let current = drive.replace(backup);
+            cluster.committed.assert_holds_every_flushed_write(&cluster.recover().expect("a copy is good"));
+            drive.replace(current);
+        }
+    });
+}
+
+#[test]
+fn damage_is_mended_while_the_guest_writes_over_it() {
+    for seed in 0..200 {
+        let mut cluster = Cluster::boot(seed);
+        for _ in 0..100 {
+            work(&mut cluster, 50);
+            cluster.damage_a_sector();
+        }
+        let is_mended = (0..STEPS_TO_SETTLE).any(|_| {
+            cluster.step();
+            cluster.damaged_sectors().is_empty()
+        });
+        settle(&mut cluster);
+        assert!(is_mended && cluster.guest.errors == 0 && cluster.view.id.0 == 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn new_replica_whose_disk_hangs_does_not_hold_the_guest_up_for_ever() {
+    for seed in 0..200 {
+        let cluster = &mut Cluster::boot(seed);
+        settle(cluster);
+        cluster.rearrange();
+        let filling = cluster.view.replicas.iter().find(|replica| !replica.seeded);
+        cluster.hung = filling.map(|replica| replica.node);
+        let first = cluster.guest.next_id;
+        work(cluster, 6000);
+        assert!(cluster.guest.next_id > first + 50, "the guest waits, on seed {seed}");
+        cluster.hung = None;
+        settle(cluster);
+    }
+}

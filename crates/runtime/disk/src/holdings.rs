@@ -1,0 +1,112 @@
+//! What a folder holds of a run, and which of the copies in all the folders can be trusted.
+//!
+//! No change is confirmed in a view before its replicas have that view on record. So the newest record says
+//! which copies can have missed nothing: those that it calls seeded, and those that were sealed in that very
+//! view. But a folder may have been restored from a backup, so the copies' stamps have the last word. Nothing
+//! rests on a file's date.
+
+use std::cmp::Reverse;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{NodeId, ViewId};
+
+use crate::checksums::read_stamp;
+use crate::{Error, RunId, Seal, Stamp, ViewRecord, layout};
+
+/// What one folder holds of a run, or several together. A file that is damaged hides none of the others.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    /// The newest of the records.
+    pub newest: Option<ViewRecord>,
+    /// The nodes whose records could be read.
+    pub witnesses: Vec<NodeId>,
+    /// Why a record could not be, if there is one such.
+    pub lost_record: Option<String>,
+    /// The sealed copies.
+    pub copies: Vec<SealedCopy>,
+    /// The latest numbers in any copy's stamp, even one that has lost its seal.
+    pub furthest: Stamp,
+}
+
+/// A complete copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedCopy {
+    /// Whose it is, and what it holds.
+    pub seal: Seal,
+    /// How far it has got, unless that cannot be read.
+    pub stamp: Option<Stamp>,
+}
+
+impl Holdings {
+    /// Looks in a folder.
+    pub fn of(folder: &Path, run: RunId) -> Result<Self, Error> {
+        let mut holdings = Self::default();
+        for (path, node) in layout::records(folder, run)? {
+            match layout::load(&path) {
+                Ok(newest) => holdings.add(Self { newest, witnesses: vec![node], ..Self::default() }),
+                Err(error) => holdings.lost_record = Some(error.to_string()),
+            }
+        }
+        for copy in layout::copies(folder, run)? {
+            let files = (0..).map(|disk| layout::sums_path(&copy, disk)).take_while(|path| path.exists());
+            let stamps = Vec::from_iter(files.map(|path| read_stamp(&path)));
+            holdings.furthest = stamps.iter().flatten().copied().fold(holdings.furthest, Stamp::merge);
+            if let Ok(Some(seal)) = layout::load_seal(folder, &copy) {
+                let last = seal.catalog.disks.len().checked_sub(1);
+                holdings.copies.push(SealedCopy { stamp: last.and_then(|last| *stamps.get(last)?), seal });
+            }
+        }
+        Ok(holdings)
+    }
+
+    /// Takes in another folder's. Its copies go last.
+    pub fn add(&mut self, other: Self) {
+        self.newest = self.newest.take().into_iter().chain(other.newest).max_by_key(|record| record.id);
+        self.witnesses.extend(other.witnesses);
+        self.lost_record = self.lost_record.take().or(other.lost_record);
+        self.copies.extend(other.copies);
+        self.furthest = self.furthest.merge(other.furthest);
+    }
+
+    /// The positions of the copies that nothing shows to be stale, the one that has got furthest first.
+    pub fn ranking(&self) -> Vec<usize> {
+        let mut trusted =
+            Vec::from_iter((0..self.copies.len()).filter(|&at| self.can_trust(&self.copies[at])));
+        trusted.sort_by_key(|&at| {
+            let SealedCopy { seal, stamp } = &self.copies[at];
+            let is_primary = self.newest.as_ref().is_some_and(|view| view.primary == seal.node);
+            Reverse((stamp.unwrap_or_default().synced, is_primary, seal.born))
+        });
+        trusted
+    }
+
+    /// A seeded replica of the newest view whose stamp has not been seen, and which may so have got further.
+    pub(crate) fn unheard_replica(&self) -> Option<NodeId> {
+        let is_heard = |node| self.copies.iter().any(|copy| copy.seal.node == node && copy.stamp.is_some());
+        let seeded = self.newest.iter().flat_map(|view| &view.replicas).filter(|replica| replica.seeded);
+        seeded.map(|replica| replica.node).find(|&node| !is_heard(node))
+    }
+
+    /// Why a later view cannot be ruled out, if the record that is lost could have been the only one to show it.
+    pub(crate) fn missing_evidence(&self) -> Option<&str> {
+        let is_newest = self.newest.as_ref().is_some_and(|view| {
+            let heard = view.members.iter().filter(|member| self.witnesses.contains(member)).count();
+            self.unheard_replica().is_none() || 2 * heard > view.members.len()
+        });
+        self.lost_record.as_deref().filter(|_| !is_newest)
+    }
+
+    fn can_trust(&self, SealedCopy { seal, stamp }: &SealedCopy) -> bool {
+        let (synced, last_view) = (stamp.unwrap_or_default().synced, self.furthest.synced.view);
+        let belongs = match &self.newest {
+            Some(view) if view.id >= last_view => {
+                view.replica(seal.node).is_some_and(|replica| replica.seeded || seal.born == view.id)
+            }
+            None if last_view == ViewId::default() => seal.born == ViewId::default(),
+            // The records are behind a copy, so only the stamps can say who was a replica then.
+            _ => synced.view == last_view,
+        };
+        belongs && synced >= self.furthest.confirmed
+    }
+}

@@ -1,0 +1,171 @@
+//! One disk of a copy: a sparse file with its content, and another with its checksums.
+//!
+//! Nothing is read without being checked. A write to a part of a block checks the rest of it first, so that damage
+//! never gets a good checksum.
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::checksums::{Checksums, Sum, sum_of};
+use crate::paced_file::{Access, PacedFile};
+use crate::pulse::Pulse;
+use crate::sparse::{BLOCK_BYTES, CHUNK_BYTES, non_zero_extents};
+use crate::{Damage, Extent, Span, Stamp, layout};
+
+const BLOCK: usize = BLOCK_BYTES as usize;
+
+/// A part of a disk, as recovery finds it. Whatever no piece covers is sound, and all zeros.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Piece {
+    /// Blocks that match their checksums.
+    Sound(Extent),
+    /// A block that does not, where a write may have been under way when its node stopped.
+    Torn(Extent),
+    /// A block that does not, with no such excuse.
+    Damaged(Extent),
+}
+
+impl Piece {
+    /// What was found.
+    pub fn extent(&self) -> &Extent {
+        let (Self::Sound(extent) | Self::Torn(extent) | Self::Damaged(extent)) = self;
+        extent
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Image {
+    disk: usize,
+    bytes: u64,
+    data: PacedFile,
+    sums: Checksums,
+}
+
+impl Image {
+    pub fn open(copy: &Path, disk: usize, bytes: u64, access: Access, pulse: &Pulse) -> io::Result<Self> {
+        let data = PacedFile::open(layout::image_path(copy, disk), bytes, access, pulse.clone())?;
+        let sums = Checksums::open(layout::sums_path(copy, disk), bytes, access, pulse.clone())?;
+        Ok(Self { disk, bytes, data, sums })
+    }
+
+    /// Fails with [`Damage`] for the first run of blocks that do not match their checksums.
+    pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let blocks = self.blocks_around(offset, buffer.len());
+        if blocks != (offset..offset + buffer.len() as u64) {
+            let mut whole = vec![0; (blocks.end - blocks.start) as usize];
+            self.read(blocks.start, &mut whole)?;
+            buffer.copy_from_slice(&whole[(offset - blocks.start) as usize..][..buffer.len()]);
+            return Ok(());
+        }
+        let matches = self.read_and_compare(offset, buffer)?;
+        let Some(first) = matches.iter().position(|&matches| !matches) else { return Ok(()) };
+        let run = matches[first..].iter().take_while(|&&matches| !matches).count();
+        let start = offset + (first * BLOCK) as u64;
+        let bytes = ((run * BLOCK) as u64).min(blocks.end - start).min(CHUNK_BYTES);
+        Err(Damage { file: self.data.path().clone(), span: Span { disk: self.disk, offset: start, bytes } }
+            .into())
+    }
+
+    pub fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let blocks = self.blocks_around(offset, data.len());
+        let mut whole = Vec::new();
+        if blocks != (offset..offset + data.len() as u64) {
+            whole.resize((blocks.end - blocks.start) as usize, 0);
+            let (before, rest) = whole.split_at_mut((offset - blocks.start) as usize);
+            let (middle, after) = rest.split_at_mut(data.len());
+            middle.copy_from_slice(data);
+            for (at, edge) in [(blocks.start, before), (offset + data.len() as u64, after)] {
+                if !edge.is_empty() {
+                    self.read(at, edge)?;
+                }
+            }
+        }
+        self.write_blocks(&blocks, if whole.is_empty() { data } else { &whole })
+    }
+
+    pub fn zero(&mut self, offset: u64, bytes: u64) -> io::Result<()> {
+        let end = offset + bytes;
+        let start_of_hole = offset.next_multiple_of(BLOCK_BYTES).min(end);
+        let hole = start_of_hole..(end - end % BLOCK_BYTES).max(start_of_hole);
+        for edge in [offset..hole.start, hole.end..end].into_iter().filter(|edge| !edge.is_empty()) {
+            self.write(edge.start, &[0; BLOCK][..(edge.end - edge.start) as usize])?;
+        }
+        if hole.is_empty() {
+            return Ok(());
+        }
+        self.sums.open_window(&hole)?;
+        self.data.zero(hole.clone())?;
+        self.sums.zero(&hole)
+    }
+
+    pub fn sync(&mut self, stamp: Option<Stamp>) -> io::Result<()> {
+        self.data.sync()?;
+        self.sums.sync(stamp)
+    }
+
+    /// From now on any mismatch is damage, until the next write. The image must have just been synced.
+    pub fn close_windows(&mut self) -> io::Result<()> {
+        self.sums.close_windows()
+    }
+
+    /// Skips holes, but not one where a checksum says that there should be data.
+    pub fn next_data(&self, from: u64) -> io::Result<Option<u64>> {
+        let data = self.data.next_data(from)?.map(|start| from.max(start - start % BLOCK_BYTES));
+        let hole = from.next_multiple_of(BLOCK_BYTES)..data.unwrap_or(self.bytes);
+        Ok(self.sums.next_written(hole)?.or(data))
+    }
+
+    pub fn used_bytes(&self) -> io::Result<u64> {
+        Ok(self.data.used_bytes()? + self.sums.used_bytes()?)
+    }
+
+    /// The pieces of the first chunk that has data, from a block on, and where that chunk ends.
+    pub fn next_pieces(&self, from: u64) -> io::Result<Option<(Vec<Piece>, u64)>> {
+        let Some(start) = self.next_data(from)?.filter(|&start| start < self.bytes) else { return Ok(None) };
+        let mut chunk = vec![0; CHUNK_BYTES.min(self.bytes - start) as usize];
+        let matches = self.read_and_compare(start, &mut chunk)?;
+        let mut pieces = Vec::new();
+        for ((offset, block), matches) in (start..).step_by(BLOCK).zip(chunk.chunks_mut(BLOCK)).zip(matches) {
+            if !matches {
+                let is_excused = self.sums.is_in_window(&(offset..offset + block.len() as u64));
+                let extent = Extent { offset, data: block.to_vec() };
+                pieces.push(if is_excused { Piece::Torn(extent) } else { Piece::Damaged(extent) });
+                block.fill(0);
+            }
+        }
+        pieces.extend(non_zero_extents(start, &chunk).into_iter().map(Piece::Sound));
+        Ok(Some((pieces, start + chunk.len() as u64)))
+    }
+
+    fn blocks_around(&self, offset: u64, bytes: usize) -> Range<u64> {
+        offset - offset % BLOCK_BYTES..(offset + bytes as u64).next_multiple_of(BLOCK_BYTES).min(self.bytes)
+    }
+
+    /// Says for each block whether it matches its checksum.
+    fn read_and_compare(&self, offset: u64, blocks: &mut [u8]) -> io::Result<Vec<bool>> {
+        self.data.read(offset, blocks)?;
+        let sums = self.sums.read(&(offset..offset + blocks.len() as u64))?;
+        Ok(blocks.chunks(BLOCK).zip(sums).map(|(block, sum)| sum_of(block) == sum).collect())
+    }
+
+    /// The checksums go first, so that a disk with no room for them fails before any data has changed.
+    fn write_blocks(&mut self, range: &Range<u64>, blocks: &[u8]) -> io::Result<()> {
+        self.sums.open_window(range)?;
+        let (old, new) = (self.sums.read(range)?, Vec::from_iter(blocks.chunks(BLOCK).map(sum_of)));
+        let outcome = self.sums.write(range.start, &new).and_then(|()| self.data.write(range.start, blocks));
+        // If this fails too, the blocks count as damaged, which is safe.
+        outcome.inspect_err(|_| drop(self.restore_sums(range, old)))
+    }
+
+    /// Gives each block that a failed write did not reach its old checksum back.
+    fn restore_sums(&mut self, range: &Range<u64>, mut old: Vec<Sum>) -> io::Result<()> {
+        let matches = self.read_and_compare(range.start, &mut vec![0; (range.end - range.start) as usize])?;
+        for ((old, present), matches) in old.iter_mut().zip(self.sums.read(range)?).zip(matches) {
+            *old = if matches { present } else { *old };
+        }
+        self.sums.write(range.start, &old)
+    }
+}

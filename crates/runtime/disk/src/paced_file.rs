@@ -1,0 +1,168 @@
+//! A file that is synced in small steps.
+//!
+//! A sync may have gigabytes to write, and until it returns a slow disk looks like a hung one. So what has been
+//! written is first sent to the disk piece by piece, with a beat of the pulse for each, and the sync itself finds
+//! little left. Once a sync has failed, so does every later one: Linux reports lost pages only once.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use rustix::fs::FallocateFlags;
+use rustix::io::Errno;
+
+use crate::layout::at;
+use crate::pulse::Pulse;
+use crate::sparse::{self, CHUNK_BYTES};
+
+const PIECE_BYTES: u64 = 256 << 10;
+/// Pieces go to the disk in batches, which double up to this size while each takes less than `BRISK`.
+const MAX_BATCH_PIECES: usize = 128;
+const BRISK: Duration = Duration::from_millis(250);
+
+/// Every error names the file.
+#[derive(Debug)]
+pub(crate) struct PacedFile {
+    path: PathBuf,
+    file: File,
+    pulse: Pulse,
+    is_synced: bool,
+    /// The pieces that have been written since the last sync.
+    written: BTreeSet<u64>,
+    sync_failure: Option<String>,
+}
+
+/// How a file is opened.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Access {
+    Create,
+    Write,
+    Read,
+}
+
+impl PacedFile {
+    /// Makes a file of so many zeros, or opens one that must have that size.
+    pub fn open(path: PathBuf, bytes: u64, access: Access, pulse: Pulse) -> io::Result<Self> {
+        let is_new = access == Access::Create;
+        let open = || {
+            let mut options = File::options();
+            let file = options
+                .read(true)
+                .write(access != Access::Read)
+                .create_new(is_new)
+                .mode(0o600)
+                .open(&path)?;
+            match file.metadata()?.len() {
+                _ if is_new => file.set_len(bytes).map(|()| file),
+                found if found == bytes => Ok(file),
+                found => Err(io::Error::other(format!("it has {found} bytes and should have {bytes}"))),
+            }
+        };
+        let file = open().map_err(at(&path))?;
+        Ok(Self { path, file, pulse, is_synced: !is_new, written: BTreeSet::new(), sync_failure: None })
+    }
+
+    pub fn path(&self) -> &PathBuf {
+        &self.path
+    }
+
+    pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset).map_err(at(&self.path))?;
+        self.pulse.beat();
+        Ok(())
+    }
+
+    pub fn write(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.is_synced = false;
+        self.written.extend(offset / PIECE_BYTES..(offset + data.len() as u64).div_ceil(PIECE_BYTES));
+        self.file.write_all_at(data, offset).map_err(at(&self.path))?;
+        self.pulse.beat();
+        Ok(())
+    }
+
+    /// Punches a hole, if the file system can.
+    pub fn zero(&mut self, range: Range<u64>) -> io::Result<()> {
+        self.is_synced = false;
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match rustix::fs::fallocate(&self.file, punch, range.start, range.end - range.start) {
+            Err(Errno::NOTSUP | Errno::NOSYS) => {
+                let (zeros, end) = (vec![0; CHUNK_BYTES as usize], range.end);
+                let mut starts = range.step_by(zeros.len());
+                starts
+                    .try_for_each(|start| self.write(start, &zeros[..CHUNK_BYTES.min(end - start) as usize]))
+            }
+            other => other.map_err(io::Error::from).map_err(at(&self.path)),
+        }
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        if self.sync_failure.is_none() && !self.is_synced {
+            let pieces = Vec::from_iter(std::mem::take(&mut self.written));
+            let outcome = self.write_back(&pieces).and_then(|()| self.file.sync_data());
+            self.sync_failure = outcome.map_err(at(&self.path)).err().map(|error| error.to_string());
+            self.is_synced = true;
+            self.pulse.beat();
+        }
+        self.sync_failure.as_deref().map_or(Ok(()), |reason| Err(io::Error::other(reason)))
+    }
+
+    pub fn next_data(&self, from: u64) -> io::Result<Option<u64>> {
+        sparse::next_data(&self.file, from).map_err(at(&self.path))
+    }
+
+    pub fn used_bytes(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(at(&self.path))?.blocks() * 512)
+    }
+
+    /// Leaves the last few pieces to the sync, so that a small flush is one call.
+    fn write_back(&self, mut pieces: &[u64]) -> io::Result<()> {
+        const SMALLEST_BATCH: usize = 2;
+        let wait = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        let mut size = SMALLEST_BATCH;
+        while pieces.len() > SMALLEST_BATCH {
+            let (batch, began) = (&pieces[..size.min(pieces.len())], Instant::now());
+            for flags in [libc::SYNC_FILE_RANGE_WRITE, wait] {
+                batch.iter().try_for_each(|&piece| self.sync_piece(piece, flags))?;
+            }
+            pieces = &pieces[batch.len()..];
+            size = if began.elapsed() < BRISK { size * 2 } else { size / 2 }
+                .clamp(SMALLEST_BATCH, MAX_BATCH_PIECES);
+        }
+        Ok(())
+    }
+
+    #[allow(unsafe_code, reason = "rustix lacks this call")]
+    fn sync_piece(&self, piece: u64, flags: u32) -> io::Result<()> {
+        let (offset, bytes) = ((piece * PIECE_BYTES) as i64, PIECE_BYTES as i64);
+        // SAFETY: the call takes no pointer, and `self.file` keeps the descriptor open.
+        let failed = unsafe { libc::sync_file_range(self.file.as_raw_fd(), offset, bytes, flags) } != 0;
+        match io::Error::last_os_error() {
+            error if failed && error.kind() != io::ErrorKind::Unsupported => return Err(error),
+            _ => self.pulse.beat(),
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_sync_shows_progress_for_every_piece() {
+        let (folder, pulse) = (tempfile::tempdir().unwrap(), Pulse::new());
+        let mut file =
+            PacedFile::open(folder.path().join("file"), 1 << 30, Access::Create, pulse.clone()).unwrap();
+        (0..100).for_each(|piece| file.write(piece * 3 * PIECE_BYTES, b"x").unwrap());
+        let before = pulse.beats();
+        file.sync().unwrap();
+        assert!(pulse.beats() - before >= 100);
+    }
+}

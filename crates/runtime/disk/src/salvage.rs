@@ -1,0 +1,128 @@
+//! Writing one disk out of the copies that can be trusted, which may each be damaged.
+//!
+//! The best copy is read whole, and the others only for the blocks that do not match their checksums. Any of them
+//! may give a block, since each has every write that a flush confirmed.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use crate::image::Image;
+use crate::paced_file::Access;
+use crate::pulse::Pulse;
+use crate::sparse::BLOCK_BYTES;
+use crate::{Error, Export, Extent, Piece, Seal, layout};
+
+/// A copy with more bad blocks than this is not worth starting from.
+const MAX_FLAWS: usize = 1 << 20;
+
+/// What takes the pieces of a disk.
+pub type Sink<'a> = &'a mut dyn FnMut(Piece) -> Result<(), Error>;
+
+/// Where copies can be read: a folder, or a node that has one.
+pub trait Source {
+    /// Hands over the pieces of a disk of a sealed copy: those in a range, and perhaps some beyond.
+    fn read(&self, seal: &Seal, serial: &str, range: Range<u64>, sink: Sink) -> Result<(), Error>;
+}
+
+impl Source for PathBuf {
+    fn read(&self, seal: &Seal, serial: &str, range: Range<u64>, sink: Sink) -> Result<(), Error> {
+        let disk = seal.catalog.position(serial).ok_or_else(|| Error::NoCopy(serial.to_owned()))?;
+        let (copy, bytes) = (layout::copy_path(self, seal), seal.catalog.disks[disk].bytes);
+        let image = Image::open(&copy, disk, bytes, Access::Read, &Pulse::new()).map_err(Error::Copy)?;
+        let mut from = range.start - range.start % BLOCK_BYTES;
+        while from < range.end.min(bytes)
+            && let Some((pieces, end)) = image.next_pieces(from).map_err(Error::Copy)?
+        {
+            pieces.into_iter().try_for_each(&mut *sink)?;
+            from = end;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Flaw {
+    Torn,
+    Damaged,
+}
+
+/// A disk on its way into a file.
+pub(crate) struct Salvage<'a> {
+    serial: &'a str,
+    bytes: u64,
+    export: Export,
+    /// The blocks that have matched their checksums in no copy so far, by their offsets.
+    flaws: BTreeMap<u64, Flaw>,
+}
+
+impl<'a> Salvage<'a> {
+    /// Reads one copy whole.
+    pub fn begin(source: &impl Source, seal: &Seal, serial: &'a str, target: &Path) -> Result<Self, Error> {
+        let disk = seal.catalog.position(serial).ok_or_else(|| Error::NoCopy(serial.to_owned()))?;
+        let bytes = seal.catalog.disks[disk].bytes;
+        let (mut export, mut flaws) = (Export::begin(target, bytes)?, BTreeMap::new());
+        source.read(seal, serial, 0..bytes, &mut |piece| {
+            flaws.extend(flaw_of(&piece).map(|flaw| (piece.extent().offset, flaw)));
+            if flaws.len() > MAX_FLAWS {
+                return Err(Error::Damaged { blocks: flaws.len() });
+            }
+            export.write(piece.extent())
+        })?;
+        Ok(Self { serial, bytes, export, flaws })
+    }
+
+    pub fn damaged_blocks(&self) -> usize {
+        self.flaws.values().filter(|&&flaw| flaw == Flaw::Damaged).count()
+    }
+
+    /// Takes from another copy whichever blocks are better there.
+    pub fn mend_from(&mut self, source: &impl Source, seal: &Seal) -> Result<(), Error> {
+        let (Some((&first, _)), Some((&last, _))) =
+            (self.flaws.first_key_value(), self.flaws.last_key_value())
+        else {
+            return Ok(());
+        };
+        let mut unmentioned = self.flaws.clone();
+        source.read(seal, self.serial, first..last.saturating_add(1), &mut |piece| {
+            let Extent { offset, data } = piece.extent();
+            for (offset, block) in
+                (*offset..).step_by(BLOCK_BYTES as usize).zip(data.chunks(BLOCK_BYTES as usize))
+            {
+                if let (Some(before), found) = (unmentioned.remove(&offset), flaw_of(&piece))
+                    && (found.is_none() || (before, found) == (Flaw::Damaged, Some(Flaw::Torn)))
+                {
+                    self.replace(Extent { offset, data: block.to_vec() }, found)?;
+                }
+            }
+            Ok(())
+        })?;
+        unmentioned.into_keys().try_for_each(|offset| {
+            let zeros = vec![0; BLOCK_BYTES.min(self.bytes - offset) as usize];
+            self.replace(Extent { offset, data: zeros }, None)
+        })
+    }
+
+    /// Replaces the target, unless a block is damaged. Returns how many are torn.
+    pub fn finish(self) -> Result<usize, Error> {
+        match self.damaged_blocks() {
+            0 => self.export.finish().map(|()| self.flaws.len()),
+            blocks => Err(Error::Damaged { blocks }),
+        }
+    }
+
+    fn replace(&mut self, block: Extent, flaw: Option<Flaw>) -> Result<(), Error> {
+        self.export.write(&block)?;
+        self.flaws.remove(&block.offset);
+        self.flaws.extend(flaw.map(|flaw| (block.offset, flaw)));
+        Ok(())
+    }
+}
+
+fn flaw_of(piece: &Piece) -> Option<Flaw> {
+    match piece {
+        Piece::Sound(_) => None,
+        Piece::Torn(_) => Some(Flaw::Torn),
+        Piece::Damaged(_) => Some(Flaw::Damaged),
+    }
+}

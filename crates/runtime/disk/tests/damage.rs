@@ -1,0 +1,219 @@
+//! Copies that are damaged, or that come back from a backup, while the guest runs and when its disk is recovered.
+
+mod common;
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use common::{Cluster, RUN, SEEDED, UNSEEDED, import};
+use spanvm_board::{DiskError, DiskOp};
+use spanvm_disk::{Error, Health, Recovered, RunId, recover};
+use tempfile::{TempDir, tempdir};
+
+const BLOCK: usize = 4096;
+
+/// Two replicas, whose first eight blocks have been filled with ones and flushed.
+fn boot() -> (Cluster, [TempDir; 2]) {
+    let folders = [(); 2].map(|()| tempdir().unwrap());
+    let mut cluster = Cluster::boot(folders[0].path(), folders[1].path());
+    save(&mut cluster, 1);
+    (cluster, folders)
+}
+
+fn save(cluster: &mut Cluster, value: u8) {
+    cluster.write(0, &[value; 8 * BLOCK]).unwrap();
+    cluster.run(DiskOp::Flush).unwrap();
+}
+
+fn stop(mut cluster: Cluster) {
+    Vec::from_iter(cluster.nodes.keys().copied()).into_iter().for_each(|node| cluster.kill(node));
+}
+
+fn run_folder(folder: &TempDir) -> PathBuf {
+    folder.path().join(format!("disks/run-{RUN}"))
+}
+
+/// A file of the folder's only copy.
+fn file(folder: &TempDir, name: &str) -> PathBuf {
+    let mut entries = fs::read_dir(run_folder(folder)).unwrap().map(|entry| entry.unwrap().path());
+    entries.find(|path| path.is_dir()).unwrap().join(name)
+}
+
+fn overwrite(path: PathBuf, offset: usize, bytes: &[u8]) {
+    File::options().write(true).open(path).unwrap().write_all_at(bytes, offset as u64).unwrap();
+}
+
+fn damage(folder: &TempDir, block: usize) {
+    overwrite(file(folder, "0.img"), block * BLOCK + 99, b"?");
+}
+
+fn has_ones(folder: &TempDir) -> bool {
+    let mut start = [0; 8 * BLOCK];
+    File::open(file(folder, "0.img")).unwrap().read_exact_at(&mut start, 0).unwrap();
+    start == [1; 8 * BLOCK]
+}
+
+fn backup(folder: &TempDir) -> TempDir {
+    let backup = tempdir().unwrap();
+    assert!(Command::new("cp").arg("-aT").args([folder.path(), backup.path()]).status().unwrap().success());
+    backup
+}
+
+/// The first sixteen blocks of the disk.
+fn recovered(folders: &[&TempDir]) -> Result<(Vec<u8>, Recovered), Error> {
+    let target = tempfile::NamedTempFile::new().unwrap();
+    let how = recover(folders, None, "data", target.path())?;
+    let mut start = vec![0; 16 * BLOCK];
+    File::open(target.path()).unwrap().read_exact_at(&mut start, 0).unwrap();
+    Ok((start, how))
+}
+
+#[track_caller]
+fn assert_recovers(folders: &[&TempDir], value: u8) -> Recovered {
+    let (start, how) = recovered(folders).unwrap();
+    assert!(start == [[value; 8 * BLOCK], [0; 8 * BLOCK]].concat(), "{how:?}");
+    how
+}
+
+#[test]
+fn read_of_a_damaged_block_gets_the_other_replicas() {
+    let (mut cluster, [a, _b]) = boot();
+    [1, 2, 6].into_iter().for_each(|block| damage(&a, block));
+    assert!(cluster.read(512, 7 * BLOCK) == [1; 7 * BLOCK]);
+    assert!(has_ones(&a) && cluster.nodes.values().all(|disks| disks.health() == Health::Good));
+}
+
+#[test]
+fn damage_that_nobody_reads_is_found_and_mended_on_either_replica() {
+    let (mut cluster, [a, b]) = boot();
+    damage(&a, 1);
+    damage(&b, 5);
+    cluster.run_until(|_| has_ones(&a) && has_ones(&b));
+}
+
+#[test]
+fn block_that_is_damaged_everywhere_is_an_error_and_never_data() {
+    let (mut cluster, [a, b]) = boot();
+    damage(&a, 3);
+    damage(&b, 3);
+    assert_eq!(cluster.run(DiskOp::Read { offset: 3 * BLOCK as u64, len: 512 }), Err(DiskError));
+    assert_eq!(
+        cluster.write(3 * BLOCK as u64 + 512, &[1; 512]),
+        Err(DiskError),
+        "it would seal the damage in"
+    );
+    assert!(cluster.read(0, BLOCK) == [1; BLOCK]);
+    assert!(matches!(recovered(&[&a, &b]), Err(Error::Damaged { blocks: 1 })));
+}
+
+#[test]
+fn damage_is_never_copied_to_a_new_replica() {
+    let ((mut cluster, [a, _b]), c) = (boot(), tempdir().unwrap());
+    cluster.kill(2);
+    damage(&a, 3);
+    cluster.start(3, c.path());
+    cluster.enter_view(&[(1, SEEDED), (3, UNSEEDED)]);
+    cluster.run_until(
+        |cluster| matches!(cluster.nodes[&1].health(), Health::Degraded(why) if why.contains("checksums")),
+    );
+    assert!(!cluster.is_whole());
+}
+
+#[test]
+fn replica_whose_file_is_cut_short_is_asked_to_leave() {
+    let (mut cluster, [_a, b]) = boot();
+    File::create(file(&b, "0.img")).unwrap();
+    cluster.run_until(|cluster| matches!(cluster.nodes[&2].health(), Health::MustLeave(_)));
+}
+
+#[test]
+fn recovery_takes_each_block_from_a_copy_that_has_it() {
+    let (cluster, [a, b]) = boot();
+    stop(cluster);
+    damage(&a, 1);
+    damage(&a, 12);
+    overwrite(file(&a, "0.sums"), 4096 + 4 * 7, &[0; 4]);
+    damage(&b, 5);
+    assert_recovers(&[&a, &b], 1);
+    assert!(matches!(recovered(&[&a]), Err(Error::Damaged { blocks: 3 })));
+}
+
+#[test]
+fn recovery_sees_that_a_file_has_lost_its_blocks() {
+    let (cluster, [a, b]) = boot();
+    stop(cluster);
+    File::create(file(&a, "0.img")).unwrap().set_len(common::DISK_BYTES).unwrap();
+    assert_recovers(&[&a, &b], 1);
+    assert!(matches!(recovered(&[&a]), Err(Error::Damaged { blocks: 8 })));
+}
+
+#[test]
+fn recovery_gets_past_any_one_file_that_is_empty() {
+    let (mut cluster, [a, b]) = boot();
+    cluster.enter_view(&[(1, SEEDED), (2, SEEDED)]);
+    save(&mut cluster, 2);
+    stop(cluster);
+    for name in ["0.img", "0.sums", "seal.json", "../view-1.json"] {
+        let harmed = backup(&a);
+        File::create(file(&harmed, name)).unwrap();
+        assert_recovers(&[&harmed, &b], 2);
+    }
+}
+
+/// A loss of power keeps any mixture of the data and the checksums that were written since the last flush.
+#[test]
+fn write_that_was_under_way_is_not_taken_for_damage() {
+    let (mut cluster, [a, _b]) = boot();
+    let flushed = backup(&a);
+    cluster.write(0, &[2; 8 * BLOCK]).unwrap();
+    stop(cluster);
+    fs::copy(file(&flushed, "0.img"), file(&a, "0.img")).unwrap();
+    assert!(assert_recovers(&[&a], 1).warnings[0].contains("8 blocks could not be checked"));
+    damage(&a, 4000);
+    assert!(matches!(recovered(&[&a]), Err(Error::Damaged { blocks: 1 })), "nothing was written there");
+}
+
+#[test]
+fn backup_never_wins_over_a_current_copy() {
+    let (mut cluster, [a, b]) = boot();
+    let (old_a, old_b) = (backup(&a), backup(&b));
+    (2..4).for_each(|value| save(&mut cluster, value));
+    stop(cluster);
+    assert_eq!(assert_recovers(&[&old_a, &b], 3).unread, None);
+    assert_eq!(assert_recovers(&[&a, &old_b], 3).unread, None);
+    assert!(assert_recovers(&[&old_a], 1).unread.is_some(), "alone, it can only be doubted");
+
+    damage(&b, 0);
+    assert!(matches!(recovered(&[&old_a, &b]), Err(Error::Damaged { .. })));
+    File::create(file(&b, "seal.json")).unwrap();
+    assert!(matches!(recovered(&[&old_a, &b]), Err(Error::OnlyStale { .. })));
+}
+
+#[test]
+fn empty_record_never_lets_a_stale_copy_win() {
+    let ((mut cluster, [a, b]), c) = (boot(), tempdir().unwrap());
+    cluster.kill(1);
+    cluster.start(3, c.path());
+    cluster.enter_view(&[(2, SEEDED)]);
+    save(&mut cluster, 2);
+    stop(cluster);
+    File::create(run_folder(&b).join("view-2.json")).unwrap();
+    File::create(run_folder(&c).join("view-3.json")).unwrap();
+    assert_recovers(&[&a, &b, &c], 2);
+    assert!(matches!(recovered(&[&a, &c]), Err(Error::CannotTell(_))));
+}
+
+#[test]
+fn empty_seal_of_an_old_run_does_not_concern_a_new_one() {
+    let folder = tempdir().unwrap();
+    import(folder.path(), 9, RUN, b"old");
+    File::create(file(&folder, "seal.json")).unwrap();
+    import(folder.path(), 1, RunId(8), b"new");
+    let mut cluster = Cluster::new();
+    cluster.start(1, folder.path());
+    cluster.enter_view(&[(1, SEEDED)]);
+    assert_eq!(cluster.read(0, 3), b"new");
+    assert!(recovered(&[&folder]).unwrap().0.starts_with(b"new"));
+}
