@@ -1,6 +1,7 @@
 //! A type for each kind of number that more than one crate speaks of, and the [`View`], which says where
 //! everything is.
 
+mod allowances;
 mod check;
 mod load;
 mod room;
@@ -10,6 +11,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use allowances::{compression_table_bytes, translated_code_bytes};
 pub use check::Violation;
 pub use load::Load;
 pub use room::Room;

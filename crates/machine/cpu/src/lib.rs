@@ -29,7 +29,7 @@ pub use inspect::Touch;
 pub use interpreter::{Delegation, Progress, Standstill, Watch, run};
 pub use interrupts::{Interrupt, InterruptController};
 pub use spin::run_looking_for_spin;
-pub use tlb::Tlb;
+pub use tlb::{Tlb, TlbSizes};
 pub use walk::Satp;
 
 /// How much `cbo.zero` clears. The device tree must say the same.

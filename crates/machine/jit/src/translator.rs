@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use spanvm_cpu::assist::{Assist, Code, instruction_bits};
 use spanvm_cpu::{Bus, Exit, Hart, Tlb};
 use spanvm_memory::PageBytes;
-use spanvm_units::{PAGE_BYTES, PageNumber};
+use spanvm_units::{PAGE_BYTES, PageNumber, translated_code_bytes};
 
 use crate::arena::{Arena, Full};
 use crate::context::Context;
@@ -34,15 +34,14 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { arena_bytes: 256 << 20, hot_after: 6 }
+        Self { arena_bytes: translated_code_bytes(usize::MAX), hot_after: 6 }
     }
 }
 
 impl Options {
     /// For a node that has so much memory for its guest.
     pub fn beside(guest_bytes: usize) -> Self {
-        let most = Self::default();
-        Self { arena_bytes: (guest_bytes / 8).clamp(24 << 20, most.arena_bytes), ..most }
+        Self { arena_bytes: translated_code_bytes(guest_bytes), ..Self::default() }
     }
 }
 

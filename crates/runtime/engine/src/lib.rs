@@ -32,11 +32,9 @@ mod turnover;
 mod vcpus;
 pub mod wire;
 
-pub use backend::TlbSizes;
 pub use dispatch::{BootSpec, Worked, Worker};
 pub use engine::Engine;
 pub use host::{Handover, Host, Translation};
-pub use memory::compression_table_bytes;
 pub use probe::Recording;
 pub use spanvm_policy::{Heuristic, Switches};
 pub use status::{Counters, Rollback, Status};

@@ -5,7 +5,8 @@
 //! Code, TLBs, packed copies and lanes are held to their terms by whatever allocates them. `docs/scale.md` explains each.
 
 use serde::Serialize;
-use spanvm_engine::{TlbSizes, Translation, compression_table_bytes};
+use spanvm_cpu::TlbSizes;
+use spanvm_units::{compression_table_bytes, translated_code_bytes};
 
 /// The program itself, the devices' checkpoints with their pending disk writes, and what the allocator keeps.
 const PROGRAM_BYTES: u64 = 56 << 20;
@@ -52,7 +53,7 @@ impl Overhead {
             program_bytes: PROGRAM_BYTES
                 + cores.min(vcpus + 1) as u64 * WORKER_BYTES
                 + vcpus as u64 * VCPU_BYTES,
-            code_bytes: Translation::beside(budget_bytes as usize).arena_bytes as u64,
+            code_bytes: translated_code_bytes(budget_bytes as usize) as u64,
             tlb_bytes: tlbs.table_bytes() as u64,
             window_bytes: tlbs.window_bytes() as u64,
             table_bytes: budget_bytes / BUDGET_PER_TABLE_BYTE + history_bytes + packing_bytes,

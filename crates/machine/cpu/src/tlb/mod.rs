@@ -11,6 +11,7 @@
 pub(crate) mod code_window;
 mod growth;
 pub(crate) mod leaves;
+mod sizes;
 mod spaces;
 mod table;
 mod window;
@@ -25,6 +26,7 @@ use crate::walk::{Regime, Translation, span_bits};
 use code_window::CodeWindow;
 use growth::Growth;
 use leaves::Leaves;
+pub use sizes::TlbSizes;
 pub(crate) use spaces::Space;
 use spaces::Spaces;
 use table::{Key, Table};

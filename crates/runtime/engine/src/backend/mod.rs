@@ -20,7 +20,6 @@ use spanvm_vcpu::Vcpu;
 
 pub(crate) use self::runahead::{Presence, Survey};
 pub(crate) use self::tlbs::Serial;
-pub use self::tlbs::TlbSizes;
 use crate::probe::Clues;
 
 /// The backend in use, and what it keeps with each vCPU and each worker.

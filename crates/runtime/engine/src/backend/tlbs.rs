@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use spanvm_coherence::TlbId;
-use spanvm_cpu::{Hart, Tlb};
+use spanvm_cpu::{Hart, Tlb, TlbSizes};
 use spanvm_membership::View;
 use spanvm_policy::Heuristic;
 use spanvm_sync::Mutex;
@@ -18,16 +18,6 @@ use spanvm_vcpu::{FenceClock, TlbLedger};
 pub(crate) use spanvm_vcpu::{Fenced, Serial};
 
 use crate::context::Context;
-
-/// So many address spaces can take turns on a core, each with a TLB of its own.
-const TLBS_PER_CORE: usize = 4;
-/// But a large node has no memory for so many.
-const MOST_IDLE_TLBS: usize = 16;
-/// A TLB that thrashes may grow to so many entries, or until those in use take this part of the node's RAM.
-const LEAST_ENTRIES: usize = 32_768;
-const RAM_PER_TLB_BYTE: usize = 8;
-/// TLBs are not in the pool, so they have a bound of their own.
-const MOST_BYTES_IN_USE: usize = 2 << 30;
 
 pub(crate) struct Tlbs {
     all: Box<[Entry]>,
@@ -50,35 +40,6 @@ enum State {
     Free(Box<Tlb>),
     /// To the vCPU in this slot, with the pages that it must forget when it comes back.
     Lent(usize, Vec<(PageNumber, Option<Access>)>),
-}
-
-/// How many TLBs a node has, and how far each may grow.
-#[derive(Clone, Copy, Debug)]
-pub struct TlbSizes {
-    count: usize,
-    entries: usize,
-}
-
-impl TlbSizes {
-    /// For a node that runs so many vCPUs.
-    pub fn of(vcpus: usize, cores: usize, budget_bytes: usize) -> Self {
-        let bytes = MOST_BYTES_IN_USE.min(budget_bytes / RAM_PER_TLB_BYTE);
-        let entries = LEAST_ENTRIES.max(bytes / vcpus.clamp(1, cores) / Tlb::ENTRY_BYTES);
-        Self {
-            count: vcpus.min(cores * TLBS_PER_CORE).min(cores + MOST_IDLE_TLBS),
-            entries: 1 << entries.min(Tlb::MOST_ENTRIES).ilog2(),
-        }
-    }
-
-    /// The most that their tables take.
-    pub fn table_bytes(self) -> usize {
-        self.count * self.entries * Tlb::ENTRY_BYTES
-    }
-
-    /// The most that their windows take.
-    pub fn window_bytes(self) -> usize {
-        self.count * Tlb::WINDOW_BYTES
-    }
 }
 
 impl Tlbs {

@@ -7,19 +7,12 @@
 use spanvm_memory::{CompressedCache, Compressor, Frame};
 use spanvm_policy::compression as advice;
 use spanvm_profile::Count;
-use spanvm_units::{PAGE_BYTES, PageNumber};
+use spanvm_units::{PAGE_BYTES, PageNumber, compression_table_bytes};
 
 use crate::node::LocalNode;
 
 /// What a node keeps beside its pool for each compressed copy, however small that has become.
 const TABLE_BYTES_PER_COPY: usize = 128;
-const BUDGET_PER_TABLE_BYTE: usize = 8;
-const MOST_TABLE_BYTES: usize = 1 << 30;
-
-/// The most that a node's tables of compressed copies take. That limits it to four for each page of its budget.
-pub fn compression_table_bytes(budget_bytes: usize) -> usize {
-    MOST_TABLE_BYTES.min(budget_bytes / BUDGET_PER_TABLE_BYTE)
-}
 
 /// A shard's compressed copies.
 #[derive(Default)]

@@ -30,7 +30,6 @@ use spanvm_sync::{Level, Mutex};
 use spanvm_units::{Access, Epoch, NodeId, PAGE_BYTES, PageNumber, VcpuId};
 
 pub(crate) use self::compression::TemporaryFrames;
-pub use self::compression::compression_table_bytes;
 use self::credit::Credits;
 pub(crate) use self::deferred_free::DeferredFree;
 use self::delegation::{Delegated, WaitQueues};

@@ -1,0 +1,17 @@
+//! What a node may take beside its budget. Whatever allocates goes by these, and so does the forecast of a node's size.
+
+const BUDGET_PER_CODE_BYTE: usize = 8;
+const LEAST_CODE_BYTES: usize = 24 << 20;
+const MOST_CODE_BYTES: usize = 256 << 20;
+const BUDGET_PER_TABLE_BYTE: usize = 8;
+const MOST_TABLE_BYTES: usize = 1 << 30;
+
+/// The most that a node's translated code takes.
+pub fn translated_code_bytes(budget_bytes: usize) -> usize {
+    (budget_bytes / BUDGET_PER_CODE_BYTE).clamp(LEAST_CODE_BYTES, MOST_CODE_BYTES)
+}
+
+/// The most that a node's tables of compressed copies take. That limits it to four for each page of its budget.
+pub fn compression_table_bytes(budget_bytes: usize) -> usize {
+    MOST_TABLE_BYTES.min(budget_bytes / BUDGET_PER_TABLE_BYTE)
+}
