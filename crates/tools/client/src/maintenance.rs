@@ -2,33 +2,20 @@
 //!
 //! The nodes do the work, and go on with it if these commands are killed. The commands only ask and then watch.
 
-use std::fmt;
-use std::net::SocketAddr;
-use std::str::FromStr;
 use std::thread::sleep;
 use std::time::Duration;
 
 use spanvm_control::{CallError, Connection, GuestState, GuestStatus, Request};
-use spanvm_membership::Member;
 use spanvm_transport::Keys;
 use spanvm_units::NodeId;
 
 use crate::local::LocalNodes;
 use crate::report::Survey;
 use crate::state::{Nodes, Run, Stage};
-use crate::{Error, Size, StateFolder, load_keys, say};
+use crate::{Error, NodeName, Size, StateFolder, load_keys, say};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(2);
-
-/// A node as the user names it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum NodeName {
-    /// By its id.
-    Id(NodeId),
-    /// By where it listens.
-    Address(SocketAddr),
-}
 
 /// Starts a local node, and waits until it is a member.
 pub fn add_node(state: &StateFolder, memory: Option<Size>) -> Result<NodeId, Error> {
@@ -109,32 +96,6 @@ impl<'a> Watch<'a> {
                 None => return Err(Error::Ended),
             }
             sleep(INTERVAL);
-        }
-    }
-}
-
-impl NodeName {
-    fn names(self, member: &Member) -> bool {
-        self == Self::Id(member.id) || self == Self::Address(member.address)
-    }
-}
-
-impl FromStr for NodeName {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let by_id = text.parse().map(|id| Self::Id(NodeId(id)));
-        by_id
-            .or(text.parse().map(Self::Address))
-            .map_err(|_| "give a node's id or address, as `spanvm status` shows")
-    }
-}
-
-impl fmt::Display for NodeName {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Id(id) => write!(f, "node {id}"),
-            Self::Address(address) => write!(f, "the node at {address}"),
         }
     }
 }
