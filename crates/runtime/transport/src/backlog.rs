@@ -1,12 +1,12 @@
 //! A queue of bytes that can take a burst of any size without moving what it holds.
 //!
 //! The bytes lie in chunks, all full but the last. A lane that carries little has one small chunk. Further ones
-//! come from a stock that the whole process shares.
+//! come from a free list that the whole process shares.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::stock::{CHUNK_BYTES, Chunk};
+use crate::chunks::{CHUNK_BYTES, Chunk};
 
 #[derive(Debug, Default)]
 pub struct Backlog {

@@ -12,8 +12,8 @@ use mio::Token;
 
 use crate::ConnectionError;
 use crate::hello::Hello;
-use crate::keeper::{Context, Tokens};
 use crate::link::{Link, Rank};
+use crate::manager::{Context, Tokens};
 use crate::opening::{INTEREST, Opening};
 use crate::poller::LinkId;
 

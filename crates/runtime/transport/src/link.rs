@@ -14,19 +14,19 @@ use parking_lot::{Mutex, MutexGuard};
 use spanvm_units::NodeId;
 
 use crate::ConnectionError;
+use crate::combining::CombiningLock;
 use crate::opening::Secured;
-use crate::outbox::Haste;
+use crate::outbox::Priority;
 use crate::peers::Contact;
 use crate::poller::{LinkId, Poller};
 use crate::record::{BATCH_BYTES, MAX_CONTENT_BYTES, RecordReader, RecordWriter};
 use crate::socket::{Socket, briefly};
 use crate::stream::{Feedback, Receiver, SEGMENT_HEADER_BYTES, Segment, Sender};
-use crate::turn::Turn;
 use crate::watch::Sample;
 
-/// This much is acknowledged at once. Less waits for a ride on a frame, or for the keeper.
+/// This much is acknowledged at once. Less is piggybacked on a frame, or waits for the manager.
 const ACKNOWLEDGE_BYTES: u64 = 128 << 10;
-/// A thread reads or writes one batch in a turn. It writes again, so often at most, for those who found it at that.
+/// A thread reads or writes one batch at a time. It writes again, so often at most, for those who found it at that.
 const MOST_WRITES_FOR_OTHERS: usize = 3;
 
 /// Orders a link's connections alike at both ends, which keep the higher of two. That settles who wins when
@@ -41,9 +41,9 @@ pub struct Rank {
 struct Connection {
     socket: Socket,
     rank: Rank,
-    /// Locked only by the holder of the reading turn.
+    /// Locked only by the holder of the reading lock.
     reader: Mutex<RecordReader>,
-    /// Locked only by the holder of the writing turn.
+    /// Locked only by the holder of the writing lock.
     writer: Mutex<RecordWriter>,
 }
 
@@ -52,11 +52,11 @@ struct State {
     sender: Sender,
     connection: Option<Arc<Connection>>,
     last_attempt: u64,
-    /// At each [`Haste`], whether a flush is already due to write this link.
+    /// At each [`Priority`], whether a flush is already due to write this link.
     listed: [bool; 3],
     /// Whether the next write must acknowledge, even with no frame to send.
     must_acknowledge: bool,
-    /// Whether its frames must wait for earlier ones, which [ride](crate::ride) on another lane.
+    /// Whether its frames must wait for earlier ones, which are [multiplexed](crate::multiplex) on another lane.
     is_held: bool,
 }
 
@@ -67,17 +67,17 @@ pub struct Link {
     pub contact: Arc<Contact>,
     poller: Arc<Poller>,
     state: Mutex<State>,
-    writing: Turn,
+    writing: CombiningLock,
     /// Whether a write is to go on when the poller finds room in the socket.
     awaits_room: AtomicBool,
-    /// Whether the keeper has it on its list of links that have had traffic.
-    pub is_stirred: AtomicBool,
+    /// Whether the manager has it on its list of links that have had traffic.
+    pub is_active: AtomicBool,
     /// Whether it has long made no progress. See [`crate::Transport::is_stuck`].
     pub is_stuck: AtomicBool,
     /// How many polls in a row have found it ready, and had no time for it.
     pub times_put_off: AtomicU32,
-    reading: Turn,
-    /// Locked by the holder of the reading turn, and for a moment to trim it.
+    reading: CombiningLock,
+    /// Locked by the holder of the reading lock, and for a moment to trim it.
     receiver: Mutex<Receiver>,
     /// A copy of `receiver.received()`.
     received: AtomicU64,
@@ -94,7 +94,7 @@ impl<F: Fn(&TcpStream, &mut [u8]) -> io::Result<usize>> Read for Source<'_, F> {
 
 impl State {
     fn is_prompt(&self) -> bool {
-        self.listed[Haste::Prompt as usize]
+        self.listed[Priority::Prompt as usize]
     }
 
     fn uses(&self, connection: &Connection) -> bool {
@@ -116,33 +116,35 @@ impl Link {
             contact,
             poller,
             state: Mutex::default(),
-            writing: Turn::default(),
+            writing: CombiningLock::default(),
             awaits_room: AtomicBool::new(false),
-            is_stirred: AtomicBool::new(false),
+            is_active: AtomicBool::new(false),
             is_stuck: AtomicBool::new(false),
             times_put_off: AtomicU32::new(0),
-            reading: Turn::default(),
+            reading: CombiningLock::default(),
             receiver: Mutex::default(),
             received: AtomicU64::new(0),
         }
     }
 
-    /// Appends a frame. Returns the backlog in bytes, and the haste at which the caller must list the link, if any.
-    pub fn push(&self, frame: &[u8], mut haste: Haste) -> (usize, Option<Haste>) {
+    /// Appends a frame. Returns the backlog in bytes, and the priority at which the caller must list the link, if any.
+    pub fn push(&self, frame: &[u8], mut priority: Priority) -> (usize, Option<Priority>) {
         let mut state = self.state();
         state.sender.push(frame);
-        if haste == Haste::Unhurried && (state.is_prompt() || state.sender.unsent_bytes() >= BATCH_BYTES) {
-            haste = Haste::Prompt;
+        if priority == Priority::Unhurried
+            && (state.is_prompt() || state.sender.unsent_bytes() >= BATCH_BYTES)
+        {
+            priority = Priority::Prompt;
         }
-        let was_listed = std::mem::replace(&mut state.listed[haste as usize], true);
-        (state.sender.backlog_bytes(), (!was_listed).then_some(haste))
+        let was_listed = std::mem::replace(&mut state.listed[priority as usize], true);
+        (state.sender.backlog_bytes(), (!was_listed).then_some(priority))
     }
 
-    /// Writes the link, which the caller has taken off a list, unless its frames have found a ride.
-    pub fn flush(&self, haste: Haste) {
+    /// Writes the link, which the caller has taken off a list, unless its frames have left with others.
+    pub fn flush(&self, priority: Priority) {
         let mut state = self.state();
-        state.listed[haste as usize] = false;
-        if state.sender.has_unsent() && (haste == Haste::Urgent || !state.is_prompt()) {
+        state.listed[priority as usize] = false;
+        if state.sender.has_unsent() && (priority == Priority::Urgent || !state.is_prompt()) {
             drop(state);
             self.write();
         }

@@ -1,7 +1,7 @@
 //! The links that have something to write, in the order in which they should.
 //!
 //! A write costs microseconds whatever its size, so it pays to let frames gather. A link is listed by its first
-//! frame, at that frame's [`Haste`], and the one that has waited longest has most likely gathered most.
+//! frame, at that frame's [`Priority`], and the one that has waited longest has most likely gathered most.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,16 +16,16 @@ const NEVER: u64 = u64::MAX;
 
 /// How soon a frame should leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Haste {
+pub enum Priority {
     /// With the next flush of any kind.
     Urgent,
     /// Somebody waits for it, but a busy node may let others join it.
     Prompt,
-    /// Nobody waits for it, so it looks for a ride.
+    /// Nobody waits for it, so it is sent with a later frame if one comes.
     Unhurried,
 }
 
-/// The links that are listed at one [`Haste`], each once. Times count from the transport's start.
+/// The links that are listed at one [`Priority`], each once. Times count from the transport's start.
 #[repr(align(128))]
 pub struct Queue {
     links: Mutex<VecDeque<(LinkId, u64)>>,

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use spanvm_units::{Lane, NodeId};
 
 use crate::link::Link;
+use crate::multiplex::Multiplexer;
 use crate::poller::{LinkId, Poller};
-use crate::ride::Ride;
 
 const BUCKETS: usize = 1024;
 const MANY_PEERS: usize = 32;
@@ -48,7 +48,7 @@ pub struct Peer {
     pub contact: Arc<Contact>,
     pub links: [Link; 3],
     /// The urgent lane's is never used.
-    rides: [Ride; 3],
+    multiplexers: [Multiplexer; 3],
     /// The next peer in the same bucket.
     next: Slot,
 }
@@ -65,9 +65,9 @@ pub struct Peers {
     buckets: Box<[Slot]>,
     poller: Arc<Poller>,
     count: AtomicUsize,
-    /// The links that have had traffic since the keeper last found them at rest.
-    stirred: Mutex<Vec<LinkId>>,
-    bell: OnceLock<Waker>,
+    /// The links that have had traffic since the manager last found them at rest.
+    active: Mutex<Vec<LinkId>>,
+    doorbell: OnceLock<Waker>,
 }
 
 impl Peers {
@@ -76,8 +76,8 @@ impl Peers {
             buckets: (0..BUCKETS).map(|_| Slot::new()).collect(),
             poller,
             count: 0.into(),
-            stirred: Mutex::default(),
-            bell: OnceLock::new(),
+            active: Mutex::default(),
+            doorbell: OnceLock::new(),
         }
     }
 
@@ -114,15 +114,15 @@ impl Peers {
         self.count.load(Ordering::Relaxed) >= MANY_PEERS
     }
 
-    /// Calls `push` with the link that is to take a frame for a lane. One that may ride has its size as `fare`.
-    pub fn route<R>(&self, id: LinkId, fare: Option<usize>, push: impl FnOnce(&Link) -> R) -> R {
+    /// Calls `push` with the link that is to take a frame for a lane. `frame_bytes` is `None` if it may not be multiplexed.
+    pub fn route<R>(&self, id: LinkId, frame_bytes: Option<usize>, push: impl FnOnce(&Link) -> R) -> R {
         let (peer, lane) = (self.find_or_insert(id.peer), id.lane as usize);
         match id.lane {
             Lane::Urgent => push(peer.urgent()),
-            _ => peer.rides[lane].route(
+            _ => peer.multiplexers[lane].route(
                 &peer.links[lane],
                 peer.urgent(),
-                fare.filter(|_| self.are_many()),
+                frame_bytes.filter(|_| self.are_many()),
                 push,
             ),
         }
@@ -131,30 +131,30 @@ impl Peers {
     /// Lets a link that is held go, if it may.
     pub fn release(&self, link: &Link) {
         let peer = self.find_or_insert(link.id.peer);
-        peer.rides[link.id.lane as usize].release(link, peer.urgent());
+        peer.multiplexers[link.id.lane as usize].release(link, peer.urgent());
     }
 
-    /// Has the keeper look at a link in its next tick.
-    pub fn stir(&self, link: &Link) {
-        if !link.is_stirred.load(Ordering::Relaxed) && !link.is_stirred.swap(true, Ordering::Relaxed) {
-            self.stirred.lock().push(link.id);
+    /// Has the manager look at a link in its next tick.
+    pub fn mark_active(&self, link: &Link) {
+        if !link.is_active.load(Ordering::Relaxed) && !link.is_active.swap(true, Ordering::Relaxed) {
+            self.active.lock().push(link.id);
         }
     }
 
-    pub fn install_bell(&self, bell: Waker) {
-        self.bell.get_or_init(|| bell);
+    pub fn install_doorbell(&self, doorbell: Waker) {
+        self.doorbell.get_or_init(|| doorbell);
     }
 
-    /// Has the keeper take its next tick soon.
-    pub fn ring_keeper(&self) {
-        self.bell.get().and_then(|bell| bell.wake().ok());
+    /// Has the manager take its next tick soon.
+    pub fn ring_doorbell(&self) {
+        self.doorbell.get().and_then(|doorbell| doorbell.wake().ok());
     }
 
-    /// The links must be sampled afterwards. That takes their locks, so a frame is either seen or stirs anew.
-    pub fn take_stirred(&self) -> Vec<&Link> {
-        let stirred = std::mem::take(&mut *self.stirred.lock());
-        let calm = |link: &&Link| link.is_stirred.store(false, Ordering::Relaxed);
-        stirred.into_iter().map(|id| self.link(id)).inspect(calm).collect()
+    /// The links must be sampled afterwards. That takes their locks, so a frame is either seen or marks its link anew.
+    pub fn take_active(&self) -> Vec<&Link> {
+        let active = std::mem::take(&mut *self.active.lock());
+        let clear = |link: &&Link| link.is_active.store(false, Ordering::Relaxed);
+        active.into_iter().map(|id| self.link(id)).inspect(clear).collect()
     }
 
     fn new_peer(&self, id: NodeId) -> Box<Peer> {
@@ -164,7 +164,7 @@ impl Peers {
         Box::new(Peer {
             id,
             links: Lane::ALL.map(link),
-            rides: Default::default(),
+            multiplexers: Default::default(),
             contact,
             next: Slot::new(),
         })

@@ -55,7 +55,7 @@ pub struct Poller {
     /// Watches the urgent lanes a second time. Whoever comes first reads them, and the other finds nothing.
     urgent: Epoll,
     /// Its count is `Sleepers::woken`.
-    bell: File,
+    doorbell: File,
     sleepers: Mutex<Sleepers>,
 }
 
@@ -70,9 +70,9 @@ struct Sleepers {
 
 impl Poller {
     pub fn new() -> io::Result<Self> {
-        let (epoll, bell) = (Epoll::new()?, sys::semaphore()?);
-        epoll.control(libc::EPOLL_CTL_ADD, &bell, libc::EPOLLIN, WAKE)?;
-        Ok(Self { epoll, urgent: Epoll::new()?, bell, sleepers: Mutex::default() })
+        let (epoll, doorbell) = (Epoll::new()?, sys::semaphore()?);
+        epoll.control(libc::EPOLL_CTL_ADD, &doorbell, libc::EPOLLIN, WAKE)?;
+        Ok(Self { epoll, urgent: Epoll::new()?, doorbell, sleepers: Mutex::default() })
     }
 
     /// Watches a socket until it is closed.
@@ -111,7 +111,7 @@ impl Poller {
         let mut sleepers = self.sleepers.lock();
         if sleepers.woken < sleepers.count {
             sleepers.woken += 1;
-            (&self.bell).write_all(&1u64.to_ne_bytes()).expect("the bell's count is small");
+            (&self.doorbell).write_all(&1u64.to_ne_bytes()).expect("the doorbell's count is small");
         } else {
             sleepers.kept_wake = true;
         }
@@ -130,7 +130,7 @@ impl Poller {
         sleepers.count -= 1;
         if sleepers.woken > 0 {
             sleepers.woken -= 1;
-            (&self.bell).read_exact(&mut [0; 8]).expect("the bell has rung");
+            (&self.doorbell).read_exact(&mut [0; 8]).expect("the doorbell has rung");
         }
     }
 }

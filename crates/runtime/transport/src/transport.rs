@@ -10,19 +10,19 @@ use std::time::{Duration, Instant};
 use spanvm_units::{Lane, NodeId};
 
 use crate::delay::DelayLine;
-use crate::keeper::Keeper;
 use crate::link::Link;
-use crate::outbox::{Haste, Queue};
+use crate::manager::ConnectionManager;
+use crate::outbox::{Priority, Queue};
 use crate::peers::Peers;
 use crate::poller::{LinkId, Poller, Ready};
 use crate::{ClientStream, Keys, Refused};
 
 /// After this long at other lanes, a call leaves the rest of them to the next, which serves urgent ones first.
-const LONGEST_CHORE: Duration = Duration::from_micros(100);
+const NON_URGENT_BUDGET: Duration = Duration::from_micros(100);
 /// A few busy lanes can fill every call. So a call also serves the lane that was put off most, if it was this often.
 const PUT_OFF_ENOUGH: u32 = 4;
 
-/// What the workers and the keeper share.
+/// What the workers and the manager share.
 pub(crate) struct Shared {
     pub me: NodeId,
     pub peers: Peers,
@@ -37,12 +37,12 @@ pub(crate) struct Shared {
 pub struct Transport {
     shared: Arc<Shared>,
     poller: Arc<Poller>,
-    /// One queue for each [`Haste`].
+    /// One queue for each [`Priority`].
     outbox: [Queue; 3],
     delay: Option<DelayLine>,
     address: SocketAddr,
     started: Instant,
-    keeper: Option<JoinHandle<()>>,
+    manager: Option<JoinHandle<()>>,
 }
 
 impl Transport {
@@ -59,7 +59,7 @@ impl Transport {
         let poller = Arc::new(Poller::new()?);
         let shared =
             Arc::new(Shared { me, peers: Peers::new(poller.clone()), stopping: AtomicBool::new(false) });
-        let keeper = Keeper::new(shared.clone(), listener, keys.clone(), Arc::new(on_client))?;
+        let manager = ConnectionManager::new(shared.clone(), listener, keys.clone(), Arc::new(on_client))?;
         Ok(Self {
             shared,
             poller,
@@ -67,7 +67,7 @@ impl Transport {
             delay: None,
             address,
             started: Instant::now(),
-            keeper: Some(thread::Builder::new().name("transport".into()).spawn(|| keeper.run())?),
+            manager: Some(thread::Builder::new().name("transport".into()).spawn(|| manager.run())?),
         })
     }
 
@@ -90,7 +90,7 @@ impl Transport {
 
     /// Keeps the lanes to `peer` connected, by dialing `address`: its own, or anything that leads to it.
     ///
-    /// With many peers, a lane is dialed only when it has something to send. Light traffic then rides on the
+    /// With many peers, a lane is dialed only when it has something to send. Light traffic is then multiplexed on the
     /// urgent lane, which is the lane that the peer's handler is told.
     ///
     /// A later call changes the address for later connections. Adding this node itself does nothing.
@@ -119,32 +119,37 @@ impl Transport {
     ///
     /// If the frame is longer than [`crate::MAX_FRAME_BYTES`], or `to` is this node.
     pub fn send(&self, to: NodeId, lane: Lane, frame: &[u8]) -> usize {
-        self.append(to, lane, frame, if lane == Lane::Urgent { Haste::Urgent } else { Haste::Prompt })
+        self.append(to, lane, frame, if lane == Lane::Urgent { Priority::Urgent } else { Priority::Prompt })
     }
 
     /// As [`Self::send`], for a frame that nobody waits for. It keeps its place in the lane, and leaves with the
     /// next frame there, or with a flush that finds it overdue.
     pub fn send_unhurried(&self, to: NodeId, lane: Lane, frame: &[u8]) {
-        self.append(to, lane, frame, if lane == Lane::Urgent { Haste::Urgent } else { Haste::Unhurried });
+        self.append(
+            to,
+            lane,
+            frame,
+            if lane == Lane::Urgent { Priority::Urgent } else { Priority::Unhurried },
+        );
     }
 
     /// As [`Self::send`], but the lane is written as soon as an urgent one would be.
     pub fn send_at_once(&self, to: NodeId, lane: Lane, frame: &[u8]) {
-        self.append(to, lane, frame, Haste::Urgent);
+        self.append(to, lane, frame, Priority::Urgent);
     }
 
-    fn append(&self, to: NodeId, lane: Lane, frame: &[u8], haste: Haste) -> usize {
+    fn append(&self, to: NodeId, lane: Lane, frame: &[u8], priority: Priority) -> usize {
         assert_ne!(to, self.me(), "a node has no lane to itself");
-        // A delay line acknowledges a frame before it delivers it, so a rider could be overtaken.
-        let fare = self.delay.is_none().then_some(frame.len());
-        self.shared.peers.route(LinkId { peer: to, lane }, fare, |link| {
-            let (backlog_bytes, listing) = link.push(frame, haste);
-            if let Some(haste) = listing {
-                self.outbox[haste as usize].push(link.id, self.started.elapsed());
+        // A delay line acknowledges a frame before it delivers it, so a multiplexed one could be overtaken.
+        let frame_bytes = self.delay.is_none().then_some(frame.len());
+        self.shared.peers.route(LinkId { peer: to, lane }, frame_bytes, |link| {
+            let (backlog_bytes, listing) = link.push(frame, priority);
+            if let Some(priority) = listing {
+                self.outbox[priority as usize].push(link.id, self.started.elapsed());
             }
-            self.shared.peers.stir(link);
+            self.shared.peers.mark_active(link);
             if listing.is_some() && self.shared.peers.are_many() && link.is_unconnected() {
-                self.shared.peers.ring_keeper();
+                self.shared.peers.ring_doorbell();
             }
             backlog_bytes
         })
@@ -158,14 +163,14 @@ impl Transport {
     /// Writes the urgent lanes, and those whose frames have waited as long as their kind may. If that takes long, some
     /// of the latter are left for the next call.
     pub fn flush_overdue(&self, prompt: Duration, unhurried: Duration) {
-        self.flush_for(LONGEST_CHORE, prompt, unhurried);
+        self.flush_for(NON_URGENT_BUDGET, prompt, unhurried);
     }
 
     /// Writes the urgent lanes, and those with a frame that was sent at once.
     pub fn flush_urgent(&self) {
-        if !self.outbox[Haste::Urgent as usize].is_empty() {
+        if !self.outbox[Priority::Urgent as usize].is_empty() {
             let now = self.started.elapsed();
-            while self.flush_first(Haste::Urgent, now) {}
+            while self.flush_first(Priority::Urgent, now) {}
         }
     }
 
@@ -175,10 +180,14 @@ impl Transport {
         }
         // Read once, since other threads may list links as fast as this one writes them. They flush too.
         let now = self.started.elapsed();
-        let waits = [(Haste::Urgent, Duration::ZERO), (Haste::Prompt, prompt), (Haste::Unhurried, unhurried)];
-        for (haste, wait) in waits {
-            while now.checked_sub(wait).is_some_and(|time| self.flush_first(haste, time)) {
-                if haste != Haste::Urgent && self.started.elapsed() - now > longest {
+        let waits = [
+            (Priority::Urgent, Duration::ZERO),
+            (Priority::Prompt, prompt),
+            (Priority::Unhurried, unhurried),
+        ];
+        for (priority, wait) in waits {
+            while now.checked_sub(wait).is_some_and(|time| self.flush_first(priority, time)) {
+                if priority != Priority::Urgent && self.started.elapsed() - now > longest {
                     break;
                 }
             }
@@ -187,17 +196,17 @@ impl Transport {
 
     /// Writes the one lane that has been waited for the longest, an urgent one first. False if there is none.
     pub fn flush_one(&self) -> bool {
-        self.flush_first(Haste::Urgent, Duration::MAX) || self.flush_first(Haste::Prompt, Duration::MAX)
+        self.flush_first(Priority::Urgent, Duration::MAX) || self.flush_first(Priority::Prompt, Duration::MAX)
     }
 
     /// How many times [`Self::flush_one`] would find a lane now.
     pub fn awaited_lanes(&self) -> usize {
-        self.outbox[Haste::Urgent as usize].len() + self.outbox[Haste::Prompt as usize].len()
+        self.outbox[Priority::Urgent as usize].len() + self.outbox[Priority::Prompt as usize].len()
     }
 
-    fn flush_first(&self, haste: Haste, listed_by: Duration) -> bool {
-        let first = self.outbox[haste as usize].pop(listed_by);
-        first.inspect(|&id| self.shared.peers.link(id).flush(haste)).is_some()
+    fn flush_first(&self, priority: Priority, listed_by: Duration) -> bool {
+        let first = self.outbox[priority as usize].pop(listed_by);
+        first.inspect(|&id| self.shared.peers.link(id).flush(priority)).is_some()
     }
 
     /// Hands the frames that have come to `handler`, and says whether there were any.
@@ -243,7 +252,7 @@ impl Transport {
         let (mut began, mut put_off) = (None, Vec::new());
         for ready in events {
             if ready.link.lane != Lane::Urgent
-                && began.get_or_insert_with(Instant::now).elapsed() > LONGEST_CHORE
+                && began.get_or_insert_with(Instant::now).elapsed() > NON_URGENT_BUDGET
             {
                 put_off.push(ready);
             } else {
@@ -302,7 +311,7 @@ impl Transport {
         if (ready.readable || ready.ended) && read(link) {
             link.contact.heard_ns.fetch_max(self.started.elapsed().as_nanos() as u64, Ordering::Relaxed);
         }
-        self.shared.peers.stir(link);
+        self.shared.peers.mark_active(link);
         if ready.writable {
             link.handle_room();
         }
@@ -359,8 +368,8 @@ impl Drop for Transport {
     /// Closes the port and every lane. Clients' streams stay open.
     fn drop(&mut self) {
         self.shared.stopping.store(true, Ordering::Release);
-        if let Some(keeper) = self.keeper.take() {
-            keeper.join().ok();
+        if let Some(manager) = self.manager.take() {
+            manager.join().ok();
         }
     }
 }

@@ -1,16 +1,16 @@
 //! What a link needs as time passes: an acknowledgment, a probe, a new connection, or to be given up.
 //!
-//! The keeper shows each link's counters to its watch once a tick, so the data path keeps no timers. Time is
+//! The manager shows each link's counters to its watch once a tick, so the data path keeps no timers. Time is
 //! counted in ticks that really ran, so a process that was paused does not blame its peers on waking.
 
 use std::time::Duration;
 
 use crate::link::Rank;
 
-/// How often the keeper looks at every link.
+/// How often the manager looks at every link.
 pub const TICK: Duration = Duration::from_millis(20);
 
-/// Longer than the gap between heartbeats, so that most acknowledgments find a ride.
+/// Longer than the gap between heartbeats, so that most acknowledgments are piggybacked.
 const ACKNOWLEDGE_TICKS: u32 = ticks(120);
 /// The same among many peers, where a bare acknowledgment for every message would double the traffic.
 const UNHURRIED_ACKNOWLEDGE_TICKS: u32 = ticks(300);
@@ -24,7 +24,7 @@ const MAX_DOUBLINGS: u32 = 3;
 /// The node with the higher id lets the other dial first, which saves half of the handshakes.
 const COURTESY_TICKS: u32 = ticks(60);
 /// How long a peer that was never added, or was removed, may make no progress before its frames are dropped.
-const VISITOR_TICKS: u32 = ticks(60_000);
+const UNKNOWN_PEER_TICKS: u32 = ticks(60_000);
 /// How often buffers shrink. Doing it after every long frame would fault the next one's pages in afresh.
 const TRIM_TICKS: u32 = ticks(1000);
 /// This much in a tick shows a busy connection, where our acknowledgment may be queued behind data.
@@ -161,7 +161,7 @@ impl Watch {
             write: connected && now.has_unsent && last.has_unsent,
             probe: now.can_dial && !now.can_dial_back && !waiting && self.quiet_ticks >= PROBE_TICKS,
             trim: self.age_ticks % TRIM_TICKS < ticks,
-            abandon: !now.can_dial && self.quiet_ticks >= VISITOR_TICKS,
+            abandon: !now.can_dial && self.quiet_ticks >= UNKNOWN_PEER_TICKS,
             is_stuck: self.stall.is_stuck(dialing),
         }
     }

@@ -1,6 +1,6 @@
-//! Work that one thread does at a time, and that no thread waits for.
+//! A combining lock: one thread does the work at a time, and no thread waits for it.
 //!
-//! A thread that finds the turn taken leaves. Its request is not lost: the holder learns of it on release.
+//! A thread that finds the lock taken leaves. Its request is not lost: the holder learns of it on release.
 
 use std::sync::atomic::{AtomicU8, Ordering};
 
@@ -8,10 +8,10 @@ const TAKEN: u8 = 1;
 const ASKED: u8 = 2;
 
 #[derive(Default)]
-pub struct Turn(AtomicU8);
+pub struct CombiningLock(AtomicU8);
 
-impl Turn {
-    /// True if the caller now has the turn.
+impl CombiningLock {
+    /// True if the caller now holds the lock.
     pub fn take(&self) -> bool {
         let next = |state| Some(if state == 0 { TAKEN } else { TAKEN | ASKED });
         self.0.fetch_update(Ordering::AcqRel, Ordering::Acquire, next) == Ok(0)

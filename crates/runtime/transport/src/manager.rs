@@ -1,11 +1,11 @@
-//! The transport's own thread. It answers calls, makes them, and looks after every link once a tick.
+//! The connection manager, which is the transport's own thread. It answers calls, makes them, and looks after every link once a tick.
 //!
 //! It never blocks on one connection and never delivers a frame, so what happens to it cannot stall the lanes
 //! that are up.
 //!
 //! With many peers most lanes are at rest, or never used. Then only those with traffic are looked at in every
 //! tick, the others every few seconds, and a lane is dialed only when it has something to send. Ticks are then taken several
-//! at a time, since hundreds of nodes may share a host, and the first frame for a lane without a connection rings a bell.
+//! at a time, since hundreds of nodes may share a host, and the first frame for a lane without a connection rings a doorbell.
 
 use std::collections::HashMap;
 use std::io;
@@ -15,24 +15,24 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Interest, Poll, Registry, Token, Waker};
 
+use crate::acceptor::{Acceptor, OnClient};
 use crate::dialer::Dialer;
-use crate::doorman::{Doorman, OnClient};
 use crate::link::Link;
 use crate::poller::LinkId;
 use crate::transport::Shared;
 use crate::watch::{Dialing, TICK, Watch};
-use crate::{Keys, stock, sys};
+use crate::{Keys, chunks, sys};
 
-const BELL: Token = Token(0);
+const DOORBELL: Token = Token(0);
 const LISTENER: Token = Token(1);
 /// Few enough that handshakes do not hold up a tick for long.
 const EVENTS_PER_ROUND: usize = 128;
 /// Longer than an epoch, so that the chunks of one burst are there for the next.
-const STOCK_TRIM_INTERVAL: Duration = Duration::from_secs(3);
+const CHUNK_TRIM_INTERVAL: Duration = Duration::from_secs(3);
 const TICKS_PER_SWEEP: usize = 250;
 const MOST_TICKS_AT_ONCE: u32 = 5;
 
-/// What the dialer and the doorman work with.
+/// What the dialer and the acceptor work with.
 pub struct Context {
     pub shared: Arc<Shared>,
     pub keys: Keys,
@@ -49,11 +49,11 @@ impl Tokens {
     }
 }
 
-pub struct Keeper {
+pub struct ConnectionManager {
     context: Context,
     poll: Poll,
     tokens: Tokens,
-    doorman: Doorman,
+    acceptor: Acceptor,
     dialer: Dialer,
     watches: HashMap<LinkId, Watch>,
     ticks: usize,
@@ -61,7 +61,7 @@ pub struct Keeper {
     is_hurried: bool,
 }
 
-impl Keeper {
+impl ConnectionManager {
     pub fn new(
         shared: Arc<Shared>,
         listener: std::net::TcpListener,
@@ -74,12 +74,12 @@ impl Keeper {
         let poll = Poll::new()?;
         let registry = poll.registry().try_clone()?;
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
-        shared.peers.install_bell(Waker::new(&registry, BELL)?);
+        shared.peers.install_doorbell(Waker::new(&registry, DOORBELL)?);
         Ok(Self {
             context: Context { shared, keys, registry },
             poll,
             tokens: Tokens(LISTENER),
-            doorman: Doorman::new(listener, on_client, sys::allow_many_files()?),
+            acceptor: Acceptor::new(listener, on_client, sys::allow_many_files()?),
             dialer: Dialer::default(),
             watches: HashMap::new(),
             ticks: 0,
@@ -90,7 +90,7 @@ impl Keeper {
     pub fn run(mut self) {
         let mut events = Events::with_capacity(EVENTS_PER_ROUND);
         let mut ticked_at = Instant::now();
-        let mut next_trim = ticked_at + STOCK_TRIM_INTERVAL;
+        let mut next_trim = ticked_at + CHUNK_TRIM_INTERVAL;
         let mut may_accept = true;
         while !self.context.shared.stopping.load(Ordering::Acquire) {
             let wait = if may_accept { Duration::ZERO } else { self.tick_due(ticked_at) - Instant::now() };
@@ -99,21 +99,21 @@ impl Keeper {
             }
             for token in events.iter().map(|event| event.token()) {
                 may_accept |= token == LISTENER;
-                self.is_hurried |= token == BELL;
-                self.doorman.handle_ready(token, &self.context);
+                self.is_hurried |= token == DOORBELL;
+                self.acceptor.handle_ready(token, &self.context);
                 self.dialer.handle_ready(token, &self.context);
             }
             if Instant::now() >= self.tick_due(ticked_at) {
                 self.handle_ticks(self.ticks_at_once());
                 ticked_at = Instant::now();
                 // An accept that failed for lack of files brings no second event.
-                may_accept |= self.doorman.has_failed;
+                may_accept |= self.acceptor.has_failed;
             }
             if ticked_at >= next_trim {
-                stock::trim();
-                next_trim = ticked_at + STOCK_TRIM_INTERVAL;
+                chunks::trim();
+                next_trim = ticked_at + CHUNK_TRIM_INTERVAL;
             }
-            may_accept = may_accept && self.doorman.accept(&self.context, &mut self.tokens);
+            may_accept = may_accept && self.acceptor.accept(&self.context, &mut self.tokens);
         }
     }
 
@@ -131,11 +131,11 @@ impl Keeper {
         self.is_hurried = false;
         if peers.are_many() {
             (0..ticks).for_each(|_| self.sweep());
-            peers.take_stirred().into_iter().for_each(|link| self.look_after(link, ticks, Dialing::OnDemand));
+            peers.take_active().into_iter().for_each(|link| self.look_after(link, ticks, Dialing::OnDemand));
         } else {
             peers.links().for_each(|link| self.look_after(link, ticks, Dialing::Always));
         }
-        self.doorman.handle_tick();
+        self.acceptor.handle_tick();
         self.dialer.handle_tick();
     }
 
@@ -145,7 +145,7 @@ impl Keeper {
         self.ticks += 1;
         for link in peers.some_links(self.ticks % TICKS_PER_SWEEP, TICKS_PER_SWEEP) {
             link.trim();
-            peers.stir(link);
+            peers.mark_active(link);
         }
     }
 
@@ -159,7 +159,7 @@ impl Keeper {
         self.is_hurried |= sample.is_held && sample.connection.is_some();
         note_progress(link, needs.is_stuck);
         if needs.next_tick {
-            self.context.shared.peers.stir(link);
+            self.context.shared.peers.mark_active(link);
         }
         if needs.dial {
             self.dialer.dial(link, &self.context, &mut self.tokens);

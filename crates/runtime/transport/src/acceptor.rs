@@ -13,8 +13,8 @@ use mio::Token;
 use mio::net::{TcpListener, TcpStream};
 
 use crate::hello::Hello;
-use crate::keeper::{Context, Tokens};
 use crate::link::Rank;
+use crate::manager::{Context, Tokens};
 use crate::opening::{INTEREST, Opening, Secured};
 use crate::poller::LinkId;
 use crate::{ClientStream, ConnectionError};
@@ -22,7 +22,7 @@ use crate::{ClientStream, ConnectionError};
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// Room for three lanes from each of several hundred nodes that start together.
 const MAX_CALLERS: usize = 2048;
-/// Between rounds, the keeper does its other work.
+/// Between rounds, the manager does its other work.
 const ACCEPTS_PER_ROUND: usize = 32;
 /// Further refusals are only counted, so that a flood cannot fill the disk.
 const LOGGED_PER_SECOND: u32 = 20;
@@ -35,7 +35,7 @@ struct Caller {
     arrived: Instant,
 }
 
-pub struct Doorman {
+pub struct Acceptor {
     listener: TcpListener,
     on_client: OnClient,
     /// The oldest first, since tokens only grow.
@@ -48,7 +48,7 @@ pub struct Doorman {
     counted_since: Instant,
 }
 
-impl Doorman {
+impl Acceptor {
     /// Strangers get no more than a quarter of the `max_files` that the process may open.
     pub fn new(listener: TcpListener, on_client: OnClient, max_files: u64) -> Self {
         let max_callers = MAX_CALLERS.min(max_files as usize / 4);
@@ -147,7 +147,7 @@ impl Doorman {
         match hello {
             Hello::Lane { from, to, lane, attempt, received } if to == me && from != me => {
                 let link = context.shared.peers.link(LinkId { peer: from, lane });
-                // The caller may be holding this lane until it hears that its riders have arrived.
+                // The caller may be holding this lane until it hears that its multiplexed frames have arrived.
                 context.shared.peers.find_or_insert(from).urgent().acknowledge();
                 secured.writer.seal(|out| Hello::Resume { received: link.received() }.encode(out));
                 link.attach(secured, Rank { attempt, dialer: from }, received)

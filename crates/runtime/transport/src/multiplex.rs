@@ -1,11 +1,11 @@
-//! Light traffic rides on the urgent lane.
+//! Light traffic is multiplexed onto the urgent lane.
 //!
 //! Among many peers, most pairs exchange a few pages now and then, and a connection of their own would cost more than
-//! all of those. After a loss, thousands would be opened at once. So such a lane's frames *ride* on the pair's urgent
+//! all of those. After a loss, thousands would be opened at once. So such a lane's frames share the pair's urgent
 //! lane, which is always connected, for as long as little waits there.
 //!
-//! The first frame that finds no room *alights*, and the lane is on its own for good. It keeps its order, since it is
-//! held until the peer has acknowledged the last rider.
+//! The first frame that finds no room moves the lane to a dedicated connection for good. The lane keeps its order, since
+//! it is held until the peer has acknowledged the last multiplexed frame.
 //!
 //! This file is part of the wire format: see `make protocol`.
 
@@ -20,39 +20,39 @@ const MOST_BACKLOG_BYTES: usize = 256 << 10;
 
 /// One lane's use of the urgent lane to the same peer.
 #[derive(Default)]
-pub struct Ride {
-    has_alighted: AtomicBool,
-    /// Where the last rider ends in the urgent lane. Locked from the choice of a lane until the frame is in it.
+pub struct Multiplexer {
+    is_dedicated: AtomicBool,
+    /// Where the last multiplexed frame ends in the urgent lane. Locked from the choice of a lane until a frame is in it.
     end: Mutex<u64>,
 }
 
-impl Ride {
-    /// Calls `push` with the link that is to take one of `own`'s frames. One that may ride has its size as `fare`.
+impl Multiplexer {
+    /// Calls `push` with the link that is to take one of `own`'s frames. `frame_bytes` is `None` if it may not be multiplexed.
     pub fn route<R>(
         &self,
         own: &Link,
         urgent: &Link,
-        fare: Option<usize>,
+        frame_bytes: Option<usize>,
         push: impl FnOnce(&Link) -> R,
     ) -> R {
-        if self.has_alighted.load(Ordering::Acquire) {
+        if self.is_dedicated.load(Ordering::Acquire) {
             return push(own);
         }
         let mut end = self.end.lock();
-        let has_room = fare.is_some_and(|bytes| urgent.backlog_bytes() + bytes <= MOST_BACKLOG_BYTES);
-        if !self.has_alighted.load(Ordering::Acquire) {
+        let has_room = frame_bytes.is_some_and(|bytes| urgent.backlog_bytes() + bytes <= MOST_BACKLOG_BYTES);
+        if !self.is_dedicated.load(Ordering::Acquire) {
             if has_room {
                 let pushed = push(urgent);
                 *end = urgent.unacknowledged().end;
                 return pushed;
             }
             own.set_held(urgent.unacknowledged().start < *end);
-            self.has_alighted.store(true, Ordering::Release);
+            self.is_dedicated.store(true, Ordering::Release);
         }
         push(own)
     }
 
-    /// Lets a link that is held go, if its riders have arrived.
+    /// Lets a link that is held go, if its multiplexed frames have arrived.
     pub fn release(&self, own: &Link, urgent: &Link) {
         if urgent.unacknowledged().start >= *self.end.lock() {
             own.set_held(false);

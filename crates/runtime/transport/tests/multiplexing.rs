@@ -81,7 +81,7 @@ fn steady_traffic_is_acknowledged_as_it_is_read_and_not_by_the_timer() {
 }
 
 #[test]
-fn a_lane_that_alights_is_held_until_its_riders_have_arrived() {
+fn lane_that_gets_its_own_connection_is_held_until_its_multiplexed_frames_have_arrived() {
     let [a, b] = pair_among_many();
     send(&a, &b, 0..1000);
     // Both lanes connect meanwhile, and all of the first frames that fit their sockets would be there to read.

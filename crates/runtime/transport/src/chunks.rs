@@ -15,9 +15,10 @@ use spanvm_units::PAGE_BYTES;
 
 pub const CHUNK_BYTES: usize = 32 << 10;
 
-static STOCK: Mutex<Stock> = Mutex::new(Stock { spare: Vec::new(), unneeded: 0, in_use: 0, limit: None });
+static FREE_LIST: Mutex<FreeList> =
+    Mutex::new(FreeList { spare: Vec::new(), unneeded: 0, in_use: 0, limit: None });
 
-struct Stock {
+struct FreeList {
     spare: Vec<Vec<u8>>,
     /// The fewest that have been spare since the last trim.
     unneeded: usize,
@@ -32,12 +33,12 @@ struct Stock {
 pub enum Chunk {
     /// A lane's first, which grows only as far as it must.
     Own(Vec<u8>),
-    Stocked(Vec<u8>),
-    Borrowed(Box<Loan>),
+    Heap(Vec<u8>),
+    Pooled(Box<PoolFrames>),
 }
 
 #[derive(Debug)]
-pub struct Loan {
+pub struct PoolFrames {
     frames: [Frame; CHUNK_BYTES / PAGE_BYTES],
     len: usize,
     pool: Arc<Pool>,
@@ -46,35 +47,35 @@ pub struct Loan {
 impl Chunk {
     /// An empty one, for a lane whose others are full.
     pub fn take() -> Self {
-        let mut stock = STOCK.lock();
-        if let Some((_, pool)) = stock.limit.as_ref().filter(|&&(most, _)| stock.in_use >= most) {
+        let mut list = FREE_LIST.lock();
+        if let Some((_, pool)) = list.limit.as_ref().filter(|&&(most, _)| list.in_use >= most) {
             let pool = pool.clone();
-            drop(stock);
-            return Self::Borrowed(Box::new(Loan {
+            drop(list);
+            return Self::Pooled(Box::new(PoolFrames {
                 frames: std::array::from_fn(|_| pool.allocate()),
                 len: 0,
                 pool,
             }));
         }
-        let spare = stock.spare.pop();
-        stock.unneeded = stock.unneeded.min(stock.spare.len());
-        stock.in_use += 1;
-        drop(stock);
-        Self::Stocked(spare.unwrap_or_else(|| Vec::with_capacity(CHUNK_BYTES)))
+        let spare = list.spare.pop();
+        list.unneeded = list.unneeded.min(list.spare.len());
+        list.in_use += 1;
+        drop(list);
+        Self::Heap(spare.unwrap_or_else(|| Vec::with_capacity(CHUNK_BYTES)))
     }
 
     /// Appends as many of the bytes as fit, and returns the rest.
     pub fn fill<'a>(&mut self, bytes: &'a [u8]) -> &'a [u8] {
         let split = |len: usize| bytes.split_at(bytes.len().min(CHUNK_BYTES - len));
         match self {
-            Self::Own(held) | Self::Stocked(held) => {
+            Self::Own(held) | Self::Heap(held) => {
                 let (fitting, rest) = split(held.len());
                 held.extend_from_slice(fitting);
                 rest
             }
-            Self::Borrowed(loan) => {
-                let (fitting, rest) = split(loan.len);
-                loan.append(fitting);
+            Self::Pooled(pooled) => {
+                let (fitting, rest) = split(pooled.len);
+                pooled.append(fitting);
                 rest
             }
         }
@@ -83,16 +84,16 @@ impl Chunk {
     /// Appends some of its bytes to `out`.
     pub fn copy_to(&self, range: Range<usize>, out: &mut Vec<u8>) {
         match self {
-            Self::Own(held) | Self::Stocked(held) => out.extend_from_slice(&held[range]),
-            Self::Borrowed(loan) => loan.copy_to(range, out),
+            Self::Own(held) | Self::Heap(held) => out.extend_from_slice(&held[range]),
+            Self::Pooled(pooled) => pooled.copy_to(range, out),
         }
     }
 
     /// Empties it. An idle lane keeps nothing of the pool's.
     pub fn clear(&mut self) {
         match self {
-            Self::Own(held) | Self::Stocked(held) => held.clear(),
-            Self::Borrowed(_) => *self = Self::Own(Vec::new()),
+            Self::Own(held) | Self::Heap(held) => held.clear(),
+            Self::Pooled(_) => *self = Self::Own(Vec::new()),
         }
     }
 }
@@ -101,18 +102,18 @@ impl Drop for Chunk {
     fn drop(&mut self) {
         match self {
             Self::Own(_) => {}
-            Self::Stocked(held) => {
+            Self::Heap(held) => {
                 held.clear();
-                let mut stock = STOCK.lock();
-                stock.in_use -= 1;
-                stock.spare.push(std::mem::take(held));
+                let mut list = FREE_LIST.lock();
+                list.in_use -= 1;
+                list.spare.push(std::mem::take(held));
             }
-            Self::Borrowed(loan) => loan.frames.iter().for_each(|&frame| loan.pool.free(frame)),
+            Self::Pooled(pooled) => pooled.frames.iter().for_each(|&frame| pooled.pool.free(frame)),
         }
     }
 }
 
-impl Loan {
+impl PoolFrames {
     fn append(&mut self, mut bytes: &[u8]) {
         while !bytes.is_empty() {
             let offset = self.len % PAGE_BYTES;
@@ -135,16 +136,16 @@ impl Loan {
 
 /// From now on, this process's lanes keep at most so much on its heap, beside a chunk each, and the rest in `pool`.
 pub fn limit_backlogs(heap_bytes: usize, pool: Arc<Pool>) {
-    STOCK.lock().limit = Some((heap_bytes / CHUNK_BYTES, pool));
+    FREE_LIST.lock().limit = Some((heap_bytes / CHUNK_BYTES, pool));
 }
 
 /// Gives the host the chunks that no burst has needed since the last call, and whatever else is free in the heap.
 pub fn trim() {
-    let mut stock = STOCK.lock();
-    let count = stock.unneeded;
-    let unneeded: Vec<_> = stock.spare.drain(..count).collect();
-    stock.unneeded = stock.spare.len();
-    drop(stock);
+    let mut list = FREE_LIST.lock();
+    let count = list.unneeded;
+    let unneeded: Vec<_> = list.spare.drain(..count).collect();
+    list.unneeded = list.spare.len();
+    drop(list);
     drop(unneeded);
     spanvm_memory::return_free_pages();
 }
