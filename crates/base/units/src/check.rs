@@ -36,8 +36,8 @@ impl View {
         require!(has_disk, "the devices have no seeded replica");
         if self.shape.protect && members.len() > 1 {
             require!(replicas.len() >= 2, "the disks have one replica");
-            let has_second = |node| self.seconds.get(node).is_some_and(|second| second != node);
-            require!(members.iter().all(has_second), "a member has no second");
+            let has_backup = |node| self.backups.get(node).is_some_and(|backup| backup != node);
+            require!(members.iter().all(has_backup), "a member has no backup");
             self.check_stripes()?;
         }
         Ok(())
@@ -88,14 +88,14 @@ impl View {
 
     fn named_nodes(&self) -> impl Iterator<Item = NodeId> {
         let sources = self.resume.iter().flat_map(|r| r.vcpu_sources.iter().chain([&r.devices_source]));
-        let seconds = self.seconds.keys().chain(self.seconds.values());
+        let backups = self.backups.keys().chain(self.backups.values());
         let holders = self.stripes.iter().map(|stripe| &stripe.holder);
         let replicas = self.replicas.iter().map(|replica| &replica.node);
         self.homes
             .iter()
             .chain(&self.hosts)
             .chain(sources)
-            .chain(seconds)
+            .chain(backups)
             .chain(holders)
             .chain(replicas)
             .copied()

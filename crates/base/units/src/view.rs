@@ -89,7 +89,7 @@ pub struct Replica {
 pub struct Resume {
     /// The last committed epoch.
     pub epoch: Epoch,
-    /// For each vCPU, a member that has it as of that commit: the node that ran it, or that node's second.
+    /// For each vCPU, a member that has it as of that commit: the node that ran it, or that node's backup.
     pub vcpu_sources: Vec<NodeId>,
     /// The same for the devices.
     pub devices_source: NodeId,
@@ -116,8 +116,8 @@ pub struct View {
     pub devices: NodeId,
     /// The nodes that keep the disks.
     pub replicas: Vec<Replica>,
-    /// For each member, the second node that keeps its checkpoints. Empty without protection.
-    pub seconds: BTreeMap<NodeId, NodeId>,
+    /// For each member, the node that keeps a copy of its checkpoints. Empty without protection.
+    pub backups: BTreeMap<NodeId, NodeId>,
     /// Where the view starts from. The first view starts from power-on.
     pub resume: Option<Resume>,
 }

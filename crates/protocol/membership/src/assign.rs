@@ -11,7 +11,7 @@ pub(crate) fn deal<T: Copy>(items: u32, takers: &[T]) -> Vec<T> {
     takers.iter().enumerate().flat_map(run).collect()
 }
 
-/// Makes each node's successor its second.
+/// Makes each node's successor its backup.
 pub(crate) fn ring(nodes: &[NodeId]) -> BTreeMap<NodeId, NodeId> {
     nodes.iter().copied().zip(nodes.iter().copied().cycle().skip(1)).collect()
 }

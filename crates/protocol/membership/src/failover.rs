@@ -23,7 +23,7 @@ impl Planner {
         self.inherit_slabs(&mut view, lost, &staying);
         spread_vcpus(&mut view.hosts, lost, &nodes);
         replace_replica(&mut view, lost, &nodes);
-        view.seconds = self.seconds(&nodes);
+        view.backups = self.backups(&nodes);
         view
     }
 
@@ -46,8 +46,8 @@ impl Planner {
         let members = if has_slabs { &view.members } else { staying };
         // So does a hub that held parity, and has just inherited one.
         let hub = hub.filter(|hub| !view.homes.contains(hub));
-        let keepers = hub::keepers_after_loss(view.shape, members, hub);
-        let striper = Striper::new(view.shape, &keepers, &view.homes, &view.homes);
+        let storage_nodes = hub::storage_nodes_after_loss(view.shape, members, hub);
+        let striper = Striper::new(view.shape, &storage_nodes, &view.homes, &view.homes);
         let fresh: Vec<Stripe> = striper.cover(uncovered, &view.stripes, &mut self.next_stripe);
         view.stripes.extend(fresh);
     }

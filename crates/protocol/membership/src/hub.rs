@@ -23,7 +23,7 @@ pub fn hub_of(view: &View) -> Option<NodeId> {
 }
 
 /// The members that keep slabs and parity: all, or all but the first of the `candidates` for the hub.
-pub(crate) fn keepers(
+pub(crate) fn storage_nodes(
     shape: Shape,
     members: &[Member],
     mut candidates: impl Iterator<Item = NodeId>,
@@ -34,7 +34,7 @@ pub(crate) fn keepers(
 }
 
 /// The members that take new parity after a loss.
-pub(crate) fn keepers_after_loss(shape: Shape, members: &[Member], hub: Option<NodeId>) -> Vec<Member> {
+pub(crate) fn storage_nodes_after_loss(shape: Shape, members: &[Member], hub: Option<NodeId>) -> Vec<Member> {
     let hub = hub.filter(|_| is_worth_keeping(shape, members));
     members.iter().filter(|member| Some(member.id) != hub).copied().collect()
 }
@@ -56,9 +56,9 @@ fn is_worth_keeping(shape: Shape, members: &[Member]) -> bool {
 }
 
 /// The least that a member has to spare, if so many of them keep the slabs and parity.
-fn spare_pages(shape: Shape, members: &[Member], keepers: usize) -> i64 {
-    let share = i64::from(shape.ram_pages) / keepers as i64;
-    let parity = if shape.protect { share / MAX_STRIPE_WIDTH.min(keepers - 1) as i64 } else { 0 };
+fn spare_pages(shape: Shape, members: &[Member], storage_nodes: usize) -> i64 {
+    let share = i64::from(shape.ram_pages) / storage_nodes as i64;
+    let parity = if shape.protect { share / MAX_STRIPE_WIDTH.min(storage_nodes - 1) as i64 } else { 0 };
     least_budget_pages(members) - share - parity - 2 * i64::from(shape.slab_pages)
 }
 

@@ -147,7 +147,7 @@ impl Ledger {
 
     /// Whether the guest would survive the loss of any one member.
     ///
-    /// A planned view never drops a keeper of the last commit's checkpoints, so only a failover exposes them.
+    /// A planned view never drops a node with the last commit's checkpoints, so only a failover exposes them.
     /// Until a commit with three members, the log may have too few voters.
     pub fn is_protected(&self) -> bool {
         !self.exposed && self.committed_in.members.len() >= MIN_PROTECTED_MEMBERS && self.is_redundant()
@@ -287,7 +287,7 @@ impl Ledger {
 
     fn enter(&mut self, mut view: View, changes: &mut Vec<Change>) {
         let then = &self.committed_in;
-        let source = |host: &NodeId| if view.member(*host).is_some() { *host } else { then.seconds[host] };
+        let source = |host: &NodeId| if view.member(*host).is_some() { *host } else { then.backups[host] };
         let (vcpu_sources, devices_source) = (then.hosts.iter().map(source).collect(), source(&then.devices));
         view.resume = Some(Resume { epoch: self.epoch, vcpu_sources, devices_source });
         (self.view, self.whole, self.quiescing) = (Arc::new(view), false, false);

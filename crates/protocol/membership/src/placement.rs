@@ -39,8 +39,8 @@ pub fn first_view(shape: Shape, members: Vec<Member>) -> Result<View, DoesNotFit
     let ids: Vec<NodeId> = members.iter().map(|member| member.id).collect();
     assert!(!ids.is_empty(), "a guest needs a node");
     let ranges = deal(shape.slabs(), &ids);
-    let keepers = hub::keepers(shape, &members, ids.iter().copied());
-    let homes = spread(&ranges, &ids, &assign::ids(&keepers));
+    let storage_nodes = hub::storage_nodes(shape, &members, ids.iter().copied());
+    let homes = spread(&ranges, &ids, &assign::ids(&storage_nodes));
     let protect = shape.protect && ids.len() > 1;
     let mut stripes = Vec::new();
     if protect {
@@ -59,7 +59,7 @@ pub fn first_view(shape: Shape, members: Vec<Member>) -> Result<View, DoesNotFit
         hosts: deal(shape.vcpus.into(), &ids),
         devices: ids[0],
         replicas: replicas.map(|&node| Replica { node, seeded: true }).collect(),
-        seconds: if protect { ring(&ids) } else { BTreeMap::new() },
+        backups: if protect { ring(&ids) } else { BTreeMap::new() },
         resume: None,
         members,
     })

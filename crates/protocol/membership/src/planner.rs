@@ -61,7 +61,7 @@ impl Planner {
         }
         let emptied = self.leaving.take()?;
         view.members = staying;
-        view.seconds.remove(&emptied);
+        view.backups.remove(&emptied);
         Some(view)
     }
 
@@ -80,10 +80,10 @@ impl Planner {
     }
 
     /// A node that is leaving keeps nobody's checkpoints.
-    pub fn seconds(&self, staying: &[NodeId]) -> BTreeMap<NodeId, NodeId> {
-        let mut seconds = ring(staying);
-        seconds.extend(self.leaving.map(|leaving| (leaving, staying[0])));
-        seconds
+    pub fn backups(&self, staying: &[NodeId]) -> BTreeMap<NodeId, NodeId> {
+        let mut backups = ring(staying);
+        backups.extend(self.leaving.map(|leaving| (leaving, staying[0])));
+        backups
     }
 
     /// The view that prepares a move, unless everything is where it belongs.
@@ -94,7 +94,7 @@ impl Planner {
         let stripes = self.target_stripes(view, staying, &homes);
         let replicas = target_replicas(view, &nodes);
 
-        let mut next = View { seconds: self.seconds(&nodes), ..view.clone() };
+        let mut next = View { backups: self.backups(&nodes), ..view.clone() };
         next.stripes.extend(stripes.iter().filter(|stripe| !stripe.seeded).cloned());
         for slab in all_slabs(view).filter(|slab| homes[slab.index()] != view.homes[slab.index()]) {
             let holder = homes[slab.index()];
@@ -119,8 +119,8 @@ impl Planner {
         for (owner, node) in self.owners.iter_mut().filter(|owner| !staying.contains(owner)).zip(newcomers) {
             *owner = node;
         }
-        let keepers = ids(&hub::keepers(view.shape, members, self.owners.iter().copied()));
-        (spread(&view.homes, &self.owners, &keepers), spread(&view.hosts, &self.owners, staying))
+        let storage_nodes = ids(&hub::storage_nodes(view.shape, members, self.owners.iter().copied()));
+        (spread(&view.homes, &self.owners, &storage_nodes), spread(&view.hosts, &self.owners, staying))
     }
 
     /// Keeps the stripes that still hold after the move, unless starting afresh frees room that is needed.

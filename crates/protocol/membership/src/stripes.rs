@@ -32,7 +32,7 @@ struct Column {
 impl<'a> Striper<'a> {
     pub fn new(shape: Shape, members: &[Member], homes: &'a [NodeId], targets: &'a [NodeId]) -> Self {
         let homeless = members.iter().map(|member| member.id).filter(|node| !targets.contains(node));
-        Self { shape, members: hub::keepers(shape, members, homeless), homes, targets }
+        Self { shape, members: hub::storage_nodes(shape, members, homeless), homes, targets }
     }
 
     pub fn may_hold_parity(&self, node: NodeId) -> bool {
@@ -106,7 +106,7 @@ impl<'a> Striper<'a> {
         (slabs, taken)
     }
 
-    /// Picks the least loaded member that has room. Ties are scattered, so that a node's heirs are many.
+    /// Picks the least loaded member that has room. Ties are scattered, so that a lost node has many rebuild targets.
     fn take_holder(&self, columns: &mut [Column], taken: &[NodeId], salt: SlabId) -> NodeId {
         let needed_pages = i64::from(self.shape.slab_pages + self.shape.reserve_pages());
         let free = columns.iter_mut().enumerate().filter(|(_, column)| !taken.contains(&column.member.id));

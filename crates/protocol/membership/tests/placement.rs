@@ -32,14 +32,14 @@ fn widest(view: &View) -> usize {
 fn ten_nodes_with_an_eighth_of_the_ram_each_hold_it_protected() {
     for ram_pages in (1..=256).map(|n| n * 64 * MIB) {
         let view = place(20, ram_pages, 10, ram_pages / 8 + 32 * MIB, true).unwrap();
-        let spare: Vec<u32> = keepers(&view).map(|node| view.spare_pages(node)).collect();
+        let spare: Vec<u32> = storage_nodes(&view).map(|node| view.spare_pages(node)).collect();
         assert!(spare.len() == 10 || spare.len() == 9 && !view.homes.contains(&view.devices));
         assert!(spare.iter().max().unwrap() - spare.iter().min().unwrap() <= 2 * view.shape.slab_pages);
         assert!(widest(&view) <= MAX_STRIPE_WIDTH);
     }
 }
 
-fn keepers(view: &View) -> impl Iterator<Item = NodeId> {
+fn storage_nodes(view: &View) -> impl Iterator<Item = NodeId> {
     view.members.iter().map(|member| member.id).filter(|node| view.homes.contains(node))
 }
 
@@ -47,7 +47,7 @@ fn keepers(view: &View) -> impl Iterator<Item = NodeId> {
 fn the_first_node_is_left_as_a_hub_only_where_memory_is_short_but_not_too_short() {
     let views =
         [GIB, 160 * MIB, 130 * MIB].map(|budget_pages| place(20, GIB, 10, budget_pages, true).unwrap());
-    assert_eq!(views.each_ref().map(|view| keepers(view).count()), [10, 9, 10]);
+    assert_eq!(views.each_ref().map(|view| storage_nodes(view).count()), [10, 9, 10]);
     assert_eq!(views.each_ref().map(hub_of), [None, Some(views[1].devices), None]);
     assert_eq!(views[1].spare_pages(views[1].devices), 160 * MIB);
     assert_eq!(numa_ranges(&views[1]), numa_ranges(&views[0]), "the guest can tell");
@@ -67,7 +67,7 @@ fn the_full_size_guest_fits_ten_servers_but_not_nine() {
 #[test]
 fn one_node_needs_only_the_guests_ram() {
     let view = place(4, GIB, 1, GIB, true).unwrap();
-    assert!(!view.shape.protect && view.stripes.is_empty() && view.seconds.is_empty());
+    assert!(!view.shape.protect && view.stripes.is_empty() && view.backups.is_empty());
     place(4, GIB, 1, GIB - 1, true).unwrap_err();
 }
 
@@ -85,8 +85,8 @@ fn a_nodes_slabs_have_many_heirs() {
         for member in &view.members {
             let covering =
                 view.stripes.iter().filter(|s| s.slabs.iter().any(|s| view.homes[s.index()] == member.id));
-            let heirs: BTreeSet<NodeId> = covering.map(|stripe| stripe.holder).collect();
-            assert!(heirs.len() >= 8, "{heirs:?}");
+            let rebuild_targets: BTreeSet<NodeId> = covering.map(|stripe| stripe.holder).collect();
+            assert!(rebuild_targets.len() >= 8, "{rebuild_targets:?}");
         }
     }
 }

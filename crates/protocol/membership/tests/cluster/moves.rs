@@ -9,16 +9,16 @@ use crate::world::{RAM_PAGES, Setup, World, ms, secs};
 fn assert_even(view: &View) {
     let has_slabs = |node: &NodeId| view.homes.contains(node);
     let all: Vec<NodeId> = view.members.iter().map(|member| member.id).collect();
-    let keepers: Vec<NodeId> = all.iter().copied().filter(has_slabs).collect();
+    let storage_nodes: Vec<NodeId> = all.iter().copied().filter(has_slabs).collect();
     let fresh = spanvm_membership::first_view(view.shape, view.members.clone());
     let has_hub = fresh.is_ok_and(|fresh| all.iter().any(|node| !fresh.homes.contains(node)));
     assert_eq!(
-        all.len() - keepers.len(),
+        all.len() - storage_nodes.len(),
         has_hub.into(),
         "only where a new cluster would have a hub is one without slabs"
     );
     assert!(view.stripes.iter().all(|stripe| has_slabs(&stripe.holder)), "the hub holds parity");
-    for (places, nodes) in [(&view.homes, keepers), (&view.hosts, all)] {
+    for (places, nodes) in [(&view.homes, storage_nodes), (&view.hosts, all)] {
         let counts = || nodes.iter().map(|&node| places.iter().filter(|&&n| n == node).count());
         assert!(counts().max().unwrap() - counts().min().unwrap() <= 1, "{:?}", counts().collect::<Vec<_>>());
     }

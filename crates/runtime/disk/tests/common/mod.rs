@@ -104,7 +104,7 @@ impl Cluster {
             hosts: Vec::new(),
             devices: NodeId(self.primary),
             replicas: replicas.iter().map(|&(id, seeded)| Replica { node: NodeId(id), seeded }).collect(),
-            seconds: BTreeMap::new(),
+            backups: BTreeMap::new(),
             resume: None,
         };
         self.nodes.values().for_each(|disks| disks.enter_view(&view));

@@ -79,7 +79,7 @@ impl Survey for Surveyor<'_> {
 
 pub(super) fn keep_working_set(guest: &Dispatcher, now: Duration) {
     let node = &guest.node;
-    let backup = node.view.seconds.get(&node.id).copied().filter(|_| node.policy.uses(Heuristic::WorkingSet));
+    let backup = node.view.backups.get(&node.id).copied().filter(|_| node.policy.uses(Heuristic::WorkingSet));
     for advice in node.policy.working_set.on_time(now, node.id, backup, node.placement()) {
         follow(guest, advice);
     }

@@ -39,7 +39,7 @@ impl History {
 
 fn first_view() -> View {
     let member = |id| Member { id, address: ([127, 0, 0, 1], 0).into(), pid: 0, budget_pages: 0 };
-    let (inheritances, hosts, replicas, seconds, resume) = Default::default();
+    let (inheritances, hosts, replicas, backups, resume) = Default::default();
     View {
         id: ViewId(1),
         shape: SHAPE,
@@ -55,7 +55,7 @@ fn first_view() -> View {
         inheritances,
         hosts,
         replicas,
-        seconds,
+        backups,
         resume,
     }
 }

@@ -53,7 +53,7 @@ impl Oracle {
         assert_eq!(resume.epoch.index(), self.commits.len());
         let sources =
             resume.vcpu_sources.iter().zip(&then.hosts).chain([(&resume.devices_source, &then.devices)]);
-        sources.for_each(|(source, host)| assert!(source == host || *source == then.seconds[host]));
+        sources.for_each(|(source, host)| assert!(source == host || *source == then.backups[host]));
 
         let gone: Vec<NodeId> =
             before.members.iter().map(|m| m.id).filter(|&id| view.member(id).is_none()).collect();
@@ -77,11 +77,11 @@ impl Oracle {
         let Some(then) = self.last_committed_in() else { return false };
         let covered: BTreeSet<_> =
             view.stripes.iter().filter(|s| s.seeded || whole).flat_map(|s| &s.slabs).collect();
-        let mut keepers =
-            then.hosts.iter().chain([&then.devices]).flat_map(|host| [*host, then.seconds[host]]);
+        let mut sources =
+            then.hosts.iter().chain([&then.devices]).flat_map(|host| [*host, then.backups[host]]);
         covered.len() == view.homes.len()
             && view.replicas.iter().filter(|replica| replica.seeded || whole).count() >= 2
-            && keepers.all(|node| view.member(node).is_some())
+            && sources.all(|node| view.member(node).is_some())
             && view.members.len() >= 3
     }
 
