@@ -53,9 +53,9 @@ All are single runs on a 32-core machine with a load average of 70 to 100, so th
 
 | Large packets lost, in `spanvm-verify large-packets` on five nodes | Before | Pause now |
 |---|---|---|
-| In both directions | No work within 40 s | 2.5 s |
-| Only those to the node | Not run | 3.1 s |
-| Only those from it | Not run | 2.8 s |
+| In both directions | No work within 40 s | 2.1 s |
+| Only those to the node | Not run | 2.9 s |
+| Only those from it | Not run | 1.9 s |
 | On one link | Not run | Frozen, and went on when healed |
 
 With a held worker, 20 trials of 20 ended in a failover. To look for false alarms, the toy's `memory` ran spread for 20 s on 256 nodes, on 24 nodes
@@ -69,6 +69,8 @@ stopped in each, and only that node was evicted.
 - In a roll call, any word from the suspect used to keep a member from confirming. Among 16 simulated nodes, a small heartbeat from a suspect that did
   not yet know of its trouble spoiled the call, and the failover was late. On links that are not probed as a rule, only a heartbeat behind a
   probe now counts.
+- The first check of a narrow link sent its input at once, and took the guest's answer for a failure to freeze. But no large packet had yet been
+  lost. The check now waits until one is.
 
 ## What `status` says
 

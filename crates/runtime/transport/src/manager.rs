@@ -1,11 +1,13 @@
-//! The connection manager, which is the transport's own thread. It answers calls, makes them, and looks after every link once a tick.
+//! The connection manager, which is the transport's own thread. It answers calls, makes them, and looks after every
+//! link once a tick.
 //!
 //! It never blocks on one connection and never delivers a frame, so what happens to it cannot stall the lanes
 //! that are up.
 //!
 //! With many peers most lanes are at rest, or never used. Then only those with traffic are looked at in every
 //! tick, the others every few seconds, and a lane is dialed only when it has something to send. Ticks are then taken several
-//! at a time, since hundreds of nodes may share a host, and the first frame for a lane without a connection rings a doorbell.
+//! at a time, since hundreds of nodes may share a host, and the first frame for a lane without a connection rings
+//! a doorbell.
 
 use std::collections::HashMap;
 use std::io;

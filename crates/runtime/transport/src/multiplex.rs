@@ -27,7 +27,8 @@ pub struct Multiplexer {
 }
 
 impl Multiplexer {
-    /// Calls `push` with the link that is to take one of `own`'s frames. `frame_bytes` is `None` if it may not be multiplexed.
+    /// Calls `push` with the link that is to take one of `own`'s frames.
+    /// `frame_bytes` is `None` if it may not be multiplexed.
     pub fn route<R>(
         &self,
         own: &Link,

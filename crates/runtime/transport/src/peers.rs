@@ -114,7 +114,8 @@ impl Peers {
         self.count.load(Ordering::Relaxed) >= MANY_PEERS
     }
 
-    /// Calls `push` with the link that is to take a frame for a lane. `frame_bytes` is `None` if it may not be multiplexed.
+    /// Calls `push` with the link that is to take a frame for a lane.
+    /// `frame_bytes` is `None` if it may not be multiplexed.
     pub fn route<R>(&self, id: LinkId, frame_bytes: Option<usize>, push: impl FnOnce(&Link) -> R) -> R {
         let (peer, lane) = (self.find_or_insert(id.peer), id.lane as usize);
         match id.lane {
