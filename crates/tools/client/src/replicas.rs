@@ -16,35 +16,12 @@ use spanvm_disk::{
 use spanvm_transport::Keys;
 
 use crate::fanout::fan_out;
-use crate::local::LocalNodes;
 use crate::machine::DATA_SERIAL;
 use crate::state::{Run, Stage};
-use crate::{Error, OWN_ERROR, StateFolder, Subject, ending, load_keys, say, status};
+use crate::{Error, StateFolder, load_keys, say};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 const READING_PATIENCE: Duration = Duration::from_secs(120);
-
-/// Writes a run's disk to `target`, or else back to its `--disk` file, and returns which.
-///
-/// A guest that still runs is refused. A frozen one is left as it is if there is a `target`, and otherwise ended.
-pub fn recover_disk(state: &StateFolder, target: Option<&Path>) -> Result<PathBuf, Error> {
-    use spanvm_control::GuestState::{Frozen, Stopped};
-    let run = state.run()?;
-    let disk = run.disk.clone().ok_or(Error::NoDisk)?;
-    if !matches!(status(&Subject::State(state.clone()))?.state, Frozen | Stopped) {
-        return Err(Error::GuestLives { folder: state.path().to_owned() });
-    }
-    match (target, run.stage) {
-        (None, Stage::Ended) => {}
-        (Some(_), Stage::Ended) => return Err(Error::DiskSaved(disk)),
-        (Some(target), _) => return export(state, &run, DATA_SERIAL, target).map(|_| target.to_owned()),
-        (None, _) => {
-            let _lock = state.lock()?;
-            ending::conclude(state, &ending::stop_nodes(state, &mut LocalNodes::of(state), OWN_ERROR)?)?;
-        }
-    }
-    Ok(disk)
-}
 
 /// Writes the disk in some nodes' folders to `target`. If they hold those of several runs, `run` says which.
 pub fn recover_disk_from(folders: &[PathBuf], run: Option<RunId>, target: &Path) -> Result<(), Error> {

@@ -1,0 +1,32 @@
+//! `spanvm recover-disk` for a state folder, which may have to end the run first.
+
+use std::path::{Path, PathBuf};
+
+use spanvm_control::GuestState::{Frozen, Stopped};
+
+use crate::local::LocalNodes;
+use crate::machine::DATA_SERIAL;
+use crate::replicas::export;
+use crate::state::Stage;
+use crate::{Error, OWN_ERROR, StateFolder, Subject, ending, status};
+
+/// Writes a run's disk to `target`, or else back to its `--disk` file, and returns which.
+///
+/// A guest that still runs is refused. A frozen one is left as it is if there is a `target`, and otherwise ended.
+pub fn recover_disk(state: &StateFolder, target: Option<&Path>) -> Result<PathBuf, Error> {
+    let run = state.run()?;
+    let disk = run.disk.clone().ok_or(Error::NoDisk)?;
+    if !matches!(status(&Subject::State(state.clone()))?.state, Frozen | Stopped) {
+        return Err(Error::GuestLives { folder: state.path().to_owned() });
+    }
+    match (target, run.stage) {
+        (None, Stage::Ended) => {}
+        (Some(_), Stage::Ended) => return Err(Error::DiskSaved(disk)),
+        (Some(target), _) => return export(state, &run, DATA_SERIAL, target).map(|_| target.to_owned()),
+        (None, _) => {
+            let _lock = state.lock()?;
+            ending::conclude(state, &ending::stop_nodes(state, &mut LocalNodes::of(state), OWN_ERROR)?)?;
+        }
+    }
+    Ok(disk)
+}
