@@ -26,7 +26,6 @@ pub mod layout {
 
     pub const X: usize = offset_of!(Hart, x);
     pub const F: usize = offset_of!(Hart, f);
-    pub const RESERVED_ADDRESS: usize = offset_of!(Hart, reservation.address);
     pub const RESERVED_BYTES: usize = offset_of!(Hart, reservation.bytes);
     pub const RESERVED_VALUE: usize = offset_of!(Hart, reservation.value);
     /// It holds only the writable fields.

@@ -62,7 +62,7 @@ pub enum Privilege {
     Supervisor,
 }
 
-/// What the last LR read. Its SC succeeds if the word still holds that value.
+/// What the last LR read. Its SC succeeds if the word still holds that value, and nothing has ended the reservation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
     /// The word's guest-physical address.
@@ -158,6 +158,12 @@ impl Hart {
         Some(self.reservation).filter(|reservation| *reservation != Reservation::NONE)
     }
 
+    /// Makes the next SC fail, unless an LR comes first.
+    #[inline(always)]
+    pub fn end_reservation(&mut self) {
+        self.reservation = Reservation::NONE;
+    }
+
     /// The exit that has not been answered yet, if any.
     pub fn unanswered(&self) -> Option<Exit> {
         self.waiting.map(|waiting| match waiting {
@@ -179,6 +185,7 @@ impl Hart {
         if let Some(destination) = destination {
             self.deliver(destination, access.bytes.into(), value);
         }
+        self.end_reservation();
         self.retire(length);
     }
 

@@ -190,3 +190,19 @@ pub enum CsrOp {
     Set,
     Clear,
 }
+
+impl Instruction {
+    /// Whether an SC after it must fail. It does if it lets the hart see the rest of the machine, or be seen by it.
+    pub fn ends_reservation(&self) -> bool {
+        use Instruction::*;
+        match self {
+            Lb(_) | Lh(_) | Lw(_) | Ld(_) | Lbu(_) | Lhu(_) | Lwu(_) | Flw(_) | Fld(_) => true,
+            Sb(_) | Sh(_) | Sw(_) | Sd(_) | Fsw(_) | Fsd(_) | CboZero { .. } | FenceI => true,
+            Atomic(atomic) => atomic.op != AtomicOp::Lr,
+            System(system) => {
+                !matches!(system, self::System::Pause | self::System::WrsNto | self::System::WrsSto)
+            }
+            _ => false,
+        }
+    }
+}

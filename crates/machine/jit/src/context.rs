@@ -217,6 +217,10 @@ impl Context<'_> {
         self.hart.pc = self.page.wrapping_add(offset);
         self.hart.set_retired(self.horizon.wrapping_sub(budget as u64));
         match mem::replace(&mut self.reserved, UNRESERVED) {
+            // Translated code ends a reservation by clearing only its width.
+            _ if self.hart.reservation().is_none_or(|reserved| reserved.bytes == 0) => {
+                self.hart.end_reservation()
+            }
             UNRESERVED => {}
             address if address & BY_LINE == 0 => self.assist().locate_reservation(address, Route::Window),
             address => self.assist().locate_reservation(address - BY_LINE, Route::Leaves),

@@ -2,6 +2,10 @@
 //!
 //! An AMO and a successful SC are each a locked host instruction, and so a full fence. An SC compares the
 //! word with what its LR read, so a reservation needs no page to stay, and survives a miss or a checkpoint.
+//!
+//! The word may have changed and changed back meanwhile. That is within the specification only if nobody can tell
+//! that the LR did not happen just before the SC. So a reservation ends at any instruction that [could
+//! tell](Instruction::ends_reservation). Section 14.3 allows that, and promises progress only to loops that have none.
 
 use std::sync::atomic::{Ordering, fence};
 
@@ -62,6 +66,9 @@ impl Stretch<'_> {
                 .load_reserved::<BYTES>(address, atomic.release, || leads_to_store_conditional(code, next)),
             AtomicOp::Sc => self.store_conditional::<BYTES>(address, operand).map(|stored| (!stored).into()),
         }?;
+        if atomic.op != AtomicOp::Lr {
+            self.hart.end_reservation();
+        }
         self.hart.deliver(Destination::Signed(atomic.operands.rd), BYTES, result);
         Ok(())
     }
@@ -116,7 +123,6 @@ impl Stretch<'_> {
             }
             _ => false,
         };
-        self.hart.reservation = Reservation::NONE;
         Ok(stored)
     }
 }

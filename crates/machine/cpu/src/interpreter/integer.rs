@@ -93,7 +93,8 @@ impl Stretch<'_> {
             Remuw(r) => self.registers(r, word(|a, b| a.checked_rem(b).unwrap_or(a))),
 
             Fence { store_to_load: true } => fence(Ordering::SeqCst),
-            Fence { store_to_load: false } | FenceI => {}
+            Fence { store_to_load: false } => {}
+            FenceI => self.hart.end_reservation(),
             &CboZero { rs1 } => self.zero_block(rs1)?,
             Atomic(atomic) => self.atomic(atomic, code, next)?,
             Float(float) => super::float::execute(self.hart, float)?,

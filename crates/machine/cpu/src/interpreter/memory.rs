@@ -31,6 +31,7 @@ impl Stretch<'_> {
             None => self.load_slowly::<BYTES>(address, destination)?,
         };
         self.hart.deliver(destination, BYTES, value);
+        self.hart.end_reservation();
         Ok(())
     }
 
@@ -41,6 +42,7 @@ impl Stretch<'_> {
             Some(frame) => frame.store::<BYTES>(offset_of(address), value),
             None => self.store_slowly::<BYTES>(address, value)?,
         }
+        self.hart.end_reservation();
         Ok(())
     }
 
@@ -68,6 +70,7 @@ impl Stretch<'_> {
         let Spot { frame, offset, .. } = self.mmu.writable(self.hart.get(rs1))?;
         let block = offset / CACHE_BLOCK_BYTES * CACHE_BLOCK_BYTES;
         (0..CACHE_BLOCK_BYTES / 8).for_each(|word| frame.store::<8>(block + 8 * word, 0));
+        self.hart.end_reservation();
         Ok(())
     }
 

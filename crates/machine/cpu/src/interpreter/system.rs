@@ -4,8 +4,8 @@ use std::sync::atomic::{Ordering, fence};
 
 use crate::bus::{Bus, Exit};
 use crate::csr::is_read_only;
-use crate::hart::{Hart, Privilege, Reservation, Waiting};
-use crate::instruction::{Csr, CsrOp, Register, System};
+use crate::hart::{Hart, Privilege, Waiting};
+use crate::instruction::{Csr, CsrOp, Instruction, Register, System};
 use crate::tlb::Tlb;
 use crate::trap::Exception;
 
@@ -23,7 +23,7 @@ pub(super) fn execute(
         System::Ecall if is_user => return Err(Exception::UserCall),
         System::Sret | System::Wfi | System::SfenceVma { .. } if is_user => return Err(illegal),
         System::Ecall => {
-            hart.reservation = Reservation::NONE;
+            hart.end_reservation();
             hart.waiting = Some(Waiting::Sbi);
             return Ok(Some(Exit::Sbi));
         }
@@ -52,6 +52,9 @@ pub(super) fn execute(
             (hart.satp() != satp).then_some(Exit::Limit)
         }
     };
+    if Instruction::System(instruction).ends_reservation() {
+        hart.end_reservation();
+    }
     hart.retire(4);
     Ok(exit)
 }

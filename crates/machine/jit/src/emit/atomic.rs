@@ -2,15 +2,14 @@
 
 use dynasmrt::{DynasmApi, DynasmLabelApi};
 use spanvm_cpu::assist::{instruction_bits, layout, leads_to_store_conditional};
-use spanvm_cpu::instruction::{Atomic, AtomicOp, RType, Width};
+use spanvm_cpu::instruction::{Atomic, AtomicOp, Instruction, RType, Width};
 use spanvm_planted::planted;
 
 use super::Emitter;
 use crate::assembler::{Place, RAX, RCX, RDX};
-use crate::context::{UNRESERVED, at};
+use crate::context::at;
 use crate::region::Op;
 
-const RESERVED_ADDRESS: i32 = at::hart(layout::RESERVED_ADDRESS);
 const RESERVED_BYTES: i32 = at::hart(layout::RESERVED_BYTES);
 const RESERVED_VALUE: i32 = at::hart(layout::RESERVED_VALUE);
 
@@ -69,6 +68,17 @@ impl Emitter<'_> {
         self.write(rd, RAX);
     }
 
+    /// Ends the reservation if the last of these instructions of a run is the first to do so since its head or an LR.
+    pub(super) fn end_reservation_after(&mut self, ops: &[Op]) {
+        let is_lr = |op: &&Op| matches!(op.instruction, Instruction::Atomic(Atomic { op: AtomicOp::Lr, .. }));
+        let (last, earlier) = ops.split_last().expect("an instruction has been written");
+        let has_ended =
+            earlier.iter().rev().take_while(|op| !is_lr(op)).any(|op| op.instruction.ends_reservation());
+        if last.instruction.ends_reservation() && !has_ended {
+            x64!(self.ops; mov BYTE [rbp + RESERVED_BYTES], 0);
+        }
+    }
+
     /// The virtual address is in `rax`. The physical one is worked out only if the SC is left to the interpreter.
     fn load_reserved(&mut self, width: Width, bytes: i8, release: bool) {
         x64!(self.ops; mov [rbp + at::RESERVED], rax; mov BYTE [rbp + RESERVED_BYTES], bytes);
@@ -82,14 +92,7 @@ impl Emitter<'_> {
     fn store_conditional(&mut self, width: Width) {
         x64!(self.ops; mov rax, [rbp + RESERVED_VALUE]);
         at_width!(self.ops, width; lock cmpxchg [rdx], new);
-        x64!(self.ops
-            ; mov eax, 0
-            ; mov QWORD [rbp + at::RESERVED], UNRESERVED as i32
-            ; mov [rbp + RESERVED_ADDRESS], rax
-            ; mov [rbp + RESERVED_BYTES], al
-            ; mov [rbp + RESERVED_VALUE], rax
-            ; setne al
-        );
+        x64!(self.ops; mov eax, 0; setne al);
     }
 
     /// An operation that the host can do only in a loop.

@@ -78,6 +78,7 @@ impl Emitter<'_> {
                     1
                 })
             };
+            self.end_reservation_after(&run.ops[..=number]);
             if let Some([_, resume]) = self.pending.take() {
                 x64!(self.ops; =>resume);
             }

@@ -14,7 +14,7 @@ use crate::race::{self, SHARED, STEPS};
 const RACES: usize = 10;
 
 /// For programs that never write their code.
-struct Sealing(Ram);
+pub struct Sealing(pub Ram);
 
 impl Bus for Sealing {
     fn frame(&mut self, page: PageNumber, access: Access) -> Lookup {

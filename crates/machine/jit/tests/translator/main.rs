@@ -14,5 +14,6 @@ mod ram;
 #[allow(dead_code, unused_imports, reason = "the interpreter's tests use the rest")]
 #[path = "../../../cpu/tests/hart/random/mod.rs"]
 mod random;
+mod reservations;
 mod same_state;
 mod trial;
