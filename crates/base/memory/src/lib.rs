@@ -12,6 +12,7 @@ mod line_cache;
 mod pool;
 mod region;
 mod rows;
+mod spill;
 mod table;
 
 pub use compressed::{Compressed, Compressor};
@@ -21,6 +22,7 @@ pub use heap::{return_free_pages, return_large_blocks};
 pub use line_cache::{Geometry, LineCache, Marks, SetFull, tag};
 pub use pool::{Pool, Usage};
 pub use rows::Rows;
+pub use spill::SpillError;
 pub use table::{huge_table, sparse_table};
 
 /// The content of a line.

@@ -12,14 +12,12 @@ use std::fs::File;
 use std::sync::OnceLock;
 use std::{fmt, io};
 
-use parking_lot::Mutex;
-
 use crate::Frame;
 use crate::bank::Bank;
-use crate::region::Region;
+use crate::spill::{Spill, SpillError};
 
-/// The file grows by an eighth at a time, and by at least this much.
-const SPILL_STEP_PAGES: usize = 4096;
+/// So much of the file is in RAM at a time, unless a division leaves room for more.
+const BUDGET_PER_CACHED_PAGE: usize = 256;
 /// The part of the budget that is kept free.
 const BUDGET_PER_SLACK_PAGE: usize = 32;
 const MOST_SLACK_PAGES: usize = 65_536;
@@ -29,18 +27,12 @@ pub struct Pool {
     whole: Bank,
     /// Takes the place of `whole`.
     division: OnceLock<Division>,
-    spill: Mutex<Spill>,
+    spill: Spill,
 }
 
 struct Division {
     lasting: Bank,
     working: Bank,
-}
-
-struct Spill {
-    file: Option<File>,
-    regions: Vec<Region>,
-    free: Vec<Frame>,
 }
 
 /// How much of a pool is in use, in pages.
@@ -59,11 +51,15 @@ pub struct Usage {
 impl Pool {
     /// A pool with a budget of RAM and an empty file for the rest. Without a file, the rest is RAM too.
     pub fn new(budget_pages: usize, spill: Option<File>) -> io::Result<Self> {
-        Ok(Self {
-            whole: Bank::new(budget_pages)?,
-            division: OnceLock::new(),
-            spill: Mutex::new(Spill { file: spill, regions: Vec::new(), free: Vec::new() }),
-        })
+        Ok(Self { whole: Bank::new(budget_pages)?, division: OnceLock::new(), spill: Spill::new(spill) })
+    }
+
+    /// Says how to end the process if the file is full, fails or is damaged. By default the pool panics.
+    ///
+    /// `stop` may be called at any access to a frame, and so must take none of the caller's locks.
+    pub fn stopping_with(mut self, stop: fn(SpillError) -> !) -> Self {
+        self.spill.stop = stop;
+        self
     }
 
     /// Divides the budget, before any frame is taken. Later calls change nothing.
@@ -77,10 +73,7 @@ impl Pool {
         Ok(())
     }
 
-    /// A frame with any content.
-    ///
-    /// # Panics
-    /// If the budget is used up and the disk is full: the node cannot go on.
+    /// A frame with any content. If the budget is used up and the disk is full, the pool [stops](Self::stopping_with).
     pub fn allocate(&self) -> Frame {
         self.allocate_from(self.working())
     }
@@ -113,7 +106,7 @@ impl Pool {
     /// Says that a frame will soon be used, so that one in the file can be read meanwhile.
     pub fn expect_use(&self, frame: Frame) {
         if !self.banks().any(|bank| bank.region.contains(frame)) {
-            Region::read_ahead(frame);
+            self.spill.expect_use(frame);
         }
     }
 
@@ -121,7 +114,7 @@ impl Pool {
     pub fn free(&self, frame: Frame) {
         match self.banks().find(|bank| bank.region.contains(frame)) {
             Some(bank) => bank.give_back(frame),
-            None => self.spill.lock().free.push(frame),
+            None => self.spill.free(frame),
         }
     }
 
@@ -161,22 +154,23 @@ impl Pool {
 
     /// How much is in use.
     pub fn usage(&self) -> Usage {
-        let spill = self.spill.lock();
+        let (spilled_pages, peak_spilled_pages) = self.spill.usage();
         Usage {
             ram_pages: self.banks().map(Bank::used_pages).sum(),
             peak_ram_pages: self.banks().map(|bank| bank.region.taken()).sum(),
-            spilled_pages: spill.taken() - spill.free.len(),
-            peak_spilled_pages: spill.taken(),
+            spilled_pages,
+            peak_spilled_pages,
         }
     }
 
     fn allocate_from(&self, bank: &Bank) -> Frame {
-        bank.take().unwrap_or_else(|| {
-            let spilled = self.spill.lock().allocate();
-            spilled.unwrap_or_else(|error| {
-                panic!("--node-memory is used up, and spilling to disk failed: {error}")
-            })
-        })
+        bank.take().unwrap_or_else(|| self.spill.allocate(self.cache_pages()))
+    }
+
+    /// Of what a division leaves, the host gets half, for writes that are on their way to the disk.
+    fn cache_pages(&self) -> usize {
+        let left = self.budget_pages().saturating_sub(self.banks().map(|bank| bank.region.pages()).sum());
+        (left / 2).max(self.budget_pages() / BUDGET_PER_CACHED_PAGE)
     }
 
     fn working(&self) -> &Bank {
@@ -189,34 +183,6 @@ impl Pool {
 
     fn banks(&self) -> impl Iterator<Item = &Bank> {
         std::iter::once(self.working()).chain(self.division.get().map(|division| &division.lasting))
-    }
-}
-
-impl Spill {
-    fn allocate(&mut self) -> io::Result<Frame> {
-        loop {
-            if let Some(frame) = self.free.pop().or_else(|| self.regions.last()?.take()) {
-                return Ok(frame);
-            }
-            let pages = SPILL_STEP_PAGES.max(self.taken() / 8);
-            self.regions.push(match &self.file {
-                Some(file) => Region::in_file(file, pages)?,
-                None => Region::in_ram(pages)?,
-            });
-        }
-    }
-
-    fn taken(&self) -> usize {
-        self.regions.iter().map(Region::taken).sum()
-    }
-}
-
-impl Drop for Pool {
-    fn drop(&mut self) {
-        let spill = self.spill.get_mut();
-        if spill.file.is_none() {
-            spill.regions.iter_mut().for_each(Region::retire);
-        }
     }
 }
 

@@ -2,9 +2,7 @@
 //!
 //! A region is never unmapped, which is what makes a [`Frame`] safe to keep.
 
-use std::fs::File;
 use std::io;
-use std::os::fd::AsRawFd;
 use std::ptr::{self, NonNull};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -27,6 +25,7 @@ pub(crate) struct Region {
     first: Frame,
     pages: usize,
     taken: AtomicUsize,
+    is_paged: bool,
 }
 
 impl Region {
@@ -35,43 +34,37 @@ impl Region {
         if let Some(region) = RETIRED.lock().extract_if(.., |region| region.pages == pages).next() {
             return Ok(region);
         }
-        let region = Self::map(pages, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE, -1, 0)?;
-        region.advise(libc::MADV_DONTDUMP);
+        let region = Self::map(pages)?;
         if pages * PAGE_BYTES >= HUGE_FROM_BYTES {
             region.advise(libc::MADV_HUGEPAGE);
         }
         Ok(region)
     }
 
-    /// Zeroed pages at the end of a file. The blocks are allocated now, so that using them cannot fail.
-    pub fn in_file(file: &File, pages: usize) -> io::Result<Self> {
-        let end = file.metadata()?.len() as libc::off_t;
-        // SAFETY: a plain system call on a descriptor that is open.
-        match unsafe { libc::posix_fallocate(file.as_raw_fd(), end, (pages * PAGE_BYTES) as libc::off_t) } {
-            0 => {}
-            error => return Err(io::Error::from_raw_os_error(error)),
-        }
-        let region = Self::map(pages, libc::MAP_SHARED, file.as_raw_fd(), end)?;
-        // A fault may hold locks, and by default the host reads megabytes around it.
-        region.advise(libc::MADV_RANDOM);
-        Ok(region)
+    /// Addresses for frames that a pager fills one at a time.
+    pub fn for_paging(pages: usize) -> io::Result<Self> {
+        let region = Self::map(pages)?;
+        region.advise(libc::MADV_NOHUGEPAGE);
+        Ok(Self { is_paged: true, ..region })
     }
 
-    fn map(pages: usize, flags: i32, descriptor: i32, offset: libc::off_t) -> io::Result<Self> {
+    /// The same addresses, for looking frames up and not for taking them.
+    pub fn alias(&self) -> Self {
+        Self { taken: AtomicUsize::new(self.pages), ..*self }
+    }
+
+    fn map(pages: usize) -> io::Result<Self> {
         let protection = libc::PROT_READ | libc::PROT_WRITE;
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
         // SAFETY: the kernel chooses the address, so nothing of ours is replaced.
-        let start =
-            unsafe { libc::mmap(ptr::null_mut(), pages * PAGE_BYTES, protection, flags, descriptor, offset) };
+        let start = unsafe { libc::mmap(ptr::null_mut(), pages * PAGE_BYTES, protection, flags, -1, 0) };
         let start =
             NonNull::new(start).filter(|_| start != libc::MAP_FAILED).ok_or_else(io::Error::last_os_error)?;
         // SAFETY: the mapping is page-aligned, not empty, and never unmapped.
-        Ok(Self { first: unsafe { Frame::at(start.cast()) }, pages, taken: AtomicUsize::new(0) })
-    }
-
-    /// Has the host start to read a frame of a file, and does not wait for it.
-    pub fn read_ahead(frame: Frame) {
-        // SAFETY: the frame is in one of our mappings, and advice changes no content.
-        unsafe { libc::madvise(frame.as_ptr().cast(), PAGE_BYTES, libc::MADV_WILLNEED) };
+        let first = unsafe { Frame::at(start.cast()) };
+        let region = Self { first, pages, taken: AtomicUsize::new(0), is_paged: false };
+        region.advise(libc::MADV_DONTDUMP);
+        Ok(region)
     }
 
     fn advise(&self, advice: i32) {
@@ -83,7 +76,7 @@ impl Region {
     pub fn take(&self) -> Option<Frame> {
         let bump = |taken| (taken < self.pages).then_some(taken + 1);
         let index = self.taken.fetch_update(Ordering::Relaxed, Ordering::Relaxed, bump).ok()?;
-        if (index * PAGE_BYTES).is_multiple_of(HUGE_PAGE_BYTES) {
+        if !self.is_paged && (index * PAGE_BYTES).is_multiple_of(HUGE_PAGE_BYTES) {
             self.populate_ahead(index * PAGE_BYTES / HUGE_PAGE_BYTES);
         }
         Some(self.frame(index))
@@ -124,13 +117,19 @@ impl Region {
     }
 
     pub fn contains(&self, frame: Frame) -> bool {
-        frame.as_ptr().addr().wrapping_sub(self.first.as_ptr().addr()) < self.pages * PAGE_BYTES
+        self.index_of(frame.as_ptr().addr()).is_some()
+    }
+
+    /// Which of its frames a host address is in.
+    pub fn index_of(&self, address: usize) -> Option<usize> {
+        Some(address.wrapping_sub(self.first.as_ptr().addr()) / PAGE_BYTES)
+            .filter(|&index| index < self.pages)
     }
 
     /// Gives a RAM region's memory back to the host, and keeps its addresses for a later pool.
     pub fn retire(&mut self) {
         self.advise(libc::MADV_DONTNEED);
-        RETIRED.lock().push(Self { first: self.first, pages: self.pages, taken: AtomicUsize::new(0) });
+        RETIRED.lock().push(Self { taken: AtomicUsize::new(0), ..*self });
         self.pages = 0;
     }
 }

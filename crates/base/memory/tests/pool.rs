@@ -35,6 +35,7 @@ fn frames_beyond_the_budget_live_in_the_file_however_it_grows() {
     let (pool, file) = pool_with_file(budget);
     let frames = allocate(&pool, budget + spilled);
     (0..).zip(&frames).for_each(|(number, frame)| frame.store::<8>(8, number));
+    // Reading them all takes those that were written last out of RAM too.
     assert!((0..).zip(&frames).all(|(number, frame)| frame.load::<8>(8) == number));
     for page in 0..spilled {
         let mut word = [0; 8];

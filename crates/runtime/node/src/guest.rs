@@ -16,7 +16,7 @@ use spanvm_board::{Board, DiskRequest, Mark};
 use spanvm_disk::Disks;
 use spanvm_engine::{BootSpec, Engine, Handover, Host, Status, Switches, Translation, wire};
 use spanvm_membership::{Departure, DrainRefused, Member, View};
-use spanvm_memory::Pool;
+use spanvm_memory::{Pool, SpillError};
 use spanvm_profile::{Count, Meter, Profile, Readings};
 use spanvm_transport::Transport;
 use spanvm_units::{Lane, NodeId, ViewId};
@@ -80,7 +80,8 @@ impl Guest {
     /// Starts this node's share of a guest.
     pub fn start(setup: Setup, origin: Origin) -> io::Result<Arc<Self>> {
         let (me, transport) = (setup.me, setup.transport.clone());
-        let pool = Pool::new(me.budget_pages as usize, Some(spill_file(&setup.folder)?))?;
+        let pool = Pool::new(me.budget_pages as usize, Some(spill_file(&setup.folder)?))?
+            .stopping_with(stop_for_spill);
         let engine_for_disks = Arc::new(OnceLock::new());
         let traffic = Arc::new(Meter::default());
         let host = Arc::new(NodeHost {
@@ -182,6 +183,15 @@ fn spill_file(folder: &Path) -> io::Result<File> {
     let file = File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(&path)?;
     fs::remove_file(path)?;
     Ok(file)
+}
+
+/// Ends the process at once, since a thread is in the middle of an access that cannot be completed. To the others that
+/// is the loss of this node.
+fn stop_for_spill(error: SpillError) -> ! {
+    tracing::error!(
+        "this node stops, because {error}; check its disk, while the others rebuild what it held"
+    );
+    std::process::exit(1)
 }
 
 fn start_disks(setup: &Setup, engine: Arc<OnceLock<Arc<Engine>>>, traffic: Arc<Meter>) -> Disks {

@@ -1,6 +1,8 @@
 //! What fits where: `spanvm plan`, guests that live partly on disk, and machines that are too small.
 
 use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
 use std::process::Command;
 
 use serde_json::Value;
@@ -46,11 +48,15 @@ fn run_refuses_what_plan_refuses_in_the_same_words() {
     refused(&sandbox, &mut linux(&sandbox, flags), plan["refusal"].as_str().unwrap());
 }
 
-/// The size of the file in which a node keeps what is beyond its budget.
-fn file_bytes(node: &Value) -> u64 {
+/// The file in which a node keeps what is beyond its budget.
+fn spill_file(node: &Value) -> PathBuf {
     let open = fs::read_dir(format!("/proc/{}/fd", pid(node))).unwrap().map(|entry| entry.unwrap().path());
     let mut spill = open.filter(|fd| fs::read_link(fd).is_ok_and(|file| file.ends_with("spill (deleted)")));
-    fs::metadata(spill.next().unwrap()).unwrap().len()
+    spill.next().unwrap()
+}
+
+fn file_bytes(node: &Value) -> u64 {
+    fs::metadata(spill_file(node)).unwrap().len()
 }
 
 #[test]
@@ -68,6 +74,22 @@ fn guest_that_lives_partly_on_disk_is_protected_and_survives_a_loss() {
     signal(run.id(), Signal::TERM);
     let finished = run.finish(LIMIT);
     assert!(finished.code == Some(143) && finished.stderr.contains("on disk"), "{finished}");
+}
+
+#[test]
+fn node_whose_spill_file_is_damaged_stops_and_the_guest_reads_none_of_it() {
+    let sandbox = Sandbox::new();
+    let program = "test=memory rounds=3 bytes=14M progress=1792 seconds=100000";
+    let shape = "--nodes 8 --cpus 8 --memory 128M --node-memory 12M --node-disk 64M";
+    let mut run = sandbox.start(&mut toy(&sandbox, shape, program));
+    run.wait_for("progress 32 ", LIMIT);
+    let victim = &protected_on(&sandbox, 8)[3];
+    let junk = vec![0x5a; file_bytes(victim) as usize];
+    fs::File::options().write(true).open(spill_file(victim)).unwrap().write_all(&junk).unwrap();
+    protected_on(&sandbox, 7);
+    run.wait_for(&format!("progress {} ", run.stdout().lines().count() + 64), LIMIT);
+    let log = |node| fs::read_to_string(sandbox.path(&format!("state/node{node}/node.log"))).unwrap();
+    assert_eq!((0..8).map(log).filter(|log| log.contains("of the spill file is damaged")).count(), 1);
 }
 
 /// A command that is run under a shell's `ulimit`.

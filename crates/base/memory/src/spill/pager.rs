@@ -1,0 +1,198 @@
+//! Paging frames to a file, with a checksum for each that stays in RAM.
+//!
+//! The host could page a mapped file by itself, but would then hand over whatever the disk returned. Here a frame that
+//! is not in RAM is [absent](super::traps), and the thread that touches it reads it back. It becomes present only once
+//! it matches its checksum, so no damaged, misplaced or outdated page is ever seen. Any error stops the process.
+//!
+//! Frames leave RAM in the order in which they came. A frame is write-protected before it is copied out, so a store
+//! either comes before the copy, or faults and waits for the shard's lock.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+
+use parking_lot::{Mutex, RwLock};
+use spanvm_units::{Access, PAGE_BYTES};
+
+use super::traps::{self, Traps};
+use super::{SpillError, Stop, signal};
+use crate::region::Region;
+use crate::{Frame, PageBytes};
+
+const SHARDS: usize = 64;
+/// An instruction can need several frames at once, and so can that of every other thread.
+const LEAST_RESIDENT_PER_SHARD: usize = 16;
+
+pub(super) struct Pager {
+    file: File,
+    traps: Box<dyn Traps>,
+    stop: Stop,
+    /// In the order of the file.
+    extents: RwLock<Vec<Extent>>,
+    /// Page `n` of the file belongs to shard `n % SHARDS`. No absent frame is touched under a shard's lock.
+    shards: [Mutex<Shard>; SHARDS],
+    most_resident_per_shard: usize,
+}
+
+/// The frames for a stretch of the file.
+struct Extent {
+    region: Region,
+    first_page: usize,
+}
+
+/// A frame, and its page in the file.
+#[derive(Clone, Copy)]
+struct Slot {
+    frame: Frame,
+    page: usize,
+}
+
+#[derive(Default)]
+struct Shard {
+    states: Vec<State>,
+    /// The oldest first.
+    resident: VecDeque<Slot>,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    /// Absent, and its content does not matter.
+    Unused,
+    /// Absent, and in the file.
+    Stored { checksum: u32 },
+    /// Write-protected, and the same as in the file.
+    Clean { checksum: u32 },
+    /// Writable.
+    Dirty,
+}
+
+impl Pager {
+    /// A pager lasts for ever, as its frames do.
+    pub fn start(file: File, cache_pages: usize, stop: Stop) -> &'static Self {
+        // A fault may hold locks, and by default the host reads megabytes ahead.
+        // SAFETY: a plain system call on a descriptor that is open.
+        unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_RANDOM) };
+        let traps = traps::best();
+        let cache_pages = cache_pages.min(traps.most_present_pages());
+        let pager = Box::leak(Box::new(Self {
+            file,
+            traps,
+            stop,
+            extents: RwLock::default(),
+            shards: std::array::from_fn(|_| Mutex::default()),
+            most_resident_per_shard: LEAST_RESIDENT_PER_SHARD.max(cache_pages / SHARDS),
+        }));
+        signal::send_faults_to(pager, pager.traps.signal());
+        pager
+    }
+
+    /// More frames. Their blocks are allocated now, so that a disk which fills up later need not stop the node.
+    pub fn grow(&self, pages: usize) -> io::Result<Region> {
+        let first_page = self.extents.read().last().map_or(0, |last| last.first_page + last.region.pages());
+        let [offset, bytes] = [first_page, pages].map(|pages| (pages * PAGE_BYTES) as libc::off_t);
+        // SAFETY: a plain system call on a descriptor that is open.
+        match unsafe { libc::posix_fallocate(self.file.as_raw_fd(), offset, bytes) } {
+            0 => {}
+            error => return Err(io::Error::from_raw_os_error(error)),
+        }
+        let region = Region::for_paging(pages)?;
+        self.traps.watch(region.frame(0), pages)?;
+        let states = (first_page + pages).div_ceil(SHARDS);
+        self.shards.iter().for_each(|shard| shard.lock().states.resize(states, State::Unused));
+        self.extents.write().push(Extent { region: region.alias(), first_page });
+        Ok(region)
+    }
+
+    /// Makes the frame at an address present. Says whether it is one of this pager's.
+    pub fn page_in(&self, address: usize, writes: bool) -> bool {
+        let Some(slot) = self.slot_at(address) else { return false };
+        let shard = &mut *self.shards[slot.page % SHARDS].lock();
+        self.make_present(shard, slot, writes).unwrap_or_else(|error| (self.stop)(error));
+        true
+    }
+
+    /// The frame's content is no longer needed, and so need not be read back.
+    pub fn discard(&self, frame: Frame) {
+        let slot = self.slot_at(frame.as_ptr().addr()).expect("the frame is from this pool");
+        let shard = &mut *self.shards[slot.page % SHARDS].lock();
+        if let state @ State::Stored { .. } = shard.state_of(slot) {
+            *state = State::Unused;
+        }
+    }
+
+    /// Has the host start to read a frame's page, and does not wait for it.
+    pub fn read_ahead(&self, frame: Frame) {
+        let Some(slot) = self.slot_at(frame.as_ptr().addr()) else { return };
+        let (descriptor, offset) = (self.file.as_raw_fd(), slot.offset() as libc::off_t);
+        // SAFETY: a plain system call on a descriptor that is open.
+        unsafe { libc::posix_fadvise(descriptor, offset, PAGE_BYTES as _, libc::POSIX_FADV_WILLNEED) };
+    }
+
+    fn slot_at(&self, address: usize) -> Option<Slot> {
+        self.extents.read().iter().rev().find_map(|Extent { region, first_page }| {
+            let index = region.index_of(address)?;
+            Some(Slot { frame: region.frame(index), page: first_page + index })
+        })
+    }
+
+    fn make_present(&self, shard: &mut Shard, slot: Slot, writes: bool) -> Result<(), SpillError> {
+        let (bytes, state) = match *shard.state_of(slot) {
+            State::Unused => ([0; PAGE_BYTES], State::Dirty),
+            State::Stored { checksum } if writes => (self.read(slot, checksum)?, State::Dirty),
+            State::Stored { checksum } => (self.read(slot, checksum)?, State::Clean { checksum }),
+            State::Clean { .. } if writes => {
+                *shard.state_of(slot) = State::Dirty;
+                return self.traps.allow(slot.frame, Access::Write).map_err(SpillError::Map);
+            }
+            // Another thread has come first.
+            State::Clean { .. } | State::Dirty => return Ok(()),
+        };
+        if shard.resident.len() == self.most_resident_per_shard {
+            self.evict_oldest(shard)?;
+        }
+        let access = if matches!(state, State::Dirty) { Access::Write } else { Access::Read };
+        self.traps.fill(slot.frame, &bytes, access).map_err(SpillError::Map)?;
+        *shard.state_of(slot) = state;
+        shard.resident.push_back(slot);
+        Ok(())
+    }
+
+    fn evict_oldest(&self, shard: &mut Shard) -> Result<(), SpillError> {
+        let slot = shard.resident.pop_front().expect("a full shard has a frame");
+        let checksum = match *shard.state_of(slot) {
+            State::Clean { checksum } => checksum,
+            State::Dirty => self.write(slot)?,
+            State::Unused | State::Stored { .. } => unreachable!("the frame is resident"),
+        };
+        *shard.state_of(slot) = State::Stored { checksum };
+        self.traps.empty(slot.frame).map_err(SpillError::Map)
+    }
+
+    fn read(&self, slot: Slot, checksum: u32) -> Result<PageBytes, SpillError> {
+        let mut bytes = [0; PAGE_BYTES];
+        self.file.read_exact_at(&mut bytes, slot.offset()).map_err(|why| SpillError::Read(slot.page, why))?;
+        if crc32fast::hash(&bytes) == checksum { Ok(bytes) } else { Err(SpillError::Damaged(slot.page)) }
+    }
+
+    /// Returns the checksum.
+    fn write(&self, slot: Slot) -> Result<u32, SpillError> {
+        self.traps.allow(slot.frame, Access::Read).map_err(SpillError::Map)?;
+        let bytes = slot.frame.to_bytes();
+        self.file.write_all_at(&bytes, slot.offset()).map_err(|why| SpillError::Write(slot.page, why))?;
+        Ok(crc32fast::hash(&bytes))
+    }
+}
+
+impl Shard {
+    fn state_of(&mut self, slot: Slot) -> &mut State {
+        &mut self.states[slot.page / SHARDS]
+    }
+}
+
+impl Slot {
+    fn offset(self) -> u64 {
+        (self.page * PAGE_BYTES) as u64
+    }
+}
