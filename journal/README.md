@@ -15,6 +15,9 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [software-tlb](software-tlb.md) | A TLB whose entries end by virtual address and by physical page. |
 | [translator](translator.md) | Translating guest code to x86-64. |
 | [shared-tlbs](shared-tlbs.md) | Why vCPUs borrow their TLBs from a pool. |
+| [conforming-tlbs](conforming-tlbs.md) | Sharing them within the specification. |
+| [reservations](reservations.md) | A store-conditional after a word has changed and changed back. |
+| [interrupt-room](interrupt-room.md) | Bounding the interrupts that wait, without losing one. |
 | [faster-translation](faster-translation.md) | A lookup that fits the caches, and longer turns for vCPUs. |
 | [cpu-benchmark](cpu-benchmark.md) | One node against QEMU. |
 
@@ -76,6 +79,7 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [full-size](full-size.md) | Booting Linux with 384 vCPUs and 1,536 GiB, and on 64 nodes. |
 | [separate-machines](separate-machines.md) | Ten machines on a slow network, and two pauses that were too long. |
 | [slabs-on-disk](slabs-on-disk.md) | A guest that does not fit in RAM. |
+| [spill-checksums](spill-checksums.md) | Noticing damage to the memory that is on disk. |
 | [memory-outside-the-budget](memory-outside-the-budget.md) | What a node holds beside its pool. |
 
 ## Devices and disks

@@ -1,6 +1,7 @@
 # The interpreter's shape
 
-> **Later.** There is now a [translator](translator.md). The interpreter runs cold code, and is still its oracle.
+> **Later.** There is now a [translator](translator.md). The interpreter runs cold code, and is still its oracle. An SC no longer succeeds
+> where a change could be seen: see [reservations.md](reservations.md).
 
 ## The problem
 

@@ -1,6 +1,7 @@
 # A guest that does not fit in RAM
 
-> **Later.** The memory beside the pool, which is only guessed at here, was traced in
+> **Later.** The file is no longer mapped, and its pages are checked: see [spill-checksums.md](spill-checksums.md).
+> The memory beside the pool, which is only guessed at here, was traced in
 > [memory-outside-the-budget.md](memory-outside-the-budget.md).
 
 **The problem.** On eight or nine servers the full-size guest and its parity exceed the nodes' budgets. The pool could already overflow

@@ -79,15 +79,15 @@ fn guest_that_lives_partly_on_disk_is_protected_and_survives_a_loss() {
 #[test]
 fn node_whose_spill_file_is_damaged_stops_and_the_guest_reads_none_of_it() {
     let sandbox = Sandbox::new();
-    let program = "test=memory rounds=3 bytes=14M progress=1792 seconds=100000";
-    let shape = "--nodes 8 --cpus 8 --memory 128M --node-memory 12M --node-disk 64M";
+    let program = "test=memory rounds=3 bytes=1792K progress=448 seconds=100000";
+    let shape = "--nodes 8 --cpus 56 --memory 128M --node-memory 12M --node-disk 64M";
     let mut run = sandbox.start(&mut toy(&sandbox, shape, program));
-    run.wait_for("progress 32 ", LIMIT);
+    run.wait_for("progress 112 ", LIMIT);
     let victim = &protected_on(&sandbox, 8)[3];
     let junk = vec![0x5a; file_bytes(victim) as usize];
     fs::File::options().write(true).open(spill_file(victim)).unwrap().write_all(&junk).unwrap();
     protected_on(&sandbox, 7);
-    run.wait_for(&format!("progress {} ", run.stdout().lines().count() + 64), LIMIT);
+    run.wait_for(&format!("progress {} ", run.stdout().lines().count() + 224), LIMIT);
     let log = |node| fs::read_to_string(sandbox.path(&format!("state/node{node}/node.log"))).unwrap();
     assert_eq!((0..8).map(log).filter(|log| log.contains("of the spill file is damaged")).count(), 1);
 }
