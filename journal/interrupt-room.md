@@ -18,8 +18,8 @@ With the same flood and a drain, no node's resident size passed 43 MB, in one ru
 
 **Relatives.**
 
-- Interrupts that crossed a cut were saved as a list of letters, which only the lanes' credit bounded, for each peer. They now go into the saved queue, where repeats are a count.
-- One store to the PLIC can change the line of every vCPU, and nothing held those letters back. A vCPU now sends a receipt for every 32 changes, and a line that is 64 ahead keeps its level until one comes.
+- Interrupts that crossed a cut were saved as a list of messages, which only the lanes' credit bounded, for each peer. They now go into the saved queue, where repeats are a count.
+- One store to the PLIC can change the line of every vCPU, and nothing held those messages back. A vCPU now sends a receipt for every 32 changes, and a line that is 64 ahead keeps its level until one comes.
 - Every other request makes its vCPU wait for the answer, and the board's buffers have fixed sizes, which add up to about 18 MiB.
 
 **What is left.** The first interrupt of a pair is never refused, since a kernel may interrupt every other vCPU with its own interrupts masked. So a guest can always keep one run for each pair: 20 bytes, and

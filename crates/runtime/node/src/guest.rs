@@ -191,6 +191,7 @@ fn stop_for_spill(error: SpillError) -> ! {
     tracing::error!(
         "this node stops, because {error}; check its disk, while the others rebuild what it held"
     );
+    crate::log::flush();
     std::process::exit(1)
 }
 

@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -19,8 +19,10 @@ const MOST_QUEUED_BYTES: usize = 1 << 20;
 /// How long a process that is ending waits for its last lines to be written.
 const FLUSH_PATIENCE: Duration = Duration::from_millis(500);
 
-/// The running log. Dropping it waits a little for the lines that are not yet written.
-pub(crate) struct Log(Vec<Arc<Spool>>);
+static SPOOLS: OnceLock<Vec<Arc<Spool>>> = OnceLock::new();
+
+/// The running log. Dropping it [flushes](flush) it.
+pub(crate) struct Log(());
 
 /// The lines on their way to one destination.
 #[derive(Default)]
@@ -49,17 +51,22 @@ impl Log {
         let spools = [file].into_iter().chain(stderr).map(Spool::start).collect::<io::Result<Vec<_>>>()?;
         let level =
             std::env::var("SPANVM_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(Level::INFO);
-        let writer = Arc::new(Spools(spools.clone()));
+        let writer = Arc::new(Spools(SPOOLS.get_or_init(|| spools).clone()));
         tracing_subscriber::fmt().with_target(false).with_max_level(level).with_writer(writer).init();
-        Ok(Self(spools))
+        Ok(Self(()))
     }
 }
 
 impl Drop for Log {
     fn drop(&mut self) {
-        let deadline = Instant::now() + FLUSH_PATIENCE;
-        self.0.iter().for_each(|spool| spool.flush(deadline));
+        flush();
     }
+}
+
+/// Waits a little for the lines that are not yet written.
+pub(crate) fn flush() {
+    let deadline = Instant::now() + FLUSH_PATIENCE;
+    SPOOLS.get().into_iter().flatten().for_each(|spool| spool.flush(deadline));
 }
 
 impl Write for &Spools {
