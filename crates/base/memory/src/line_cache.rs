@@ -179,6 +179,19 @@ impl LineCache {
         Marks { is_used: old & tag::USED != 0, is_written: old & tag::WRITTEN != 0 }
     }
 
+    /// The lines that may have changed. No hart may be running.
+    pub fn written_lines(&self) -> impl Iterator<Item = LineNumber> {
+        let tags = self.sets.iter().flat_map(|set| &set.0).map(|way| way.load(Relaxed));
+        tags.filter(|tag| tag & tag::WRITTEN != 0).map(tag::line)
+    }
+
+    /// The content of such a line, which then counts as unchanged. No hart may be running.
+    pub fn clean(&self, line: LineNumber) -> LineBytes {
+        let way = self.way_of(line);
+        self.tag(way).store(self.tag(way).load(Relaxed) & !tag::WRITTEN, Relaxed);
+        self.frame(way).to_bytes()
+    }
+
     /// Frees the way of a line that no hart can be using.
     pub fn release(&self, line: LineNumber) {
         let old = self.tag(self.way_of(line)).swap(0, SeqCst);

@@ -41,6 +41,10 @@ macro_rules! counts {
 counts! {
     Instructions "instructions" "Guest instructions, including any that were undone",
     Misses "misses" "Requests for a page that had to wait",
+    LineMisses "line_misses" "Those of the misses that asked for a single line",
+    LineRequests "line_requests" "Requests for a line, whether or not anything waited for it",
+    LineRecalls "line_recalls" "Lines that their homes asked to have back",
+    LineWriteBacks "line_write_backs" "Lines that were sent home at a cut, and kept",
     Prefetches "prefetches" "Requests for a page that a stream of consecutive pages led to, ahead of need",
     RunaheadPages "scouted_pages" "Requests for a page that a copy of a waiting vCPU ran into, ahead of need",
     RunaheadMicros "scout_micros" "Microseconds that such copies ran for",

@@ -13,8 +13,12 @@ pub enum Level {
     Checkpoints,
     /// The devices, which reach memory and vCPUs under their lock so that their effects keep their order.
     Board,
+    /// The lines that a node exchanges with its own home.
+    Loopback,
     /// One shard of guest memory.
     Shard,
+    /// The lines that a node holds of one home.
+    Lines,
     /// One vCPU slot.
     Slot,
     /// Every other lock. Nothing is taken under one of these.
@@ -23,7 +27,7 @@ pub enum Level {
 
 thread_local! {
     /// One bit for each level at which this thread holds a lock.
-    static HELD: Cell<u8> = const { Cell::new(0) };
+    static HELD: Cell<u16> = const { Cell::new(0) };
 }
 
 /// Stands for a lock that this thread holds or is about to wait for.

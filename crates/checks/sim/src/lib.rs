@@ -18,7 +18,7 @@ use std::fmt;
 use std::time::Duration;
 
 pub use scenario::{Cores, Faults, Frames, Setup, Work};
-pub use spanvm_engine::Switches;
+pub use spanvm_engine::{LineUse, Switches};
 
 /// What went wrong in a run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,6 +45,12 @@ pub struct Report {
 pub struct Coverage {
     /// Changes in what a node may do with a page.
     pub handovers: u64,
+    /// The same for a line.
+    pub line_handovers: u64,
+    /// Lines that their homes asked to have back.
+    pub line_recalls: u64,
+    /// Lines that were sent home at a cut, and kept.
+    pub line_write_backs: u64,
     /// Faults that were injected.
     pub faults: u64,
     /// Views after the first.
@@ -104,6 +110,9 @@ impl fmt::Display for Report {
 impl std::ops::AddAssign for Coverage {
     fn add_assign(&mut self, other: Self) {
         self.handovers += other.handovers;
+        self.line_handovers += other.line_handovers;
+        self.line_recalls += other.line_recalls;
+        self.line_write_backs += other.line_write_backs;
         self.faults += other.faults;
         self.views += other.views;
         self.rebuilds += other.rebuilds;

@@ -6,7 +6,7 @@ use std::thread;
 
 use clap::Parser;
 use parking_lot::Mutex;
-use spanvm_sim::{Coverage, Setup, Switches};
+use spanvm_sim::{Coverage, LineUse, Setup, Switches};
 
 /// Runs whole clusters under a seeded clock, network and faults.
 #[derive(Parser)]
@@ -22,13 +22,17 @@ struct Arguments {
     /// The heuristics to switch off, with commas between them, or `all`.
     #[arg(long, default_value = "")]
     without: Switches,
+    /// When to fetch single lines: never, adaptive or eager.
+    #[arg(long, default_value = "")]
+    lines: LineUse,
     /// How many to run at once. The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, setup, without, threads } = Arguments::parse();
+    let Arguments { seed, seeds, setup, mut without, lines, threads } = Arguments::parse();
+    without.lines = lines;
     let (next, failures, coverage) = (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Coverage::default()));
     let run_seeds = || {
         while let Some(number) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&number| number < seeds) {

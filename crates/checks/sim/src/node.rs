@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use spanvm_board::DiskRequest;
-use spanvm_engine::{Engine, Handover, Host, Switches, Translation, Worker};
+use spanvm_engine::{Engine, Handover, Host, LineHandover, Switches, Translation, Worker};
 use spanvm_membership::{Member, View};
 use spanvm_memory::Pool;
 use spanvm_units::{Lane, NodeId, ViewId};
@@ -45,7 +45,8 @@ pub(crate) struct SimulatedHost {
 pub(crate) enum Effect {
     Send(NodeId, Lane, Vec<u8>),
     /// With the hash of the page at that moment.
-    Handover(Handover, u64),
+    Handover(Handover, ledger::Content),
+    LineHandover(LineHandover),
     Enter(View),
     Seats(usize),
     WakeClients,
@@ -134,6 +135,14 @@ impl Host for SimulatedHost {
 
     fn record_handover(&self, handover: Handover) {
         self.effects.lock().push(Effect::Handover(handover, ledger::hash(&handover.frame.to_bytes())));
+    }
+
+    fn is_audited(&self) -> bool {
+        true
+    }
+
+    fn record_line_handover(&self, handover: LineHandover) {
+        self.effects.lock().push(Effect::LineHandover(handover));
     }
 
     fn enter_view(&self, view: &View) {

@@ -118,6 +118,8 @@ impl World {
             self.coverage.visit_waits += counts.get(Count::DelegationWaits);
             self.coverage.crossing_visits += counts.get(Count::CrossingDelegations);
             self.coverage.turns += counts.get(Count::TimeSlices);
+            self.coverage.line_recalls += counts.get(Count::LineRecalls);
+            self.coverage.line_write_backs += counts.get(Count::LineWriteBacks);
             self.coverage.evictions += counts.get(Count::Evictions);
             self.coverage.credited_writes += counts.get(Count::CreditedWrites);
             self.coverage.loans += counts.get(Count::TemporaryFrames);
@@ -207,7 +209,11 @@ impl World {
                 Effect::Send(to, lane, message) => self.network.send((id, to, lane), &message),
                 Effect::Handover(handover, content) => {
                     self.coverage.handovers += 1;
-                    self.ledger.check(id, &handover, content)?;
+                    self.ledger.check(id, &handover, &content)?;
+                }
+                Effect::LineHandover(handover) => {
+                    self.coverage.line_handovers += 1;
+                    self.ledger.check_line(id, &handover)?;
                 }
                 Effect::Enter(view) => self.enter(view)?,
                 Effect::Seats(count) => {

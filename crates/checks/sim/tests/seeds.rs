@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::thread;
 
-use spanvm_sim::{Cores, Coverage, Faults, Frames, Setup, Switches, Work, run, run_with};
+use spanvm_sim::{Cores, Coverage, Faults, Frames, LineUse, Setup, Switches, Work, run, run_with};
 
 fn run_one(seed: u64, setup: Setup) -> Coverage {
     let report = run(seed, setup);
@@ -128,6 +128,40 @@ fn all_of_that_holds_where_copies_are_packed_and_evicted() {
     }
     assert!(coverage.evictions > 1000 && coverage.loans > 1000 && coverage.promotions > 1000, "{coverage:?}");
     assert!(coverage.views > 100 && coverage.rebuilds > 10, "{coverage:?}");
+}
+
+/// Runs seeds with lines in use, with and without faults.
+fn by_lines(seeds: Range<u64>, lines: LineUse, work: Work, cores: Cores, frames: Frames) -> Coverage {
+    let (mut coverage, mut switches) = (Coverage::default(), Switches::default());
+    switches.lines = lines;
+    for (seed, faults) in
+        seeds.flat_map(|seed| [Faults::Network, Faults::All, Faults::Late].map(|faults| (seed, faults)))
+    {
+        let report = run_with(seed, Setup { faults, work, cores, frames }, switches);
+        assert!(
+            report.violation.is_none(),
+            "{lines:?}, {work:?}, {cores:?}, {frames:?}, {faults:?}\n{report}"
+        );
+        coverage += report.coverage;
+    }
+    assert!(coverage.views > 40 && coverage.rebuilds > 10 && coverage.gatherings > 10, "{coverage:?}");
+    coverage
+}
+
+#[test]
+fn all_of_that_holds_where_nodes_fight_over_lines() {
+    for (seeds, work, cores) in
+        [(0..40, Work::Sweeping, Cores::Unequal), (1_000_000..1_000_030, Work::Contended, Cores::One)]
+    {
+        let coverage = by_lines(seeds, LineUse::Eager, work, cores, Frames::Plenty);
+        assert!(coverage.line_recalls > 2000 && coverage.line_write_backs > 2000, "{coverage:?}");
+    }
+}
+
+#[test]
+fn all_of_that_holds_where_evicted_pages_come_back_by_the_line() {
+    let coverage = by_lines(0..60, LineUse::Adaptive, Work::Sweeping, Cores::Unequal, Frames::Few);
+    assert!(coverage.line_handovers > 2000 && coverage.line_write_backs > 200, "{coverage:?}");
 }
 
 #[test]

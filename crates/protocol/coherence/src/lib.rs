@@ -11,14 +11,18 @@
 //!
 //! At the end of an epoch a holder may also *write back* a copy and keep it, which the directory does not see.
 //!
-//! Both rely on one thing: messages about a page between two nodes arrive in the order in which they were made.
+//! A page may instead be served by the line, which two more state machines see to: [`LineDirectory`] and [`LineHolder`].
+//!
+//! All rely on one thing: messages about a page between two nodes arrive in the order in which they were made.
 
 mod directory;
 mod eviction;
+mod lines;
 mod page_cache;
 mod page_map;
 
 pub use directory::{Directory, HomeAction};
+pub use lines::{BY_LINES, LineAction, LineDirectory, LineHolder, LineHolderAction, Need, Ways};
 pub use page_cache::{Fate, HolderAction, PageCache, Place, Reason, TlbId, TlbSet, Waiter};
 pub use page_map::PageMap;
 

@@ -63,6 +63,12 @@ impl Delta {
         }
     }
 
+    /// Becomes the difference between one line of a frame and what is to replace it.
+    pub(crate) fn compare_line(&mut self, frame: Frame, offset: usize, new: &Line) {
+        self.0.clear();
+        self.push(offset / LINE_BYTES, &difference(Some(frame), offset / LINE_BYTES, new));
+    }
+
     /// Becomes the XOR of two sound deltas.
     pub(crate) fn combine(&mut self, first: &[u8], second: &[u8]) {
         self.0.clear();

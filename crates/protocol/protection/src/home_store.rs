@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use spanvm_memory::{Frame, PageBytes, Pool};
+use spanvm_memory::{Frame, LineBytes, PageBytes, Pool};
 use spanvm_planted::strikes;
-use spanvm_units::{Epoch, Inheritance, Lane, NodeId, PageNumber, Shape, SlabId, StripeId, View};
+use spanvm_units::{Epoch, Inheritance, Lane, LineNumber, NodeId, PageNumber, Shape, SlabId, StripeId, View};
 
 use crate::column::{Column, Shard};
 use crate::parity::Parities;
@@ -148,6 +148,14 @@ impl HomeStore {
         match self.protect {
             true => self.store.overwrite(page, epoch, content),
             false => self.store.touch(page).write(0, content),
+        }
+    }
+
+    /// The same for a line.
+    pub fn take_back_line(&mut self, line: LineNumber, epoch: Epoch, content: &LineBytes) {
+        match self.protect {
+            true => self.store.overwrite_line(line, epoch, content),
+            false => self.store.touch(line.page()).write(line.offset(), content),
         }
     }
 

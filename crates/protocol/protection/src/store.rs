@@ -1,14 +1,14 @@
 //! A home's frames, and their undo.
 //!
-//! At most two epochs are open: one being staged, and the one after it. Each has its [`Undo`]. Writes to a page
+//! At most two epochs are open: one being staged, and the one after it. Each has its [`Undo`]. Writes to a line
 //! reach its home in the order of their epochs, so undoing one epoch gives the page as the epoch before left it.
 
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use spanvm_memory::{Frame, PageBytes, Pool};
+use spanvm_memory::{Frame, LineBytes, PageBytes, Pool};
 use spanvm_planted::planted;
-use spanvm_units::{Epoch, PAGE_BYTES, PageNumber, Shape, SlabId};
+use spanvm_units::{Epoch, LineNumber, PAGE_BYTES, PageNumber, Shape, SlabId};
 
 use crate::Delta;
 use crate::column::{Column, Shard};
@@ -65,6 +65,15 @@ impl Store {
     pub fn overwrite(&mut self, page: PageNumber, epoch: Epoch, content: &PageBytes) {
         let (frame, age) = (self.touch(page), self.age_of_write(page, epoch));
         self.undo[age].overwrite(page, frame, content, &self.pool);
+    }
+
+    /// Gives a line new content, in an epoch.
+    pub fn overwrite_line(&mut self, line: LineNumber, epoch: Epoch, content: &LineBytes) {
+        let (page, age) = (line.page(), self.age(epoch));
+        // A page is held whole only once all its lines have come back.
+        assert!(age > 0 || !self.undo[1].snapshots.contains_key(&page), "line {line} went back an epoch");
+        let frame = self.touch(page);
+        self.undo[age].overwrite_line(page, frame, line.offset(), content, &self.pool);
     }
 
     pub fn undo_bytes(&self, epoch: Epoch) -> usize {

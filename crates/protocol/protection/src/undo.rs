@@ -2,10 +2,10 @@
 //!
 //! A page that the home writes in place needs a *snapshot*, since nobody sees those writes. A copy that comes back
 //! is compared with the frame, and only the *delta* is kept, which is also what the parity needs. A page has one
-//! or the other, and it has a delta only while that is the smaller.
+//! or the other, and it has a delta only while that is the smaller, unless it is written by the line.
 
 use rustc_hash::FxHashMap;
-use spanvm_memory::{Frame, PageBytes, Pool};
+use spanvm_memory::{Frame, LineBytes, PageBytes, Pool};
 use spanvm_units::{PAGE_BYTES, PageNumber};
 
 use crate::Delta;
@@ -59,6 +59,31 @@ impl Undo {
             });
         }
         frame.write(0, new);
+    }
+
+    /// Gives one line of a page new content.
+    ///
+    /// Its delta is kept however long it grows. Another line of the page may have been written in the next epoch already, so a
+    /// snapshot of the frame would not be the page as any epoch left it. Deltas of different lines can be undone in any order.
+    pub fn overwrite_line(
+        &mut self,
+        page: PageNumber,
+        frame: Frame,
+        offset: usize,
+        new: &LineBytes,
+        pool: &Pool,
+    ) {
+        if !self.snapshots.contains_key(&page) {
+            Scratch::with(|scratch| {
+                scratch.sum.compare_line(frame, offset, new);
+                if !scratch.sum.is_empty() {
+                    self.deltas.take(page, &mut scratch.term);
+                    scratch.add_term();
+                    self.deltas.put(page, &scratch.sum.0, pool);
+                }
+            });
+        }
+        frame.write(offset, new);
     }
 
     /// Keeps a frame as it was before a change. A missing frame is zero.

@@ -5,9 +5,9 @@ use std::time::Duration;
 use spanvm_board::DiskRequest;
 pub use spanvm_jit::Options as Translation;
 use spanvm_membership::{Member, View};
-use spanvm_memory::Frame;
+use spanvm_memory::{Frame, LineBytes};
 use spanvm_policy::Switches;
-use spanvm_units::{Access, Epoch, Lane, NodeId, PageNumber, ViewId};
+use spanvm_units::{Access, Epoch, Lane, LineNumber, NodeId, PageNumber, ViewId};
 
 /// A change in what a node may do with a page. A view's end ends all of its rights, and is not reported.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +22,17 @@ pub struct Handover {
     pub access: Option<Access>,
     /// The page's content, which nothing is writing during the call.
     pub frame: Frame,
+}
+
+/// The same for a line.
+#[derive(Clone, Copy, Debug)]
+#[expect(missing_docs, reason = "the fields are those of a `Handover`")]
+pub struct LineHandover {
+    pub view: ViewId,
+    pub epoch: Epoch,
+    pub line: LineNumber,
+    pub access: Option<Access>,
+    pub bytes: LineBytes,
 }
 
 /// The clock, network and disks of a node.
@@ -82,6 +93,12 @@ pub trait Host: Send + Sync {
 
     /// For whoever checks coherence from outside.
     fn record_handover(&self, handover: Handover);
+    /// Whether anybody does. Lines are reported only then, since each report has to read one.
+    fn is_audited(&self) -> bool {
+        false
+    }
+    /// The same for a line.
+    fn record_line_handover(&self, _handover: LineHandover) {}
 
     /// The node is entering a view, which the disks must serve from now on.
     fn enter_view(&self, view: &View);

@@ -34,7 +34,7 @@ pub mod wire;
 
 pub use dispatch::{BootSpec, Worked, Worker};
 pub use engine::Engine;
-pub use host::{Handover, Host, Translation};
+pub use host::{Handover, Host, LineHandover, Translation};
 pub use probe::Recording;
-pub use spanvm_policy::{Heuristic, Switches};
+pub use spanvm_policy::{Heuristic, LineUse, Switches};
 pub use status::{Counters, Rollback, Status};

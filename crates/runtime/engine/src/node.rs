@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use spanvm_membership::View;
 use spanvm_policy::{Placement, Policy};
 use spanvm_profile::Count;
-use spanvm_units::{Epoch, GuestTime, Lane, NodeId, PageNumber, VcpuId};
+use spanvm_units::{Epoch, GuestTime, Lane, LineNumber, NodeId, PAGE_LINES, PageNumber, VcpuId};
 use spanvm_vcpu::Part;
 
 use crate::backend::Cpus;
@@ -100,8 +100,19 @@ impl LocalNode {
         page.0 < self.view.shape.ram_pages
     }
 
+    /// The home of a line that a peer has named, unless that is not in RAM.
+    pub fn home_of_line(&self, line: LineNumber) -> Option<NodeId> {
+        (line.0 / (PAGE_LINES as u64) < self.view.shape.ram_pages.into())
+            .then(|| self.view.home_of(line.page()))
+    }
+
     pub fn is_home_of(&self, page: PageNumber) -> bool {
         self.view.home_of(page) == self.id
+    }
+
+    /// Whether a page that is about to be written is this node's own, and should be served by the line all the same.
+    pub fn rents_to_write(&self, page: PageNumber) -> bool {
+        self.is_protected() && self.is_home_of(page) && self.policy.grains.on_first_write(page)
     }
 
     pub fn count(&self, count: Count, amount: u64) {

@@ -91,10 +91,7 @@ impl Guest {
             crew: Arc::new(Crew::new(transport)),
             audit: Audit::if_asked_for(&setup.folder, me.id)?,
             may_gather: std::env::var_os("SPANVM_NO_GATHER").is_none(),
-            switches: std::env::var("SPANVM_WITHOUT")
-                .unwrap_or_default()
-                .parse()
-                .map_err(io::Error::other)?,
+            switches: switches()?,
             most_meshed: if std::env::var_os("SPANVM_CENSUS").is_some() { 0 } else { MOST_MESHED },
             changes: Mutex::new(0),
             changed: Condvar::new(),
@@ -193,6 +190,14 @@ fn stop_for_spill(error: SpillError) -> ! {
     );
     crate::log::flush();
     std::process::exit(1)
+}
+
+/// The heuristics that the environment leaves on.
+fn switches() -> io::Result<Switches> {
+    let setting = |name| std::env::var(name).unwrap_or_default();
+    let mut switches: Switches = setting("SPANVM_WITHOUT").parse().map_err(io::Error::other)?;
+    switches.lines = setting("SPANVM_LINES").parse().map_err(io::Error::other)?;
+    Ok(switches)
 }
 
 fn start_disks(setup: &Setup, engine: Arc<OnceLock<Arc<Engine>>>, traffic: Arc<Meter>) -> Disks {

@@ -11,6 +11,7 @@ mod boost;
 pub mod compression;
 mod delegation;
 mod grace;
+mod grain;
 mod load_control;
 mod placement;
 mod policy;
@@ -28,6 +29,7 @@ mod write_predictor;
 
 pub use background::{Backlog, LastLook, Staffing};
 pub use grace::RecoveryGrace;
+pub use grain::{Grain, Grains, LineUse};
 pub use load_control::{Effort, LoadControl, Term};
 pub use placement::{CachePages, Placer};
 pub use policy::{Advice, History, Lookahead, Miss, Policy, Situation};

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use spanvm_units::{Access, Epoch, GuestTime, PageNumber};
+use spanvm_units::{Access, Epoch, GuestTime, LineNumber, PageNumber};
 
 use crate::boost::Boost;
 use crate::delegation::Scores;
@@ -14,9 +14,12 @@ use crate::time_slicing::{HotPages, WriteStreak};
 use crate::timesheet::{Between, Timesheet};
 use crate::write_predictor::{RecentLoads, WritePredictor};
 use crate::{
-    Account, Cpu, Ending, Guess, Heuristic, Offer, PinHold, Placer, Quantum, RecoveryGrace, SliceAdvice,
-    Streams, Switches, TimerHold, WorkingSet,
+    Account, Cpu, Ending, Grain, Grains, Guess, Heuristic, Offer, PinHold, Placer, Quantum, RecoveryGrace,
+    SliceAdvice, Streams, Switches, TimerHold, WorkingSet,
 };
+
+/// A line is not pinned, so an instruction that has missed so often asks for pages, which are.
+const MOST_LINE_MISSES: u8 = 3;
 
 /// What a node has learned.
 #[derive(Default)]
@@ -28,6 +31,8 @@ pub struct Policy {
     pub working_set: WorkingSet,
     /// What should wait after a failover.
     pub grace: RecoveryGrace,
+    /// Which pages should be served by the line.
+    pub grains: Grains,
     write_predictor: WritePredictor,
     delegation: Scores,
     hot_pages: HotPages,
@@ -50,6 +55,8 @@ pub struct History {
     boost: Boost,
     timesheet: Timesheet,
     was_spinning: bool,
+    /// The count of retired instructions at its last miss, and how often it has missed there.
+    misses_at: (u64, u8),
     /// Its last delegation did nothing, so it should fetch the page, to be sure of progress.
     was_delegated_in_vain: bool,
 }
@@ -74,10 +81,12 @@ pub struct Miss {
     pub page: PageNumber,
     /// What the instruction needs to do with it.
     pub access: Access,
-    /// The address of the instruction, if it is an ordinary load.
-    pub load_at: Option<u64>,
-    /// Whether another node is the page's home.
-    pub is_remote: bool,
+    /// Whether the instruction is an ordinary load.
+    pub is_load: bool,
+    /// The line that would satisfy it, if one would.
+    pub line: Option<LineNumber>,
+    /// The state of the processor.
+    pub cpu: Cpu,
 }
 
 /// How to serve a miss.
@@ -85,6 +94,8 @@ pub struct Miss {
 pub enum Advice {
     /// Request the page.
     FetchPage(Access),
+    /// Request the line.
+    FetchLine(LineNumber),
     /// Request the page for writing, and then wait for a time slice on it.
     TimeSlice,
     /// Run the next few instructions at the page's home. If they cannot travel, request the page.
@@ -191,10 +202,26 @@ impl Policy {
 
 /// Misses.
 impl Policy {
-    /// A vCPU's access has missed.
-    pub fn on_miss(&self, history: &mut History, miss: Miss, situation: Situation) -> Advice {
-        let Miss { page, load_at, .. } = miss;
-        let access = match load_at.filter(|_| self.uses(Heuristic::WritePredictor)) {
+    /// A vCPU's access has missed a page, whose home `is_remote` or is this node.
+    pub fn on_miss(
+        &self,
+        history: &mut History,
+        miss: Miss,
+        is_remote: bool,
+        situation: Situation,
+    ) -> Advice {
+        let Miss { page, cpu, .. } = miss;
+        let (retired, repeats) = history.misses_at;
+        history.misses_at = (cpu.retired, if retired == cpu.retired { repeats.saturating_add(1) } else { 1 });
+        if let Some(line) =
+            miss.line.filter(|_| history.misses_at.1 <= MOST_LINE_MISSES && !history.is_boosted(cpu))
+        {
+            self.grains.on_miss(page);
+            if self.grains.of(page) == Grain::Line {
+                return Advice::FetchLine(line);
+            }
+        }
+        let access = match miss.is_load.then_some(cpu.pc).filter(|_| self.uses(Heuristic::WritePredictor)) {
             Some(pc) => self.write_predictor.handle_load_miss(&mut history.recent_loads, page, pc),
             None => miss.access,
         };
@@ -210,7 +237,7 @@ impl Policy {
             && self.uses(Heuristic::Delegation)
             && self.delegation.is_worthwhile(page)
             && !situation.is_gathered
-            && miss.is_remote;
+            && is_remote;
         if delegates { Advice::Delegate(access) } else { Advice::FetchPage(access) }
     }
 
@@ -227,6 +254,7 @@ impl Policy {
     /// A page has been recalled from this node.
     pub fn on_recall(&self, page: PageNumber) {
         self.contested.add(page);
+        self.grains.on_recall(page);
     }
 
     /// Whether another node has taken a page away lately. Such a page should not be prefetched.

@@ -2,6 +2,8 @@
 
 use std::str::FromStr;
 
+use crate::LineUse;
+
 macro_rules! heuristics {
     ($($kind:ident $name:literal $meaning:literal,)*) => {
         /// Something that a node does only for speed.
@@ -45,6 +47,8 @@ heuristics! {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Switches {
     off: u64,
+    /// When to fetch single lines.
+    pub lines: LineUse,
 }
 
 /// A name that is not in [`Heuristic::ALL`].
@@ -54,7 +58,7 @@ pub struct UnknownHeuristic(String);
 
 impl Switches {
     /// No heuristic at all.
-    pub const ALL_OFF: Self = Self { off: u64::MAX };
+    pub const ALL_OFF: Self = Self { off: u64::MAX, lines: LineUse::Never };
 
     /// Whether a heuristic is in use.
     #[inline]
@@ -74,6 +78,6 @@ impl FromStr for Switches {
             None => Err(UnknownHeuristic(name.into())),
         };
         let off = names.split_terminator(',').try_fold(0, |off, name| Ok(off | bits(name)?))?;
-        Ok(Self { off })
+        Ok(Self { off, ..Self::default() })
     }
 }

@@ -9,10 +9,10 @@ use spanvm_coherence::{TlbId, TlbSet};
 use spanvm_cpu::{Bus, Delegation, Exit, Hart, Lookup, Privilege, Satp, Tlb};
 use spanvm_jit::Translator;
 use spanvm_membership::View;
-use spanvm_memory::Frame;
-use spanvm_policy::{Advice, Guess, SliceAdvice};
+use spanvm_memory::{Frame, LineCache};
+use spanvm_policy::{Advice, Guess, Miss, SliceAdvice};
 use spanvm_profile::CodePage;
-use spanvm_units::{Access, GuestTime, PageNumber};
+use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
 use spanvm_vcpu::Vcpu;
 
 use super::runahead::Runahead;
@@ -26,6 +26,7 @@ const INTERPRETED_SLICE_INSTRUCTIONS: u64 = 20_000;
 const TRANSLATED_SLICE_INSTRUCTIONS: u64 = 200_000;
 /// A slice looks for a spin after these too, since a parked vCPU often holds the lock that another wants.
 const EARLY_PIECES_INSTRUCTIONS: [u64; 2] = [8_000, 32_000];
+const SAMPLED_INSTRUCTIONS: u64 = 32;
 
 pub(crate) struct Emulator {
     translator: Option<Arc<Translator>>,
@@ -60,7 +61,9 @@ struct MemoryBus<'a, M> {
     memory: &'a mut M,
     tlb: TlbId,
     fenced: &'a mut Fenced,
+    lines: Option<&'a LineCache>,
     has_missed_load: bool,
+    missed_line: Option<LineNumber>,
 }
 
 impl Emulator {
@@ -88,21 +91,24 @@ impl Backend for Emulator {
             satp: vcpu.hart.satp(),
             hart: &mut vcpu.hart,
             tlb: &mut tlb,
-            bus: MemoryBus { memory, tlb: id, fenced, has_missed_load: false },
+            bus: MemoryBus {
+                memory,
+                tlb: id,
+                fenced,
+                lines: run.lines,
+                has_missed_load: false,
+                missed_line: None,
+            },
             translator: self.translator.as_deref(),
             kick: &self.kicks[slot].0,
         };
         let mut exit = core.run_slice(advice, run.time_slice, self.kicks.len());
         let full_slice = core.slice_instructions();
         if let Exit::Miss { page, access } = &mut exit {
-            let load_at = core.bus.has_missed_load.then_some(vcpu.hart.pc);
-            *access = follow_advice(
-                memory.handle_miss(*page, *access, load_at),
-                *page,
-                vcpu,
-                (id, &mut tlb),
-                memory,
-            );
+            let (is_load, line) =
+                (core.bus.has_missed_load, core.bus.missed_line.filter(|line| line.page() == *page));
+            let miss = Miss { page: *page, access: *access, is_load, line, cpu: observe(vcpu) };
+            *access = follow_advice(memory.handle_miss(miss), miss, vcpu, (id, &mut tlb), memory);
         }
         let clues = if run.wants_clues { gather_clues(&vcpu.hart, &tlb, exit) } else { Clues::default() };
         self.tlbs.take_back(id, tlb, fenced, |page| memory.handle_revoked(page));
@@ -131,6 +137,18 @@ impl Backend for Emulator {
         self.tlbs.forget_writes();
     }
 
+    fn begin_grace(&self, is_awaited: bool) -> u64 {
+        let grace = self.tlbs.begin_grace();
+        if is_awaited {
+            self.tlbs.borrowers().for_each(|slot| self.set_kicked(slot, true));
+        }
+        grace
+    }
+
+    fn oldest_grace(&self) -> u64 {
+        self.tlbs.oldest_grace()
+    }
+
     fn next_fence(&self) -> Serial {
         self.tlbs.next_serial()
     }
@@ -151,13 +169,14 @@ impl Backend for Emulator {
 /// Returns the access to request.
 fn follow_advice(
     advice: Advice,
-    page: PageNumber,
+    Miss { page, access, .. }: Miss,
     vcpu: &Vcpu,
     (id, tlb): (TlbId, &mut Tlb),
     memory: &mut impl GuestMemory,
 ) -> Access {
     match advice {
         Advice::FetchPage(access) => access,
+        Advice::FetchLine(_) => access,
         Advice::TimeSlice => Access::Write,
         Advice::Delegate(access) => {
             let pin_code = |code| memory.pin_code(code, id, vcpu.hart.retired());
@@ -185,7 +204,27 @@ impl<M: GuestMemory> Core<'_, M> {
             None if advice.looks_for_spin => self.execute_in_pieces(limit),
             None => self.execute(limit),
         };
-        if advice.looks_for_spin { self.look_for_spin(exit) } else { exit }
+        let exit = if advice.looks_for_spin { self.look_for_spin(exit) } else { exit };
+        if exit == Exit::Limit && advice.limit.is_none() { self.sample_lines() } else { exit }
+    }
+
+    /// A hit on a line leaves no trace. So the hart runs a few more instructions without the lines, and the first that it
+    /// then misses is a sample of those that it uses.
+    fn sample_lines(&mut self) -> Exit {
+        if !self.may_go_on() || self.kick.load(Relaxed) {
+            return Exit::Limit;
+        }
+        let Some(lines) = self.bus.lines.take() else { return Exit::Limit };
+        match (
+            spanvm_cpu::run(self.hart, self.tlb, &mut self.bus, SAMPLED_INSTRUCTIONS, self.kick),
+            self.bus.missed_line,
+        ) {
+            (Exit::Miss { access, .. }, Some(line)) if lines.access(line).is_some() => {
+                self.bus.memory.handle_sampled_hit(line, access);
+                Exit::Limit
+            }
+            (exit, _) => exit,
+        }
     }
 
     fn execute_in_pieces(&mut self, mut left: u64) -> Exit {
@@ -247,6 +286,14 @@ impl<M: GuestMemory> Bus for MemoryBus<'_, M> {
 
     fn seal(&mut self, page: PageNumber) -> Option<Frame> {
         self.memory.seal(page, self.tlb)
+    }
+
+    fn lines(&self) -> Option<&LineCache> {
+        self.lines
+    }
+
+    fn note_missed_line(&mut self, line: LineNumber) {
+        self.missed_line = Some(line);
     }
 
     fn note_missed_load(&mut self) {

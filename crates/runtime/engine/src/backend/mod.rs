@@ -13,9 +13,9 @@ use std::ops::Range;
 
 use spanvm_coherence::{TlbId, TlbSet};
 use spanvm_cpu::{Delegation, Exit, Lookup, Privilege};
-use spanvm_memory::Frame;
-use spanvm_policy::{Advice, Cpu, Guess, SliceAdvice};
-use spanvm_units::{Access, GuestTime, PageNumber};
+use spanvm_memory::{Frame, LineCache};
+use spanvm_policy::{Advice, Cpu, Guess, Miss, SliceAdvice};
+use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
 use spanvm_vcpu::Vcpu;
 
 pub(crate) use self::runahead::{Presence, Survey};
@@ -46,6 +46,13 @@ pub(crate) trait Backend {
     /// Takes the right to write out of every mapping, while no vCPU runs.
     fn revoke_writes(&mut self);
 
+    /// Begins a *grace period*, which ends when every run that is under way now has ended, and returns its number. If it
+    /// `is_awaited`, those runs are kicked.
+    fn begin_grace(&self, is_awaited: bool) -> u64;
+
+    /// The lowest number of a grace period that may not have ended.
+    fn oldest_grace(&self) -> u64;
+
     /// Names a remote fence, so that what its targets share is fenced only once.
     fn next_fence(&self) -> Serial;
 
@@ -75,6 +82,8 @@ pub(crate) struct Run<'a> {
     pub advice: SliceAdvice,
     /// The hot page on which the vCPU is to have a time slice.
     pub time_slice: Option<PageNumber>,
+    /// The lines that it may use, beside the pages that it maps.
+    pub lines: Option<&'a LineCache>,
     /// Whether a profile is being taken.
     pub wants_clues: bool,
 }
@@ -99,8 +108,11 @@ pub(crate) trait GuestMemory {
     /// The TLB has given up a page that was revoked while it was in use.
     fn handle_revoked(&mut self, page: PageNumber);
 
-    /// The run ends with a miss, by the load at `load_at` if it is one.
-    fn handle_miss(&mut self, page: PageNumber, access: Access, load_at: Option<u64>) -> Advice;
+    /// The run ends with a miss.
+    fn handle_miss(&mut self, miss: Miss) -> Advice;
+
+    /// A sample of the vCPU's accesses has found it using a line that is here.
+    fn handle_sampled_hit(&mut self, line: LineNumber, access: Access);
 
     /// Seals and pins the code that a delegation takes along, for a vCPU that has retired so many instructions.
     fn pin_code(&mut self, page: PageNumber, tlb: TlbId, retired: u64) -> Option<Frame>;

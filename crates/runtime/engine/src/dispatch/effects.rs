@@ -21,7 +21,7 @@ use super::Dispatcher;
 use crate::backend::Backend;
 use crate::checkpoint::{Effect, Event, InFlight, Saved, SavedState};
 use crate::devices::Wiring;
-use crate::memory::{Call, Requester, Woken};
+use crate::memory::{Call, Requester, Wake};
 use crate::node::Crossing;
 use crate::vcpus::{Effects, Request};
 use crate::wire::{Claim, Message, Outcome, Refused, Step};
@@ -29,12 +29,12 @@ use crate::wire::{Claim, Message, Outcome, Refused, Step};
 /// Calling the owners.
 impl Dispatcher {
     pub(super) fn memory<R>(&self, call: impl FnOnce(&mut Call) -> R) -> R {
-        let mut woken = Woken::new();
-        let result = call(&mut self.memory.call(&self.node, &mut woken));
-        for &(requester, page) in &woken {
-            match requester {
-                Requester::Slot(slot) => self.request(slot, Request::Granted),
-                Requester::Devices => self.devices().handle_grant(&self.node, page),
+        let (result, wakes) = self.memory.call(&self.node, call);
+        for &wake in &wakes {
+            match wake {
+                Wake::Page(Requester::Slot(slot), _) => self.request(slot, Request::Granted),
+                Wake::Page(Requester::Devices, page) => self.devices().handle_grant(&self.node, page),
+                Wake::Lines(slot) => self.request(slot, Request::LinesGranted),
             }
         }
         result

@@ -17,7 +17,7 @@ use spanvm_board::boot::Segment;
 use spanvm_board::{Board, Config};
 use spanvm_membership::View;
 use spanvm_planted::planted;
-use spanvm_policy::{Offer, Policy, Tally};
+use spanvm_policy::{Grains, Offer, Policy, Tally};
 use spanvm_protection::Pace;
 use spanvm_units::{Epoch, GuestTime, Lane, NodeId, PageNumber, VcpuId};
 use spanvm_vcpu::{Part, VcpuMessage};
@@ -119,6 +119,8 @@ impl Dispatcher {
         let may_gather = cx.host.may_gather() && view.members.len() > 1;
         let offer = Offer::of(cx.me, cx.host.cores(), view.shape.vcpus.into()).filter(|_| may_gather);
         policy.on_view(time, offer, has_rolled_back.then_some(now));
+        let (frames, ram_pages) = (cx.pool.budget_pages(), view.shape.ram_pages as usize);
+        policy.grains = Grains::new(cx.switches.lines, ram_pages, frames, room.working_pages as usize);
         let epoch = view.resume.as_ref().map_or(Epoch(0), |resume| resume.epoch).next();
         let node = LocalNode::new(cx, view, epoch, time, policy);
 
@@ -244,6 +246,7 @@ impl Dispatcher {
     }
 
     fn cut(&mut self) {
+        self.memory(|memory| memory.write_back_lines());
         self.memory.end_delegations(&self.node);
         let (parts, tally, is_moving) = (self.save_parts(), self.close_tally(), self.node.is_move_due());
         if is_moving {

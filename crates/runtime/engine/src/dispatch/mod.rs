@@ -92,6 +92,12 @@ impl Dispatcher {
                 self.memory(|memory| memory.handle_coherence(from, stamp.epoch, page, message))
             }
             Message::Store(page, message) => self.memory(|memory| memory.handle_store_message(page, message)),
+            Message::LinesForHome(batch) => {
+                self.memory(|memory| memory.handle_lines_for_home(from, stamp.epoch, batch))
+            }
+            Message::LinesForHolder(batch) => {
+                self.memory(|memory| memory.handle_lines_for_holder(from, batch))
+            }
             Message::CreditWanted => {
                 self.memory.give_credit(node, from);
                 Ok(())
@@ -179,6 +185,8 @@ impl Dispatcher {
         };
         let due_at = self.cut_due_at().into_iter().chain(node.policy.grace.next_step_at()).min();
         self.memory(|memory| memory.sweep_if_due(now));
+        self.memory(|memory| memory.expire_lines(now));
+        node.policy.grains.on_time(now);
         prefetch::keep_working_set(self, now);
         next.into_iter().chain(due_at).for_each(|time| node.cx.alarm.ring_by(time));
         due_at.is_some_and(|due| due <= now)

@@ -1,11 +1,11 @@
 //! A slice: a worker takes a vCPU out of its slot, runs it until it must wait or has had its share, and puts it back.
 
-use spanvm_coherence::TlbId;
+use spanvm_coherence::{Need, TlbId};
 use spanvm_cpu::{Delegation, Exit, Lookup};
 use spanvm_memory::Frame;
-use spanvm_policy::{Advice, Cpu, Effort, Ending, History, Miss};
+use spanvm_policy::{Advice, Cpu, Effort, Ending, Grain, History, Miss};
 use spanvm_profile::Count;
-use spanvm_units::{Access, GuestTime, PageNumber};
+use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
 
 use super::{Dispatcher, Worked, Worker, prefetch};
 use crate::backend::{Backend, GuestMemory, Run, Stop};
@@ -24,7 +24,10 @@ pub(super) fn run(guest: &Dispatcher, slot: usize, worker: &mut Worker) -> Worke
     };
     guest.route(slot, guest.vcpus.put_back(&guest.node, slot, state, &mut worker.runner));
     if exit.is_some() {
-        guest.memory(|memory| memory.serve_delegations_if_due());
+        guest.memory(|memory| {
+            memory.collect_lines();
+            memory.serve_delegations_if_due();
+        });
     }
     if exit == Some(Exit::Spin) { Worked::Spun } else { Worked::Yes }
 }
@@ -42,12 +45,18 @@ impl Slice<'_> {
         if self.state.rank() == Rank::Ordinary {
             self.state.history.quantum = guest.node.scheduler.new_quantum(&self.worker.runner);
         }
-        let stop = self.execute(before);
+        let (stop, missed_line) = self.execute(before);
         let (exit, cpu) = (stop.exit, self.state.cpu());
         self.account(&stop, cpu, cpu.retired.wrapping_sub(before.retired));
-        self.update_pins(exit, cpu);
-        let awaited = match exit {
-            Exit::Miss { page, access } => self.handle_miss(page, access, cpu).then_some((page, access)),
+        self.update_pins(exit, cpu, missed_line.is_some());
+        let awaited = match (exit, missed_line) {
+            (Exit::Miss { access, .. }, Some(line)) => {
+                self.handle_line_miss(line, access);
+                None
+            }
+            (Exit::Miss { page, access }, None) => {
+                self.handle_miss(page, access, cpu).then_some((page, access))
+            }
             _ => None,
         };
         // Before the vCPU can run again, so that what it sends stays in order.
@@ -58,7 +67,8 @@ impl Slice<'_> {
         exit
     }
 
-    fn execute(&mut self, cpu: Cpu) -> Stop {
+    /// Also returns the line to request, if the slice ends with a miss that a line should serve.
+    fn execute(&mut self, cpu: Cpu) -> (Stop, Option<LineNumber>) {
         let (guest, slot, node) = (self.guest, self.slot, &self.guest.node);
         let VcpuState { vcpu, context, history, pins, time_slice, .. } = self.state;
         let pinned = pins.instructions_left(cpu.retired);
@@ -69,17 +79,27 @@ impl Slice<'_> {
             worker: &mut self.worker.context,
             advice: node.policy.on_slice_start(history, cpu, node.now(), pinned, node.is_gathered()),
             time_slice: time_slice.take(),
+            lines: guest.memory.line_cache(),
             wants_clues: node.cx.recordings.are_any(),
         };
         let temporary_frames = &mut self.worker.temporary_frames;
-        let mut memory =
-            SliceMemory { guest, slot, history, pins, temporary_frames, time_slice, delegated_to: None };
+        let mut memory = SliceMemory {
+            guest,
+            slot,
+            history,
+            pins,
+            temporary_frames,
+            time_slice,
+            delegated_to: None,
+            missed_line: None,
+        };
         let stop = node.cpus.run(run, &mut memory);
+        let missed_line = memory.missed_line;
         if let Some(page) = memory.delegated_to {
             self.state.park(Wait::Delegation { page, is_recalled: false });
         }
         guest.memory(|memory| memory.return_temporary_frames(&mut self.worker.temporary_frames));
-        stop
+        (stop, missed_line)
     }
 
     /// Tells all who keep accounts.
@@ -104,16 +124,27 @@ impl Slice<'_> {
         node.policy.on_slice_end(&mut self.state.history, node.now(), instructions, ending);
     }
 
-    fn update_pins(&mut self, exit: Exit, cpu: Cpu) {
+    fn update_pins(&mut self, exit: Exit, cpu: Cpu, awaits_line: bool) {
         let unpin = |page| self.guest.memory(|memory| memory.unpin(page));
         match exit {
             _ if self.state.is_delegated() => {}
+            // Its line may be waiting for a page that another vCPU has pinned, which may be waiting for one of these.
+            _ if awaits_line => self.state.pins.clear(unpin),
             Exit::Miss { page, access } => self.state.pins.handle_miss(page, access, cpu.retired, unpin),
             Exit::Limit if self.guest.node.cpus.is_kicked(self.slot) => {
                 self.state.pins.handle_pause(cpu.retired, unpin)
             }
             _ => self.state.pins.clear(unpin),
         }
+    }
+
+    fn handle_line_miss(&mut self, line: LineNumber, access: Access) {
+        let node = &self.guest.node;
+        node.count(Count::Misses, 1);
+        node.count(Count::LineMisses, 1);
+        self.state.park(Wait::Lines);
+        self.guest
+            .memory(|memory| memory.request_lines(self.slot, &mut [(line, need_for(self.guest, access))]));
     }
 
     /// Parks the vCPU and requests the page, unless it has been delegated. Says whether it waits for the page.
@@ -138,6 +169,15 @@ impl Slice<'_> {
     }
 }
 
+/// Gathered vCPUs have no rivals, so they may as well be able to write what they read.
+fn need_for(guest: &Dispatcher, access: Access) -> Need {
+    match access {
+        Access::Write => Need::Write,
+        Access::Read if guest.node.is_gathered() => Need::ReadOrWrite,
+        Access::Read => Need::Read,
+    }
+}
+
 /// Guest memory, for the vCPU that a slice runs.
 struct SliceMemory<'a> {
     guest: &'a Dispatcher,
@@ -147,6 +187,7 @@ struct SliceMemory<'a> {
     temporary_frames: &'a mut TemporaryFrames,
     time_slice: &'a mut Option<PageNumber>,
     delegated_to: Option<PageNumber>,
+    missed_line: Option<LineNumber>,
 }
 
 impl GuestMemory for SliceMemory<'_> {
@@ -177,12 +218,23 @@ impl GuestMemory for SliceMemory<'_> {
         self.guest.memory(|memory| memory.handle_revoked(page));
     }
 
-    fn handle_miss(&mut self, page: PageNumber, access: Access, load_at: Option<u64>) -> Advice {
-        let node = &self.guest.node;
-        let miss = Miss { page, access, load_at, is_remote: !node.is_home_of(page) };
-        let advice = node.policy.on_miss(self.history, miss, self.guest.situation());
+    fn handle_miss(&mut self, miss: Miss) -> Advice {
+        let (node, page) = (&self.guest.node, miss.page);
+        if miss.access == Access::Write {
+            node.rents_to_write(page);
+        }
+        let advice = node.policy.on_miss(self.history, miss, !node.is_home_of(page), self.guest.situation());
         *self.time_slice = (advice == Advice::TimeSlice).then_some(page);
+        self.missed_line = if let Advice::FetchLine(line) = advice { Some(line) } else { None };
         advice
+    }
+
+    fn handle_sampled_hit(&mut self, line: LineNumber, access: Access) {
+        let grains = &self.guest.node.policy.grains;
+        grains.on_sampled_hit(line.page());
+        if grains.of(line.page()) == Grain::Page {
+            self.guest.memory(|memory| memory.prefetch((line.page(), access)));
+        }
     }
 
     fn pin_code(&mut self, page: PageNumber, tlb: TlbId, retired: u64) -> Option<Frame> {

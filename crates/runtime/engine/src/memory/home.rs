@@ -4,20 +4,22 @@
 //! once the epoch has room for the page's undo, if it is to be written.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use spanvm_coherence::{Directory, HomeAction, Violation};
+use spanvm_coherence::{BY_LINES, Directory, HomeAction, LineAction, LineDirectory, Need, Violation};
 use spanvm_membership::View;
-use spanvm_memory::Frame;
+use spanvm_memory::{Frame, LineBytes};
 use spanvm_policy::Heuristic;
 use spanvm_profile::Count;
 use spanvm_protection::{self as protection, HomeStore, Piece, StagedShard};
-use spanvm_units::{Access, Epoch, NodeId, PageNumber};
+use spanvm_units::{Access, Epoch, LineNumber, NodeId, PageNumber};
 
+use super::line_batch::{Record, ZEROS};
 use super::undo_budget::UndoBudget;
 use crate::node::LocalNode;
 use crate::wire::{Claim, Content, Message, Request};
 
 pub(super) struct Home {
     directory: Directory,
+    lines: LineDirectory,
     store: HomeStore,
     /// Requests for pages that are being rebuilt.
     awaiting_rebuild: FxHashMap<PageNumber, Vec<(NodeId, Request)>>,
@@ -25,10 +27,12 @@ pub(super) struct Home {
     reserved: FxHashSet<PageNumber>,
     /// Requests to write for which this epoch has no room.
     awaiting_cut: Vec<(PageNumber, NodeId)>,
+    lines_awaiting_cut: Vec<(LineNumber, NodeId)>,
     /// The pages that have got their frames since the last sweep, and in the interval before it.
     new_pages: [Vec<PageNumber>; 2],
-    /// What the state machines have asked for. Both are empty whenever the shard is unlocked.
+    /// What the state machines have asked for. All are empty whenever the shard is unlocked.
     pub actions: Vec<HomeAction>,
+    pub line_actions: Vec<LineAction>,
     store_actions: Vec<protection::Action>,
 }
 
@@ -37,8 +41,20 @@ impl Home {
     pub fn new(me: NodeId, store: HomeStore) -> Self {
         let (awaiting_rebuild, reserved, awaiting_cut, new_pages, actions, store_actions) =
             Default::default();
-        let directory = Directory::new(me);
-        Self { directory, store, awaiting_rebuild, reserved, awaiting_cut, new_pages, actions, store_actions }
+        let (directory, (lines, lines_awaiting_cut, line_actions)) = (Directory::new(me), Default::default());
+        Self {
+            directory,
+            lines,
+            lines_awaiting_cut,
+            line_actions,
+            store,
+            awaiting_rebuild,
+            reserved,
+            awaiting_cut,
+            new_pages,
+            actions,
+            store_actions,
+        }
     }
 
     pub fn handle_request(
@@ -55,7 +71,10 @@ impl Home {
         if self.store.is_lost(page) {
             self.awaiting_rebuild.entry(page).or_default().push((from, request));
             self.store.demand(page, &mut self.store_actions);
-        } else if request.access == Access::Write && !self.reserve_undo(node, undo, page, request.claim) {
+        } else if request.access == Access::Write
+            && from != BY_LINES
+            && !self.reserve_undo(node, undo, page, request.claim)
+        {
             self.awaiting_cut.push((page, from));
         } else {
             self.directory.handle_request(page, from, request.access, &mut self.actions)?;
@@ -149,6 +168,74 @@ impl Home {
     }
 }
 
+/// Lines. Their undo is not reserved, but counted as it comes: a holder's cache bounds what can still come once the epoch is full.
+impl Home {
+    pub fn handle_line(
+        &mut self,
+        node: &LocalNode,
+        undo: &UndoBudget,
+        from: NodeId,
+        sent_in: Epoch,
+        line: LineNumber,
+        record: Record,
+    ) -> Result<(), Violation> {
+        let (held, bytes) = match record {
+            Record::Request(need) => {
+                return self.request_line(line, from, need, undo.has_room_for_lines(node));
+            }
+            Record::Release(bytes) => {
+                (Some(self.lines.handle_release(line, from, &mut self.line_actions)?), bytes)
+            }
+            Record::WriteBack(bytes) => (self.lines.access_of(line, from), Some(bytes)),
+            Record::Grant(..) | Record::Recall => unreachable!("the caller sorts records"),
+        };
+        match bytes {
+            Some(_) if held != Some(Access::Write) => return Err(Violation::NotHeld(line.page())),
+            Some(bytes) => {
+                undo.meter(&mut self.store, sent_in, |store| store.take_back_line(line, sent_in, bytes))
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn request_line(
+        &mut self,
+        line: LineNumber,
+        from: NodeId,
+        need: Need,
+        has_room: bool,
+    ) -> Result<(), Violation> {
+        if need == Need::Write && !has_room {
+            self.lines_awaiting_cut.push((line, from));
+            return Ok(());
+        }
+        self.lines.handle_request(
+            line,
+            from,
+            if has_room { need } else { Need::Read },
+            &mut self.line_actions,
+        )
+    }
+
+    /// The directory has granted a page to its lines.
+    pub fn serve_lines(&mut self, page: PageNumber) {
+        self.lines.handle_page_grant(page, &mut self.line_actions);
+    }
+
+    /// The directory wants a page back from its lines.
+    pub fn recall_lines(&mut self, page: PageNumber) {
+        self.lines.handle_page_recall(page, &mut self.line_actions);
+    }
+
+    /// The bytes of a line that nobody can write.
+    pub fn line(&self, line: LineNumber) -> LineBytes {
+        let mut bytes = ZEROS;
+        self.store.frame(line.page()).inspect(|frame| frame.read(line.offset(), &mut bytes));
+        bytes
+    }
+}
+
 /// Epochs and views.
 impl Home {
     /// Makes sure that the epoch has room for a page's undo, unless it is full.
@@ -167,6 +254,9 @@ impl Home {
     /// Admits the requests that waited for this epoch, whatever its limit.
     pub fn begin_epoch(&mut self, undo: &UndoBudget) {
         self.reserved.clear();
+        for (line, from) in std::mem::take(&mut self.lines_awaiting_cut) {
+            report_if_refused(from, self.request_line(line, from, Need::Write, true));
+        }
         for (page, from) in self.awaiting_cut.drain(..) {
             undo.charge(self.reserved.insert(page).into());
             report_if_refused(
@@ -222,7 +312,7 @@ impl Home {
     }
 
     pub fn has_actions(&self) -> bool {
-        !(self.actions.is_empty() && self.store_actions.is_empty())
+        !(self.actions.is_empty() && self.line_actions.is_empty() && self.store_actions.is_empty())
     }
 
     /// Does what the store has asked for so far. That may make it ask for more.

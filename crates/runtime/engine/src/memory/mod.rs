@@ -11,6 +11,9 @@ mod credit;
 mod deferred_free;
 mod delegation;
 mod home;
+mod line_batch;
+mod line_outboxes;
+mod lines;
 mod shard;
 mod undo_budget;
 
@@ -20,20 +23,23 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use spanvm_board::boot::Segment;
-use spanvm_coherence::{TlbId, Waiter};
+use spanvm_coherence::{Need, TlbId, Waiter};
 use spanvm_membership::View;
-use spanvm_memory::{Frame, PageBytes};
+use spanvm_memory::{Frame, LineCache, PageBytes};
 use spanvm_policy::{CachePages, Guess, Heuristic, WORKING_SET_PAGES_PER_SHARD};
 use spanvm_profile::Count;
 use spanvm_protection::{self as protection, HomeStore, Pace};
 use spanvm_sync::{Level, Mutex};
-use spanvm_units::{Access, Epoch, NodeId, PAGE_BYTES, PageNumber, VcpuId};
+use spanvm_units::{Access, Epoch, LineNumber, NodeId, PAGE_BYTES, PageNumber, VcpuId};
 
 pub(crate) use self::compression::TemporaryFrames;
 use self::credit::Credits;
 pub(crate) use self::deferred_free::DeferredFree;
 use self::delegation::{Delegated, WaitQueues};
-use self::shard::{Common, DEVICES, NOBODY, OpenShard, Shard};
+use self::line_batch::{Batch, records};
+use self::line_outboxes::LineOutboxes;
+use self::lines::Lines;
+use self::shard::{Common, DEVICES, NOBODY, OWN_MESSAGE, OpenShard, Shard};
 use self::undo_budget::UndoBudget;
 use crate::context::Context;
 use crate::node::LocalNode;
@@ -50,6 +56,9 @@ const BUSIEST_PER_SHARD: usize = 24;
 pub(crate) struct Memory {
     shards: Box<[Mutex<Shard>]>,
     common: Common,
+    lines: Lines,
+    /// Held while lines pass between this node and its own home, which keeps them in order.
+    loopback: Mutex<Batch>,
     /// How many shards are still in the epoch before.
     shards_to_cross: AtomicUsize,
     /// How many epochs have committed in this view. A shard catches up before anything else is done with it.
@@ -70,14 +79,30 @@ pub(crate) enum Requester {
     Devices,
 }
 
-/// Those whose pages have come. Each page is pinned until its requester unpins it.
-pub(crate) type Woken = SmallVec<[(Requester, PageNumber); 4]>;
+/// A wait that is over.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Wake {
+    /// The page is pinned until its requester unpins it.
+    Page(Requester, PageNumber),
+    /// Every line that this slot has asked for has come.
+    Lines(usize),
+}
+
+/// What a call has left to do once its locks are free.
+#[derive(Default)]
+pub(crate) struct Pending {
+    wakes: SmallVec<[Wake; 4]>,
+    /// The holders whose outboxes it has added to.
+    unflushed: SmallVec<[NodeId; 2]>,
+    /// Whether it has queued lines between this node and its own home.
+    has_own_lines: bool,
+}
 
 /// A call into memory, which collects those whom it wakes.
 pub(crate) struct Call<'a> {
     memory: &'a Memory,
     node: &'a LocalNode,
-    woken: &'a mut Woken,
+    pending: Pending,
 }
 
 impl LastingMemory {
@@ -112,16 +137,28 @@ impl Memory {
                 shards,
                 undo: UndoBudget::new(pace),
                 credits: Credits::new(&node.view),
+                line_outboxes: LineOutboxes::new(&node.view),
                 wait_queues: WaitQueues::default(),
             },
+            lines: Lines::new(node, working_pages * PAGE_BYTES),
+            loopback: Mutex::new(Level::Loopback, Batch::default()),
             shards_to_cross: 0.into(),
             commits: 0.into(),
             swept_at: Mutex::leaf(node.host_time()),
         }
     }
 
-    pub fn call<'a>(&'a self, node: &'a LocalNode, woken: &'a mut Woken) -> Call<'a> {
-        Call { memory: self, node, woken }
+    /// Makes a call, and returns those whom it has woken too.
+    pub fn call<R>(&self, node: &LocalNode, make: impl FnOnce(&mut Call) -> R) -> (R, SmallVec<[Wake; 4]>) {
+        let mut call = Call { memory: self, node, pending: Pending::default() };
+        let result = make(&mut call);
+        call.send_lines();
+        (result, call.pending.wakes)
+    }
+
+    /// The cache in which vCPUs look for lines, if there may be any.
+    pub fn line_cache(&self) -> Option<&LineCache> {
+        self.lines.cache()
     }
 
     /// Ends the view. Its copies and its directory are freed later.
@@ -162,6 +199,7 @@ impl Memory {
 
     /// The vCPUs are leaving this node. What was requested for them still comes.
     pub fn forget_vcpus(&mut self) {
+        self.lines.forget_vcpus();
         self.shards.iter_mut().for_each(|shard| shard.get_mut().cache.pages.forget_waiters(|w| w != DEVICES));
     }
 
@@ -206,7 +244,7 @@ impl Call<'_> {
     fn in_shard<R>(&mut self, number: usize, act: impl FnOnce(&mut OpenShard) -> R) -> R {
         let mut shard = self.memory.shards[number].lock();
         shard.apply_commits(self.memory.commits.load(SeqCst));
-        act(&mut shard.open(self.node, &self.memory.common, self.woken))
+        act(&mut shard.open(self.node, &self.memory.common, &mut self.pending))
     }
 
     fn shard_of(&self, page: PageNumber) -> usize {
@@ -415,6 +453,65 @@ impl Call<'_> {
         if self.memory.common.wait_queues.is_look_due(self.node) {
             self.serve_delegations();
         }
+    }
+}
+
+/// Lines.
+impl Call<'_> {
+    /// Requests lines for a slot, which is woken once all have come.
+    pub fn request_lines(&mut self, slot: usize, wanted: &mut [(LineNumber, Need)]) {
+        self.node.policy.grains.on_fetches(wanted.len());
+        self.memory.lines.request(self.node, slot, wanted, &mut self.pending);
+    }
+
+    pub fn handle_lines_for_home(
+        &mut self,
+        from: NodeId,
+        sent_in: Epoch,
+        batch: &[u8],
+    ) -> Result<(), Refused> {
+        records(batch).try_for_each(|record| {
+            let (line, record) = record?;
+            if self.node.home_of_line(line) != Some(self.node.id) || !record.is_for_home() {
+                return Err(Refused::Misplaced("a line with another home"));
+            }
+            let undo = &self.memory.common.undo;
+            Ok(self.change(line.page(), |shard| {
+                shard.home.handle_line(shard.node, undo, from, sent_in, line, record)
+            })?)
+        })
+    }
+
+    pub fn handle_lines_for_holder(&mut self, from: NodeId, batch: &[u8]) -> Result<(), Refused> {
+        self.memory.lines.handle_batch(self.node, from, batch, &mut self.pending)
+    }
+
+    /// A vCPU has stopped, which may have ended a grace period.
+    pub fn collect_lines(&mut self) {
+        self.memory.lines.collect(self.node, &mut self.pending);
+    }
+
+    pub fn expire_lines(&mut self, now: Duration) {
+        self.memory.lines.expire(self.node, now, &mut self.pending);
+    }
+
+    /// Sends home the lines that the running epoch has written, just before its cut.
+    pub fn write_back_lines(&mut self) {
+        self.memory.lines.end_epoch(self.node, &mut self.pending);
+    }
+
+    fn send_lines(&mut self) {
+        let (memory, node) = (self.memory, self.node);
+        while std::mem::take(&mut self.pending.has_own_lines) {
+            let batch = &mut *memory.loopback.lock();
+            memory.lines.take_own_batch(node, batch);
+            self.handle_lines_for_home(node.id, node.epoch, batch.bytes()).expect(OWN_MESSAGE);
+            batch.clear();
+            memory.common.line_outboxes.take_own_batch(node, batch);
+            self.handle_lines_for_holder(node.id, batch.bytes()).expect(OWN_MESSAGE);
+            batch.clear();
+        }
+        self.pending.unflushed.drain(..).for_each(|holder| memory.common.line_outboxes.flush(node, holder));
     }
 }
 

@@ -6,7 +6,7 @@
 //! Every page that an epoch wrote reaches its home at the epoch's end, if not before. So a home keeps undo when it
 //! grants itself a write, and when another node returns a page; that message says which epoch wrote it.
 
-use spanvm_coherence::{HolderAction, HomeAction, Place, Reason, TlbId, Waiter};
+use spanvm_coherence::{BY_LINES, HolderAction, HomeAction, LineAction, Place, Reason, TlbId, Waiter};
 use spanvm_memory::{Compressor, Frame};
 use spanvm_planted::strikes;
 use spanvm_profile::Count;
@@ -18,13 +18,15 @@ use super::compression::TemporaryFrames;
 use super::credit::Credits;
 use super::delegation::{Delegated, WaitQueues};
 use super::home::Home;
+use super::line_batch::Record;
+use super::line_outboxes::LineOutboxes;
 use super::undo_budget::UndoBudget;
-use super::{Requester, Woken};
+use super::{Pending, Requester, Wake};
 use crate::Handover;
 use crate::node::{LocalNode, Urgency};
-use crate::wire::{Claim, Coherence, Content, Message, Refused};
+use crate::wire::{Claim, Coherence, Content, Message, Refused, Request};
 
-const OWN_MESSAGE: &str = "a node keeps the rules when it talks to itself";
+pub(super) const OWN_MESSAGE: &str = "a node keeps the rules when it talks to itself";
 
 /// Waits for a page that is fetched ahead of need.
 pub(super) const NOBODY: Waiter = Waiter(u16::MAX);
@@ -45,6 +47,7 @@ pub(super) struct Common {
     pub shards: usize,
     pub undo: UndoBudget,
     pub credits: Credits,
+    pub line_outboxes: LineOutboxes,
     pub wait_queues: WaitQueues,
 }
 
@@ -55,7 +58,7 @@ pub(super) struct OpenShard<'a> {
     pub cache: &'a mut Cache,
     pub node: &'a LocalNode,
     pub common: &'a Common,
-    woken: &'a mut Woken,
+    pending: &'a mut Pending,
 }
 
 impl Shard {
@@ -81,10 +84,10 @@ impl Shard {
         &'a mut self,
         node: &'a LocalNode,
         common: &'a Common,
-        woken: &'a mut Woken,
+        pending: &'a mut Pending,
     ) -> OpenShard<'a> {
         let Self { epoch, home, cache, .. } = self;
-        let mut shard = OpenShard { epoch, home, cache, node, common, woken };
+        let mut shard = OpenShard { epoch, home, cache, node, common, pending };
         if *shard.epoch != node.epoch {
             shard.cross();
         }
@@ -138,6 +141,7 @@ impl OpenShard<'_> {
     /// in passing. If anything is in the way after all, it misses the page like any other.
     fn map_first_write(&mut self, page: PageNumber, access: Access, tlb: TlbId) -> Option<(Frame, Access)> {
         let is_simple = access == Access::Write
+            && !self.node.rents_to_write(page)
             && self.home.is_only_holder(page)
             && !self.node.policy.is_contested(page)
             && self.home.reserve_undo(self.node, &self.common.undo, page, Claim::Ordinary);
@@ -234,6 +238,7 @@ impl OpenShard<'_> {
         while !self.cache.actions.is_empty() || self.home.has_actions() {
             self.act_as_holder();
             self.drain(|shard| &mut shard.home.actions, Self::act_as_home);
+            self.drain(|shard| &mut shard.home.line_actions, Self::act_for_lines);
             self.home.act_for_store(self.node, &self.common.undo);
         }
     }
@@ -271,8 +276,12 @@ impl OpenShard<'_> {
                 self.serve_delegations(page, |_| {});
                 self.cache.pages.unpin(page, &mut self.cache.actions);
             }
-            HolderAction::Wake { page, waiter: DEVICES } => self.woken.push((Requester::Devices, page)),
-            HolderAction::Wake { page, waiter } => self.woken.push((Requester::Slot(waiter.0.into()), page)),
+            HolderAction::Wake { page, waiter: DEVICES } => {
+                self.pending.wakes.push(Wake::Page(Requester::Devices, page))
+            }
+            HolderAction::Wake { page, waiter } => {
+                self.pending.wakes.push(Wake::Page(Requester::Slot(waiter.0.into()), page))
+            }
         }
     }
 
@@ -288,6 +297,7 @@ impl OpenShard<'_> {
 
     fn take_grant(&mut self, page: PageNumber, access: Access, place: Place<Frame>) -> Result<(), Refused> {
         let frame = self.cache.handle_grant(page, access, place)?;
+        self.node.policy.grains.on_grant(page);
         self.record(*self.epoch, page, Some(access), frame);
         Ok(())
     }
@@ -315,6 +325,7 @@ impl OpenShard<'_> {
         );
         if reason == Reason::Eviction {
             node.count(Count::Evictions, 1);
+            node.policy.grains.on_eviction(page);
         }
         if keep.is_none() {
             self.cache.free(node, page, own);
@@ -336,6 +347,8 @@ impl OpenShard<'_> {
     fn act_as_home(&mut self, action: HomeAction) {
         let node = self.node;
         match action {
+            HomeAction::Recall { page, from: BY_LINES, .. } => self.home.recall_lines(page),
+            HomeAction::Grant { page, to: BY_LINES, .. } => self.home.serve_lines(page),
             HomeAction::Recall { page, from, keep } if from == node.id => {
                 self.cache.handle_recall(node, page, keep)
             }
@@ -344,6 +357,25 @@ impl OpenShard<'_> {
             }
             HomeAction::Recall { page, from, keep } => self.tell(from, page, Coherence::Recall(keep), true),
             HomeAction::Grant { page, to, access, upgrade } => self.grant(page, to, access, upgrade),
+        }
+    }
+
+    fn act_for_lines(&mut self, action: LineAction) {
+        let (node, outboxes) = (self.node, &self.common.line_outboxes);
+        match action {
+            LineAction::Grant { line, to, access } => {
+                outboxes.push(node, to, line, Record::Grant(access, &self.home.line(line)), self.pending)
+            }
+            LineAction::Recall { line, from } => {
+                outboxes.push(node, from, line, Record::Recall, self.pending)
+            }
+            LineAction::RequestPage(page) => {
+                let request = Request { access: Access::Write, claim: Claim::Ordinary };
+                self.home.handle_request(node, &self.common.undo, page, BY_LINES, request).expect(OWN_MESSAGE)
+            }
+            LineAction::ReleasePage(page) => {
+                self.home.handle_release(page, BY_LINES, None).expect(OWN_MESSAGE)
+            }
         }
     }
 

@@ -3,8 +3,8 @@
 //! A home counts the pages that it lets an epoch change, against the limit that [`Pace`] guesses will fit, and the
 //! bytes of undo that they have really taken so far. When either is at its end, first writes wait for the next epoch.
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use spanvm_protection::{HomeStore, Pace, Piece};
 use spanvm_units::Epoch;
@@ -26,12 +26,20 @@ pub(super) struct UndoBudget {
     /// The bytes of undo that each of the two open epochs has taken, and the room for one.
     bytes: [AtomicUsize; 2],
     room_bytes: usize,
+    /// Whether the running epoch has refused a line.
+    is_out_of_room: AtomicBool,
 }
 
 impl UndoBudget {
     pub fn new(pace: &Pace) -> Self {
-        let (written_pages, bytes) = Default::default();
-        Self { written_pages, limit_pages: pace.limit_pages(), bytes, room_bytes: pace.room_bytes() }
+        let (written_pages, bytes, is_out_of_room) = Default::default();
+        Self {
+            written_pages,
+            limit_pages: pace.limit_pages(),
+            bytes,
+            is_out_of_room,
+            room_bytes: pace.room_bytes(),
+        }
     }
 
     pub fn limit_pages(&self) -> usize {
@@ -53,6 +61,16 @@ impl UndoBudget {
             node.cx.alarm.ring_now();
         }
         written.is_ok()
+    }
+
+    /// Whether the running epoch may still grant lines for writing.
+    pub fn has_room_for_lines(&self, node: &LocalNode) -> bool {
+        let bytes = self.bytes_of(node.epoch).load(Relaxed);
+        let has_room = bytes < self.room_bytes - self.room_bytes / BOOSTED_SHARE;
+        if !has_room && !self.is_out_of_room.swap(true, Relaxed) {
+            node.cx.alarm.ring_now();
+        }
+        has_room
     }
 
     /// Counts so many more pages, whether or not they fit.
@@ -77,14 +95,16 @@ impl UndoBudget {
 
     /// By the limit that refuses writes, and not the pace's, which a commit may have raised since.
     pub fn is_nearly_full(&self, running: Epoch) -> bool {
-        Pace::is_nearly_full(
-            self.written_pages.load(Relaxed).max(self.spent_pages(running)),
-            self.limit_pages,
-        )
+        self.is_out_of_room.load(Relaxed)
+            || Pace::is_nearly_full(
+                self.written_pages.load(Relaxed).max(self.spent_pages(running)),
+                self.limit_pages,
+            )
     }
 
     /// Returns how many pages the epoch was allowed to change.
     pub fn end_epoch(&mut self) -> usize {
+        *self.is_out_of_room.get_mut() = false;
         std::mem::take(self.written_pages.get_mut())
     }
 

@@ -43,6 +43,8 @@ pub(crate) struct VcpuState {
 pub(crate) enum Wait {
     /// For a page that it has missed.
     Page(PageNumber),
+    /// For the lines that it has asked for.
+    Lines,
     /// For its time slice on a hot page, which it has pinned.
     TimeSlice,
     /// For its instructions to come back from a page's home, which it may have asked them to.
@@ -61,6 +63,8 @@ pub(crate) enum Request {
     Deliver(Payload),
     /// The page that it missed is here, and pinned.
     Granted,
+    /// The lines that it has asked for have come. It may have stopped waiting for them.
+    LinesGranted,
     /// It no longer waits for the page that it missed.
     Withdrawn,
     /// Its delegation has ended.
@@ -173,6 +177,7 @@ impl VcpuState {
                 self.parked = None;
                 self.pins.handle_grant();
             }
+            Request::LinesGranted => _ = self.parked.take_if(|wait| *wait == Wait::Lines),
             Request::Withdrawn => (self.parked, self.time_slice) = (None, None),
             Request::Returned(outcome) if self.is_delegated() => {
                 self.vcpu.handle_delegation(&outcome.progress);
@@ -210,6 +215,9 @@ impl VcpuState {
             node.policy.on_interrupt(&mut self.history, observe(&self.vcpu), self.vcpu.is_idle());
         }
         self.vcpu.handle_message(payload, &mut effects.actions);
+        if self.parked == Some(Wait::Lines) && self.cpu().is_interrupt_due {
+            self.parked = None;
+        }
         if is_interrupt {
             effects.withdraw = match self.parked {
                 Some(Wait::Page(page)) if self.cpu().is_interrupt_due => Some(page),
@@ -259,7 +267,7 @@ impl VcpuState {
 impl From<Wait> for Doing {
     fn from(wait: Wait) -> Self {
         match wait {
-            Wait::Page(_) | Wait::TimeSlice | Wait::Delegation { .. } => Self::Page,
+            Wait::Page(_) | Wait::Lines | Wait::TimeSlice | Wait::Delegation { .. } => Self::Page,
             Wait::Fence => Self::Fence,
             Wait::Reply => Self::Device,
             Wait::Interrupt => Self::Idle,
