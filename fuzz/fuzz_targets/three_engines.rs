@@ -22,7 +22,7 @@ use crate::small_guest;
 const PROLOGUE: [u32; 2] = [0x0000_0297, 0x0000_4337];
 const STORE: [u32; 2] = [0x0062_82b3, 0x0052_b023];
 const IDLE: [u32; 2] = [0x1050_0073, 0xffdf_f06f];
-/// A reply out of turn means that a letter was lost or repeated, and so it is safer to stop than to refuse it.
+/// A reply out of turn means that a vCPU message was lost or repeated, and so it is safer to stop than to refuse it.
 const DELIBERATE_STOP: &str = "a reply that it did not ask for";
 const TURN: Duration = Duration::from_millis(50);
 
@@ -131,7 +131,7 @@ impl Host for Node {
         self.1.lock().unwrap().messages.push_back((self.0, to, message.to_vec()));
     }
 
-    fn has_credit(&self, _: NodeId, _: Lane) -> bool {
+    fn has_lane_room(&self, _: NodeId, _: Lane) -> bool {
         true
     }
 

@@ -20,7 +20,7 @@ const LINE_BYTES: u64 = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Doing {
-    /// A worker has it out of its seat.
+    /// A worker has it out of its slot.
     Running,
     /// It runs, or could, but its last instruction said that it waits for another: `pause` or `wrs`.
     Spinning,

@@ -2,7 +2,7 @@
 //!
 //! Epochs follow each other closely, so a fault at a random moment hits every step of cut, stage and commit.
 //! A new view often draws the next fault at once, to hit restoring and moving. After a failover, rebuilding and
-//! seeding wait for a respite, so [`Faults::Late`] aims at its end.
+//! seeding wait for the recovery grace, so [`Faults::Late`] aims at its end.
 //!
 //! Pauses and cuts always end, so the guest must finish after any number of them. Most crashes wait until
 //! they can be survived. The rest may be a second loss, after which the guest need only do nothing wrong.
@@ -24,7 +24,7 @@ use crate::world::{Event, World};
 /// After a pause or a cut has ended, the eviction that it caused may still be on its way for this long.
 const AFTERMATH: Duration = Duration::from_secs(2);
 /// The engine's, in a failover's view.
-const RESPITE: Duration = Duration::from_secs(1);
+const RECOVERY_GRACE: Duration = Duration::from_secs(1);
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
@@ -74,8 +74,8 @@ impl World {
     pub fn handle_new_view(&mut self) {
         if self.scenario.setup.faults == Faults::Late {
             // Each node ends it by its own clock, which may be 5% off.
-            let respite = RESPITE.mul_f64(self.rng.random_range(0.95..1.05));
-            let delay = respite + self.scenario.latency.mul_f64(self.rng.random_range(0.0..40.0));
+            let grace = RECOVERY_GRACE.mul_f64(self.rng.random_range(0.95..1.05));
+            let delay = grace + self.scenario.latency.mul_f64(self.rng.random_range(0.0..40.0));
             self.plan(self.now + delay, Event::Fault(Fault::Next));
         } else if self.rng.random_ratio(1, 3) {
             let delay = self.scenario.latency.mul_f64(self.rng.random_range(0.0..40.0));

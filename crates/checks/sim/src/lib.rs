@@ -59,26 +59,26 @@ pub struct Coverage {
     pub rebuilds: u64,
     /// Times that all vCPUs moved to one node.
     pub gatherings: u64,
-    /// Visits to a page's home, by the nodes that lived to the end.
-    pub visits: u64,
+    /// Delegations to a page's home, by the nodes that lived to the end.
+    pub delegations: u64,
     /// Of those, the ones that waited for a word to change.
-    pub visit_waits: u64,
+    pub delegation_waits: u64,
     /// And the ones that came back across a cut.
-    pub crossing_visits: u64,
-    /// Turns on crowded pages.
-    pub turns: u64,
+    pub crossing_delegations: u64,
+    /// Time slices on hot pages.
+    pub time_slices: u64,
     /// Pages that were asked for ahead of need.
     pub prefetches: u64,
-    /// The same for pages that scouts found.
-    pub scouted_pages: u64,
+    /// The same for pages that runahead found.
+    pub runahead_pages: u64,
     /// And for those of a working set, on a slow link.
-    pub warmed_pages: u64,
+    pub working_set_pages: u64,
     /// Copies that were given up to make room.
     pub evictions: u64,
     /// Dormant copies that were woken.
     pub credited_writes: u64,
-    /// Packed copies that were unpacked for a slice.
-    pub loans: u64,
+    /// Compressed copies that were decompressed for a slice.
+    pub temporary_frames: u64,
     /// And for good.
     pub promotions: u64,
     /// Runs that lost two nodes at once, and rightly never finished.
@@ -117,16 +117,16 @@ impl std::ops::AddAssign for Coverage {
         self.views += other.views;
         self.rebuilds += other.rebuilds;
         self.gatherings += other.gatherings;
-        self.visits += other.visits;
-        self.visit_waits += other.visit_waits;
-        self.crossing_visits += other.crossing_visits;
-        self.turns += other.turns;
-        self.scouted_pages += other.scouted_pages;
+        self.delegations += other.delegations;
+        self.delegation_waits += other.delegation_waits;
+        self.crossing_delegations += other.crossing_delegations;
+        self.time_slices += other.time_slices;
+        self.runahead_pages += other.runahead_pages;
         self.evictions += other.evictions;
         self.credited_writes += other.credited_writes;
-        self.loans += other.loans;
+        self.temporary_frames += other.temporary_frames;
         self.promotions += other.promotions;
-        self.warmed_pages += other.warmed_pages;
+        self.working_set_pages += other.working_set_pages;
         self.prefetches += other.prefetches;
         self.frozen_for_good += other.frozen_for_good;
     }

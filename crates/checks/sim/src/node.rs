@@ -48,7 +48,7 @@ pub(crate) enum Effect {
     Handover(Handover, ledger::Content),
     LineHandover(LineHandover),
     Enter(View),
-    Seats(usize),
+    Vcpus(usize),
     WakeClients,
 }
 
@@ -97,7 +97,7 @@ impl Host for SimulatedHost {
         self.effects.lock().push(Effect::Send(to, lane, message.to_vec()));
     }
 
-    fn has_credit(&self, _: NodeId, _: Lane) -> bool {
+    fn has_lane_room(&self, _: NodeId, _: Lane) -> bool {
         // Now and then there is none, so that sending has to be tried again.
         !self.now().subsec_nanos().is_multiple_of(13)
     }
@@ -119,7 +119,7 @@ impl Host for SimulatedHost {
     }
 
     fn expect_vcpus(&self, count: usize) {
-        self.effects.lock().push(Effect::Seats(count));
+        self.effects.lock().push(Effect::Vcpus(count));
     }
 
     fn translation(&self) -> Option<Translation> {

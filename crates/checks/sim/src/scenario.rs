@@ -42,7 +42,7 @@ pub enum Faults {
     Network,
     /// Also crashes, restarts, pauses, cuts, joins and drains, with protection.
     All,
-    /// The same, with faults aimed at the rebuild and the seeding that follow a failover's respite.
+    /// The same, with faults aimed at the rebuild and the seeding that follow a failover's recovery grace.
     Late,
 }
 
@@ -51,7 +51,7 @@ pub enum Faults {
 pub enum Work {
     /// A little of everything, on many pages.
     Mixed,
-    /// Mostly counts and ticket locks on two pages, which reaches visits and turns.
+    /// Mostly counts and ticket locks on two pages, which reaches delegations and time slices.
     Contended,
     /// As `mixed`, with sweeps over consecutive pages, which are fetched ahead.
     Sweeping,
@@ -69,7 +69,7 @@ pub enum Cores {
     /// One, two or many, so that vCPUs move between nodes that share TLBs and nodes that do not.
     Unequal,
     /// One, and half of the time one of the two workers runs only boosted vCPUs.
-    Ushered,
+    DedicatedPoller,
 }
 
 /// How many frames the nodes have.
@@ -77,7 +77,7 @@ pub enum Cores {
 pub enum Frames {
     /// More than any guest here needs, unless frames leak.
     Plenty,
-    /// Too few, so that copies are packed and evicted all the time.
+    /// Too few, so that copies are compressed and evicted all the time.
     Few,
 }
 
@@ -96,7 +96,7 @@ impl Cores {
     pub(crate) fn of(self, node: NodeId) -> usize {
         match self {
             Self::Many => 16,
-            Self::One | Self::Ushered => 1,
+            Self::One | Self::DedicatedPoller => 1,
             Self::Unequal => [1, 2, 16][node.0 as usize % 3],
         }
     }

@@ -23,7 +23,7 @@ use crate::{Coverage, Report, Violation, ensure};
 /// How long after its last fault a guest may go without finishing. The slowest network needs most of it.
 const PATIENCE: Duration = Duration::from_secs(240);
 /// How long a guest that cannot go on is watched for doing so.
-const VIGIL: Duration = Duration::from_secs(15);
+const STALL_WATCH: Duration = Duration::from_secs(15);
 
 pub(crate) enum Event {
     Turn(NodeId),
@@ -114,19 +114,19 @@ impl World {
             accounts.into_iter().for_each(|account| self.note(account));
         }
         for counts in self.nodes.values().map(|node| node.engine.readings().counts) {
-            self.coverage.visits += counts.get(Count::Delegations);
-            self.coverage.visit_waits += counts.get(Count::DelegationWaits);
-            self.coverage.crossing_visits += counts.get(Count::CrossingDelegations);
-            self.coverage.turns += counts.get(Count::TimeSlices);
+            self.coverage.delegations += counts.get(Count::Delegations);
+            self.coverage.delegation_waits += counts.get(Count::DelegationWaits);
+            self.coverage.crossing_delegations += counts.get(Count::CrossingDelegations);
+            self.coverage.time_slices += counts.get(Count::TimeSlices);
             self.coverage.line_recalls += counts.get(Count::LineRecalls);
             self.coverage.line_write_backs += counts.get(Count::LineWriteBacks);
             self.coverage.evictions += counts.get(Count::Evictions);
             self.coverage.credited_writes += counts.get(Count::CreditedWrites);
-            self.coverage.loans += counts.get(Count::TemporaryFrames);
+            self.coverage.temporary_frames += counts.get(Count::TemporaryFrames);
             self.coverage.promotions += counts.get(Count::Promotions);
             self.coverage.prefetches += counts.get(Count::Prefetches);
-            self.coverage.scouted_pages += counts.get(Count::RunaheadPages);
-            self.coverage.warmed_pages += counts.get(Count::WorkingSetPages);
+            self.coverage.runahead_pages += counts.get(Count::RunaheadPages);
+            self.coverage.working_set_pages += counts.get(Count::WorkingSetPages);
         }
         let Self { seed, fingerprint, timeline, coverage, .. } = self;
         Report { seed, violation, fingerprint, timeline, coverage }
@@ -145,7 +145,7 @@ impl World {
                 self.plan(time, Event::Arrival(packet));
             }
             let quiet_for = self.now.saturating_sub(self.nemesis.last_fault_at);
-            if self.nemesis.may_have_lost_two && quiet_for > VIGIL {
+            if self.nemesis.may_have_lost_two && quiet_for > STALL_WATCH {
                 self.coverage.frozen_for_good += 1;
                 break;
             }
@@ -166,9 +166,9 @@ impl World {
         };
         *node.host.now.lock() = node.clock.host_time(self.now);
         node.turn_at = None;
-        let has_usher = self.scenario.setup.cores == Cores::Ushered && self.now.as_millis() % 16 < 8;
+        let has_poller = self.scenario.setup.cores == Cores::DedicatedPoller && self.now.as_millis() % 16 < 8;
         let [first, second] = &mut node.workers;
-        let first = if has_usher { node.engine.work_for_boosted(first) } else { node.engine.work(first) };
+        let first = if has_poller { node.engine.work_for_boosted(first) } else { node.engine.work(first) };
         let worked = [first, node.engine.work(second)] != [Worked::No; 2];
         let alarm = node.clock.world_time(node.engine.handle_time());
         let next = if worked || node.engine.has_work() { self.now } else { alarm.max(self.now) };
@@ -216,7 +216,7 @@ impl World {
                     self.ledger.check_line(id, &handover)?;
                 }
                 Effect::Enter(view) => self.enter(view)?,
-                Effect::Seats(count) => {
+                Effect::Vcpus(count) => {
                     let is_gathering =
                         count == self.view.hosts.len() && self.view.vcpus_on(id).count() < count;
                     self.coverage.gatherings += u64::from(is_gathering);
@@ -243,7 +243,7 @@ impl World {
         self.note(format!("view {} of {members:?} starts from epoch {commit}", view.id));
         self.ledger.enter(view.id, commit);
         self.coverage.views += 1;
-        self.coverage.rebuilds += u64::from(view.inheritances.iter().any(|heir| heir.from.slabs.len() > 1));
+        self.coverage.rebuilds += u64::from(view.inheritances.iter().any(|slab| slab.from.slabs.len() > 1));
         self.view = view;
         self.handle_new_view();
         Ok(())

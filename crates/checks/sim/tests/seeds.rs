@@ -28,22 +28,22 @@ fn through_all_faults(work: Work, cores: Cores) -> Coverage {
     let coverage = run_all(0..200, Faults::All, work, cores);
     assert!(coverage.faults > 200 && coverage.views > 200 && coverage.rebuilds > 20);
     assert!(coverage.gatherings > 20 && coverage.credited_writes > 100);
-    assert!(coverage.warmed_pages > 100, "{coverage:?}");
+    assert!(coverage.working_set_pages > 100, "{coverage:?}");
     assert!(coverage.frozen_for_good < 20, "too many runs were excused from finishing");
     coverage
 }
 
-fn until_visits_are_many(work: Work, cores: Cores) {
+fn until_delegations_are_many(work: Work, cores: Cores) {
     let mut coverage = Coverage::default();
     for (seed, faults) in (0..400).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
-        // A few seeds make most of the visits, so how many are needed changes with the engine.
-        if seed >= 100 && coverage.visits > 10_000 {
+        // A few seeds make most of the delegations, so how many are needed changes with the engine.
+        if seed >= 100 && coverage.delegations > 10_000 {
             break;
         }
         coverage += run_one(seed, Setup { faults, work, cores, frames: Frames::Plenty });
     }
-    assert!(coverage.visits > 10_000 && coverage.visit_waits > 1_000, "{coverage:?}");
-    assert!(coverage.crossing_visits > 100 && coverage.turns > 10, "{coverage:?}");
+    assert!(coverage.delegations > 10_000 && coverage.delegation_waits > 1_000, "{coverage:?}");
+    assert!(coverage.crossing_delegations > 100 && coverage.time_slices > 10, "{coverage:?}");
 }
 
 #[test]
@@ -74,14 +74,14 @@ fn both_hold_where_vcpus_share_tlbs() {
 
 #[test]
 fn both_hold_where_a_worker_is_kept_for_boosted_vcpus() {
-    run_all(0..60, Faults::Network, Work::Mixed, Cores::Ushered);
-    assert!(run_all(0..60, Faults::All, Work::Mixed, Cores::Ushered).views > 30);
+    run_all(0..60, Faults::Network, Work::Mixed, Cores::DedicatedPoller);
+    assert!(run_all(0..60, Faults::All, Work::Mixed, Cores::DedicatedPoller).views > 30);
 }
 
 #[test]
 fn both_hold_where_pages_are_fetched_ahead() {
     for coverage in [on_any_network, through_all_faults].map(|test| test(Work::Sweeping, Cores::One)) {
-        assert!(coverage.prefetches > 1000 && coverage.scouted_pages > 1000);
+        assert!(coverage.prefetches > 1000 && coverage.runahead_pages > 1000);
     }
 }
 
@@ -91,19 +91,19 @@ fn vcpus_move_between_shared_tlbs_and_their_own() {
 }
 
 #[test]
-fn visits_and_turns_lose_no_count_through_any_fault() {
-    until_visits_are_many(Work::Contended, Cores::One);
+fn delegations_and_time_slices_lose_no_count_through_any_fault() {
+    until_delegations_are_many(Work::Contended, Cores::One);
 }
 
 #[test]
-fn visits_and_turns_lose_no_count_where_pages_are_fetched_ahead() {
-    until_visits_are_many(Work::ContendedSweeping, Cores::One);
+fn delegations_and_time_slices_lose_no_count_where_pages_are_fetched_ahead() {
+    until_delegations_are_many(Work::ContendedSweeping, Cores::One);
 }
 
 #[test]
-fn visits_and_turns_lose_no_count_where_vcpus_have_their_own_tlbs() {
+fn delegations_and_time_slices_lose_no_count_where_vcpus_have_their_own_tlbs() {
     for faults in [Faults::Network, Faults::All] {
-        assert!(run_all(0..40, faults, Work::Contended, Cores::Many).visits > 0);
+        assert!(run_all(0..40, faults, Work::Contended, Cores::Many).delegations > 0);
     }
 }
 
@@ -117,7 +117,7 @@ fn all_of_that_holds_where_markers_are_counted_by_census() {
 }
 
 #[test]
-fn all_of_that_holds_where_copies_are_packed_and_evicted() {
+fn all_of_that_holds_where_copies_are_compressed_and_evicted() {
     let mut coverage = Coverage::default();
     for (work, cores) in
         [(Work::Sweeping, Cores::Unequal), (Work::Mixed, Cores::Many), (Work::Contended, Cores::One)]
@@ -126,7 +126,10 @@ fn all_of_that_holds_where_copies_are_packed_and_evicted() {
             coverage += run_one(seed, Setup { faults, work, cores, frames: Frames::Few });
         }
     }
-    assert!(coverage.evictions > 1000 && coverage.loans > 1000 && coverage.promotions > 1000, "{coverage:?}");
+    assert!(
+        coverage.evictions > 1000 && coverage.temporary_frames > 1000 && coverage.promotions > 1000,
+        "{coverage:?}"
+    );
     assert!(coverage.views > 100 && coverage.rebuilds > 10, "{coverage:?}");
 }
 
@@ -178,7 +181,7 @@ fn safety_rests_on_no_heuristic() {
     }
     assert!(coverage.views > 40 && coverage.evictions > 1000, "{coverage:?}");
     assert_eq!(
-        coverage.gatherings + coverage.prefetches + coverage.promotions + coverage.visits,
+        coverage.gatherings + coverage.prefetches + coverage.promotions + coverage.delegations,
         0,
         "{coverage:?}"
     );

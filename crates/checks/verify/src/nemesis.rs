@@ -29,8 +29,8 @@ const STATUS_POLL: Duration = Duration::from_millis(200);
 /// Long enough for a failover that must not happen to show.
 const FREEZE_MS: Range<u64> = 6000..7000;
 const LONG_FREEZE_MS: Range<u64> = 60_000..61_000;
-/// From the guest's first work after a failover until the end of its one-second respite, and a little beyond.
-const RESPITE_MS: Range<u64> = 600..1400;
+/// From the guest's first work after a failover until the end of its one-second recovery grace, and a little beyond.
+const RECOVERY_GRACE_MS: Range<u64> = 600..1400;
 /// Long enough for a stall to show, if it begins some seconds after its fault.
 const STALL_MS: Range<u64> = 9000..10_000;
 /// Longer than a client looks for its guest before it might give up.
@@ -263,10 +263,10 @@ impl Nemesis {
         self.stop_or_cut_off(node)
     }
 
-    /// The background rebuild and the seeding begin when the respite ends.
+    /// The background rebuild and the seeding begin when the recovery grace ends.
     fn await_rebuild(&mut self) -> Result<()> {
         self.await_work()?;
-        self.linger(RESPITE_MS)
+        self.linger(RECOVERY_GRACE_MS)
     }
 
     fn stop_or_cut_off(&mut self, node: usize) -> Result<()> {

@@ -68,9 +68,9 @@ const PAIRS: Shape = Shape { cores: Some(2), ..MIRRORED };
 const STRIPED: Shape = shape(5, 8, "512M", "200M");
 const SMALL_LINUX: Shape = shape(5, 5, "512M", "200M");
 const TEN_CAPPED: Shape = shape(10, 10, "1G", "180M");
-const CROWDED: Shape = Shape { cores: Some(2), ..shape(4, 16, "128M", "1G") };
-/// Each node's share of the cores is enough for an usher, and too few for its vCPUs.
-const USHERED: Shape = Shape { cores: Some(6), ..shape(4, 32, "128M", "1G") };
+const OVERCOMMITTED: Shape = Shape { cores: Some(2), ..shape(4, 16, "128M", "1G") };
+/// Each node's share of the cores is enough for a dedicated poller, and too few for its vCPUs.
+const WITH_POLLER: Shape = Shape { cores: Some(6), ..shape(4, 32, "128M", "1G") };
 /// So tight that one node is left as a hub, and that copies are evicted.
 const WITH_HUB: Shape = shape(8, 8, "64M", "16M");
 /// The same for Linux, with more vCPUs than the hub has cores.
@@ -131,7 +131,14 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("cut-links", LONERS, STRIPED, Listed(&[CutLink, CutOneWay, CutLink])),
         scenario("long-freeze", Linux, SMALL_LINUX, Listed(&[LongSplit])),
         scenario("thrashing", ThrashingLinux, LINUX_WITH_HUB, Against("hub", &[Bounce, Silence, Bounce]))
-            .reaching(&["hub", "evictions", "loans", "promotions", "credited_writes", "gatherings"]),
+            .reaching(&[
+                "hub",
+                "evictions",
+                "temporary_frames",
+                "promotions",
+                "credited_writes",
+                "gatherings",
+            ]),
         scenario("overflowing", OverflowingLinux, LINUX_WITH_HUB, Against("hub", &[Bounce, Silence, Bounce]))
             .reaching(&["hub", "evictions", "credited_writes", "gatherings"]),
         scenario("linux", Linux, SMALL_LINUX, Mixed(8)),
@@ -196,7 +203,7 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("spread-hub", MUCH_MEMORY, spread(WITH_HUB), Listed(&[Kill, LongPause, Wipe, Drain]))
             .reaching(&["hub", "evictions", "prefetches", "write_backs"]),
         scenario("spread-linux", Linux, spread(SMALL_LINUX), Listed(&[Kill, Silence, Drain, Isolate]))
-            .reaching(&["visits", "write_backs", "prefetches", "shed_frames", "fence_messages"]),
+            .reaching(&["delegations", "write_backs", "prefetches", "shed_frames", "fence_messages"]),
         scenario("spread-litmus", LITMUS, spread(MIRRORED), Mixed(4)),
         scenario("hot-litmus", HOT_LITMUS, spread(PAIRS), Mixed(4)),
         scenario("gathered-hot-litmus", HOT_LITMUS, PAIRS, Mixed(4)).reaching(&["gatherings"]),
@@ -210,21 +217,27 @@ pub const SCENARIOS: &[Scenario] = {
             Listed(&[Isolate, LongPause, Isolate, LongPause]),
         ),
         scenario("spread-interrupts", INTERRUPTS, spread(MIRRORED), Mixed(4)),
-        scenario("spread-shootdown", SHOOTDOWN, spread(CROWDED), Mixed(4)).reaching(&["fence_messages"]),
-        scenario("usher", SHOOTDOWN, spread(USHERED), Listed(&[Kill, Reset, LongPause, Drain]))
-            .reaching(&["usherings"]),
+        scenario("spread-shootdown", SHOOTDOWN, spread(OVERCOMMITTED), Mixed(4))
+            .reaching(&["fence_messages"]),
+        scenario(
+            "dedicated-poller",
+            SHOOTDOWN,
+            spread(WITH_POLLER),
+            Listed(&[Kill, Reset, LongPause, Drain]),
+        )
+        .reaching(&["dedicated_polls"]),
         scenario("spread-counter", Toy("test=counter rounds=50 spin=1"), spread(MIRRORED), Mixed(4))
-            .reaching(&["visits"]),
-        scenario("hot-page", HOT_PAGE, spread(CROWDED), Listed(&[Kill, LongPause, Drain, Isolate]))
-            .reaching(&["turns"]),
-        scenario("gathered", SHOOTDOWN, CROWDED, Listed(&[SlowLinks, SlowLoss, Kill, Drain]))
+            .reaching(&["delegations"]),
+        scenario("hot-page", HOT_PAGE, spread(OVERCOMMITTED), Listed(&[Kill, LongPause, Drain, Isolate]))
+            .reaching(&["time_slices"]),
+        scenario("gathered", SHOOTDOWN, OVERCOMMITTED, Listed(&[SlowLinks, SlowLoss, Kill, Drain]))
             .reaching(&["gatherings"]),
         scenario("race", RACE, STRIPED, Mixed(4)),
         scenario("memory", MEMORY, STRIPED, Mixed(4)),
         scenario("counter", Toy("test=counter rounds=50"), MIRRORED, Mixed(4)),
         scenario("interrupts", INTERRUPTS, MIRRORED, Mixed(4)),
         scenario("shootdown", SHOOTDOWN, STRIPED, Mixed(4)),
-        scenario("asid", Toy("test=asid rounds=1"), CROWDED, Listed(&[Kill, Drain])),
+        scenario("asid", Toy("test=asid rounds=1"), OVERCOMMITTED, Listed(&[Kill, Drain])),
         scenario("timer", Toy("test=timer rounds=8"), MIRRORED, Mixed(4)),
         scenario("clock", Toy("test=clock rounds=8"), STRIPED, Mixed(4)),
         scenario("disk", ToyDisk, STRIPED, Mixed(4)),

@@ -79,7 +79,7 @@ pub enum Workload {
     Linux,
     /// The same, beside `guest/kmers`, which keeps every vCPU missing.
     ThrashingLinux,
-    /// The same, with five times the distinct k-mers, so that the table packs worse as it fills.
+    /// The same, with five times the distinct k-mers, so that the table compresses worse as it fills.
     OverflowingLinux,
     /// The witness, beside `guest/ballast` and a busy loop for each vCPU.
     BusyLinux,

@@ -124,17 +124,17 @@ impl Vcpu {
         }
     }
 
-    /// The hart loads or stores outside RAM. `has_credit` says whether the lane to a vCPU has room.
+    /// The hart loads or stores outside RAM. `has_lane_room` says whether the lane to a vCPU has room.
     pub fn handle_device_access(
         &mut self,
         DeviceAccess { address, bytes, store }: DeviceAccess,
         vcpus: usize,
-        has_credit: impl Fn(VcpuId) -> bool,
+        has_lane_room: impl Fn(VcpuId) -> bool,
         out: &mut Vec<Action>,
     ) {
         match (imsic::decode(address, bytes, store, vcpus), store) {
             (Some(imsic::Action::Send { to, vector }), _) => {
-                if self.interrupt(|| [to].into_iter(), Interrupt::Vector(vector), vcpus, has_credit, out) {
+                if self.interrupt(|| [to].into_iter(), Interrupt::Vector(vector), vcpus, has_lane_room, out) {
                     self.hart.complete_device(Ok(0));
                 }
             }
@@ -150,7 +150,7 @@ impl Vcpu {
     pub fn handle_sbi_call(
         &mut self,
         vcpus: usize,
-        has_credit: impl Fn(VcpuId) -> bool,
+        has_lane_room: impl Fn(VcpuId) -> bool,
         out: &mut Vec<Action>,
     ) {
         let from = self.id;
@@ -162,7 +162,7 @@ impl Vcpu {
             }
             Call::HartStatus(hart) => return self.ask_hart(hart, Payload::Status { from }, out),
             Call::SendIpi(harts) => {
-                if !self.interrupt(|| harts.iter(), Interrupt::Software, vcpus, has_credit, out) {
+                if !self.interrupt(|| harts.iter(), Interrupt::Software, vcpus, has_lane_room, out) {
                     return;
                 }
             }
@@ -224,14 +224,14 @@ impl Vcpu {
         targets: impl Fn() -> Targets,
         interrupt: Interrupt,
         vcpus: usize,
-        has_credit: impl Fn(VcpuId) -> bool,
+        has_lane_room: impl Fn(VcpuId) -> bool,
         out: &mut Vec<Action>,
     ) -> bool {
         let has_room = targets().all(|to| self.windows.allows(to, interrupt, vcpus));
         if !has_room {
             self.activity = Activity::Idle;
         }
-        if !has_room || !targets().all(has_credit) {
+        if !has_room || !targets().all(has_lane_room) {
             self.hart.retry();
             return false;
         }

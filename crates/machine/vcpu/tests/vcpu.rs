@@ -44,7 +44,7 @@ struct Rig {
     bus: OnePage,
     vcpus: usize,
     flooded: usize,
-    has_credit: bool,
+    has_lane_room: bool,
     out: Vec<Action>,
 }
 
@@ -55,7 +55,7 @@ impl Rig {
             bus: OnePage(Frame::leak()),
             vcpus: VCPUS,
             flooded: 0,
-            has_credit: true,
+            has_lane_room: true,
             out: Vec::new(),
         };
         rig.vcpu.start(RAM_BASE, 0);
@@ -65,13 +65,13 @@ impl Rig {
 
     /// Runs an instruction, with arguments from `a0` on, and says whether it completed.
     fn execute(&mut self, instruction: u32, arguments: &[u64]) -> bool {
-        let Self { vcpu, bus, vcpus, has_credit, out, .. } = self;
+        let Self { vcpu, bus, vcpus, has_lane_room, out, .. } = self;
         bus.0.store::<4>(0, instruction.into());
         vcpu.hart.pc = RAM_BASE;
         vcpu.hart.x[10..10 + arguments.len()].copy_from_slice(arguments);
         match spanvm_cpu::run(&mut vcpu.hart, &mut Tlb::new(), bus, 1, &AtomicBool::new(false)) {
-            Exit::Device(access) => vcpu.handle_device_access(access, *vcpus, |_| *has_credit, out),
-            Exit::Sbi => vcpu.handle_sbi_call(*vcpus, |_| *has_credit, out),
+            Exit::Device(access) => vcpu.handle_device_access(access, *vcpus, |_| *has_lane_room, out),
+            Exit::Sbi => vcpu.handle_sbi_call(*vcpus, |_| *has_lane_room, out),
             exit => assert_eq!(exit, Exit::Limit),
         }
         vcpu.handle_progress(out);
@@ -210,10 +210,10 @@ fn an_ipi_to_several_goes_to_all_or_is_repeated_with_none_sent() {
     sender.out.clear();
     assert_eq!(send(&mut sender), (false, 0));
     sender.take(Payload::RoomGranted { by: VcpuId(2) });
-    sender.has_credit = false;
+    sender.has_lane_room = false;
     assert_eq!(send(&mut sender), (false, 0));
     assert_eq!(sender.vcpu.hart.x[10], 0b110, "the call's arguments must be there for the next try");
-    sender.has_credit = true;
+    sender.has_lane_room = true;
     assert_eq!(send(&mut sender), (true, 2));
 }
 

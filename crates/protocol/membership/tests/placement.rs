@@ -79,7 +79,7 @@ fn stripes_narrow_only_with_ample_room() {
 }
 
 #[test]
-fn a_nodes_slabs_have_many_heirs() {
+fn a_nodes_slabs_have_many_rebuild_targets() {
     for budget_pages in [4 * GIB, 80 * MIB] {
         let view = place(16, GIB, 16, budget_pages, true).unwrap();
         for member in &view.members {

@@ -53,7 +53,7 @@ pub trait Host: Send + Sync {
         self.send(to, lane, message);
     }
     /// Whether a lane can take traffic that nothing else bounds.
-    fn has_credit(&self, to: NodeId, lane: Lane) -> bool;
+    fn has_lane_room(&self, to: NodeId, lane: Lane) -> bool;
     /// Opens lanes to a node.
     fn connect(&self, member: &Member);
     /// Closes the lanes to a node for good.

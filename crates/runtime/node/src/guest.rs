@@ -28,7 +28,7 @@ use crate::sampler::{self, Timesheet};
 use crate::workers;
 
 /// How much unacknowledged traffic a lane may have before vCPUs must wait to add interrupts to it.
-const CREDIT_BYTES: usize = 4 << 20;
+const MOST_BACKLOG_BYTES: usize = 4 << 20;
 /// Markers from all to all save two hops, which is worth their number up to about this size.
 const MOST_MESHED: usize = 20;
 
@@ -144,7 +144,7 @@ impl Guest {
         let mut readings = Readings { vcpu_nanos: self.timesheet.read(), ..self.engine.readings() };
         readings.counts += &self.host.traffic.read();
         readings.counts +=
-            &[(Count::Usherings, self.host.crew.usherings.load(Relaxed))].into_iter().collect();
+            &[(Count::DedicatedPolls, self.host.crew.usherings.load(Relaxed))].into_iter().collect();
         readings
     }
 
@@ -231,8 +231,8 @@ impl Host for NodeHost {
         self.crew.send_at_once(to, lane, message, self.now());
     }
 
-    fn has_credit(&self, to: NodeId, lane: Lane) -> bool {
-        self.setup.transport.backlog_bytes(to, lane) < CREDIT_BYTES
+    fn has_lane_room(&self, to: NodeId, lane: Lane) -> bool {
+        self.setup.transport.backlog_bytes(to, lane) < MOST_BACKLOG_BYTES
     }
 
     fn connect(&self, member: &Member) {

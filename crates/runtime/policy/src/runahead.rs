@@ -16,7 +16,7 @@ const NO_GUESS: u64 = u64::MAX;
 /// What a page costs to fetch, what it saves on top of that if it comes in time, and the bounds of a balance.
 const REQUEST_MICROS: i32 = 10;
 const WAIT_MICROS: i32 = 20;
-const MOST_CREDIT_MICROS: i32 = 2000;
+const MOST_BALANCE_MICROS: i32 = 2000;
 const MOST_DEBT_MICROS: i32 = 300;
 const MISSES_PER_TRIAL: u32 = 256;
 
@@ -49,7 +49,7 @@ impl Accounts {
     }
 
     pub fn handle_episode(&self, account: Account, took: Duration) {
-        self.book(account, -(took.as_micros().clamp(1, MOST_CREDIT_MICROS as u128 / 4) as i32));
+        self.book(account, -(took.as_micros().clamp(1, MOST_BALANCE_MICROS as u128 / 4) as i32));
     }
 
     pub fn handle_request(&self, account: Account, page: PageNumber) {
@@ -72,7 +72,8 @@ impl Accounts {
 
     fn book(&self, account: Account, micros: i32) {
         let balance = self.balance(account);
-        balance.store((balance.load(Relaxed) + micros).clamp(-MOST_DEBT_MICROS, MOST_CREDIT_MICROS), Relaxed);
+        balance
+            .store((balance.load(Relaxed) + micros).clamp(-MOST_DEBT_MICROS, MOST_BALANCE_MICROS), Relaxed);
     }
 
     fn balance(&self, account: Account) -> &AtomicI32 {

@@ -16,10 +16,10 @@ fn window(active: u64, running: u64, fighting: u64, millions: u64) -> Tally {
 
 /// How many of so many windows the vCPUs spend gathered.
 fn windows_gathered(steering: &mut Steering, count: usize, spread: Tally, gathered: Tally) -> usize {
-    let mut seating = steering.handle_tally(Tally::default());
+    let mut placement = steering.handle_tally(Tally::default());
     let mut next = |_: &usize| {
-        seating = steering.handle_tally(if seating.is_some() { gathered } else { spread });
-        seating == Some(HUB)
+        placement = steering.handle_tally(if placement.is_some() { gathered } else { spread });
+        placement == Some(HUB)
     };
     (0..count).filter(&mut next).count()
 }
@@ -45,10 +45,10 @@ fn a_gathering_that_turns_out_slower_is_undone() {
 
 #[test]
 fn a_new_program_after_a_lull_is_soon_spread() {
-    let (steering, crowded, idle) = (&mut Steering::default(), window(20, 3, 0, 300), window(1, 1, 0, 100));
-    windows_gathered(steering, 1000, window(20, 1, 18, 10), crowded);
+    let (steering, busy, idle) = (&mut Steering::default(), window(20, 3, 0, 300), window(1, 1, 0, 100));
+    windows_gathered(steering, 1000, window(20, 1, 18, 10), busy);
     assert_eq!(windows_gathered(steering, 50, window(1, 0, 1, 1), idle), 50);
-    assert!(windows_gathered(steering, 100, window(20, 19, 0, 2000), crowded) < 15);
+    assert!(windows_gathered(steering, 100, window(20, 19, 0, 2000), busy) < 15);
 }
 
 #[test]

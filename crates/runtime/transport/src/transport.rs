@@ -322,9 +322,9 @@ impl Transport {
         self.poller.wake();
     }
 
-    /// How much of a lane the peer has not yet taken: what a sender compares with its credit.
+    /// How much of a lane the peer has not yet taken: what a sender compares with its limit.
     ///
-    /// The last 128 KiB may be acknowledged 140 ms late, or 400 among many peers, so a credit should be well above that.
+    /// The last 128 KiB may be acknowledged 140 ms late, or 400 among many peers, so a limit should be well above that.
     pub fn backlog_bytes(&self, to: NodeId, lane: Lane) -> usize {
         self.shared.peers.find(to).map_or(0, |peer| peer.links[lane as usize].backlog_bytes())
     }

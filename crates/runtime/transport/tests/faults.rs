@@ -34,7 +34,7 @@ fn survives(harm: Harm, both_dial: bool) {
                 scope.spawn(move || {
                     let mut random = StdRng::seed_from_u64(seed as u64);
                     for _ in 0..1500 {
-                        wait_until("there is credit", || {
+                        wait_until("there is room", || {
                             from.transport.backlog_bytes(to.id(), lane) < 256 << 10
                         });
                         let bits = random.random_range(4..17);

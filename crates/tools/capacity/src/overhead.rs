@@ -2,7 +2,7 @@
 //!
 //! The cache grows until the pool is full, so a pool as large as the server would have the host kill the node. This
 //! is the one formula for the rest: a node's default budget, `spanvm plan` and the checks before a run all go by it.
-//! Code, TLBs, packed copies and lanes are held to their terms by whatever allocates them. `docs/scale.md` explains each.
+//! Code, TLBs, compressed copies and lanes are held to their terms by whatever allocates them. `docs/scale.md` explains each.
 
 use serde::Serialize;
 use spanvm_cpu::TlbSizes;
@@ -45,7 +45,7 @@ pub struct Overhead {
 impl Overhead {
     /// For a node with so many cores. All of the guest's `vcpus` may be gathered on it.
     pub fn of(budget_bytes: u64, cores: usize, vcpus: usize) -> Self {
-        let tlbs = (0..=vcpus).map(|seats| TlbSizes::of(seats, cores, budget_bytes as usize));
+        let tlbs = (0..=vcpus).map(|slots| TlbSizes::of(slots, cores, budget_bytes as usize));
         let tlbs = tlbs.max_by_key(|tlbs| tlbs.table_bytes() + tlbs.window_bytes()).expect("there is one");
         let history_bytes = MOST_HISTORY_BYTES.min(budget_bytes / BUDGET_PER_HISTORY_BYTE);
         let packing_bytes = compression_table_bytes(budget_bytes as usize) as u64;

@@ -47,7 +47,8 @@ fn summary_follows_a_job_on_a_terminal_and_never_in_a_file() {
     assert_eq!(terminal.start(&sandbox, &job()).finish(LIMIT).stderr, "42nd\n");
 
     let summary: Value = serde_json::from_slice(&fs::read(sandbox.path("summary.json")).unwrap()).unwrap();
-    for count in ["instructions", "misses", "owner_changes", "letters", "pages_messages", "pages_bytes"] {
+    for count in ["instructions", "misses", "owner_changes", "vcpu_messages", "pages_messages", "pages_bytes"]
+    {
         assert!(summary["counts"][count].as_u64() > Some(0), "no {count}: {summary}");
     }
     assert_eq!([events(&sandbox, "job_started").len(), events(&sandbox, "ended").len()], [1, 1]);

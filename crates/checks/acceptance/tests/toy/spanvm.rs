@@ -93,7 +93,7 @@ fn processes_memory_and_time_are_right_across_nodes() {
 
 /// A node stops if a vCPU runs on in an address space that its TLB was not lent for.
 #[test]
-fn a_turn_on_a_crowded_page_ends_with_its_address_space() {
+fn a_time_slice_on_a_hot_page_ends_with_its_address_space() {
     passes(4, 4 * CPUS_PER_NODE, "counter method=atomic switch=1 rounds=20000 seconds=2");
 }
 

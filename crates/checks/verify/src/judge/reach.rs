@@ -12,18 +12,18 @@ use crate::history::Status;
 /// The counts that tell of a path of their own.
 const COUNTS: &[&str] = &[
     "gatherings",
-    "visits",
-    "turns",
+    "delegations",
+    "time_slices",
     "write_backs",
     "credited_writes",
     "evictions",
     "shed_frames",
-    "loans",
+    "temporary_frames",
     "promotions",
     "prefetches",
-    "scouted_pages",
+    "runahead_pages",
     "fence_messages",
-    "usherings",
+    "dedicated_polls",
 ];
 
 /// How often each path was taken. Beside the nodes' counts, it has the faults that struck soon after `status` showed

@@ -4,13 +4,13 @@
 
 mod client;
 mod cluster;
-mod crew;
 mod disk;
 pub(crate) mod files;
 mod ledger;
 mod monitor;
 mod network;
 mod switchboard;
+mod thread_pool;
 
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::crew;
+use super::thread_pool;
 
 const SLOW_DELAY: Duration = Duration::from_micros(1500);
 const SLOW_BYTES_PER_SECOND: f64 = 65e6;
@@ -143,7 +143,7 @@ impl Wires {
             let ends = Arc::new([dialler, dialled]);
             for (source, from, to) in [(0, from, to), (1, to, from)] {
                 let (wires, ends) = (self.clone(), ends.clone());
-                crew::spawn(move || {
+                thread_pool::spawn(move || {
                     // However it ends, the nodes learn of it as they would from a network: the connection closes.
                     let _ = wires.carry(&wires.between[from][to], &ends[source], &ends[1 - source]);
                     ends.iter().for_each(|end| _ = end.shutdown(Shutdown::Both));

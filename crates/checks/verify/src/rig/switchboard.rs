@@ -7,7 +7,7 @@ use std::thread;
 
 use parking_lot::Mutex;
 
-use super::crew;
+use super::thread_pool;
 
 #[derive(Default)]
 struct Calls {
@@ -57,7 +57,7 @@ fn put_through(listener: &TcpListener, node: SocketAddr, calls: &Mutex<Calls>) {
         calls.open.push(Arc::downgrade(&ends));
         for source in 0..2 {
             let ends = ends.clone();
-            crew::spawn(move || {
+            thread_pool::spawn(move || {
                 let _ = ends[source].set_nodelay(true);
                 let _ = io::copy(&mut &ends[source], &mut &ends[1 - source]);
                 hang_up(&ends);

@@ -101,14 +101,14 @@ impl Story {
 
 #[test]
 fn a_run_that_misses_a_path_of_its_scenario_fails() {
-    let status = |visits| {
-        let dials = Some(Dials { counts: [("visits".into(), visits)].into(), ..Dials::default() });
+    let status = |delegations| {
+        let dials = Some(Dials { counts: [("delegations".into(), delegations)].into(), ..Dials::default() });
         let event =
             Event::Status(Status { nodes: vec![Member { dials, ..Member::default() }], ..Status::default() });
         [Entry { at: Duration::ZERO, event }]
     };
     let misses = |entries: &[Entry]| {
-        let verdict = judge(&Evidence { entries, paths: &["visits"], ..Evidence::default() });
+        let verdict = judge(&Evidence { entries, paths: &["delegations"], ..Evidence::default() });
         verdict.violations.iter().any(|violation| violation.check == Check::Reach)
     };
     assert!(misses(&[]) && misses(&status(0)) && !misses(&status(1)));

@@ -140,16 +140,18 @@ impl VcpuState {
     pub fn handle_stop(&mut self, node: &LocalNode, Stop { exit, clues, .. }: Stop) -> Effects {
         (self.missed, self.clues) = (None, clues);
         let (vcpus, mut actions) = (node.view.hosts.len(), Vec::new());
-        let has_credit = |target| {
+        let has_lane_room = |target| {
             let host = node.host_of(target);
-            host == node.id || node.cx.host.has_credit(host, Lane::Urgent)
+            host == node.id || node.cx.host.has_lane_room(host, Lane::Urgent)
         };
         match exit {
             Exit::Limit | Exit::Spin => {}
             Exit::Miss { page, access } => self.missed = Some((page, access)),
             Exit::Idle => self.vcpu.handle_idle(),
-            Exit::Device(access) => self.vcpu.handle_device_access(access, vcpus, has_credit, &mut actions),
-            Exit::Sbi => self.vcpu.handle_sbi_call(vcpus, has_credit, &mut actions),
+            Exit::Device(access) => {
+                self.vcpu.handle_device_access(access, vcpus, has_lane_room, &mut actions)
+            }
+            Exit::Sbi => self.vcpu.handle_sbi_call(vcpus, has_lane_room, &mut actions),
         }
         self.vcpu.handle_progress(&mut actions);
         let fences = actions.iter().any(|action| matches!(action, Action::Fence(..)));
