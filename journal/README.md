@@ -48,6 +48,7 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [packing](packing.md) | Fitting twice as much in the hub, by leaving out zeros. |
 | [credit](credit.md) | Writing a copy again without asking its home. |
 | [favourites](favourites.md) | Twenty vCPUs on three cores. |
+| [starvation](starvation.md) | Why the vCPU that takes the interrupts did no work. |
 | [profile](profile.md) | Making the time visible. |
 | [judging-an-assembly](judging-an-assembly.md) | Choosing reads, and deciding that contigs are right. |
 
