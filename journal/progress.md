@@ -49,16 +49,16 @@ node no longer asks that thread.
 
 ## Measurements
 
-All are single runs on a 32-core machine with a load average of 70 to 100, so they are noisy.
+All were made on a 32-core machine with a load average of 70 to 100, so they are noisy.
 
-| Large packets lost, in `spanvm-verify large-packets` on five nodes | Before | Pause now |
+| Large packets lost, in `spanvm-verify large-packets` on five nodes | Before, in one run | Pause now: median and worst of ten |
 |---|---|---|
-| In both directions | No work within 40 s | 2.1 s |
-| Only those to the node | Not run | 2.9 s |
-| Only those from it | Not run | 1.9 s |
+| In both directions | No work within 40 s | 2.1 s, 2.4 s |
+| Only those to the node | Not run | 3.2 s, 3.3 s |
+| Only those from it | Not run | 2.9 s, 3.5 s |
 | On one link | Not run | Frozen, and went on when healed |
 
-With a held worker, 20 trials of 20 ended in a failover. To look for false alarms, the toy's `memory` ran spread for 20 s on 256 nodes, on 24 nodes
+With a held worker, 20 trials of 20 ended in a failover. To look for false alarms, the toy's `memory` ran spread for 20 s, once each, on 256 nodes, on 24 nodes
 that shared two cores, and on ten nodes that shared 520 and then 100 Mbit/s. No lane was called stuck, no worker hung, and nothing froze. A node was then
 stopped in each, and only that node was evicted.
 
