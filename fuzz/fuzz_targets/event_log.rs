@@ -53,6 +53,7 @@ fn status() -> GuestStatus {
         epoch,
         leader: None,
         roster: Roster { view, ..Roster::default() },
+        awaited: Vec::new(),
         failovers: 1,
         history: vec!["node 3 is silent".into()],
         rollback: Some(Rollback { view, epoch, work_lost: Default::default() }),

@@ -11,6 +11,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
@@ -31,6 +32,7 @@ struct pump {
 static struct pump input = {.port = PORT_STDIO};
 static struct pump outputs[] = {{.port = PORT_STDIO}, {.port = PORT_STDERR}};
 static pid_t command;
+static unsigned grace_s;
 static atomic_int is_stopping;  // Not a bool, which would need libatomic.
 
 static pthread_mutex_t input_lock = PTHREAD_MUTEX_INITIALIZER;
@@ -78,11 +80,27 @@ void end_input_at(uint64_t offset) {
     pthread_mutex_unlock(&input_lock);
 }
 
+// Takes the record's data.
+void add_argument(struct request *request, struct record *record) {
+    request->arguments = reallocarray(request->arguments, request->count + 2, sizeof(char *));
+    if (!request->arguments)
+        fail("hold", "the command");
+    request->arguments[request->count++] = record->data;
+    request->arguments[request->count] = NULL;
+    record->data = NULL;
+}
+
+int shell_status(int wait_status) {
+    return WIFSIGNALED(wait_status) ? 128 + WTERMSIG(wait_status) : WEXITSTATUS(wait_status);
+}
+
 // Statuses 126 and 127 are the shell's.
-static _Noreturn void become_command(char **arguments, int standard[3]) {
+_Noreturn void become_command(char **arguments, int standard[3]) {
     for (int fd = 0; fd < 3; fd++)
         dup2(standard[fd], fd);
     setsid();
+    if (isatty(STDIN_FILENO))
+        ioctl(STDIN_FILENO, TIOCSCTTY, 0);
     signal(SIGPIPE, SIG_DFL);
     execvp(arguments[0], arguments);
     bool missing = errno == ENOENT;
@@ -106,7 +124,9 @@ pthread_t start_thread(void *(*run)(void *), void *argument) {
     return thread;
 }
 
-void start_command(char **arguments) {
+void start_command(const struct request *request) {
+    char **arguments = request->arguments;
+    grace_s = request->grace_s;
     int standard[] = {connect_pump(&input), connect_pump(&outputs[0]), connect_pump(&outputs[1])};
     signal(SIGPIPE, SIG_IGN);
     if ((command = fork()) < 0)
@@ -126,7 +146,7 @@ static void kill_everything(int signal) {
 }
 
 // The signal goes to the command's process group, as a terminal's or a scheduler's would.
-void stop_command(int number, unsigned grace_s) {
+void stop_command(int number) {
     if (atomic_exchange(&is_stopping, true))
         return;
     if (kill(-command, number) != 0)
@@ -166,7 +186,7 @@ int finish_command(void) {
     do
         kill(-1, SIGKILL);
     while (wait(NULL) > 0);
-    return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
+    return shell_status(status);
 }
 
 // Waits until all output is on its way, which takes as long as its reader on the host likes.

@@ -14,8 +14,6 @@
 
 #include "runner.h"
 
-#define RESULTS "/job/out"
-
 static void receive_file(const char *name, mode_t mode, uint64_t bytes) {
     char buffer[COPY_BYTES];
     int fd = open(name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
@@ -54,6 +52,8 @@ void receive_entry(struct record record) {
 static void send_file(const char *path, const char *name, mode_t mode) {
     char buffer[MAX_DATA_BYTES];
     int fd = open(path, O_RDONLY | O_CLOEXEC);
+    if (fd < 0 && errno == ENOENT)
+        return;  // A job that still runs has removed it.
     if (fd < 0)
         fail("read", path);
     send_record((struct header){.kind = REGULAR_FILE}, name, "");
@@ -75,9 +75,9 @@ static void send_link(const char *path, const char *name) {
 }
 
 // Pipes, sockets and devices mean nothing on the host, and are left out.
-static void send_entry(const FTSENT *entry) {
+static void send_entry(const FTSENT *entry, size_t top_bytes) {
     bool top = entry->fts_level == FTS_ROOTLEVEL;
-    const char *name = top ? "" : entry->fts_path + strlen(RESULTS "/");
+    const char *name = top ? "" : entry->fts_path + top_bytes;
     switch (entry->fts_info) {
     case FTS_D:
         if (!top)
@@ -87,7 +87,7 @@ static void send_entry(const FTSENT *entry) {
         send_record((struct header){.kind = CLOSE, .mode = entry->fts_statp->st_mode}, name, "");
         break;
     case FTS_F:
-        send_file(entry->fts_accpath, top ? "out" : name, entry->fts_statp->st_mode);
+        send_file(entry->fts_accpath, top ? basename(entry->fts_path) : name, entry->fts_statp->st_mode);
         if (top)
             send_record((struct header){.kind = CLOSE}, "", "");
         break;
@@ -98,22 +98,28 @@ static void send_entry(const FTSENT *entry) {
     case FTS_ERR:
     case FTS_NS:
         errno = entry->fts_errno;
-        fail("read", entry->fts_path);
+        if (top || errno != ENOENT)
+            fail("read", entry->fts_path);
     }
+}
+
+// Sends a file, or the contents of a folder.
+void send_tree(const char *path) {
+    FTS *tree = fts_open((char *[]){(char *)path, NULL}, FTS_PHYSICAL | FTS_COMFOLLOW | FTS_NOCHDIR, NULL);
+    if (!tree)
+        fail("read", path);
+    size_t top_bytes = strlen(path) + (path[strlen(path) - 1] != '/');
+    for (FTSENT *entry; (entry = fts_read(tree));)
+        send_entry(entry, top_bytes);
+    if (errno != 0)
+        fail("read", path);
+    fts_close(tree);
 }
 
 // A command may have removed /job/out, or put a link or a single file in its place.
 void send_results(void) {
-    if (access(RESULTS, F_OK) != 0 && errno == ENOENT)
-        return;
-    FTS *tree = fts_open((char *[]){RESULTS, NULL}, FTS_PHYSICAL | FTS_COMFOLLOW | FTS_NOCHDIR, NULL);
-    if (!tree)
-        fail("read", RESULTS);
-    for (FTSENT *entry; (entry = fts_read(tree));)
-        send_entry(entry);
-    if (errno != 0)
-        fail("read", RESULTS);
-    fts_close(tree);
+    if (access(RESULTS, F_OK) == 0 || errno != ENOENT)
+        send_tree(RESULTS);
 }
 
 // True for anything at /job/out but an empty folder.

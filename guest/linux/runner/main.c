@@ -1,30 +1,19 @@
-// Runs one job and powers off.
+// Runs one job and powers off. With an argument, it only listens for visits, or serves one.
 //
 // The exit status is sent last, so a client that has it has everything. Power goes off only when the client
 // says so, because output that is still in a port would be lost.
 
+#include <errno.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mount.h>
 #include <sys/reboot.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include "runner.h"
-
-struct request {
-    char **arguments;  // ends in NULL
-    size_t count;
-    bool wants_results;
-};
-
-static void add_argument(struct request *request, char *argument) {
-    request->arguments = reallocarray(request->arguments, request->count + 2, sizeof(char *));
-    if (!request->arguments)
-        fail("hold", "the command");
-    request->arguments[request->count++] = argument;
-    request->arguments[request->count] = NULL;
-}
 
 // Puts the inputs in the current folder as they come.
 static struct request receive_request(void) {
@@ -33,10 +22,12 @@ static struct request receive_request(void) {
         struct record record = receive_record();
         if (record.header.kind == START) {
             request.wants_results = record.header.number;
+            request.grace_s = record.header.mode;
             complete = true;
         } else if (record.header.kind == ARGUMENT) {
-            add_argument(&request, record.data);
-            record.data = NULL;
+            add_argument(&request, &record);
+        } else if (record.header.kind == VARIABLE) {
+            set_variable(&record);
         } else {
             receive_entry(record);
         }
@@ -57,10 +48,18 @@ static void *obey_host(void *unused) {
         if (header.kind == END)
             end_input_at(header.number);
         if (header.kind == SIGNAL) {
-            stop_command(header.mode, header.number);
+            stop_command(header.mode);
             sync();  // A second signal may cut the power at any moment.
         }
     }
+}
+
+// SIGUSR2 is what `poweroff` sends to process 1, and so does a visitor that wants the guest stopped.
+static void handle_power_button(int signal) {
+    (void)signal;
+    int saved = errno;
+    stop_command(SIGTERM);
+    errno = saved;
 }
 
 // The disks come first: if the results never arrive, the root disk is where the user finds them.
@@ -69,6 +68,7 @@ static void hand_over(bool wants_results) {
     sync_data_disks();
     if (has_unsent_results || was_command_stopped())
         sync();
+    enter_stage(ENDED);
     if (wants_results)
         send_results();
     if (has_unsent_results)
@@ -81,7 +81,9 @@ static void power_off(void) {
     reboot(RB_POWER_OFF);
 }
 
-int main(void) {
+static void run_job(void) {
+    enter_stage(STAGING);
+    start_thread(listen_for_visits, NULL);
     open_ports();
     send_record((struct header){.kind = READY, .mode = VERSION}, "", "");
     if (chdir("/job") != 0)
@@ -90,7 +92,9 @@ int main(void) {
     mkdir("out", 0755);  // One of the inputs may have that name already.
 
     send_record((struct header){.kind = START}, "", "");
-    start_command(request.arguments);
+    enter_stage(RUNNING);
+    start_command(&request);
+    signal(SIGUSR2, handle_power_button);
     pthread_t obeying = start_thread(obey_host, NULL);
     int status = finish_command();
 
@@ -99,4 +103,14 @@ int main(void) {
     send_record((struct header){.kind = EXIT, .mode = status}, "", "");
     pthread_join(obeying, NULL);
     power_off();
+}
+
+int main(int count, char **arguments) {
+    if (count == 3 && strcmp(arguments[1], "visit") == 0)
+        serve_visit(atoi(arguments[2]));
+    else if (count == 2 && strcmp(arguments[1], "listen") == 0)
+        listen_for_visits(NULL);
+    else if (getpid() == 1)
+        run_job();
+    return 1;
 }

@@ -1,4 +1,4 @@
-// The three ports of the virtio console, and the records on the first.
+// The three ports of the virtio console, and the records on the first. In a visit, a socket takes the first one's place.
 
 #include <errno.h>
 #include <fcntl.h>
@@ -15,6 +15,7 @@
 enum { RETRY_US = 10000 };
 
 int ports[PORT_STDERR + 1] = {-1, -1, -1, -1};
+static bool is_visit;
 
 static bool file_holds(const char *path, const char *text) {
     char found[64] = "";
@@ -51,12 +52,19 @@ void open_ports(void) {
             usleep(RETRY_US);
 }
 
+void use_socket(int socket) {
+    ports[PORT_JOB] = socket;
+    is_visit = true;
+}
+
 // Reads at least one byte. A port reads as ended while the host's side is closed, which is never for good.
 size_t read_port(enum port port, void *buffer, size_t capacity) {
     for (;;) {
         ssize_t count = read(ports[port], buffer, capacity);
         if (count > 0)
             return count;
+        if (is_visit)
+            exit(1);
         if (count < 0 && errno != EINTR)
             fail("read", "a port");
         usleep(RETRY_US);
@@ -118,7 +126,8 @@ void send_record(struct header header, const char *name, const void *data) {
     end = mempcpy(end, name, header.name_bytes);
     end = mempcpy(end, data, header.data_bytes);
     if (!write_all(ports[PORT_JOB], buffer, end - buffer)) {
-        perror("runner: cannot write to the job port");
+        if (!is_visit)
+            perror("runner: cannot write to the job port");
         exit(1);
     }
     pthread_mutex_unlock(&lock);
@@ -128,9 +137,13 @@ void send_record(struct header header, const char *name, const void *data) {
 void fail(const char *action, const char *subject) {
     char message[512];
     snprintf(message, sizeof message, "cannot %s %.300s: %m", action, subject);
-    fprintf(stderr, "runner: %s\n", message);
-    sync();
+    if (!is_visit) {
+        fprintf(stderr, "runner: %s\n", message);
+        sync();
+    }
     send_record((struct header){.kind = FAILURE, .data_bytes = strlen(message)}, "", message);
+    if (is_visit)
+        exit(1);
     for (;;)
         pause();
 }

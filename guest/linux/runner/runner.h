@@ -10,10 +10,23 @@
 #include "record.h"
 
 #define COPY_BYTES (32 << 10)
+#define RESULTS "/job/out"
+
+// How far the job has got. A guest with a shell on its console has no job.
+enum stage { NO_JOB, STAGING, RUNNING, ENDED };
+
+// What the host asks to be run.
+struct request {
+    char **arguments;  // ends in NULL
+    size_t count;
+    bool wants_results;
+    unsigned grace_s;
+};
 
 // port.c
 extern int ports[PORT_STDERR + 1];
 void open_ports(void);
+void use_socket(int socket);
 size_t read_port(enum port port, void *buffer, size_t capacity);
 bool write_all(int fd, const void *bytes, size_t count);
 struct record receive_record(void);
@@ -23,15 +36,27 @@ _Noreturn void fail(const char *action, const char *subject);
 
 // files.c
 void receive_entry(struct record record);
+void send_tree(const char *path);
 void send_results(void);
 bool has_results(void);
 void sync_data_disks(void);
 
 // command.c
 pthread_t start_thread(void *(*run)(void *), void *argument);
-void start_command(char **arguments);
+void add_argument(struct request *request, struct record *record);
+_Noreturn void become_command(char **arguments, int standard[3]);
+int shell_status(int wait_status);
+void start_command(const struct request *request);
 void end_input_at(uint64_t offset);
-void stop_command(int signal, unsigned grace_s);
+void stop_command(int signal);
 bool was_command_stopped(void);
 int finish_command(void);
 void finish_output(void);
+
+// listen.c
+void *listen_for_visits(void *unused);
+void enter_stage(enum stage stage);
+void set_variable(struct record *record);
+
+// visit.c
+_Noreturn void serve_visit(enum stage stage);

@@ -49,6 +49,8 @@ pub struct Status {
     pub log_entries: usize,
     /// The members that some member does not hear.
     pub silent: Vec<NodeId>,
+    /// Whether the guest can go on without those.
+    pub can_spare_silent: bool,
     /// The nodes that are waiting to be taken in.
     pub joining: Vec<NodeId>,
     /// The member that is being drained.
@@ -80,6 +82,7 @@ impl Membership {
             leader: log.and_then(Log::leader),
             voters,
             log_entries: log.map_or(0, Log::len),
+            can_spare_silent: self.can_spare(&silent),
             silent,
             joining: ledger.iter().flat_map(|ledger| &ledger.applicants).map(|a| a.member.id).collect(),
             draining: ledger.and_then(|ledger| ledger.planner.leaving),
@@ -90,8 +93,12 @@ impl Membership {
         }
     }
 
+    fn can_spare(&self, silent: &[NodeId]) -> bool {
+        matches!(silent, &[node] if self.ledger().is_some_and(|ledger| ledger.can_spare(node)))
+    }
+
     fn state(&self, is_frozen: bool, silent: &[NodeId]) -> State {
-        let is_failing_over = matches!(silent, &[node] if self.ledger().is_some_and(|l| l.can_spare(node)))
+        let is_failing_over = self.can_spare(silent)
             && self.detector.troubled_for() < FAILOVER_EXPECTED_WITHIN
             && !self.detector.is_healing();
         match self.ledger() {

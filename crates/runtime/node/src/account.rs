@@ -42,6 +42,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
         epoch: membership.epoch,
         leader: membership.leader,
         roster: Roster::from(&*view),
+        awaited: if membership.can_spare_silent { Vec::new() } else { membership.silent },
         failovers: membership.failovers,
         history: membership.history,
         rollback: status.rollback.map(|last| Rollback {

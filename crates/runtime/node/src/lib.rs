@@ -11,6 +11,7 @@ mod backlog;
 mod crew;
 mod dibs;
 mod disk_watch;
+mod farewell;
 mod guest;
 mod loading;
 mod log;
@@ -23,7 +24,9 @@ mod ration;
 mod requests;
 mod sampler;
 mod session;
+mod switch;
 mod usher;
+mod visit;
 mod watchdog;
 mod workers;
 

@@ -15,6 +15,7 @@ use spanvm_transport::{Keys, Transport};
 
 use crate::guest::{Guest, Origin, Setup};
 use crate::process::{NodeError, NodeOptions};
+use crate::switch::Switch;
 use crate::{account, requests};
 
 pub(crate) struct Node {
@@ -28,6 +29,7 @@ pub(crate) struct Node {
     pub open_sessions: AtomicU64,
     /// The guest's output that waits here, while this node runs the devices.
     pub backlog: Mutex<Option<Backlog>>,
+    pub switch: Switch,
     transport: Arc<Transport>,
     state: Mutex<State>,
     partings: Sender<Parting>,
@@ -55,6 +57,8 @@ pub(crate) enum Parting {
     Dropped(Departure),
     #[error("the guest that it asked to join is out of reach")]
     NobodyToJoin,
+    #[error("it was told to stop")]
+    Terminated,
     #[error("its disk has failed: {0}")]
     DiskFailed(String),
     #[error("{0}")]
@@ -86,6 +90,7 @@ impl Node {
             sessions,
             open_sessions: 0.into(),
             backlog: None.into(),
+            switch: Switch::default(),
             transport,
             state,
             partings,

@@ -14,6 +14,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 use std::{env, thread};
@@ -29,7 +30,7 @@ use spanvm_units::{NodeId, PAGE_BYTES};
 use crate::disk_watch::DiskWatch;
 use crate::log::Log;
 use crate::node::{Node, Parting};
-use crate::{backlog, lookout};
+use crate::{backlog, farewell, lookout};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -146,12 +147,16 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     let watched = node.clone();
     thread::spawn(move || backlog::watch(&watched));
 
+    let is_terminated =
+        farewell::heed_sigterm(node.clone()).map_err(|error| NodeError::Host("listen for signals", error))?;
+
     let parting = wait_for_parting(&node, &partings);
     tracing::info!("node {} leaves: {parting}", me.id);
     drop(log);
     match parting {
         Parting::Failed(error) => Err(error),
-        Parting::Dropped(Departure::Drained) => Ok(()),
+        Parting::Dropped(Departure::Drained) | Parting::Terminated => Ok(()),
+        _ if is_terminated.load(Ordering::SeqCst) => Ok(()),
         Parting::GuestEnded if once => Ok(()),
         Parting::GuestEnded | Parting::Dropped(_) | Parting::NobodyToJoin => Err(start_anew(listener, false)),
         Parting::DiskFailed(_) => Err(start_anew(listener, true)),

@@ -14,6 +14,7 @@ use spanvm_transport::ClientStream;
 
 use crate::guest::Guest;
 use crate::node::{Node, Parting};
+use crate::visit::Visit;
 use crate::{loading, session};
 
 pub(crate) fn serve(node: &Node, client: ClientStream) {
@@ -33,6 +34,10 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
             Request::Load(plan) => return loading::serve(node, &mut client, *plan),
             Request::Attach { run, view, wanted } => match guest_of(node, run) {
                 Ok(guest) => return session::serve(node, run, &guest, view, wanted, client),
+                Err(refusal) => Reply::Refused(refusal),
+            },
+            Request::Visit { run, view, mac } => match guest_of(node, run) {
+                Ok(guest) => return Visit { node, run, guest: &guest, view, mac }.serve(client),
                 Err(refusal) => Reply::Refused(refusal),
             },
             Request::Drain { run, node: leaver } => reply(

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::net::Shutdown;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -24,6 +25,7 @@ use crate::account;
 use crate::guest::Guest;
 use crate::node::Node;
 use crate::requests::refusal;
+use crate::switch::{Port, Switch};
 
 /// The most of one stream that is copied while the board is held.
 const PIECE_BYTES: usize = 128 << 10;
@@ -34,6 +36,8 @@ const GATHERING_TIME: Duration = Duration::from_micros(500);
 struct Session<'a> {
     guest: &'a Guest,
     view: ViewId,
+    switch: &'a Switch,
+    port: Arc<Port>,
     /// Taken before the board.
     waiting: Mutex<[WaitingInput; StreamId::COUNT]>,
     closed: AtomicBool,
@@ -66,7 +70,9 @@ pub(crate) fn serve(
     }
     let number = node.sessions.fetch_add(1, Ordering::Relaxed) + 1;
     wire::send(&mut client, &Reply::Done)?;
-    let session = Session { guest, view, waiting: Mutex::default(), closed: AtomicBool::new(false) };
+    let (switch, port) = (&node.switch, node.switch.plug_in(None));
+    let session =
+        Session { guest, view, switch, port, waiting: Mutex::default(), closed: AtomicBool::new(false) };
     let (mut reader, mut writer) = client.split();
     thread::scope(|scope| {
         let listening = scope.spawn(|| {
@@ -142,7 +148,8 @@ impl Session<'_> {
         let mut waiting = self.waiting.lock();
         self.guest.with_board(self.view, |board, released| {
             StreamId::ALL.into_iter().for_each(|stream| waiting[stream.index()].offer(board, stream));
-            sent.take_news(board, released)
+            let frames = self.switch.take_frames(board, released, &self.port);
+            sent.take_news(board, released, frames)
         })
     }
 }
@@ -179,7 +186,7 @@ impl WaitingInput {
 }
 
 impl Sent {
-    fn take_news(&mut self, board: &mut Board, released: &Mark) -> Vec<Downstream> {
+    fn take_news(&mut self, board: &Board, released: &Mark, frames: Vec<Vec<u8>>) -> Vec<Downstream> {
         // The guest has not stopped by itself, and nothing that it says from now on may pass for success.
         if board.halt(released) == Some(Halt::DiskFailed) {
             let is_news = !std::mem::replace(&mut self.halt, true);
@@ -191,7 +198,7 @@ impl Sent {
             news.push(Downstream::Progress(progress));
         }
         // Frames first: the client may be gone as soon as it has a job's last output.
-        news.extend(board.take_frames(released).into_iter().map(Downstream::Frame));
+        news.extend(frames.into_iter().map(Downstream::Frame));
         for stream in StreamId::ALL {
             let output = board.output(stream, self.output[stream.index()], released);
             let bytes = &output.bytes[..output.bytes.len().min(PIECE_BYTES)];

@@ -30,7 +30,48 @@ pub enum Command {
     Run(Box<Run>),
     /// Pick up a guest whose client was killed or detached
     #[command(after_help = examples::ATTACH)]
-    Attach(State),
+    Attach {
+        #[command(flatten)]
+        state: State,
+        /// Be the client that `run --detach` leaves behind
+        #[arg(long, hide = true)]
+        in_background: bool,
+    },
+    /// Run another command, or a shell, in a running guest
+    #[command(after_help = examples::EXEC)]
+    Exec {
+        #[command(flatten)]
+        state: State,
+        #[command(flatten)]
+        cluster: Cluster,
+        #[command(flatten)]
+        environment: Environment,
+        /// Give COMMAND a terminal, as a shell gets by itself
+        #[arg(short, long)]
+        tty: bool,
+        /// What to run [default: a shell]
+        #[arg(last = true)]
+        command: Vec<OsString>,
+    },
+    /// Print what a detached job has printed
+    #[command(after_help = examples::LOGS)]
+    Logs {
+        #[command(flatten)]
+        state: State,
+        /// Go on until the job ends
+        #[arg(short, long)]
+        follow: bool,
+        /// Print the guest's console instead
+        #[arg(long)]
+        console: bool,
+    },
+    /// List this user's runs
+    #[command(after_help = examples::LIST)]
+    List {
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+    },
     /// Say what the guest is doing, and on which nodes
     #[command(after_help = examples::STATUS)]
     Status {
@@ -69,6 +110,11 @@ pub enum Command {
     Profile {
         #[command(flatten)]
         state: State,
+        #[command(flatten)]
+        cluster: Cluster,
+        /// The image that gives addresses their names [default: the one that the state folder names]
+        #[arg(long, value_name = "DIR")]
+        image: Option<PathBuf>,
         /// How long to watch, unless the guest ends first
         #[arg(long, value_name = "N", default_value_t = 10, value_parser = value_parser!(u32).range(1..))]
         seconds: u32,
@@ -82,11 +128,13 @@ pub enum Command {
     /// Work out whether a guest fits some servers, and what the loss of one would do
     #[command(after_help = examples::PLAN)]
     Plan(Plan),
-    /// Fetch files from the guest's root disk
+    /// Fetch files from a running guest, or from the disk that is kept of one
     #[command(after_help = examples::CP)]
     Cp {
         #[command(flatten)]
         state: State,
+        #[command(flatten)]
+        cluster: Cluster,
         /// A node's folder to read, in place of --state; name every one that is left
         #[arg(long, value_name = "DIR", conflicts_with = "state")]
         from: Vec<PathBuf>,
@@ -100,11 +148,13 @@ pub enum Command {
         #[arg(value_name = "DIR")]
         folder: PathBuf,
     },
-    /// End a guest that has no client as SIGTERM would, with its results fetched and its disk written back
+    /// End a guest as SIGTERM would, with its results fetched and its disk written back
     #[command(after_help = examples::STOP)]
     Stop {
         #[command(flatten)]
         state: State,
+        #[command(flatten)]
+        cluster: Cluster,
         /// Cut the power, and do not tell the command
         #[arg(long)]
         force: bool,
@@ -126,6 +176,8 @@ pub enum Command {
     Drain {
         #[command(flatten)]
         state: State,
+        #[command(flatten)]
+        cluster: Cluster,
         /// Its id or its address
         node: NodeName,
     },
@@ -200,6 +252,24 @@ pub struct Cluster {
 }
 
 #[derive(Args)]
+pub struct Environment {
+    /// Set a variable for COMMAND. NAME alone passes on this shell's value, if it has one
+    #[arg(short, long, value_name = "NAME[=VALUE]")]
+    env: Vec<OsString>,
+}
+
+impl Environment {
+    /// Each variable as `NAME=VALUE`.
+    pub fn variables(self) -> Vec<OsString> {
+        let with_value = |word: OsString| match word.as_encoded_bytes().contains(&b'=') {
+            true => Some(word),
+            false => std::env::var_os(&word).map(|value| [word, value].join("=".as_ref())),
+        };
+        self.env.into_iter().filter_map(with_value).collect()
+    }
+}
+
+#[derive(Args)]
 pub struct Run {
     /// How many node processes to start on this machine
     #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "cluster")]
@@ -257,6 +327,11 @@ pub struct Run {
     /// The folder that takes what COMMAND leaves in /job/out
     #[arg(long, value_name = "DIR", requires = "command")]
     out: Option<PathBuf>,
+    #[command(flatten)]
+    environment: Environment,
+    /// Return once COMMAND has started, and keep its output for `spanvm logs`
+    #[arg(short, long, requires = "command")]
+    detach: bool,
     /// How long COMMAND has to end after Ctrl-C or SIGTERM, before it is killed
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     grace: u32,
@@ -318,6 +393,7 @@ impl From<Run> for RunOptions {
             },
         };
         let Run { memory, image, kernel, initrd, append, disk, command, inputs, out, .. } = run;
+        let environment = run.environment.variables();
         let vcpus = run.cpus.unwrap_or(nodes.count());
         Self {
             machine: MachineOptions { vcpus, memory, image, kernel, initrd, append, disk },
@@ -329,9 +405,12 @@ impl From<Run> for RunOptions {
                 command,
                 inputs,
                 out,
+                environment,
+                grace_s: run.grace,
                 reserved: Vec::new(),
             }),
             grace_s: run.grace,
+            detach: run.detach,
             forwards: run.forward,
             state: run.state.state,
             summary: run.summary,

@@ -22,7 +22,7 @@ pub fn parse(words: impl Iterator<Item = OsString>) -> Result<Option<Arguments>>
     match Arguments::try_parse_from(&words) {
         Ok(arguments) => Ok(Some(arguments)),
         Err(help) if !help.use_stderr() => Ok(help.print().map(|()| None)?),
-        Err(misuse) if is_stray_word(&misuse) && words.iter().any(|word| word == "run") => {
+        Err(misuse) if is_stray_word(&misuse) && words.iter().any(|word| word == "run" || word == "exec") => {
             Err(anyhow!("{}; a COMMAND for the guest goes after `--`", in_one_line(&misuse)))
         }
         Err(misuse) => Err(anyhow!("{}; {hint}", in_one_line(&misuse))),

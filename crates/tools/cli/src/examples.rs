@@ -25,6 +25,20 @@ pub const ATTACH: &str = "\
 Example:
   spanvm attach --state run1 </dev/null >>job.out";
 
+pub const EXEC: &str = "\
+Examples:
+  spanvm exec --state run1                                   a shell
+  spanvm exec --config lab/cluster.toml -- free -m
+  spanvm exec --state run1 --tty -- top";
+
+pub const LOGS: &str = "\
+Example:
+  spanvm logs --state run1 --follow";
+
+pub const LIST: &str = "\
+Example:
+  spanvm list --json";
+
 pub const STATUS: &str = "\
 Examples:
   spanvm status --state run1
@@ -56,7 +70,7 @@ Exit status:
 pub const STOP: &str = "\
 Examples:
   spanvm stop --state run1 >>job.out
-  spanvm stop --state run1 --force";
+  spanvm stop --config lab/cluster.toml --force";
 
 pub const CP: &str = "\
 Examples:
@@ -72,8 +86,9 @@ Example:
   spanvm add-node --state run1";
 
 pub const DRAIN: &str = "\
-Example:
-  spanvm drain --state run1 10.0.0.3:7100";
+Examples:
+  spanvm drain --state run1 10.0.0.3:7100
+  spanvm drain --config lab/cluster.toml 10.0.0.3:7100";
 
 pub const RECOVER_DISK: &str = "\
 Examples:

@@ -17,7 +17,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::CommandFactory;
 use serde::Serialize;
-use spanvm_client::{self as client, OWN_ERROR, RunOptions, StateFolder, Subject, say};
+use spanvm_client::{self as client, ExecOptions, OWN_ERROR, RunOptions, StateFolder, Subject, say};
 
 use crate::arguments::{Arguments, Cluster, Command, State};
 
@@ -37,7 +37,16 @@ fn execute(Arguments { command, config }: Arguments) -> Result<u8> {
             options.job.iter_mut().for_each(|job| job.reserved.extend(config.clone()));
             return Ok(client::run(&options)?);
         }
-        Command::Attach(state) => return Ok(client::attach(&find(state)?)?),
+        Command::Attach { state, in_background: true } => {
+            return Ok(client::attend_in_background(&find(state)?)?);
+        }
+        Command::Attach { state, .. } => return Ok(client::attach(&find(state)?)?),
+        Command::Exec { state, cluster, environment, tty, command } => {
+            let options = ExecOptions { command, environment: environment.variables(), terminal: tty };
+            return Ok(client::exec(&target(state, cluster)?, &options)?);
+        }
+        Command::Logs { state, follow, console } => client::logs(&find(state)?, console, follow)?,
+        Command::List { json } => print(&client::list(), json)?,
         Command::Status { state, cluster, json } => status(&subject(state, cluster)?, json)?,
         Command::Top { state, cluster } => client::top(subject(state, cluster)?)?,
         Command::Metrics { state, cluster, print: true, .. } => {
@@ -46,20 +55,22 @@ fn execute(Arguments { command, config }: Arguments) -> Result<u8> {
         Command::Metrics { state, cluster, address, .. } => {
             client::serve_metrics(subject(state, cluster)?, address)?
         }
-        Command::Profile { state, seconds, rows, json } => {
-            print(&client::profile(&find(state)?, seconds, rows)?, json)?;
+        Command::Profile { state, cluster, image, seconds, rows, json } => {
+            print(&client::profile(&subject(state, cluster)?, image.as_deref(), seconds, rows)?, json)?;
         }
         Command::Plan(plan) => return plan.execute(),
         Command::Cp { from, run, path, folder, .. } if !from.is_empty() => {
             client::copy_from(&from, run, &path, &folder)?
         }
-        Command::Cp { state, path, folder, .. } => client::copy(&find(state)?, &path, &folder)?,
-        Command::Stop { state, force } => client::stop(&find(state)?, force)?,
+        Command::Cp { state, cluster, path, folder, .. } => {
+            client::copy(&target(state, cluster)?, &path, &folder)?
+        }
+        Command::Stop { state, cluster, force } => client::stop(&target(state, cluster)?, force)?,
         Command::Rm(state) => client::remove(&find(state)?)?,
         Command::AddNode { state, node_memory } => {
             writeln!(io::stdout(), "{}", client::add_node(&find(state)?, node_memory)?)?;
         }
-        Command::Drain { state, node } => client::drain(&find(state)?, node)?,
+        Command::Drain { state, cluster, node } => client::drain(&target(state, cluster)?, node)?,
         Command::RecoverDisk { from, run, to: Some(to), .. } if !from.is_empty() => {
             client::recover_disk_from(&from, run, &to)?;
             writeln!(io::stdout(), "the disk is in {}", to.display())?;
@@ -97,6 +108,11 @@ fn subject(state: State, cluster: Cluster) -> Result<Subject> {
         Some(keys) => Subject::Cluster { addresses: cluster.cluster, keys },
         None => Subject::State(find(state)?),
     })
+}
+
+/// For a command that acts. A mistyped state folder must not come to mean whichever guest the cluster has.
+fn target(state: State, cluster: Cluster) -> Result<Subject> {
+    if state.state.is_some() { Ok(Subject::State(find(state)?)) } else { subject(state, cluster) }
 }
 
 fn print(report: &(impl Serialize + Display), json: bool) -> Result<()> {

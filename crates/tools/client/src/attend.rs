@@ -4,6 +4,7 @@
 //! thread only waits for the first reason to end, so a signal is always heard.
 
 use std::fs::File;
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
@@ -26,13 +27,14 @@ use crate::notice::{Notice, Notifier};
 use crate::report::Survey;
 use crate::session::Outbound;
 use crate::state::{Run, Stage};
+use crate::stop::StopRequest;
 use crate::stopping::{Stopping, signal_status};
 use crate::streams::Streams;
 use crate::terminal::{Escape, RawTerminal};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::Painter;
 use crate::watch::summary;
-use crate::{Error, StateFolder, ending, kernel_log, say};
+use crate::{Error, StateFolder, detach, ending, kernel_log, say, window};
 
 /// How often the client looks whether its local nodes still exist.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -43,6 +45,8 @@ enum Outcome {
     /// The user ended the guest before its time.
     Stopped(u8),
     Detached(u8),
+    /// The job has started, and is for a client in the background.
+    HandedOver,
 }
 
 /// The one client of a guest.
@@ -60,6 +64,10 @@ pub(crate) struct Client {
 
 /// Takes over a guest whose client has gone, and returns the run's exit status.
 pub fn attach(state: &StateFolder) -> Result<u8, Error> {
+    if state.run()?.detached { detach::attach(state) } else { become_client(state) }
+}
+
+pub(crate) fn become_client(state: &StateFolder) -> Result<u8, Error> {
     let (mut client, run) = Client::take_over(state)?;
     let run = catch_up(state, run)?;
     match run.stage {
@@ -72,15 +80,16 @@ pub fn attach(state: &StateFolder) -> Result<u8, Error> {
     }
 }
 
-/// Ends a guest that has no client, and writes its disk back. A job is ended as by SIGTERM, unless `force` cuts the power.
-pub fn stop(state: &StateFolder, force: bool) -> Result<(), Error> {
+/// Ends a guest that has no client, and writes its disk back.
+pub(crate) fn stop_as_client(state: &StateFolder, request: StopRequest) -> Result<(), Error> {
     let (mut client, run) = Client::take_over(state)?;
     let run = catch_up(state, run)?;
-    if force || !run.has_job || run.stage != Stage::Started || run.version != VERSION {
-        return ending::end(state, &mut client.nodes, signal_status(SIGTERM));
+    let has_work_to_save = run.has_job || run.has_image() && run.disk.is_some();
+    if request.force || !has_work_to_save || run.stage != Stage::Started || run.version != VERSION {
+        return ending::end(state, &mut client.nodes, signal_status(request.signal));
     }
     client.takes_stdin = false;
-    client.notifier.send(Notice::Signal(SIGTERM));
+    client.notifier.send(Notice::Signal(request.signal));
     client.resume(&Run { forwards: Vec::new(), ..run }).map(drop)
 }
 
@@ -134,7 +143,7 @@ impl Client {
 
     /// Opens the streams and the forwarded ports. If this fails, the guest is as it was.
     pub fn prepare(&self, run: &Run, job: Option<Job>) -> Result<Follower, Error> {
-        let (streams, sinks) = Streams::open(&self.state, job, self.notifier.clone())?;
+        let (streams, sinks) = Streams::open(&self.state, job, run.detached, self.notifier.clone())?;
         let outbound = Outbound::new(streams, self.notifier.clone());
         let to_guest = outbound.clone();
         let forwarder = Forwarder::start(&run.forwards, move |frame| to_guest.send_frame(frame.to_vec()))?;
@@ -149,7 +158,7 @@ impl Client {
         let leaves_nothing = match &outcome {
             Ok(Outcome::Finished(_)) => !streams.has_unsent_results(),
             Ok(Outcome::Stopped(_)) => !streams.has_command(),
-            Ok(Outcome::Detached(_)) => false,
+            Ok(Outcome::Detached(_) | Outcome::HandedOver) => false,
             Err(error) => error.means_guest_is_over() && !streams.has_command(),
         };
         if run.has_job && leaves_nothing {
@@ -173,6 +182,11 @@ impl Client {
                 say(format_args!("the guest runs on: `spanvm attach --state {}`", state.path().display()));
                 Ok(status)
             }
+            Ok(Outcome::HandedOver) => {
+                detach::start_background_client(state)?;
+                let _ = writeln!(io::stdout(), "{}", state.path().display());
+                Ok(0)
+            }
             Err(error) if error.means_guest_is_over() || !has_started => ending::fail(state, nodes, error),
             // Trouble here, such as a full disk, is no reason to throw away days of the guest's work.
             Err(error) => {
@@ -192,6 +206,7 @@ impl Client {
         follower: Follower,
         launch: Option<Launch>,
     ) -> Result<Outcome, Error> {
+        let is_new = launch.is_some();
         let painter = Painter::start(&self.state);
         if let Some(launch) = launch {
             let (state, run, notifier) = (self.state.clone(), run.clone(), self.notifier.clone());
@@ -208,33 +223,51 @@ impl Client {
         self.has_started = true;
         // A console has the whole screen.
         let _painter = run.has_job.then_some(painter);
-        let _raw =
-            if run.has_job { None } else { RawTerminal::enter().map_err(Error::host("set the terminal"))? };
+        let raw = if run.has_job || !self.takes_stdin {
+            None
+        } else {
+            RawTerminal::enter().map_err(Error::host("set the terminal"))?
+        };
+        if raw.is_some() && run.has_image() {
+            window::follow(&self.state, is_new)?;
+        }
         let streams = follower.streams();
         self.follow(follower);
-        self.wait_for_end(run, streams)
+        self.wait_for_end(run, streams, is_new && run.detached)
     }
 
-    fn wait_for_end(&mut self, run: &Run, streams: Arc<Streams>) -> Result<Outcome, Error> {
-        let mut stopping = Stopping::new(streams, run.grace_s);
+    fn wait_for_end(&mut self, run: &Run, streams: Arc<Streams>, hands_over: bool) -> Result<Outcome, Error> {
+        let state = self.state.clone();
+        let mut stopping = Stopping::new(&state, run, streams.clone());
         loop {
             let notice = self.inbox.recv_timeout(WATCH_INTERVAL).ok();
             let lost = || self.check_local_nodes(run).err().map(Notice::Failed);
             match (notice.or_else(lost), stopping.status_if_cut_short()) {
+                (None | Some(Notice::Finished(_)), None) if hands_over && streams.has_job_started() => {
+                    return Ok(Outcome::HandedOver);
+                }
                 (Some(Notice::Finished(status)), _) => return Ok(Outcome::Finished(stopping.status(status))),
                 (Some(Notice::Signal(SIGHUP)), _) => return Ok(Outcome::Detached(signal_status(SIGHUP))),
-                (Some(Notice::Signal(signal)), _) => stopping.handle_signal(signal)?,
+                (Some(Notice::Signal(signal)), _) => stopping.handle_signal(signal, signal_status(signal))?,
                 (Some(Notice::ReaderGone), _) => stopping.handle_reader_gone()?,
-                (Some(Notice::Escape(Escape::Stop)), _) => return Ok(Outcome::Stopped(0)),
+                (Some(Notice::Escape(Escape::Stop)), _) => stopping.handle_signal(SIGTERM, 0)?,
                 (Some(Notice::Escape(Escape::Detach)), _) => return Ok(Outcome::Detached(0)),
+                (Some(Notice::Failed(error @ Error::StoppedElsewhere)), _) => {
+                    say(error);
+                    return Ok(Outcome::Stopped(signal_status(SIGTERM)));
+                }
                 // The guest was to end anyway.
-                (Some(Notice::Failed(Error::AllNodesLost | Error::Unprotected(_))), Some(status)) => {
+                (
+                    Some(Notice::Failed(Error::AllNodesLost | Error::Lost(_) | Error::Unprotected(_))),
+                    Some(status),
+                ) => {
                     return Ok(Outcome::Stopped(status));
                 }
                 (Some(Notice::Failed(error)), _) => return Err(error),
                 (Some(Notice::Loaded(_)), _) => unreachable!("a guest is loaded once"),
                 (None, _) => {}
             }
+            StopRequest::pending(&state).map_or(Ok(()), |request| stopping.handle_request(request))?;
             if let Some(status) = stopping.poll() {
                 return Ok(Outcome::Stopped(status));
             }

@@ -18,7 +18,7 @@ use crate::local::LocalNodes;
 use crate::machine::DATA_SERIAL;
 use crate::state::{Run, Stage};
 use crate::watch::events::{self, Event};
-use crate::{Error, StateFolder, load_keys, remains, replicas, say};
+use crate::{Error, StateFolder, list, load_keys, remains, replicas, say};
 
 /// The exit status for spanvm's own errors.
 pub const OWN_ERROR: u8 = 125;
@@ -35,7 +35,7 @@ pub(crate) fn end(state: &StateFolder, nodes: &mut LocalNodes, status: u8) -> Re
     }
     if run.holds_results {
         say(remains::advice(state));
-    } else if run.temporary {
+    } else if run.temporary && !run.detached {
         fs::remove_dir_all(state.path()).map_err(Error::file("remove", state.path()))?;
     }
     Ok(())
@@ -83,6 +83,9 @@ pub(crate) fn conclude(state: &StateFolder, run: &Run) -> Result<(), Error> {
         unread = recovered.unread;
     }
     state.enter_stage(Stage::Ended)?;
+    if !run.is_kept() {
+        list::unregister(run);
+    }
     match unread {
         Some(node) => say(format_args!(
             "so the replicas are kept; `spanvm recover-disk --from` reads the folder of node {node}"
@@ -142,7 +145,7 @@ fn dismiss_all(state: &StateFolder, run: &Run, addresses: BTreeSet<SocketAddr>) 
 }
 
 /// Tells a node that the guest is over, and waits until it has left it. Returns the node, if there is one.
-fn dismiss(address: SocketAddr, keys: &Keys, run: RunId) -> Result<Option<Member>, CallError> {
+pub(crate) fn dismiss(address: SocketAddr, keys: &Keys, run: RunId) -> Result<Option<Member>, CallError> {
     let mut deadline = None;
     loop {
         let patience = if deadline.is_some() { LEAVING_PATIENCE } else { PATIENCE };

@@ -99,6 +99,24 @@ pub enum Error {
     Unprotected(NodeId),
     #[error("every node of the guest has died")]
     AllNodesLost,
+    #[error("the guest is lost for good, since it cannot do without {}, which died", nodes(.0))]
+    Lost(Vec<NodeId>),
+    #[error("the guest was stopped from elsewhere")]
+    StoppedElsewhere,
+    #[error("this needs a guest that was booted from an --image")]
+    NoImage,
+    #[error("the guest's runner does not answer: if the image is old, build it again")]
+    NoRunner,
+    #[error("the guest could not do that: {0}")]
+    VisitFailed(String),
+    #[error("the guest hung up before it had finished, as it does when its job ends")]
+    VisitCutShort,
+    #[error(
+        "only a job that was run with --detach has its output kept; `spanvm logs --console` shows the console"
+    )]
+    NoLogs,
+    #[error("the job's client has ended, and the guest waits: mend what it says, and `spanvm attach --state {}`", .0.display())]
+    BackgroundGone(PathBuf),
     #[error("the guest halted before its command ended: see {}", .0.display())]
     HaltedEarly(PathBuf),
     #[error(
@@ -160,6 +178,7 @@ impl Error {
             self,
             Self::Unprotected(_)
                 | Self::AllNodesLost
+                | Self::Lost(_)
                 | Self::HaltedEarly(_)
                 | Self::Panicked { .. }
                 | Self::DiskFailed
@@ -181,6 +200,10 @@ impl Error {
     pub(crate) fn node(address: SocketAddr) -> impl Fn(CallError) -> Self {
         move |reason| Self::Node { address, reason }
     }
+}
+
+fn nodes(ids: &[NodeId]) -> String {
+    ids.iter().map(|id| format!("node {id}")).collect::<Vec<_>>().join(" and ")
 }
 
 fn listed(paths: &[PathBuf]) -> String {

@@ -11,12 +11,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use spanvm_board::Halt;
+use spanvm_control::folder::NodeFolder;
 use spanvm_control::{Description, Downstream, GuestState, GuestStatus, Request, Roster};
 use spanvm_forward::Forwarder;
 use spanvm_membership::Member;
 use spanvm_transport::Keys;
 
 use crate::canvass::{Canvass, Sighting};
+use crate::loss::Inquest;
 use crate::narrator::Narrator;
 use crate::session::{Outbound, Session};
 use crate::state::Run;
@@ -42,6 +44,7 @@ pub(crate) struct Follower {
     canvass: Option<Canvass>,
     /// Addresses of the newest view's members at which another node now answers.
     replaced: HashSet<SocketAddr>,
+    inquest: Inquest,
     narrator: Narrator,
     chronicle: Chronicle,
     outbound: Outbound,
@@ -63,6 +66,7 @@ impl Follower {
             patience: SILENCE,
             canvass: None,
             replaced: HashSet::new(),
+            inquest: Inquest::default(),
             narrator: Narrator::new(&state),
             chronicle: Chronicle::resume(&state),
             state,
@@ -132,6 +136,7 @@ impl Follower {
         if matches!(status.state, GuestState::Running | GuestState::Booting) {
             self.outbound.streams.handle_guest_running();
             self.canvass = None;
+            self.inquest = Inquest::default();
             return Ok(());
         }
         while let Some(sighting) = self.canvass().poll(Duration::ZERO) {
@@ -169,7 +174,11 @@ impl Follower {
         if let Some(status) = node.guest(self.run.id) {
             self.learn_view(status)?;
         }
+        if node.ended == Some(self.run.id) {
+            return Err(Error::StoppedElsewhere);
+        }
         self.check_for_replacement(&node)?;
+        self.check_for_loss(&node)?;
         let is_current = node.guest(self.run.id).is_some_and(|status| status.roster.view == self.roster.view);
         Ok(is_current.then_some(node))
     }
@@ -179,6 +188,7 @@ impl Follower {
             self.roster = status.roster.clone();
             self.patience = SILENCE;
             self.replaced.clear();
+            self.inquest = Inquest::default();
             self.state.save_roster(&self.roster)?;
             self.canvass.iter_mut().for_each(|canvass| canvass.learn(&self.roster));
         }
@@ -200,6 +210,17 @@ impl Follower {
         }
         let are_all_lost = !self.replaced.is_empty() && self.replaced.len() == self.roster.assignments.len();
         if are_all_lost { Err(Error::AllNodesLost) } else { Ok(()) }
+    }
+
+    fn check_for_loss(&mut self, node: &Description) -> Result<(), Error> {
+        if node.guest(self.run.id).is_some_and(|status| !status.awaited.is_empty()) && self.run.is_local() {
+            let known: Vec<_> = self.state.nodes().iter().filter_map(NodeFolder::last_member).collect();
+            // A folder that cannot be read says nothing about its nodes.
+            let live = self.state.census().unwrap_or(known.clone());
+            known.iter().filter(|it| !live.contains(it)).for_each(|dead| self.inquest.handle_death(dead.id));
+        }
+        self.inquest.handle_answer(node, self.run.id, &self.roster);
+        self.inquest.verdict(&self.roster).map_or(Ok(()), |dead| Err(Error::Lost(dead)))
     }
 
     fn canvass(&mut self) -> &mut Canvass {

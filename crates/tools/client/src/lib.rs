@@ -7,11 +7,14 @@
 //! [`run`] checks a `machine`, starts `local` nodes or takes a cluster's, and has `launch` load them. Then it
 //! does what [`attach`] does: a `follower` keeps a `session` open to the node with the devices, with a `canvass`
 //! to find that node, and moves bytes to and from the `streams`, until the `ending`.
+//!
+//! Other commands find a `target`, and some then `visit` the guest's runner, whether or not there is a client.
 
 mod attend;
 mod canvass;
 mod console;
 mod copy;
+mod detach;
 mod doorbell;
 mod ending;
 mod error;
@@ -20,7 +23,10 @@ mod follower;
 mod kernel_log;
 mod keys;
 mod launch;
+mod list;
 mod local;
+mod logs;
+mod loss;
 mod machine;
 mod maintenance;
 mod narrator;
@@ -36,19 +42,26 @@ mod run;
 mod session;
 mod size;
 mod state;
+mod stop;
 mod stopping;
 mod storage;
 mod streams;
 mod syncer;
+mod target;
 pub mod terminal;
+mod visit;
 mod watch;
+mod window;
 
-pub use attend::{attach, stop};
+pub use attend::attach;
 pub use copy::{copy, copy_from};
+pub use detach::attend_in_background;
 pub use ending::OWN_ERROR;
 pub use error::Error;
 pub use keys::keygen;
 use keys::load_keys;
+pub use list::{Listing, list};
+pub use logs::logs;
 pub use machine::MachineOptions;
 pub use maintenance::{add_node, drain};
 pub use narrator::say;
@@ -62,5 +75,7 @@ pub use run::{NodeOptions, RunOptions, run};
 pub use size::{NotASize, Size};
 pub use spanvm_disk::RunId;
 pub use state::StateFolder;
+pub use stop::stop;
 pub use storage::StorageOptions;
+pub use visit::{ExecOptions, exec};
 pub use watch::{metrics, profile, serve_metrics, top};

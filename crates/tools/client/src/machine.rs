@@ -14,7 +14,7 @@ use spanvm_membership::{View, numa_ranges};
 use spanvm_symbols::Sources;
 use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, PAGE_BYTES, PageNumber};
 
-use crate::{Error, Size};
+use crate::{Error, Size, terminal};
 
 /// The serial of the disk that `--disk` names.
 pub(crate) const DATA_SERIAL: &str = "data";
@@ -100,6 +100,8 @@ impl Machine {
             (None, true) => return Err(Error::CommandWithoutImage),
             (None, false) => None,
         };
+        let size = terminal::size().filter(|_| image.is_some() && !has_job);
+        let size = size.map(|(rows, columns)| format!("spanvm.rows={rows} spanvm.cols={columns}"));
         let mut machine = Self {
             board: board(options)?,
             disk_files: Vec::new(),
@@ -108,8 +110,10 @@ impl Machine {
             kernel_path,
             image: image.clone(),
             initrd: options.initrd.as_deref().map(|path| read(path, "check --initrd")).transpose()?,
-            command_line: Vec::from_iter(start_of_line.into_iter().chain(options.append.as_deref()))
-                .join(" "),
+            command_line: Vec::from_iter(
+                start_of_line.into_iter().chain(size.as_deref()).chain(options.append.as_deref()),
+            )
+            .join(" "),
         };
         let least = Size(LINUX_BYTES + options.vcpus as u64 * LINUX_BYTES_PER_VCPU);
         if options.kernel.is_none() && options.memory < least {

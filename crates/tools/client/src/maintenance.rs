@@ -5,28 +5,27 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use spanvm_control::{CallError, Connection, GuestState, GuestStatus, Request};
-use spanvm_transport::Keys;
+use spanvm_control::{CallError, Connection, GuestStatus, Request};
 use spanvm_units::NodeId;
 
 use crate::local::LocalNodes;
-use crate::report::Survey;
-use crate::state::{Nodes, Run, Stage};
-use crate::{Error, NodeName, Size, StateFolder, load_keys, say};
+use crate::state::Nodes;
+use crate::target::Target;
+use crate::{Error, NodeName, Size, StateFolder, Subject};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Starts a local node, and waits until it is a member.
 pub fn add_node(state: &StateFolder, memory: Option<Size>) -> Result<NodeId, Error> {
-    let mut watch = Watch::new(state)?;
-    let Nodes::Local(mut settings) = watch.run.nodes else { return Err(Error::NotLocal) };
+    let mut target = Target::find(&Subject::State(state.clone()))?;
+    let Nodes::Local(mut settings) = state.run()?.nodes else { return Err(Error::NotLocal) };
     settings.memory = memory.unwrap_or(settings.memory);
-    let peers: Vec<_> = watch.status()?.roster.members().map(|member| member.address).collect();
+    let peers: Vec<_> = status_of(&mut target)?.roster.members().map(|member| member.address).collect();
     let mut nodes = LocalNodes::of(state);
     let (folder, address) = nodes.add(&peers, settings)?;
     loop {
-        let status = watch.status().inspect_err(|_| nodes.kill_children())?;
+        let status = status_of(&mut target).inspect_err(|_| nodes.kill_children())?;
         if let Some(member) = status.roster.members().find(|member| member.address == address) {
             return Ok(member.id);
         }
@@ -38,64 +37,29 @@ pub fn add_node(state: &StateFolder, memory: Option<Size>) -> Result<NodeId, Err
 }
 
 /// Moves everything off a member, and waits until it has left.
-pub fn drain(state: &StateFolder, name: NodeName) -> Result<(), Error> {
-    let mut watch = Watch::new(state)?;
-    let mut status = watch.status()?;
+pub fn drain(subject: &Subject, name: NodeName) -> Result<(), Error> {
+    let mut target = Target::find(subject)?;
+    let mut status = status_of(&mut target)?;
     let node = status.roster.members().find(|member| name.names(member)).ok_or(Error::NotAMember(name))?.id;
     // A request can be lost with the member that took it, and asking twice does no harm.
     while status.roster.member(node).is_some() {
         if let Some(member) = status.roster.member(status.leader.unwrap_or(status.roster.devices)) {
-            let request = Request::Drain { run: watch.run.id, node };
-            let asked =
-                Connection::open(member.address, &watch.keys, PATIENCE).and_then(|mut to| to.order(&request));
+            let request = Request::Drain { run: target.run, node };
+            let asked = Connection::open(member.address, &target.keys, PATIENCE)
+                .and_then(|mut to| to.order(&request));
             if let Err(CallError::Refused(reason)) = asked
-                && watch.status()?.roster.member(node).is_some()
+                && status_of(&mut target)?.roster.member(node).is_some()
             {
                 return Err(Error::DrainRefused { node, reason });
             }
         }
         sleep(INTERVAL);
-        status = watch.status()?;
+        status = status_of(&mut target)?;
     }
     Ok(())
 }
 
-/// Looks at a guest whose members can change.
-struct Watch<'a> {
-    state: &'a StateFolder,
-    run: Run,
-    keys: Keys,
-    has_told_of_freeze: bool,
-}
-
-impl<'a> Watch<'a> {
-    fn new(state: &'a StateFolder) -> Result<Self, Error> {
-        let run = state.run()?;
-        state.check_private()?;
-        Ok(Self { state, keys: load_keys(&run.keys)?, run, has_told_of_freeze: false })
-    }
-
-    /// Waits until a member answers, or the guest is gone.
-    fn status(&mut self) -> Result<GuestStatus, Error> {
-        loop {
-            let survey = Survey::of(self.state, &self.run)?;
-            match survey.best {
-                Some(status) if !status.roster.protect => return Err(Error::FixedMembers),
-                Some(status) if status.state == GuestState::Stopped => return Err(Error::Ended),
-                Some(status) => {
-                    if status.state == GuestState::Frozen
-                        && !std::mem::replace(&mut self.has_told_of_freeze, true)
-                    {
-                        say("waiting, since the guest is frozen: `spanvm status` says why");
-                    }
-                    return Ok(status);
-                }
-                None if self.state.run().is_ok_and(|run| run.stage == Stage::Loading)
-                    && self.state.has_client() => {}
-                None if survey.may_have_members() => {}
-                None => return Err(Error::Ended),
-            }
-            sleep(INTERVAL);
-        }
-    }
+/// The status of a guest whose members can change.
+fn status_of(target: &mut Target) -> Result<GuestStatus, Error> {
+    Some(target.status()?).filter(|status| status.roster.protect).ok_or(Error::FixedMembers)
 }

@@ -9,7 +9,7 @@ use std::path::Path;
 use spanvm_job::{RESULTS_PATH, Results, salvage};
 
 use crate::state::Stage;
-use crate::{Error, StateFolder, replicas, say};
+use crate::{Error, StateFolder, list, replicas, say};
 
 /// How to get at a root disk that was kept.
 pub(crate) fn advice(state: &StateFolder) -> String {
@@ -46,6 +46,7 @@ pub fn remove(state: &StateFolder) -> Result<(), Error> {
     let _lock = state.lock()?;
     state.set_holds_results(false)?;
     replicas::discard(state, &run);
+    list::unregister(&run);
     if run.temporary {
         fs::remove_dir_all(state.path()).map_err(Error::file("remove", state.path()))?;
     }

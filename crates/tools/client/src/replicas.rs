@@ -99,7 +99,7 @@ impl Source for Place<'_> {
     }
 }
 
-fn ask(address: SocketAddr, keys: &Keys, run: RunId) -> Result<Holdings, CallError> {
+pub(crate) fn ask(address: SocketAddr, keys: &Keys, run: RunId) -> Result<Holdings, CallError> {
     match Connection::open(address, keys, PATIENCE)?.call(&Request::Holdings(run))? {
         Reply::Holdings(holdings) => Ok(holdings),
         _ => Err(CallError::Unexpected),

@@ -78,15 +78,9 @@ impl Subject {
         let state = match self {
             Self::State(state) => state,
             Self::Cluster { addresses, keys } => {
-                return match survey(&load_keys(keys)?, addresses.clone(), None) {
-                    Survey { best: None, wrong_peer: Some((address, reason)), .. } => {
-                        Err(Error::Unreachable { address, reason })
-                    }
-                    mut survey => {
-                        let idle = std::mem::take(&mut survey.idle);
-                        Ok(Report { idle, ..survey.report(&Roster::default()) })
-                    }
-                };
+                let mut survey = survey(&load_keys(keys)?, addresses.clone(), None).of_this_cluster()?;
+                let idle = std::mem::take(&mut survey.idle);
+                return Ok(Report { idle, ..survey.report(&Roster::default()) });
             }
         };
         let run = state.run()?;
@@ -156,6 +150,21 @@ impl Survey {
             }
             _ => Ok(self),
         }
+    }
+
+    /// A cluster that does not share this key or this build has not said that it has no guest.
+    pub fn of_this_cluster(self) -> Result<Self, Error> {
+        match self {
+            Self { best: None, wrong_peer: Some((address, reason)), .. } => {
+                Err(Error::Unreachable { address, reason })
+            }
+            survey => Ok(survey),
+        }
+    }
+
+    /// Whether the guest has a client, if the node with the devices has answered.
+    pub fn has_client(&self) -> Option<bool> {
+        Some(self.usages.get(&self.best.as_ref()?.roster.devices)?.backlog?.has_client)
     }
 
     pub fn may_have_members(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{self, Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -9,7 +10,7 @@ use spanvm_capacity::{Limits, Needs, allow_many_files};
 use spanvm_control::{GuestState, folder};
 use spanvm_disk::{Export, RunId};
 use spanvm_forward::Forward;
-use spanvm_job::Job;
+use spanvm_job::{Job, printable};
 use spanvm_membership::Shape;
 
 use crate::attend::{Client, catch_up, heed_signals};
@@ -19,8 +20,8 @@ use crate::machine::{Machine, claim_disk};
 use crate::state::{LocalSettings, Nodes, Run, Stage};
 use crate::watch::events::{self, Event};
 use crate::{
-    Error, MachineOptions, PlanOptions, Size, StateFolder, Subject, ending, keygen, load_keys, replicas, say,
-    status,
+    Error, MachineOptions, PlanOptions, Size, StateFolder, Subject, ending, keygen, list, load_keys,
+    replicas, say, status,
 };
 
 /// All that `spanvm run` is given.
@@ -38,7 +39,9 @@ pub struct RunOptions {
     pub interpret: bool,
     /// The command to run in it. Without one, stdin and stdout are its console.
     pub job: Option<spanvm_job::Request>,
-    /// How long the command has to end after a signal, before it is killed.
+    /// Whether to leave the job to a client in the background, once it has started.
+    pub detach: bool,
+    /// How long the guest has to heed a signal.
     pub grace_s: u32,
     /// Ports of this machine that lead into it.
     pub forwards: Vec<Forward>,
@@ -79,9 +82,11 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
             replicas::discard(&state, &earlier);
         }
         state.clear(&earlier)?;
+        list::unregister(&earlier);
     }
     let run = options.record(id, &state, &machine)?;
     state.save_run(&run)?;
+    list::register(&state, &run);
     match set_up(&mut client, &run, options, &machine) {
         Ok((follower, addresses)) => {
             let &RunOptions { protect, interpret, node_disk, .. } = options;
@@ -133,6 +138,9 @@ fn set_up(
         load_keys(&run.keys).map(drop).or_else(|_| keygen(&run.keys))?;
     }
     let job = options.job.as_ref().map(|request| create_job(&client.state, run, request)).transpose()?;
+    if run.detached {
+        job.iter().try_for_each(Job::close_stdin)?;
+    }
     let follower = client.prepare(run, job)?;
     let addresses = match &run.nodes {
         Nodes::Local(settings) => client.nodes.start(options.nodes.count(), *settings)?,
@@ -193,6 +201,11 @@ impl RunOptions {
             has_job: self.job.is_some(),
             grace_s: self.grace_s,
             holds_results: false,
+            command: printable(
+                self.job.as_ref().map(|job| job.command.join(" ".as_ref())).unwrap_or_default().as_bytes(),
+            ),
+            detached: self.detach,
+            exit_status: None,
             disk: self.machine.disk.as_deref().map(absolute).transpose()?,
             forwards: self.forwards.clone(),
             summary: self.summary.as_deref().map(absolute).transpose()?,

@@ -37,6 +37,14 @@ pub(crate) struct Run {
     pub nodes: Nodes,
     pub keys: PathBuf,
     pub has_job: bool,
+    /// The job's command on one line, for people.
+    #[serde(default)]
+    pub command: String,
+    /// Whether the job's output goes to logs in the folder, whoever its client is.
+    #[serde(default)]
+    pub detached: bool,
+    #[serde(default)]
+    pub exit_status: Option<u8>,
     /// How long the job's command has to end, once it is told to.
     #[serde(default)]
     pub grace_s: u32,
@@ -85,6 +93,19 @@ impl Run {
         matches!(self.nodes, Nodes::Local(_))
     }
 
+    pub fn has_ended(&self) -> bool {
+        matches!(self.stage, Stage::Ending(_) | Stage::Ended)
+    }
+
+    pub fn has_image(&self) -> bool {
+        self.sources.root_disk.is_some()
+    }
+
+    /// Whether the user may still want something of it once it has ended.
+    pub fn is_kept(&self) -> bool {
+        self.detached || self.holds_results
+    }
+
     /// What this run or a later one relies on, and a guest's files must therefore not replace.
     pub fn reserved_paths(&self, state: &StateFolder) -> Vec<PathBuf> {
         let always =
@@ -108,7 +129,11 @@ impl StateFolder {
         }
         let entries = temporary_homes().flat_map(fs::read_dir).flatten().flatten();
         let mut found: Vec<_> = entries.map(|entry| Self { path: entry.path() }).collect();
-        found.retain(|state| state.run().is_ok_and(|run| run.stage != Stage::Ended));
+        let is_live = |state: &Self| state.run().is_ok_and(|run| run.stage != Stage::Ended);
+        let has_live = found.iter().any(is_live);
+        found.retain(
+            |state| if has_live { is_live(state) } else { state.run().is_ok_and(|run| run.is_kept()) },
+        );
         match found.len() {
             0 => Err(Error::NoUnnamedRun),
             1 => Ok(found.remove(0)),
@@ -184,7 +209,8 @@ impl StateFolder {
     pub(crate) fn enter_stage(&self, stage: Stage) -> Result<(), Error> {
         let run = self.run()?;
         let holds_results = run.holds_results || stage == Stage::Started && run.has_job;
-        self.save_run(&Run { stage, holds_results, ..run })
+        let exit_status = if let Stage::Ending(status) = stage { Some(status) } else { run.exit_status };
+        self.save_run(&Run { stage, holds_results, exit_status, ..run })
     }
 
     pub(crate) fn set_holds_results(&self, holds_results: bool) -> Result<(), Error> {
@@ -276,7 +302,10 @@ impl StateFolder {
         {
             fs::remove_dir_all(&path).map_err(Error::file("remove", &path))?;
         }
-        for path in ["console.log", "view.json", "run.json"].map(|name| self.path.join(name)) {
+        let logs: &[_] = if earlier.detached { &["stdout.log", "stderr.log"] } else { &[] };
+        for path in
+            logs.iter().chain(&["console.log", "view.json", "run.json"]).map(|name| self.path.join(name))
+        {
             if path.exists() {
                 fs::remove_file(&path).map_err(Error::file("remove", &path))?;
             }
@@ -298,7 +327,7 @@ fn resolve(path: &Path) -> PathBuf {
 }
 
 /// Where folders go that the user did not name. A replica should outlive a reboot, so `/tmp` comes last.
-fn temporary_homes() -> impl Iterator<Item = PathBuf> {
+pub(crate) fn temporary_homes() -> impl Iterator<Item = PathBuf> {
     let state_home = env::var_os("XDG_STATE_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
     let state_home = state_home.or_else(|| Some(env::home_dir()?.join(".local/state")));
     let user = rustix::process::getuid().as_raw();

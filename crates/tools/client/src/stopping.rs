@@ -1,87 +1,145 @@
-//! Ending a job before its time.
+//! Ending a guest before its time, as its client.
 //!
-//! The first signal goes to the command, and the job then ends as any other does: disks synced, results sent. The
-//! power is cut only if the user insists with a second signal, if there is no command yet, or if the guest is frozen.
+//! The first signal goes to the command, and the job then ends as any other does: disks synced, results sent. A guest
+//! with a shell and a `--disk` is asked to power off. The power is cut only if the user insists with a second signal, if
+//! there is nothing to save or nobody to tell, or if the guest is frozen.
 
 use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use signal_hook::consts::SIGPIPE;
 
+use crate::state::Run;
+use crate::stop::StopRequest;
 use crate::streams::Streams;
-use crate::{Error, say};
+use crate::target::Target;
+use crate::visit::Visit;
+use crate::{Error, StateFolder, Subject, say};
 
 /// `timeout` and job scripts deliver one signal twice: to the process, and to its group.
 const ECHO: Duration = Duration::from_millis(100);
 /// A stop that is over sooner than this needs no explaining.
-const MOMENT: Duration = Duration::from_secs(1);
+const MOMENT: Duration = Duration::from_secs(3);
 /// A guest that has not run for three times the longest failover is frozen, and cannot be told anything.
-const FROZEN: Duration = Duration::from_secs(15);
+pub(crate) const FROZEN: Duration = Duration::from_secs(15);
 
-pub(crate) struct Stopping {
+pub(crate) struct Stopping<'a> {
+    state: &'a StateFolder,
+    run: &'a Run,
     streams: Arc<Streams>,
-    grace_s: u32,
-    /// The signal that the command was given.
-    signal: Option<i32>,
-    /// When the user first sent one. A reader that has gone does not count, since Ctrl-C ends a whole pipeline.
-    asked_at: Option<Instant>,
+    /// Once a stop has begun, the status to exit with if the command has none to give.
+    status: Option<u8>,
+    /// A reader that has gone does not count, since Ctrl-C ends a whole pipeline.
+    insistence: Insistence,
+    /// Asks a guest with no job to power off, and ends only if it cannot.
+    power_button: Option<JoinHandle<()>>,
     has_explained: bool,
     has_dropped_output: bool,
     is_forced: bool,
 }
 
-impl Stopping {
-    pub fn new(streams: Arc<Streams>, grace_s: u32) -> Self {
-        let (signal, asked_at) = (None, None);
+/// Tells the user's second signal from their first.
+#[derive(Default)]
+pub(crate) struct Insistence {
+    first: Option<Instant>,
+}
+
+impl Insistence {
+    /// Says whether the user has asked before.
+    pub fn handle_signal(&mut self) -> bool {
+        self.first.get_or_insert_with(Instant::now).elapsed() > ECHO
+    }
+}
+
+impl<'a> Stopping<'a> {
+    pub fn new(state: &'a StateFolder, run: &'a Run, streams: Arc<Streams>) -> Self {
+        let (status, insistence, power_button, has_explained, has_dropped_output, is_forced) =
+            Default::default();
         Self {
+            state,
+            run,
             streams,
-            grace_s,
-            signal,
-            asked_at,
-            has_explained: false,
-            has_dropped_output: false,
-            is_forced: false,
+            status,
+            insistence,
+            power_button,
+            has_explained,
+            has_dropped_output,
+            is_forced,
         }
     }
 
-    pub fn handle_signal(&mut self, signal: i32) -> Result<(), Error> {
-        self.is_forced |= self.asked_at.get_or_insert_with(Instant::now).elapsed() > ECHO;
-        self.pass_on(signal)
+    /// `status` is what the run exits with, if the command has none to give.
+    pub fn handle_signal(&mut self, signal: i32, status: u8) -> Result<(), Error> {
+        self.is_forced |= self.insistence.handle_signal();
+        self.begin(signal, status)
+    }
+
+    pub fn handle_request(&mut self, StopRequest { signal, force }: StopRequest) -> Result<(), Error> {
+        self.is_forced |= force;
+        self.begin(signal, signal_status(signal))
     }
 
     pub fn handle_reader_gone(&mut self) -> Result<(), Error> {
         self.has_dropped_output = true;
-        self.pass_on(SIGPIPE)
+        self.begin(SIGPIPE, signal_status(SIGPIPE))
     }
 
     /// The status to exit with, if a stop has begun and the power is cut.
     pub fn status_if_cut_short(&self) -> Option<u8> {
-        self.signal.map(signal_status)
+        self.status
     }
 
-    /// The status to exit with, once there is no point in waiting for the job.
+    /// The status to exit with, once there is no point in waiting for the guest.
     pub fn poll(&mut self) -> Option<u8> {
-        let status = self.status_if_cut_short()?;
-        if self.is_forced || !self.streams.has_command() || self.streams.since_guest_ran() > FROZEN {
+        let status = self.status?;
+        let is_told =
+            self.streams.has_command() || self.power_button.as_ref().is_some_and(|it| !it.is_finished());
+        if self.is_forced || !is_told || self.streams.since_guest_ran() > FROZEN {
             return Some(status);
         }
-        if !self.has_explained && self.asked_at.is_some_and(|asked_at| asked_at.elapsed() > MOMENT) {
+        if !self.has_explained && self.insistence.first.is_some_and(|first| first.elapsed() > MOMENT) {
             self.has_explained = true;
-            let grace_s = self.grace_s;
-            say(format_args!(
-                "the command has {grace_s} s to end, and its results follow; a second signal forces"
-            ));
+            match self.run.has_job {
+                true => say(format_args!(
+                    "the command has {} s to end, and its results follow; a second signal forces",
+                    self.run.grace_s
+                )),
+                false => say("waiting for the guest to sync its disk and power off; asking again forces"),
+            }
         }
         None
     }
 
-    /// The run's status, given the command's. Output that was dropped is no success.
+    /// The run's status, given the command's or the halted guest's. Output that was dropped is no success.
     pub fn status(&self, own: u8) -> u8 {
-        if own == 0 && self.has_dropped_output { signal_status(SIGPIPE) } else { own }
+        match self.status {
+            Some(status) if !self.run.has_job => status,
+            _ if own == 0 && self.has_dropped_output => signal_status(SIGPIPE),
+            _ => own,
+        }
     }
 
-    fn pass_on(&mut self, signal: i32) -> Result<(), Error> {
-        self.streams.stop_job(*self.signal.get_or_insert(signal), self.grace_s)
+    fn begin(&mut self, signal: i32, status: u8) -> Result<(), Error> {
+        if self.status.is_some() {
+            return Ok(());
+        }
+        self.status = Some(status);
+        if !self.run.has_job && self.run.has_image() && self.run.disk.is_some() {
+            let target = Target::find(&Subject::State(self.state.clone()))?;
+            let patience = Duration::from_secs(self.run.grace_s.max(1).into());
+            self.power_button = Some(thread::spawn(move || press_power_button(&target, patience)));
+        }
+        self.streams.stop_job(signal)
+    }
+}
+
+/// The guest may well go down before it has answered.
+fn press_power_button(target: &Target, patience: Duration) {
+    if Visit::open(target, Some(patience)).map(|visit| drop(visit.stop_guest())).is_ok() {
+        loop {
+            thread::park();
+        }
     }
 }
 

@@ -28,10 +28,10 @@ use crate::kernel_log::KillWatch;
 use crate::notice::{Notice, Notifier};
 use crate::outlet::Outlet;
 use crate::syncer::Syncer;
-use crate::terminal::Keyboard;
+use crate::terminal::{Escape, Keyboard};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::{self, Step};
-use crate::{Error, StateFolder, say};
+use crate::{Error, StateFolder, detach, say};
 
 /// Some of a stream's output, with its offset.
 type Piece = (u64, Vec<u8>);
@@ -66,18 +66,21 @@ impl Streams {
     pub fn open(
         state: &StateFolder,
         job: Option<Job>,
+        is_detached: bool,
         notifier: Notifier,
     ) -> Result<(Arc<Self>, Sinks), Error> {
         let console = Console::open(state)?;
-        let outlet = |name, target: &dyn AsFd| {
-            let record = state.streams().join(name);
-            let open = || Outlet::open(target.as_fd().try_clone_to_owned()?, &record);
+        let outlet = |name, own: &dyn AsFd| {
+            let log = is_detached.then(|| detach::open_log(state, name)).transpose()?;
+            let target = log.as_ref().map_or(own.as_fd(), File::as_fd);
+            let record = state.streams().join(format!("{name}.offset"));
+            let open = || Outlet::open(target.try_clone_to_owned()?, &record);
             open().map_err(Error::file("open", &record))
         };
-        let stdout = outlet("stdout.offset", &io::stdout())?;
+        let stdout = outlet("stdout", &io::stdout())?;
         let mut wanted = [console.logged(), 0, 0, 0];
         let outlets = if let Some(job) = &job {
-            let stderr = outlet("stderr.offset", &io::stderr())?;
+            let stderr = outlet("stderr", &io::stderr())?;
             job.continue_output_from(Stream::Stdio, stdout.offset())?;
             job.continue_output_from(Stream::Stderr, stderr.offset())?;
             Stream::ALL.into_iter().for_each(|stream| wanted[stream.port() as usize] = job.settled(stream));
@@ -126,12 +129,16 @@ impl Streams {
         })
     }
 
+    pub fn has_job_started(&self) -> bool {
+        self.job.as_ref().is_some_and(|job| matches!(job.phase(), Phase::Running | Phase::Exited(_)))
+    }
+
     pub fn has_unsent_results(&self) -> bool {
         self.job.as_ref().is_some_and(Job::has_unsent_results)
     }
 
-    pub fn stop_job(&self, signal: i32, grace_s: u32) -> Result<(), Error> {
-        self.job.iter().try_for_each(|job| job.stop(signal as u8, grace_s))?;
+    pub fn stop_job(&self, signal: i32) -> Result<(), Error> {
+        self.job.iter().try_for_each(|job| job.stop(signal as u8))?;
         self.bell.ring();
         Ok(())
     }
@@ -171,6 +178,8 @@ impl Streams {
             self.bell.ring();
             if let Some(escape) = escape {
                 self.notifier.send(Notice::Escape(escape));
+            }
+            if escape == Some(Escape::Detach) {
                 break;
             }
         }

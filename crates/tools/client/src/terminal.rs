@@ -34,6 +34,14 @@ impl Drop for RawTerminal {
     }
 }
 
+/// The rows and columns of the terminal on stdin, if there is one and it knows them.
+pub fn size() -> Option<(u16, u16)> {
+    termios::tcgetwinsize(io::stdin())
+        .ok()
+        .map(|size| (size.ws_row, size.ws_col))
+        .filter(|&(rows, _)| rows > 0)
+}
+
 /// What the user can ask for with Ctrl-A and a letter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Escape {

@@ -40,6 +40,8 @@ pub enum Request {
     Start,
     /// Opens the guest's only session, on the node that runs the devices in `view`. Output goes on from `wanted`.
     Attach { run: RunId, view: ViewId, wanted: Offsets },
+    /// Opens a session that carries only the frames of the station `mac`, and heartbeats. There may be any number.
+    Visit { run: RunId, view: ViewId, mac: [u8; 6] },
     /// Begins to take a member out.
     Drain { run: RunId, node: NodeId },
     /// The guest is over. The node leaves it, if it is in it, and never joins it.

@@ -77,6 +77,8 @@ pub struct GuestStatus {
     pub leader: Option<NodeId>,
     /// The members.
     pub roster: Roster,
+    /// The silent members, if it cannot go on without them.
+    pub awaited: Vec<NodeId>,
     /// How often it has lost a member and gone on.
     pub failovers: u32,
     /// What has happened to it, oldest first, in sentences for the user.

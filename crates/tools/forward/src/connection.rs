@@ -8,10 +8,9 @@ use std::io::{self, Read, Write};
 use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
-use mio::net::TcpStream;
 use smoltcp::iface::SocketHandle;
 use smoltcp::socket::tcp::{CongestionControl, RecvError, Socket, SocketBuffer, State};
-use socket2::SockRef;
+use socket2::Socket as HostSocket;
 
 /// Each way. The guest's frames wait for an epoch to commit, so round trips are long.
 const WINDOW_BYTES: usize = 128 << 10;
@@ -30,7 +29,7 @@ enum Output {
 }
 
 pub struct Connection {
-    host: TcpStream,
+    host: HostSocket,
     pub handle: SocketHandle,
     opened: Instant,
     /// Whether the host's socket may have bytes, or room. Cleared by `WouldBlock`, set by an event.
@@ -53,13 +52,13 @@ pub fn new_socket() -> Socket<'static> {
 }
 
 /// Makes sure that closing `host` resets it, even if this process is killed, until its output is complete.
-pub fn prepare(host: &TcpStream) -> io::Result<()> {
-    host.set_nodelay(true)?;
-    SockRef::from(host).set_linger(Some(Duration::ZERO))
+pub fn prepare(host: &HostSocket) -> io::Result<()> {
+    host.set_tcp_nodelay(true)?;
+    host.set_linger(Some(Duration::ZERO))
 }
 
 impl Connection {
-    pub fn new(host: TcpStream, handle: SocketHandle) -> Self {
+    pub fn new(host: HostSocket, handle: SocketHandle) -> Self {
         let (opened, output, leftover) = (Instant::now(), Output::Flowing, VecDeque::new());
         Self { host, handle, opened, readable: true, writable: true, output, leftover }
     }
@@ -112,7 +111,7 @@ impl Connection {
             self.leftover.drain(..count);
         }
         if self.output == Output::Finishing {
-            SockRef::from(&self.host).set_linger(None)?;
+            self.host.set_linger(None)?;
             self.host.shutdown(Shutdown::Write)?;
             self.output = Output::Finished;
         }

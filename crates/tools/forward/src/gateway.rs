@@ -3,19 +3,22 @@
 use std::collections::HashMap;
 use std::io;
 use std::ops::RangeInclusive;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
-use mio::net::{TcpListener, TcpStream};
+use mio::net::TcpListener;
+use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use smoltcp::iface::{Config, Interface, SocketHandle, SocketSet};
 use smoltcp::socket::tcp::{Socket, State};
-use smoltcp::wire::IpCidr;
+use smoltcp::wire::{EthernetAddress, IpCidr};
+use socket2::Socket as HostSocket;
 
 use crate::clock::Clock;
 use crate::connection::{self, Connection};
-use crate::wire::{GATEWAY_MAC, ToGuest, Wire};
-use crate::{Forward, GATEWAY_ADDRESS, GUEST_ADDRESS};
+use crate::wire::{ToGuest, Wire};
+use crate::{Forward, GUEST_ADDRESS, Station};
 
 /// A connection's token is its port on the gateway, so these are free.
 pub const WAKER: Token = Token(0);
@@ -58,6 +61,7 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(
+        station: Station,
         poll: Poll,
         mut ports: Vec<Port>,
         from_guest: Receiver<Vec<u8>>,
@@ -66,12 +70,12 @@ impl Gateway {
         for port in &mut ports {
             poll.registry().register(&mut port.listener, LISTENERS, Interest::READABLE)?;
         }
-        let (mut wire, clock) = (Wire { incoming: None, to_guest }, Clock::new());
+        let (mut wire, clock) = (Wire { station, incoming: None, to_guest }, Clock::new());
         // The guest may still hold the connections of an earlier client, so ports and numbers start at random.
-        let mut config = Config::new(GATEWAY_MAC.into());
+        let mut config = Config::new(EthernetAddress(station.mac()).into());
         config.random_seed = rand::random();
         let mut interface = Interface::new(config, &mut wire, clock.now());
-        interface.update_ip_addrs(|addresses| addresses.extend([IpCidr::new(GATEWAY_ADDRESS.into(), 24)]));
+        interface.update_ip_addrs(|addresses| addresses.extend([IpCidr::new(station.address.into(), 8)]));
         Ok(Self {
             poll,
             ports,
@@ -155,7 +159,10 @@ impl Gateway {
             while self.ports[index].may_accept && self.connections.len() < MAX_CONNECTIONS {
                 let Port { listener, forward: Forward { guest_port, .. }, .. } = &self.ports[index];
                 let guest_port = *guest_port;
-                match listener.accept().and_then(|(host, _)| self.open(host, guest_port)) {
+                let host = listener.accept().map(|(host, _)| HostSocket::from(OwnedFd::from(host)));
+                match host
+                    .and_then(|host| connection::prepare(&host).and_then(|()| self.open(host, guest_port)))
+                {
                     Ok(()) => {}
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                         self.ports[index].may_accept = false
@@ -169,11 +176,11 @@ impl Gateway {
         }
     }
 
-    fn open(&mut self, mut host: TcpStream, guest_port: u16) -> io::Result<()> {
+    /// Joins a socket that does not block to a new connection with the guest.
+    pub fn open(&mut self, host: HostSocket, guest_port: u16) -> io::Result<()> {
         let port = self.next_free_port();
-        connection::prepare(&host)?;
         self.poll.registry().register(
-            &mut host,
+            &mut SourceFd(&host.as_raw_fd()),
             Token(port.into()),
             Interest::READABLE | Interest::WRITABLE,
         )?;

@@ -4,15 +4,20 @@
 //! 10.0.2.2. It runs in the client, which outlives any node, and the other end is the guest's own TCP. So a
 //! failover or a freeze only loses, repeats or delays some frames, and connections live through it.
 //!
+//! A *visitor*, such as `spanvm exec`, is one more station with a single connection, to the guest's runner.
+//!
 //! The guest cannot open a connection to the host, or to anywhere else.
 
 mod clock;
 mod connection;
 mod gateway;
+mod station;
 mod wire;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::str::FromStr;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread::{self, JoinHandle};
@@ -22,6 +27,8 @@ use mio::{Poll, Waker};
 use serde::{Deserialize, Serialize};
 
 use crate::gateway::{Gateway, Port};
+pub use crate::station::Station;
+use crate::wire::ToGuest;
 
 /// The address that the guest sees its callers come from.
 pub const GATEWAY_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 2, 2);
@@ -89,11 +96,33 @@ impl Forwarder {
         to_guest: impl FnMut(&[u8]) + Send + 'static,
     ) -> Result<Self, ForwardError> {
         let ports = forwards.iter().map(listen).collect::<Result<Vec<_>, _>>()?;
+        Ok(Self::launch(Station::GATEWAY, ports, None, Box::new(to_guest))?)
+    }
+
+    /// Calls the guest's runner from `station`, and returns this end of that connection too.
+    pub fn visit(
+        station: Station,
+        to_guest: impl FnMut(&[u8]) + Send + 'static,
+    ) -> Result<(Self, UnixStream), ForwardError> {
+        let (ours, theirs) = UnixStream::pair()?;
+        theirs.set_nonblocking(true)?;
+        Ok((Self::launch(station, Vec::new(), Some(theirs), Box::new(to_guest))?, ours))
+    }
+
+    fn launch(
+        station: Station,
+        ports: Vec<Port>,
+        visit: Option<UnixStream>,
+        to_guest: ToGuest,
+    ) -> io::Result<Self> {
         let forwards = ports.iter().map(|port| port.forward).collect();
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), gateway::WAKER)?;
         let (from_guest, frames) = mpsc::sync_channel(QUEUED_FRAMES);
-        let gateway = Gateway::new(poll, ports, frames, Box::new(to_guest))?;
+        let mut gateway = Gateway::new(station, poll, ports, frames, to_guest)?;
+        visit
+            .into_iter()
+            .try_for_each(|host| gateway.open(OwnedFd::from(host).into(), station::VISIT_PORT))?;
         let thread = thread::Builder::new().name("forward".into()).spawn(|| gateway.run())?;
         Ok(Self { forwards, from_guest: Some(from_guest), waker, thread: Some(thread) })
     }

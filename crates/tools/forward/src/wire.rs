@@ -4,16 +4,15 @@ use smoltcp::phy::{Device, DeviceCapabilities, Medium, RxToken, TxToken};
 use smoltcp::time::Instant;
 use smoltcp::wire::{ArpOperation, ArpPacket, ArpRepr, EthernetAddress, EthernetFrame, EthernetProtocol};
 
-use crate::{GATEWAY_ADDRESS, GUEST_ADDRESS, MAX_FRAME_BYTES};
+use crate::{GUEST_ADDRESS, MAX_FRAME_BYTES, Station};
 
-/// The same as QEMU's gateway.
-pub const GATEWAY_MAC: EthernetAddress = EthernetAddress([0x52, 0x55, 10, 0, 2, 2]);
 /// Ethernet's shortest frame.
 const MIN_FRAME_BYTES: usize = 60;
 
 pub type ToGuest = Box<dyn FnMut(&[u8]) + Send>;
 
 pub struct Wire {
+    pub station: Station,
     /// The guest's frame that smoltcp is to take next.
     pub incoming: Option<Vec<u8>>,
     pub to_guest: ToGuest,
@@ -24,16 +23,17 @@ pub struct Incoming(Vec<u8>);
 impl Wire {
     /// Sends something that any guest with a network answers.
     pub fn ask_for_guest(&mut self) {
+        let mac = EthernetAddress(self.station.mac());
         let request = ArpRepr::EthernetIpv4 {
             operation: ArpOperation::Request,
-            source_hardware_addr: GATEWAY_MAC,
-            source_protocol_addr: GATEWAY_ADDRESS,
+            source_hardware_addr: mac,
+            source_protocol_addr: self.station.address,
             target_hardware_addr: EthernetAddress::default(),
             target_protocol_addr: GUEST_ADDRESS,
         };
         self.consume(MIN_FRAME_BYTES, |bytes| {
             let mut frame = EthernetFrame::new_unchecked(bytes);
-            frame.set_src_addr(GATEWAY_MAC);
+            frame.set_src_addr(mac);
             frame.set_dst_addr(EthernetAddress::BROADCAST);
             frame.set_ethertype(EthernetProtocol::Arp);
             request.emit(&mut ArpPacket::new_unchecked(frame.payload_mut()));

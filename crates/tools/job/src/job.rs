@@ -213,12 +213,12 @@ impl Job {
         self.state.lock().file.sync()
     }
 
-    /// Has the guest give the command a signal, and kill it after `grace_s` seconds. The job then ends as any other,
+    /// Has the guest give the command a signal, and kill it after its grace. The job then ends as any other,
     /// with its results. Only the first such order counts.
-    pub fn stop(&self, signal: u8, grace_s: u32) -> Result<(), JobError> {
+    pub fn stop(&self, signal: u8) -> Result<(), JobError> {
         self.update(|progress| {
             if progress.stop.is_none() && !matches!(progress.phase(), Phase::Exited(_)) {
-                progress.stop = Some(Stop { signal, grace_s, follows_stdin: progress.stdin_closed });
+                progress.stop = Some(Stop { signal, follows_stdin: progress.stdin_closed });
             }
         })
     }
@@ -399,11 +399,7 @@ fn epilogue(progress: &Progress) -> Vec<u8> {
         number: progress.stdin_bytes,
         ..Record::new(Kind::End)
     });
-    let signal = progress.stop.map(|stop| Record {
-        mode: stop.signal.into(),
-        number: stop.grace_s.into(),
-        ..Record::new(Kind::Signal)
-    });
+    let signal = progress.stop.map(|stop| Record { mode: stop.signal.into(), ..Record::new(Kind::Signal) });
     let exit = matches!(progress.phase(), Phase::Exited(_)).then(|| Record::new(Kind::Exit));
     let signal_is_first = progress.stop.is_some_and(|stop| !stop.follows_stdin);
     // An old folder may not know that the guest has had the end of input. Then the guest skips one of the two signals.

@@ -27,7 +27,7 @@ mod stream;
 pub use error::JobError;
 pub use job::Job;
 pub use progress::Phase;
-pub use request::{Request, staged_bytes};
+pub use request::{Request, encode_command, staged_bytes};
 pub use results::{Destination, RESULTS_PATH, Remark, Results};
 pub use salvage::{open_root_disk, salvage};
 pub use siphon::siphon;

@@ -48,7 +48,6 @@ pub(crate) struct Progress {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Stop {
     pub(crate) signal: u8,
-    pub(crate) grace_s: u32,
     /// Whether standard input had ended by then, which fixes the order of the two records.
     pub(crate) follows_stdin: bool,
 }

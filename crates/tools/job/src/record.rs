@@ -6,12 +6,17 @@
 //! A record from the guest means the same without those before it, and does no harm if it is repeated. So a
 //! new client needs to know only where the last whole record ended.
 //!
+//! A *visit* is a TCP connection to the runner that carries the same records. The runner says `Ready`, takes one request,
+//! and ends with `Exit` or `Failure`. There, `Start` asks for a terminal if `mode` is 1, of the size that `Resize` would give,
+//! and the runner's `Start` has the process's id in `number`. `Data` is then input, or output for the port `mode`, and `End`
+//! ends the input. `Signal` is a request of its own, for the process group `number`.
+//!
 //! This file is part of the wire format: see `make protocol`.
 
 use crate::JobError;
 
 /// The version that the runner must state in [`Kind::Ready`].
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 /// The longest name in a record.
 pub const MAX_NAME_BYTES: usize = 4096;
 /// The most data in a record from the guest.
@@ -34,7 +39,8 @@ pub enum Kind {
     File,
     /// Both: make `name` a symbolic link to `data`.
     Link,
-    /// In: run the command, and send `/job/out` afterwards if `number` is 1. Out: the command has started.
+    /// In: run the command with `mode` seconds of grace, and send `/job/out` afterwards if `number` is 1.
+    /// Out: the command has started.
     Start,
     /// Both: the stream on port `mode` ends at offset `number`.
     End,
@@ -47,15 +53,44 @@ pub enum Kind {
     Exit,
     /// Out: the runner gave up, and `data` says why.
     Failure,
-    /// In: give the command the signal `mode`, and kill it if it has not ended `number` seconds later.
+    /// In: give the command the signal `mode`, and kill it if it outlasts its grace.
     Signal,
     /// Out: `/job/out` was not asked for and is not empty. It is synced to the root disk.
     Unsent,
+    /// In: `data` is `NAME=VALUE`, for the command's environment.
+    Variable,
+    /// In, on a visit: the terminal's size is now `number`, with the rows above 16 bits of columns.
+    Resize,
+    /// In, on a visit: send the file or folder `name`.
+    Fetch,
+    /// In, on a visit: give the job SIGTERM, or power off a guest that has none.
+    /// The `mode` of the [`Kind::Exit`] that follows is a [`JobStage`].
+    Stop,
+}
+
+/// How far the job had got, by the runner's own word, when a visit began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobStage {
+    /// The guest has a shell on its console.
+    NoJob,
+    /// The inputs have not all come.
+    Staging,
+    /// The command has started.
+    Running,
+    /// The command has ended, and the disks are synced.
+    Ended,
+}
+
+impl JobStage {
+    /// The stage that a record's `mode` stands for.
+    pub fn from_mode(mode: u32) -> Option<Self> {
+        [Self::NoJob, Self::Staging, Self::Running, Self::Ended].get(mode as usize).copied()
+    }
 }
 
 impl Kind {
     /// Every kind.
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 17] = [
         Self::Ready,
         Self::Argument,
         Self::Folder,
@@ -69,6 +104,10 @@ impl Kind {
         Self::Failure,
         Self::Signal,
         Self::Unsent,
+        Self::Variable,
+        Self::Resize,
+        Self::Fetch,
+        Self::Stop,
     ];
 }
 

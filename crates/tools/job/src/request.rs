@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 use std::ffi::OsString;
 use std::fs::{self, File, Metadata};
+use std::iter::repeat;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -24,12 +25,28 @@ const GUEST_BLOCK_BYTES: u64 = 4096;
 pub struct Request {
     /// The program and its arguments.
     pub command: Vec<OsString>,
+    /// Additions to its environment, each as `NAME=VALUE`.
+    pub environment: Vec<OsString>,
+    /// How long it has to end after a signal, before it is killed.
+    pub grace_s: u32,
     /// Files and trees to put in `/job`. A link is followed if it is named here, and kept if it is inside a tree.
     pub inputs: Vec<PathBuf>,
     /// The folder that takes what is left in `/job/out`.
     pub out: Option<PathBuf>,
     /// Paths that no result may take or lead elsewhere, should they lie inside `out`.
     pub reserved: Vec<PathBuf>,
+}
+
+/// The records that say what is to be run, and with what added to its environment.
+pub fn encode_command(command: &[OsString], environment: &[OsString]) -> Result<Vec<u8>, JobError> {
+    let fits = |word: &OsString| word.len() < MAX_ARGUMENT_BYTES && !word.as_bytes().contains(&0);
+    if command.is_empty() || !command.iter().chain(environment).all(fits) {
+        return Err(JobError::Command);
+    }
+    let words = repeat(Kind::Argument).zip(command).chain(repeat(Kind::Variable).zip(environment));
+    Ok(words
+        .flat_map(|(kind, word)| Record { data: word.as_bytes(), ..Record::new(kind) }.encode())
+        .collect())
 }
 
 /// The room that some `--in` paths take on the guest's disk.
@@ -77,7 +94,7 @@ impl From<&Metadata> for FileVersion {
 impl Script {
     pub(crate) fn new(request: &Request) -> Result<Self, JobError> {
         let mut script = Self::default();
-        script.add_command(&request.command)?;
+        script.add(Piece::Record(encode_command(&request.command, &request.environment)?));
         let mut names = HashSet::new();
         for given in &request.inputs {
             let path = fs::canonicalize(given).map_err(JobError::input(given))?;
@@ -85,7 +102,11 @@ impl Script {
             let name = name.ok_or_else(|| JobError::InputName(given.clone()))?;
             script.add_tree(&path, Path::new(name))?;
         }
-        script.add_record(Record { number: request.out.is_some().into(), ..Record::new(Kind::Start) });
+        script.add_record(Record {
+            mode: request.grace_s,
+            number: request.out.is_some().into(),
+            ..Record::new(Kind::Start)
+        });
         Ok(script)
     }
 
@@ -113,17 +134,6 @@ impl Script {
             }
         }
         Ok(filled)
-    }
-
-    fn add_command(&mut self, command: &[OsString]) -> Result<(), JobError> {
-        let fits = |word: &OsString| word.len() < MAX_ARGUMENT_BYTES && !word.as_bytes().contains(&0);
-        if command.is_empty() || !command.iter().all(fits) {
-            return Err(JobError::Command);
-        }
-        for word in command {
-            self.add_record(Record { data: word.as_bytes(), ..Record::new(Kind::Argument) });
-        }
-        Ok(())
     }
 
     fn add_tree(&mut self, path: &Path, name: &Path) -> Result<(), JobError> {

@@ -190,11 +190,11 @@ fn signal_and_end_of_input_keep_their_order_for_the_next_client() {
         let folder = root.path().join("job");
         let job = Job::create(&folder, &request(root.path())).unwrap();
         start(&job);
-        if signal_is_first { job.stop(15, 30) } else { job.close_stdin() }.unwrap();
+        if signal_is_first { job.stop(15) } else { job.close_stdin() }.unwrap();
         let sent = input(&job, Stream::Job, 0, 100).unwrap();
         drop(job);
         let job = Job::resume(&folder).unwrap();
-        job.stop(2, 1).and_then(|()| job.close_stdin()).unwrap();
+        job.stop(2).and_then(|()| job.close_stdin()).unwrap();
         let whole = input(&job, Stream::Job, 0, 100).unwrap();
         assert!(whole.starts_with(&sent) && whole.len() > sent.len());
     }

@@ -5,25 +5,12 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use spanvm_acceptance::{Process, Sandbox, Signal, signal};
+use spanvm_acceptance::{Sandbox, Signal, signal};
 
 use crate::{
-    LIMIT, blank_disk, noise, pid, protected_on, refused, script, spanvm, succeed, wait_until, with_role,
+    LIMIT, PROTECTED, blank_disk, noise, pid, protected_on, read, refused, script, spanvm, start, succeed,
+    wait_until, with_role,
 };
-
-const PROTECTED: &str = "--nodes 4 --cpus 2 --memory 256M";
-
-/// Starts a script, and waits until it prints `ready`.
-fn start(sandbox: &Sandbox, flags: &str, text: &str) -> Process {
-    let mut run = sandbox.start(&mut script(sandbox, flags, text));
-    run.wait_for("ready\n", LIMIT);
-    run
-}
-
-#[track_caller]
-fn read(sandbox: &Sandbox, name: &str) -> String {
-    fs::read_to_string(sandbox.path(name)).unwrap_or_else(|error| panic!("{name}: {error}"))
-}
 
 fn fetch(sandbox: &Sandbox, path: &str) {
     succeed(sandbox, sandbox.spanvm("cp").args([path, "saved"]));
@@ -208,4 +195,47 @@ fn status_and_metrics_show_a_job_that_is_blocked_on_its_output() {
 
     let _attach = sandbox.start(&mut sandbox.spanvm("attach"));
     wait_until("the job goes on", || (!sandbox.status()["detail"].to_string().contains("job")).then_some(()));
+}
+
+#[test]
+fn stop_works_through_a_client_that_is_attached() {
+    let sandbox = Sandbox::new();
+    let job = "trap 'echo told >out/told; exit 3' TERM; echo ready; while :; do sleep 0.1 || :; done";
+    let run = start(&sandbox, "--out result", job);
+    succeed(&sandbox, &mut sandbox.spanvm("stop"));
+    assert_eq!(read(&sandbox, "result/told"), "told\n");
+    assert_eq!(run.finish(LIMIT).code, Some(3));
+}
+
+#[test]
+fn guest_with_a_shell_syncs_its_disk_before_it_is_stopped() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let mut run = sandbox.start(&mut crate::linux(&sandbox, "--disk data.img"));
+    run.wait_for("/job# ", LIMIT);
+    run.send(b"mke2fs /dev/vdb; mount /dev/vdb /mnt; echo unsynced >/mnt/note; echo $((6 * 7))nd\n");
+    run.wait_for("42nd", LIMIT);
+    signal(run.id(), Signal::TERM);
+    assert_eq!(run.finish(LIMIT).code, Some(143));
+    let note = succeed(&sandbox, Command::new("/usr/sbin/debugfs").args(["-R", "cat note", "data.img"]));
+    assert_eq!(note.stdout, "unsynced\n");
+}
+
+#[test]
+fn client_waits_for_a_node_that_is_paused_and_ends_once_the_guest_is_lost_for_good() {
+    let sandbox = Sandbox::new();
+    let run = start(&sandbox, PROTECTED, "echo k31 >out/k31; sync; echo ready; sleep infinity");
+    let nodes = protected_on(&sandbox, 4);
+    let others: Vec<_> = nodes.iter().filter(|node| !node["roles"].to_string().contains("devices")).collect();
+    signal(pid(others[0]), Signal::STOP);
+    signal(pid(others[1]), Signal::KILL);
+    sleep(Duration::from_secs(14));
+    assert!(sandbox.status()["state"] == "frozen" && !run.stderr().contains("lost for good"));
+
+    signal(pid(others[0]), Signal::KILL);
+    let finished = run.finish(LIMIT);
+    assert!(finished.code == Some(125) && finished.stderr.contains("lost for good"), "{finished}");
+    assert_eq!(sandbox.processes(), [0; 0]);
+    fetch(&sandbox, "out");
+    assert_eq!(read(&sandbox, "saved/k31"), "k31\n");
 }

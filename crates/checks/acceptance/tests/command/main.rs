@@ -6,6 +6,7 @@ mod cluster;
 mod cluster_file;
 mod code;
 mod console;
+mod detached;
 mod disks;
 mod endings;
 mod escapes;
@@ -13,6 +14,7 @@ mod finding;
 mod habits;
 mod install;
 mod jobs;
+mod key_holder;
 mod liveness;
 mod members;
 mod mistakes;
@@ -24,6 +26,7 @@ mod room;
 mod spared;
 mod terminal;
 mod upgrade;
+mod visits;
 mod watch;
 
 use std::fs::File;
@@ -33,13 +36,16 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use spanvm_acceptance::{Finished, Sandbox, guest, program};
+use spanvm_acceptance::{Finished, Process, Sandbox, Signal, guest, program, signal};
 
 /// Far beyond what any run needs. It is there to turn a hang into a failure.
 const LIMIT: Duration = Duration::from_secs(600);
 
 /// A toy program that goes on for ever, and prints numbered lines.
 const ENDLESS: &str = "test=timer rounds=20 longest_us=20000 seconds=100000 progress=1";
+
+/// A Linux guest that is protected again after the loss of a node.
+const PROTECTED: &str = "--nodes 4 --cpus 2 --memory 256M";
 
 /// `spanvm` with just these words, and so with no state folder.
 fn spanvm(words: &str) -> Command {
@@ -60,6 +66,23 @@ fn script(sandbox: &Sandbox, flags: &str, script: &str) -> Command {
     let mut command = linux(sandbox, flags);
     command.args(["--", "bash", "-ec", script]);
     command
+}
+
+/// Starts a script, and waits until it prints `ready`.
+fn start(sandbox: &Sandbox, flags: &str, text: &str) -> Process {
+    let mut run = sandbox.start(&mut script(sandbox, flags, text));
+    run.wait_for("ready\n", LIMIT);
+    run
+}
+
+#[track_caller]
+fn read(sandbox: &Sandbox, name: &str) -> String {
+    std::fs::read_to_string(sandbox.path(name)).unwrap_or_else(|error| panic!("{name}: {error}"))
+}
+
+/// Sends a signal to the node with the devices, once the guest is protected on four.
+fn strike_devices(sandbox: &Sandbox, with: Signal) {
+    signal(pid(with_role(&protected_on(sandbox, 4), "devices")), with);
 }
 
 /// `spanvm run` of a program of the toy guest.

@@ -55,6 +55,11 @@ impl Terminal {
         sandbox.start(shell.arg(command.get_program()).args(command.get_args()))
     }
 
+    pub fn resize(&self, rows: u16, columns: u16) {
+        tcsetwinsize(&self.device, Winsize { ws_row: rows, ws_col: columns, ws_xpixel: 0, ws_ypixel: 0 })
+            .unwrap();
+    }
+
     pub fn press(&mut self, keys: &str) {
         self.keyboard.write_all(keys.as_bytes()).unwrap();
     }

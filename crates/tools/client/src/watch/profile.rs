@@ -2,6 +2,7 @@
 //!
 //! A profile is taken a second at a time, so a node that dies, or a guest that ends, loses only the last second.
 
+use std::path::Path;
 use std::sync::Once;
 use std::thread;
 use std::time::Duration;
@@ -11,27 +12,41 @@ use spanvm_control::{CallError, Connection, Description, Roster};
 use spanvm_disk::RunId;
 use spanvm_membership::Member;
 use spanvm_profile::Profile;
-use spanvm_symbols::Symbols;
+use spanvm_symbols::{Sources, Symbols};
 use spanvm_transport::Keys;
 use spanvm_watch::{Findings, NodeProfile};
 
 use crate::fanout::fan_out;
 use crate::report::Survey;
-use crate::state::Run;
-use crate::{Error, StateFolder, load_keys, say};
+use crate::target::Target;
+use crate::{Error, Subject, say};
 
 pub(super) const PIECE: Duration = Duration::from_secs(1);
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 
-/// Watches the guest in a state folder, and lists at most `rows` of each kind of thing.
-pub fn profile(state: &StateFolder, seconds: u32, rows: usize) -> Result<Findings, Error> {
-    let run = state.run()?;
-    let keys = load_keys(&run.keys)?;
-    let roster = wait_for_members(state, &run, &keys)?;
+/// Watches a guest, and lists at most `rows` of each kind of thing. Names come from `image`, or else from the files
+/// that a state folder says the guest was given.
+pub fn profile(
+    subject: &Subject,
+    image: Option<&Path>,
+    seconds: u32,
+    rows: usize,
+) -> Result<Findings, Error> {
+    let mut target = Target::find(subject)?;
+    let roster = wait_for_members(&mut target)?;
+    let sources = match (image, subject) {
+        (Some(image), _) => Sources {
+            kernel: image.join("Image"),
+            root_disk: Some(image.join("rootfs.ext4")),
+            inputs: Vec::new(),
+        },
+        (None, Subject::State(state)) => state.run()?.sources,
+        (None, Subject::Cluster { .. }) => Sources::default(),
+    };
     let sum = Mutex::default();
     let nodes = fan_out(roster.members(), |member| {
         let mut node = NodeProfile { id: member.id, ..NodeProfile::default() };
-        let outcome = watch(member, &keys, run.id, seconds, &mut node, &sum);
+        let outcome = watch(member, &target.keys, target.run, seconds, &mut node, &sum);
         (node, outcome)
     });
     match nodes.iter().filter(|(_, outcome)| outcome.is_err()).count() {
@@ -40,14 +55,14 @@ pub fn profile(state: &StateFolder, seconds: u32, rows: usize) -> Result<Finding
         lost => say(format_args!("{lost} of the nodes did not answer to the end")),
     }
     let nodes = nodes.into_iter().map(|(node, _)| node).collect();
-    Ok(Findings::new(nodes, &sum.into_inner(), &mut Symbols::load(&run.sources), rows))
+    Ok(Findings::new(nodes, &sum.into_inner(), &mut Symbols::load(&sources), rows))
 }
 
 /// A guest that is being loaded, or is slow to answer, is worth waiting for.
-fn wait_for_members(state: &StateFolder, run: &Run, keys: &Keys) -> Result<Roster, Error> {
+fn wait_for_members(target: &mut Target) -> Result<Roster, Error> {
     let waiting = Once::new();
     loop {
-        match Survey::take(keys, state.addresses(run), Some(run.id)).understood(&state.roster())? {
+        match target.survey()? {
             Survey { best: Some(status), .. } => return Ok(status.roster),
             survey if survey.may_have_members() => {
                 waiting.call_once(|| say("waiting for the guest to answer"))

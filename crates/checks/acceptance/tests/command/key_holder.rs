@@ -1,0 +1,106 @@
+//! The cluster's key is enough to look after its guest, and so is a service manager's SIGTERM.
+
+use std::process::Command;
+
+use spanvm_acceptance::{Sandbox, Signal, signal};
+
+use crate::cluster::Cluster;
+use crate::{
+    ENDLESS, LIMIT, assert_progress_is_whole, pid, protected_on, read, refused, spanvm, start,
+    strike_devices, succeed,
+};
+use crate::{toy, wait_until, with_role};
+
+const JOB: &str = "trap 'echo told >out/told; exit 3' TERM; echo ready; while :; do sleep 0.1 || :; done";
+
+fn cluster_of(sandbox: &Sandbox, count: usize) -> Cluster {
+    let mut cluster = Cluster::new(sandbox);
+    (0..count).for_each(|_| cluster.add(sandbox, "127.0.0.1:0", "--node-memory 512M"));
+    let file = format!("cluster = {:?}\nkeys = 'keys'", cluster.addresses);
+    std::fs::write(sandbox.path("cluster.toml"), file).unwrap();
+    cluster
+}
+
+fn by_file(verb: &str, words: &str) -> Command {
+    spanvm(&format!("{verb} --config cluster.toml {words}"))
+}
+
+#[test]
+fn cluster_file_alone_drains_profiles_visits_and_stops_after_a_node_is_lost() {
+    let sandbox = Sandbox::new();
+    let _cluster = cluster_of(&sandbox, 5);
+    refused(&sandbox, &mut by_file("stop", ""), "not running");
+    let run = start(&sandbox, "--config cluster.toml --cpus 2 --memory 256M --out result", JOB);
+    let leaver = with_role(&protected_on(&sandbox, 5), "devices")["address"].as_str().unwrap().to_owned();
+    succeed(&sandbox, &mut by_file("drain", &leaver));
+    strike_devices(&sandbox, Signal::STOP);
+
+    assert_eq!(succeed(&sandbox, &mut by_file("exec", "-- nproc")).stdout, "2\n");
+    succeed(&sandbox, &mut by_file("cp", "/etc/hosts fetched"));
+    assert!(succeed(&sandbox, &mut by_file("profile", "--seconds 1")).stdout.contains("2 vCPUs"));
+    succeed(&sandbox, &mut by_file("stop", ""));
+    assert_eq!(run.finish(LIMIT).code, Some(3));
+    assert_eq!(read(&sandbox, "result/told"), "told\n");
+}
+
+#[test]
+fn job_with_no_client_is_told_and_its_owner_finds_the_results_later() {
+    let sandbox = Sandbox::new();
+    let _cluster = cluster_of(&sandbox, 3);
+    signal(start(&sandbox, "--config cluster.toml --memory 256M --out result", JOB).id(), Signal::KILL);
+    assert!(succeed(&sandbox, &mut by_file("stop", "")).stderr.contains("no client"));
+    assert!(succeed(&sandbox, &mut by_file("status", "")).stderr.contains("every node is idle"));
+
+    let finished = sandbox.start(&mut sandbox.spanvm("attach")).finish(LIMIT);
+    assert!(finished.code == Some(143) && finished.stderr.contains("spanvm cp"), "{finished}");
+    succeed(&sandbox, sandbox.spanvm("cp").args(["out", "result"]));
+    assert_eq!(read(&sandbox, "result/told"), "told\n");
+}
+
+#[test]
+fn client_of_a_guest_that_was_stopped_from_elsewhere_says_so_and_ends() {
+    let sandbox = Sandbox::new();
+    let _cluster = cluster_of(&sandbox, 3);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--config cluster.toml", ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    refused(&sandbox, &mut by_file("stop", "--state mistyped"), "holds no run");
+    succeed(&sandbox, &mut by_file("stop", ""));
+    let finished = run.finish(LIMIT);
+    assert!(finished.code == Some(143) && finished.stderr.contains("stopped from elsewhere"), "{finished}");
+}
+
+#[test]
+fn sigterm_drains_a_node_even_during_a_failover_and_ends_one_that_cannot_be_drained() {
+    let sandbox = Sandbox::new();
+    let mut cluster = cluster_of(&sandbox, 5);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--config cluster.toml", ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    protected_on(&sandbox, 5);
+    let (lost, stopped) = (cluster.nodes.remove(0), cluster.nodes.remove(0));
+    signal(lost.id(), Signal::KILL);
+    signal(stopped.id(), Signal::TERM);
+    assert_eq!(stopped.finish(LIMIT).code, Some(0));
+    let nodes = protected_on(&sandbox, 3);
+    assert_eq!(sandbox.status()["failovers"], 1);
+
+    signal(pid(&nodes[0]), Signal::TERM);
+    wait_until("it has left as by a crash", || (sandbox.status()["failovers"] == 2).then_some(()));
+    run.wait_for(&format!("progress {} ", run.stdout().lines().count() + 20), LIMIT);
+    signal(run.id(), Signal::TERM);
+    assert_progress_is_whole(&run.finish(LIMIT).stdout);
+}
+
+#[test]
+fn client_ends_when_a_node_that_the_guest_cannot_spare_has_been_restarted() {
+    let sandbox = Sandbox::new();
+    let mut cluster = cluster_of(&sandbox, 3);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--config cluster.toml", ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    protected_on(&sandbox, 3);
+    signal(cluster.nodes[0].id(), Signal::KILL);
+    wait_until("two nodes are left", || run.stderr().contains("only two nodes").then_some(()));
+    signal(cluster.nodes[1].id(), Signal::KILL);
+    cluster.add(&sandbox, &cluster.addresses[1].clone(), "");
+    let finished = run.finish(LIMIT);
+    assert!(finished.code == Some(125) && finished.stderr.contains("lost for good"), "{finished}");
+}

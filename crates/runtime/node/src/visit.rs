@@ -1,0 +1,69 @@
+//! The node's end of a visit: a session that carries only frames, beside the client's and any other visit.
+
+use std::net::Shutdown;
+use std::thread;
+use std::time::Instant;
+
+use spanvm_control::wire::{self, WireError};
+use spanvm_control::{Downstream, HEARTBEAT, Reply, Upstream};
+use spanvm_disk::RunId;
+use spanvm_transport::{ClientReader, ClientStream, ClientWriter};
+use spanvm_units::ViewId;
+
+use crate::account;
+use crate::guest::Guest;
+use crate::node::Node;
+use crate::requests::refusal;
+
+pub(crate) struct Visit<'a> {
+    pub node: &'a Node,
+    pub run: RunId,
+    pub guest: &'a Guest,
+    pub view: ViewId,
+    pub mac: [u8; 6],
+}
+
+impl Visit<'_> {
+    pub fn serve(&self, mut client: ClientStream) -> Result<(), WireError> {
+        if self.guest.with_board(self.view, |_, _| ()).is_none() {
+            return wire::send(&mut client, &refusal("this node does not run the devices in that view"));
+        }
+        wire::send(&mut client, &Reply::Done)?;
+        let (mut reader, mut writer) = client.split();
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                self.listen(&mut reader);
+                let _ = reader.socket().shutdown(Shutdown::Both);
+            });
+            let told = self.tell(&mut writer);
+            let _ = writer.socket().shutdown(Shutdown::Both);
+            told
+        })
+    }
+
+    fn listen(&self, reader: &mut ClientReader) {
+        while let Ok(Upstream::Frame(frame)) = wire::receive(reader) {
+            self.guest.with_board(self.view, |board, _| board.handle_frame(&frame));
+        }
+    }
+
+    /// Goes on until the view ends, or a heartbeat finds that the visitor has gone.
+    fn tell(&self, writer: &mut ClientWriter) -> Result<(), WireError> {
+        let (switch, guest) = (&self.node.switch, self.guest);
+        let port = switch.plug_in(Some(self.mac));
+        let (mut changes, mut next_heartbeat) = (0, Instant::now());
+        while let Some(frames) =
+            guest.with_board(self.view, |board, released| switch.take_frames(board, released, &port))
+        {
+            frames.into_iter().try_for_each(|frame| wire::send(writer, &Downstream::Frame(frame)))?;
+            if Instant::now() >= next_heartbeat {
+                let Some(status) = account::status(self.run, guest) else { break };
+                wire::send(writer, &Downstream::Status(Box::new(status)))?;
+                next_heartbeat = Instant::now() + HEARTBEAT;
+            }
+            changes =
+                guest.wait_for_change(changes, next_heartbeat.saturating_duration_since(Instant::now()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,126 @@
+//! A job that runs with nobody watching.
+//!
+//! It still has a client, in the background, which appends its output to two logs in the state folder and fetches its
+//! results. So it never waits for a reader. `attach` and `logs` only read those logs.
+
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+use std::{env, io};
+
+use spanvm_control::folder;
+use spanvm_job::JobError;
+
+use crate::attend::{become_client, heed_signals};
+use crate::logs::Tail;
+use crate::outlet::Outlet;
+use crate::state::Stage;
+use crate::stop::StopRequest;
+use crate::stopping::{Insistence, signal_status};
+use crate::{Error, OWN_ERROR, StateFolder};
+
+const INTERVAL: Duration = Duration::from_millis(50);
+/// How long the client that began the run may take to exit.
+const HANDOVER: Duration = Duration::from_secs(30);
+pub(crate) const STREAMS: [&str; 2] = ["stdout", "stderr"];
+
+pub(crate) fn log_path(state: &StateFolder, stream: &str) -> PathBuf {
+    state.path().join(format!("{stream}.log"))
+}
+
+pub(crate) fn open_log(state: &StateFolder, stream: &str) -> Result<File, Error> {
+    let path = log_path(state, stream);
+    File::options().append(true).create(true).mode(0o600).open(&path).map_err(Error::file("write", &path))
+}
+
+pub(crate) fn has_background_client(state: &StateFolder) -> bool {
+    folder::is_locked(&lock_path(state))
+}
+
+fn lock_path(state: &StateFolder) -> PathBuf {
+    state.streams().join("background.lock")
+}
+
+/// Starts the client in the background, unless there is one. Its lock is its stdin, and so lasts exactly as long as it does.
+pub(crate) fn start_background_client(state: &StateFolder) -> Result<(), Error> {
+    let Some(lock) = folder::lock(&lock_path(state)).map_err(Error::file("write in", state.path()))? else {
+        return Ok(());
+    };
+    let mut command = Command::new(env::current_exe().map_err(Error::host("find this program"))?);
+    command.args(["attach", "--in-background", "--state"]).arg(state.path()).current_dir("/");
+    command.stdin(lock).stdout(open_log(state, STREAMS[0])?).stderr(open_log(state, STREAMS[1])?);
+    command.spawn().map(drop).map_err(Error::host("start a client in the background"))
+}
+
+/// Is the client that [`start_background_client`] starts.
+pub fn attend_in_background(state: &StateFolder) -> Result<u8, Error> {
+    let _ = rustix::process::setsid();
+    let deadline = Instant::now() + HANDOVER;
+    loop {
+        match become_client(state) {
+            Err(
+                Error::ClientAttached(_)
+                | Error::DiskInUse(_)
+                | Error::Job(JobError::Busy)
+                | Error::Forward(_),
+            ) if Instant::now() < deadline => sleep(INTERVAL),
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Acts as the client of a detached job: passes on the output that no earlier `attach` has, and returns the exit status.
+pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
+    state.check_private()?;
+    let lock =
+        folder::lock(&state.streams().join("attach.lock")).map_err(Error::file("write in", state.path()))?;
+    let _lock = lock.ok_or_else(|| Error::ClientAttached(state.path().to_owned()))?;
+    let (mut signals, mut insistence) = (heed_signals()?, Insistence::default());
+    if state.run()?.stage != Stage::Ended {
+        start_background_client(state)?;
+    }
+    let mut outputs =
+        [open_output(state, STREAMS[0], io::stdout())?, open_output(state, STREAMS[1], io::stderr())?];
+    loop {
+        for signal in signals.pending() {
+            if signal == signal_hook::consts::SIGHUP {
+                return Ok(signal_status(signal));
+            }
+            StopRequest { signal, force: insistence.handle_signal() }.post(state)?;
+        }
+        let is_last_look = !has_background_client(state);
+        let mut has_news = false;
+        for (tail, outlet) in &mut outputs {
+            has_news |= tail.pass_on(|offset, bytes| outlet.pass(offset, bytes))?;
+        }
+        match (has_news, is_last_look) {
+            (true, _) => {}
+            (false, false) => sleep(INTERVAL),
+            (false, true) => return exit_status(state),
+        }
+    }
+}
+
+fn open_output(
+    state: &StateFolder,
+    stream: &str,
+    target: impl std::os::fd::AsFd,
+) -> Result<(Tail, Outlet), Error> {
+    let record = state.streams().join(format!("{stream}.shown"));
+    let open = || Outlet::open(target.as_fd().try_clone_to_owned()?, &record);
+    let outlet = open().map_err(Error::file("open", &record))?;
+    Ok((Tail::open(log_path(state, stream), outlet.offset())?, outlet))
+}
+
+/// The background client has said what went wrong, if anything did.
+fn exit_status(state: &StateFolder) -> Result<u8, Error> {
+    let run = state.run()?;
+    match run.stage {
+        Stage::Ended => Ok(run.exit_status.unwrap_or(OWN_ERROR)),
+        Stage::Ending(_) => Ok(OWN_ERROR),
+        Stage::Loading | Stage::Started => Err(Error::BackgroundGone(state.path().to_owned())),
+    }
+}

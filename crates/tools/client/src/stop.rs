@@ -1,0 +1,140 @@
+//! `spanvm stop`: ending a guest in good order, from outside its client.
+//!
+//! Only a client can fetch the results and write the disk back. So with the state folder, this asks the client that the
+//! guest has, or else becomes one. With the cluster's key alone it asks the runner, and frees the nodes if no client does.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use signal_hook::consts::SIGTERM;
+use spanvm_control::{GuestState, folder};
+use spanvm_job::record::JobStage;
+
+use crate::fanout::fan_out;
+use crate::state::Stage;
+use crate::stopping::FROZEN;
+use crate::target::Target;
+use crate::visit::Visit;
+use crate::{Error, StateFolder, Subject, attend, detach, ending, say};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// A client is without a session for a moment after each new view.
+const CLIENT_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A word to a guest's client, left in its state folder. Unlike a signal, it also reaches another machine.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct StopRequest {
+    pub signal: i32,
+    pub force: bool,
+}
+
+impl StopRequest {
+    pub fn post(self, state: &StateFolder) -> Result<(), Error> {
+        folder::save_json(&Self::path(state), &self).map_err(Error::file("write", &Self::path(state)))
+    }
+
+    /// It stays until the run's folder is cleared, so a client that is killed leaves it to the next.
+    pub fn pending(state: &StateFolder) -> Option<Self> {
+        serde_json::from_slice(&fs::read(Self::path(state)).ok()?).ok()
+    }
+
+    fn path(state: &StateFolder) -> PathBuf {
+        state.streams().join("stop.json")
+    }
+}
+
+/// Ends a guest as SIGTERM to its client would, or with `force` cuts its power, and waits until it has ended.
+pub fn stop(subject: &Subject, force: bool) -> Result<(), Error> {
+    match subject {
+        Subject::State(state) => stop_in_folder(state, StopRequest { signal: SIGTERM, force }),
+        Subject::Cluster { .. } => stop_on_cluster(&mut Target::find(subject)?, force),
+    }
+}
+
+fn stop_in_folder(state: &StateFolder, request: StopRequest) -> Result<(), Error> {
+    let is_attended = || state.has_client() || detach::has_background_client(state);
+    state.run()?;
+    if is_attended() {
+        state.check_private()?;
+        request.post(state)?;
+        let mut explain_at = Some(Instant::now() + CLIENT_PATIENCE);
+        while is_attended() {
+            if explain_at.take_if(|&mut time| Instant::now() > time).is_some() {
+                say("waiting for the guest's client, which has been asked to end it");
+            }
+            sleep(INTERVAL);
+        }
+        if state.run().map_or(!state.path().exists(), |run| run.stage == Stage::Ended) {
+            return Ok(());
+        }
+    }
+    attend::stop_as_client(state, request)
+}
+
+fn stop_on_cluster(target: &mut Target, force: bool) -> Result<(), Error> {
+    if !force {
+        match wind_down(target) {
+            Ok(()) | Err(Error::Ended) => {}
+            Err(error) => return Err(error.with_advice("--force cuts the guest's power".into())),
+        }
+    }
+    let survey = target.survey()?;
+    if survey.best.is_none() && (survey.has_seen_end_of(target.run) || !survey.may_have_members()) {
+        return Ok(());
+    }
+    let addresses = BTreeSet::from_iter(target.addresses());
+    let outcomes =
+        fan_out(addresses, |address| (address, ending::dismiss(address, &target.keys, target.run)));
+    if !outcomes.iter().any(|(_, outcome)| matches!(outcome, Ok(Some(_)))) {
+        return Err(Error::NotRunning);
+    }
+    for (address, _) in outcomes.iter().filter(|(_, outcome)| outcome.is_err()) {
+        say(format_args!(
+            "the node at {address} does not answer; it leaves the guest when it hears from its peers"
+        ));
+    }
+    if survey.has_client() == Some(false) {
+        say(
+            "the guest had no client, so its disks stay on the nodes: `spanvm attach` with its state folder sees to them",
+        );
+    }
+    Ok(())
+}
+
+/// Returns once the guest has synced its disks, and has no client that is still fetching its results.
+fn wind_down(target: &mut Target) -> Result<(), Error> {
+    let began = Instant::now();
+    while target.status()?.state == GuestState::Frozen {
+        if began.elapsed() > FROZEN {
+            return Ok(());
+        }
+        sleep(INTERVAL);
+    }
+    if !target.has_image()? {
+        return Ok(());
+    }
+    let mut attended_at = Instant::now();
+    loop {
+        let stage = match Visit::open(target, None)?.stop_guest() {
+            // The end of a job ends every visit.
+            Err(Error::VisitCutShort) => continue,
+            stage => stage?,
+        };
+        match stage {
+            JobStage::Staging => return Ok(()),
+            JobStage::Ended if target.survey()?.has_client() != Some(false) => attended_at = Instant::now(),
+            JobStage::Ended if attended_at.elapsed() > CLIENT_PATIENCE => return Ok(()),
+            JobStage::Ended => {}
+            JobStage::Running => attended_at = Instant::now(),
+            JobStage::NoJob => loop {
+                target.status()?;
+                sleep(INTERVAL);
+            },
+        }
+        sleep(5 * INTERVAL);
+    }
+}

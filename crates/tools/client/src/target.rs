@@ -1,0 +1,115 @@
+//! A live guest, for commands that act on one without being its client. The cluster's key is all that they need.
+
+use std::net::SocketAddr;
+use std::thread::sleep;
+use std::time::Duration;
+
+use spanvm_control::{GuestState, GuestStatus, Roster};
+use spanvm_disk::RunId;
+use spanvm_transport::Keys;
+
+use crate::machine::ROOT_SERIAL;
+use crate::report::Survey;
+use crate::state::Stage;
+use crate::{Error, Subject, load_keys, replicas, say};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub(crate) struct Target {
+    pub run: RunId,
+    pub keys: Keys,
+    subject: Subject,
+    /// The newest view that it has seen.
+    roster: Roster,
+    has_told_of_freeze: bool,
+}
+
+impl Target {
+    pub fn find(subject: &Subject) -> Result<Self, Error> {
+        let (run, keys) = match subject {
+            Subject::State(state) => {
+                let run = state.run()?;
+                state.check_private()?;
+                (run.id, load_keys(&run.keys)?)
+            }
+            Subject::Cluster { addresses, keys } => {
+                let keys = load_keys(keys)?;
+                let survey = Survey::take(&keys, addresses.clone(), None).of_this_cluster()?;
+                (survey.best.ok_or(Error::NotRunning)?.run, keys)
+            }
+        };
+        Ok(Self { run, keys, subject: subject.clone(), roster: Roster::default(), has_told_of_freeze: false })
+    }
+
+    /// Asks the nodes once.
+    pub fn survey(&mut self) -> Result<Survey, Error> {
+        let survey = match &self.subject {
+            Subject::State(state) => match state.run() {
+                Ok(run) if run.id == self.run && !run.has_ended() => Survey::of(state, &run)?,
+                // A folder that the user did not name goes with its guest.
+                Ok(_) | Err(Error::NoRun(_)) => Survey::default(),
+                Err(error) => return Err(error),
+            },
+            Subject::Cluster { .. } => {
+                Survey::take(&self.keys, self.addresses(), Some(self.run)).understood(&self.roster)?
+            }
+        };
+        if let Some(status) = survey.best.as_ref().filter(|status| status.roster.view > self.roster.view) {
+            self.roster = status.roster.clone();
+        }
+        Ok(survey)
+    }
+
+    /// Waits until a member answers. A guest that has halted or is gone is an error.
+    pub fn status(&mut self) -> Result<GuestStatus, Error> {
+        loop {
+            let survey = self.survey()?;
+            match survey.best {
+                Some(status) if status.state == GuestState::Stopped => return Err(Error::Ended),
+                Some(status) => {
+                    if status.state == GuestState::Frozen
+                        && !std::mem::replace(&mut self.has_told_of_freeze, true)
+                    {
+                        say("waiting, since the guest is frozen: `spanvm status` says why");
+                    }
+                    return Ok(status);
+                }
+                None if survey.has_seen_end_of(self.run) => return Err(Error::Ended),
+                None if survey.may_have_members() || self.is_being_loaded() => sleep(INTERVAL),
+                None => return Err(Error::Ended),
+            }
+        }
+    }
+
+    /// Whether the guest has a root disk, and so a runner to talk to.
+    pub fn has_image(&mut self) -> Result<bool, Error> {
+        if let Subject::State(state) = &self.subject {
+            return Ok(state.run()?.has_image());
+        }
+        loop {
+            let roster = self.status()?.roster;
+            let keepers = roster.replicas.iter().filter_map(|replica| roster.member(replica.node));
+            let holdings = keepers.flat_map(|member| replicas::ask(member.address, &self.keys, self.run));
+            let holdings: Vec<_> = holdings.collect();
+            let mut seals = holdings.iter().flat_map(|holdings| &holdings.seals);
+            match seals.next() {
+                Some(seal) => return Ok(seal.catalog.position(ROOT_SERIAL).is_some()),
+                None if holdings.len() == roster.replicas.len() => return Ok(false),
+                None => sleep(INTERVAL),
+            }
+        }
+    }
+
+    /// The members that it has seen, and a cluster's other nodes.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        let listed =
+            if let Subject::Cluster { addresses, .. } = &self.subject { &addresses[..] } else { &[] };
+        self.roster.members().map(|member| member.address).chain(listed.iter().copied()).collect()
+    }
+
+    fn is_being_loaded(&self) -> bool {
+        let Subject::State(state) = &self.subject else { return false };
+        state.run().is_ok_and(|run| run.stage == Stage::Loading) && state.has_client()
+    }
+}

@@ -1,0 +1,144 @@
+//! `spanvm exec`: a second command in a running guest, which behaves as if it ran here.
+//!
+//! A signal goes by a visit of its own, since the command's may be held up behind input that it does not read.
+
+use std::ffi::OsString;
+use std::io::{self, IsTerminal, Read, Write};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+use std::{env, thread};
+
+use parking_lot::Mutex;
+use signal_hook::consts::{SIGPIPE, SIGWINCH};
+use spanvm_job::record::{Kind, MAX_DATA_BYTES, Record};
+use spanvm_job::{JobError, Stream, encode_command};
+
+use super::{Visit, duplicate};
+use crate::attend::heed_signals;
+use crate::stopping::{Insistence, signal_status};
+use crate::target::Target;
+use crate::terminal::{self, RawTerminal};
+use crate::{Error, Subject};
+
+/// All that `spanvm exec` is given.
+#[derive(Clone, Debug)]
+pub struct ExecOptions {
+    /// The program and its arguments. With none it is a shell, on a terminal if stdin is one.
+    pub command: Vec<OsString>,
+    /// Additions to the job's environment, each as `NAME=VALUE`.
+    pub environment: Vec<OsString>,
+    /// Whether the command gets a terminal, and not pipes.
+    pub terminal: bool,
+}
+
+enum Event {
+    Started { process: u64, input: Input },
+    Signal(i32),
+    Ended(Result<u8, Error>),
+}
+
+/// The way to the command, on which only whole records go.
+#[derive(Clone)]
+struct Input(Arc<Mutex<UnixStream>>);
+
+/// Runs a command in a guest, and returns its exit status.
+pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
+    let mut target = Target::find(subject)?;
+    if !target.has_image()? {
+        return Err(Error::NoImage);
+    }
+    let has_terminal = options.terminal || options.command.is_empty() && io::stdin().is_terminal();
+    let (request, (events, inbox)) = (options.request(has_terminal)?, mpsc::channel());
+    let mut signals = heed_signals()?;
+    signals.add_signal(SIGWINCH).map_err(Error::host("listen for signals"))?;
+    let (listener, visited) = (events.clone(), target.clone());
+    thread::spawn(move || signals.forever().try_for_each(|signal| listener.send(Event::Signal(signal))));
+    thread::spawn(move || events.send(Event::Ended(converse(&visited, &request, &events))));
+
+    let (mut command, mut _raw, mut insistence) = (None, None, Insistence::default());
+    loop {
+        match (inbox.recv().expect("the listener for signals never ends"), &command) {
+            (Event::Started { process, input }, _) => {
+                if has_terminal {
+                    _raw = RawTerminal::enter().map_err(Error::host("set the terminal"))?;
+                }
+                command = Some((process, input.clone()));
+                thread::spawn(move || input.read_stdin());
+            }
+            (Event::Signal(SIGWINCH), _) => command.iter().for_each(|(_, input)| input.resize()),
+            (Event::Signal(signal), &Some((process, _))) if !insistence.handle_signal() => {
+                let target = target.clone();
+                thread::spawn(move || send_signal(&target, process, signal));
+            }
+            (Event::Signal(signal), _) => return Ok(signal_status(signal)),
+            (Event::Ended(outcome), _) => return outcome,
+        }
+    }
+}
+
+impl ExecOptions {
+    fn request(&self, has_terminal: bool) -> Result<Vec<u8>, JobError> {
+        let shell = ["bash".into(), "--login".into()];
+        let command = if self.command.is_empty() { &shell } else { &self.command[..] };
+        let kind_of_terminal =
+            env::var("TERM").ok().filter(|_| has_terminal).map(|name| format!("TERM={name}").into());
+        let environment: Vec<_> =
+            kind_of_terminal.into_iter().chain(self.environment.iter().cloned()).collect();
+        let start = Record { mode: has_terminal.into(), number: window(), ..Record::new(Kind::Start) };
+        Ok([encode_command(command, &environment)?, start.encode()].concat())
+    }
+}
+
+/// Starts the command, and passes on its output until it has ended.
+fn converse(target: &Target, request: &[u8], events: &Sender<Event>) -> Result<u8, Error> {
+    let mut visit = Visit::open(target, None)?;
+    let input = Input(Arc::new(Mutex::new(duplicate(&visit.socket)?)));
+    visit.send(request);
+    loop {
+        let Record { kind, mode, number, data, .. } = visit.receive()?;
+        let written = match kind {
+            Kind::Start => {
+                let _ = events.send(Event::Started { process: number, input: input.clone() });
+                continue;
+            }
+            Kind::Data if mode == u32::from(Stream::Stderr.port()) => io::stderr().write_all(data),
+            Kind::Data => io::stdout().write_all(data).and_then(|()| io::stdout().flush()),
+            Kind::Exit => return Ok(mode.try_into().unwrap_or(u8::MAX)),
+            _ => return Err(JobError::Protocol("a record out of turn").into()),
+        };
+        match written {
+            // The command gets a hangup when the visit ends.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(signal_status(SIGPIPE)),
+            written => written.map_err(Error::host("pass on the command's output"))?,
+        }
+    }
+}
+
+fn send_signal(target: &Target, process: u64, signal: i32) -> Result<u32, Error> {
+    let request = Record { mode: signal as u32, number: process, ..Record::new(Kind::Signal) };
+    Visit::open(target, None)?.ask(&request.encode())
+}
+
+impl Input {
+    fn send(&self, record: Record) -> io::Result<()> {
+        self.0.lock().write_all(&record.encode())
+    }
+
+    fn read_stdin(&self) -> io::Result<()> {
+        let mut buffer = vec![0; MAX_DATA_BYTES];
+        while let Ok(count @ 1..) = io::stdin().read(&mut buffer) {
+            self.send(Record { data: &buffer[..count], ..Record::new(Kind::Data) })?;
+        }
+        self.send(Record::new(Kind::End))
+    }
+
+    fn resize(&self) {
+        let input = self.clone();
+        thread::spawn(move || input.send(Record { number: window(), ..Record::new(Kind::Resize) }));
+    }
+}
+
+fn window() -> u64 {
+    terminal::size().map_or(0, |(rows, columns)| u64::from(rows) << 16 | u64::from(columns))
+}

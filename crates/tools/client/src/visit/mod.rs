@@ -1,0 +1,141 @@
+//! A way into a running guest, with or without its client.
+//!
+//! A *visit* is one TCP connection from this process to the guest's runner, over a [`link`] of its own. Both ends of that
+//! connection outlive any node, and the guest's frames leave only after a commit. So each byte counts once through a
+//! failover, and the nodes keep nothing for a visit that they would have to protect.
+
+mod exec;
+mod link;
+
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::{Duration, Instant};
+
+pub use exec::{ExecOptions, exec};
+use spanvm_forward::Forwarder;
+use spanvm_job::record::{JobStage, Kind, MAX_RECORD_BYTES, Record, VERSION};
+use spanvm_job::{JobError, encode_command, printable};
+
+use self::link::Link;
+use crate::Error;
+use crate::target::Target;
+
+/// The guest's network is up a moment before its runner listens.
+const REFUSALS: Duration = Duration::from_secs(30);
+const INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct Visit {
+    socket: UnixStream,
+    /// Bytes that have come. The first `used` belong to records that have been returned.
+    received: Vec<u8>,
+    used: usize,
+    /// Why the link gave up, once it has.
+    failure: Receiver<Error>,
+    link: Arc<Link>,
+    _forwarder: Arc<Forwarder>,
+}
+
+impl Visit {
+    /// Waits until the runner answers, for as long as the guest lives or else for `patience`.
+    pub fn open(target: &Target, patience: Option<Duration>) -> Result<Self, Error> {
+        let mut first_refusal = None;
+        loop {
+            let mut visit = Self::call(target.clone())?;
+            visit.set_patience(patience)?;
+            match visit.receive().map(|record| (record.kind, record.mode)) {
+                Ok((Kind::Ready, VERSION)) => return visit.set_patience(None).map(|()| visit),
+                Ok((_, version)) => return Err(JobError::Version(version).into()),
+                Err(Error::VisitCutShort)
+                    if first_refusal.get_or_insert_with(Instant::now).elapsed() < REFUSALS =>
+                {
+                    thread::sleep(INTERVAL)
+                }
+                Err(Error::VisitCutShort) => return Err(Error::NoRunner),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn call(mut target: Target) -> Result<Self, Error> {
+        let link = Arc::new(Link::new());
+        let (reader, to_guest) = (link.connect(&mut target)?, link.clone());
+        let (forwarder, socket) = Forwarder::visit(link.station, move |frame| to_guest.send(frame))?;
+        let (forwarder, (report, failure)) = (Arc::new(forwarder), mpsc::channel());
+        let (carrier, from_guest, waiter) = (link.clone(), Arc::downgrade(&forwarder), duplicate(&socket)?);
+        thread::spawn(move || {
+            let deliver =
+                |frame: &[u8]| from_guest.upgrade().into_iter().for_each(|it| it.handle_frame(frame));
+            let _ = report.send(carrier.carry(&mut target, reader, deliver));
+            let _ = waiter.shutdown(Shutdown::Both);
+        });
+        Ok(Self { socket, received: Vec::new(), used: 0, failure, link, _forwarder: forwarder })
+    }
+
+    fn set_patience(&self, patience: Option<Duration>) -> Result<(), Error> {
+        self.socket.set_read_timeout(patience).map_err(Error::host("set a time limit"))
+    }
+
+    /// If the connection has ended, the next [`Visit::receive`] says why.
+    pub fn send(&self, records: &[u8]) {
+        let _ = (&self.socket).write_all(records);
+    }
+
+    /// The runner's next record. Its giving up is an error.
+    pub fn receive(&mut self) -> Result<Record<'_>, Error> {
+        while Record::decode(&self.received[self.used..])?.is_none() {
+            self.received.drain(..std::mem::take(&mut self.used));
+            let mut buffer = [0; MAX_RECORD_BYTES];
+            match self.socket.read(&mut buffer) {
+                Ok(count @ 1..) => self.received.extend(&buffer[..count]),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Err(Error::NoRunner),
+                _ => return Err(self.failure.try_recv().unwrap_or(Error::VisitCutShort)),
+            }
+        }
+        let record = Record::decode(&self.received[self.used..])?.expect("a whole record has come");
+        self.used += record.encoded_bytes();
+        if record.kind == Kind::Failure {
+            Err(Error::VisitFailed(printable(record.data)))
+        } else {
+            Ok(record)
+        }
+    }
+
+    /// Sends a request, and returns the `mode` of the record that ends the visit.
+    fn ask(mut self, request: &[u8]) -> Result<u32, Error> {
+        self.send(request);
+        loop {
+            if let Record { kind: Kind::Exit, mode, .. } = self.receive()? {
+                return Ok(mode);
+            }
+        }
+    }
+
+    /// Gives the job SIGTERM, or has a guest with no job power off. Asking twice does no harm.
+    pub fn stop_guest(self) -> Result<JobStage, Error> {
+        let stage = JobStage::from_mode(self.ask(&Record::new(Kind::Stop).encode())?);
+        Ok(stage.ok_or(JobError::Protocol("an unknown stage"))?)
+    }
+
+    /// Tells the guest's console how large the user's terminal is.
+    pub fn resize_console(self, (rows, columns): (u16, u16)) -> Result<(), Error> {
+        let command = ["stty", "-F", "/dev/console", "rows", &rows.to_string(), "cols", &columns.to_string()];
+        let request = [encode_command(&command.map(Into::into), &[])?, Record::new(Kind::Start).encode()];
+        self.ask(&request.concat()).map(drop)
+    }
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        let _ = self.socket.shutdown(Shutdown::Both);
+        self.link.close();
+    }
+}
+
+fn duplicate(socket: &UnixStream) -> Result<UnixStream, Error> {
+    socket.try_clone().map_err(Error::host("share a socket"))
+}

@@ -1,0 +1,170 @@
+// One visit: a second command, a fetch of files, a signal, or the order to stop. The visitor's socket is stdin.
+//
+// This is a process of its own, so whatever goes wrong here leaves the job alone.
+
+#include <errno.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <pty.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "runner.h"
+
+// How long a process that outlives the command may be silent before its output is given up.
+enum { LINGER_MS = 1000 };
+
+static pid_t command;
+// Our ends of the command's standard streams. A terminal is the first two, and there is no third.
+static int ends[3] = {-1, -1, -1};
+
+static void hang_up(void) {
+    if (command > 0)
+        kill(-command, SIGHUP);
+}
+
+static struct winsize window(struct header header) {
+    return (struct winsize){.ws_row = header.number >> 16, .ws_col = header.number & 0xffff};
+}
+
+static void open_terminal(struct winsize size, int standard[3]) {
+    if (openpty(&ends[0], &standard[0], NULL, NULL, &size) != 0)
+        fail("open", "a terminal");
+    fcntl(ends[0], F_SETFD, FD_CLOEXEC);
+    fcntl(standard[0], F_SETFD, FD_CLOEXEC);
+    ends[1] = fcntl(ends[0], F_DUPFD_CLOEXEC, 0);
+    for (int fd = 1; fd < 3; fd++)
+        standard[fd] = fcntl(standard[0], F_DUPFD_CLOEXEC, 0);
+}
+
+static void open_pipes(int standard[3]) {
+    for (int fd = 0; fd < 3; fd++) {
+        int pipe[2];
+        if (pipe2(pipe, O_CLOEXEC) != 0)
+            fail("make", "a pipe");
+        ends[fd] = pipe[fd == 0];
+        standard[fd] = pipe[fd != 0];
+    }
+}
+
+// Input that nobody will read is dropped. The process ends when the visitor closes its side.
+static void *pump_input(void *unused) {
+    for (;;) {
+        struct record record = receive_record();
+        struct winsize size = window(record.header);
+        if (record.header.kind == DATA) {
+            write_all(ends[0], record.data, record.header.data_bytes);
+        } else if (record.header.kind == RESIZE) {
+            ioctl(ends[0], TIOCSWINSZ, &size);
+        } else if (record.header.kind == END && isatty(ends[0])) {
+            write_all(ends[0], (char[]){CEOF}, 1);
+        } else if (record.header.kind == END) {
+            close(ends[0]);
+            ends[0] = -1;
+        }
+        free_record(record);
+    }
+    return unused;
+}
+
+static void pass_on(struct pollfd *output, enum port port) {
+    char buffer[MAX_DATA_BYTES];
+    ssize_t count = read(output->fd, buffer, sizeof buffer);
+    if (count > 0)
+        send_record((struct header){.kind = DATA, .mode = port, .data_bytes = count}, "", buffer);
+    else
+        output->fd = -1;
+}
+
+// Returns once the command has ended and its output has been sent.
+static void pump_output(void) {
+    enum { OUT, ERR, PROCESS, VISITOR, COUNT };
+    struct pollfd watched[COUNT] = {
+        [OUT] = {ends[1], POLLIN, 0},
+        [ERR] = {ends[2], POLLIN, 0},
+        [PROCESS] = {syscall(SYS_pidfd_open, command, 0), POLLIN, 0},
+        [VISITOR] = {ports[PORT_JOB], POLLRDHUP, 0},
+    };
+    while (watched[OUT].fd >= 0 || watched[ERR].fd >= 0 || watched[PROCESS].fd >= 0) {
+        if (poll(watched, COUNT, watched[PROCESS].fd >= 0 ? -1 : LINGER_MS) == 0)
+            return;
+        if (watched[VISITOR].revents)
+            exit(1);
+        if (watched[OUT].revents)
+            pass_on(&watched[OUT], PORT_STDIO);
+        if (watched[ERR].revents)
+            pass_on(&watched[ERR], PORT_STDERR);
+        if (watched[PROCESS].revents)
+            watched[PROCESS].fd = -1;
+    }
+}
+
+static int run_command(char **arguments, struct header start) {
+    int standard[3], status;
+    if (start.mode)
+        open_terminal(window(start), standard);
+    else
+        open_pipes(standard);
+    if (chdir("/job") != 0 || (command = fork()) < 0)
+        fail("start", arguments[0]);
+    if (command == 0)
+        become_command(arguments, standard);
+    atexit(hang_up);
+    for (int fd = 0; fd < 3; fd++)
+        close(standard[fd]);
+    send_record((struct header){.kind = START, .number = command}, "", "");
+    start_thread(pump_input, NULL);
+    pump_output();
+    waitpid(command, &status, 0);
+    command = 0;
+    return shell_status(status);
+}
+
+// Returns what goes into the last record.
+static int serve(enum stage stage) {
+    struct request request = {0};
+    for (;;) {
+        struct record record = receive_record();
+        struct header header = record.header;
+        switch (header.kind) {
+        case ARGUMENT:
+            add_argument(&request, &record);
+            break;
+        case VARIABLE:
+            set_variable(&record);
+            break;
+        case START:
+            return run_command(request.arguments, header);
+        case FETCH:
+            send_tree(record.name);
+            return 0;
+        case SIGNAL:
+            return kill(-header.number, header.mode) != 0;
+        case STOP:
+            kill(1, SIGUSR2);
+            if (stage == ENDED)
+                sync();  // The results may be nowhere but on the root disk.
+            return stage;
+        default:
+            errno = EPROTO;
+            fail("understand", "the visitor");
+        }
+        free_record(record);
+    }
+}
+
+void serve_visit(enum stage stage) {
+    signal(SIGPIPE, SIG_IGN);
+    use_socket(STDIN_FILENO);
+    send_record((struct header){.kind = READY, .mode = VERSION}, "", "");
+    send_record((struct header){.kind = EXIT, .mode = serve(stage)}, "", "");
+    // Closing a socket that has unread input resets it, which could cut off the end of the output.
+    shutdown(STDIN_FILENO, SHUT_WR);
+    while (poll(&(struct pollfd){STDIN_FILENO, POLLRDHUP, 0}, 1, -1) < 0)
+        continue;
+    exit(0);
+}
