@@ -104,6 +104,7 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [killed-client](killed-client.md) | A client that is killed in the middle of a write. |
 | [old-folders](old-folders.md) | A client whose state folder is behind its guest, and what may end a guest. |
 | [endings](endings.md) | Keeping a job's results however it ends, and keeping them inside `--out`. |
+| [way-in](way-in.md) | `exec`, `cp`, detached jobs, and when a guest is lost for good. |
 | [node-lives](node-lives.md) | How a node starts, ends and comes back. |
 | [versions](versions.md) | Which builds may talk to each other, and how a forgotten version is caught. |
 | [launching](launching.md) | The cluster file, Slurm and systemd. |

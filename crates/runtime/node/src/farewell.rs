@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use signal_hook::consts::SIGTERM;
 use signal_hook::flag;
 use spanvm_control::GuestState;
-use spanvm_membership::{DrainRefused, MIN_PROTECTED_MEMBERS};
+use spanvm_membership::DrainRefused;
+use spanvm_units::MIN_PROTECTED_MEMBERS;
 
 use crate::account;
 use crate::node::{Node, Parting};
