@@ -298,6 +298,7 @@ mod tests {
         let mut survey = Survey::default();
         for &(id, state) in answers {
             let status = GuestStatus {
+                awaited: Vec::new(),
                 run: RunId(1),
                 state,
                 protected: false,

@@ -92,7 +92,7 @@ impl Target {
             let keepers = roster.replicas.iter().filter_map(|replica| roster.member(replica.node));
             let holdings = keepers.flat_map(|member| replicas::ask(member.address, &self.keys, self.run));
             let holdings: Vec<_> = holdings.collect();
-            let mut seals = holdings.iter().flat_map(|holdings| &holdings.seals);
+            let mut seals = holdings.iter().flat_map(|holdings| &holdings.copies).map(|copy| &copy.seal);
             match seals.next() {
                 Some(seal) => return Ok(seal.catalog.position(ROOT_SERIAL).is_some()),
                 None if holdings.len() == roster.replicas.len() => return Ok(false),

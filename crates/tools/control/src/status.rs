@@ -27,6 +27,7 @@ pub struct Description {
 
 /// What a node is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "there is one for each answer")]
 pub enum Activity {
     /// Waiting for a guest.
     Idle,
