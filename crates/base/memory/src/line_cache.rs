@@ -208,6 +208,11 @@ impl LineCache {
         tag::access(self.search(line)?.1)
     }
 
+    /// Whether a hart has used a line, if the line has a way.
+    pub fn is_used(&self, line: LineNumber) -> Option<bool> {
+        Some(self.search(line)?.1 & tag::USED != 0)
+    }
+
     /// Every line that has a way, with its rights.
     pub fn lines(&self) -> impl Iterator<Item = (LineNumber, Option<Access>)> {
         let tags = self.sets.iter().flat_map(|set| &set.0).map(|way| way.load(Acquire));

@@ -6,18 +6,20 @@ use std::num::NonZeroU64;
 use std::sync::atomic::AtomicBool;
 
 use spanvm_memory::PageBytes;
-use spanvm_units::{PAGE_BYTES, PageNumber};
+use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
 use crate::bus::{Bus, Exit};
 use crate::csr::status;
 use crate::hart::{Hart, Privilege};
 use crate::interpreter;
-use crate::mmu::Mmu;
+use crate::mmu::{Mmu, Obstacle};
+use crate::runahead::buffer;
 use crate::tlb::{Reach, Tlb, code_window, leaves};
-use crate::walk::Regime;
+use crate::walk::{Regime, Translation};
 
 pub use crate::csr::PlainCsr;
 pub use crate::interpreter::leads_to_store_conditional;
+pub use crate::runahead::locks::{HELD_LOCK, may_take_lock};
 
 /// Offsets within a [`Hart`], and the shapes of a TLB's parts.
 #[expect(missing_docs, reason = "each is named after its field")]
@@ -49,6 +51,15 @@ pub mod layout {
     pub const LEAF_BYTES: usize = size_of::<leaves::Item>();
     /// From this bit on, a value is the number of the first physical page.
     pub const LEAF_PAGE_SHIFT: u32 = leaves::PAGE_SHIFT;
+
+    /// A [`Buffer`] starts with a hash table, which is probed linearly up to a key whose low half is zero. A key is the virtual address
+    /// of a line's last byte, and the top bits of its product with the scatter choose its first slot.
+    pub const SLOT_COUNT: usize = buffer::SLOTS;
+    pub const SLOT_BYTES: usize = size_of::<buffer::Slot>();
+    pub const SLOT_SCATTER: u64 = buffer::SCATTER;
+    pub const SLOT_ADDEND: usize = offset_of!(buffer::Slot, addend);
+    /// Whoever writes a slot's line sets its byte in this array to 1.
+    pub const SLOTS_WRITTEN: usize = offset_of!(buffer::Slots, written);
 }
 
 /// A translator's handle to its code for one page. A TLB keeps it for as long as it keeps the frame.
@@ -77,6 +88,25 @@ pub struct Leaves {
     pub passes: [u32; 2],
 }
 
+/// A runahead's store buffer, which takes the place of the lines. It lasts as long as the run. See [`layout`].
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C)]
+pub struct Buffer {
+    /// Its host address.
+    pub slots: usize,
+    /// Whether an instruction that [may take a lock](may_take_lock) first clears a [held](HELD_LOCK) one.
+    pub frees_locks: bool,
+}
+
+/// Whatever executes a hart's instructions: the interpreter, or a translator.
+pub trait Core {
+    /// The hart, with its TLB and its bus.
+    fn assist(&mut self) -> Assist<'_>;
+
+    /// As [`run`](crate::run), once the run has [begun](Assist::begin).
+    fn run(&mut self, limit_instructions: u64, attention: &AtomicBool) -> Exit;
+}
+
 /// How a hart has reached a byte of data.
 #[derive(Clone, Copy, Debug)]
 pub enum Route {
@@ -103,6 +133,16 @@ pub struct Assist<'a> {
     pub tlb: &'a mut Tlb,
     /// Its bus.
     pub bus: &'a mut dyn Bus,
+}
+
+impl Core for Assist<'_> {
+    fn assist(&mut self) -> Assist<'_> {
+        Assist { hart: self.hart, tlb: self.tlb, bus: self.bus }
+    }
+
+    fn run(&mut self, limit_instructions: u64, attention: &AtomicBool) -> Exit {
+        interpreter::run_stretches(self.hart, self.tlb, self.bus, limit_instructions, attention)
+    }
 }
 
 impl Assist<'_> {
@@ -155,11 +195,36 @@ impl Assist<'_> {
         Leaves { items, stamp, passes: [false, true].map(|writes| leaves::pass(reach, writes)) }
     }
 
+    /// The store buffer, if the hart is running ahead.
+    #[inline]
+    pub fn buffer(&mut self) -> Option<Buffer> {
+        let speculation = self.tlb.speculation()?;
+        let slots = std::ptr::from_mut(speculation.slots()).expose_provenance();
+        Some(Buffer { slots, frees_locks: speculation.frees_locks })
+    }
+
+    /// Finds a byte that a runahead's next instruction needs, and that neither its window nor its buffer has. Returns
+    /// the host address, which is good for the rest of the line, or `None` if the instruction must be interpreted.
+    ///
+    /// Of the hart, only `pc` and the integer registers need be exact. It fails if the hart is to go no further.
+    #[inline]
+    pub fn find_ahead(&mut self, address: u64, access: Access) -> Result<Option<usize>, Exit> {
+        let mut mmu = Mmu::new(self.hart, self.tlb, self.bus);
+        loop {
+            match mmu.spot_ahead(address, access) {
+                Ok(spot) => return Ok(spot.map(|spot| spot.frame.as_ptr().expose_provenance() + spot.offset)),
+                Err(Obstacle::Guessed) => mmu.speculation().handle_guess(self.hart).map_or(Ok(()), Err)?,
+                Err(_) => return Ok(None),
+            }
+        }
+    }
+
     /// Says by which virtual address the last LR read. The TLB has not changed since.
     pub fn locate_reservation(&mut self, address: u64, route: Route) {
         let translation = match route {
+            _ if self.tlb.is_speculating() => Some(Translation::identity(address)),
             Route::Window => self.tlb.translation(self.tlb.shown(), address),
-            Route::Leaves => self.tlb.leaves().translation(address),
+            Route::Leaves => self.tlb.leaf(address),
         };
         let base = translation.expect("the LR has used a translation").base;
         self.hart.reservation.address = base + address % PAGE_BYTES as u64;

@@ -21,6 +21,12 @@ pub trait Bus {
         None
     }
 
+    /// Whether a store to a page that is here would go ahead without a miss. A [`Runahead`](crate::Runahead) asks this,
+    /// and never asks for a frame to write.
+    fn may_write(&self, _page: PageNumber) -> bool {
+        true
+    }
+
     /// Asks to run translated code from a page that the hart may read. Nothing may write the page from then
     /// on, until the hart's TLB has been told to forget it wholly. A bus that cannot promise that yet says
     /// no, and the page is interpreted.
@@ -33,6 +39,11 @@ pub trait Bus {
 
     /// Of the page that was just called missing, the hart has missed only this line.
     fn note_missed_line(&mut self, _line: LineNumber) {}
+
+    /// The hart has hit a line. Translated code reports only a sample, of about one hit in 500.
+    ///
+    /// A hit on a line costs several times one on a frame, so a page that keeps being reported is better held whole.
+    fn note_line_hit(&mut self, _line: LineNumber) {}
 
     /// The hart has fenced these translations in the TLB that it runs with, which may not be its only one.
     fn note_fence(&mut self, _range: Option<Range<u64>>, _asid: Option<u16>) {}

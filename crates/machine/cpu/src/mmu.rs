@@ -20,6 +20,10 @@ pub(crate) enum Obstacle {
     Miss(PageNumber, Access),
     /// A page-table entry changed during the walk, which must start again.
     Raced,
+    /// A runahead has guessed a line, and will find it when it tries again.
+    Guessed,
+    /// A runahead can go no further.
+    DeadEnd,
 }
 
 impl From<Exception> for Obstacle {
@@ -84,7 +88,7 @@ impl Regime {
 
 impl<'a> Mmu<'a> {
     /// The view lasts until the hart traps or executes a system instruction.
-    #[inline]
+    #[inline(always)]
     pub fn new(hart: &Hart, tlb: &'a mut Tlb, bus: &'a mut dyn Bus) -> Self {
         let regime = Regime::of(hart);
         let space = tlb.enter(&regime);
@@ -104,7 +108,7 @@ impl<'a> Mmu<'a> {
             return self.locate_across_pages(address, first, purpose);
         }
         let place = self.locate_in_page(address, bytes, first, purpose);
-        if place.is_err() && purpose == Purpose::Load {
+        if matches!(place, Err(Obstacle::Miss(..))) && purpose == Purpose::Load {
             self.bus.note_missed_load();
         }
         place
@@ -121,8 +125,12 @@ impl<'a> Mmu<'a> {
             None => Place::Device(translation.base + offset_of(address) as u64),
             Some(spot) if bytes <= spot.room => Place::Ram(spot),
             Some(spot) => {
-                let next_line = address + spot.room as u64;
-                Place::Split([spot, self.ram_spot(next_line, translation, purpose, purpose.access())?])
+                let next =
+                    self.ram_spot(address + spot.room as u64, translation, purpose, purpose.access())?;
+                // A runahead may have copied the whole page just now, and moved the first line there.
+                let moved =
+                    self.tlb.is_speculating().then(|| self.hit(address, bytes, Purpose::Store)).flatten();
+                moved.map_or(Place::Split([spot, next]), |copy| Place::Ram(Spot::in_page(copy, address)))
             }
         })
     }
@@ -164,7 +172,16 @@ impl<'a> Mmu<'a> {
 
     /// Translates and checks an access. A kept translation that does not suffice is walked again, so a fault
     /// never comes from stale permissions.
+    ///
+    /// A runahead knows its data by virtual addresses, which it translates only if they are not in its buffer.
     pub fn translate(&mut self, address: u64, purpose: Purpose) -> Result<Translation, Obstacle> {
+        if self.tlb.is_speculating() && purpose != Purpose::Fetch {
+            return Ok(Translation::identity(address));
+        }
+        self.translate_exactly(address, purpose)
+    }
+
+    pub fn translate_exactly(&mut self, address: u64, purpose: Purpose) -> Result<Translation, Obstacle> {
         if let Some(kept) = self.tlb.translation(self.space, address)
             && self.regime.permits(kept.flags, purpose)
             && kept.flags.record(purpose)
@@ -198,6 +215,9 @@ impl<'a> Mmu<'a> {
         translation: Translation,
         access: Access,
     ) -> Result<Option<Spot>, Obstacle> {
+        if self.tlb.is_speculating() {
+            return self.spot_ahead(address, access);
+        }
         let Some(line) = LineNumber::containing(translation.base + offset_of(address) as u64) else {
             return Ok(None);
         };
@@ -205,6 +225,7 @@ impl<'a> Mmu<'a> {
         if kept.is_none()
             && let Some(found) = self.bus.lines().and_then(|lines| lines.hit(line, access))
         {
+            self.bus.note_line_hit(line);
             self.tlb.leaves().show(address, translation, self.reach);
             return Ok(Some(Spot::in_line(found, address)));
         }
@@ -236,7 +257,8 @@ impl<'a> Mmu<'a> {
         }
     }
 
-    fn borrow(
+    /// Asks the bus for a frame that the TLB lacks.
+    pub fn borrow(
         &mut self,
         space: Space,
         address: u64,

@@ -38,6 +38,10 @@ impl Satp {
         (self.0 >> 44) as u16
     }
 
+    pub(crate) fn is_canonical(self, address: u64) -> bool {
+        matches!(address as i64 >> (span_bits(self.levels()) - 1), 0 | -1)
+    }
+
     fn levels(self) -> u32 {
         if self.0 >> 60 == 8 { 3 } else { 4 }
     }
@@ -155,23 +159,28 @@ impl Mmu<'_> {
         if leaf.target() & inside_leaf != 0 || !self.regime.permits(leaf.flags(), purpose) {
             return Err(Exception::PageFault(purpose, address).into());
         }
-        let flags = leaf.flags().after(purpose);
-        if !leaf.flags().record(purpose) {
-            let outside_ram = Exception::AccessFault(purpose, address);
-            let (table, offset) = self.page_table(leaf.address, Access::Write)?.ok_or(outside_ram)?;
-            if table.compare_and_swap::<8>(offset, leaf.bits, leaf.bits | u64::from(flags.0)) != leaf.bits {
-                return Err(Obstacle::Raced);
-            }
-        }
+        let flags =
+            if leaf.flags().record(purpose) { leaf.flags() } else { self.record(leaf, address, purpose)? };
         let base = leaf.target() | (address & inside_leaf) >> PAGE_BITS << PAGE_BITS;
         Ok(Translation { base, flags, level: level as u8 })
+    }
+
+    /// Records a use in a leaf, and returns its flags. A runahead leaves it as it is, so the real hart will walk again.
+    fn record(&mut self, leaf: Entry, address: u64, purpose: Purpose) -> Result<Flags, Obstacle> {
+        if self.tlb.is_speculating() {
+            // The windows for code would show the page to the real hart too.
+            return if purpose == Purpose::Fetch { Err(Obstacle::DeadEnd) } else { Ok(leaf.flags()) };
+        }
+        let (flags, outside_ram) = (leaf.flags().after(purpose), Exception::AccessFault(purpose, address));
+        let (table, offset) = self.page_table(leaf.address, Access::Write)?.ok_or(outside_ram)?;
+        let held = table.compare_and_swap::<8>(offset, leaf.bits, leaf.bits | u64::from(flags.0));
+        if held == leaf.bits { Ok(flags) } else { Err(Obstacle::Raced) }
     }
 
     fn find_leaf(&mut self, address: u64, purpose: Purpose) -> Result<(Entry, u32), Obstacle> {
         let page_fault = Err(Exception::PageFault(purpose, address).into());
         let levels = self.regime.satp.levels();
-        let is_canonical = matches!(address as i64 >> (span_bits(levels) - 1), 0 | -1);
-        if !is_canonical {
+        if !self.regime.satp.is_canonical(address) {
             return page_fault;
         }
         let mut table = self.regime.satp.root();

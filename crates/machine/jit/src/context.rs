@@ -8,11 +8,12 @@ use std::arch::asm;
 use std::mem::{self, offset_of};
 use std::sync::atomic::AtomicBool;
 
-use spanvm_cpu::assist::{Assist, Leaves, Route, Windows};
+use spanvm_cpu::assist::{Assist, Buffer, Leaves, Route, Windows};
 use spanvm_cpu::{Bus, Exit, Hart, Privilege, Tlb};
 use spanvm_memory::{Geometry, LineCache};
-use spanvm_units::PAGE_BYTES;
+use spanvm_units::{Access, PAGE_BYTES};
 
+use crate::lines::SAMPLED_ONE_IN;
 use crate::page::Page;
 use crate::region::LONGEST_RUN;
 use crate::stubs::Stubs;
@@ -37,7 +38,7 @@ pub(crate) struct Context<'a> {
     arena_start: usize,
     /// Set when the interpreter has ended the translated code's run, and left the hart exact.
     stopped: Option<Option<Exit>>,
-    attention: &'a AtomicBool,
+    attention: *const AtomicBool,
     /// The host's stack pointer at entry.
     stack: usize,
     /// The counts of retired instructions at which the budget is zero, and beyond which it is not renewed.
@@ -55,6 +56,10 @@ pub(crate) struct Context<'a> {
     /// The bus's cache of lines, and the way to it. Both are zeros if there is none.
     lines: Geometry,
     leaves: Leaves,
+    /// How many searches of them are left before one is sampled.
+    until_sample: u32,
+    /// It is zeros unless the hart is running ahead, and then the leaves are.
+    buffer: Buffer,
     /// The virtual address of an LR, if translated code has run it since the hart was last exact.
     reserved: u64,
     data: usize,
@@ -95,6 +100,9 @@ pub(crate) mod at {
     pub const LEAVES: i32 = field(offset_of!(Context, leaves.items));
     pub const LEAF_STAMP: i32 = field(offset_of!(Context, leaves.stamp));
     pub const LEAF_PASSES: i32 = field(offset_of!(Context, leaves.passes));
+    pub const UNTIL_SAMPLE: i32 = field(offset_of!(Context, until_sample));
+    pub const BUFFER: i32 = field(offset_of!(Context, buffer.slots));
+    pub const FREES_LOCKS: i32 = field(offset_of!(Context, buffer.frees_locks));
     pub const RESERVED: i32 = field(offset_of!(Context, reserved));
     pub const DATA: i32 = field(offset_of!(Context, data));
     pub const POINTERS: i32 = field(offset_of!(Context, pointers));
@@ -120,6 +128,25 @@ impl Errand {
     }
 }
 
+/// An access that translated code has not found in its window. It fits a register, and has the fields of an [`Errand`].
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub(crate) struct Search {
+    pub bytes: u8,
+    pub prepaid: u8,
+    pub offset: u16,
+}
+
+impl Search {
+    pub fn to_bits(self) -> i32 {
+        i32::from(self.bytes) | i32::from(self.prepaid) << 8 | i32::from(self.offset) << 16
+    }
+}
+
+/// What [`Context::find_ahead`] returns in the place of a host address.
+pub(crate) const NOT_FOUND: usize = 0;
+pub(crate) const STOPPED: usize = 1;
+
 /// Where translated code has left off.
 #[repr(C)]
 struct Departure {
@@ -134,18 +161,19 @@ impl Context<'_> {
         hart: &mut Hart,
         tlb: &mut Tlb,
         bus: &mut dyn Bus,
-        attention: &AtomicBool,
         arena_start: usize,
         work: impl FnOnce(&mut Context) -> T,
     ) -> T {
         let mut cx = Context {
             lines: bus.lines().map(LineCache::geometry).unwrap_or_default(),
             leaves: Leaves::default(),
+            until_sample: 1 + (hart.retired() % u64::from(SAMPLED_ONE_IN)) as u32,
+            buffer: Buffer::default(),
             tlb,
             bus,
             arena_start,
             stopped: None,
-            attention,
+            attention: std::ptr::null(),
             stack: 0,
             horizon: 0,
             end: 0,
@@ -174,13 +202,19 @@ impl Context<'_> {
     ///
     /// # Safety
     /// `code` must be the entry for the hart's `pc`, and its generation must be held.
-    pub unsafe fn enter(&mut self, stubs: &Stubs, code: usize, limit: u64) -> (u64, Option<Exit>) {
+    pub unsafe fn enter(
+        &mut self,
+        stubs: &Stubs,
+        code: usize,
+        limit: u64,
+        attention: &AtomicBool,
+    ) -> (u64, Option<Exit>) {
         let retired = self.hart.retired();
         // A block runs only if all of it is paid for, so the limit is reached only with some to spare.
         let allowance = limit.saturating_add(LONGEST_RUN as u64);
         let budget = allowance.min(QUANTUM_INSTRUCTIONS);
         (self.horizon, self.end) = (retired + budget, retired.saturating_add(allowance));
-        self.page = self.hart.pc & !(PAGE_BYTES as u64 - 1);
+        (self.page, self.attention) = (self.hart.pc & !(PAGE_BYTES as u64 - 1), attention);
         self.refresh();
         type Enter = unsafe extern "sysv64" fn(*mut Context, usize, u64) -> Departure;
         // SAFETY: the stub has this signature, and translated code touches only the context, its own stack,
@@ -212,6 +246,27 @@ impl Context<'_> {
         true
     }
 
+    /// Called by translated code that is running ahead, with the registers stored. See [`Assist::find_ahead`].
+    pub extern "sysv64" fn find_ahead<const WRITES: bool>(
+        &mut self,
+        address: u64,
+        search: Search,
+        budget: i64,
+    ) -> usize {
+        self.hart.pc = self.page.wrapping_add(search.offset.into());
+        match self.assist().find_ahead(address, if WRITES { Access::Write } else { Access::Read }) {
+            Ok(found) => {
+                self.data = self.assist().windows().data + DATA_BIAS;
+                found.unwrap_or(NOT_FOUND)
+            }
+            Err(exit) => {
+                self.catch_up(budget + i64::from(search.prepaid), search.offset.into());
+                self.stopped = Some(Some(exit));
+                STOPPED
+            }
+        }
+    }
+
     /// Makes the hart exact.
     fn catch_up(&mut self, budget: i64, offset: u64) {
         self.hart.pc = self.page.wrapping_add(offset);
@@ -233,9 +288,10 @@ impl Context<'_> {
     fn refresh(&mut self) {
         let Windows { data, code } = self.assist().windows();
         (self.data, self.code) = (data + DATA_BIAS, code);
-        if self.lines.sets != 0 {
-            self.leaves = self.assist().leaves();
-        }
+        (self.buffer, self.leaves) = match self.assist().buffer() {
+            None if self.lines.sets != 0 => (Buffer::default(), self.assist().leaves()),
+            buffer => (buffer.unwrap_or_default(), Leaves::default()),
+        };
         self.is_user = self.hart.privilege() == Privilege::User;
         if !self.is_user {
             (self.status_extras, self.status_guard) = (self.hart.status_extras(), self.hart.status_guard());

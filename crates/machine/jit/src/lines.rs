@@ -1,7 +1,8 @@
 //! The stub that finds a line, for an access that the window does not show.
 //!
 //! It translates the address by the TLB's [leaves](spanvm_cpu::assist::Leaves), and looks the physical line up in the
-//! node's [cache](spanvm_memory::LineCache). If anything is amiss it fails, and the access becomes an errand.
+//! node's [cache](spanvm_memory::LineCache). For a runahead it looks in the [store buffer](spanvm_cpu::assist::Buffer)
+//! instead. If anything is amiss it fails, and the access becomes an errand.
 
 use dynasmrt::{DynasmApi, DynasmLabelApi};
 use spanvm_cpu::assist::layout;
@@ -9,41 +10,105 @@ use spanvm_memory::{Geometry, tag};
 use spanvm_units::{LINE_BYTES, PAGE_LINES};
 
 use crate::assembler::Ops;
-use crate::context::at;
+use crate::context::{Context, NOT_FOUND, STOPPED, at};
+use crate::stubs::{load_residents, store_residents};
+
+/// One search in so many fails on purpose, so that the interpreter [tells the bus](spanvm_cpu::Bus::note_line_hit).
+/// It is a prime, which no loop keeps step with.
+pub(crate) const SAMPLED_ONE_IN: u32 = 509;
 
 const LINE: i32 = LINE_BYTES as i32;
 const LINE_BITS: i8 = LINE_BYTES.ilog2() as i8;
 
-/// Is called with a guest address in `rax` and a number of bytes in `ecx`, and keeps `rdx`. If the bytes are all in one
-/// line that the hart may use so, it sets the zero flag, and `rcx` to what turns the address into the host's.
+/// Is called with a guest address in `rax` and a [`Search`](crate::context::Search) in `ecx`, and keeps `rdx`. If the
+/// bytes are all in one line that the hart may use so, it sets the zero flag, and `rcx` to what turns the address into
+/// the host's.
 pub(crate) fn find_line(ops: &mut Ops, writes: bool) {
     x64!(ops
         ; push rdx
         ; push rax
         ; mov rdx, rax
         ; and eax, LINE - 1
-        ; add eax, ecx
-        ; cmp eax, LINE
+        ; add al, cl
+        ; cmp al, LINE as i8
         ; ja >absent
         ; cmp QWORD [rbp + at::LEAVES], 0
-        ; je >absent
+        ; je >no_leaves
+        ; dec DWORD [rbp + at::UNTIL_SAMPLE]
+        ; jz >sample
     );
     translate(ops, writes);
     find_way(ops);
     check_tag(ops, writes);
+    x64!(ops; pop rax; and rax, -LINE; sub rcx, rax);
+    succeed(ops);
+    x64!(ops; no_leaves: ; cmp QWORD [rbp + at::BUFFER], 0; je >absent; push rcx);
+    find_buffered(ops, writes);
+    find_ahead(ops, writes);
     x64!(ops
-        ; pop rax
-        ; pop rdx
-        ; and rax, -LINE
-        ; sub rcx, rax
-        ; xor eax, eax
-        ; ret
+        ; sample:
+        ; mov DWORD [rbp + at::UNTIL_SAMPLE], SAMPLED_ONE_IN as i32
         ; absent:
         ; pop rax
         ; pop rdx
         ; or eax, 1
         ; ret
     );
+}
+
+/// Only `rdx` is left on the stack.
+fn succeed(ops: &mut Ops) {
+    x64!(ops; pop rdx; xor eax, eax; ret);
+}
+
+/// Returns from the stub if the store buffer has the line of the virtual address in `rdx`.
+fn find_buffered(ops: &mut Ops, writes: bool) {
+    const SLOT: i32 = layout::SLOT_BYTES as i32;
+    x64!(ops
+        ; mov rcx, [rbp + at::BUFFER]
+        ; or rdx, LINE - 1
+        ; mov rax, QWORD layout::SLOT_SCATTER as i64
+        ; imul rax, rdx
+        ; shr rax, (u64::BITS - layout::SLOT_COUNT.ilog2()) as i8
+        ; shl eax, SLOT.ilog2() as i8
+        ; probe:
+        ; cmp rdx, [rcx + rax]
+        ; jne >other
+    );
+    if writes {
+        x64!(ops; mov edx, eax; shr edx, SLOT.ilog2() as i8; mov BYTE [rcx + rdx + layout::SLOTS_WRITTEN as i32], 1);
+    }
+    x64!(ops; mov rcx, [rcx + rax + layout::SLOT_ADDEND as i32]; pop rax; pop rax);
+    succeed(ops);
+    x64!(ops
+        ; other:
+        ; mov ecx, [rcx + rax]
+        ; add eax, SLOT
+        ; and eax, (layout::SLOT_COUNT as i32 - 1) * SLOT
+        ; test ecx, ecx
+        ; mov rcx, [rbp + at::BUFFER]
+        ; jnz <probe
+    );
+}
+
+/// Has [`Context::find_ahead`] do the rest. A runahead comes to so many new lines that errands would be too slow.
+fn find_ahead(ops: &mut Ops, writes: bool) {
+    let function =
+        if writes { Context::find_ahead::<true> as *const () } else { Context::find_ahead::<false> as _ };
+    store_residents(ops);
+    x64!(ops
+        ; lea rdi, [rbp - at::ORIGIN]
+        ; mov rsi, [rsp + 8]
+        ; mov edx, [rsp]
+        ; mov rcx, r15
+        ; mov rax, QWORD function as i64
+        ; call rax
+        ; cmp rax, STOPPED as i32
+        ; je ->unwind
+    );
+    load_residents(ops);
+    x64!(ops; pop rcx; cmp rax, NOT_FOUND as i32; je >absent; mov rcx, rax; pop rax; sub rcx, rax);
+    succeed(ops);
 }
 
 /// Turns the virtual address in `rdx` into the number of a physical line.

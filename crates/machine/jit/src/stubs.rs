@@ -179,14 +179,14 @@ fn refuel(ops: &mut Ops) {
     );
 }
 
-fn load_residents(ops: &mut Ops) {
+pub(crate) fn load_residents(ops: &mut Ops) {
     x64!(ops; mov r11, [rbp + at::DATA]);
     for (guest, host) in RESIDENTS {
         with_place!(ops; [mov Rq(host),] q(Place::in_hart(guest)) []);
     }
 }
 
-fn store_residents(ops: &mut Ops) {
+pub(crate) fn store_residents(ops: &mut Ops) {
     for (guest, host) in RESIDENTS {
         with_place!(ops; [mov] q(Place::in_hart(guest)) [, Rq(host)]);
     }

@@ -6,12 +6,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rustc_hash::FxHashMap;
-use spanvm_cpu::assist::{Assist, Code, instruction_bits};
-use spanvm_cpu::{Bus, Exit, Hart, Tlb};
+use spanvm_cpu::assist::{Assist, Code, Core, instruction_bits};
+use spanvm_cpu::{Bus, Exit, Hart, Runahead, Tlb};
 use spanvm_memory::PageBytes;
-use spanvm_units::{PAGE_BYTES, PageNumber, translated_code_bytes};
+use spanvm_units::{PAGE_BYTES, PageNumber, VcpuId, translated_code_bytes};
 
 use crate::arena::{Arena, Full};
 use crate::context::Context;
@@ -73,6 +73,22 @@ struct Store {
     pages: FxHashMap<PageNumber, Code>,
 }
 
+/// A translator with a hart in its context, while the generation is held.
+struct Translated<'a, 'b> {
+    translator: &'a Translator,
+    cx: &'a mut Context<'b>,
+}
+
+impl Core for Translated<'_, '_> {
+    fn assist(&mut self) -> Assist<'_> {
+        self.cx.assist()
+    }
+
+    fn run(&mut self, limit_instructions: u64, attention: &AtomicBool) -> Exit {
+        self.translator.dispatch(self.cx, limit_instructions, attention)
+    }
+}
+
 /// How to run the next instructions.
 enum Plan {
     /// Translated code at this address.
@@ -111,15 +127,36 @@ impl Translator {
         limit_instructions: u64,
         attention: &AtomicBool,
     ) -> Exit {
+        let Some(_generation) = self.hold_generation(tlb) else {
+            return spanvm_cpu::run(hart, tlb, bus, limit_instructions, attention);
+        };
+        Context::lend(hart, tlb, bus, self.arena_start, |cx| {
+            cx.assist().begin();
+            self.dispatch(cx, limit_instructions, attention)
+        })
+    }
+
+    /// As [`spanvm_cpu::run_ahead`], in the same code that real harts run.
+    pub fn run_ahead(
+        &self,
+        runahead: &mut Runahead,
+        tlb: &mut Tlb,
+        bus: &mut impl Bus,
+        limit_instructions: u64,
+        attention: &AtomicBool,
+    ) -> bool {
+        let Some(_generation) = self.hold_generation(tlb) else {
+            return spanvm_cpu::run_ahead(runahead, tlb, bus, limit_instructions, attention);
+        };
+        Context::lend(&mut Hart::new(VcpuId(0)), tlb, bus, self.arena_start, |cx| {
+            runahead.run_on(&mut Translated { translator: self, cx }, limit_instructions, attention)
+        })
+    }
+
+    /// Lets a run use the arena, unless that is about to be emptied.
+    fn hold_generation(&self, tlb: &mut Tlb) -> Option<RwLockReadGuard<'_, u64>> {
         let may_enter = !self.is_full.load(Relaxed) || self.start_generation();
-        match may_enter.then(|| self.generation.try_read()).flatten() {
-            Some(generation) => {
-                tlb.keep_code_of(*generation);
-                let run = |cx: &mut Context| self.dispatch(cx, limit_instructions, attention);
-                Context::lend(hart, tlb, bus, attention, self.arena_start, run)
-            }
-            None => spanvm_cpu::run(hart, tlb, bus, limit_instructions, attention),
-        }
+        may_enter.then(|| self.generation.try_read())?.inspect(|generation| tlb.keep_code_of(**generation))
     }
 
     /// Empties the arena, unless a run still uses it.
@@ -141,12 +178,11 @@ impl Translator {
 impl Translator {
     fn dispatch(&self, cx: &mut Context, mut left: u64, attention: &AtomicBool) -> Exit {
         static AT_ONCE: AtomicBool = AtomicBool::new(true);
-        cx.assist().begin();
         while left > 0 {
             cx.assist().take_interrupt();
             let (tried, exit) = match self.plan(&mut cx.assist()) {
                 // SAFETY: the address is an entry of the page that the TLB has for `pc`.
-                Plan::Enter(code) => unsafe { cx.enter(&self.stubs, code, left) },
+                Plan::Enter(code) => unsafe { cx.enter(&self.stubs, code, left, attention) },
                 Plan::Block => cx.assist().interpret(left, &AT_ONCE),
                 Plan::Stretch(instructions) => cx.assist().interpret(left.min(instructions), attention),
             };

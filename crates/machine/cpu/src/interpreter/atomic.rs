@@ -16,6 +16,7 @@ use crate::decode::{decode, length};
 use crate::hart::{Destination, Reservation};
 use crate::instruction::{Atomic, AtomicOp, Instruction, Width};
 use crate::mmu::{Obstacle, Spot, offset_of};
+use crate::runahead::locks::{HELD_LOCK, may_take_lock};
 use crate::trap::{Exception, Purpose};
 
 /// The length of the longest LR/SC loop that must make progress (section 14.3).
@@ -47,6 +48,11 @@ impl Stretch<'_> {
             let purpose = if atomic.op == AtomicOp::Lr { Purpose::Load } else { Purpose::Store };
             return Err(Exception::Misaligned(purpose, address).into());
         }
+        if self.mmu.tlb.speculation().is_some_and(|speculation| speculation.frees_locks)
+            && may_take_lock(atomic, atomic.op != AtomicOp::Lr || leads_to_store_conditional(&code, next))
+        {
+            self.free_lock(address)?;
+        }
         // Extending the sign keeps the order of signed and of unsigned words.
         let widen = |value: u64| if BYTES == 4 { value as i32 as i64 } else { value as i64 };
         let mut update = |new: fn(i64, i64) -> i64| {
@@ -70,6 +76,14 @@ impl Stretch<'_> {
             self.hart.end_reservation();
         }
         self.hart.deliver(Destination::Signed(atomic.operands.rd), BYTES, result);
+        Ok(())
+    }
+
+    fn free_lock(&mut self, address: u64) -> Result<(), Obstacle> {
+        let Spot { frame, offset, .. } = self.mmu.writable(address)?;
+        if HELD_LOCK.contains(&(frame.load::<4>(offset) as i32)) {
+            frame.store::<4>(offset, 0);
+        }
         Ok(())
     }
 

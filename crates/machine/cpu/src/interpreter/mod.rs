@@ -15,12 +15,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use spanvm_memory::PageBytes;
 
-use crate::assist::instruction_bits;
+use crate::assist::{Assist, instruction_bits};
 use crate::bus::{Bus, DeviceAccess, Exit};
+use crate::csr::SATP;
 use crate::decode;
 use crate::hart::{Destination, Hart, Waiting};
 use crate::instruction::System;
 use crate::mmu::{Mmu, Obstacle, offset_of};
+use crate::runahead::Speculation;
 use crate::tlb::Tlb;
 use crate::trap::Exception;
 pub use atomic::leads_to_store_conditional;
@@ -43,19 +45,18 @@ pub fn run(
     limit_instructions: u64,
     attention: &AtomicBool,
 ) -> Exit {
+    Assist { hart, tlb, bus }.begin();
     run_stretches(hart, tlb, bus, limit_instructions, attention)
 }
 
 /// Not generic, so that the interpreter is compiled once, in this crate.
-fn run_stretches(
+pub(crate) fn run_stretches(
     hart: &mut Hart,
     tlb: &mut Tlb,
     bus: &mut dyn Bus,
     mut left: u64,
     attention: &AtomicBool,
 ) -> Exit {
-    assert!(hart.waiting.is_none(), "hart {} awaits an answer", hart.id());
-    hart.observe_time(bus.now());
     while left > 0 {
         hart.take_interrupt();
         let (tried, exit) = run_stretch(hart, tlb, bus, left, attention);
@@ -83,6 +84,7 @@ pub(crate) fn run_stretch(
         DecodeCache::with(|cache| Stretch { hart, mmu }.run(cache, limit, attention));
     match stop {
         Stop::Limit => (retired, None),
+        Stop::Obstacle(Obstacle::Guessed) => (retired, settle(hart, tlb, bus, stop, bits)),
         _ => (retired + 1, settle(hart, tlb, bus, stop, bits)),
     }
 }
@@ -204,6 +206,9 @@ impl Stretch<'_> {
 
 /// Deals with the instruction that ended a stretch.
 fn settle(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus, stop: Stop, bits: u32) -> Option<Exit> {
+    if tlb.is_speculating() {
+        return settle_ahead(hart, tlb, bus, stop);
+    }
     let length = decode::length(bits);
     let illegal = Exception::IllegalInstruction(if length == 2 { bits & 0xffff } else { bits });
     let outcome = match stop {
@@ -212,6 +217,9 @@ fn settle(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus, stop: Stop, bits: u
         Stop::Obstacle(Obstacle::Exception(exception)) => Err(exception),
         Stop::Obstacle(Obstacle::Miss(page, access)) => Ok(Some(Exit::Miss { page, access })),
         Stop::Obstacle(Obstacle::Raced) => Ok(None),
+        Stop::Obstacle(Obstacle::Guessed | Obstacle::DeadEnd) => {
+            unreachable!("the hart is not running ahead")
+        }
         Stop::Device { access, virtual_address, destination } => {
             hart.waiting = Some(Waiting::Device { access, virtual_address, destination, length });
             Ok(Some(Exit::Device(access)))
@@ -222,4 +230,22 @@ fn settle(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus, stop: Stop, bits: u
         hart.raise(exception);
         bus.is_rehearsal().then_some(Exit::Idle)
     })
+}
+
+/// The same for a runahead, which goes on only if nothing outside the hart could tell.
+fn settle_ahead(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus, stop: Stop) -> Option<Exit> {
+    let speculation = tlb.speculation().expect("the hart is running ahead");
+    match stop {
+        Stop::Obstacle(Obstacle::Guessed) => return speculation.handle_guess(hart),
+        Stop::Obstacle(Obstacle::Miss(page, access)) => speculation.want_page(page, access),
+        Stop::System(instruction @ System::Csr(csr)) if csr.number != SATP => {
+            let outcome = system::execute(hart, tlb, bus, instruction, Exception::IllegalInstruction(0));
+            // It may have enabled an interrupt, which would take it into the kernel's handler.
+            if matches!(outcome, Ok(None)) && hart.due_line().is_none() {
+                return None;
+            }
+        }
+        _ => {}
+    }
+    Some(Speculation::DEAD_END)
 }

@@ -22,6 +22,7 @@ use spanvm_memory::Frame;
 use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
 use crate::assist::Code;
+use crate::runahead::Speculation;
 use crate::walk::{Regime, Translation, span_bits};
 use code_window::CodeWindow;
 use growth::Growth;
@@ -32,6 +33,9 @@ use spaces::Spaces;
 use table::{Key, Table};
 use window::Window;
 
+const REACHES: usize = 3;
+/// How far each window for data may grow: those for each [`Reach`], and then a runahead's. A patch shows 2 MiB.
+const MOST_PATCHES: [usize; 2 * REACHES] = [2048, 2048, 256, 64, 256, 64];
 const FIRST_ENTRIES: usize = 128;
 const GROWTH: usize = 4;
 /// A table has so many times as many places as entries, so that few addresses want the same one.
@@ -52,6 +56,8 @@ pub struct Tlb {
     growth: Growth,
     /// What all of its [`Code`] belongs to.
     code_generation: u64,
+    /// A runahead's, while that runs with this TLB.
+    speculation: Option<Box<Speculation>>,
 }
 
 /// Whose pages a hart's loads and stores reach.
@@ -81,8 +87,11 @@ impl Default for Tlb {
 impl Tlb {
     /// The most that an entry costs, with its rows in the windows.
     pub const ENTRY_BYTES: usize = 180;
-    /// The most that its three windows for data take besides. Each is full once it has shown 4 GiB of addresses.
-    pub const WINDOW_BYTES: usize = 3 * window::MOST_PATCHES * window::PATCH_BYTES;
+    /// The most that its leaves and its windows for data take besides.
+    pub const WINDOW_BYTES: usize = {
+        let [a, b, c, d, e, f] = MOST_PATCHES;
+        (a + b + c + d + e + f) * window::PATCH_BYTES + leaves::MOST_BYTES
+    };
     /// No table is ever larger.
     pub const MOST_ENTRIES: usize = 1 << 20;
 
@@ -101,6 +110,7 @@ impl Tlb {
             most_entries: 1 << entries.clamp(FIRST_ENTRIES, Self::MOST_ENTRIES).ilog2(),
             growth: Growth::default(),
             code_generation: 0,
+            speculation: None,
         }
     }
 
@@ -165,13 +175,14 @@ impl Tlb {
 
     #[inline(always)]
     pub(crate) fn data_window(&self, reach: Reach) -> &Window {
-        &self.table.data[reach as usize]
+        &self.table.data[self.window_for(reach)]
     }
 
     /// The windows for data and for code.
     #[inline]
     pub(crate) fn windows(&mut self, reach: Reach, is_user: bool) -> (&mut Window, &mut CodeWindow) {
-        (&mut self.table.data[reach as usize], &mut self.table.code[usize::from(is_user)])
+        let data = self.window_for(reach);
+        (&mut self.table.data[data], &mut self.table.code[usize::from(is_user)])
     }
 
     #[inline]
@@ -181,7 +192,7 @@ impl Tlb {
 
     /// Lets later loads and stores skip the checks that one has just passed.
     pub(crate) fn show_data(&mut self, address: u64, reach: Reach) {
-        self.table.show_data(Key::new(address, self.shown), reach);
+        self.table.show_data(Key::new(address, self.shown), self.window_for(reach));
     }
 
     /// The same for a fetch, if the page has translated code or is now given some.
@@ -190,8 +201,15 @@ impl Tlb {
     }
 
     pub(crate) fn translation(&self, space: Space, address: u64) -> Option<Translation> {
-        let leaf = || self.leaves.as_ref().filter(|_| space == self.shown)?.translation(address);
-        self.table.translation(Key::new(address, space)).or_else(leaf)
+        self.table
+            .translation(Key::new(address, space))
+            .or_else(|| self.leaf(address).filter(|_| space == self.shown))
+    }
+
+    /// The translation that the leaves have, in the space that is shown.
+    #[inline]
+    pub(crate) fn leaf(&self, address: u64) -> Option<Translation> {
+        self.leaves.as_ref()?.translation(address)
     }
 
     pub(crate) fn frame(&self, space: Space, address: u64, access: Access) -> Option<Frame> {
@@ -217,10 +235,15 @@ impl Tlb {
         access: Access,
     ) {
         let key = Key::new(address, space);
-        if self.table.translation(key).is_none() {
+        if self.table.translation(key).is_none_or(|kept| kept.base != to.base) {
             self.insert(space, address, to);
         }
         self.table.attach(key, frame, access);
+    }
+
+    #[inline(always)]
+    fn window_for(&self, reach: Reach) -> usize {
+        reach as usize + if self.is_speculating() { REACHES } else { 0 }
     }
 
     fn places_for(entries: usize) -> usize {
@@ -233,5 +256,38 @@ impl Tlb {
             self.table.start_again(self.most_entries.min(GROWTH * entries));
             self.growth = Growth::default();
         }
+    }
+}
+
+/// Runaheads have windows of their own. Those show the copies in a store buffer too, but only while it is here.
+impl Tlb {
+    pub(crate) fn begin_speculating(&mut self, speculation: Box<Speculation>) {
+        speculation.written_pages().for_each(|page| self.hide_from_runahead(page));
+        assert!(self.speculation.replace(speculation).is_none());
+    }
+
+    pub(crate) fn end_speculating(&mut self) -> Box<Speculation> {
+        let speculation = self.speculation.take().expect("it has begun");
+        speculation.written_pages().for_each(|page| self.hide_from_runahead(page));
+        speculation
+    }
+
+    #[inline(always)]
+    pub(crate) fn is_speculating(&self) -> bool {
+        self.speculation.is_some()
+    }
+
+    #[inline]
+    pub(crate) fn speculation(&mut self) -> Option<&mut Speculation> {
+        self.speculation.as_deref_mut()
+    }
+
+    pub(crate) fn show_copy(&mut self, page: u64, copy: Frame, reach: Reach) {
+        let window = REACHES + reach as usize;
+        self.table.data[window].show(page, copy, true, MOST_PATCHES[window]);
+    }
+
+    pub(crate) fn hide_from_runahead(&mut self, address: u64) {
+        self.table.data[REACHES..].iter_mut().for_each(|window| window.hide(address));
     }
 }

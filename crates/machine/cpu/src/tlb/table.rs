@@ -11,7 +11,7 @@ use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
 use super::code_window::CodeWindow;
 use super::window::Window;
-use super::{Reach, Space, Tlb};
+use super::{MOST_PATCHES, REACHES, Space, Tlb};
 use crate::assist::Code;
 use crate::trap::Purpose;
 use crate::walk::Translation;
@@ -65,8 +65,8 @@ pub(super) struct Table {
     chains: Box<[Slot]>,
     /// Every slot that has had write access since writes were last forgotten, once.
     written: Vec<Slot>,
-    /// For each [`Reach`].
-    pub data: [Window; 3],
+    /// For each [`Reach`](super::Reach), and then the same for runaheads, which never show the guest's frames for writing.
+    pub data: [Window; 2 * REACHES],
     /// For the supervisor, and for the user.
     pub code: [CodeWindow; 2],
 }
@@ -255,7 +255,7 @@ impl Table {
 
 /// The windows. Whoever shows an entry has checked that the page is the user's, or not, as it must be.
 impl Table {
-    pub fn show_data(&mut self, key: Key, reach: Reach) {
+    pub fn show_data(&mut self, key: Key, window: usize) {
         let Some(slot) = self.find(key) else { return };
         let entry = &mut self.entries[slot];
         let flags = entry.translation.flags;
@@ -263,8 +263,13 @@ impl Table {
             entry.access >= Some(purpose.access()) && flags.allow(purpose) && flags.record(purpose)
         };
         if let Some(frame) = entry.frame.filter(|_| passes(Purpose::Load)) {
-            self.data[reach as usize].show(key.page, frame, passes(Purpose::Store));
-            entry.shown_in |= 1 << reach as usize;
+            self.data[window].show(
+                key.page,
+                frame,
+                window < REACHES && passes(Purpose::Store),
+                MOST_PATCHES[window],
+            );
+            entry.shown_in |= 1 << window;
         }
     }
 

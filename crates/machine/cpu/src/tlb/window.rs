@@ -16,7 +16,6 @@ const MOST_ROWS_CLEARED: usize = 16_384;
 const PATCH_ROWS: usize = PAGE_BYTES / size_of::<u64>();
 /// A row has three words.
 pub(super) const PATCH_BYTES: usize = 3 * PAGE_BYTES;
-pub(super) const MOST_PATCHES: usize = 2048;
 /// Each process uses other patches. All are given back after an *era* that has left many of them idle.
 const ERA_CLEARINGS: u32 = 64;
 const MOST_IDLE_PATCHES: usize = 128;
@@ -45,9 +44,10 @@ impl Window {
         self.rows.as_ref()?.hit(address, bytes, writes)
     }
 
-    pub fn show(&mut self, page: u64, frame: Frame, is_writable: bool) {
-        if self.patches.len() > MOST_PATCHES {
-            let bits = (MOST_PATCHES * PATCH_ROWS).ilog2() as u8;
+    /// `most_patches` is a power of two, and always the same.
+    pub fn show(&mut self, page: u64, frame: Frame, is_writable: bool, most_patches: usize) {
+        if self.patches.len() > most_patches {
+            let bits = (most_patches * PATCH_ROWS).ilog2() as u8;
             *self = Self { rows: Some(Rows::new(bits)), ..Self::default() };
         } else if self.patches.len() == SWEPT_PATCHES && self.showings >= SWEPT_PATCHES * PATCH_ROWS / 2 {
             *self = Self::default();

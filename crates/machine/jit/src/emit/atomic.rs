@@ -1,11 +1,11 @@
 //! Atomic instructions and fences, with the same host instructions behind them as in the interpreter.
 
-use dynasmrt::{DynasmApi, DynasmLabelApi};
-use spanvm_cpu::assist::{instruction_bits, layout, leads_to_store_conditional};
+use dynasmrt::{DynamicLabel, DynasmApi, DynasmLabelApi};
+use spanvm_cpu::assist::{HELD_LOCK, instruction_bits, layout, leads_to_store_conditional, may_take_lock};
 use spanvm_cpu::instruction::{Atomic, AtomicOp, Instruction, RType, Width};
 use spanvm_planted::planted;
 
-use super::Emitter;
+use super::{Detour, Emitter};
 use crate::assembler::{Place, RAX, RCX, RDX};
 use crate::context::at;
 use crate::region::Op;
@@ -31,15 +31,20 @@ impl Emitter<'_> {
         }
     }
 
-    pub(super) fn atomic(&mut self, op: &Op, Atomic { op: kind, width, release, operands }: Atomic) {
-        let RType { rd, rs1, rs2 } = operands;
+    pub(super) fn atomic(&mut self, op: &Op, atomic: Atomic) {
+        let Atomic { op: kind, width, release, operands: RType { rd, rs1, rs2 } } = atomic;
         let bytes: i8 = if width == Width::Word { 4 } else { 8 };
         let code = |offset| instruction_bits(&self.page.source, offset as usize);
         let writes = kind != AtomicOp::Lr || leads_to_store_conditional(code, op.next as u64);
         let slow = self.slow(op);
         self.copy(RDX, rs1);
         x64!(self.ops; test dl, bytes - 1; jnz =>slow);
-        self.look_up(bytes.into(), writes, slow);
+        self.look_up(op, bytes.into(), writes);
+        if may_take_lock(&atomic, writes) {
+            let resume = self.ops.new_dynamic_label();
+            let free = self.detour(Detour::FreeLock { resume });
+            x64!(self.ops; cmp BYTE [rbp + at::FREES_LOCKS], 0; jne =>free; =>resume);
+        }
         match kind {
             AtomicOp::Lr => self.load_reserved(width, bytes, release),
             AtomicOp::Sc => {
@@ -77,6 +82,18 @@ impl Emitter<'_> {
         if last.instruction.ends_reservation() && !has_ended {
             x64!(self.ops; mov BYTE [rbp + RESERVED_BYTES], 0);
         }
+    }
+
+    /// Clears the word at `rdx`, which is in a runahead's store buffer, if it looks like a lock that is held.
+    pub(super) fn free_lock(&mut self, resume: DynamicLabel) {
+        x64!(self.ops
+            ; mov ecx, [rdx]
+            ; sub ecx, *HELD_LOCK.start()
+            ; cmp ecx, HELD_LOCK.end() - HELD_LOCK.start()
+            ; ja =>resume
+            ; mov DWORD [rdx], 0
+            ; jmp =>resume
+        );
     }
 
     /// The virtual address is in `rax`. The physical one is worked out only if the SC is left to the interpreter.

@@ -13,7 +13,7 @@ use spanvm_units::PAGE_BYTES;
 use super::groups::{Group, Keeper};
 use super::{Detour, Emitter};
 use crate::assembler::{Place, RAX, RCX, RDX, Transfer};
-use crate::context::{BY_LINE, DATA_BIAS, at};
+use crate::context::{BY_LINE, DATA_BIAS, Search, at};
 use crate::operand::{Address, Operation};
 use crate::region::Op;
 
@@ -42,7 +42,7 @@ enum Kind {
 /// What a detour needs to look for an access's bytes among the lines.
 pub(super) struct LineSearch {
     operand: Operand,
-    bytes: i32,
+    search: Search,
     writes: bool,
     found: DynamicLabel,
     slow: DynamicLabel,
@@ -106,15 +106,10 @@ impl Emitter<'_> {
     }
 
     /// As [`Self::check`], but the bytes may be in a line too. The caller places the label at which it then goes on.
-    fn check_or_search(
-        &mut self,
-        operand: Operand,
-        bytes: i32,
-        writes: bool,
-        slow: DynamicLabel,
-    ) -> DynamicLabel {
-        let found = self.ops.new_dynamic_label();
-        let search = self.detour(Detour::Line(LineSearch { operand, bytes, writes, found, slow }));
+    fn check_or_search(&mut self, op: &Op, operand: Operand, bytes: i32, writes: bool) -> DynamicLabel {
+        let (found, slow) = (self.ops.new_dynamic_label(), self.slow(op));
+        let search = Search { bytes: bytes as u8, prepaid: self.prepaid as u8, offset: op.offset as u16 };
+        let search = self.detour(Detour::Line(LineSearch { operand, search, writes, found, slow }));
         self.load_operand(operand);
         self.check(bytes, writes, search);
         found
@@ -127,9 +122,9 @@ impl Emitter<'_> {
         }
     }
 
-    pub(super) fn search_lines(&mut self, LineSearch { operand, bytes, writes, found, slow }: LineSearch) {
+    pub(super) fn search_lines(&mut self, LineSearch { operand, search, writes, found, slow }: LineSearch) {
         self.load_operand(operand);
-        x64!(self.ops; mov ecx, bytes);
+        x64!(self.ops; mov ecx, search.to_bits());
         Transfer::Call.emit(&mut self.ops, self.origin, self.stubs.find_line[usize::from(writes)]);
         match operand {
             Operand::Sum(..) => x64!(self.ops; jz =>found; jmp =>slow),
@@ -140,8 +135,8 @@ impl Emitter<'_> {
     }
 
     /// Turns the aligned guest address in `rdx` into a host address. Leaves in `rax` what a reservation calls it.
-    pub(super) fn look_up(&mut self, bytes: i32, writes: bool, slow: DynamicLabel) {
-        let found = self.check_or_search(Operand::Rdx, bytes, writes, slow);
+    pub(super) fn look_up(&mut self, op: &Op, bytes: i32, writes: bool) {
+        let found = self.check_or_search(op, Operand::Rdx, bytes, writes);
         x64!(self.ops; mov rax, rdx; add rdx, [BYTE r11 + rcx * 8 + ADDENDS]; =>found);
     }
 
@@ -173,9 +168,8 @@ impl Emitter<'_> {
 
     pub(super) fn access_alone(&mut self, op: &Op, access: Access) {
         self.prepare(op, access);
-        let slow = self.slow(op);
         let operand = Operand::Sum(access.base, access.offset);
-        let found = self.check_or_search(operand, access.bytes, access.writes(), slow);
+        let found = self.check_or_search(op, operand, access.bytes, access.writes());
         x64!(self.ops; mov rcx, [BYTE r11 + rcx * 8 + ADDENDS]; =>found);
         let address = match Place::of(access.base) {
             Place::Host(base) => Address { base, index: Some(RCX), displacement: access.offset },
@@ -218,10 +212,10 @@ impl Emitter<'_> {
 
     pub(super) fn zero_block(&mut self, op: &Op, rs1: Register) {
         const BYTES: i32 = spanvm_cpu::CACHE_BLOCK_BYTES as i32;
-        let slow = self.require_supervisor(op);
+        self.require_supervisor(op);
         self.copy(RDX, rs1);
         x64!(self.ops; and rdx, -BYTES);
-        self.look_up(BYTES, true, slow);
+        self.look_up(op, BYTES, true);
         x64!(self.ops; vpxor xmm0, xmm0, xmm0);
         (0..BYTES).step_by(16).for_each(|offset| x64!(self.ops; vmovdqa [BYTE rdx + offset as i8], xmm0));
     }

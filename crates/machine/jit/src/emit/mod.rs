@@ -65,6 +65,7 @@ enum Detour {
     Errand { op: Op, prepaid: usize, resume: DynamicLabel },
     Refuel { offset: i32, instructions: usize, resume: DynamicLabel },
     Line(LineSearch),
+    FreeLock { resume: DynamicLabel },
     Link { resume: DynamicLabel },
     Jump(i32),
 }
@@ -134,6 +135,7 @@ impl<'a> Emitter<'a> {
                     x64!(self.ops; jmp =>resume);
                 }
                 Detour::Line(search) => self.search_lines(search),
+                Detour::FreeLock { resume } => self.free_lock(resume),
                 Detour::Link { resume } => {
                     Transfer::Call.emit(&mut self.ops, self.origin, self.stubs.link);
                     x64!(self.ops; jmp =>resume);

@@ -21,13 +21,13 @@ struct Split<'a> {
     pages: std::ops::RangeInclusive<PageNumber>,
     lines: &'a LineCache,
     missed: Option<LineNumber>,
-    /// How often the interpreter has been given the cache.
-    searches: std::cell::Cell<u64>,
+    /// How many hits have been left to the interpreter.
+    reported_hits: u64,
 }
 
 impl<'a> Split<'a> {
     fn new(ram: Ram, first: u64, last: u64, lines: &'a LineCache) -> Self {
-        Self { ram, pages: page(first)..=page(last), lines, missed: None, searches: 0.into() }
+        Self { ram, pages: page(first)..=page(last), lines, missed: None, reported_hits: 0 }
     }
 
     fn run(&mut self, translator: &Translator, hart: &mut Hart, tlb: &mut Tlb) -> Exit {
@@ -46,12 +46,15 @@ impl Bus for Split<'_> {
     }
 
     fn lines(&self) -> Option<&LineCache> {
-        self.searches.set(self.searches.get() + 1);
         Some(self.lines)
     }
 
     fn note_missed_line(&mut self, line: LineNumber) {
         self.missed = Some(line);
+    }
+
+    fn note_line_hit(&mut self, _: LineNumber) {
+        self.reported_hits += 1;
     }
 
     fn seal(&mut self, page: PageNumber) -> Option<Frame> {
@@ -100,7 +103,7 @@ fn random_programs_agree_while_lines_come_and_go() {
 }
 
 #[test]
-fn hits_anywhere_in_a_superpage_stay_in_translated_code() {
+fn all_but_a_sample_of_the_hits_in_a_superpage_stay_in_translated_code() {
     const PAGES: u64 = 512;
     let Machine { mut hart, mut tlb, ram } = Machine::with_program(&format!(
         "li t0, 8 << 60 | {ROOT} >> 12; csrw satp, t0; li a0, 0; li a1, {PAGES}; li a2, 4096; li t1, 1
@@ -117,7 +120,7 @@ fn hits_anywhere_in_a_superpage_stay_in_translated_code() {
     let mut bus = Split::new(ram, SUPERPAGE, SUPERPAGE + (2 << 20) - 1, &lines);
     assert_eq!((bus.run(&translator(), &mut hart, &mut tlb), hart.x[26]), (Exit::Sbi, u64::MAX));
     assert!(addresses().map(|address| word(&lines, address)).eq((2..=PAGES + 1).rev()));
-    assert!(bus.searches.get() < 10, "the interpreter searched {} times", bus.searches.get());
+    assert!((5..12).contains(&bus.reported_hits), "{} of 3,584 hits were reported", bus.reported_hits);
 }
 
 #[test]

@@ -18,6 +18,8 @@ use crate::ram::{Ram, page_of};
 /// How many traps in a row the interpreter may take, with nothing retired, to reach the translator's state.
 const MOST_TRAPS: u64 = 64;
 
+type Meddler<'a> = Box<dyn FnMut(&Translator, &Hart, &mut Tlb, &mut Ram) + 'a>;
+
 struct Side {
     hart: Hart,
     tlb: Tlb,
@@ -31,6 +33,7 @@ pub struct Lockstep<'a> {
     random: ChaCha8Rng,
     /// The count of retired instructions at the last miss. Until it grows, the instruction is half walked.
     missed_at: Option<u64>,
+    meddler: Option<Meddler<'a>>,
     pub misses: u64,
     pub exits: u64,
 }
@@ -41,12 +44,17 @@ impl<'a> Lockstep<'a> {
         let [translated, oracle] =
             [(); 2].map(|()| Side { hart: hart.clone(), tlb: Tlb::new(), ram: Ram::new(end) });
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Self { translator, translated, oracle, random, missed_at: None, misses: 0, exits: 0 }
+        Self { translator, translated, oracle, random, missed_at: None, meddler: None, misses: 0, exits: 0 }
     }
 
     /// Gives the translated hart a cache of so many lines, from which it is then served most of its pages.
     pub fn serve_by_lines(&mut self, lines: usize) {
         self.translated.ram.lines = Some(LineCache::new(lines).unwrap());
+    }
+
+    /// Has this called at some of the disturbances, with the translated hart.
+    pub fn meddle(&mut self, meddler: impl FnMut(&Translator, &Hart, &mut Tlb, &mut Ram) + 'a) {
+        self.meddler = Some(Box::new(meddler));
     }
 
     pub fn line_misses(&self) -> u64 {
@@ -145,6 +153,12 @@ impl<'a> Lockstep<'a> {
     pub fn disturb(&mut self) {
         if self.translated.ram.lines.is_some() {
             self.disturb_lines();
+        }
+        if let Some(meddler) = &mut self.meddler
+            && self.random.random_bool(0.1)
+        {
+            let Side { hart, tlb, ram } = &mut self.translated;
+            meddler(self.translator, hart, tlb, ram);
         }
         let (random, Side { tlb, ram, .. }) = (&mut self.random, &mut self.translated);
         if random.random_bool(0.5) {

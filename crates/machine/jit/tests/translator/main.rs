@@ -15,5 +15,6 @@ mod ram;
 #[path = "../../../cpu/tests/hart/random/mod.rs"]
 mod random;
 mod reservations;
+mod runahead;
 mod same_state;
 mod trial;

@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use spanvm_cpu::{Bus, Lookup, Tlb};
+use spanvm_cpu::{Bus, Lookup, Tlb, Want};
 use spanvm_memory::{Frame, LineCache, PageBytes, SetFull};
 use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber};
 
@@ -114,6 +114,16 @@ impl Ram {
         page.limit = page.limit.max(Some(access));
     }
 
+    /// Answers a runahead.
+    pub fn grant_wanted(&mut self, tlb: &mut Tlb, want: Want) {
+        let (line, page, access) = match want {
+            Want::Line(line, access) => (Some(line), line.page(), access),
+            Want::Page(page, access) => (None, page, access),
+        };
+        self.missed_line = line;
+        self.grant(tlb, page, access);
+    }
+
     /// Makes ready the pages that the hart would have liked to seal.
     pub fn prepare_seals(&mut self, tlb: &mut Tlb) {
         while let Some(page) = self.to_seal.pop() {
@@ -178,6 +188,10 @@ impl Ram {
 impl Bus for Ram {
     fn lines(&self) -> Option<&LineCache> {
         self.lines.as_ref()
+    }
+
+    fn may_write(&self, page: PageNumber) -> bool {
+        self.pages[&page].limit == Some(Access::Write)
     }
 
     fn note_missed_line(&mut self, line: LineNumber) {

@@ -29,11 +29,11 @@ pub fn run(translator: &Translator, seed: u64, instructions: u64) -> Tally {
 }
 
 /// The same, for a pair that `prepare` has seen first.
-pub fn run_with(
-    translator: &Translator,
+pub fn run_with<'a>(
+    translator: &'a Translator,
     seed: u64,
     instructions: u64,
-    prepare: impl FnOnce(&mut Lockstep),
+    prepare: impl FnOnce(&mut Lockstep<'a>),
 ) -> Tally {
     let (program, mut random) = (program::generate(seed), ChaCha8Rng::seed_from_u64(!seed));
     let mut hart = Hart::new(VcpuId(0));

@@ -1,0 +1,184 @@
+//! Memory as a runahead sees it: its store buffer, then what the node has, and then a guess.
+//!
+//! This is the only way in which it reaches data. It is never given a frame or a line of the guest's to write.
+
+use spanvm_memory::{Frame, LineBytes, LineFrame};
+use spanvm_units::{Access, LINE_BYTES, LineNumber, PAGE_BYTES};
+
+use super::buffer::Origin;
+use super::{Speculation, Want};
+use crate::mmu::{Mmu, Obstacle, Spot, offset_of};
+use crate::trap::{Exception, Purpose};
+use crate::walk::Translation;
+
+/// An address this near to zero, on either side, comes from a pointer that was guessed.
+const NULL_BYTES: u64 = 1 << 16;
+
+/// What the node has at a virtual address.
+enum Sight {
+    /// Its whole page.
+    Page(Frame, Translation),
+    Line(LineBytes, Origin),
+    /// Its line is on another node, or a page table is.
+    Absent(Option<Origin>),
+    /// The guest has yet to map it, and will most likely map zeros.
+    Unmapped,
+    NotRam,
+}
+
+impl Mmu<'_> {
+    /// As [`Mmu::spot`]. When it has made a guess it fails once, so that the hart can be saved.
+    #[inline]
+    pub(crate) fn spot_ahead(&mut self, address: u64, access: Access) -> Result<Option<Spot>, Obstacle> {
+        let buffer = &mut self.speculation().buffer;
+        if let Some(line) = buffer.line(address, access) {
+            return Ok(Some(Spot::in_line(line, address)));
+        } else if let Some(copy) = buffer.page(address) {
+            return Ok(Some(self.show_copy(address, copy)));
+        } else if buffer.room() == 0 {
+            return Err(Obstacle::DeadEnd);
+        }
+        let (bytes, origin) = match self.look(address)? {
+            Sight::Page(frame, translation) => {
+                return Ok(Some(self.spot_in_whole_page(address, access, frame, translation)));
+            }
+            Sight::Line(bytes, origin) => (bytes, Some(origin)),
+            Sight::Unmapped => ([0; LINE_BYTES], None),
+            Sight::Absent(origin) => {
+                self.speculation().guess(address, origin, access);
+                return Err(Obstacle::Guessed);
+            }
+            Sight::NotRam => return Ok(None),
+        };
+        Ok(Some(Spot::in_line(self.speculation().buffer.add_line(address, &bytes, origin, access), address)))
+    }
+
+    /// Copies a line that has come into the buffer.
+    pub(super) fn take_in(&mut self, address: u64) {
+        let buffer = &mut self.speculation().buffer;
+        if buffer.room() > 0
+            && buffer.line(address, Access::Read).is_none()
+            && let Some(translation) = self.tlb.leaf(address)
+            && let Some(line) = line_of(address, translation)
+            && let Some((bytes, held)) = self.bus.lines().and_then(|lines| lines.peek(line))
+            && self.regime.permits(translation.flags, Purpose::Load)
+        {
+            let origin = Origin { line, held: Some(held), permitted: permitted(translation) };
+            self.speculation().buffer.add_line(address, &bytes, Some(origin), Access::Read);
+        }
+    }
+
+    /// The copy of an address's page, which is made now if the node has the whole page.
+    pub(super) fn copy_of_page(&mut self, address: u64) -> Option<Frame> {
+        if let Some(copy) = self.speculation().buffer.page(address) {
+            return Some(copy);
+        }
+        let Ok(Sight::Page(frame, translation)) = self.look(address) else { return None };
+        self.note_first_store(address, translation);
+        let copy = self.speculation().buffer.copy_page(address, frame)?;
+        Some(self.show_copy(address, copy).frame)
+    }
+
+    fn spot_in_whole_page(
+        &mut self,
+        address: u64,
+        access: Access,
+        frame: Frame,
+        translation: Translation,
+    ) -> Spot {
+        if access == Access::Write {
+            self.note_first_store(address, translation);
+        } else if !self.speculation().buffer.is_page_written(address) {
+            self.tlb.show_data(address, self.reach);
+            return Spot::in_page(frame, address);
+        }
+        let buffer = &mut self.speculation().buffer;
+        if buffer.count_line_of_page(address)
+            && let Some(copy) = buffer.copy_page(address, frame)
+        {
+            return self.show_copy(address, copy);
+        }
+        let bytes = LineFrame::containing(frame, offset_of(address)).to_bytes();
+        Spot::in_line(buffer.add_line(address, &bytes, None, access), address)
+    }
+
+    /// A whole page is about to be written. If that is new, its frame is hidden, and the right to write it is wanted.
+    fn note_first_store(&mut self, address: u64, translation: Translation) {
+        if self.speculation().buffer.is_page_written(address) {
+            return;
+        }
+        self.tlb.hide_from_runahead(address);
+        let is_writable = self.tlb.frame(self.tlb.shown(), address, Access::Write).is_some();
+        if let Some(line) = line_of(address, translation).filter(|_| permitted(translation) == Access::Write)
+            && !is_writable
+            && !self.bus.may_write(line.page())
+        {
+            self.speculation().wanted.push(Want::Line(line, Access::Write));
+        }
+    }
+
+    fn show_copy(&mut self, address: u64, copy: Frame) -> Spot {
+        self.tlb.show_copy(address & !(PAGE_BYTES as u64 - 1), copy, self.reach);
+        Spot::in_page(copy, address)
+    }
+
+    #[inline(always)]
+    fn look(&mut self, address: u64) -> Result<Sight, Obstacle> {
+        // The table is large, and most addresses that have a leaf are not in it.
+        if let Some(translation) =
+            self.tlb.leaf(address).filter(|leaf| self.regime.permits(leaf.flags, Purpose::Load))
+        {
+            return Ok(self.look_beyond_tlb(address, translation));
+        }
+        let translation = match self.translate_exactly(address, Purpose::Load) {
+            Ok(translation) => translation,
+            Err(Obstacle::Miss(page, access)) => {
+                self.speculation().want_page(page, access);
+                return Ok(Sight::Absent(None));
+            }
+            Err(Obstacle::Exception(Exception::PageFault(..))) if self.could_be_mapped(address) => {
+                return Ok(Sight::Unmapped);
+            }
+            Err(obstacle) => return Err(obstacle),
+        };
+        if let Some(frame) = self.tlb.frame(self.tlb.shown(), address, Access::Read) {
+            return Ok(Sight::Page(frame, translation));
+        }
+        let sight = self.look_beyond_tlb(address, translation);
+        if matches!(sight, Sight::Line(..) | Sight::Absent(_)) && self.bus.lines().is_some() {
+            self.tlb.leaves().show(address, translation, self.reach);
+        }
+        Ok(sight)
+    }
+
+    #[inline(always)]
+    fn look_beyond_tlb(&mut self, address: u64, translation: Translation) -> Sight {
+        let Some(line) = line_of(address, translation) else { return Sight::NotRam };
+        let origin = |held| Origin { line, held, permitted: permitted(translation) };
+        let sight = match self.bus.lines().and_then(|lines| lines.peek(line)) {
+            Some((bytes, held)) => Sight::Line(bytes, origin(Some(held))),
+            None => match self.borrow(self.tlb.shown(), address, translation, Access::Read) {
+                Ok(frame) => return frame.map_or(Sight::NotRam, |frame| Sight::Page(frame, translation)),
+                Err(_) => Sight::Absent(Some(origin(None))),
+            },
+        };
+        self.speculation().has_touched_lines = true;
+        sight
+    }
+
+    fn could_be_mapped(&self, address: u64) -> bool {
+        address.wrapping_add(NULL_BYTES) >= 2 * NULL_BYTES && self.regime.satp.is_canonical(address)
+    }
+
+    pub(crate) fn speculation(&mut self) -> &mut Speculation {
+        self.tlb.speculation().expect("the hart is running ahead")
+    }
+}
+
+fn permitted(translation: Translation) -> Access {
+    if translation.flags.allow(Purpose::Store) { Access::Write } else { Access::Read }
+}
+
+fn line_of(address: u64, translation: Translation) -> Option<LineNumber> {
+    LineNumber::containing(translation.base + offset_of(address) as u64)
+}

@@ -1,0 +1,272 @@
+//! Runahead: running a copy of a hart, only to learn which lines it will miss.
+//!
+//! A *pass* runs the copy for hundreds of thousands of instructions, on guesses for whatever is absent. When the lines
+//! that it wanted have come, each *round* of [resumptions](resumption) finds those that they lead to. Then the real
+//! hart runs, and seldom misses.
+//!
+//! Nothing that the copy does counts. Its stores stay in a [buffer], it sets no bit in a page table, and it takes no
+//! interrupt. It ends at an exception, at a device, and at any instruction that would change its privilege or its
+//! translations. It does use its vCPU's TLB, and so reads only frames that are on loan, and leaves the TLB warm.
+
+pub(crate) mod buffer;
+pub(crate) mod locks;
+mod memory;
+mod policy;
+mod resumption;
+mod sites;
+mod speculation;
+
+use std::mem;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use spanvm_units::{Access, LineNumber, PageNumber, VcpuId};
+
+use crate::assist::{Assist, Core};
+use crate::instruction::Register;
+use crate::mmu::Mmu;
+use crate::{Bus, Exit, Hart, Tlb};
+use policy::Policy;
+use sites::{Find, Sites};
+pub(crate) use speculation::Speculation;
+
+/// What a miss that blocks the real hart is taken to cost, in instructions.
+const MISS_INSTRUCTIONS: u64 = 10_000;
+/// A pass ends when it has run so long without touching a new line of a page that the node lacks.
+const DRY_INSTRUCTIONS: u64 = 16_000;
+const MOST_ROUNDS: u32 = 8;
+const RESUMPTIONS_AT_ONCE: usize = 16;
+/// Before so many, the store buffer is emptied unless it has room for so many lines.
+const BATCH_LINES: usize = 512;
+
+/// What may be chosen about runahead.
+#[derive(Clone, Copy, Debug)]
+pub struct RunaheadOptions {
+    /// The most instructions in a pass.
+    pub depth_instructions: u64,
+    /// Whether locks read as free.
+    pub frees_locks: bool,
+}
+
+impl Default for RunaheadOptions {
+    fn default() -> Self {
+        Self { depth_instructions: 500_000, frees_locks: true }
+    }
+}
+
+/// Something that the real hart is likely to miss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Want {
+    /// Data, which the line or its whole page would serve.
+    Line(LineNumber, Access),
+    /// Code or a page table.
+    Page(PageNumber, Access),
+}
+
+/// One vCPU's runahead. It may be replaced by a new one at any time.
+///
+/// From the start of a pass to the end of its last round it takes up to 2 MiB, and otherwise a few kilobytes.
+pub struct Runahead {
+    options: RunaheadOptions,
+    policy: Policy,
+    sites: Sites,
+    hart: Hart,
+    speculation: Option<Box<Speculation>>,
+    stage: Stage,
+    /// The copy's count of instructions when the stage began.
+    began: u64,
+    instructions: u64,
+}
+
+/// The numbers are of the copy's instructions, and of resumptions.
+enum Stage {
+    Pass { ends_at: u64, is_dry_at: u64 },
+    Round { left: usize },
+    Over,
+}
+
+impl Runahead {
+    /// One that has nothing to do.
+    pub fn new(options: RunaheadOptions) -> Self {
+        let (policy, hart) = (Policy::new(options.depth_instructions), Hart::new(VcpuId(0)));
+        let (sites, speculation, began, instructions) = Default::default();
+        Self { options, policy, sites, hart, speculation, stage: Stage::Over, began, instructions }
+    }
+
+    /// The real hart must wait for data. Says whether a pass is likely to pay. It learns only from these calls.
+    pub fn handle_miss(&mut self, hart: &Hart, bus: &impl Bus) -> bool {
+        self.policy.handle_miss(hart.retired());
+        if self.policy.is_spent() {
+            let is_used = |line| bus.lines()?.is_used(line);
+            self.stop();
+            self.policy.judge(is_used);
+            self.sites.learn(is_used);
+        }
+        self.policy.wants_pass()
+    }
+
+    /// Begins a pass from where a hart is, and drops whatever is left of the last.
+    pub fn start(&mut self, hart: &Hart) {
+        self.stop();
+        self.sites.learn(|_| None);
+        let (guess, depth) = self.policy.begin(hart.retired());
+        let speculation = Speculation::begin(mem::take(&mut self.sites), guess, self.options.frees_locks);
+        (self.hart, self.began) = (hart.without_interrupts(), hart.retired());
+        self.speculation = Some(speculation);
+        self.stage = Stage::Pass { ends_at: self.began + depth, is_dry_at: self.began + DRY_INSTRUCTIONS };
+    }
+
+    /// Begins a round, now that what was wanted has come. Says no if there is nothing more to look for.
+    pub fn resume(&mut self) -> bool {
+        self.end_stage();
+        let goes_on = |last: &&mut Speculation| !last.resumptions.is_empty() && last.rounds < MOST_ROUNDS;
+        let Some(speculation) = self.speculation.as_deref_mut().filter(goes_on) else {
+            self.stop();
+            return false;
+        };
+        if speculation.rounds == 0 {
+            // The latest goes first, so that a find is credited to the miss just before it.
+            speculation.resumptions.make_contiguous().reverse();
+        }
+        speculation.rounds += 1;
+        (self.stage, self.began) =
+            (Stage::Round { left: speculation.resumptions.len() }, self.hart.retired());
+        true
+    }
+
+    /// What the pass or round that has just ended would have missed. Some of it may be listed twice.
+    pub fn take_wanted(&mut self) -> Vec<Want> {
+        self.speculation.as_mut().map(|speculation| mem::take(&mut speculation.wanted)).unwrap_or_default()
+    }
+
+    /// How many instructions its passes and rounds have run, once they have ended.
+    pub fn instructions(&self) -> u64 {
+        self.instructions
+    }
+
+    /// The copy, as it is now.
+    pub fn hart(&self) -> &Hart {
+        &self.hart
+    }
+
+    /// As [`run_ahead`], on any core. The core's own hart is set aside meanwhile.
+    pub fn run_on(&mut self, core: &mut impl Core, limit_instructions: u64, attention: &AtomicBool) -> bool {
+        let Some(speculation) = self.speculation.take() else { return true };
+        let Assist { hart, tlb, .. } = core.assist();
+        mem::swap(hart, &mut self.hart);
+        tlb.begin_speculating(speculation);
+        let stop = hart.retired().saturating_add(limit_instructions);
+        let is_over = match &mut self.stage {
+            Stage::Pass { ends_at, is_dry_at } => run_pass(core, *ends_at, is_dry_at, stop, attention),
+            Stage::Round { left } => run_round(core, left, stop, attention),
+            Stage::Over => true,
+        };
+        let Assist { hart, tlb, .. } = core.assist();
+        mem::swap(hart, &mut self.hart);
+        self.speculation = Some(tlb.end_speculating());
+        if is_over {
+            self.end_stage();
+        }
+        is_over
+    }
+
+    fn end_stage(&mut self) {
+        if let Some(speculation) = &mut self.speculation
+            && !matches!(mem::replace(&mut self.stage, Stage::Over), Stage::Over)
+        {
+            speculation.drain();
+            self.instructions += self.hart.retired() - self.began;
+            self.policy.handle_batch(self.hart.retired() - self.began, &speculation.wanted);
+        }
+    }
+
+    /// Keeps only what has been learned.
+    fn stop(&mut self) {
+        self.end_stage();
+        if let Some(speculation) = self.speculation.take() {
+            self.sites = speculation.end();
+        }
+    }
+}
+
+impl Drop for Runahead {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+/// Goes on with a pass or a round, in the interpreter. The TLB must be one that the real hart could run with.
+///
+/// Says whether that is over. If it has stopped for the limit or for `attention`, it can go on later with another TLB.
+pub fn run_ahead(
+    runahead: &mut Runahead,
+    tlb: &mut Tlb,
+    bus: &mut impl Bus,
+    limit_instructions: u64,
+    attention: &AtomicBool,
+) -> bool {
+    runahead.run_on(&mut Assist { hart: &mut Hart::new(VcpuId(0)), tlb, bus }, limit_instructions, attention)
+}
+
+/// Runs a pass until the copy's count of instructions is at `stop`, and says whether it is over.
+fn run_pass(
+    core: &mut impl Core,
+    ends_at: u64,
+    is_dry_at: &mut u64,
+    stop: u64,
+    attention: &AtomicBool,
+) -> bool {
+    loop {
+        let Assist { hart, tlb, bus } = core.assist();
+        let (retired, mut mmu) = (hart.retired(), Mmu::new(hart, tlb, bus));
+        if mem::take(&mut mmu.speculation().has_touched_lines) {
+            *is_dry_at = retired + DRY_INSTRUCTIONS;
+        }
+        let ends_at = ends_at.min(*is_dry_at);
+        if retired >= ends_at || retired >= stop || attention.load(Relaxed) {
+            return retired >= ends_at;
+        }
+        // A resumption takes its stack from there.
+        mmu.copy_of_page(hart.get(Register::SP));
+        if core.run(ends_at.min(stop) - retired, attention) != Exit::Limit {
+            return true;
+        }
+    }
+}
+
+/// The same for a round. It stops only between batches of resumptions, which are short.
+fn run_round(core: &mut impl Core, left: &mut usize, stop: u64, attention: &AtomicBool) -> bool {
+    while *left > 0 && core.assist().hart.retired() < stop && !attention.load(Relaxed) {
+        let batch = RESUMPTIONS_AT_ONCE.min(*left);
+        take_in_lines(core.assist(), batch);
+        (0..batch).for_each(|_| run_resumption(core));
+        *left -= batch;
+    }
+    *left == 0
+}
+
+/// Buffers the lines that the next resumptions start with. In one loop, the host overlaps its own misses.
+fn take_in_lines(Assist { hart, tlb, bus }: Assist, resumptions: usize) {
+    let mut mmu = Mmu::new(hart, tlb, bus);
+    if mmu.speculation().buffer.room() < BATCH_LINES {
+        mmu.speculation().drain();
+    }
+    for number in 0..resumptions {
+        let address = mmu.speculation().resumptions[number].address;
+        mmu.take_in(address);
+    }
+}
+
+fn run_resumption(core: &mut impl Core) {
+    static NEVER: AtomicBool = AtomicBool::new(false);
+    let Assist { hart, tlb, bus } = core.assist();
+    let (before, mut mmu) = (hart.retired(), Mmu::new(hart, tlb, bus));
+    let resumption = mmu.speculation().resumptions.pop_front().expect("the round has one left");
+    resumption.restore(hart, &mut mmu);
+    let has_found = core.run(resumption.reach.instructions, &NEVER) == Speculation::FOUND;
+    let Assist { hart, tlb, .. } = core.assist();
+    if let Some(speculation) = tlb.speculation().filter(|_| resumption.reach.explores) {
+        let find = Find { after_instructions: hart.retired() - before, line: speculation.last_guess.1 };
+        speculation.sites.handle_exploration(resumption.pc, has_found.then_some(find));
+    }
+}

@@ -1,0 +1,109 @@
+//! How far a resumption is worth running. That is learned for each *site*, which is an instruction that misses.
+//!
+//! A few resumptions *explore*, to the longest reach. One that goes far enough always finds something, since most of
+//! its memory is out of date. So a find counts only if the real hart then uses the line.
+
+use rustc_hash::FxHashMap;
+use spanvm_units::LineNumber;
+
+use super::MISS_INSTRUCTIONS;
+
+/// In instructions, the distances at which a resumption can be given up.
+const REACHES: [u64; 6] = [16, 64, 192, 448, 960, 2048];
+/// What it costs to save and to restore one.
+const RESUMPTION_INSTRUCTIONS: u64 = 200;
+/// A find is believed without proof if it is this near.
+const PLAUSIBLE_INSTRUCTIONS: u64 = 256;
+/// A new site is explored at so many misses, and later at one in so many.
+const FIRST_EXPLORATIONS: u32 = 32;
+const EXPLORED_ONE_IN: u32 = 64;
+/// A site's counts are halved when it has been explored so often.
+const REMEMBERED_EXPLORATIONS: u32 = 512;
+const MOST_SITES: usize = 1024;
+
+/// How far a resumption goes if it finds nothing.
+#[derive(Clone, Copy)]
+pub(super) struct Reach {
+    pub instructions: u64,
+    pub explores: bool,
+}
+
+/// A miss that an exploration has come to.
+#[derive(Clone, Copy)]
+pub(super) struct Find {
+    pub after_instructions: u64,
+    /// It is not known if a page table is missing.
+    pub line: Option<LineNumber>,
+}
+
+#[derive(Default)]
+pub(super) struct Sites {
+    /// By the address of the instruction.
+    sites: FxHashMap<u64, Site>,
+    /// The explorations since the last pass began.
+    unproven: Vec<(u64, Option<Find>)>,
+}
+
+#[derive(Default)]
+struct Site {
+    misses: u32,
+    explorations: u32,
+    /// How many explorations have found a line of use within each reach, and no shorter one.
+    finds: [u32; REACHES.len()],
+    best_reach: Option<u64>,
+}
+
+impl Sites {
+    /// An instruction has missed. Says how far to resume from it, if at all.
+    pub fn handle_miss(&mut self, pc: u64) -> Option<Reach> {
+        if self.sites.len() == MOST_SITES {
+            self.sites.clear();
+        }
+        let site = self.sites.entry(pc).or_default();
+        site.misses = site.misses.wrapping_add(1);
+        if site.misses <= FIRST_EXPLORATIONS || site.misses.is_multiple_of(EXPLORED_ONE_IN) {
+            return Some(Reach { instructions: REACHES[REACHES.len() - 1], explores: true });
+        }
+        site.best_reach.map(|instructions| Reach { instructions, explores: false })
+    }
+
+    pub fn handle_exploration(&mut self, pc: u64, find: Option<Find>) {
+        self.unproven.push((pc, find));
+    }
+
+    /// Learns from the explorations, now that the real hart has passed them. `is_used` may not know.
+    pub fn learn(&mut self, is_used: impl Fn(LineNumber) -> Option<bool>) {
+        let is_of_use = |find: &Find| {
+            find.line.and_then(&is_used).unwrap_or(find.after_instructions <= PLAUSIBLE_INSTRUCTIONS)
+        };
+        for (pc, find) in self.unproven.drain(..) {
+            if let Some(site) = self.sites.get_mut(&pc) {
+                site.learn(find.filter(is_of_use).map(|find| find.after_instructions));
+            }
+        }
+    }
+}
+
+impl Site {
+    fn learn(&mut self, found_after: Option<u64>) {
+        self.explorations += 1;
+        if let Some(distance) = found_after {
+            self.finds[REACHES.partition_point(|&reach| reach <= distance).min(REACHES.len() - 1)] += 1;
+        }
+        if self.explorations == REMEMBERED_EXPLORATIONS {
+            (self.explorations, self.finds) = (self.explorations / 2, self.finds.map(|finds| finds / 2));
+        }
+        self.best_reach = self.most_gainful_reach();
+    }
+
+    /// The reach at which the misses that are spared are worth most, less the instructions that are run.
+    fn most_gainful_reach(&self) -> Option<u64> {
+        let mut spared = 0;
+        let gains = REACHES.iter().zip(self.finds).filter_map(|(&reach, finds)| {
+            spared += u64::from(finds) * MISS_INSTRUCTIONS;
+            let cost = u64::from(self.explorations) * (RESUMPTION_INSTRUCTIONS + reach);
+            Some((spared.checked_sub(cost)?, reach))
+        });
+        gains.max().map(|(_, reach)| reach)
+    }
+}

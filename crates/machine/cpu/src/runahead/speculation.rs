@@ -1,0 +1,102 @@
+//! What a runahead's accesses work with, from the start of a pass to the end of its last round.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Mutex;
+
+use spanvm_units::{Access, LineNumber, PageNumber};
+
+use super::Want;
+use super::buffer::{Origin, Slots, StoreBuffer};
+use super::policy::Guess;
+use super::resumption::Resumption;
+use super::sites::Sites;
+use crate::{Exit, Hart};
+
+/// A pass ends when it has saved so many, which take about a megabyte.
+const MOST_RESUMPTIONS: usize = 2048;
+const MOST_WANTED_PAGES: usize = 64;
+
+/// Those that are not in use. There are only as many as have been at once.
+#[expect(clippy::vec_box, reason = "they are lent as boxes")]
+static SPARE: Mutex<Vec<Box<Speculation>>> = Mutex::new(Vec::new());
+
+/// The TLB has this while the copy runs.
+#[derive(Default)]
+pub(crate) struct Speculation {
+    pub(super) buffer: StoreBuffer,
+    pub(super) wanted: Vec<Want>,
+    wanted_pages: Vec<PageNumber>,
+    /// A round takes its own from the front, and adds the next round's at the back.
+    pub(super) resumptions: VecDeque<Resumption>,
+    /// They are on loan from the [`Runahead`](super::Runahead).
+    pub(super) sites: Sites,
+    /// How many have begun.
+    pub(super) rounds: u32,
+    guess: Guess,
+    pub frees_locks: bool,
+    /// Whether it has lately come to a new line of a page that the node lacks.
+    pub(super) has_touched_lines: bool,
+    /// The virtual address of the last guess, and its line unless a page table was missing.
+    pub(super) last_guess: (u64, Option<LineNumber>),
+}
+
+impl Speculation {
+    /// The exit of a copy that can go no further, and that of one that has found all that it was to look for.
+    pub const DEAD_END: Exit = Exit::Idle;
+    pub const FOUND: Exit = Exit::Spin;
+
+    pub(super) fn begin(sites: Sites, guess: Guess, frees_locks: bool) -> Box<Self> {
+        let spare = SPARE.lock().expect("nothing panics under the lock").pop();
+        let mut new = spare.unwrap_or_default();
+        (new.sites, new.guess, new.frees_locks) = (sites, guess, frees_locks);
+        (new.rounds, new.has_touched_lines) = (0, false);
+        new
+    }
+
+    /// Returns the sites.
+    pub(super) fn end(mut self: Box<Self>) -> Sites {
+        self.buffer.clear();
+        self.wanted.clear();
+        self.wanted_pages.clear();
+        self.resumptions.clear();
+        let sites = mem::take(&mut self.sites);
+        SPARE.lock().expect("nothing panics under the lock").push(self);
+        sites
+    }
+
+    /// Puts a guess in the place of a line that is absent.
+    pub(super) fn guess(&mut self, address: u64, origin: Option<Origin>, access: Access) {
+        self.buffer.add_line(address, &self.guess.bytes(), origin, access);
+        self.last_guess = (address, origin.map(|origin| origin.line));
+    }
+
+    /// A line has been guessed for the hart's next instruction. Returns an exit if the hart is not to go on.
+    pub fn handle_guess(&mut self, hart: &Hart) -> Option<Exit> {
+        if let Some(reach) = self.sites.handle_miss(hart.pc) {
+            self.resumptions.push_back(Resumption::save(hart, self.last_guess.0, reach, &self.buffer));
+        }
+        (self.rounds > 0 || self.resumptions.len() == MOST_RESUMPTIONS).then_some(Self::FOUND)
+    }
+
+    pub fn want_page(&mut self, page: PageNumber, access: Access) {
+        if self.wanted_pages.len() < MOST_WANTED_PAGES && !self.wanted_pages.contains(&page) {
+            self.wanted_pages.push(page);
+            self.wanted.push(Want::Page(page, access));
+        }
+    }
+
+    pub fn slots(&mut self) -> &mut Slots {
+        self.buffer.slots()
+    }
+
+    /// The virtual pages whose own frames the copy must not see.
+    pub fn written_pages(&self) -> impl Iterator<Item = u64> {
+        self.buffer.written_pages()
+    }
+
+    /// Empties the store buffer of lines, which include every guess.
+    pub(super) fn drain(&mut self) {
+        self.buffer.drain(|want| self.wanted.push(want));
+    }
+}
