@@ -7,6 +7,9 @@ mod mutex;
 mod order;
 mod world_lock;
 
+/// The atomics of code that is checked in every interleaving. `spanvm-interleavings` puts its own in their place.
+pub use std::sync::atomic;
+
 pub use mutex::{Mutex, MutexGuard};
 pub use order::Level;
 pub use world_lock::{Running, Stopped, WorldLock};

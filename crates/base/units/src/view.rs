@@ -34,6 +34,8 @@ pub struct Shape {
     pub interpret: bool,
     /// How much of its slabs and parity a node may be planned to keep in a file. Zero if the guest began in RAM.
     pub disk_pages: u32,
+    /// Whether a member may be left without slabs, as a hub. It is forbidden only to measure what a hub is worth.
+    pub allows_hub: bool,
 }
 
 /// A node that belongs to a view.
@@ -127,7 +129,15 @@ impl Shape {
     pub fn new(vcpus: u16, ram_pages: u32, nodes: usize, protect: bool) -> Self {
         let at_most = (ram_pages / nodes.max(1) as u32 / MIN_SLABS_PER_NODE).max(MIN_SLAB_PAGES);
         let protect = protect && nodes >= MIN_PROTECTED_MEMBERS;
-        Self { vcpus, ram_pages, slab_pages: 1 << at_most.ilog2(), protect, interpret: false, disk_pages: 0 }
+        Self {
+            vcpus,
+            ram_pages,
+            slab_pages: 1 << at_most.ilog2(),
+            protect,
+            interpret: false,
+            disk_pages: 0,
+            allows_hub: true,
+        }
     }
 
     /// How many pages a slab has. Only the last can be short.

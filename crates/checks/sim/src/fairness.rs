@@ -17,8 +17,15 @@ use crate::scenario::member;
 use crate::{Cores, Faults, Frames, Setup, Work};
 
 const CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/rivals.bin"));
-const SHAPE: Shape =
-    Shape { vcpus: 4, ram_pages: 4, slab_pages: 4, protect: false, interpret: false, disk_pages: 0 };
+const SHAPE: Shape = Shape {
+    vcpus: 4,
+    ram_pages: 4,
+    slab_pages: 4,
+    protect: false,
+    interpret: false,
+    disk_pages: 0,
+    allows_hub: true,
+};
 const STEPS: u64 = 2000;
 /// The steps are a few quanta's work, and so should take a few rounds of 40 million instructions.
 const MOST_INSTRUCTIONS: u64 = 400_000_000;

@@ -131,6 +131,7 @@ impl Scenario {
             protect: protect && nodes >= 3,
             interpret: false,
             disk_pages: 0,
+            allows_hub: true,
         };
 
         let steps = rng.random_range(50..=300);

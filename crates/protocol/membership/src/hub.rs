@@ -47,7 +47,7 @@ fn is_worthwhile(shape: Shape, members: &[Member]) -> bool {
 
 /// No member could cache a fifth of the guest, the hub gains half as much room again, and the rest keep their reserve.
 fn is_worth_keeping(shape: Shape, members: &[Member]) -> bool {
-    members.len() > MIN_PROTECTED_MEMBERS && {
+    shape.allows_hub && members.len() > MIN_PROTECTED_MEMBERS && {
         let even = spare_pages(shape, members, members.len());
         5 * even < shape.ram_pages.into()
             && 2 * least_budget_pages(members) >= 3 * even

@@ -54,6 +54,13 @@ fn the_first_node_is_left_as_a_hub_only_where_memory_is_short_but_not_too_short(
 }
 
 #[test]
+fn every_node_is_a_home_where_a_hub_is_forbidden() {
+    let with_hub = place(20, GIB, 10, 160 * MIB, true).unwrap();
+    let view = first_view(Shape { allows_hub: false, ..with_hub.shape }, with_hub.members).unwrap();
+    assert_eq!((storage_nodes(&view).count(), hub_of(&view)), (10, None));
+}
+
+#[test]
 fn the_full_size_guest_fits_ten_servers_but_not_nine() {
     assert_eq!(widest(&place(384, 1536 * GIB, 10, 184 * GIB, true).unwrap()), 9);
     assert_eq!(

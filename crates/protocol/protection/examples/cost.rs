@@ -12,8 +12,15 @@ use spanvm_units::{Epoch, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId};
 
 /// Too many for the host's caches.
 const PAGES: u32 = 16_384;
-const SHAPE: Shape =
-    Shape { vcpus: 1, ram_pages: PAGES, slab_pages: PAGES, protect: true, interpret: false, disk_pages: 0 };
+const SHAPE: Shape = Shape {
+    vcpus: 1,
+    ram_pages: PAGES,
+    slab_pages: PAGES,
+    protect: true,
+    interpret: false,
+    disk_pages: 0,
+    allows_hub: true,
+};
 const NODES: [NodeId; 2] = [NodeId(1), NodeId(2)];
 const EPOCHS: u64 = 7;
 

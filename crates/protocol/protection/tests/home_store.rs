@@ -10,8 +10,15 @@ use spanvm_memory::{Frame, PageBytes, Pool};
 use spanvm_protection::{Action, Changes, Delta, HomeStore, Message, Piece, Shard, Violation};
 use spanvm_units::{Epoch, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId, ViewId};
 
-const SHAPE: Shape =
-    Shape { vcpus: 1, ram_pages: 64, slab_pages: 32, protect: true, interpret: false, disk_pages: 0 };
+const SHAPE: Shape = Shape {
+    vcpus: 1,
+    ram_pages: 64,
+    slab_pages: 32,
+    protect: true,
+    interpret: false,
+    disk_pages: 0,
+    allows_hub: true,
+};
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const HOLDER: usize = 2;
 

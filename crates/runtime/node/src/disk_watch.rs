@@ -19,7 +19,7 @@ const NOTICE: Duration = Duration::from_secs(1);
 /// A disk that has finished nothing for so long has hung. Any other replica that is to pass this mark at about the
 /// same time has long called its own disk stalled.
 const HUNG: Duration = Duration::from_secs(20);
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct DiskWatch {
@@ -55,7 +55,7 @@ impl DiskWatch {
 fn are_other_replicas_well(node: &Node, run: RunId, view: &View) -> bool {
     let is_well = |peer: NodeId| {
         let address = node.route_to(view.member(peer)?.address);
-        let description = Connection::open(address, &node.keys, PATIENCE).ok()?.describe().ok()?;
+        let description = Connection::open(address, &node.keys, TIMEOUT).ok()?.describe().ok()?;
         let status = description.guest(run).filter(|_| description.member.id == peer)?;
         let has_trouble = matches!(status.disks, Health::MustLeave(_) | Health::Stalled(_));
         Some(status.roster.view == view.id && status.protected && !has_trouble)

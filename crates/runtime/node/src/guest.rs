@@ -6,7 +6,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -17,15 +16,14 @@ use spanvm_disk::Disks;
 use spanvm_engine::{BootSpec, Engine, Handover, Host, Status, Switches, Translation, wire};
 use spanvm_membership::{Departure, DrainRefused, Member, View};
 use spanvm_memory::{Pool, SpillError};
+use spanvm_policy::workers::Neighbours;
 use spanvm_profile::{Count, Meter, Profile, Readings};
 use spanvm_transport::Transport;
 use spanvm_units::{Lane, NodeId, ViewId};
 
 use crate::audit::Audit;
-use crate::crew::Crew;
-use crate::neighbours::Neighbours;
 use crate::sampler::{self, Timesheet};
-use crate::workers;
+use crate::workers::{self, WorkerPool};
 
 /// How much unacknowledged traffic a lane may have before vCPUs must wait to add interrupts to it.
 const MOST_BACKLOG_BYTES: usize = 4 << 20;
@@ -66,7 +64,7 @@ struct NodeHost {
     started: Instant,
     disks: Disks,
     traffic: Arc<Meter>,
-    crew: Arc<Crew>,
+    workers: Arc<WorkerPool>,
     audit: Option<Audit>,
     may_gather: bool,
     switches: Switches,
@@ -84,14 +82,15 @@ impl Guest {
             .stopping_with(stop_for_spill);
         let engine_for_disks = Arc::new(OnceLock::new());
         let traffic = Arc::new(Meter::default());
+        let switches = switches()?;
         let host = Arc::new(NodeHost {
             started: Instant::now(),
             disks: start_disks(&setup, engine_for_disks.clone(), traffic.clone()),
             traffic,
-            crew: Arc::new(Crew::new(transport)),
+            workers: Arc::new(WorkerPool::new(transport, switches)),
             audit: Audit::if_asked_for(&setup.folder, me.id)?,
             may_gather: std::env::var_os("SPANVM_NO_GATHER").is_none(),
-            switches: switches()?,
+            switches,
             most_meshed: if std::env::var_os("SPANVM_CENSUS").is_some() { 0 } else { MOST_MESHED },
             changes: Mutex::new(0),
             changed: Condvar::new(),
@@ -105,7 +104,7 @@ impl Guest {
             spanvm_capacity::lane_bytes(u64::from(me.budget_pages) * spanvm_units::PAGE_BYTES as u64);
         spanvm_transport::limit_backlogs(lane_bytes as usize, engine.pool());
         engine_for_disks.get_or_init(|| engine.clone());
-        workers::start(&host.crew, &engine, host.started);
+        workers::start(&host.workers, &engine, host.started);
         Ok(Arc::new(Self { timesheet: Timesheet::start(engine.clone()), engine, host }))
     }
 
@@ -144,7 +143,7 @@ impl Guest {
         let mut readings = Readings { vcpu_nanos: self.timesheet.read(), ..self.engine.readings() };
         readings.counts += &self.host.traffic.read();
         readings.counts +=
-            &[(Count::DedicatedPolls, self.host.crew.usherings.load(Relaxed))].into_iter().collect();
+            &[(Count::DedicatedPolls, self.host.workers.dedicated_polls())].into_iter().collect();
         readings
     }
 
@@ -165,7 +164,7 @@ impl Guest {
 
     /// Whether one of this node's workers hangs, so that what the node believes of the guest may be out of date.
     pub fn has_hung_worker(&self) -> bool {
-        self.host.crew.watchdog.is_alarmed()
+        self.host.workers.watchdog.is_alarmed()
     }
 
     /// The guest's disks, as far as this node has them.
@@ -194,9 +193,8 @@ fn stop_for_spill(error: SpillError) -> ! {
 
 /// The heuristics that the environment leaves on.
 fn switches() -> io::Result<Switches> {
-    let setting = |name| std::env::var(name).unwrap_or_default();
-    let mut switches: Switches = setting("SPANVM_WITHOUT").parse().map_err(io::Error::other)?;
-    switches.lines = setting("SPANVM_LINES").parse().map_err(io::Error::other)?;
+    let mut switches = Switches::from_environment().map_err(io::Error::other)?;
+    switches.lines = std::env::var("SPANVM_LINES").unwrap_or_default().parse().map_err(io::Error::other)?;
     Ok(switches)
 }
 
@@ -219,7 +217,7 @@ impl Host for NodeHost {
 
     fn send(&self, to: NodeId, lane: Lane, message: &[u8]) {
         self.traffic.add_message(lane, message);
-        self.crew.send(to, lane, message);
+        self.workers.send(to, lane, message);
     }
 
     fn send_unhurried(&self, to: NodeId, lane: Lane, message: &[u8]) {
@@ -228,7 +226,7 @@ impl Host for NodeHost {
 
     fn send_at_once(&self, to: NodeId, lane: Lane, message: &[u8]) {
         self.traffic.add_message(lane, message);
-        self.crew.send_at_once(to, lane, message, self.now());
+        self.workers.send_at_once(to, lane, message, self.now());
     }
 
     fn has_lane_room(&self, to: NodeId, lane: Lane) -> bool {
@@ -249,7 +247,7 @@ impl Host for NodeHost {
     }
 
     fn is_stuck(&self, peer: NodeId) -> bool {
-        self.setup.transport.is_stuck(peer) || self.crew.watchdog.is_alarmed()
+        self.setup.transport.is_stuck(peer) || self.workers.watchdog.is_alarmed()
     }
 
     fn translation(&self) -> Option<Translation> {
@@ -258,11 +256,11 @@ impl Host for NodeHost {
     }
 
     fn expect_boosts(&self, vcpus: usize) {
-        self.crew.duty.handle_targets(vcpus as u32, self.now());
+        self.workers.expect_boosts(vcpus as u32, self.now());
     }
 
     fn wake_worker(&self) {
-        self.crew.wake();
+        self.workers.wake();
     }
 
     fn wake_clients(&self) {
@@ -279,7 +277,7 @@ impl Host for NodeHost {
     fn enter_view(&self, view: &View) {
         self.disks.enter_view(view);
         if !self.setup.is_pinned {
-            self.crew.share_host(Neighbours::of(view, &self.setup.me));
+            self.workers.share_host(Neighbours::of(view, &self.setup.me));
         }
     }
 
@@ -288,7 +286,7 @@ impl Host for NodeHost {
     }
 
     fn may_gather(&self) -> bool {
-        self.may_gather && self.crew.may_gather()
+        self.may_gather && self.workers.may_gather()
     }
 
     fn switches(&self) -> Switches {
@@ -296,11 +294,11 @@ impl Host for NodeHost {
     }
 
     fn cores(&self) -> usize {
-        self.crew.cores()
+        self.workers.cores()
     }
 
     fn expect_vcpus(&self, count: usize) {
-        self.crew.size_for(count);
+        self.workers.size_for(count);
     }
 
     fn submit_to_disks(&self, view: ViewId, request: &DiskRequest) {

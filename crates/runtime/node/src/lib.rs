@@ -5,27 +5,20 @@
 //! `session` joins it to its client.
 
 mod account;
-mod anchor;
 mod audit;
 mod backlog;
-mod crew;
-mod dibs;
 mod disk_watch;
 mod farewell;
 mod guest;
 mod loading;
 mod log;
 mod lookout;
-mod neighbours;
 mod node;
-mod patience;
 mod process;
-mod ration;
 mod requests;
 mod sampler;
 mod session;
 mod switch;
-mod usher;
 mod visit;
 mod watchdog;
 mod workers;

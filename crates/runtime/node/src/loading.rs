@@ -20,7 +20,7 @@ use crate::node::Node;
 use crate::requests::{refusal, reply};
 
 /// The client may be sending terabytes of disk to other nodes before it starts this one.
-const PATIENCE: Duration = Duration::from_secs(4 * 3600);
+const TIMEOUT: Duration = Duration::from_secs(4 * 3600);
 
 #[derive(Debug, thiserror::Error)]
 enum LoadError {
@@ -65,7 +65,7 @@ pub(crate) fn serve(node: &Node, client: &mut ClientStream, plan: Plan) -> Resul
 
 /// Returns this node's pages once it is told to start, and `None` if it has refused.
 fn receive(node: &Node, client: &mut ClientStream, plan: &Plan) -> Result<Option<Vec<Segment>>, WireError> {
-    client.socket().set_read_timeout(Some(PATIENCE))?;
+    client.socket().set_read_timeout(Some(TIMEOUT))?;
     let mut cargo = Cargo::new(node, plan);
     wire::send(client, &reply(cargo.as_ref().map(drop)))?;
     // After a failure the rest is read and dropped, so that the client gets as far as hearing why.

@@ -17,7 +17,7 @@ use tracing::Level;
 
 const MOST_QUEUED_BYTES: usize = 1 << 20;
 /// How long a process that is ending waits for its last lines to be written.
-const FLUSH_PATIENCE: Duration = Duration::from_millis(500);
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 
 static SPOOLS: OnceLock<Vec<Arc<Spool>>> = OnceLock::new();
 
@@ -65,7 +65,7 @@ impl Drop for Log {
 
 /// Waits a little for the lines that are not yet written.
 pub(crate) fn flush() {
-    let deadline = Instant::now() + FLUSH_PATIENCE;
+    let deadline = Instant::now() + FLUSH_TIMEOUT;
     SPOOLS.get().into_iter().flatten().for_each(|spool| spool.flush(deadline));
 }
 

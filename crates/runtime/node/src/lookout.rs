@@ -20,7 +20,7 @@ use crate::guest::{Guest, Origin};
 use crate::node::{Node, Parting};
 
 const INTERVAL: Duration = Duration::from_millis(500);
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 const PEERS_PER_ROUND: usize = 3;
 /// Membership has this long to tell of a departure itself, and it knows a drain from an eviction.
 const ROUNDS_BEFORE_ASKING: u32 = 4;
@@ -131,7 +131,7 @@ impl Lookout<'_> {
     fn ask_some(&mut self) -> Vec<Result<Description, CallError>> {
         let (node, count) = (self.node, self.peers.len().min(PEERS_PER_ROUND));
         self.peers.rotate_left(count);
-        let ask = |peer| Connection::open(node.route_to(peer), &node.keys, PATIENCE)?.describe();
+        let ask = |peer| Connection::open(node.route_to(peer), &node.keys, TIMEOUT)?.describe();
         thread::scope(|scope| {
             let asking: Vec<_> =
                 self.peers[..count].iter().map(|&peer| scope.spawn(move || ask(peer))).collect();

@@ -29,9 +29,9 @@ use crate::switch::{Port, Switch};
 
 /// The most of one stream that is copied while the board is held.
 const PIECE_BYTES: usize = 128 << 10;
-/// A console prints a byte at a time. After so few, the next are left to gather for a moment.
+/// A console prints a byte at a time. After so few, the next are left to collect for a moment.
 const TRICKLE_BYTES: usize = 256;
-const GATHERING_TIME: Duration = Duration::from_micros(500);
+const BATCHING_TIME: Duration = Duration::from_micros(500);
 
 struct Session<'a> {
     guest: &'a Guest,
@@ -122,7 +122,7 @@ impl Session<'_> {
         let mut sent = Sent { output: wanted, progress: None, halt: false };
         let (mut changes, mut next_heartbeat, mut was_stalled) = (0, Instant::now(), false);
         while !self.closed.load(Ordering::Relaxed) && !is_superseded() {
-            let Some(mut news) = self.visit_board(&mut sent) else { break };
+            let Some(mut news) = self.exchange_with_board(&mut sent) else { break };
             // The client learns that the guest runs again before it sees any new work, and why a disk has failed.
             let needs_reason = matches!(news[..], [Downstream::Halted(Halt::DiskFailed)]);
             if Instant::now() >= next_heartbeat || (was_stalled && !news.is_empty()) || needs_reason {
@@ -137,14 +137,14 @@ impl Session<'_> {
                     .guest
                     .wait_for_change(changes, next_heartbeat.saturating_duration_since(Instant::now()));
             } else if is_trickle(&news) {
-                thread::sleep(GATHERING_TIME);
+                thread::sleep(BATCHING_TIME);
             }
         }
         Ok(())
     }
 
     /// Gives the board what it has room for, and takes what it has for the client. `None` once the view has ended.
-    fn visit_board(&self, sent: &mut Sent) -> Option<Vec<Downstream>> {
+    fn exchange_with_board(&self, sent: &mut Sent) -> Option<Vec<Downstream>> {
         let mut waiting = self.waiting.lock();
         self.guest.with_board(self.view, |board, released| {
             StreamId::ALL.into_iter().for_each(|stream| waiting[stream.index()].offer(board, stream));

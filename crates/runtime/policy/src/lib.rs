@@ -24,6 +24,7 @@ mod stride_prefetch;
 mod switches;
 mod time_slicing;
 mod timesheet;
+pub mod workers;
 mod working_set;
 mod write_predictor;
 

@@ -41,6 +41,16 @@ heuristics! {
     SharedTlbs "shared-tlbs" "vCPUs in one address space share TLBs",
     BackgroundWork "background-work" "Staging is left to idle cores where it can be",
     RecoveryGrace "recovery-grace" "Rebuilding and planned views wait for the first second after a failover",
+    Hub "hub" "Where memory is short, one node is home to nothing, so that all of its memory is a cache",
+    AdaptiveSpin "adaptive-spin" "A worker with nothing to do polls for a while before it sleeps",
+    BusyPollWindow "busy-poll-window" "A worker goes on polling for milliseconds after traffic in pages",
+    PollLease "poll-lease" "The worker whose vCPU waits is the one that reads the answer",
+    SparePoller "spare-poller" "A worker with a vCPU leaves the lanes to one that has none",
+    DedicatedPoller "dedicated-poller" "On a busy node, one worker attends only to interrupts and fences",
+    Affinity "affinity" "Each worker is held to one core while there is a dedicated poller",
+    Doorbell "doorbell" "A peer's dedicated poller is told of a message about a page that cannot wait",
+    Batching "batching" "Messages are held for some microseconds, to leave with others",
+    Throttling "throttling" "Workers rest between bursts of work where a host has several nodes for each core",
 }
 
 /// Which heuristics are on. By default all are.
@@ -53,12 +63,21 @@ pub struct Switches {
 
 /// A name that is not in [`Heuristic::ALL`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("there is no heuristic called {0}")]
+#[error("there is no heuristic called {0}: give SPANVM_WITHOUT `all`, or some of {names}", names = names())]
 pub struct UnknownHeuristic(String);
+
+fn names() -> String {
+    Heuristic::ALL.iter().map(|&(_, name)| name).collect::<Vec<_>>().join(",")
+}
 
 impl Switches {
     /// No heuristic at all.
     pub const ALL_OFF: Self = Self { off: u64::MAX, lines: LineUse::Never };
+
+    /// All but those that `SPANVM_WITHOUT` names.
+    pub fn from_environment() -> Result<Self, UnknownHeuristic> {
+        std::env::var("SPANVM_WITHOUT").unwrap_or_default().parse()
+    }
 
     /// Whether a heuristic is in use.
     #[inline]

@@ -38,6 +38,8 @@ pub enum Error {
     CommandWithoutImage,
     #[error("{0}; add nodes, raise --node-memory or --node-disk, or lower --memory")]
     DoesNotFit(DoesNotFit),
+    #[error(transparent)]
+    Heuristic(spanvm_policy::UnknownHeuristic),
     #[error("this machine has {0}")]
     Shortage(spanvm_capacity::Shortage),
     #[error("--pin-cores needs {needed} cores, and only {available} can be used here: pin fewer")]

@@ -18,6 +18,7 @@ use spanvm_units::{NodeId, PAGE_BYTES, PageNumber};
 
 use crate::fanout::try_fan_out;
 use crate::machine::Machine;
+use crate::plan::allows_hub;
 use crate::state::{Run, Stage};
 use crate::watch::progress::{self, Step};
 use crate::{Error, Size, StateFolder, load_keys, say};
@@ -81,7 +82,7 @@ impl Launch {
         let board = &self.machine.board;
         let shape =
             Shape::new(board.vcpus as u16, Size(board.ram_bytes).pages(), members.len(), self.protect);
-        let shape = Shape { interpret: self.interpret, ..shape };
+        let shape = Shape { interpret: self.interpret, allows_hub: allows_hub()?, ..shape };
         place(shape, members, self.node_disk.map(Size::pages)).map_err(Error::DoesNotFit)
     }
 

@@ -9,6 +9,7 @@ use std::net::Ipv4Addr;
 use serde::Serialize;
 use spanvm_capacity::{Bytes, Overhead};
 use spanvm_membership::{Aftermath, Layout, Member, Shape, View, aftermath_of, layout_of, place};
+use spanvm_policy::{Heuristic, Switches};
 use spanvm_units::{NodeId, PAGE_BYTES};
 
 use crate::machine::check_size;
@@ -117,8 +118,14 @@ impl PlanOptions {
         let members =
             (1..=self.nodes as u32).map(|id| Member { id: NodeId(id), address, pid: 0, budget_pages });
         let shape = Shape::new(self.vcpus as u16, self.memory.pages(), self.nodes, self.protect);
+        let shape = Shape { allows_hub: allows_hub()?, ..shape };
         place(shape, members.collect(), self.node_disk.map(Size::pages)).map_err(Error::DoesNotFit)
     }
+}
+
+/// The first view is the client's to make, so this is the one heuristic that its environment switches off.
+pub(crate) fn allows_hub() -> Result<bool, Error> {
+    Ok(Switches::from_environment().map_err(Error::Heuristic)?.is_on(Heuristic::Hub))
 }
 
 fn bytes(pages: u64) -> u64 {

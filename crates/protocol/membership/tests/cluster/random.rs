@@ -111,7 +111,15 @@ fn nodes_so_short_of_memory_that_one_is_a_hub_go_on_once_random_faults_end() {
 fn a_guest_of_a_few_slabs_goes_on_once_random_faults_end() {
     survive(seeds().map(setup).filter(|setup| setup.nodes < 7).map(|setup| {
         let (ram_pages, vcpus) = (2 + setup.seed as u32 * 7 % 53, 1 + setup.seed as u16 % 7);
-        let shape = Shape { vcpus, ram_pages, slab_pages: 4, protect: true, interpret: false, disk_pages: 0 };
+        let shape = Shape {
+            vcpus,
+            ram_pages,
+            slab_pages: 4,
+            protect: true,
+            interpret: false,
+            disk_pages: 0,
+            allows_hub: true,
+        };
         Setup { shape, budget_pages: ram_pages + 8, ..setup }
     }));
 }

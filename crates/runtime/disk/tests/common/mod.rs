@@ -96,6 +96,7 @@ impl Cluster {
                 protect: true,
                 interpret: false,
                 disk_pages: 0,
+                allows_hub: true,
             },
             members: self.nodes.keys().map(member).collect(),
             homes: Vec::new(),

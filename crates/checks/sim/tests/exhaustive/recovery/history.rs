@@ -4,8 +4,15 @@ use spanvm_membership::{Inheritance, Member, Resume, Shape, Stripe, View};
 use spanvm_units::{Epoch, NodeId, SlabId, StripeId, ViewId};
 
 pub const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
-pub const SHAPE: Shape =
-    Shape { vcpus: 0, ram_pages: 4, slab_pages: 2, protect: true, interpret: false, disk_pages: 0 };
+pub const SHAPE: Shape = Shape {
+    vcpus: 0,
+    ram_pages: 4,
+    slab_pages: 2,
+    protect: true,
+    interpret: false,
+    disk_pages: 0,
+    allows_hub: true,
+};
 
 /// What a view follows from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -1,4 +1,4 @@
-//! Holding each worker to a core of its own, while an [usher](crate::usher) is needed.
+//! Holding each worker to a core of its own, while a dedicated poller is needed.
 //!
 //! The host sometimes puts two busy workers on one core, where each then waits milliseconds for the other. That is too
 //! rare to cost throughput, but it is most of the tail of a shootdown. At other times the host should be free to move a
@@ -13,18 +13,18 @@ const HOLD: Duration = Duration::from_secs(1);
 
 /// One worker's. If the host refuses, it goes without.
 #[derive(Default)]
-pub(crate) struct Anchor {
-    /// While it is down: the cores that the worker had before, and until when it stays.
-    down: Option<(CpuSet, Duration)>,
+pub(super) struct Affinity {
+    /// While it is held: the cores that the worker had before, and until when it stays.
+    held: Option<(CpuSet, Duration)>,
 }
 
-impl Anchor {
+impl Affinity {
     /// Holds this thread to its core for a while, if the node has exactly one for each worker.
     pub fn hold(&mut self, worker: usize, workers: usize, now: Duration) {
-        if let Some((_, until)) = &mut self.down {
+        if let Some((_, until)) = &mut self.held {
             *until = now + HOLD;
         } else if let Ok(all) = sched_getaffinity(None) {
-            self.down = Some((all, now + HOLD));
+            self.held = Some((all, now + HOLD));
             let core = (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).nth(worker);
             if let Some(core) = core.filter(|_| all.count() as usize == workers) {
                 let mut own = CpuSet::new();
@@ -34,8 +34,8 @@ impl Anchor {
         }
     }
 
-    pub fn weigh_if_due(&mut self, now: Duration) {
-        if let Some((all, _)) = self.down.take_if(|(_, until)| now >= *until) {
+    pub fn release_if_due(&mut self, now: Duration) {
+        if let Some((all, _)) = self.held.take_if(|(_, until)| now >= *until) {
             let _ = sched_setaffinity(None, &all);
         }
     }

@@ -1,9 +1,9 @@
-//! Keeping a short wait on one core.
+//! The poll lease, which keeps a short wait on one core.
 //!
 //! When a vCPU waits for an answer, whichever idle worker came first would read it, and another might then run the
-//! vCPU. Each such move takes longer than the slice. So the worker that ran it has *dibs*: for as long as it keeps
-//! saying so, the other idle workers leave the lanes and the tasks alone. Dibs lapse within microseconds, so one that
-//! is busy or has lost its core holds nobody up.
+//! vCPU. Each such move takes longer than the slice. So the worker that ran it takes a *lease*: for as long as it
+//! renews that, the other idle workers leave the lanes and the tasks alone. The lease lapses within microseconds, so a
+//! holder that is busy or has lost its core holds nobody up.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,26 +15,27 @@ const TERM: Duration = Duration::from_micros(14);
 const RENEWAL: Duration = Duration::from_micros(3);
 const WORKER_BITS: u32 = 10;
 
-/// Who has them, and since when in microseconds. Updates may race.
+/// Who has the lease, and since when in microseconds. Updates may race.
 #[derive(Default)]
 #[repr(align(128))]
-pub(crate) struct Dibs(AtomicU64);
+pub struct PollLease(AtomicU64);
 
-impl Dibs {
+impl PollLease {
     /// A worker's vCPU has just begun to wait.
-    pub fn call(&self, worker: usize, now: Duration) {
+    pub fn take(&self, worker: usize, now: Duration) {
         self.0.store((now.as_micros() as u64) << WORKER_BITS | tag(worker), Relaxed);
     }
 
-    /// That worker still waits, and keeps them unless another has called them since.
+    /// That worker still waits, and keeps the lease unless another has taken it since.
     pub fn renew(&self, worker: usize, now: Duration) {
         let (holder, since) = self.read();
         if holder == tag(worker) && now >= since + RENEWAL {
-            self.call(worker, now);
+            self.take(worker, now);
         }
     }
 
-    pub fn are_anothers(&self, worker: usize, now: Duration) -> bool {
+    /// Whether this worker should leave the lanes and the tasks alone.
+    pub fn is_anothers(&self, worker: usize, now: Duration) -> bool {
         let (holder, since) = self.read();
         holder != tag(worker) && now < since + TERM
     }

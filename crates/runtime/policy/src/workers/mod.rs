@@ -1,0 +1,15 @@
+//! Advice for a node's worker threads: how many there are, which of them polls the lanes, and when they sleep.
+//!
+//! The engine never sees any of this. The threads, and the system calls that follow the advice, are in `spanvm-node`.
+
+mod busy_poll;
+mod dedicated_poller;
+mod neighbours;
+mod poll_lease;
+mod throttle;
+
+pub use busy_poll::{AdaptiveSpin, BusyPollWindow};
+pub use dedicated_poller::{Doorbells, PollerDemand};
+pub use neighbours::Neighbours;
+pub use poll_lease::PollLease;
+pub use throttle::Throttle;
