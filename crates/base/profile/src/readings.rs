@@ -24,6 +24,8 @@ pub struct Readings {
     pub peak_ram_pages: u64,
     /// The pages that it holds on disk, for want of RAM.
     pub spilled_pages: u64,
+    /// The most that it has held there.
+    pub peak_spilled_pages: u64,
     /// How often it has granted the busiest of its home pages for writing, at most.
     pub busiest_page_transfers: u64,
     /// The same for reading.

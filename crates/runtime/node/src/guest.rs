@@ -141,6 +141,7 @@ impl Guest {
     /// This node's dials.
     pub fn readings(&self) -> Readings {
         let mut readings = Readings { vcpu_nanos: self.timesheet.read(), ..self.engine.readings() };
+        readings.peak_spilled_pages = self.engine.status().counters.peak_spilled_pages;
         readings.counts += &self.host.traffic.read();
         readings.counts +=
             &[(Count::DedicatedPolls, self.host.workers.dedicated_polls())].into_iter().collect();

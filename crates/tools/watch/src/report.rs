@@ -84,6 +84,8 @@ pub struct Dials {
     pub peak_ram_bytes: u64,
     /// What it holds on disk, for want of RAM.
     pub spilled_bytes: u64,
+    /// The most that it has held there.
+    pub peak_spilled_bytes: u64,
     /// The most that it has yet to rebuild or to seed.
     pub rebuild_bytes: u64,
     /// The peak resident size of its process.
@@ -222,6 +224,7 @@ impl From<&Usage> for Dials {
             ram_bytes: in_bytes(readings.ram_pages),
             peak_ram_bytes: in_bytes(readings.peak_ram_pages),
             spilled_bytes: in_bytes(readings.spilled_pages),
+            peak_spilled_bytes: in_bytes(readings.peak_spilled_pages),
             rebuild_bytes: in_bytes(readings.rebuild_pages),
             peak_resident_bytes: *peak_resident_bytes,
             counts: readings.counts.clone(),
