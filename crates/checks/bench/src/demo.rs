@@ -26,6 +26,7 @@ pub fn run(nodes: usize) -> Result<()> {
         node_memory_mib: None,
         pin_cores: None,
         added_round_trip_us: 0,
+        allow_hub: true,
         protect: true,
         crash: (nodes >= 3).then_some(crash),
         timeout: Duration::from_secs(3600),

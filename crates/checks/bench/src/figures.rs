@@ -1,12 +1,18 @@
 //! What a benchmark reports: one flat set of named figures.
+//!
+//! A figure that rests on a failed run is NaN on its way here, and is printed as `null`.
 
 use std::collections::BTreeMap;
 
+use anyhow::{Result, ensure};
 use serde_json::Value;
 
 /// A benchmark's figures, by name.
 #[derive(Debug, Default)]
-pub struct Figures(BTreeMap<String, Value>);
+pub struct Figures {
+    values: BTreeMap<String, Value>,
+    failures: Vec<String>,
+}
 
 impl Figures {
     /// Prints a benchmark's seed, so that a run which fails can be repeated, and begins its figures.
@@ -20,7 +26,7 @@ impl Figures {
 
     /// Records a setting or a count.
     pub fn set(&mut self, name: impl Into<String>, value: impl Into<Value>) {
-        self.0.insert(name.into(), value.into());
+        self.values.insert(name.into(), value.into());
     }
 
     /// Records a measurement, to three decimal places.
@@ -34,19 +40,33 @@ impl Figures {
         self.measure(format!("{name}_worst_s"), seconds.iter().copied().fold(0.0, f64::max));
     }
 
-    /// Records a measurement if it is the first of its name, or if `worse` picks it over the one there.
+    /// Records a measurement if it is the first of its name, or if `worse` picks it over the one there. One that
+    /// is unknown is the worst of all.
     pub fn keep_worst(&mut self, name: &str, value: f64, worse: fn(f64, f64) -> f64) {
-        let so_far = self.0.get(name).and_then(Value::as_f64);
-        self.measure(name, so_far.map_or(value, |so_far| worse(so_far, value)));
+        let worst = match self.values.get(name).map(Value::as_f64) {
+            None => value,
+            Some(Some(so_far)) if !value.is_nan() => worse(so_far, value),
+            Some(_) => f64::NAN,
+        };
+        self.measure(name, worst);
     }
 
-    /// Prints the figures as a table, or as one line of JSON.
-    pub fn print(&self, json: bool) {
+    /// Records a run that gave no wrong answer, but does not count. The other figures stand.
+    pub fn fail(&mut self, why: String) {
+        eprintln!("FAILED: {why}");
+        self.failures.push(why);
+        self.set("failed", self.failures.join("; "));
+    }
+
+    /// Prints the figures as a table, or as one line of JSON. It is then an error if a run has failed.
+    pub fn print(&self, json: bool) -> Result<()> {
         if json {
-            println!("{}", serde_json::to_string(&self.0).expect("plain data can be serialized"));
+            println!("{}", serde_json::to_string(&self.values)?);
         } else {
-            self.0.iter().for_each(|(name, value)| println!("{name:<44} {value}"));
+            self.values.iter().for_each(|(name, value)| println!("{name:<44} {value}"));
         }
+        ensure!(self.failures.is_empty(), "{}", self.failures.join("; "));
+        Ok(())
     }
 }
 

@@ -6,12 +6,15 @@ use std::time::Duration;
 use clap::Args;
 
 use crate::built_guest;
-use crate::genome::SHORT_BASES;
+use crate::genome::{Genome, SHORT_BASES};
 use crate::spanvm::Spanvm;
 
-/// How much of the genome to use.
+/// Which genome to use, and how much of it.
 #[derive(Args, Debug)]
 pub struct Part {
+    /// The genome
+    #[arg(long, default_value = "pylori")]
+    pub genome: Genome,
     /// Use the first 400 kb of the genome. The bars are for all of it
     #[arg(long, conflicts_with = "length")]
     pub short: bool,
@@ -23,7 +26,7 @@ pub struct Part {
 /// What is measured, on which data, and how often.
 #[derive(Args, Debug)]
 pub struct Flags {
-    /// How much of the genome to use
+    /// Which genome to use, and how much of it
     #[command(flatten)]
     pub part: Part,
     /// How often each is measured

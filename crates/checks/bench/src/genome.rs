@@ -1,29 +1,45 @@
-//! The genome that every job assembles, and FASTA, the format that sequences are kept in.
+//! The genomes that the jobs assemble, and FASTA, the format that sequences are kept in.
 
 use std::fs::{self, File};
 use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
 use flate2::read::MultiGzDecoder;
 
 /// How much of the genome `--short` uses.
 pub const SHORT_BASES: usize = 400_000;
 
-const G27: &str = "/usr/share/doc/ragout/examples/H.Pylori/references/G27.fasta.gz";
+const EXAMPLES: &str = "/usr/share/doc/ragout/examples";
 const MIN_BASES: usize = 1000;
 
-/// The first `bases` of *H. pylori* G27, or all of it.
-pub fn load(bases: Option<usize>) -> Result<Vec<u8>> {
-    let mut text = Vec::new();
-    File::open(G27)
-        .and_then(|file| MultiGzDecoder::new(file).read_to_end(&mut text))
-        .with_context(|| format!("cannot read {G27}: install Debian's ragout-examples"))?;
-    let mut genome = parse_fasta(&text).concat();
-    let bases = bases.unwrap_or(genome.len());
-    ensure!((MIN_BASES..=genome.len()).contains(&bases), "choose {MIN_BASES} to {} bases", genome.len());
-    genome.truncate(bases);
-    Ok(genome)
+/// A genome from Debian's `ragout-examples`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Genome {
+    /// H. pylori G27, of 1.7 Mb
+    Pylori,
+    /// E. coli K-12 MG1655, of 4.6 Mb, whose assembly no node can hold even if it compresses
+    Coli,
+}
+
+impl Genome {
+    /// Its first `bases`, or all of it.
+    pub fn load(self, bases: Option<usize>) -> Result<Vec<u8>> {
+        let path = Path::new(EXAMPLES).join(match self {
+            Self::Pylori => "H.Pylori/references/G27.fasta.gz",
+            Self::Coli => "E.Coli/references/MG1655-K12.fasta.gz",
+        });
+        let mut text = Vec::new();
+        File::open(&path)
+            .and_then(|file| MultiGzDecoder::new(file).read_to_end(&mut text))
+            .with_context(|| format!("cannot read {}: install Debian's ragout-examples", path.display()))?;
+        let mut genome = parse_fasta(&text).concat();
+        let bases = bases.unwrap_or(genome.len());
+        ensure!((MIN_BASES..=genome.len()).contains(&bases), "choose {MIN_BASES} to {} bases", genome.len());
+        genome.truncate(bases);
+        Ok(genome)
+    }
 }
 
 /// The sequences of a FASTA file, in capitals.

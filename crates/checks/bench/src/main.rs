@@ -33,7 +33,7 @@ enum Command {
         #[arg(long, default_value_t = 4)]
         nodes: usize,
     },
-    /// Write 30× paired reads of H. pylori G27
+    /// Write 30× paired reads of a genome
     Reads {
         /// The FASTA file to write
         file: PathBuf,
@@ -54,24 +54,24 @@ enum Command {
 
 fn run(command: Command) -> Result<()> {
     match command {
-        Command::Assemble(options) => assemble::run(&options)?.print(options.flags.json),
-        Command::Cpu(options) => cpu::run(&options)?.print(options.flags.json),
-        Command::Storm(options) => storm::run(&options)?.print(options.flags.json),
-        Command::Fault(options) => fault::run(&options)?.print(options.flags.json),
-        Command::HotPage(options) => hot_page::run(&options)?.print(options.flags.json),
-        Command::Shootdown(options) => shootdown::run(&options)?.print(options.flags.json),
-        Command::Scale(options) => scale::run(&options)?.print(options.flags.json),
+        Command::Assemble(options) => assemble::run(&options)?.print(options.flags.json)?,
+        Command::Cpu(options) => cpu::run(&options)?.print(options.flags.json)?,
+        Command::Storm(options) => storm::run(&options)?.print(options.flags.json)?,
+        Command::Fault(options) => fault::run(&options)?.print(options.flags.json)?,
+        Command::HotPage(options) => hot_page::run(&options)?.print(options.flags.json)?,
+        Command::Shootdown(options) => shootdown::run(&options)?.print(options.flags.json)?,
+        Command::Scale(options) => scale::run(&options)?.print(options.flags.json)?,
         Command::Demo { nodes } => demo::run(nodes)?,
         Command::Reads { file, seed, part } => {
             let seed = seed.unwrap_or_else(|| rand::random::<u32>().into());
-            reads::write_file(&genome::load(part.bases())?, seed, &file)?;
+            reads::write_file(&part.genome.load(part.bases())?, seed, &file)?;
             println!("seed {seed}");
         }
         Command::Check { contigs, part } => {
             let contigs = KmerSet::new(&genome::read_fasta(&contigs)?);
             println!(
                 "ok: the contigs hold {}",
-                contigs.check_covers(&KmerSet::new(&[genome::load(part.bases())?]))?
+                contigs.check_covers(&KmerSet::new(&[part.genome.load(part.bases())?]))?
             );
         }
     }

@@ -8,8 +8,13 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
 const POLL: Duration = Duration::from_millis(5);
-/// How long a process has to clean up after itself before it is killed.
+/// How long a process has to clean up after itself before it is asked again, or killed.
 const GRACE: Duration = Duration::from_secs(20);
+
+/// A process was still running at its deadline.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} ran out of time")]
+pub(crate) struct TimedOut(String);
 
 pub(crate) struct Process {
     name: String,
@@ -61,21 +66,23 @@ impl Process {
 
     fn poll(&mut self) -> Result<Option<ExitStatus>> {
         let status = self.child.try_wait()?;
-        ensure!(status.is_some() || Instant::now() < self.deadline, "{} ran out of time", self.name);
+        ensure!(status.is_some() || Instant::now() < self.deadline, TimedOut(self.name.clone()));
         Ok(status)
     }
 }
 
 impl Drop for Process {
-    /// SIGTERM comes first, since `spanvm run` leaves its nodes running if it is killed outright.
+    /// `spanvm run` leaves its nodes running if it is killed outright. It passes one SIGTERM to its job, and stops
+    /// the guest at the second.
     fn drop(&mut self) {
-        if let Ok(None) = self.child.try_wait() {
-            let _ = kill_process(Pid::from_child(&self.child), Signal::TERM);
-            self.deadline = Instant::now() + GRACE;
-            if self.wait().is_err() {
-                let _ = self.child.kill();
-                let _ = self.child.wait();
+        for _ in 0..2 {
+            if let Ok(None) = self.child.try_wait() {
+                let _ = kill_process(Pid::from_child(&self.child), Signal::TERM);
+                self.deadline = Instant::now() + GRACE;
+                let _ = self.wait();
             }
         }
+        let _ = self.child.kill();
+        let _ = self.child.wait();
     }
 }

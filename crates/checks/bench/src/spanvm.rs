@@ -1,5 +1,6 @@
 //! A job on spanvm, started as a user would start it, and with a node's death on the way if that is asked for.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -13,6 +14,18 @@ use spanvm_job::Request;
 use crate::kernel_log;
 use crate::process::Process;
 use crate::state::State;
+
+/// The counts that say most about where a run's time went.
+const TELLING_COUNTS: [&str; 8] = [
+    "instructions",
+    "runahead_instructions",
+    "misses",
+    "line_misses",
+    "line_requests",
+    "urgent_bytes",
+    "pages_bytes",
+    "bulk_bytes",
+];
 
 /// A guest for `spanvm run` to start on this machine.
 #[derive(Clone, Debug)]
@@ -33,6 +46,8 @@ pub struct Spanvm {
     pub pin_cores: Option<usize>,
     /// How much longer every round trip between nodes is made.
     pub added_round_trip_us: u32,
+    /// Whether a node may be a hub.
+    pub allow_hub: bool,
     /// Whether protection is left on.
     pub protect: bool,
     /// A node's death on the way.
@@ -59,15 +74,37 @@ pub struct Summary {
     pub job_seconds: f64,
     instructions: u64,
     misses: u64,
+    counts: BTreeMap<String, u64>,
     nodes: Vec<NodeSummary>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
 struct NodeSummary {
     peak_resident_bytes: u64,
+    peak_spilled_bytes: u64,
 }
 
 impl Summary {
+    /// What the run in `folder` has left.
+    pub fn read(folder: &Path) -> Result<Self> {
+        Ok(serde_json::from_slice(&fs::read(folder.join("summary.json"))?)?)
+    }
+
+    /// Those of the telling counts that the run has, boot included.
+    pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        TELLING_COUNTS.into_iter().filter_map(|name| Some((name, *self.counts.get(name)?)))
+    }
+
+    /// The same in words.
+    pub fn spell_counts(&self) -> String {
+        Vec::from_iter(self.counts().map(|(name, count)| format!("{name}={count}"))).join(" ")
+    }
+
+    /// The most that any node has held on disk.
+    pub fn spilled_bytes(&self) -> u64 {
+        self.nodes.iter().map(|node| node.peak_spilled_bytes).max().unwrap_or(0)
+    }
+
     /// Misses per million guest instructions, boot included.
     pub fn misses_per_million(&self) -> f64 {
         self.misses as f64 * 1e6 / self.instructions.max(1) as f64
@@ -114,7 +151,7 @@ impl Spanvm {
         let stderr = fs::read(folder.join("stderr"))?;
         let stderr = String::from_utf8_lossy(&stderr);
         ensure!(status.success(), "{status}: {}", stderr.lines().last().unwrap_or("nothing on stderr"));
-        Ok(serde_json::from_slice(&fs::read(folder.join("summary.json"))?)?)
+        Summary::read(folder)
     }
 
     pub(crate) fn command(&self, request: &Request, folder: &Path) -> Command {
@@ -127,6 +164,10 @@ impl Spanvm {
         let added = Some(self.added_round_trip_us).filter(|&added| added > 0);
         command.args(added.map(|added| format!("--add-round-trip={added}")));
         command.args((!self.protect).then_some("--no-protect"));
+        if !self.allow_hub {
+            let without = std::env::var("SPANVM_WITHOUT").unwrap_or_default();
+            command.env("SPANVM_WITHOUT", format!("hub,{without}"));
+        }
         for input in &request.inputs {
             command.arg("--in").arg(input);
         }

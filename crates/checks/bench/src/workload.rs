@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use spanvm_job::Request;
 
+use crate::genome::Genome;
 use crate::kmers::{self, KmerSet};
 use crate::{built_guest, genome, name_of, reads};
 
@@ -40,7 +41,7 @@ pub enum Workload {
 impl Workload {
     /// The job that runs this on a sample, and leaves its results in `out`.
     pub fn request(self, sample: &Sample, threads: usize, out: &Path) -> Request {
-        let (command, answer) = self.command(threads);
+        let (command, answer) = self.command(sample, threads);
         let mut inputs = vec![sample.reads.clone()];
         inputs.extend((self == Self::Kmers).then(|| built_guest("kmers")));
         let command = ["bash", "-c", WRAPPER, "job", &command, answer].map(Into::into).into();
@@ -48,14 +49,18 @@ impl Workload {
     }
 
     /// The shell command, and the file in which it leaves its answer.
-    pub(crate) fn command(self, threads: usize) -> (String, &'static str) {
+    pub(crate) fn command(self, sample: &Sample, threads: usize) -> (String, &'static str) {
+        let filter = match sample.source {
+            Genome::Pylori => "64M",
+            Genome::Coli => "192M",
+        };
         match self {
             Self::Idba => (
                 format!("idba_ud -r reads.fa -o out --mink 31 --maxk 31 --num_threads {threads}"),
                 "out/contig.fa",
             ),
             Self::Abyss => (
-                format!("abyss-bloom-dbg -k 41 -b 64M --kc 3 -j {threads} reads.fa >contigs.fa"),
+                format!("abyss-bloom-dbg -k 41 -b {filter} --kc 3 -j {threads} reads.fa >contigs.fa"),
                 "contigs.fa",
             ),
             Self::Minia => (
@@ -102,17 +107,23 @@ pub struct Answer {
 
 /// Reads on disk, and the truth about them.
 pub struct Sample {
+    source: Genome,
     pub(crate) reads: PathBuf,
     pub(crate) genome: KmerSet,
     census: OnceCell<String>,
 }
 
 impl Sample {
-    /// Sequences the first `bases` of the genome, or all of it, into `folder`.
+    /// Sequences the first `bases` of *H. pylori*, or all of it, into `folder`.
     pub fn new(bases: Option<usize>, seed: u64, folder: &Path) -> Result<Self> {
-        let (genome, reads) = (genome::load(bases)?, folder.join("reads.fa"));
+        Self::of(Genome::Pylori, bases, seed, folder)
+    }
+
+    /// The same for any genome.
+    pub fn of(source: Genome, bases: Option<usize>, seed: u64, folder: &Path) -> Result<Self> {
+        let (genome, reads) = (source.load(bases)?, folder.join("reads.fa"));
         reads::write_file(&genome, seed, &reads)?;
-        Ok(Self { reads, genome: KmerSet::new(&[genome]), census: OnceCell::new() })
+        Ok(Self { source, reads, genome: KmerSet::new(&[genome]), census: OnceCell::new() })
     }
 
     fn census(&self) -> Result<&str> {

@@ -2,7 +2,7 @@
 
 use spanvm_bench::agreement::{Agreement, MAX_QEMU_SAMPLES};
 use spanvm_bench::assemble::evidence::{self, Contigs};
-use spanvm_bench::genome::{self, reverse_complement};
+use spanvm_bench::genome::{self, Genome, reverse_complement};
 use spanvm_bench::kmers::{KmerSet, census};
 use spanvm_bench::workload::Sample;
 use spanvm_bench::{kernel_log, reads};
@@ -10,7 +10,7 @@ use spanvm_bench::{kernel_log, reads};
 const BASES: usize = 50_000;
 
 fn genome() -> Vec<u8> {
-    genome::load(Some(BASES)).unwrap()
+    Genome::Pylori.load(Some(BASES)).unwrap()
 }
 
 fn reads(seed: u64) -> Vec<Vec<u8>> {

@@ -3,9 +3,12 @@
 //! Each job first runs on QEMU with RAM to spare. That run is not timed. Its peak sets the guest's RAM for the
 //! rest, and its contigs are one more sample of how much right answers differ. QEMU is timed only for the
 //! figures that compare with it.
+//!
+//! A run that is out of time, or that spills where it may not, fails by itself, and the others go on.
 
 pub mod evidence;
 mod options;
+mod report;
 mod trial;
 
 use std::path::Path;
@@ -13,13 +16,15 @@ use std::path::Path;
 use anyhow::Result;
 
 use crate::figures::Figures;
-use crate::in_scratch_folder;
+use crate::process::TimedOut;
 use crate::workload::Sample;
+use crate::{in_scratch_folder, name_of};
 pub use options::{Figure, Options};
 use trial::Trial;
 
 /// Runs the benchmark. A wrong answer is an error, and gives no figures.
 pub fn run(options: &Options) -> Result<Figures> {
+    options.check()?;
     in_scratch_folder(|folder| measure(options, folder))
 }
 
@@ -27,19 +32,21 @@ fn measure(options: &Options, folder: &Path) -> Result<Figures> {
     let seed = options.flags.seed;
     let mut figures = Figures::announce(seed, options.flags.runs);
     let bases = options.flags.part.bases();
-    let sample = Sample::new(bases, seed, folder)?;
+    let sample = Sample::of(options.flags.part.genome, bases, seed, folder)?;
+    figures.set("genome", name_of(options.flags.part.genome));
     figures.set("short", options.flags.part.short);
     figures.set("length", bases);
     figures.set("nodes", options.nodes);
     figures.set("cpus", options.cpus);
     figures.set("added_round_trip_us", options.add_round_trip);
     figures.set("protected", options.main_setup() == options::Setup::Protected);
-    for &workload in &options.jobs {
-        let mut trial = Trial::calibrate(options, workload, &sample, folder)?;
-        for round in 0..options.flags.runs {
-            trial.run_round(seed.wrapping_add(round.into()))?;
+    figures.set("only", options.only.map(name_of));
+    for &workload in options.jobs.iter().filter(|&&job| !options.figures(job).is_empty()) {
+        let mut trial = Trial::new(options, workload, &sample, folder);
+        match trial.run(&mut figures) {
+            Err(error) if error.is::<TimedOut>() => figures.fail(format!("{workload} timed out on QEMU")),
+            outcome => outcome?,
         }
-        trial.check_against_qemu(&mut figures)?;
         trial.report(&mut figures);
     }
     Ok(figures)

@@ -1,13 +1,16 @@
 //! The flags of `spanvm-bench assemble`. With none, it is the benchmark as defined.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
+use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 
 use crate::flags::Flags;
+use crate::genome::Genome;
 use crate::workload::Workload;
 
-/// What [`Setup::Delayed`] adds to every round trip.
+/// What [`Setup::Delayed`] and [`Setup::Tight`] add to every round trip.
 const DELAYED_US: u32 = 50;
 
 /// Which part of the benchmark to run, and in what shape.
@@ -16,13 +19,15 @@ pub struct Options {
     /// Only these jobs
     #[arg(long = "job", value_delimiter = ',', default_value = "idba,abyss,minia,kmers")]
     pub jobs: Vec<Workload>,
-    /// Only these figures
-    #[arg(
-        long = "figure",
-        value_delimiter = ',',
-        default_value = "vs-qemu,vs-one-node,protection,crash,delayed"
-    )]
+    /// Only these figures, and not all that are defined for the genome
+    #[arg(long = "figure", value_delimiter = ',')]
     pub figures: Vec<Figure>,
+    /// The guest's RAM, for all jobs or for each in turn. No run is then needed to find a job's peak
+    #[arg(long, value_delimiter = ',', value_name = "MIB", required_if_eq("only", "spanvm"))]
+    pub guest_mib: Vec<u64>,
+    /// Run on this alone. There are then no ratios, and contigs are checked against the genome only
+    #[arg(long)]
+    pub only: Option<Side>,
     /// The number of nodes
     #[arg(long, default_value_t = 10)]
     pub nodes: usize,
@@ -43,11 +48,20 @@ pub struct Options {
     pub flags: Flags,
 }
 
+/// One side of the comparison.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Side {
+    /// What is measured
+    Spanvm,
+    /// The yardstick
+    Qemu,
+}
+
 /// A figure that can be asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Figure {
-    /// `worst_vs_qemu`. QEMU runs once, untimed, for the other figures too, since it gives the right answer
-    #[value(alias = "worst_vs_qemu")]
+    /// `worst_vs_qemu` or `large_vs_qemu`. QEMU runs once, untimed, for the other figures too, since it gives the right answer
+    #[value(aliases = ["worst_vs_qemu", "large_vs_qemu", "resident_beyond_cap_mib"])]
     VsQemu,
     /// `worst_speedup_vs_one_node`
     #[value(alias = "worst_speedup_vs_one_node")]
@@ -61,6 +75,12 @@ pub enum Figure {
     /// `worst_delayed_vs_qemu`: with 50 µs added to every round trip
     #[value(alias = "worst_delayed_vs_qemu")]
     Delayed,
+    /// `large_tight_vs_qemu`: the same, with no hub
+    #[value(alias = "large_tight_vs_qemu")]
+    Tight,
+    /// `large_kmers_vs_qemu`: the same, for the k-mer counter alone
+    #[value(alias = "large_kmers_vs_qemu")]
+    Kmers,
 }
 
 /// One way to run a job on spanvm.
@@ -74,6 +94,8 @@ pub(super) enum Setup {
     Crash,
     /// As the main setup, on a slower network.
     Delayed,
+    /// The same, and no node may be a hub.
+    Tight,
 }
 
 impl fmt::Display for Setup {
@@ -84,6 +106,7 @@ impl fmt::Display for Setup {
             Self::OneNode => "one_node",
             Self::Crash => "crash",
             Self::Delayed => "delayed",
+            Self::Tight => "tight",
         })
     }
 }
@@ -94,34 +117,64 @@ impl Options {
         if self.no_protect || self.nodes < 3 { Setup::Unprotected } else { Setup::Protected }
     }
 
-    /// The setups that the chosen figures need, the main one first.
-    pub(super) fn setups(&self) -> Vec<Setup> {
-        let protected = self.main_setup() == Setup::Protected;
-        let others = [
-            (Figure::Protection, Setup::Unprotected, protected),
-            (Figure::VsOneNode, Setup::OneNode, self.nodes > 1),
-            (Figure::Crash, Setup::Crash, protected),
-            (Figure::Delayed, Setup::Delayed, self.nodes > 1),
-        ];
-        let wanted =
-            others.into_iter().filter(|(figure, _, possible)| *possible && self.figures.contains(figure));
-        [self.main_setup()].into_iter().chain(wanted.map(|(_, setup, _)| setup)).collect()
+    pub(super) fn check(&self) -> Result<()> {
+        let sizes = self.guest_mib.len();
+        ensure!(sizes <= 1 || sizes == self.jobs.len(), "give --guest-mib one size, or one for each job");
+        Ok(())
     }
 
-    pub(super) fn times_qemu(&self) -> bool {
-        self.figures.iter().any(|figure| matches!(figure, Figure::VsQemu | Figure::Delayed))
+    pub(super) fn is_large(&self) -> bool {
+        self.flags.part.genome == Genome::Coli
+    }
+
+    pub(super) fn given_guest_mib(&self, job: Workload) -> Option<u64> {
+        let mut sizes = self.guest_mib.iter().cycle().zip(&self.jobs);
+        sizes.find(|&(_, &sized)| sized == job).map(|(&mib, _)| mib)
+    }
+
+    /// The figures that a job is run for.
+    pub(super) fn figures(&self, job: Workload) -> Vec<Figure> {
+        use Figure::*;
+        match (&self.figures[..], self.is_large(), job == Workload::Kmers) {
+            ([], false, _) => vec![VsQemu, VsOneNode, Protection, Crash, Delayed],
+            ([], true, false) => vec![VsQemu, Tight],
+            ([], true, true) => vec![Kmers],
+            (chosen, _, is_kmers) => chosen.iter().copied().filter(|&one| one != Kmers || is_kmers).collect(),
+        }
+    }
+
+    /// The setups that a job's figures need, the main one first.
+    pub(super) fn setups(&self, job: Workload) -> BTreeSet<Setup> {
+        let (main, many) = (self.main_setup(), self.nodes > 1);
+        let needs = |figure| match figure {
+            _ if self.only == Some(Side::Qemu) => vec![],
+            Figure::Protection => vec![main, Setup::Unprotected],
+            Figure::VsOneNode if many => vec![main, Setup::OneNode],
+            Figure::Crash if main == Setup::Protected => vec![main, Setup::Crash],
+            Figure::Delayed if many => vec![Setup::Delayed],
+            Figure::Tight | Figure::Kmers if many => vec![Setup::Tight],
+            _ => vec![main],
+        };
+        self.figures(job).into_iter().flat_map(needs).collect()
+    }
+
+    pub(super) fn times_qemu(&self, job: Workload) -> bool {
+        let compares =
+            |figure| matches!(figure, Figure::VsQemu | Figure::Delayed | Figure::Tight | Figure::Kmers);
+        self.only.map_or_else(|| self.figures(job).into_iter().any(compares), |only| only == Side::Qemu)
     }
 
     pub(super) fn protects(&self, setup: Setup) -> bool {
         match setup {
             Setup::Protected | Setup::Crash => true,
             Setup::Unprotected | Setup::OneNode => false,
-            Setup::Delayed => self.protects(self.main_setup()),
+            Setup::Delayed | Setup::Tight => self.protects(self.main_setup()),
         }
     }
 
     pub(super) fn added_round_trip_us(&self, setup: Setup) -> u32 {
-        self.add_round_trip.saturating_add(if setup == Setup::Delayed { DELAYED_US } else { 0 })
+        let is_slower = matches!(setup, Setup::Delayed | Setup::Tight);
+        self.add_round_trip.saturating_add(if is_slower { DELAYED_US } else { 0 })
     }
 
     /// An eighth of the RAM plus 32 MiB on ten nodes. Other counts get the same margin over a share with parity.

@@ -1,4 +1,4 @@
-//! All the runs of one job, and the figures that come of them.
+//! All the runs of one job, and their checks.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -11,9 +11,11 @@ use tempfile::TempDir;
 
 use super::evidence::{self, Contigs};
 use super::options::{Options, Setup};
+use super::report::Report;
 use crate::agreement::Agreement;
 use crate::figures::{Figures, median};
 use crate::kmers::KmerSet;
+use crate::process::TimedOut;
 use crate::qemu::Qemu;
 use crate::spanvm::{Crash, Spanvm, Summary};
 use crate::workload::{Answer, Sample, Workload};
@@ -22,6 +24,10 @@ use crate::workload::{Answer, Sample, Workload};
 const AMPLE_MIB: u64 = 4096;
 /// With a small peak, a quarter is no room for the kernel. Only `--short` gets this low.
 const LEAST_MIB: u64 = 256;
+
+#[derive(Debug, thiserror::Error)]
+#[error("spilled {0} KiB of one node to disk")]
+struct Spilled(u64);
 
 pub(super) struct Trial<'a> {
     options: &'a Options,
@@ -32,6 +38,7 @@ pub(super) struct Trial<'a> {
     guest_mib: u64,
     qemu_seconds: Vec<f64>,
     qemu_contigs: Vec<KmerSet>,
+    /// The runs that count, for every setup that is wanted.
     summaries: BTreeMap<Setup, Vec<Summary>>,
     qemu_files: Vec<Contigs>,
     contigs: Vec<(KmerSet, Contigs)>,
@@ -40,43 +47,69 @@ pub(super) struct Trial<'a> {
 }
 
 impl<'a> Trial<'a> {
-    /// Sets the guest's RAM to the job's peak plus a quarter, rounded up to 64 MiB.
-    pub(super) fn calibrate(
-        options: &'a Options,
-        workload: Workload,
-        sample: &'a Sample,
-        folder: &Path,
-    ) -> Result<Self> {
-        let mut trial = Self {
+    pub(super) fn new(options: &'a Options, workload: Workload, sample: &'a Sample, folder: &Path) -> Self {
+        Self {
             options,
             workload,
             sample,
             folder: folder.join("run"),
-            guest_mib: AMPLE_MIB,
+            guest_mib: options.given_guest_mib(workload).unwrap_or(AMPLE_MIB),
             qemu_seconds: Vec::new(),
             qemu_contigs: Vec::new(),
-            summaries: BTreeMap::new(),
+            summaries: options.setups(workload).into_iter().map(|setup| (setup, Vec::new())).collect(),
             qemu_files: Vec::new(),
             contigs: Vec::new(),
             evidence: None,
-        };
-        let (_, answer) = trial.run_on_qemu()?;
-        trial.guest_mib = (answer.peak_mib * 5).div_ceil(4).next_multiple_of(64).max(LEAST_MIB);
-        eprintln!(
-            "{workload:<5} peaks at {} MiB, so the guest gets {} MiB",
-            answer.peak_mib, trial.guest_mib
-        );
-        Ok(trial)
+        }
+    }
+
+    /// Does every run and every check. It ends early with [`TimedOut`] only if QEMU is out of time.
+    pub(super) fn run(&mut self, figures: &mut Figures) -> Result<()> {
+        if self.options.guest_mib.is_empty() {
+            self.calibrate()?;
+        }
+        for round in 0..self.options.flags.runs {
+            self.run_round(self.options.flags.seed.wrapping_add(round.into()), figures)?;
+        }
+        if self.options.only.is_none() {
+            self.check_against_qemu(figures)?;
+        }
+        Ok(())
+    }
+
+    /// Sets the guest's RAM to the job's peak plus a quarter, rounded up to 64 MiB.
+    fn calibrate(&mut self) -> Result<()> {
+        let peak_mib = self.run_on_qemu()?.1.peak_mib;
+        self.guest_mib = (peak_mib * 5).div_ceil(4).next_multiple_of(64).max(LEAST_MIB);
+        eprintln!("{:<5} peaks at {peak_mib} MiB, so the guest gets {} MiB", self.workload, self.guest_mib);
+        Ok(())
     }
 
     /// Runs the job once on QEMU, if its time is wanted, and once in each setup.
-    pub(super) fn run_round(&mut self, seed: u64) -> Result<()> {
-        if self.options.times_qemu() {
+    fn run_round(&mut self, seed: u64, figures: &mut Figures) -> Result<()> {
+        let job = self.workload;
+        if self.options.times_qemu(job) {
             let (seconds, answer) = self.run_on_qemu()?;
-            eprintln!("{:<5} {:<11} {seconds:7.1} s; {}", self.workload, "qemu", answer.verdict);
+            eprintln!("{job:<5} {:<11} {seconds:7.1} s; {}", "qemu", answer.verdict);
             self.qemu_seconds.push(seconds);
         }
-        self.options.setups().into_iter().try_for_each(|setup| self.run_on_spanvm(setup, seed))
+        for setup in self.options.setups(job) {
+            if setup == Setup::Crash && self.summaries[&Setup::Protected].is_empty() {
+                figures.fail(format!("{job} {setup} was not run, since no run has shown when halfway is"));
+                continue;
+            }
+            match self.run_on_spanvm(setup, seed) {
+                Err(error) if error.is::<TimedOut>() => {
+                    if let Ok(summary) = Summary::read(&self.folder) {
+                        eprintln!("{job:<5} {setup:<11} until it was stopped: {}", summary.spell_counts());
+                    }
+                    figures.fail(format!("{job} {setup} timed out after {} s", self.options.flags.timeout));
+                }
+                Err(error) if error.is::<Spilled>() => figures.fail(format!("{job} {setup} {error}")),
+                outcome => outcome?,
+            }
+        }
+        Ok(())
     }
 
     /// Every run is a sample of the right answer.
@@ -110,11 +143,14 @@ impl<'a> Trial<'a> {
             summary.misses_per_million(),
             summary.resident_mib(),
         );
+        eprintln!("{:<17} {}", "", summary.spell_counts());
         guest.check_kernel_log(&self.folder)?;
-        self.summaries.entry(setup).or_default().push(summary);
         if let Some(kmers) = answer.contigs {
-            self.contigs.push((kmers, self.file(setup, self.summaries[&setup].len(), &out)?));
+            self.contigs.push((kmers, self.file(setup, self.contigs.len() + 1, &out)?));
         }
+        let spilled_kib = summary.spilled_bytes() >> 10;
+        ensure!(spilled_kib == 0 || !self.options.is_large(), Spilled(spilled_kib));
+        self.summaries.entry(setup).or_default().push(summary);
         Ok(())
     }
 
@@ -125,8 +161,8 @@ impl<'a> Trial<'a> {
 
     fn guest(&self, setup: Setup, seed: u64) -> Spanvm {
         let options = self.options;
-        let halfway =
-            || Duration::from_secs_f64(self.seconds(Setup::Protected).expect("it runs first") / 2.0);
+        let whole_s = || median(self.summaries[&Setup::Protected].iter().map(|run| run.job_seconds));
+        let halfway = || Duration::from_secs_f64(whole_s() / 2.0);
         Spanvm {
             program: options.flags.spanvm.clone(),
             image: options.flags.image.clone(),
@@ -136,6 +172,7 @@ impl<'a> Trial<'a> {
             node_memory_mib: options.node_memory_mib(self.guest_mib).filter(|_| setup != Setup::OneNode),
             pin_cores: Some(options.pin_cores).filter(|&cores| cores > 0),
             added_round_trip_us: options.added_round_trip_us(setup),
+            allow_hub: setup != Setup::Tight,
             protect: options.protects(setup),
             crash: (setup == Setup::Crash).then(|| Crash { after: halfway(), victim: seed as usize }),
             timeout: options.flags.timeout(),
@@ -148,8 +185,11 @@ impl<'a> Trial<'a> {
     }
 
     /// Samples QEMU until every run on spanvm is in [`Agreement`] with it.
-    pub(super) fn check_against_qemu(&mut self, figures: &mut Figures) -> Result<()> {
+    fn check_against_qemu(&mut self, figures: &mut Figures) -> Result<()> {
         let job = self.workload;
+        if self.qemu_contigs.is_empty() && !self.contigs.is_empty() {
+            self.run_on_qemu()?;
+        }
         while let Some((run, agreement)) = self.farthest_from_qemu() {
             self.keep_doubted_runs()?;
             if agreement.is_reached(run)? {
@@ -183,54 +223,8 @@ impl<'a> Trial<'a> {
     }
 
     pub(super) fn report(&self, figures: &mut Figures) {
-        let job = self.workload;
-        figures.set(format!("{job}_guest_mib"), self.guest_mib);
-        figures.set(format!("{job}_node_memory_mib"), self.options.node_memory_mib(self.guest_mib));
-        for (setup, runs) in &self.summaries {
-            let name = format!("{job}_{setup}");
-            figures.measure_times(&name, &runs.iter().map(|run| run.job_seconds).collect::<Vec<_>>());
-            let misses = median(runs.iter().map(Summary::misses_per_million));
-            figures.measure(format!("{name}_misses_per_million"), misses);
-            figures
-                .set(format!("{name}_peak_resident_mib"), runs.iter().flat_map(Summary::resident_mib).max());
-        }
-        let main = self.seconds(self.options.main_setup()).expect("the main setup has run");
-        // The counter is there to be right. The worst of the three assemblers is what counts.
-        let counts = job != Workload::Kmers;
-        if self.options.times_qemu() {
-            figures.measure_times(&format!("{job}_qemu"), &self.qemu_seconds);
-            figures.measure(format!("{job}_vs_qemu"), self.over_qemu(main));
-            if counts {
-                figures.keep_worst("worst_vs_qemu", self.over_qemu(main), f64::max);
-            }
-        }
-        if counts {
-            self.report_comparisons(main, figures);
-        }
-    }
-
-    fn report_comparisons(&self, main: f64, figures: &mut Figures) {
-        if let Some(one_node) = self.seconds(Setup::OneNode) {
-            figures.keep_worst("worst_speedup_vs_one_node", one_node / main, f64::min);
-        }
-        if let Some((protected, unprotected)) =
-            self.seconds(Setup::Protected).zip(self.seconds(Setup::Unprotected))
-        {
-            figures.keep_worst("protection_cost", protected / unprotected, f64::max);
-        }
-        if let Some(crashed) = self.seconds(Setup::Crash) {
-            figures.keep_worst("crash_cost_s", crashed - main, f64::max);
-        }
-        if let Some(delayed) = self.seconds(Setup::Delayed) {
-            figures.keep_worst("worst_delayed_vs_qemu", self.over_qemu(delayed), f64::max);
-        }
-    }
-
-    fn over_qemu(&self, seconds: f64) -> f64 {
-        seconds / median(self.qemu_seconds.iter().copied())
-    }
-
-    fn seconds(&self, setup: Setup) -> Option<f64> {
-        self.summaries.get(&setup).map(|runs| median(runs.iter().map(|run| run.job_seconds)))
+        let Self { options, workload, guest_mib, .. } = *self;
+        let (summaries, qemu_seconds) = (&self.summaries, &self.qemu_seconds);
+        Report { options, job: workload, guest_mib, summaries, qemu_seconds }.write(figures);
     }
 }

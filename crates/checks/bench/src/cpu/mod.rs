@@ -32,7 +32,7 @@ fn measure(options: &Options, folder: &Path) -> Result<Figures> {
         figures.set(format!("length_{cpus}"), bases);
         let folder = folder.join(cpus.to_string());
         fs::create_dir_all(&folder)?;
-        let sample = Sample::new(bases, seed, &folder)?;
+        let sample = Sample::of(options.flags.part.genome, bases, seed, &folder)?;
         for &job in &options.jobs {
             let mut case = Case::new(options, job, cpus, &sample, &folder);
             (0..options.flags.runs).try_for_each(|_| case.run_round())?;

@@ -79,6 +79,7 @@ fn start(
         node_memory_mib,
         pin_cores: Some(flags.machine(nodes, 1).pin_cores).filter(|&cores| cores > 0),
         added_round_trip_us: 0,
+        allow_hub: true,
         protect: true,
         crash: None,
         timeout: Duration::from_secs(flags.timeout),
