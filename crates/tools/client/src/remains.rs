@@ -34,6 +34,7 @@ pub(crate) fn fetch(
     let unread = salvage(&disk, origin, results)?;
     results.take_remarks().into_iter().for_each(say);
     unread.iter().for_each(say);
+    say("if the guest ended before it had synced a file, that file may be missing, short or partly zeros");
     if unread.is_empty() { Ok(()) } else { Err(Error::PartlySalvaged(unread.len())) }
 }
 
