@@ -149,7 +149,7 @@ fn translate(ops: &mut Ops, writes: bool) {
 /// Points `rcx` to the first tag whose low half is that of the line in `rdx`. Comparing all eight at once spares the
 /// host a branch that it cannot predict.
 fn find_way(ops: &mut Ops) {
-    const LOW_HALVES: i8 = 0b1000_1000_u8 as i8;
+    const LOW_HALVES: i32 = 0x5555;
     x64!(ops
         ; mov rax, QWORD Geometry::SCATTER as i64
         ; imul rax, rdx
@@ -160,16 +160,17 @@ fn find_way(ops: &mut Ops) {
         ; add rax, [rbp + at::LINE_TAGS]
         ; vmovd xmm0, edx
         ; vpshufd xmm0, xmm0, 0
-        ; vmovaps xmm1, [rax]
-        ; vmovaps xmm2, [rax + 32]
-        ; vshufps xmm1, xmm1, [rax + 16], LOW_HALVES
-        ; vshufps xmm2, xmm2, [rax + 48], LOW_HALVES
-        ; vpcmpeqd xmm1, xmm1, xmm0
-        ; vpcmpeqd xmm2, xmm2, xmm0
+        ; vpcmpeqd xmm1, xmm0, [rax]
+        ; vpcmpeqd xmm2, xmm0, [rax + 16]
         ; vpackssdw xmm1, xmm1, xmm2
+        ; vpcmpeqd xmm2, xmm0, [rax + 32]
+        ; vpcmpeqd xmm0, xmm0, [rax + 48]
+        ; vpackssdw xmm2, xmm2, xmm0
+        ; vpacksswb xmm1, xmm1, xmm2
         ; pmovmskb ecx, xmm1
+        ; and ecx, LOW_HALVES
+        ; jz >absent
         ; tzcnt ecx, ecx
-        ; jc >absent
         ; lea rcx, [rax + rcx * 4]
     );
 }

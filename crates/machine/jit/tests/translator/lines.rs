@@ -114,9 +114,17 @@ fn all_but_a_sample_of_the_hits_in_a_superpage_stay_in_translated_code() {
     ram.set(ROOT + 8 * (RAM_BASE >> 30), RAM_BASE >> 2 | 0xcf);
     ram.set(ROOT, (ROOT + 4096) >> 2 | 1);
     ram.set(ROOT + 4096, SUPERPAGE >> 2 | 0xc7);
-    let lines = LineCache::new(16 * PAGES as usize).unwrap();
+    let lines = LineCache::new(4 * PAGES as usize).unwrap();
     let addresses = || (0..PAGES).map(|number| SUPERPAGE + 4096 * number);
-    addresses().for_each(|address| add(&lines, line(address), Access::Write));
+    // Other lines take some ways of each set first, so that these are in all of them.
+    let others = || (0..2 * PAGES).map(LineNumber);
+    others().for_each(|other| _ = lines.reserve(other));
+    for address in addresses() {
+        while lines.reserve(line(address)).is_err() {
+            lines.release(others().find(|&other| lines.is_reserved(other)).unwrap());
+        }
+        lines.grant(line(address), Access::Write);
+    }
     let mut bus = Split::new(ram, SUPERPAGE, SUPERPAGE + (2 << 20) - 1, &lines);
     assert_eq!((bus.run(&translator(), &mut hart, &mut tlb), hart.x[26]), (Exit::Sbi, u64::MAX));
     assert!(addresses().map(|address| word(&lines, address)).eq((2..=PAGES + 1).rev()));

@@ -164,8 +164,10 @@ impl Ram {
     }
 
     pub fn take_line(&mut self, line: LineNumber, keep: Option<Access>) {
+        let held = self.cache().access(line);
         self.cache().restrict(line, keep);
         if self.cache().take_marks(line).is_written {
+            assert_eq!(held, Some(Access::Write), "line {line} was written");
             let bytes = self.cache().read(line);
             self.page(line.page()).frame.write(line.offset(), &bytes);
         }
