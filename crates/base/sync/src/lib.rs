@@ -5,9 +5,10 @@
 
 mod mutex;
 mod order;
+mod threads;
 mod world_lock;
 
-/// The atomics of code that is checked in every interleaving. `spanvm-interleavings` puts its own in their place.
+/// The atomics of code whose interleavings are checked. `spanvm-interleavings` puts its own in their place.
 pub use std::sync::atomic;
 
 pub use mutex::{Mutex, MutexGuard};

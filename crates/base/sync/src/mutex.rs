@@ -3,30 +3,9 @@
 //! They are held for microseconds, and waking a core that has gone idle can take a millisecond.
 
 use std::ops::{Deref, DerefMut};
-use std::{hint, thread};
 
 use crate::order::{Held, Level};
-
-/// A yield can cost a whole time slice of the host's, so the first comes only when the holder has probably lost its core.
-const TRIES_BEFORE_YIELD: u32 = 512;
-const TRIES_PER_YIELD: u32 = 64;
-/// About two milliseconds, on a core that has nothing else to do.
-const TRIES: u32 = TRIES_PER_YIELD * 1024;
-
-/// Tries `attempt` until it succeeds or has failed too often, and then resorts to `wait`.
-#[inline]
-pub(crate) fn poll_then<T>(mut attempt: impl FnMut() -> Option<T>, wait: impl FnOnce() -> T) -> T {
-    for tries in 1..TRIES {
-        match attempt() {
-            Some(done) => return done,
-            None if tries >= TRIES_BEFORE_YIELD && tries.is_multiple_of(TRIES_PER_YIELD) => {
-                thread::yield_now()
-            }
-            None => hint::spin_loop(),
-        }
-    }
-    wait()
-}
+use crate::threads::poll_then;
 
 /// A mutex with a place in the order of locks.
 #[derive(Debug)]

@@ -40,9 +40,9 @@ impl Held {
     #[track_caller]
     pub fn new(level: Level) -> Self {
         if cfg!(debug_assertions) {
-            let held = HELD.get();
+            let held = HELD.with(Cell::get);
             assert!(held >> level as u8 == 0, "a lock of level {level:?} is taken under levels {held:#b}");
-            HELD.set(held | 1 << level as u8);
+            HELD.with(|levels| levels.set(held | 1 << level as u8));
         }
         Self(level)
     }
@@ -52,7 +52,7 @@ impl Drop for Held {
     #[inline]
     fn drop(&mut self) {
         if cfg!(debug_assertions) {
-            HELD.set(HELD.get() & !(1 << self.0 as u8));
+            HELD.with(|levels| levels.set(levels.get() & !(1 << self.0 as u8)));
         }
     }
 }

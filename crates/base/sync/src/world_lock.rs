@@ -6,13 +6,13 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use crate::mutex::poll_then;
+use crate::atomic::AtomicBool;
+use crate::atomic::Ordering::{Relaxed, SeqCst};
 use crate::order::{Held, Level};
+use crate::threads::{self, poll_then};
 
 const REPLICAS: usize = 16;
 const HANDLE: &str = "a writer puts every handle back";
@@ -89,9 +89,7 @@ impl<T> WorldLock<T> {
     }
 
     fn own_replica(&self) -> &RwLock<Option<Arc<T>>> {
-        static THREADS: AtomicUsize = AtomicUsize::new(0);
-        thread_local!(static REPLICA: usize = THREADS.fetch_add(1, Relaxed) % REPLICAS);
-        &self.replicas[REPLICA.with(|&replica| replica)].0
+        &self.replicas[threads::own_number() % REPLICAS].0
     }
 }
 

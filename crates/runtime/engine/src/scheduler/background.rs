@@ -1,10 +1,9 @@
 //! The queue of background work: the pieces of staging an epoch and of committing it.
 
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
-
 use crossbeam_queue::SegQueue;
 use spanvm_policy::{Backlog, LastLook, Staffing};
+use spanvm_sync::atomic::AtomicUsize;
+use spanvm_sync::atomic::Ordering::Relaxed;
 
 use super::Task;
 

@@ -4,11 +4,10 @@
 //! a queue of its own. It steals from another's only when it has had nothing to do for a while, or to even them out.
 //! [Load control](LoadControl) may name one vCPU on a queue that is *preferred*, and gets most turns.
 
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
-
 use crossbeam_queue::SegQueue;
 use spanvm_policy::{Effort, LoadControl, Term};
+use spanvm_sync::atomic::Ordering::Relaxed;
+use spanvm_sync::atomic::{AtomicBool, AtomicUsize};
 
 use super::{Rank, Task};
 
