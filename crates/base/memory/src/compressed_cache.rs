@@ -1,4 +1,4 @@
-//! A compressed cache: compressed pages, in as few frames as will hold them.
+//! The compressed cache: pages without their zeros, in as few frames as will hold them.
 //!
 //! Pages of about one size share a *rack*, whose slots lie end to end over its frames. The last page moves into any
 //! slot that falls empty. So there are no holes, and a frame goes back to the pool as soon as it can.

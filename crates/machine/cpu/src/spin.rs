@@ -1,7 +1,7 @@
 //! Telling that a hart only waits for a word to change, when its code does not say so with `pause`.
 //!
 //! A spin is a short loop that stores nothing, and looks at the same addresses each time round. It may count
-//! its turns. A wrong guess changes only when the hart is run.
+//! its laps. A wrong guess changes only when the hart is run.
 
 use std::sync::atomic::AtomicBool;
 
@@ -15,8 +15,8 @@ const LONGEST_SPIN_INSTRUCTIONS: usize = 16;
 
 /// Runs a hart that has just reached its limit for a few more instructions, and returns [`Exit::Spin`] if it spins.
 pub fn run_looking_for_spin(hart: &mut Hart, tlb: &mut Tlb, bus: &mut impl Bus) -> Exit {
-    let mut two_turns = || Ok::<_, Exit>([turn(hart, tlb, bus)?, turn(hart, tlb, bus)?]);
-    match two_turns() {
+    let mut two_laps = || Ok::<_, Exit>([lap(hart, tlb, bus)?, lap(hart, tlb, bus)?]);
+    match two_laps() {
         Ok([first, second]) if first == second && first != 0 => Exit::Spin,
         Ok(_) => Exit::Limit,
         Err(exit) => exit,
@@ -24,7 +24,7 @@ pub fn run_looking_for_spin(hart: &mut Hart, tlb: &mut Tlb, bus: &mut impl Bus) 
 }
 
 /// Goes once round a loop that could be a spin, and returns a digest of the addresses that it looked at.
-fn turn(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus) -> Result<u64, Exit> {
+fn lap(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus) -> Result<u64, Exit> {
     static AT_ONCE: AtomicBool = AtomicBool::new(true);
     let (start, mut digest) = (hart.pc, 0u64);
     for _ in 0..LONGEST_SPIN_INSTRUCTIONS {

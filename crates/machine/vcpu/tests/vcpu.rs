@@ -1,4 +1,4 @@
-//! vCPUs that run one instruction at a time, with the test as their payload office.
+//! vCPUs that run one instruction at a time, while the test carries their messages.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;

@@ -1,4 +1,4 @@
-//! The saved vCPUs and devices that a node keeps: its own, and those of the nodes whose second it is.
+//! The saved vCPUs and devices that a node keeps: its own, and those of the nodes whose backup it is.
 //!
 //! Every epoch saves every part afresh. The committed set is kept until the next commit, through any number
 //! of views, since any of them may have to start from it.

@@ -3,7 +3,7 @@
 //! After its cut, a node sends a marker to every peer on the urgent and pages lanes. Then:
 //!
 //! - All markers on the pages lane: every writer has returned the epoch's pages, so they can be staged.
-//! - All markers on the urgent lane: every post that crossed the cut is here, so the checkpoint is complete.
+//! - All markers on the urgent lane: every vCPU message that crossed the cut is here, so the checkpoint is complete.
 //! - Pages and checkpoint sent: a marker follows them on the bulk lane.
 //! - All markers on the bulk lane: this node has all that it must keep, and reports the epoch staged.
 //!

@@ -402,7 +402,7 @@ fn tell_contributors(store: &Store, rebuild: &Rebuild, row: usize, message: &Mes
     out.extend(rebuild.contributors.iter().map(send));
 }
 
-/// Sends a page to the rebuild target of `only`, or to every rebuild target, unless it has had it. A page that is still owed has
+/// Sends a page to the rebuild target of `only`, or to all targets, unless they have had it. A page that is still owed has
 /// not been staged in this view, so its committed version is the one that the view started with.
 fn contribute(
     store: &Store,

@@ -1,8 +1,8 @@
 //! Rebuilding a lost slab in the place of its parity.
 //!
 //! The parity's holder is the slab's *rebuild target*. Each other slab of the stripe *contributes* each of its pages
-//! exactly once, as of the commit that the view started from: when the rebuild target asks, or just before that
-//! version would be forgotten. The rebuild target XORs them out, and when the last is in, the frame is the lost page.
+//! exactly once, as of the commit that the view started from: when the target asks, or just before that
+//! version would be forgotten. The target XORs them out, and when the last is in, the frame is the lost page.
 //!
 //! A contribution is of committed data, so it needs no undo. It cannot be made twice, so no new view may
 //! come until the rebuild is over.

@@ -1,4 +1,4 @@
-//! A shelf: deltas by key, compressed into the pool's frames, so that they count against the node's memory.
+//! A shelf: deltas by key, laid end to end in the pool's frames, so that they count against the node's memory.
 //!
 //! Each delta is a chain of small cells. One that is replaced gives its cells to the next, so a page that changes
 //! a thousand times in an epoch takes no more room than its last delta. Frames go back only all together.

@@ -7,7 +7,7 @@ use super::MASK_BYTES;
 /// The pairs of one byte of the mask.
 const GROUP_BYTES: usize = 16;
 
-/// For each such byte, the shuffle that compresses its group, and the one that decompresss it.
+/// For each such byte, the shuffle that compresses its group, and the one that decompresses it.
 static SHUFFLES: [[[u8; GROUP_BYTES]; 256]; 2] = shuffles();
 
 pub fn is_supported() -> bool {

@@ -25,7 +25,7 @@ const CODE_AFTER_BYTES: usize = 160;
 const MOST_INSTRUCTIONS: usize = 96;
 const WORD_BYTES: usize = 8;
 
-/// A hart on its way to a page.
+/// A hart's next instructions, on their way to a page's home.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delegation {
     /// How far it has got.

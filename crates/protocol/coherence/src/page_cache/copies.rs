@@ -52,7 +52,7 @@ impl<F: Copy> PageCache<F> {
         }
     }
 
-    /// Starts to compress a copy, if it is still here and has a frame. One that is busy keeps that.
+    /// Starts to compress a copy, if it is still here and has a frame. One that is busy keeps its frame.
     pub fn compress(&mut self, page: PageNumber, out: &mut Out<F>) {
         match self.held.get(&page).and_then(|held| held.frame) {
             Some(_) if self.busy.contains_key(&page) => self.keep_decompressed(page),

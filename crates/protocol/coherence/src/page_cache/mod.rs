@@ -71,7 +71,7 @@ pub enum Fate {
 pub enum HolderAction<F> {
     /// Ask the home for a page.
     Request { page: PageNumber, access: Access },
-    /// Cut the TLBs' TLB entries down to `keep`, then call [`PageCache::handle_unmapped`].
+    /// Cut the page's entries in these TLBs down to `keep`, then call [`PageCache::handle_unmapped`].
     Unmap { page: PageNumber, keep: Option<Access>, tlbs: TlbSet, reason: Reason },
     /// Tell the home. A copy that `is_written` goes with the message; one that keeps no access is freed.
     Release { page: PageNumber, is_written: bool, keep: Option<Access>, frame: Option<F>, reason: Reason },
@@ -137,7 +137,7 @@ type Keep = Option<Access>;
 type Out<F> = Vec<HolderAction<F>>;
 
 impl TlbSet {
-    /// The TLBs among the TLBs numbered below `count`.
+    /// Those of its TLBs whose numbers are below `count`.
     pub fn below(self, count: usize) -> impl Iterator<Item = TlbId> {
         let lowest_first = std::iter::successors(Some(self.0), |bits| Some(bits & bits.wrapping_sub(1)));
         let bits = lowest_first.take_while(|&bits| bits != 0).map(|bits| bits.trailing_zeros() as usize);
