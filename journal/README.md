@@ -7,6 +7,31 @@ spanvm as it was when the entry was written. Where later work overturned it, a n
 If you read only four, read [engine](engine.md), [page-directory](page-directory.md), [epochs](epochs.md) and
 [gather-or-spread](gather-or-spread.md).
 
+## Old words
+
+The code now uses the field's terms. Entries from before [that change](owners.md) keep the words that they were written with.
+
+| Then | Now |
+|---|---|
+| seat, occupant; bench; stint | vCPU slot, vCPU state; run queue; quantum |
+| favourite; hasty | the vCPU that load control prefers; boosted |
+| letter, post; note | vCPU message; vCPU request |
+| gate, hinge | stop-the-world lock |
+| holdings; vault | page cache; home store |
+| attic; packed (of a page); loan | compressed cache; compressed; temporary frame |
+| run; scout; foresight; warmth, embers | stride prefetch; runahead; write predictor; working set |
+| visit; lobby; turn (on a page), crowd | delegation; wait queue; time-slicing a hot page |
+| second; teller; heir | backup; aggregator; rebuild target |
+| respite; chores; debris | recovery grace; background work; deferred free |
+| credit (of a lane) | room in the lane. *Credit* is now only room for undo that a home gives in advance. |
+| crew; usher; anchor; nudge | worker pool; dedicated poller; affinity; doorbell |
+| patience; vigil; dibs | adaptive spin; busy-poll window; poll lease |
+| packed (of a host); crowded (of a node); ration | oversubscribed; CPU-bound; throttle |
+| riding; doorman, keeper | multiplexing; acceptor, connection manager |
+
+The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pages` and `usherings` are now `delegations`, `time_slices`,
+`temporary_frames`, `vcpu_messages`, `runahead_pages`, `working_set_pages` and `dedicated_polls`.
+
 ## The CPU
 
 | | |
@@ -26,6 +51,7 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | | |
 |---|---|
 | [engine](engine.md) | One body of code for the node and the simulator. |
+| [owners](owners.md) | Dividing the engine among owners, with its heuristics apart. |
 | [page-directory](page-directory.md) | One writer or many readers, with four messages. |
 | [metadata](metadata.md) | What a touched page costs its home. |
 | [eviction](eviction.md) | Which copy leaves a full cache. |
@@ -120,6 +146,7 @@ If you read only four, read [engine](engine.md), [page-directory](page-directory
 | [testing-the-translator](testing-the-translator.md) | Judging the translator by the interpreter. |
 | [litmus](litmus.md) | Making tests of memory ordering race. |
 | [exhaustive-checks](exhaustive-checks.md) | Visiting every state of the protocols. |
+| [interleavings](interleavings.md) | Checking the code in which threads meet. |
 | [fuzzing](fuzzing.md) | Everything that reads input. |
 | [reach](reach.md) | Showing that the fault tests reach what they claim to. |
 | [narrowed-tests](narrowed-tests.md) | Tests that still passed, but had come to check less. |
