@@ -13,7 +13,7 @@ use crate::mmu::offset_of;
 const MOST_LINES: usize = 4096;
 const MOST_COPIED_PAGES: usize = 64;
 /// A page is copied once so many of its lines have been.
-const LINES_BEFORE_COPY: u32 = 4;
+const LINES_BEFORE_COPY: u32 = 6;
 
 /// The hash table is probed linearly, and is never more than half full.
 pub(crate) const SLOTS: usize = 2 * MOST_LINES;

@@ -65,7 +65,7 @@ pub enum Want {
 
 /// One vCPU's runahead. It may be replaced by a new one at any time.
 ///
-/// From the start of a pass to the end of its last round it takes up to 2 MiB, and otherwise a few kilobytes.
+/// From the start of a pass to the end of its last round it takes up to 2.5 MiB, and otherwise a few kilobytes.
 pub struct Runahead {
     options: RunaheadOptions,
     policy: Policy,
@@ -124,10 +124,6 @@ impl Runahead {
             self.stop();
             return false;
         };
-        if speculation.rounds == 0 {
-            // The latest goes first, so that a find is credited to the miss just before it.
-            speculation.resumptions.make_contiguous().reverse();
-        }
         speculation.rounds += 1;
         (self.stage, self.began) =
             (Stage::Round { left: speculation.resumptions.len() }, self.hart.retired());

@@ -14,7 +14,7 @@ use crate::hart::{Hart, Reservation};
 use crate::instruction::Register;
 use crate::mmu::{Mmu, offset_of};
 
-const STACK_BYTES: usize = 256;
+const STACK_BYTES: usize = 512;
 
 /// A hart at an instruction whose line was absent.
 pub(super) struct Resumption {

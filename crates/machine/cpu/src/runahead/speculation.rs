@@ -13,7 +13,7 @@ use super::resumption::Resumption;
 use super::sites::Sites;
 use crate::{Exit, Hart};
 
-/// A pass ends when it has saved so many, which take about a megabyte.
+/// A pass ends when it has saved so many, which take about 1.6 MiB.
 const MOST_RESUMPTIONS: usize = 2048;
 const MOST_WANTED_PAGES: usize = 64;
 
@@ -27,7 +27,8 @@ pub(crate) struct Speculation {
     pub(super) buffer: StoreBuffer,
     pub(super) wanted: Vec<Want>,
     wanted_pages: Vec<PageNumber>,
-    /// A round takes its own from the front, and adds the next round's at the back.
+    /// The latest come first, so that a find is credited to the miss just before it. A round takes its own from the
+    /// front, and adds the next round's at the back.
     pub(super) resumptions: VecDeque<Resumption>,
     /// They are on loan from the [`Runahead`](super::Runahead).
     pub(super) sites: Sites,
@@ -74,7 +75,12 @@ impl Speculation {
     /// A line has been guessed for the hart's next instruction. Returns an exit if the hart is not to go on.
     pub fn handle_guess(&mut self, hart: &Hart) -> Option<Exit> {
         if let Some(reach) = self.sites.handle_miss(hart.pc) {
-            self.resumptions.push_back(Resumption::save(hart, self.last_guess.0, reach, &self.buffer));
+            let resumption = Resumption::save(hart, self.last_guess.0, reach, &self.buffer);
+            if self.rounds == 0 {
+                self.resumptions.push_front(resumption)
+            } else {
+                self.resumptions.push_back(resumption)
+            }
         }
         (self.rounds > 0 || self.resumptions.len() == MOST_RESUMPTIONS).then_some(Self::FOUND)
     }
