@@ -68,15 +68,14 @@ impl Mmu<'_> {
         }
     }
 
-    /// The copy of an address's page, which is made now if the node has the whole page.
-    pub(super) fn copy_of_page(&mut self, address: u64) -> Option<Frame> {
-        if let Some(copy) = self.speculation().buffer.page(address) {
-            return Some(copy);
+    /// Copies an address's page, if the node has all of it.
+    pub(super) fn copy_page(&mut self, address: u64) {
+        if self.speculation().buffer.page(address).is_none()
+            && let Ok(Sight::Page(frame, translation)) = self.look(address)
+        {
+            self.note_first_store(address, translation);
+            self.speculation().buffer.copy_page(address, frame);
         }
-        let Ok(Sight::Page(frame, translation)) = self.look(address) else { return None };
-        self.note_first_store(address, translation);
-        let copy = self.speculation().buffer.copy_page(address, frame)?;
-        Some(self.show_copy(address, copy).frame)
     }
 
     fn spot_in_whole_page(
@@ -171,7 +170,7 @@ impl Mmu<'_> {
     }
 
     pub(crate) fn speculation(&mut self) -> &mut Speculation {
-        self.tlb.speculation().expect("the hart is running ahead")
+        super::speculation(self.tlb)
     }
 }
 

@@ -27,7 +27,8 @@ use crate::instruction::Register;
 use crate::mmu::Mmu;
 use crate::{Bus, Exit, Hart, Tlb};
 use policy::Policy;
-use sites::{Find, Sites};
+use resumption::STACK_BYTES;
+use sites::{Exploration, Sites};
 pub(crate) use speculation::Speculation;
 
 /// What a miss that blocks the real hart is taken to cost, in instructions.
@@ -119,14 +120,15 @@ impl Runahead {
     /// Begins a round, now that what was wanted has come. Says no if there is nothing more to look for.
     pub fn resume(&mut self) -> bool {
         self.end_stage();
-        let goes_on = |last: &&mut Speculation| !last.resumptions.is_empty() && last.rounds < MOST_ROUNDS;
+        let goes_on =
+            |last: &&mut Speculation| !last.resumptions.queue.is_empty() && last.rounds < MOST_ROUNDS;
         let Some(speculation) = self.speculation.as_deref_mut().filter(goes_on) else {
             self.stop();
             return false;
         };
         speculation.rounds += 1;
         (self.stage, self.began) =
-            (Stage::Round { left: speculation.resumptions.len() }, self.hart.retired());
+            (Stage::Round { left: speculation.resumptions.queue.len() }, self.hart.retired());
         true
     }
 
@@ -223,7 +225,8 @@ fn run_pass(
             return retired >= ends_at;
         }
         // A resumption takes its stack from there.
-        mmu.copy_of_page(hart.get(Register::SP));
+        mmu.copy_page(hart.get(Register::SP));
+        mmu.copy_page(hart.get(Register::SP).wrapping_add(STACK_BYTES as u64 - 1));
         if core.run(ends_at.min(stop) - retired, attention) != Exit::Limit {
             return true;
         }
@@ -248,21 +251,25 @@ fn take_in_lines(Assist { hart, tlb, bus }: Assist, resumptions: usize) {
         mmu.speculation().drain();
     }
     for number in 0..resumptions {
-        let address = mmu.speculation().resumptions[number].address;
+        let address = mmu.speculation().resumptions.queue[number].miss.address;
         mmu.take_in(address);
     }
 }
 
 fn run_resumption(core: &mut impl Core) {
     static NEVER: AtomicBool = AtomicBool::new(false);
-    let Assist { hart, tlb, bus } = core.assist();
-    let (before, mut mmu) = (hart.retired(), Mmu::new(hart, tlb, bus));
-    let resumption = mmu.speculation().resumptions.pop_front().expect("the round has one left");
-    resumption.restore(hart, &mut mmu);
-    let has_found = core.run(resumption.reach.instructions, &NEVER) == Speculation::FOUND;
     let Assist { hart, tlb, .. } = core.assist();
-    if let Some(speculation) = tlb.speculation().filter(|_| resumption.reach.explores) {
-        let find = Find { after_instructions: hart.retired() - before, line: speculation.last_guess.1 };
-        speculation.sites.handle_exploration(resumption.pc, has_found.then_some(find));
+    let (before, Speculation { resumptions, buffer, .. }) = (hart.retired(), speculation(tlb));
+    let from = resumptions.restore_next(hart, buffer).expect("the round has one left");
+    let has_found = core.run(from.reach.instructions, &NEVER) == Speculation::FOUND;
+    if from.reach.explores {
+        let Assist { hart, tlb, .. } = core.assist();
+        let Speculation { sites, last_miss, .. } = speculation(tlb);
+        let find = has_found.then_some((hart.retired() - before, last_miss.line));
+        sites.handle_exploration(Exploration { pc: from.pc, line: from.miss.line, find });
     }
+}
+
+fn speculation(tlb: &mut Tlb) -> &mut Speculation {
+    tlb.speculation().expect("the hart is running ahead")
 }

@@ -4,50 +4,86 @@
 //! every link would cost as many passes as the longest chain has. Instead the registers and the top of the stack are
 //! saved at each miss, and when its line has come the hart runs on from there, as far as the next miss.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
-use spanvm_units::PAGE_BYTES;
+use spanvm_units::{LineNumber, PAGE_BYTES};
 
 use super::buffer::StoreBuffer;
 use super::sites::Reach;
 use crate::hart::{Hart, Reservation};
 use crate::instruction::Register;
-use crate::mmu::{Mmu, offset_of};
+use crate::mmu::offset_of;
 
-const STACK_BYTES: usize = 512;
+/// A key that a caller has on its stack must be among them.
+pub(super) const STACK_BYTES: usize = 512;
 
-/// A hart at an instruction whose line was absent.
-pub(super) struct Resumption {
-    x: [u64; 32],
-    pub pc: u64,
-    /// What the instruction missed.
+/// An access whose line was absent.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Miss {
+    /// Its virtual address, and its line unless a page table was absent.
     pub address: u64,
+    pub line: Option<LineNumber>,
+}
+
+/// A hart at a miss.
+#[derive(Clone, Copy)]
+pub(super) struct Resumption {
+    pub pc: u64,
+    pub miss: Miss,
     pub reach: Reach,
+    /// Which of the [`Resumptions::states`] is its own.
+    state: usize,
+}
+
+struct State {
+    x: [u64; 32],
     /// From the stack pointer up, and how much of that was to be had.
     stack: [u8; STACK_BYTES],
     stack_bytes: usize,
 }
 
-impl Resumption {
-    #[inline]
-    pub fn save(hart: &Hart, address: u64, reach: Reach, buffer: &StoreBuffer) -> Self {
-        let mut saved = Self { x: hart.x, pc: hart.pc, address, reach, stack: [0; _], stack_bytes: 0 };
+#[derive(Default)]
+pub(super) struct Resumptions {
+    /// The latest come first, so that a find is credited to the miss just before it. A round takes its own from the
+    /// front, and adds the next round's at the back.
+    pub queue: VecDeque<Resumption>,
+    /// They are too large to move about. A round saves into the one that it has just restored, which is in the cache.
+    states: Vec<State>,
+    free: Vec<usize>,
+}
+
+impl Resumptions {
+    pub fn save(&mut self, hart: &Hart, miss: Miss, reach: Reach, buffer: &StoreBuffer) -> Resumption {
+        let number = self.free.pop().unwrap_or_else(|| {
+            self.states.push(State { x: [0; _], stack: [0; _], stack_bytes: 0 });
+            self.states.len() - 1
+        });
+        let state = &mut self.states[number];
+        (state.x, state.stack_bytes) = (hart.x, 0);
         for (address, part) in stack_parts(hart.get(Register::SP), STACK_BYTES) {
             let Some(copy) = buffer.page(address) else { break };
-            saved.stack_bytes = part.end;
-            copy.read(offset_of(address), &mut saved.stack[part]);
+            state.stack_bytes = part.end;
+            copy.read(offset_of(address), &mut state.stack[part]);
         }
-        saved
+        Resumption { pc: hart.pc, miss, reach, state: number }
     }
 
-    /// The rest of memory stays as it is, which is only a guess.
-    pub fn restore(&self, hart: &mut Hart, mmu: &mut Mmu) {
-        (hart.x, hart.pc, hart.reservation, hart.csrs.sie) = (self.x, self.pc, Reservation::NONE, 0);
-        for (address, part) in stack_parts(hart.get(Register::SP), self.stack_bytes) {
-            if let Some(copy) = mmu.copy_of_page(address) {
-                copy.write(offset_of(address), &self.stack[part]);
-            }
+    pub fn clear(&mut self) {
+        self.free.extend(self.queue.drain(..).map(|resumption| resumption.state));
+    }
+
+    /// Restores the first in the queue. The rest of memory stays as it is, which is only a guess.
+    pub fn restore_next(&mut self, hart: &mut Hart, buffer: &StoreBuffer) -> Option<Resumption> {
+        let resumption = self.queue.pop_front()?;
+        let state = &self.states[resumption.state];
+        (hart.x, hart.pc, hart.reservation, hart.csrs.sie) = (state.x, resumption.pc, Reservation::NONE, 0);
+        for (address, part) in stack_parts(hart.get(Register::SP), state.stack_bytes) {
+            let copy = buffer.page(address).expect("a page's copy lasts for all the rounds");
+            copy.write(offset_of(address), &state.stack[part]);
         }
+        self.free.push(resumption.state);
+        Some(resumption)
     }
 }
 

@@ -28,12 +28,13 @@ pub(super) struct Reach {
     pub explores: bool,
 }
 
-/// A miss that an exploration has come to.
-#[derive(Clone, Copy)]
-pub(super) struct Find {
-    pub after_instructions: u64,
-    /// It is not known if a page table is missing.
+/// A line is not known if a page table was absent.
+pub(super) struct Exploration {
+    /// The miss that it started from.
+    pub pc: u64,
     pub line: Option<LineNumber>,
+    /// The miss that it came to, after so many instructions.
+    pub find: Option<(u64, Option<LineNumber>)>,
 }
 
 #[derive(Default)]
@@ -41,7 +42,7 @@ pub(super) struct Sites {
     /// By the address of the instruction.
     sites: FxHashMap<u64, Site>,
     /// The explorations since the last pass began.
-    unproven: Vec<(u64, Option<Find>)>,
+    unproven: Vec<Exploration>,
 }
 
 #[derive(Default)]
@@ -67,18 +68,18 @@ impl Sites {
         site.best_reach.map(|instructions| Reach { instructions, explores: false })
     }
 
-    pub fn handle_exploration(&mut self, pc: u64, find: Option<Find>) {
-        self.unproven.push((pc, find));
+    pub fn handle_exploration(&mut self, exploration: Exploration) {
+        self.unproven.push(exploration);
     }
 
-    /// Learns from the explorations, now that the real hart has passed them. `is_used` may not know.
+    /// Learns from those explorations whose start the real hart has passed. `is_used` may not know.
     pub fn learn(&mut self, is_used: impl Fn(LineNumber) -> Option<bool>) {
-        let is_of_use = |find: &Find| {
-            find.line.and_then(&is_used).unwrap_or(find.after_instructions <= PLAUSIBLE_INSTRUCTIONS)
-        };
-        for (pc, find) in self.unproven.drain(..) {
-            if let Some(site) = self.sites.get_mut(&pc) {
-                site.learn(find.filter(is_of_use).map(|find| find.after_instructions));
+        let is_used = |line: Option<LineNumber>| line.and_then(&is_used);
+        for Exploration { pc, line, find } in self.unproven.drain(..) {
+            if let Some(site) = self.sites.get_mut(&pc).filter(|_| is_used(line) != Some(false)) {
+                let find = find
+                    .filter(|&(distance, line)| is_used(line).unwrap_or(distance <= PLAUSIBLE_INSTRUCTIONS));
+                site.learn(find.map(|(distance, _)| distance));
             }
         }
     }

@@ -4,12 +4,12 @@ use std::collections::VecDeque;
 use std::mem;
 use std::sync::Mutex;
 
-use spanvm_units::{Access, LineNumber, PageNumber};
+use spanvm_units::{Access, PageNumber};
 
 use super::Want;
 use super::buffer::{Origin, Slots, StoreBuffer};
 use super::policy::Guess;
-use super::resumption::Resumption;
+use super::resumption::{Miss, Resumptions};
 use super::sites::Sites;
 use crate::{Exit, Hart};
 
@@ -27,9 +27,7 @@ pub(crate) struct Speculation {
     pub(super) buffer: StoreBuffer,
     pub(super) wanted: Vec<Want>,
     wanted_pages: Vec<PageNumber>,
-    /// The latest come first, so that a find is credited to the miss just before it. A round takes its own from the
-    /// front, and adds the next round's at the back.
-    pub(super) resumptions: VecDeque<Resumption>,
+    pub(super) resumptions: Resumptions,
     /// They are on loan from the [`Runahead`](super::Runahead).
     pub(super) sites: Sites,
     /// How many have begun.
@@ -38,8 +36,7 @@ pub(crate) struct Speculation {
     pub frees_locks: bool,
     /// Whether it has lately come to a new line of a page that the node lacks.
     pub(super) has_touched_lines: bool,
-    /// The virtual address of the last guess, and its line unless a page table was missing.
-    pub(super) last_guess: (u64, Option<LineNumber>),
+    pub(super) last_miss: Miss,
 }
 
 impl Speculation {
@@ -69,20 +66,17 @@ impl Speculation {
     /// Puts a guess in the place of a line that is absent.
     pub(super) fn guess(&mut self, address: u64, origin: Option<Origin>, access: Access) {
         self.buffer.add_line(address, &self.guess.bytes(), origin, access);
-        self.last_guess = (address, origin.map(|origin| origin.line));
+        self.last_miss = Miss { address, line: origin.map(|origin| origin.line) };
     }
 
     /// A line has been guessed for the hart's next instruction. Returns an exit if the hart is not to go on.
     pub fn handle_guess(&mut self, hart: &Hart) -> Option<Exit> {
         if let Some(reach) = self.sites.handle_miss(hart.pc) {
-            let resumption = Resumption::save(hart, self.last_guess.0, reach, &self.buffer);
-            if self.rounds == 0 {
-                self.resumptions.push_front(resumption)
-            } else {
-                self.resumptions.push_back(resumption)
-            }
+            let resumption = self.resumptions.save(hart, self.last_miss, reach, &self.buffer);
+            let add = if self.rounds == 0 { VecDeque::push_front } else { VecDeque::push_back };
+            add(&mut self.resumptions.queue, resumption);
         }
-        (self.rounds > 0 || self.resumptions.len() == MOST_RESUMPTIONS).then_some(Self::FOUND)
+        (self.rounds > 0 || self.resumptions.queue.len() == MOST_RESUMPTIONS).then_some(Self::FOUND)
     }
 
     pub fn want_page(&mut self, page: PageNumber, access: Access) {
