@@ -100,6 +100,9 @@ pub struct Buffer {
 
 /// Whatever executes a hart's instructions: the interpreter, or a translator.
 pub trait Core {
+    /// By about how many instructions a run exceeds its limit.
+    const OVERRUN: u64 = 0;
+
     /// The hart, with its TLB and its bus.
     fn assist(&mut self) -> Assist<'_>;
 

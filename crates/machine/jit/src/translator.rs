@@ -18,6 +18,7 @@ use crate::context::Context;
 use crate::emit::{self, STRADDLE};
 use crate::heat::Heat;
 use crate::page::Page;
+use crate::region::LONGEST_RUN;
 use crate::stubs::Stubs;
 
 /// How many instructions are interpreted at a time from a page that cannot be translated for now.
@@ -80,6 +81,8 @@ struct Translated<'a, 'b> {
 }
 
 impl Core for Translated<'_, '_> {
+    const OVERRUN: u64 = LONGEST_RUN as u64;
+
     fn assist(&mut self) -> Assist<'_> {
         self.cx.assist()
     }

@@ -256,12 +256,12 @@ fn take_in_lines(Assist { hart, tlb, bus }: Assist, resumptions: usize) {
     }
 }
 
-fn run_resumption(core: &mut impl Core) {
+fn run_resumption<C: Core>(core: &mut C) {
     static NEVER: AtomicBool = AtomicBool::new(false);
     let Assist { hart, tlb, .. } = core.assist();
     let (before, Speculation { resumptions, buffer, .. }) = (hart.retired(), speculation(tlb));
     let from = resumptions.restore_next(hart, buffer).expect("the round has one left");
-    let has_found = core.run(from.reach.instructions, &NEVER) == Speculation::FOUND;
+    let has_found = core.run(from.reach.instructions - C::OVERRUN, &NEVER) == Speculation::FOUND;
     if from.reach.explores {
         let Assist { hart, tlb, .. } = core.assist();
         let Speculation { sites, last_miss, .. } = speculation(tlb);

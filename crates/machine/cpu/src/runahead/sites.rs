@@ -9,14 +9,14 @@ use spanvm_units::LineNumber;
 use super::MISS_INSTRUCTIONS;
 
 /// In instructions, the distances at which a resumption can be given up.
-const REACHES: [u64; 6] = [16, 64, 192, 448, 960, 2048];
+const REACHES: [u64; 7] = [72, 104, 160, 256, 512, 1024, 2048];
 /// What it costs to save and to restore one.
 const RESUMPTION_INSTRUCTIONS: u64 = 200;
 /// A find is believed without proof if it is this near.
 const PLAUSIBLE_INSTRUCTIONS: u64 = 256;
 /// A new site is explored at so many misses, and later at one in so many.
 const FIRST_EXPLORATIONS: u32 = 32;
-const EXPLORED_ONE_IN: u32 = 64;
+const EXPLORED_ONE_IN: u32 = 128;
 /// A site's counts are halved when it has been explored so often.
 const REMEMBERED_EXPLORATIONS: u32 = 512;
 const MOST_SITES: usize = 1024;
