@@ -13,7 +13,7 @@ all: programs guests qemu
 programs: packages
 	cargo build --release --locked --workspace
 
-guests: toy linux stock-linux $(GUESTS)/kmers $(GUESTS)/witness $(GUESTS)/ballast
+guests: toy linux stock-linux $(GUESTS)/kmers $(GUESTS)/witness $(GUESTS)/ballast $(GUESTS)/pump
 
 packages:
 	@scripts/install-packages
@@ -26,6 +26,10 @@ toy: packages
 
 linux: packages
 	guest/linux/build --out $(GUESTS)/linux
+
+# The image for `spanvm-bench pooled`. Nothing else needs it, so `make` leaves it out.
+pooled: packages
+	guest/linux/build --out $(GUESTS)/pooled bwa gcc libc6-dev make xz-utils
 
 stock-linux: packages
 	guest/linux/build-stock $(GUESTS)/debian
@@ -44,6 +48,10 @@ $(GUESTS)/witness: guest/witness/witness.c | packages
 	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
 
 $(GUESTS)/ballast: guest/ballast/ballast.c | packages
+	@mkdir -p $(@D)
+	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
+
+$(GUESTS)/pump: guest/pump/pump.c | packages
 	@mkdir -p $(@D)
 	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
 
@@ -79,5 +87,5 @@ protocol: packages
 clean:
 	rm -rf build target fuzz/target
 
-.PHONY: all programs guests packages qemu fuzzers toy linux stock-linux planted lint test demo install deb protocol clean
+.PHONY: all programs guests packages qemu fuzzers toy linux pooled stock-linux planted lint test demo install deb protocol clean
 .DELETE_ON_ERROR:

@@ -1,7 +1,8 @@
-// ballast GIB: fills that much memory, with a thread on each CPU, and keeps all of them at work.
+// ballast GIB [busy]: fills that much memory, with a thread on each CPU, and keeps all of them at work.
 //
 // Ten times a second each thread rewrites a page of its own and, from the first byte on stdin, checks one of anybody's.
 // "pulse heard=N" says that every thread has done so since byte N came. After a `q`, every word is checked.
+// A thread sleeps between its steps. With `busy`, from the first byte on, it checks its own pages over and over instead.
 
 #define _GNU_SOURCE
 #include <err.h>
@@ -10,7 +11,9 @@
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
+#include <time.h>
 #include <unistd.h>
 
 typedef unsigned long u64;
@@ -25,6 +28,7 @@ struct worker {
 
 static u64 (*pages)[WORDS];
 static u64 cpus, pages_each;
+static int is_busy;
 static _Alignas(4096) _Atomic u64 heard;
 static atomic_bool stopping;
 
@@ -64,11 +68,26 @@ static void step(struct worker *me, u64 heard_before) {
     me->heard = heard_before + 1;
 }
 
+static u64 now_ms(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000 + now.tv_nsec / 1000000;
+}
+
+static void rest(const struct worker *me) {
+    if (!is_busy || me->heard <= 1)
+        usleep(REST_MS * 1000);
+    else
+        for (u64 until = now_ms() + REST_MS; now_ms() < until;)
+            for (u64 offset = 0; offset < HOT_PAGES; offset++)
+                check_page(me->first_page + offset, version_of(me, offset));
+}
+
 static void *work(void *argument) {
     struct worker *me = argument;
     for (u64 offset = 0; offset < pages_each; offset++)
         write_page(me->first_page + offset, 0);
-    for (; !stopping; usleep(REST_MS * 1000))
+    for (; !stopping; rest(me))
         step(me, heard);
     for (u64 offset = 0; offset < pages_each; offset++)
         check_page(me->first_page + offset, version_of(me, offset));
@@ -109,9 +128,10 @@ static void pulse(const struct worker *workers) {
 
 int main(int argc, char **argv) {
     cpus = sysconf(_SC_NPROCESSORS_ONLN);
-    pages_each = argc == 2 ? ((strtoul(argv[1], NULL, 10) << 18) + cpus - 1) / cpus : 0;
+    is_busy = argc == 3 && strcmp(argv[2], "busy") == 0;
+    pages_each = argc == 2 + is_busy ? ((strtoul(argv[1], NULL, 10) << 18) + cpus - 1) / cpus : 0;
     if (pages_each <= HOT_PAGES)
-        errx(2, "usage: ballast GIB");
+        errx(2, "usage: ballast GIB [busy]");
     pages = mmap(NULL, cpus * pages_each * sizeof *pages, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     struct worker *workers = aligned_alloc(_Alignof(struct worker), cpus * sizeof *workers);
     if (pages == MAP_FAILED || !workers)

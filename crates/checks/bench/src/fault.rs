@@ -4,10 +4,12 @@
 //! that mean is reported beside it.
 
 use std::path::Path;
+use std::thread;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
 
+use crate::cores::pin_thread;
 use crate::figures::Worse::{Higher, Lower};
 use crate::figures::{Figures, Runs};
 use crate::toy::{Flags, Toy};
@@ -25,8 +27,11 @@ pub struct Options {
     /// Only these figures
     #[arg(long = "figure", value_delimiter = ',', default_value = "read,interrupt,scaling")]
     pub figures: Vec<Figure>,
+    /// Measure briefly, for quick work. The bars do not apply
+    #[arg(long)]
+    pub short: bool,
     /// How many pages are read, and how many interrupts answered
-    #[arg(long, default_value_t = 30_000, value_parser = clap::value_parser!(u32).range(1..=60_000))]
+    #[arg(long, default_value_t = 30_000, default_value_if("short", "true", "1000"), value_parser = clap::value_parser!(u32).range(1..=60_000))]
     pub samples: u32,
     /// The number of nodes to scale to
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..))]
@@ -35,7 +40,7 @@ pub struct Options {
     #[arg(long, default_value_t = 16)]
     pub own_mib: u64,
     /// For how long
-    #[arg(long, default_value_t = 10.0)]
+    #[arg(long, default_value_t = 10.0, default_value_if("short", "true", "1"))]
     pub seconds: f64,
     /// The rest.
     #[command(flatten)]
@@ -46,10 +51,13 @@ pub struct Options {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Figure {
     /// `read_vs_floor`
+    #[value(alias = "read_vs_floor")]
     Read,
     /// `interrupt_vs_floor`
+    #[value(alias = "interrupt_vs_floor")]
     Interrupt,
     /// `scaling_efficiency`
+    #[value(alias = "scaling_efficiency")]
     Scaling,
 }
 
@@ -99,10 +107,24 @@ fn measure_scaling(options: &Options, seed: u64, folder: &Path, runs: &mut Runs)
     let many = Toy { memory_mib, ..options.flags.machine(nodes, nodes * CPUS_PER_NODE) };
     let one = Toy { nodes: 1, cpus: CPUS_PER_NODE, ..many.clone() };
     let append = format!("test=alone bytes={}M ms={ms} seed={seed}", options.own_mib);
-    let speed = |machine: &Toy| machine.start(&append, folder)?.finish()?.rate("steps");
-    let (on_one, on_many) = (speed(&one)?, speed(&many)?);
+    let separate = speed_side_by_side(&one, nodes, &append, folder)?;
+    let together = many.start(&append, folder)?.finish()?.rate("steps")?;
     runs.record("scaling_cores_per_node", Lower, many.pin_cores as f64);
-    runs.record("scaling_one_node_steps_per_s", Lower, on_one);
-    runs.record("scaling_efficiency", Lower, on_many / (nodes as f64 * on_one));
+    runs.record("scaling_separate_steps_per_s", Lower, separate);
+    runs.record("scaling_steps_per_s", Lower, together);
+    runs.record("scaling_efficiency", Lower, together / separate);
     Ok(())
+}
+
+/// The steps a second of so many guests at once, each on the cores that one node of a cluster would have. They
+/// share the host's caches and memory as those nodes do, so the host's own limits cancel out.
+fn speed_side_by_side(one: &Toy, guests: usize, append: &str, folder: &Path) -> Result<f64> {
+    let speed = |index: usize| {
+        pin_thread(index * one.pin_cores..(index + 1) * one.pin_cores)?;
+        one.start(append, &folder.join(index.to_string()))?.finish()?.rate("steps")
+    };
+    thread::scope(|scope| {
+        let threads = Vec::from_iter((0..guests).map(|index| scope.spawn(move || speed(index))));
+        threads.into_iter().map(|thread| thread.join().expect("a run does not panic")).sum()
+    })
 }

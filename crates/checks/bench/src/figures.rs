@@ -58,10 +58,15 @@ impl Figures {
         self.set("failed", self.failures.join("; "));
     }
 
+    /// One flat object, on one line.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(&self.values).expect("plain data can be serialized")
+    }
+
     /// Prints the figures as a table, or as one line of JSON. It is then an error if a run has failed.
     pub fn print(&self, json: bool) -> Result<()> {
         if json {
-            println!("{}", serde_json::to_string(&self.values)?);
+            println!("{}", self.to_json());
         } else {
             self.values.iter().for_each(|(name, value)| println!("{name:<44} {value}"));
         }

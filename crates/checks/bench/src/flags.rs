@@ -1,13 +1,15 @@
 //! The flags that the benchmarks of the Linux guest share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anyhow::Result;
 use clap::Args;
 
-use crate::built_guest;
+use crate::figures::{Figures, Runs};
 use crate::genome::{Genome, SHORT_BASES};
 use crate::spanvm::Spanvm;
+use crate::{built_guest, in_scratch_folder};
 
 /// Which genome to use, and how much of it.
 #[derive(Args, Debug)]
@@ -23,16 +25,13 @@ pub struct Part {
     pub length: Option<usize>,
 }
 
-/// What is measured, on which data, and how often.
+/// What is measured, and how often.
 #[derive(Args, Debug)]
 pub struct Flags {
-    /// Which genome to use, and how much of it
-    #[command(flatten)]
-    pub part: Part,
     /// How often each is measured
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     pub runs: u32,
-    /// Draw the reads from this seed, not a fresh one
+    /// Draw the data from this seed, not a fresh one
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
     /// Give up on a run after this many seconds
@@ -57,6 +56,37 @@ impl Part {
 }
 
 impl Flags {
+    /// A guest with default settings.
+    pub(crate) fn guest(&self, nodes: usize, cpus: usize, memory_mib: u64) -> Spanvm {
+        Spanvm {
+            program: self.spanvm.clone(),
+            image: self.image.clone(),
+            nodes,
+            cpus,
+            memory_mib,
+            node_memory_mib: None,
+            pin_cores: None,
+            added_round_trip_us: 0,
+            allow_hub: true,
+            protect: true,
+            disk: None,
+            crash: None,
+            timeout: self.timeout(),
+        }
+    }
+
+    /// Has `measure` record each run, with a seed of its own, in a scratch folder, and reports them all.
+    pub(crate) fn repeat(
+        &self,
+        mut measure: impl FnMut(u64, &Path, &mut Runs) -> Result<()>,
+    ) -> Result<Figures> {
+        let (mut figures, mut runs) = (Figures::announce(self.seed, self.runs), Runs::default());
+        let mut seeds = (0..self.runs).map(|run| self.seed.wrapping_add(run.into()));
+        in_scratch_folder(|folder| seeds.try_for_each(|seed| measure(seed, folder, &mut runs)))?;
+        runs.report(&mut figures);
+        Ok(figures)
+    }
+
     pub(crate) fn timeout(&self) -> Duration {
         Duration::from_secs(self.timeout)
     }

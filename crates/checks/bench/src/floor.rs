@@ -1,17 +1,20 @@
-//! The floor: a bare TCP round trip on loopback, between two threads that poll.
+//! The floors, by bare TCP on loopback: a round trip between two threads that poll, and the copy of a file.
 
+use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
+use crate::cores::pin_thread;
 use crate::figures::median;
 
 /// What a request, an interrupt or an acknowledgment weighs.
 pub const SMALL_BYTES: usize = 64;
+const COPY_BUFFER_BYTES: usize = 1 << 20;
 const SPELL: Duration = Duration::from_secs(1);
 
 /// The median time from a small request to the end of its reply, in microseconds. The two threads run on the first
@@ -24,8 +27,10 @@ pub fn round_trip_us(reply_bytes: usize, nodes: usize, cores_each: usize) -> Res
         socket.set_nodelay(true)?;
         socket.set_nonblocking(true)?;
     }
-    let pin =
-        |back: usize| if cores_each == 0 { Ok(()) } else { pin_to(nodes.saturating_sub(back) * cores_each) };
+    let pin = |back: usize| {
+        let first = nodes.saturating_sub(back) * cores_each;
+        pin_thread(first..first + cores_each.min(1))
+    };
     thread::scope(|scope| {
         scope.spawn(|| pin(1).and_then(|()| answer(far, reply_bytes)));
         let asker = scope.spawn(|| pin(2).and_then(|()| ask(near, reply_bytes)));
@@ -33,11 +38,26 @@ pub fn round_trip_us(reply_bytes: usize, nodes: usize, cores_each: usize) -> Res
     })
 }
 
-fn pin_to(index: usize) -> io::Result<()> {
-    let (usable, mut chosen) = (sched_getaffinity(None)?, CpuSet::new());
-    let core = (0..CpuSet::MAX_CPU).filter(|&core| usable.is_set(core)).nth(index);
-    chosen.set(core.ok_or_else(|| io::Error::other("there are too few cores"))?);
-    Ok(sched_setaffinity(None, &chosen)?)
+/// The seconds that it takes to send a file through a socket into another, and to sync that.
+pub fn copy_seconds(from: &Path, to: &Path) -> Result<f64> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let (mut source, mut near) = (File::open(from)?, TcpStream::connect(listener.local_addr()?)?);
+    let (mut far, mut sink) = (listener.accept()?.0, File::create(to)?);
+    let began = Instant::now();
+    let sender = thread::spawn(move || copy(&mut source, &mut near));
+    copy(&mut far, &mut sink)?;
+    sink.sync_all()?;
+    sender.join().expect("the sender does not panic")?;
+    Ok(began.elapsed().as_secs_f64())
+}
+
+/// `io::copy` would move 8 KiB at a time from a socket, which makes a floor that is easy to beat.
+fn copy(from: &mut impl Read, to: &mut impl Write) -> io::Result<()> {
+    let mut buffer = vec![0; COPY_BUFFER_BYTES];
+    while let count @ 1.. = from.read(&mut buffer)? {
+        to.write_all(&buffer[..count])?;
+    }
+    Ok(())
 }
 
 fn ask(mut socket: TcpStream, reply_bytes: usize) -> io::Result<f64> {

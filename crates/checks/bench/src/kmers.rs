@@ -103,7 +103,8 @@ pub fn census(reads: &[impl AsRef<[u8]>]) -> String {
     format!("distinct={distinct} total={} digest={digest:016x}", kmers.len())
 }
 
-fn mix(value: u64) -> u64 {
+/// The hash that the guest's programs use too.
+pub(crate) fn mix(value: u64) -> u64 {
     let fold = |value: u64| value ^ value >> 32;
     fold((0..2).fold(value, |value, _| fold(value).wrapping_mul(0x9e37_79b9_7f4a_7c15)))
 }

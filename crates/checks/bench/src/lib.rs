@@ -4,6 +4,7 @@
 
 pub mod agreement;
 pub mod assemble;
+mod cores;
 pub mod cpu;
 pub mod demo;
 pub mod fault;
@@ -12,11 +13,14 @@ pub mod flags;
 pub mod floor;
 pub mod genome;
 pub mod hot_page;
+pub mod io;
 pub mod kernel_log;
 pub mod kmers;
+pub mod pooled;
 mod process;
 pub mod qemu;
 pub mod reads;
+mod running;
 pub mod scale;
 pub mod shootdown;
 pub mod spanvm;

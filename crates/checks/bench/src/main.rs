@@ -7,7 +7,9 @@ use anyhow::Result;
 use clap::Parser;
 use spanvm_bench::flags::Part;
 use spanvm_bench::kmers::KmerSet;
-use spanvm_bench::{assemble, cpu, demo, fault, genome, hot_page, reads, scale, shootdown, storm};
+use spanvm_bench::{
+    assemble, cpu, demo, fault, genome, hot_page, io, pooled, reads, scale, shootdown, storm,
+};
 
 /// Measures spanvm, and checks every answer.
 #[derive(Parser)]
@@ -15,6 +17,10 @@ use spanvm_bench::{assemble, cpu, demo, fault, genome, hot_page, reads, scale, s
 enum Command {
     /// Assemble a genome on many nodes, and on QEMU
     Assemble(assemble::Options),
+    /// Run programs whose threads share little on many nodes, and on one with all their cores
+    Pooled(pooled::Options),
+    /// Time data on its way in and out, in a quiet guest and in a busy one
+    Io(io::Options),
     /// Time one node against QEMU, and against native programs
     Cpu(cpu::Options),
     /// Silence a node that holds 20 GB, and have 2,048 vCPUs read them
@@ -55,6 +61,8 @@ enum Command {
 fn run(command: Command) -> Result<()> {
     match command {
         Command::Assemble(options) => assemble::run(&options)?.print(options.flags.json)?,
+        Command::Pooled(options) => pooled::run(&options)?.print(options.flags.json)?,
+        Command::Io(options) => io::run(&options)?.print(options.flags.json)?,
         Command::Cpu(options) => cpu::run(&options)?.print(options.flags.json)?,
         Command::Storm(options) => storm::run(&options)?.print(options.flags.json)?,
         Command::Fault(options) => fault::run(&options)?.print(options.flags.json)?,

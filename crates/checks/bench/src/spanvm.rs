@@ -1,7 +1,7 @@
 //! A job on spanvm, started as a user would start it, and with a node's death on the way if that is asked for.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::thread::sleep;
@@ -13,6 +13,7 @@ use spanvm_job::Request;
 
 use crate::kernel_log;
 use crate::process::Process;
+use crate::running::Running;
 use crate::state::State;
 
 /// The counts that say most about where a run's time went.
@@ -50,6 +51,8 @@ pub struct Spanvm {
     pub allow_hub: bool,
     /// Whether protection is left on.
     pub protect: bool,
+    /// A file for the guest to have as `/dev/vdb`.
+    pub disk: Option<PathBuf>,
     /// A node's death on the way.
     pub crash: Option<Crash>,
     /// How long `spanvm run` may take.
@@ -139,19 +142,17 @@ impl Spanvm {
     }
 
     fn run_in(&self, request: &Request, folder: &Path) -> Result<Summary> {
-        fs::create_dir_all(folder)?;
-        let mut command = self.command(request, folder);
-        command.stdout(File::create(folder.join("stdout"))?).stderr(File::create(folder.join("stderr"))?);
-        let mut client = Process::spawn(command.stdin(Stdio::piped()), self.timeout)?;
+        let mut job = self.start(request, folder)?;
         if let Some(crash) = self.crash {
-            self.replace_node(crash, &mut client, folder)?;
+            let due = job.wait_for_stdout(1)? + crash.after;
+            job.client.wait_for("it was time for the crash", || Ok((Instant::now() >= due).then_some(())))?;
+            self.replace_node(crash, &mut job.client, folder)?;
         }
-        drop(client.take_stdin());
-        let status = client.wait()?;
-        let stderr = fs::read(folder.join("stderr"))?;
-        let stderr = String::from_utf8_lossy(&stderr);
-        ensure!(status.success(), "{status}: {}", stderr.lines().last().unwrap_or("nothing on stderr"));
-        Summary::read(folder)
+        job.finish()
+    }
+
+    pub(crate) fn start(&self, request: &Request, folder: &Path) -> Result<Running> {
+        Running::start(&mut self.command(request, folder), folder, self.timeout)
     }
 
     pub(crate) fn command(&self, request: &Request, folder: &Path) -> Command {
@@ -168,6 +169,9 @@ impl Spanvm {
             let without = std::env::var("SPANVM_WITHOUT").unwrap_or_default();
             command.env("SPANVM_WITHOUT", format!("hub,{without}"));
         }
+        if let Some(disk) = &self.disk {
+            command.arg("--disk").arg(disk);
+        }
         for input in &request.inputs {
             command.arg("--in").arg(input);
         }
@@ -179,9 +183,6 @@ impl Spanvm {
     }
 
     fn replace_node(&self, crash: Crash, client: &mut Process, folder: &Path) -> Result<()> {
-        let has_output = || Ok((fs::metadata(folder.join("stdout"))?.len() > 0).then(Instant::now));
-        let due = client.wait_for("the job started", has_output)? + crash.after;
-        client.wait_for("it was time for the crash", || Ok((Instant::now() >= due).then_some(())))?;
         let state = self.state(folder);
         let members = state.members()?;
         let victim = members[crash.victim % members.len()];

@@ -2,7 +2,9 @@
 
 use spanvm_bench::agreement::{Agreement, MAX_QEMU_SAMPLES};
 use spanvm_bench::assemble::evidence::{self, Contigs};
+use spanvm_bench::figures::Figures;
 use spanvm_bench::genome::{self, Genome, reverse_complement};
+use spanvm_bench::io::Stream;
 use spanvm_bench::kmers::{KmerSet, census};
 use spanvm_bench::workload::Sample;
 use spanvm_bench::{kernel_log, reads};
@@ -98,5 +100,28 @@ fn a_kernel_log_fails_with_an_oops_a_lockup_a_stall_or_no_boot() {
         "rcu: INFO: rcu_sched self-detected stall on CPU",
     ] {
         kernel_log::check(&format!("{boot}[   31.2] {line}\r\n")).unwrap_err();
+    }
+}
+
+#[test]
+fn a_stream_is_wrong_with_one_bit_changed_or_at_another_length() {
+    let (file, stream) = (tempfile::NamedTempFile::new().unwrap(), Stream { seed: 1, bytes: 300_000 });
+    stream.write(file.path()).unwrap();
+    stream.check(file.path()).unwrap();
+    Stream { bytes: 299_992, ..stream }.check(file.path()).unwrap_err();
+    Stream { seed: 2, ..stream }.check(file.path()).unwrap_err();
+
+    let mut bytes = std::fs::read(file.path()).unwrap();
+    bytes[299_999] ^= 1;
+    std::fs::write(file.path(), bytes).unwrap();
+    stream.check(file.path()).unwrap_err();
+}
+
+#[test]
+fn the_worst_of_several_jobs_is_unknown_if_any_is() {
+    for ratios in [[f64::NAN, 2.0], [2.0, f64::NAN]] {
+        let mut figures = Figures::default();
+        ratios.into_iter().for_each(|ratio| figures.keep_worst("worst", ratio, f64::max));
+        assert_eq!(figures.to_json(), r#"{"worst":null}"#);
     }
 }

@@ -31,10 +31,10 @@ pub fn run(options: &Options) -> Result<Figures> {
 fn measure(options: &Options, folder: &Path) -> Result<Figures> {
     let seed = options.flags.seed;
     let mut figures = Figures::announce(seed, options.flags.runs);
-    let bases = options.flags.part.bases();
-    let sample = Sample::of(options.flags.part.genome, bases, seed, folder)?;
-    figures.set("genome", name_of(options.flags.part.genome));
-    figures.set("short", options.flags.part.short);
+    let bases = options.part.bases();
+    let sample = Sample::of(options.part.genome, bases, seed, folder)?;
+    figures.set("genome", name_of(options.part.genome));
+    figures.set("short", options.part.short);
     figures.set("length", bases);
     figures.set("nodes", options.nodes);
     figures.set("cpus", options.cpus);

@@ -6,7 +6,7 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 
-use crate::flags::Flags;
+use crate::flags::{Flags, Part};
 use crate::genome::Genome;
 use crate::workload::Workload;
 
@@ -43,6 +43,9 @@ pub struct Options {
     /// Leave protection off, and with it the figures that need it
     #[arg(long)]
     pub no_protect: bool,
+    /// Which genome to use, and how much of it
+    #[command(flatten)]
+    pub part: Part,
     /// What all benchmarks of the Linux guest take
     #[command(flatten)]
     pub flags: Flags,
@@ -124,7 +127,7 @@ impl Options {
     }
 
     pub(super) fn is_large(&self) -> bool {
-        self.flags.part.genome == Genome::Coli
+        self.part.genome == Genome::Coli
     }
 
     pub(super) fn given_guest_mib(&self, job: Workload) -> Option<u64> {

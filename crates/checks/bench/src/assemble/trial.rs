@@ -163,19 +163,15 @@ impl<'a> Trial<'a> {
         let options = self.options;
         let whole_s = || median(self.summaries[&Setup::Protected].iter().map(|run| run.job_seconds));
         let halfway = || Duration::from_secs_f64(whole_s() / 2.0);
+        let nodes = if setup == Setup::OneNode { 1 } else { options.nodes };
         Spanvm {
-            program: options.flags.spanvm.clone(),
-            image: options.flags.image.clone(),
-            nodes: if setup == Setup::OneNode { 1 } else { options.nodes },
-            cpus: options.cpus,
-            memory_mib: self.guest_mib,
             node_memory_mib: options.node_memory_mib(self.guest_mib).filter(|_| setup != Setup::OneNode),
             pin_cores: Some(options.pin_cores).filter(|&cores| cores > 0),
             added_round_trip_us: options.added_round_trip_us(setup),
             allow_hub: setup != Setup::Tight,
             protect: options.protects(setup),
             crash: (setup == Setup::Crash).then(|| Crash { after: halfway(), victim: seed as usize }),
-            timeout: options.flags.timeout(),
+            ..options.flags.guest(nodes, options.cpus, self.guest_mib)
         }
     }
 

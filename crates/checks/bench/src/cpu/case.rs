@@ -119,20 +119,7 @@ impl<'a> Case<'a> {
     }
 
     fn run_on_spanvm(&self, request: &Request) -> Result<()> {
-        let guest = Spanvm {
-            program: self.options.flags.spanvm.clone(),
-            image: self.options.flags.image.clone(),
-            nodes: 1,
-            cpus: self.cpus,
-            memory_mib: GUEST_MIB,
-            node_memory_mib: None,
-            pin_cores: None,
-            added_round_trip_us: 0,
-            allow_hub: true,
-            protect: false,
-            crash: None,
-            timeout: self.options.flags.timeout(),
-        };
+        let guest = Spanvm { protect: false, ..self.options.flags.guest(1, self.cpus, GUEST_MIB) };
         guest.run(request, &self.folder)?;
         guest.check_kernel_log(&self.folder)
     }

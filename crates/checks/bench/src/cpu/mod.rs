@@ -28,11 +28,11 @@ fn measure(options: &Options, folder: &Path) -> Result<Figures> {
     let mut figures = Figures::announce(seed, options.flags.runs);
     let mut speedups = Vec::new();
     for &cpus in &options.cpus {
-        let bases = options.flags.part.bases().or((cpus == 1).then_some(SHORT_BASES));
+        let bases = options.part.bases().or((cpus == 1).then_some(SHORT_BASES));
         figures.set(format!("length_{cpus}"), bases);
         let folder = folder.join(cpus.to_string());
         fs::create_dir_all(&folder)?;
-        let sample = Sample::of(options.flags.part.genome, bases, seed, &folder)?;
+        let sample = Sample::of(options.part.genome, bases, seed, &folder)?;
         for &job in &options.jobs {
             let mut case = Case::new(options, job, cpus, &sample, &folder);
             (0..options.flags.runs).try_for_each(|_| case.run_round())?;

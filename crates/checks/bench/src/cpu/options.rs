@@ -4,7 +4,7 @@ use std::fmt;
 
 use clap::{Args, ValueEnum};
 
-use crate::flags::Flags;
+use crate::flags::{Flags, Part};
 use crate::name_of;
 use crate::workload::Workload;
 
@@ -20,6 +20,9 @@ pub struct Options {
     /// Leave out the host's own assemblers
     #[arg(long)]
     pub no_native: bool,
+    /// Which genome to use, and how much of it
+    #[command(flatten)]
+    pub part: Part,
     /// What all benchmarks of the Linux guest take
     #[command(flatten)]
     pub flags: Flags,

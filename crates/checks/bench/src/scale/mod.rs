@@ -2,6 +2,7 @@
 
 mod crowd;
 mod linux;
+mod loss;
 mod metadata;
 
 use std::path::{Path, PathBuf};
@@ -17,35 +18,43 @@ use crate::{built_guest, in_scratch_folder};
 /// What messages per fault are compared with.
 const FEW_NODES: usize = 8;
 
-/// Which part of the benchmark to run. With no flags, it is the benchmark as defined, and needs 60 GB of RAM.
+/// Which part of the benchmark to run. With no flags, it is the benchmark as defined, and needs 100 GB of RAM.
 #[derive(Args, Debug)]
 pub struct Options {
     /// Only these parts
-    #[arg(long = "part", value_delimiter = ',', default_value = "checks,pause,messages,boot,metadata")]
+    #[arg(
+        long = "part",
+        alias = "figure",
+        value_delimiter = ',',
+        default_value = "checks,pause,messages,boot,full-size,fill,metadata"
+    )]
     pub parts: Vec<Part>,
+    /// Use small guests, for quick work. The bars do not apply
+    #[arg(long)]
+    pub short: bool,
     /// The numbers of nodes. The last is the one that the figures are named for
-    #[arg(long, value_delimiter = ',', default_value = "256")]
+    #[arg(long, value_delimiter = ',', default_value = "256", default_value_if("short", "true", "12"))]
     pub nodes: Vec<usize>,
     /// The nodes that Linux is booted on
-    #[arg(long, default_value_t = 10, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(3..))]
+    #[arg(long, default_value_t = 10, default_value_if("short", "true", "4"), value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(3..))]
     pub linux_nodes: usize,
     /// Its vCPUs
-    #[arg(long, default_value_t = 384)]
+    #[arg(long, default_value_t = 384, default_value_if("short", "true", "8"))]
     pub linux_cpus: usize,
     /// Its RAM
-    #[arg(long, default_value_t = 1536)]
+    #[arg(long, default_value_t = 1536, default_value_if("short", "true", "16"))]
     pub linux_gib: u64,
     /// Its image
     #[arg(long, default_value_os_t = built_guest("linux"))]
     pub image: PathBuf,
-    /// What it fills before `full-size` silences a node. Linux has touched 21 GiB of 1,536 by itself
-    #[arg(long, default_value_t = 40)]
+    /// What it fills in `full-size` and `fill`. Linux has touched 21 GiB of 1,536 by itself
+    #[arg(long, default_value_t = 40, default_value_if("short", "true", "1"))]
     pub ballast_gib: u64,
-    /// What it runs after that, with a thread for each vCPU
-    #[arg(long, default_value = "idba")]
-    pub job: Workload,
+    /// A job for it to run at the end of `full-size`, with a thread for each vCPU
+    #[arg(long)]
+    pub job: Option<Workload>,
     /// How much memory is touched to weigh the metadata. Parity takes as much again
-    #[arg(long, default_value_t = 24)]
+    #[arg(long, default_value_t = 24, default_value_if("short", "true", "1"))]
     pub touched_gib: u64,
     /// What all toy benchmarks take
     #[command(flatten)]
@@ -58,14 +67,22 @@ pub enum Part {
     /// Litmus and interrupt checks through a kill, for `nodes`
     Checks,
     /// `pause_s`
+    #[value(alias = "pause_s")]
     Pause,
     /// `message_growth`
+    #[value(alias = "message_growth")]
     Messages,
     /// `full_size_boot_s`
+    #[value(alias = "full_size_boot_s")]
     Boot,
-    /// The same guest loses a node and then assembles. It needs 100 GB of RAM, and is not run unless it is named
+    /// `full_size_pause_s`
+    #[value(alias = "full_size_pause_s")]
     FullSize,
+    /// `fill_vs_one_machine`
+    #[value(alias = "fill_vs_one_machine")]
+    Fill,
     /// `metadata_percent`
+    #[value(alias = "metadata_percent")]
     Metadata,
 }
 
@@ -82,7 +99,9 @@ fn measure(options: &Options, folder: &Path) -> Result<Figures> {
     for &part in &options.parts {
         let sizes = match part {
             Part::Checks | Part::Pause | Part::Messages => &options.nodes[..],
-            Part::Boot | Part::FullSize | Part::Metadata => std::slice::from_ref(&options.linux_nodes),
+            Part::Boot | Part::FullSize | Part::Fill | Part::Metadata => {
+                std::slice::from_ref(&options.linux_nodes)
+            }
         };
         for (at, &nodes) in sizes.iter().enumerate() {
             let run_once = |(run, seed): (usize, u64)| {
@@ -93,7 +112,8 @@ fn measure(options: &Options, folder: &Path) -> Result<Figures> {
                     Part::Pause => crowd::time_pause(flags, nodes, victim, seed, folder),
                     Part::Messages => crowd::compare_messages(flags, [FEW_NODES, nodes], seed, folder),
                     Part::Boot => linux::boot(options, folder),
-                    Part::FullSize => linux::lose_and_assemble(options, victim, seed, folder),
+                    Part::FullSize => linux::lose_node(options, victim, seed, folder),
+                    Part::Fill => linux::compare_fills(options, folder),
                     Part::Metadata => metadata::weigh_metadata(options, seed, folder),
                 };
                 measured.inspect(|measured| eprintln!("{measured:.2?}"))

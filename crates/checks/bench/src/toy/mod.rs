@@ -7,6 +7,7 @@ mod outcome;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::process::{ChildStdin, Command, Stdio};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
@@ -120,19 +121,34 @@ impl Guest {
         self.keyboard.write_all(text.as_bytes()).with_context(|| self.last_words())
     }
 
+    /// A second keyboard, for another thread.
+    pub fn keyboard(&self) -> Result<File> {
+        Ok(self.keyboard.as_fd().try_clone_to_owned()?.into())
+    }
+
     /// Waits until the guest is protected and `gone` is no member, and says when that was known.
     pub fn wait_for_protection(&self, gone: Option<Member>) -> Result<Instant> {
         let is_there = |node: &Value| gone.is_some_and(|gone| node["id"] == gone.id);
+        self.wait_for_status("unprotected", |status, nodes| {
+            !nodes.iter().any(is_there) && status["protected"] == true
+        })
+    }
+
+    /// Waits until the status and its nodes pass a test, and says when that was known. `until_then` describes the wait.
+    pub fn wait_for_status(
+        &self,
+        until_then: &str,
+        test: impl Fn(&Value, &[Value]) -> bool,
+    ) -> Result<Instant> {
         while Instant::now() < self.deadline {
             let status = self.state.status()?;
             let nodes = status["nodes"].as_array().filter(|nodes| !nodes.is_empty());
-            if !nodes.with_context(|| self.last_words())?.iter().any(is_there) && status["protected"] == true
-            {
+            if test(&status, nodes.with_context(|| self.last_words())?) {
                 return Ok(Instant::now());
             }
             thread::sleep(Duration::from_millis(200));
         }
-        bail!("the guest ran out of time, unprotected: {}", self.last_words())
+        bail!("the guest ran out of time, {until_then}: {}", self.last_words())
     }
 
     /// What spanvm itself has told the user.
