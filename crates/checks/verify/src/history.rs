@@ -76,6 +76,13 @@ pub struct Status {
     pub nodes: Vec<Member>,
 }
 
+impl Status {
+    /// Whether all vCPUs run on one node.
+    pub fn is_gathered(&self) -> bool {
+        self.nodes.iter().filter(|member| member.vcpus_now > 0).count() == 1
+    }
+}
+
 /// One of [`Status::nodes`].
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "docs/usage.md defines the fields")]

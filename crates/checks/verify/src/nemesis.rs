@@ -43,6 +43,8 @@ pub(crate) struct Nemesis {
     pub ledger: Option<Ledger>,
     pub recorder: Recorder,
     pub random: ChaCha8Rng,
+    /// Whether each fault waits until the vCPUs are gathered.
+    pub aims_at_gathered: bool,
     pub recoveries: Vec<Recovery>,
     /// The node that has good cause to stop by itself.
     pub may_stop: Option<usize>,
@@ -64,6 +66,9 @@ impl Nemesis {
     pub fn inflict(&mut self, fault: Fault) -> Result<()> {
         if fault.target == Target::MostSpilled {
             self.await_spill()?;
+        }
+        if self.aims_at_gathered {
+            self.await_gathering()?;
         }
         let status = self.await_whole()?;
         let victim = self.choose(fault.target, &status);
@@ -340,6 +345,14 @@ impl Nemesis {
         let offered = self.ledger.as_ref().map_or(0, Ledger::offered);
         self.wait("a record to be confirmed", limit, |it| {
             Ok(it.ledger.as_ref().is_none_or(|ledger| ledger.has_confirmed_beyond(offered)))
+        })
+    }
+
+    fn await_gathering(&mut self) -> Result<()> {
+        self.await_whole()?;
+        self.wait("the vCPUs to be gathered", 3 * PATIENCE, |it| {
+            thread::sleep(STATUS_POLL);
+            Ok(it.cluster.status()?.is_gathered())
         })
     }
 

@@ -59,6 +59,7 @@ pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> 
         ledger: None,
         recorder: recorder.clone(),
         random,
+        aims_at_gathered: scenario.paths.contains(&"gathered"),
         recoveries: Vec::new(),
         may_stop: None,
     };

@@ -77,6 +77,8 @@ const WITH_HUB: Shape = shape(8, 8, "64M", "16M");
 const LINUX_WITH_HUB: Shape = Shape { cores: Some(2), ..shape(8, 8, "256M", "56M") };
 /// Slow links draw each step of a failover out, so that `status` is sure to be asked during it.
 const MONITORED: Shape = Shape { is_monitored: true, round_trip_us: Some(10_000), ..STRIPED };
+/// The guest is larger than all of its nodes' RAM.
+const SPILLING: Shape = Shape { node_disk: Some("64M"), ..shape(4, 8, "64M", "12M") };
 
 const RACE: Workload = Toy("test=race");
 /// Its vCPUs seldom need each other, so it would run on across a cut unless it is frozen.
@@ -141,6 +143,12 @@ pub const SCENARIOS: &[Scenario] = {
             ]),
         scenario("overflowing", OverflowingLinux, LINUX_WITH_HUB, Against("hub", &[Bounce, Silence, Bounce]))
             .reaching(&["hub", "evictions", "credited_writes", "gatherings"]),
+        scenario(
+            "hung-replica",
+            Linux,
+            on_faulty_disks(SMALL_LINUX),
+            Aimed(&[(HungReplica, Target::SecondReplica), (HungReplica, DEVICES)]),
+        ),
         scenario("linux", Linux, SMALL_LINUX, Mixed(8)),
         scenario(
             "connection",
@@ -150,6 +158,13 @@ pub const SCENARIOS: &[Scenario] = {
         ),
         scenario("two-lost", Linux, SMALL_LINUX, Against("disk", &[Wipe, KillTwo])),
         scenario("full-disk", Linux, SMALL_LINUX, Against("disk", &[FullDisk, Wipe])),
+        scenario("damaged-replica", ReadingLinux, SMALL_LINUX, Aimed(&[(DamagedReplica, DEVICES)])),
+        scenario(
+            "damaged-spill",
+            Toy("test=memory rounds=1 bytes=6M"),
+            SPILLING,
+            Aimed(&[(DamagedSpill, Target::MostSpilled)]),
+        ),
         scenario("small-mtu", Linux, SMALL_LINUX, Aimed(&[(ShrinkMtu, Target::Any), (ShrinkMtu, DEVICES)])),
         scenario("spread-small-mtu", MEMORY, spread(STRIPED), Listed(&[ShrinkMtu])),
         scenario(
@@ -163,6 +178,13 @@ pub const SCENARIOS: &[Scenario] = {
             RACE,
             on_faulty_disks(MIRRORED),
             Listed(&[LossBesideHungFolder, LossBesideHungFolder]),
+        ),
+        scenario("mishaps", ToyDisk, MIRRORED, Against("disk", &[PowerLossAndMishaps])),
+        scenario(
+            "damaged-last-replica",
+            Job,
+            SMALL_LINUX,
+            Aimed(&[(DamagedLastReplica, Target::SecondReplica)]),
         ),
         scenario("full-disks", Job, on_faulty_disks(SMALL_LINUX), Listed(&[FullDisks])),
         scenario("terminate", Job, SMALL_LINUX, Against("devices", &[Terminate])),

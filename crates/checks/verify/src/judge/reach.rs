@@ -40,7 +40,7 @@ impl Reach {
         let total = |name| latest.values().filter_map(|dials| dials.counts.get(name)).sum();
         let mut reach = Self(COUNTS.iter().map(|&name| (name, total(name))).collect());
         for status in episodes(evidence).filter_map(|episode| statuses(episode.before).next_back()) {
-            reach.add(if is_gathered(status) { "gathered" } else { "spread" }, 1);
+            reach.add(if status.is_gathered() { "gathered" } else { "spread" }, 1);
             reach.add("hub", has_hub(status).into());
         }
         reach
@@ -69,10 +69,6 @@ impl fmt::Display for Reach {
             self.0.iter().filter(|&(_, &times)| times > 0).map(|(path, times)| format!("{path}={times}"));
         out.write_str(&taken.collect::<Vec<_>>().join(" "))
     }
-}
-
-fn is_gathered(status: &Status) -> bool {
-    status.nodes.iter().filter(|member| member.vcpus_now > 0).count() == 1
 }
 
 fn has_hub(status: &Status) -> bool {
