@@ -9,14 +9,12 @@
 //! and decompress it for good or on temporary frame.
 
 use std::collections::BTreeSet;
-use std::fmt::Debug;
-use std::hash::{Hash, Hasher};
-use std::rc::Rc;
 
 use spanvm_coherence::{Directory, Fate, HolderAction, HomeAction, PageCache, Place, TlbId, TlbSet, Waiter};
 use spanvm_units::{Access, NodeId, PageNumber};
 
-use crate::search::{Flaw, Model, hash_of, require, search};
+use crate::printed::Printed;
+use crate::search::{Flaw, Model, require, search};
 
 const PAGE: PageNumber = PageNumber(0);
 /// Passes through a cache of one copy, to push the page out.
@@ -26,10 +24,6 @@ const HOME: usize = 0;
 type Keep = Option<Access>;
 /// Whether some bytes are the latest.
 type Latest = bool;
-
-/// A production state machine, which is hashed by how it prints, so that no field can be overlooked.
-#[derive(Clone)]
-struct Printed<T>(Rc<T>, u64);
 
 #[derive(Clone, Hash)]
 struct State {
@@ -490,41 +484,6 @@ impl Node {
             self.vcpu(tlb).has_code &= keep.is_some();
         }
     }
-}
-
-impl<T: Clone + Debug> Printed<T> {
-    fn new(machine: T) -> Self {
-        let hash = hash_of(&without_use_counts(&format!("{machine:?}")));
-        Self(Rc::new(machine), hash)
-    }
-
-    fn change(&mut self, event: impl FnOnce(&mut T)) {
-        let mut machine = T::clone(&self.0);
-        event(&mut machine);
-        *self = Self::new(machine);
-    }
-}
-
-impl<T> Hash for Printed<T> {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.1.hash(hasher);
-    }
-}
-
-/// They only choose among copies, and here there is one to choose.
-fn without_use_counts(printed: &str) -> Vec<&str> {
-    let is_count = |field: &&str| {
-        [" uses:", " absence:", " evictions:", " spared:", " hand:"]
-            .iter()
-            .any(|name| field.starts_with(name))
-    };
-    let (before, histories) = printed.split_once(" histories: ").unwrap_or((printed, ""));
-    let after = histories.split_once(']').map_or("", |(_, after)| after);
-    [before, after]
-        .into_iter()
-        .flat_map(|part| part.split([',', '{', '}']))
-        .filter(|field| !is_count(field))
-        .collect()
 }
 
 fn id(node: usize) -> NodeId {

@@ -3,5 +3,7 @@
 //! Run with `--nocapture` to see how many there are.
 
 mod directory;
+mod lines;
+mod printed;
 mod recovery;
 mod search;

@@ -1,0 +1,145 @@
+//! The page's home, with its two directories joined as the engine joins them.
+
+use spanvm_coherence::{BY_LINES, Directory, HomeAction, LineAction, LineDirectory, Need, Violation};
+use spanvm_units::{Access, NodeId};
+
+use super::{Keep, LINES, Latest, Message, PAGE, Sent, index_of, number_of};
+use crate::printed::Printed;
+use crate::search::Flaw;
+
+#[derive(Clone, Hash)]
+pub(super) struct Home {
+    pages: Printed<Directory>,
+    lines: Printed<LineDirectory>,
+    pub frame: [Latest; LINES],
+    /// Requests to write for which the epoch has no room.
+    awaiting_cut: Vec<(usize, usize)>,
+}
+
+/// The directories during a step, with what they have asked for.
+struct Open {
+    pages: Directory,
+    lines: LineDirectory,
+    page_actions: Vec<HomeAction>,
+    line_actions: Vec<LineAction>,
+}
+
+impl Home {
+    pub fn new() -> Self {
+        let (pages, lines) = (Printed::new(Directory::new(id(0))), Printed::new(LineDirectory::default()));
+        Self { pages, lines, frame: [true; LINES], awaiting_cut: Vec::new() }
+    }
+
+    pub fn has_requests_awaiting_cut(&self) -> bool {
+        !self.awaiting_cut.is_empty()
+    }
+
+    /// What it believes that a node holds: of the page, and of each line.
+    pub fn belief(&self, node: usize) -> (Keep, [Keep; LINES]) {
+        let of_line = |line| self.lines.0.access_of(number_of(line), id(node));
+        (self.pages.0.access_of(PAGE, id(node)), std::array::from_fn(of_line))
+    }
+
+    pub fn handle_message(
+        &mut self,
+        from: usize,
+        message: Message,
+        has_room: bool,
+        sent: &mut Sent,
+    ) -> Result<(), Flaw> {
+        let is_writer = |line: usize| self.belief(from).1[line] == Some(Access::Write);
+        match message {
+            Message::Request(line, Need::Write) if !has_room => {
+                self.awaiting_cut.push((line, from));
+                return Ok(());
+            }
+            Message::Release(line, Some(_)) | Message::WriteBack(line, _) if !is_writer(line) => {
+                return Err("bytes come from a node that may not write".into());
+            }
+            Message::Release(line, Some(latest)) | Message::WriteBack(line, latest) => {
+                self.frame[line] = latest
+            }
+            Message::PageRelease(_, Some(lines)) => self.frame = lines,
+            _ => {}
+        }
+        self.change(sent, |Open { pages, lines, page_actions, line_actions }| match message {
+            Message::Request(line, need) => lines.handle_request(
+                number_of(line),
+                id(from),
+                if has_room { need } else { Need::Read },
+                line_actions,
+            ),
+            Message::Release(line, _) => {
+                lines.handle_release(number_of(line), id(from), line_actions).map(drop)
+            }
+            Message::PageRequest(access) => pages.handle_request(PAGE, id(from), access, page_actions),
+            Message::PageRelease(keep, _) => pages.handle_release(PAGE, id(from), keep, page_actions),
+            _ => Ok(()),
+        })
+    }
+
+    pub fn cut(&mut self, sent: &mut Sent) -> Result<(), Flaw> {
+        let waiting = std::mem::take(&mut self.awaiting_cut);
+        self.change(sent, |Open { lines, line_actions, .. }| {
+            waiting.into_iter().try_for_each(|(line, from)| {
+                lines.handle_request(number_of(line), id(from), Need::Write, line_actions)
+            })
+        })
+    }
+
+    fn change(
+        &mut self,
+        sent: &mut Sent,
+        event: impl FnOnce(&mut Open) -> Result<(), Violation>,
+    ) -> Result<(), Flaw> {
+        let (pages, lines) = (Directory::clone(&self.pages.0), LineDirectory::clone(&self.lines.0));
+        let mut open = Open { pages, lines, page_actions: Vec::new(), line_actions: Vec::new() };
+        event(&mut open)
+            .and_then(|()| open.settle(self.frame, sent))
+            .map_err(|refused| refused.to_string())?;
+        if open.pages != *self.pages.0 {
+            self.pages = Printed::new(open.pages);
+        }
+        self.lines = Printed::new(open.lines);
+        Ok(())
+    }
+}
+
+impl Open {
+    fn settle(&mut self, frame: [Latest; LINES], sent: &mut Sent) -> Result<(), Violation> {
+        let Self { pages, lines, page_actions, line_actions } = self;
+        while !(page_actions.is_empty() && line_actions.is_empty()) {
+            for action in page_actions.drain(..) {
+                match action {
+                    HomeAction::Grant { to: BY_LINES, .. } => lines.handle_page_grant(PAGE, line_actions),
+                    HomeAction::Recall { from: BY_LINES, .. } => lines.handle_page_recall(PAGE, line_actions),
+                    HomeAction::Grant { to, access, upgrade, .. } => {
+                        sent.push((to.index(), Message::PageGrant(access, (!upgrade).then_some(frame))))
+                    }
+                    HomeAction::Recall { from, keep, .. } => {
+                        sent.push((from.index(), Message::PageRecall(keep)))
+                    }
+                }
+            }
+            for action in line_actions.drain(..) {
+                match action {
+                    LineAction::Grant { line, to, access } => {
+                        sent.push((to.index(), Message::Grant(index_of(line), access, frame[index_of(line)])))
+                    }
+                    LineAction::Recall { line, from } => {
+                        sent.push((from.index(), Message::Recall(index_of(line))))
+                    }
+                    LineAction::RequestPage(_) => {
+                        pages.handle_request(PAGE, BY_LINES, Access::Write, page_actions)?
+                    }
+                    LineAction::ReleasePage(_) => pages.handle_release(PAGE, BY_LINES, None, page_actions)?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn id(node: usize) -> NodeId {
+    NodeId(node as u32)
+}

@@ -1,0 +1,263 @@
+//! Coherence by the line: a [`Directory`] and a [`LineDirectory`], and each node's [`LineHolder`], for some lines of one page,
+//! with no bound on how often anything happens.
+//!
+//! The bytes of a line are reduced to whether they are the latest. A vCPU finds a line and uses it in two steps, between
+//! which anything may happen but the end of a grace period for that line. It may ask for more lines while it waits, as it
+//! does after an interrupt. A node may also hold the page whole, which it gives up at once when asked: the search of the
+//! [directory](crate::directory) has the rest of that. Messages about lines travel in batches, so they keep no order with
+//! those about the page. The home may find its epoch full at any request.
+
+mod home;
+mod node;
+
+use spanvm_coherence::Need;
+use spanvm_units::{Access, LINE_BYTES, LineNumber, PageNumber};
+
+use self::home::Home;
+use self::node::Node;
+use crate::search::{Flaw, Model, require, search};
+
+const PAGE: PageNumber = PageNumber(0);
+const LINES: usize = 2;
+
+/// Whether some bytes are the latest.
+type Latest = bool;
+type Keep = Option<Access>;
+
+#[derive(Clone, Hash)]
+struct State {
+    home: Home,
+    nodes: Vec<Node>,
+    /// By link, and oldest first within each.
+    in_flight: Vec<(Link, Message)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Link {
+    node: usize,
+    is_for_home: bool,
+    is_for_lines: bool,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+enum Message {
+    Request(usize, Need),
+    Release(usize, Option<Latest>),
+    WriteBack(usize, Latest),
+    Grant(usize, Access, Latest),
+    Recall(usize),
+    PageRequest(Access),
+    PageRelease(Keep, Option<[Latest; LINES]>),
+    PageGrant(Access, Option<[Latest; LINES]>),
+    PageRecall(Keep),
+}
+
+/// Messages, each with the node that it is from or for.
+type Sent = Vec<(usize, Message)>;
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    At(usize, Event),
+    Deliver { position: usize, has_room: bool },
+    CutAtHome,
+}
+
+/// What can happen on a node, other than that a message comes.
+#[derive(Clone, Copy, Debug)]
+enum Event {
+    Find(usize, Access),
+    Use,
+    Miss(usize, Need),
+    Evict(usize),
+    EndGrace(usize),
+    Retry,
+    Cut,
+    Move,
+    MissPage(Access),
+    StoreToPage(usize),
+    EvictPage,
+}
+
+/// What one node's vCPU may ask for.
+#[derive(Clone, Copy, Debug)]
+struct Role {
+    lines: &'static [usize],
+    needs: &'static [Need],
+    page: &'static [Access],
+    ways: usize,
+    /// Whether it meets cuts, moves and full epochs.
+    has_epochs: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Bug {
+    NoGracePeriod,
+    DroppedWriteBack,
+    Overtaking,
+}
+
+struct Protocol {
+    roles: Vec<Role>,
+    bug: Option<Bug>,
+}
+
+impl Model for Protocol {
+    type State = State;
+    type Step = Step;
+
+    fn steps(&self, state: &State) -> Vec<Step> {
+        let mut steps = Vec::from_iter(state.home.has_requests_awaiting_cut().then_some(Step::CutAtHome));
+        for (number, (node, role)) in state.nodes.iter().zip(&self.roles).enumerate() {
+            // An epoch is not cut until the one before has been staged.
+            let is_staging = state
+                .in_flight
+                .iter()
+                .any(|(link, message)| link.node == number && matches!(message, Message::WriteBack(..)));
+            let events = node.events(role, self.bug != Some(Bug::NoGracePeriod)).into_iter();
+            let events = events.filter(|event| !(is_staging && matches!(event, Event::Cut)));
+            steps.extend(events.map(|event| Step::At(number, event)));
+        }
+        for (position, &(link, message)) in state.in_flight.iter().enumerate() {
+            let is_first = position == 0 || state.in_flight[position - 1].0 != link;
+            if is_first || self.bug == Some(Bug::Overtaking) {
+                steps.push(Step::Deliver { position, has_room: true });
+                if self.roles[link.node].has_epochs && matches!(message, Message::Request(..)) {
+                    steps.push(Step::Deliver { position, has_room: false });
+                }
+            }
+        }
+        steps
+    }
+
+    fn take(&mut self, state: &mut State, step: Step) -> Result<(), Flaw> {
+        let mut sent = Sent::new();
+        match step {
+            Step::At(number, event) => {
+                if let Some(line) = state.nodes[number].handle_event(event, &mut sent)? {
+                    state.outdate(line, number);
+                }
+            }
+            Step::Deliver { position, has_room } => match state.in_flight.remove(position) {
+                (_, Message::WriteBack(..)) if self.bug == Some(Bug::DroppedWriteBack) => {}
+                (Link { node, is_for_home: true, .. }, message) => {
+                    state.home.handle_message(node, message, has_room, &mut sent)?
+                }
+                (Link { node, .. }, message) => state.nodes[node].handle_message(message, &mut sent)?,
+            },
+            Step::CutAtHome => state.home.cut(&mut sent)?,
+        }
+        state.in_flight.extend(sent.into_iter().map(|(node, message)| (message.link(node), message)));
+        state.in_flight.sort_by_key(|&(link, _)| link);
+        Ok(())
+    }
+
+    /// The steps that only finish things cannot go on for ever. So a vCPU is served, unless they run out first.
+    fn check(&mut self, state: &State, steps: &[Step]) -> Result<(), Flaw> {
+        for line in 0..LINES {
+            let rights: Vec<Access> = state.nodes.iter().flat_map(|node| node.rights_to(line)).collect();
+            require(rights.len() < 2 || !rights.contains(&Access::Write), "a writer has company")?;
+        }
+        let finishes = |step: &Step| match step {
+            Step::At(_, event) => matches!(event, Event::Use | Event::EndGrace(_) | Event::Retry),
+            Step::Deliver { .. } | Step::CutAtHome => true,
+        };
+        if steps.iter().any(finishes) {
+            return Ok(());
+        }
+        for line in 0..LINES {
+            let is_due_home = state.nodes.iter().any(|node| node.has_written(line));
+            require(state.home.frame[line] || is_due_home, "the next cut would miss a write")?;
+        }
+        state.nodes.iter().try_for_each(|node| node.check_at_rest(&state.home))
+    }
+}
+
+impl State {
+    /// A node has written a line, so every other copy of it is old.
+    fn outdate(&mut self, line: usize, writer: usize) {
+        self.home.frame[line] = false;
+        for (_, node) in self.nodes.iter_mut().enumerate().filter(|&(number, _)| number != writer) {
+            node.outdate(line);
+        }
+        for (_, message) in &mut self.in_flight {
+            match message {
+                Message::Release(of, Some(latest))
+                | Message::WriteBack(of, latest)
+                | Message::Grant(of, _, latest) => *latest &= *of != line,
+                Message::PageRelease(_, Some(lines)) | Message::PageGrant(_, Some(lines)) => {
+                    lines[line] = false
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Message {
+    fn link(self, node: usize) -> Link {
+        use Message::*;
+        Link {
+            node,
+            is_for_home: !matches!(self, Grant(..) | Recall(_) | PageGrant(..) | PageRecall(_)),
+            is_for_lines: !matches!(self, PageRequest(_) | PageRelease(..) | PageGrant(..) | PageRecall(_)),
+        }
+    }
+}
+
+fn number_of(line: usize) -> LineNumber {
+    PAGE.line_at(line * LINE_BYTES)
+}
+
+fn index_of(line: LineNumber) -> usize {
+    line.offset() / LINE_BYTES
+}
+
+const ONE_LINE: Role =
+    Role { lines: &[0], needs: &[Need::Read, Need::Write], page: &[], ways: 1, has_epochs: false };
+const WRITER: Role = Role { needs: &[Need::Write], ..ONE_LINE };
+const WITH_EPOCHS: Role =
+    Role { needs: &[Need::Read, Need::ReadOrWrite, Need::Write], has_epochs: true, ..ONE_LINE };
+const WHOLE_PAGE: &[Access] = &[Access::Read, Access::Write];
+const ONLY_PAGE: Role = Role { lines: &[], page: WHOLE_PAGE, ways: 0, ..ONE_LINE };
+
+fn explore(roles: &[Role], bug: Option<Bug>) -> Result<usize, Flaw> {
+    let nodes = roles.iter().enumerate().map(|(number, role)| Node::new(number, role.ways)).collect();
+    search(
+        &mut Protocol { roles: roles.into(), bug },
+        State { home: Home::new(), nodes, in_flight: Vec::new() },
+    )
+}
+
+fn assert_sound(what: &str, roles: &[Role]) {
+    println!("lines, {what}: {} states", explore(roles, None).unwrap());
+}
+
+#[test]
+fn three_nodes_have_one_writer_of_a_line_and_the_latest_value_and_never_deadlock() {
+    assert_sound("on three nodes", &[ONE_LINE; 3]);
+}
+
+#[test]
+fn cuts_moves_and_full_epochs_lose_no_write_and_strand_nobody() {
+    assert_sound("with epochs", &[WITH_EPOCHS, WITH_EPOCHS]);
+    assert_sound("with epochs, beside a page", &[WITH_EPOCHS, WRITER, ONLY_PAGE]);
+}
+
+#[test]
+fn a_page_is_never_held_whole_while_a_line_of_it_is_out() {
+    assert_sound("with both grains on one node", &[Role { page: WHOLE_PAGE, ..WITH_EPOCHS }, ONE_LINE]);
+    assert_sound("two, beside a page", &[Role { lines: &[0, 1], ways: 2, ..WRITER }, WRITER, ONLY_PAGE]);
+}
+
+#[test]
+fn lines_that_compete_for_a_way_are_all_served() {
+    assert_sound("two, in one way", &[Role { lines: &[0, 1], ..WITH_EPOCHS }, ONE_LINE]);
+    assert_sound("two, in one way on each node", &[Role { lines: &[0, 1], ..WRITER }; 2]);
+}
+
+#[test]
+fn the_search_finds_that_lines_need_grace_periods_write_backs_and_order() {
+    for bug in [Bug::NoGracePeriod, Bug::DroppedWriteBack, Bug::Overtaking] {
+        println!("{bug:?}: {}", explore(&[WITH_EPOCHS, ONE_LINE], Some(bug)).unwrap_err());
+    }
+}
