@@ -1,5 +1,6 @@
 //! Two homes and their parity, under writes of every density, against plain copies of the pages.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::seq::SliceRandom;
@@ -8,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use spanvm_membership::{Inheritance, Member, Resume, Shape, Stripe, View};
 use spanvm_memory::{Frame, PageBytes, Pool};
 use spanvm_protection::{Action, Changes, Delta, HomeStore, Message, Piece, Shard, Violation};
-use spanvm_units::{Epoch, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId, ViewId};
+use spanvm_units::{Epoch, LINE_BYTES, NodeId, PAGE_BYTES, PAGE_LINES, PageNumber, SlabId, StripeId, ViewId};
 
 const SHAPE: Shape = Shape {
     vcpus: 1,
@@ -153,6 +154,133 @@ fn writes_and_losses_between_the_pieces_of_staging_and_of_a_commit_spoil_nothing
         }
         cluster.fail_over(last_commit);
         assert_pages_are(&mut cluster, committed, seed);
+    }
+}
+
+/// Writes by the line and by the page, in any order that coherence allows them to reach a home while two epochs are open.
+struct TwoEpochs {
+    cluster: Cluster,
+    rng: ChaCha8Rng,
+    oldest: u64,
+    /// The pages as the oldest epoch leaves them, and as the last commit did.
+    staged: Vec<PageBytes>,
+    committed: Vec<PageBytes>,
+    /// For each page, a bit for each line that the later epoch has had.
+    in_later_epoch: Vec<u64>,
+}
+
+impl TwoEpochs {
+    /// Few, so that their lines meet. Each home has half.
+    const PAGES: [u32; 6] = [0, 1, 2, 32, 33, 34];
+
+    fn new(seed: u64, is_seeded: bool) -> Self {
+        let mut cluster = Cluster::new();
+        cluster.view.stripes[0].seeded = is_seeded;
+        cluster.home_stores.iter_mut().for_each(|store| store.enter_view(&cluster.view, &mut Vec::new()));
+        let (staged, committed) = (cluster.pages.clone(), cluster.pages.clone());
+        let (rng, in_later_epoch) = (ChaCha8Rng::seed_from_u64(seed), vec![0; staged.len()]);
+        Self { cluster, rng, oldest: 1, staged, committed, in_later_epoch }
+    }
+
+    /// The oldest epoch's writes stop when its staging begins.
+    fn write_at_random(&mut self, is_staging: bool) {
+        let pages_one_in = 1 << self.rng.random_range(2..12);
+        for _ in 0..1 << self.rng.random_range(0..11) {
+            let page = PageNumber(Self::PAGES[self.rng.random_range(0..Self::PAGES.len())]);
+            let line =
+                (!self.rng.random_ratio(1, pages_one_in)).then(|| self.rng.random_range(0..PAGE_LINES));
+            let lines = line.map_or(u64::MAX, |line| 1 << line);
+            let is_later =
+                is_staging || self.in_later_epoch[page.index()] & lines != 0 || self.rng.random_ratio(1, 4);
+            if !self.cluster.home(page).is_lost(page) {
+                self.write(page, line, is_later);
+                self.in_later_epoch[page.index()] |= if is_later { lines } else { 0 };
+            }
+        }
+    }
+
+    fn write(&mut self, page: PageNumber, line: Option<usize>, is_later: bool) {
+        let (rng, epoch) = (&mut self.rng, self.oldest + u64::from(is_later));
+        let span = line.map_or(0..PAGE_BYTES, |line| line * LINE_BYTES..(line + 1) * LINE_BYTES);
+        let mut bytes = self.cluster.pages[page.index()];
+        match rng.random_range(0..8) {
+            0 => bytes[span.clone()].fill(0),
+            1 => bytes[span.clone()].copy_from_slice(&self.committed[page.index()][span.clone()]),
+            2 | 3 => bytes[rng.random_range(span.clone())] = rng.random(),
+            _ => rng.fill(&mut bytes[span.clone()]),
+        }
+        if line.is_some() {
+            self.cluster.pages[page.index()] = bytes;
+            let content = bytes[span.clone()].try_into().unwrap();
+            self.cluster.home(page).take_back_line(page.line_at(span.start), Epoch(epoch), &content);
+        } else {
+            self.cluster.write(page, epoch, rng.random(), |old| *old = bytes);
+            self.cluster.home(page).shed_if_blank(page);
+        }
+        if !is_later {
+            self.staged[page.index()][span.clone()].copy_from_slice(&bytes[span]);
+        }
+    }
+
+    fn begin_staging(&mut self) {
+        self.write_at_random(false);
+        for _ in 0..self.rng.random_range(0..3) {
+            let (piece, mut actions) = (Piece::of_bytes(self.rng.random_range(0..6000)), Vec::new());
+            self.cluster.home_stores[self.rng.random_range(1..=HOLDER)].stage_some(piece, &mut actions);
+            self.cluster.deliver(actions);
+            self.write_at_random(true);
+        }
+    }
+
+    /// Runs an epoch to its commit on the nodes that are `alive`, each of which sends up to so many seeds.
+    fn commit(&mut self, alive: Range<usize>, seeds: usize) {
+        self.begin_staging();
+        let mut actions = Vec::new();
+        self.cluster.home_stores[alive.clone()]
+            .iter_mut()
+            .for_each(|store| _ = store.stage(seeds, &mut actions));
+        self.cluster.deliver(actions);
+        self.write_at_random(true);
+        self.cluster.home_stores[alive].iter_mut().for_each(HomeStore::commit);
+        self.committed = std::mem::replace(&mut self.staged, self.cluster.pages.clone());
+        self.in_later_epoch.fill(0);
+        self.oldest += 1;
+    }
+
+    fn fail_over(&mut self) {
+        self.begin_staging();
+        self.cluster.fail_over(self.oldest - 1);
+        (self.cluster.pages, self.staged) = (self.committed.clone(), self.committed.clone());
+        self.in_later_epoch.fill(0);
+    }
+}
+
+#[test]
+fn lines_of_two_open_epochs_are_undone_and_rebuilt_beside_whole_pages() {
+    for (seed, is_seeded) in (0..300).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut run = TwoEpochs::new(seed, is_seeded);
+        (0..seed % 4).for_each(|_| run.commit(0..3, 1));
+        if !is_seeded {
+            run.commit(0..3, usize::MAX);
+        }
+        run.fail_over();
+        assert_pages_are(&mut run.cluster, run.committed, seed);
+    }
+}
+
+#[test]
+fn lines_that_are_written_during_a_rebuild_spoil_no_lost_page() {
+    for seed in 0..300 {
+        let (mut run, mut actions) = (TwoEpochs::new(seed, true), Vec::new());
+        (0..2).for_each(|_| run.commit(0..3, 0));
+        run.cluster.home_stores[HOLDER].hold_background_rebuild();
+        run.fail_over();
+        (0..seed % 3).for_each(|_| run.commit(1..3, 0));
+        run.write_at_random(false);
+        run.cluster.home_stores[HOLDER].resume_background_rebuild(&mut actions);
+        run.cluster.deliver(actions);
+        let latest = run.cluster.pages.clone();
+        assert_pages_are(&mut run.cluster, latest, seed);
     }
 }
 
