@@ -120,7 +120,7 @@ impl fmt::Display for Totals {
         writeln!(out, "reached {reach}")?;
         writeln!(
             out,
-            "judged {lines} lines, {records} confirmed records and {audited} changes of a right to a page"
+            "judged {lines} lines, {records} confirmed records and {audited} changes of a right to memory"
         )?;
         let worst = seconds(self.faults.values().flatten().flatten().max());
         writeln!(out, "longest stall outside a freeze {}", seconds(Some(&self.stall)))?;

@@ -1,16 +1,17 @@
-//! A node's own record of the pages that it was granted and gave up, for checks from outside.
+//! A node's own record of the pages and lines that it was granted and gave up, for checks from outside.
 //!
-//! Each line is written before the node acts on it, so the record is complete however the node ends.
+//! Each entry is written before the node acts on it, so the record is complete however the node ends.
 //! `docs/usage.md` gives the format.
 
+use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use rustix::time::{ClockId, clock_gettime};
-use spanvm_engine::Handover;
-use spanvm_units::{Access, NodeId};
+use spanvm_engine::{Handover, LineHandover};
+use spanvm_units::{Access, Epoch, LINE_BYTES, NodeId, ViewId};
 
 const SWITCH: &str = "SPANVM_AUDIT";
 
@@ -25,6 +26,20 @@ impl Audit {
     }
 
     pub fn record(&self, Handover { view, epoch, page, access, frame }: Handover) {
+        self.write(view, epoch, page, access, &frame.to_bytes());
+    }
+
+    pub fn record_line(&self, LineHandover { view, epoch, line, access, bytes }: LineHandover) {
+        self.write(
+            view,
+            epoch,
+            format_args!("{}.{}", line.page(), line.offset() / LINE_BYTES),
+            access,
+            &bytes,
+        );
+    }
+
+    fn write(&self, view: ViewId, epoch: Epoch, place: impl Display, access: Option<Access>, bytes: &[u8]) {
         let now = clock_gettime(ClockId::Monotonic);
         let nanos = now.tv_sec * 1_000_000_000 + now.tv_nsec;
         let right = match access {
@@ -32,9 +47,8 @@ impl Audit {
             Some(Access::Read) => "read",
             Some(Access::Write) => "write",
         };
-        let line =
-            format!("{nanos} {view} {epoch} {page} {right} {:08x}\n", crc32fast::hash(&frame.to_bytes()));
+        let entry = format!("{nanos} {view} {epoch} {place} {right} {:08x}\n", crc32fast::hash(bytes));
         // A full disk must not stop the node. The record then ends early.
-        let _ = (&self.0).write_all(line.as_bytes());
+        let _ = (&self.0).write_all(entry.as_bytes());
     }
 }

@@ -13,7 +13,7 @@ use parking_lot::{Condvar, Mutex};
 use spanvm_board::boot::Segment;
 use spanvm_board::{Board, DiskRequest, Mark};
 use spanvm_disk::Disks;
-use spanvm_engine::{BootSpec, Engine, Handover, Host, Status, Switches, Translation, wire};
+use spanvm_engine::{BootSpec, Engine, Handover, Host, LineHandover, Status, Switches, Translation, wire};
 use spanvm_membership::{Departure, DrainRefused, Member, View};
 use spanvm_memory::{Pool, SpillError};
 use spanvm_policy::workers::Neighbours;
@@ -272,6 +272,16 @@ impl Host for NodeHost {
     fn record_handover(&self, handover: Handover) {
         if let Some(audit) = &self.audit {
             audit.record(handover);
+        }
+    }
+
+    fn is_audited(&self) -> bool {
+        self.audit.is_some()
+    }
+
+    fn record_line_handover(&self, handover: LineHandover) {
+        if let Some(audit) = &self.audit {
+            audit.record_line(handover);
         }
     }
 

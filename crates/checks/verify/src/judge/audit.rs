@@ -1,9 +1,9 @@
-//! Holds the nodes' own records of their rights to pages against each other.
+//! Holds the nodes' own records of their rights to pages, and to single cache lines, against each other.
 //!
 //! With `SPANVM_AUDIT=1` a node logs each gain before it uses the page and each loss after its last use, by a clock
 //! that all processes of a machine share. The end of a view ends its rights. Within a view:
-//! - while a node may write a page, no other has any right to it;
-//! - whoever gains a page finds what its last writer left;
+//! - while a node may write a byte, there is no other right to it, whether by its page or by its cache line;
+//! - whoever gains a page or a cache line finds what its last writers left;
 //! - only members gain pages, and no node goes back to an older view. So one that was dropped gains nothing newer.
 //!
 //! A node that is killed loses the end of its log, so its silence after its last line proves nothing. But logs that say
@@ -12,13 +12,17 @@
 use std::path::Path;
 use std::{fs, io};
 
+use crc32fast::Hasher;
 use rustc_hash::FxHashMap;
 
 use super::operation::statuses;
 use super::{Evidence, Ruling};
 use crate::history::Event;
 
-/// What a node may do with a page.
+const CACHE_LINE_BYTES: u64 = 64;
+const PAGE_CACHE_LINES: u8 = 64;
+
+/// What a node may do with a page or a cache line.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Right {
     None,
@@ -32,6 +36,8 @@ pub(super) struct Change {
     at_ns: u64,
     view: u64,
     page: u64,
+    /// Which of the page's cache lines, unless it is about all of the page.
+    part: Option<u8>,
     right: Right,
     crc: u32,
 }
@@ -40,14 +46,28 @@ impl Change {
     fn parse(line: &str) -> Option<Self> {
         let mut words = line.split(' ');
         let mut number = || words.next()?.parse::<u64>().ok();
-        let (at_ns, view, _epoch, page) = (number()?, number()?, number()?, number()?);
+        let (at_ns, view, _epoch) = (number()?, number()?, number()?);
+        let place = words.next()?;
+        let (page, part) = match place.split_once('.') {
+            Some((page, part)) => (page, Some(part.parse().ok().filter(|&part| part < PAGE_CACHE_LINES)?)),
+            None => (place, None),
+        };
+        let page = page.parse().ok()?;
         let right = match words.next()? {
             "none" => Right::None,
             "read" => Right::Read,
             "write" => Right::Write,
             _ => return None,
         };
-        Some(Self { at_ns, view, page, right, crc: u32::from_str_radix(words.next()?, 16).ok()? })
+        Some(Self { at_ns, view, page, part, right, crc: u32::from_str_radix(words.next()?, 16).ok()? })
+    }
+
+    fn overlaps(&self, other: &Self) -> bool {
+        self.part.zip(other.part).is_none_or(|(ours, theirs)| ours == theirs)
+    }
+
+    fn place(&self) -> String {
+        self.part.map_or(format!("page {}", self.page), |part| format!("line {part} of page {}", self.page))
     }
 }
 
@@ -105,40 +125,72 @@ pub(super) fn pages_have_one_writer(evidence: &Evidence) -> Ruling {
 
 /// `changes` are those of one page in one view. Every log of that view is whole up to `complete_until_ns`.
 fn check_page(changes: &[(&Change, &Log)], complete_until_ns: u64) -> Ruling {
-    let mut holders = Vec::<(&Log, Right)>::new();
-    let mut content = None;
+    let mut holders = Vec::<(&Change, &Log)>::new();
+    let mut content = Content::default();
     for &(change, log) in changes {
-        let Change { at_ns, view, page, right, crc } = *change;
+        let Change { at_ns, view, part, right, crc, .. } = *change;
         let held = holders
             .iter()
-            .position(|(holder, _)| holder.node == log.node)
-            .map(|at| holders.swap_remove(at).1);
-        let what =
-            || format!("in view {view} at {at_ns} ns, node {} logs {right:?} for page {page}", log.node);
-        let conflicts =
-            |(holder, theirs): &&(&Log, Right)| right.max(*theirs) == Right::Write && holder.end_ns() > at_ns;
-        if Some(right) > held.or(Some(Right::None))
-            && let Some((holder, theirs)) = holders.iter().find(conflicts)
+            .position(|(theirs, holder)| (holder.node, theirs.part) == (log.node, part))
+            .map_or(Right::None, |at| holders.swap_remove(at).0.right);
+        let what = || {
+            format!("in view {view} at {at_ns} ns, node {} logs {right:?} for {}", log.node, change.place())
+        };
+        let conflicts = |(theirs, holder): &&(&Change, &Log)| {
+            change.overlaps(theirs) && right.max(theirs.right) == Right::Write && holder.end_ns() > at_ns
+        };
+        if right > held
+            && let Some((theirs, holder)) = holders.iter().find(conflicts)
         {
-            return Err(format!("{} while node {} has {theirs:?}", what(), holder.node));
-        }
-        let is_stale =
-            held != Some(Right::Write) && right != Right::None && content.is_some_and(|it| it != crc);
-        if is_stale && at_ns <= complete_until_ns {
             return Err(format!(
-                "{} with checksum {crc:x}, but its last writer left {:x}",
+                "{} while node {} has {:?} for {}",
                 what(),
-                content.unwrap_or(0)
+                holder.node,
+                theirs.right,
+                theirs.place()
             ));
         }
-        if right != Right::None || held == Some(Right::Write) {
-            content = Some(crc);
+        let must_be_latest = held != Right::Write && right != Right::None && at_ns <= complete_until_ns;
+        if let Some(latest) = content.crc_of(part).filter(|&latest| must_be_latest && latest != crc) {
+            return Err(format!("{} with checksum {crc:x}, but its last writer left {latest:x}", what()));
+        }
+        if right != Right::None || held == Right::Write {
+            content.learn(part, crc);
         }
         if right != Right::None {
-            holders.push((log, right));
+            holders.push((change, log));
         }
     }
     Ok(())
+}
+
+/// What the logs have told of a page's latest content: the checksums of all of it, and of some of its cache lines.
+#[derive(Default)]
+struct Content {
+    whole: Option<u32>,
+    parts: FxHashMap<u8, u32>,
+}
+
+impl Content {
+    fn crc_of(&self, part: Option<u8>) -> Option<u32> {
+        part.map_or(self.whole, |part| self.parts.get(&part).copied())
+    }
+
+    /// A CRC is linear, so the change in a cache line's gives the change in its page's. The reverse does not hold.
+    fn learn(&mut self, part: Option<u8>, crc: u32) {
+        let Some(part) = part else {
+            if self.whole.replace(crc) != Some(crc) {
+                self.parts.clear();
+            }
+            return;
+        };
+        if let (Some(old), Some(whole)) = (self.parts.insert(part, crc), &mut self.whole) {
+            let later_bytes = u64::from(PAGE_CACHE_LINES - 1 - part) * CACHE_LINE_BYTES;
+            let mut difference = Hasher::new_with_initial(old ^ crc);
+            difference.combine(&Hasher::new_with_initial_len(0, later_bytes));
+            *whole ^= difference.finalize();
+        }
+    }
 }
 
 fn members_keep_logs(evidence: &Evidence) -> Ruling {

@@ -54,7 +54,7 @@ pub enum Check {
     Time,
     /// What was confirmed is in memory and on disk.
     Durability,
-    /// A page has one writer or any number of readers, who see what the writer left.
+    /// A byte has one writer or any number of readers, who see what the writer left.
     OneWriter,
     /// A frozen guest releases nothing new.
     Freeze,
@@ -104,7 +104,7 @@ pub struct Verdict {
     pub lines: usize,
     /// Confirmed records.
     pub records: usize,
-    /// Changes of a right to a page.
+    /// Changes of a right to a page or a cache line.
     pub audited: usize,
     /// The paths that were taken.
     pub reach: Reach,

@@ -1,4 +1,4 @@
-//! A line is `time view epoch page right checksum`.
+//! A line is `time view epoch page right checksum`, with `page.line` for a cache line.
 
 use super::*;
 
@@ -27,6 +27,63 @@ fn a_writer_beside_anyone_is_caught() {
 #[test]
 fn a_handover_that_loses_a_write_is_caught() {
     assert!(!is_sound(&["1 1 1 5 write a", "2 1 1 5 none b", ALIVE], &["3 1 1 5 read a", ALIVE]));
+}
+
+#[test]
+fn cache_lines_of_one_page_may_have_different_writers() {
+    assert!(is_sound(&["1 1 1 5.0 write a", ALIVE], &["2 1 1 5.63 write b", ALIVE]));
+    assert!(is_sound(&["1 1 1 5.7 write a", "2 1 1 5.7 none b", ALIVE], &["3 1 1 5.7 write b", ALIVE]));
+}
+
+#[test]
+fn a_writer_of_a_cache_line_or_its_page_beside_anyone_is_caught() {
+    for (ours, theirs) in [("5.7", "5.7"), ("5", "5.7"), ("5.7", "5")] {
+        for (first, second) in [("write", "write"), ("write", "read"), ("read", "write")] {
+            let (first, second) = (format!("1 1 1 {ours} {first} a"), format!("2 1 1 {theirs} {second} a"));
+            assert!(!is_sound(&[&first, ALIVE], &[&second, ALIVE]));
+            assert!(ours == theirs || !is_sound(&[&first, &second, ALIVE], &[ALIVE]));
+        }
+    }
+}
+
+#[test]
+fn a_stale_cache_line_is_caught_unless_its_page_has_been_written() {
+    let written = ["1 1 1 5 read c", "2 1 1 5 none c", "3 1 1 5.7 write a", "4 1 1 5.7 none b", ALIVE];
+    assert!(!is_sound(&written, &["7 1 1 5.7 read a", ALIVE]));
+    let read = ["3 1 1 5.7 read a", "4 1 1 5.7 none a", ALIVE];
+    let rewritten = |crc| {
+        let left = format!("6 1 1 5 none {crc}");
+        is_sound(
+            &read,
+            &["1 1 1 5 read c", "2 1 1 5 none c", "5 1 1 5 write c", &left, "7 1 1 5.7 read b", ALIVE],
+        )
+    };
+    assert_eq!(["c", "d"].map(rewritten), [false, true]);
+}
+
+#[test]
+fn a_page_that_lacks_a_write_to_one_of_its_cache_lines_is_caught() {
+    for part in [0, 7, 63] {
+        let (old, bytes): ([u8; 4096], _) =
+            (std::array::from_fn(|at| (at / 3) as u8), part * 64..part * 64 + 64);
+        let mut new = old;
+        new[bytes.start + 9] ^= 1;
+        let whole = |at, right, page: &[u8]| format!("{at} 1 1 5 {right} {:x}", crc32fast::hash(page));
+        let line = |at, right, page: &[u8]| {
+            format!("{at} 1 1 5.{part} {right} {:x}", crc32fast::hash(&page[bytes.clone()]))
+        };
+        let first = [
+            whole(1, "read", &old),
+            whole(2, "none", &old),
+            line(3, "write", &old),
+            line(4, "none", &new),
+            ALIVE.into(),
+        ];
+        let is_latest = |page: [u8; 4096]| {
+            is_sound(&first.each_ref().map(String::as_str), &[&whole(5, "read", &page), ALIVE])
+        };
+        assert_eq!([old, new].map(is_latest), [false, true]);
+    }
 }
 
 #[test]
