@@ -46,7 +46,7 @@ pub enum LineUse {
     Never,
     /// When its cache is too small.
     Adaptive,
-    /// For every page that is not bought, and every page that changes hands is rented. This is for tests.
+    /// For three pages in four, and for the others unless they have been bought since they last changed hands. This is for tests.
     Eager,
 }
 
@@ -86,8 +86,10 @@ impl Grains {
         if now >= Duration::from_millis(self.looked_at_ms.load(Relaxed)) + LOOK_INTERVAL {
             self.looked_at_ms.store(now.as_millis() as u64, Relaxed);
             let fetches = self.fetches.load(Relaxed);
-            self.is_heavy
-                .store(fetches - self.fetches_at_look.swap(fetches, Relaxed) >= HEAVY_FETCHES, Relaxed);
+            self.is_heavy.store(
+                fetches.saturating_sub(self.fetches_at_look.swap(fetches, Relaxed)) >= HEAVY_FETCHES,
+                Relaxed,
+            );
         }
     }
 
@@ -113,6 +115,9 @@ impl Grains {
     /// A page of this node's own is about to be written in place, which takes a page of undo in every epoch. While lines are
     /// in heavy use that is dearer than lines. Says whether the page is rented instead.
     pub fn on_first_write(&self, page: PageNumber) -> bool {
+        if self.is_always_rented(page) {
+            return true;
+        }
         let entry = self.entry(page).filter(|entry| self.is_heavy() && entry.load(Relaxed) & BOUGHT == 0);
         entry.inspect(|entry| entry.store(entry.load(Relaxed) | RENTED, Relaxed)).is_some()
     }
@@ -135,7 +140,7 @@ impl Grains {
     /// How a page should be fetched now.
     pub fn of(&self, page: PageNumber) -> Grain {
         let is_rented = self.entry(page).is_some_and(|entry| self.is_rented(entry.load(Relaxed)));
-        if is_rented { Grain::Line } else { Grain::Page }
+        if is_rented || self.is_always_rented(page) { Grain::Line } else { Grain::Page }
     }
 
     fn pay(&self, page: PageNumber, rent: u16) {
@@ -149,6 +154,11 @@ impl Grains {
 
     fn is_rented(&self, entry: u16) -> bool {
         entry & RENTED != 0 || self.usage == LineUse::Eager && entry & BOUGHT == 0
+    }
+
+    /// Or else gathered vCPUs, whose pages nobody recalls, would soon have bought them all.
+    fn is_always_rented(&self, page: PageNumber) -> bool {
+        self.usage == LineUse::Eager && !page.0.is_multiple_of(4)
     }
 
     fn entry(&self, page: PageNumber) -> Option<&AtomicU16> {
