@@ -36,6 +36,10 @@ pub struct Shape {
     pub is_spread: bool,
     /// How many cores each node takes itself to have, if not the host's. vCPUs that outnumber them share TLBs.
     pub cores: Option<usize>,
+    /// When the nodes fetch single cache lines, if not as they would by default.
+    pub lines: Option<&'static str>,
+    /// The heuristics that they do without.
+    pub without: Option<&'static str>,
     /// `--node-disk`, if not the default.
     pub node_disk: Option<&'static str>,
     /// `--add-round-trip`.
@@ -75,6 +79,9 @@ const WITH_POLLER: Shape = Shape { cores: Some(6), ..shape(4, 32, "128M", "1G") 
 const WITH_HUB: Shape = shape(8, 8, "64M", "16M");
 /// The same for Linux, with more vCPUs than the hub has cores.
 const LINUX_WITH_HUB: Shape = Shape { cores: Some(2), ..shape(8, 8, "256M", "56M") };
+/// With its copies compressed, a table that is counted in seconds would nearly fit.
+const SHORT_OF_PAGES: Shape =
+    Shape { lines: Some("adaptive"), without: Some("compression"), ..LINUX_WITH_HUB };
 /// Slow links draw each step of a failover out, so that `status` is sure to be asked during it.
 const MONITORED: Shape = Shape { is_monitored: true, round_trip_us: Some(10_000), ..STRIPED };
 /// The guest is larger than all of its nodes' RAM.
@@ -89,9 +96,18 @@ const INTERRUPTS: Workload = Toy("test=interrupts rounds=1 queued=1 burst=8");
 const LITMUS: Workload = Toy("test=litmus rounds=1 placement=far layout=homes");
 /// Pairs of neighbours race in code that is translated, where only a fence keeps a store from lingering in a core.
 const HOT_LITMUS: Workload = Toy("test=litmus rounds=4 hot=1 team=2 placement=near flavour=fenced");
+/// The variables lie on one line, on one page, and at different homes.
+const LINE_LITMUS: Workload = Toy("test=litmus rounds=1 placement=far");
+/// Pairs race between nodes in translated code, which finds lines by itself.
+const HOT_LINE_LITMUS: Workload = Toy("test=litmus rounds=4 hot=1 team=2 placement=far flavour=fenced");
+const COUNTER: Workload = Toy("test=counter rounds=500 spin=1");
 const SHOOTDOWN: Workload = Toy("test=shootdown rounds=4");
 const HOT_PAGE: Workload = Toy("test=counter rounds=20000 method=atomic");
 const MUCH_MEMORY: Workload = Toy("test=memory rounds=1 bytes=4M");
+
+/// Gathered vCPUs have no rivals to recall their lines.
+const LINES_FOUGHT_OVER: &[&str] = &["line_requests", "line_recalls", "line_write_backs"];
+const LINES_GATHERED: &[&str] = &["line_requests", "line_write_backs", "gatherings"];
 
 const DEVICES: Target = Target::Role("devices");
 const IN_REBUILD: &[Kind] = &[FaultInRebuild, ResetInRebuild, FaultInRebuild, FaultInRebuild];
@@ -105,6 +121,8 @@ const fn shape(nodes: usize, cpus: usize, memory: &'static str, node_memory: &'s
         node_memory,
         is_spread: false,
         cores: None,
+        lines: None,
+        without: None,
         node_disk: None,
         round_trip_us: None,
         has_faulty_disks: false,
@@ -115,6 +133,10 @@ const fn shape(nodes: usize, cpus: usize, memory: &'static str, node_memory: &'s
 
 const fn spread(shape: Shape) -> Shape {
     Shape { is_spread: true, ..shape }
+}
+
+const fn by_lines(shape: Shape) -> Shape {
+    Shape { lines: Some("eager"), ..shape }
 }
 
 const fn on_faulty_disks(shape: Shape) -> Shape {
@@ -149,6 +171,16 @@ pub const SCENARIOS: &[Scenario] = {
             on_faulty_disks(SMALL_LINUX),
             Aimed(&[(HungReplica, Target::SecondReplica), (HungReplica, DEVICES)]),
         ),
+        scenario(
+            "thrashing-lines",
+            CountingLinux,
+            SHORT_OF_PAGES,
+            Against("hub", &[Bounce, Silence, Bounce]),
+        )
+        .reaching(&["evictions", "line_requests", "line_write_backs"]),
+        scenario("spread-line-linux", Linux, spread(by_lines(SMALL_LINUX)), Listed(&[Kill, Silence, Drain]))
+            .reaching(LINES_FOUGHT_OVER),
+        scenario("line-linux", Linux, by_lines(SMALL_LINUX), Mixed(3)).reaching(LINES_GATHERED),
         scenario("linux", Linux, SMALL_LINUX, Mixed(8)),
         scenario(
             "connection",
@@ -254,6 +286,26 @@ pub const SCENARIOS: &[Scenario] = {
             .reaching(&["time_slices"]),
         scenario("gathered", SHOOTDOWN, OVERCOMMITTED, Listed(&[SlowLinks, SlowLoss, Kill, Drain]))
             .reaching(&["gatherings"]),
+        scenario("spread-line-litmus", LINE_LITMUS, spread(by_lines(MIRRORED)), Mixed(4))
+            .reaching(LINES_FOUGHT_OVER),
+        scenario("hot-line-litmus", HOT_LINE_LITMUS, spread(by_lines(PAIRS)), Mixed(4))
+            .reaching(LINES_FOUGHT_OVER),
+        scenario("line-litmus", HOT_LITMUS, by_lines(PAIRS), Mixed(2)).reaching(LINES_GATHERED),
+        scenario("spread-line-race", RACE, spread(by_lines(STRIPED)), Mixed(4)).reaching(LINES_FOUGHT_OVER),
+        scenario("line-race", RACE, by_lines(STRIPED), Mixed(2)).reaching(LINES_GATHERED),
+        scenario("spread-line-counter", COUNTER, spread(by_lines(MIRRORED)), Mixed(4))
+            .reaching(LINES_FOUGHT_OVER),
+        scenario("line-counter", COUNTER, by_lines(MIRRORED), Mixed(2)).reaching(LINES_GATHERED),
+        scenario(
+            "spread-line-memory",
+            MEMORY,
+            spread(by_lines(STRIPED)),
+            Listed(&[Kill, Wipe, Bounce, Silence]),
+        )
+        .reaching(LINES_FOUGHT_OVER),
+        scenario("line-memory", MEMORY, by_lines(STRIPED), Mixed(2)).reaching(LINES_GATHERED),
+        scenario("spread-line-shootdown", SHOOTDOWN, spread(by_lines(OVERCOMMITTED)), Listed(&[Kill, Drain]))
+            .reaching(LINES_FOUGHT_OVER),
         scenario("race", RACE, STRIPED, Mixed(4)),
         scenario("memory", MEMORY, STRIPED, Mixed(4)),
         scenario("counter", Toy("test=counter rounds=50"), MIRRORED, Mixed(4)),

@@ -68,6 +68,25 @@ $@
     )
 }
 
+/// Runs its arguments beside the same counter, and ends only once a count has. Each of the 70 k-mers in a line of 100 random
+/// bases is new, so the answer is known. Lines without a base make the table 64 MiB.
+fn beside_checked_counter(lines: u32, repeats: u32) -> String {
+    let (bases, distinct) = (lines * 100, lines * 70);
+    let total = distinct * repeats;
+    format!(
+        r#"
+head -c {bases} /dev/urandom | tr '\000-\377' '[A*64][C*64][G*64][T*64]' | fold -w 100 >part
+for _ in {{1..{repeats}}}; do cat part; echo; done >reads
+truncate -s 12M reads
+while [ ! -e enough ]; do
+    ./kmers reads 8 census && grep -q '^distinct={distinct} total={total} ' census ||
+        {{ echo "WRONG $(<census), not distinct={distinct} total={total}"; exit 1; }}
+done &
+$@ && touch enough && wait $!
+"#
+    )
+}
+
 /// A guest and its program.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Workload {
@@ -81,6 +100,8 @@ pub enum Workload {
     ThrashingLinux,
     /// The same, with five times the distinct k-mers, so that the table compresses worse as it fills.
     OverflowingLinux,
+    /// The same, and each count must be right.
+    CountingLinux,
     /// The witness, beside `guest/ballast` and a busy loop for each vCPU.
     BusyLinux,
     /// The witness, beside a reader of the root disk.
@@ -136,6 +157,7 @@ impl Workload {
             Self::Toy(_) | Self::ToyDisk | Self::Linux => None,
             Self::ThrashingLinux => Some((guests.join("kmers"), beside_counter(1, 12))),
             Self::OverflowingLinux => Some((guests.join("kmers"), beside_counter(5, 3))),
+            Self::CountingLinux => Some((guests.join("kmers"), beside_checked_counter(10_000, 2))),
             Self::BusyLinux => Some((guests.join("ballast"), BESIDE_BUSY_LOOPS.into())),
             Self::ReadingLinux => Some((READS_FILE.into(), BESIDE_READER.into())),
             Self::Job => Some((READS_FILE.into(), with_results())),

@@ -24,6 +24,10 @@ const COUNTS: &[&str] = &[
     "runahead_pages",
     "fence_messages",
     "dedicated_polls",
+    "line_requests",
+    "line_recalls",
+    "line_write_backs",
+    "runahead_instructions",
 ];
 
 /// How often each path was taken. Beside the nodes' counts, it has the faults that struck soon after `status` showed

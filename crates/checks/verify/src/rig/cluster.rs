@@ -152,6 +152,8 @@ impl Cluster {
         }
         command.envs(self.shape.is_spread.then_some(("SPANVM_NO_GATHER", "1")));
         command.envs(self.shape.cores.map(|cores| ("SPANVM_CORES", cores.to_string())));
+        command.envs(self.shape.lines.map(|usage| ("SPANVM_LINES", usage)));
+        command.envs(self.shape.without.map(|heuristics| ("SPANVM_WITHOUT", heuristics)));
         command.env("SPANVM_AUDIT", "1").stdout(log.try_clone()?).stderr(log);
         Ok(command)
     }
