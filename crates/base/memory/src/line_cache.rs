@@ -14,6 +14,7 @@ use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 
+use spanvm_planted::strikes;
 use spanvm_units::{Access, LINE_BYTES, LineNumber, MAX_RAM_BYTES, PAGE_LINES};
 
 use crate::region::Region;
@@ -229,6 +230,10 @@ impl LineCache {
         let marks = if access == Access::Write { tag::USED | tag::WRITTEN } else { tag::USED };
         if tag & marks != marks {
             self.tag(way).fetch_or(marks, Relaxed);
+        }
+        // As if the host had preempted the hart here, which only a grace period makes harmless.
+        if strikes("preempted-line-access", 50) || strikes("no-grace-period", 50) {
+            std::thread::sleep(std::time::Duration::from_micros(500));
         }
         Some(self.frame(way))
     }

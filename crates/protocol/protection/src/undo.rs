@@ -6,6 +6,7 @@
 
 use rustc_hash::FxHashMap;
 use spanvm_memory::{Frame, LineBytes, PageBytes, Pool};
+use spanvm_planted::strikes;
 use spanvm_units::{PAGE_BYTES, PageNumber};
 
 use crate::Delta;
@@ -73,7 +74,7 @@ impl Undo {
         new: &LineBytes,
         pool: &Pool,
     ) {
-        if !self.snapshots.contains_key(&page) {
+        if !self.snapshots.contains_key(&page) && !strikes("skipped-line-undo", 10) {
             Scratch::with(|scratch| {
                 scratch.sum.compare_line(frame, offset, new);
                 if !scratch.sum.is_empty() {

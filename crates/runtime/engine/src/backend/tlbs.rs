@@ -82,6 +82,9 @@ impl Tlbs {
     /// A hart runs only while it has a TLB, so a grace period ends when those that were lent at its start are back.
     pub fn oldest_grace(&self) -> u64 {
         let next = self.grace_clock.load(SeqCst);
+        if spanvm_planted::planted("no-grace-period") {
+            return next;
+        }
         self.all.iter().map(|entry| entry.lent_before.load(SeqCst)).fold(next, u64::min)
     }
 

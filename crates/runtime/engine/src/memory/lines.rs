@@ -430,6 +430,9 @@ impl Ways for AuditedWays<'_> {
     }
 
     fn free(&self, line: LineNumber) {
+        if strikes("usable-recalled-line", 2000) {
+            return self.cache.grant(line, Access::Read);
+        }
         self.cache.release(line);
     }
 }

@@ -366,6 +366,10 @@ impl OpenShard<'_> {
             LineAction::Grant { line, to, access } => {
                 outboxes.push(node, to, line, Record::Grant(access, &self.home.line(line)), self.pending)
             }
+            LineAction::Recall { line, from } if strikes("two-line-writers", 2000) => {
+                let release = Record::Release(None);
+                _ = self.home.handle_line(node, &self.common.undo, from, node.epoch, line, release)
+            }
             LineAction::Recall { line, from } => {
                 outboxes.push(node, from, line, Record::Recall, self.pending)
             }
