@@ -180,7 +180,8 @@ pub const SCENARIOS: &[Scenario] = {
         .reaching(&["evictions", "line_requests", "line_write_backs"]),
         scenario("spread-line-linux", Linux, spread(by_lines(SMALL_LINUX)), Listed(&[Kill, Silence, Drain]))
             .reaching(LINES_FOUGHT_OVER),
-        scenario("line-linux", Linux, by_lines(SMALL_LINUX), Mixed(3)).reaching(LINES_GATHERED),
+        scenario("line-linux", Linux, by_lines(SMALL_LINUX), Listed(&[Kill, Isolate, Drain]))
+            .reaching(LINES_GATHERED),
         scenario("linux", Linux, SMALL_LINUX, Mixed(8)),
         scenario(
             "connection",
@@ -290,12 +291,13 @@ pub const SCENARIOS: &[Scenario] = {
             .reaching(LINES_FOUGHT_OVER),
         scenario("hot-line-litmus", HOT_LINE_LITMUS, spread(by_lines(PAIRS)), Mixed(4))
             .reaching(LINES_FOUGHT_OVER),
-        scenario("line-litmus", HOT_LITMUS, by_lines(PAIRS), Mixed(2)).reaching(LINES_GATHERED),
+        scenario("line-litmus", HOT_LITMUS, by_lines(PAIRS), Listed(&[Kill, Drain])).reaching(LINES_GATHERED),
         scenario("spread-line-race", RACE, spread(by_lines(STRIPED)), Mixed(4)).reaching(LINES_FOUGHT_OVER),
-        scenario("line-race", RACE, by_lines(STRIPED), Mixed(2)).reaching(LINES_GATHERED),
+        scenario("line-race", RACE, by_lines(STRIPED), Listed(&[Kill, Drain])).reaching(LINES_GATHERED),
         scenario("spread-line-counter", COUNTER, spread(by_lines(MIRRORED)), Mixed(4))
             .reaching(LINES_FOUGHT_OVER),
-        scenario("line-counter", COUNTER, by_lines(MIRRORED), Mixed(2)).reaching(LINES_GATHERED),
+        scenario("line-counter", COUNTER, by_lines(MIRRORED), Listed(&[Kill, Drain]))
+            .reaching(LINES_GATHERED),
         scenario(
             "spread-line-memory",
             MEMORY,
@@ -303,7 +305,7 @@ pub const SCENARIOS: &[Scenario] = {
             Listed(&[Kill, Wipe, Bounce, Silence]),
         )
         .reaching(LINES_FOUGHT_OVER),
-        scenario("line-memory", MEMORY, by_lines(STRIPED), Mixed(2)).reaching(LINES_GATHERED),
+        scenario("line-memory", MEMORY, by_lines(STRIPED), Listed(&[Kill, Drain])).reaching(LINES_GATHERED),
         scenario("spread-line-shootdown", SHOOTDOWN, spread(by_lines(OVERCOMMITTED)), Listed(&[Kill, Drain]))
             .reaching(LINES_FOUGHT_OVER),
         scenario("race", RACE, STRIPED, Mixed(4)),
