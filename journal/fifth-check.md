@@ -61,6 +61,11 @@ How much of that is the machine's load is not known. So these four scenarios are
 One more run of the first shape kept every promise and failed `Reach`, because both kills met vCPUs that were spread. A scenario that must reach
 `gathered` now waits for that before each fault.
 
+## The whole set
+
+At 48f79a3, with seed 31, all 63 scenarios of the default set passed. The 18 new ones took 355 s between them, which adds about a minute when six run at once.
+Of the four for starvation, three passed with stalls of at most 3.5 s, and 16 vCPUs on two cores failed with a pause of 7.8 s.
+
 ## Choices
 
 **A hung disk.** `fsfreeze` needs root, and leaves processes that cannot be killed if the checker dies. FUSE needs a device that
