@@ -7,6 +7,7 @@ mod small_guest;
 mod three_engines;
 
 use damage::Edit;
+use spanvm_engine::LineUse;
 use spanvm_units::NodeId;
 use three_engines::{Cluster, allow_deliberate_stop};
 
@@ -16,7 +17,7 @@ const VCPUS: u16 = 6;
 const MESSAGES_BEFORE_LOSS: usize = 255;
 
 libfuzzer_sys::fuzz_target!(init: allow_deliberate_stop(), |input: (u8, u8, Vec<Edit>)| {
-    let (mut cluster, (victim, sound_messages, edits)) = (Cluster::boot(VCPUS), input);
+    let (mut cluster, (victim, sound_messages, edits)) = (Cluster::boot(VCPUS, LineUse::Never), input);
     cluster.pass(MESSAGES_BEFORE_LOSS);
     cluster.lose(NodeId(1 + u32::from(victim % 3)));
     cluster.pass(usize::from(sound_messages % 16));

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use spanvm_board::DiskRequest;
 use spanvm_board::boot::Segment;
-use spanvm_engine::{BootSpec, Engine, Handover, Host, Translation, Worker};
+use spanvm_engine::{BootSpec, Engine, Handover, Host, LineUse, Switches, Translation, Worker};
 use spanvm_membership::{Member, View};
 use spanvm_memory::Pool;
 use spanvm_units::{Lane, NodeId, RAM_BASE, ViewId};
@@ -35,7 +35,7 @@ struct Network {
     messages: VecDeque<(NodeId, NodeId, Vec<u8>)>,
 }
 
-struct Node(NodeId, Arc<Mutex<Network>>);
+struct Node(NodeId, Arc<Mutex<Network>>, LineUse);
 
 pub struct Cluster {
     network: Arc<Mutex<Network>>,
@@ -43,10 +43,10 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn boot(vcpus: u16) -> Self {
+    pub fn boot(vcpus: u16, lines: LineUse) -> Self {
         let network = Arc::<Mutex<Network>>::default();
         let engines =
-            [1, 2, 3].map(NodeId).map(|id| (id, (boot(id, vcpus, &network), Worker::default()))).into();
+            [1, 2, 3].map(NodeId).map(|id| (id, (boot(id, vcpus, lines, &network), Worker::default()))).into();
         Self { network, engines }
     }
 
@@ -109,12 +109,13 @@ pub fn allow_deliberate_stop() {
     }));
 }
 
-fn boot(id: NodeId, vcpus: u16, network: &Arc<Mutex<Network>>) -> Engine {
+fn boot(id: NodeId, vcpus: u16, lines: LineUse, network: &Arc<Mutex<Network>>) -> Engine {
     let (view, board) = (Arc::new(small_guest::view(vcpus)), small_guest::board(vcpus));
     let code = [&PROLOGUE[..], &STORE.repeat(5), &IDLE].concat();
     let segment = Segment { address: RAM_BASE, bytes: code.into_iter().flat_map(u32::to_le_bytes).collect() };
     let spec = BootSpec { view, board, entry: RAM_BASE, device_tree: 0 };
-    Engine::boot(id, Arc::new(Node(id, network.clone())), Pool::new(256, None).unwrap(), &spec, &[segment])
+    let node = Arc::new(Node(id, network.clone(), lines));
+    Engine::boot(id, node, Pool::new(256, None).unwrap(), &spec, &[segment])
 }
 
 fn take_turn((engine, worker): &mut (Engine, Worker)) {
@@ -137,6 +138,12 @@ impl Host for Node {
 
     fn most_meshed(&self) -> usize {
         usize::MAX
+    }
+
+    fn switches(&self) -> Switches {
+        let mut switches = Switches::default();
+        switches.lines = self.2;
+        switches
     }
 
     fn cores(&self) -> usize {
