@@ -17,7 +17,7 @@ pub(crate) const SPAN_BITS: [u32; 2] = [span_bits(1), span_bits(0)];
 /// Each array has so many items, which reach 1 TiB in superpages and 2 GiB in pages. Only those in use take memory.
 pub(crate) const ITEMS: usize = 1 << 19;
 pub(super) const MOST_BYTES: usize = SPAN_BITS.len() * ITEMS * size_of::<Item>();
-/// A value has the flags of the page-table entry, its level, a [pass](pass) for each use, and then the first page.
+/// A value has the flags of the page-table entry, its level, a [`pass`] for each use, and then the first page.
 const LEVEL_SHIFT: u32 = 8;
 const PASS_SHIFT: u32 = 10;
 pub(crate) const PAGE_SHIFT: u32 = 16;

@@ -65,7 +65,8 @@ pub(super) struct Table {
     chains: Box<[Slot]>,
     /// Every slot that has had write access since writes were last forgotten, once.
     written: Vec<Slot>,
-    /// For each [`Reach`](super::Reach), and then the same for runaheads, which never show the guest's frames for writing.
+    /// For each [`Reach`](super::Reach), and then the same for runaheads, which never show the guest's frames
+    /// for writing.
     pub data: [Window; 2 * REACHES],
     /// For the supervisor, and for the user.
     pub code: [CodeWindow; 2],
