@@ -52,9 +52,8 @@ pub mod layout {
     /// From this bit on, a value is the number of the first physical page.
     pub const LEAF_PAGE_SHIFT: u32 = leaves::PAGE_SHIFT;
 
-    /// A [`Buffer`] starts with a hash table, which is probed linearly up to a key whose low half is zero. A
-    /// key is the virtual address
-    /// of a line's last byte, and the top bits of its product with the scatter choose its first slot.
+    /// A [`Buffer`] starts with a hash table, which is probed linearly up to a key whose low half is zero. A key is
+    /// the virtual address of a line's last byte, and the top bits of the key times the scatter choose its slot.
     pub const SLOT_COUNT: usize = buffer::SLOTS;
     pub const SLOT_BYTES: usize = size_of::<buffer::Slot>();
     pub const SLOT_SCATTER: u64 = buffer::SCATTER;
