@@ -10,6 +10,7 @@
 //!
 //! Calls about different lines may race. The caller orders those about one line.
 
+use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
@@ -23,6 +24,9 @@ use crate::{LineBytes, LineFrame, huge_table};
 const WAYS: usize = 8;
 /// The clock that dates reservations ticks so many times while the cache fills once.
 const TICKS_PER_FILLING: u64 = 32;
+/// That clock is coarse, so in a cache of so many sets one line in so many stands for all, and its counter seldom moves between cores.
+const LEAST_SAMPLED_SETS: usize = 1024;
+const LINES_PER_SAMPLE: u64 = 61;
 
 /// The fields of a tag, which translated code reads too. A free way's tag is zero.
 pub mod tag {
@@ -140,7 +144,7 @@ impl LineCache {
             way.load(Relaxed) == 0 && way.compare_exchange(0, new, Acquire, Relaxed).is_ok()
         };
         if ways.iter().any(take) {
-            self.reservations.0.fetch_add(1, Relaxed);
+            self.count_reservation(line);
             return Ok(());
         }
         let age = |tag: &u64| now.wrapping_sub((tag >> tag::DATE_SHIFT) as u8);
@@ -197,6 +201,25 @@ impl LineCache {
     pub fn release(&self, line: LineNumber) {
         let old = self.tag(self.way_of(line)).swap(0, SeqCst);
         assert_eq!(tag::access(old), None, "line {line} is in use");
+    }
+
+    fn count_reservation(&self, line: LineNumber) {
+        let lines = if self.sets.len() < LEAST_SAMPLED_SETS { 1 } else { LINES_PER_SAMPLE };
+        if line.0.is_multiple_of(lines) {
+            self.reservations.0.fetch_add(lines, Relaxed);
+        }
+    }
+
+    /// Says that a line's tags will soon be needed. Many such hints in a row overlap their misses in the host's caches.
+    #[inline]
+    pub fn expect_tags(&self, line: LineNumber) {
+        prefetch(&raw const self.sets[self.set_of(line)] as usize);
+    }
+
+    /// The same for its content, if it has a way.
+    #[inline]
+    pub fn expect_content(&self, line: LineNumber) {
+        self.search(line).inspect(|&(way, _)| prefetch(self.frame(way).address()));
     }
 
     /// Whether a line has a way, with rights or without.
@@ -283,6 +306,12 @@ impl LineCache {
     fn now(&self) -> u8 {
         (self.reservations.0.load(Relaxed) / (self.capacity() as u64).div_ceil(TICKS_PER_FILLING)) as u8
     }
+}
+
+#[inline]
+fn prefetch(address: usize) {
+    // SAFETY: a prefetch is only a hint, and never faults.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::without_provenance(address)) }
 }
 
 impl Drop for LineCache {

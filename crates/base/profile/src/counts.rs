@@ -45,6 +45,7 @@ counts! {
     LineRequests "line_requests" "Requests for a line, whether or not anything waited for it",
     LineRecalls "line_recalls" "Lines that their homes asked to have back",
     LineWriteBacks "line_write_backs" "Lines that were sent home at a cut, and kept",
+    RunaheadInstructions "runahead_instructions" "Instructions that were run only to find the lines that a vCPU will miss",
     Prefetches "prefetches" "Requests for a page that a stream of consecutive pages led to, ahead of need",
     RunaheadPages "runahead_pages" "Requests for a page that a copy of a waiting vCPU ran into, ahead of need",
     RunaheadMicros "runahead_micros" "Microseconds that such copies ran for",

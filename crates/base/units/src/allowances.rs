@@ -18,7 +18,7 @@ pub fn compression_table_bytes(budget_bytes: usize) -> usize {
 
 /// The most that a node's cache of lines takes, if it has so much room for copies and undo.
 pub fn line_cache_bytes(room_bytes: usize) -> usize {
-    const ROOM_PER_LINE_BYTE: usize = 4;
+    const ROOM_PER_LINE_BYTE: usize = 6;
     const MOST_BYTES: usize = 512 << 20;
     MOST_BYTES.min(room_bytes / ROOM_PER_LINE_BYTE)
 }

@@ -5,7 +5,7 @@
 //! fetched, and each sampled hit, adds to the rent that it has paid in the present *window*. When that reaches the price of
 //! the page, the page is *bought*, and comes whole until it is evicted again.
 //!
-//! A window lasts for as many fetches as the cache has pages. So a table that is larger than the cache, and is used evenly,
+//! A window lasts for half as many fetches as the cache has pages. So a table that is larger than the cache, and is used evenly,
 //! never pays enough for any page, while stacks, hot words and whatever is read in order soon do.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,8 +16,12 @@ use spanvm_units::PageNumber;
 
 /// The price of a page, in lines.
 const PRICE: u16 = 12;
-/// One sample stands for thousands of hits, but any page can be sampled once by chance.
-const SAMPLE_RENT: u16 = PRICE / 3;
+/// A miss that blocks a vCPU costs a round trip, as a miss of the page would.
+const BLOCKING_RENT: u16 = PRICE / 2;
+/// While lines are in heavy use, other vCPUs have work for that time, and a page that is bought evicts another.
+const HEAVY_BLOCKING_RENT: u16 = 2;
+/// A hit costs a small part of a fetch, so only one report of a hit in so many pays rent.
+const REPORTS_PER_RENT: u8 = 8;
 /// A node remembers so many pages for each that it has frames for. Beyond that they share entries.
 const PAGES_PER_FRAME: usize = 16;
 /// Lines are in *heavy* use if a look finds that so many have been fetched in the last interval.
@@ -27,6 +31,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 const RENT_MASK: u16 = 0xf;
 const RENTED: u16 = 1 << 4;
 const BOUGHT: u16 = 1 << 5;
+/// The page has come whole without paying. An entry of zero is a page that has never been here.
+const WHOLE: u16 = 1;
 const WINDOW_SHIFT: u32 = 6;
 
 /// How much of a page to fetch.
@@ -64,16 +70,11 @@ pub struct Grains {
 }
 
 impl Grains {
-    /// What a node with so many frames keeps for this, at the most.
-    pub const fn table_bytes(frames: usize) -> usize {
-        frames * PAGES_PER_FRAME * size_of::<AtomicU16>()
-    }
-
     /// For a guest with so many pages, on a node with so many frames, of which so many are for copies.
     pub fn new(usage: LineUse, ram_pages: usize, frames: usize, cache_pages: usize) -> Self {
         let count = if usage == LineUse::Never { 0 } else { ram_pages.min(frames * PAGES_PER_FRAME) };
         let entries = spanvm_memory::sparse_table(count);
-        Self { usage, entries, window_fetches: cache_pages.max(1) as u64, ..Self::default() }
+        Self { usage, entries, window_fetches: (cache_pages / 2).max(1) as u64, ..Self::default() }
     }
 
     /// Whether lines are how this node is getting through its misses now.
@@ -100,14 +101,16 @@ impl Grains {
 
     /// A page has come whole, whatever the advice was.
     pub fn on_grant(&self, page: PageNumber) {
-        if let Some(entry) = self.entry(page).filter(|entry| entry.load(Relaxed) & RENTED != 0) {
-            entry.store(0, Relaxed);
+        if let Some(entry) =
+            self.entry(page).filter(|entry| entry.load(Relaxed) & (BOUGHT | RENTED) != BOUGHT)
+        {
+            entry.store(WHOLE, Relaxed);
         }
     }
 
     /// Another node has taken a page.
     pub fn on_recall(&self, page: PageNumber) {
-        if self.usage == LineUse::Eager {
+        if self.usage == LineUse::Eager || self.is_heavy() {
             self.on_eviction(page);
         }
     }
@@ -122,14 +125,25 @@ impl Grains {
         entry.inspect(|entry| entry.store(entry.load(Relaxed) | RENTED, Relaxed)).is_some()
     }
 
-    /// A vCPU wants a line that is not here.
+    /// A vCPU must wait for a line.
     pub fn on_miss(&self, page: PageNumber) {
+        let rent = match self.usage {
+            LineUse::Eager => 1,
+            _ if self.is_heavy() => HEAVY_BLOCKING_RENT,
+            _ => BLOCKING_RENT,
+        };
+        self.pay(page, rent);
+    }
+
+    /// Runahead has found that a vCPU will miss a line.
+    pub fn on_find(&self, page: PageNumber) {
         self.pay(page, 1);
     }
 
-    /// A sample has found a vCPU using a line that is here.
-    pub fn on_sampled_hit(&self, page: PageNumber) {
-        self.pay(page, SAMPLE_RENT);
+    /// A vCPU has been found using a line that is here. Says whether that has bought the page.
+    pub fn on_hit(&self, page: PageNumber, reports: &mut u8) -> bool {
+        *reports = (*reports + 1) % REPORTS_PER_RENT;
+        *reports == 0 && self.pay(page, 1)
     }
 
     /// So many lines have been requested.
@@ -143,17 +157,20 @@ impl Grains {
         if is_rented || self.is_always_rented(page) { Grain::Line } else { Grain::Page }
     }
 
-    fn pay(&self, page: PageNumber, rent: u16) {
-        let Some((entry, old)) = self.entry(page).map(|entry| (entry, entry.load(Relaxed))) else { return };
-        if self.is_rented(old) {
-            let window = ((self.fetches.load(Relaxed) / self.window_fetches) as u16) << WINDOW_SHIFT;
-            let paid = rent + if (old ^ window) >> WINDOW_SHIFT == 0 { old & RENT_MASK } else { 0 };
-            entry.store(if paid >= PRICE { BOUGHT } else { window | RENTED | paid }, Relaxed);
-        }
+    /// Says whether the page has just been bought.
+    fn pay(&self, page: PageNumber, rent: u16) -> bool {
+        let entry = self.entry(page).map(|entry| (entry, entry.load(Relaxed)));
+        let Some((entry, old)) = entry.filter(|&(_, old)| self.is_rented(old)) else { return false };
+        let window = ((self.fetches.load(Relaxed) / self.window_fetches) as u16) << WINDOW_SHIFT;
+        let paid = rent + if (old ^ window) >> WINDOW_SHIFT == 0 { old & RENT_MASK } else { 0 };
+        entry.store(if paid >= PRICE { BOUGHT } else { window | RENTED | paid }, Relaxed);
+        paid >= PRICE
     }
 
     fn is_rented(&self, entry: u16) -> bool {
-        entry & RENTED != 0 || self.usage == LineUse::Eager && entry & BOUGHT == 0
+        entry & RENTED != 0
+            || entry == 0 && self.is_heavy()
+            || self.usage == LineUse::Eager && entry & BOUGHT == 0
     }
 
     /// Or else gathered vCPUs, whose pages nobody recalls, would soon have bought them all.

@@ -20,6 +20,8 @@ use crate::{
 
 /// A line is not pinned, so an instruction that has missed so often asks for pages, which are.
 const MOST_LINE_MISSES: u8 = 3;
+/// How far a pass of runahead goes, at the most.
+const RUNAHEAD_INSTRUCTIONS: u64 = 200_000;
 
 /// What a node has learned.
 #[derive(Default)]
@@ -55,6 +57,8 @@ pub struct History {
     boost: Boost,
     timesheet: Timesheet,
     was_spinning: bool,
+    /// Counts its hits on lines that have been reported.
+    pub line_hits: u8,
     /// The count of retired instructions at its last miss, and how often it has missed there.
     misses_at: (u64, u8),
     /// Its last delegation did nothing, so it should fetch the page, to be sure of progress.
@@ -163,6 +167,7 @@ impl Policy {
         SliceAdvice {
             limit: spinning.or(pinned).or_else(|| history.boost.instructions_left(cpu)),
             looks_for_spin: self.uses(Heuristic::SpinDetection),
+            runahead_instructions: self.uses(Heuristic::DeepRunahead).then_some(RUNAHEAD_INSTRUCTIONS),
             timer_hold: holds_timer.then(|| TimerHold::after(contested_ticks)),
         }
     }
@@ -191,7 +196,16 @@ impl Policy {
 
     /// Whether workers should prefer one vCPU each, if the cache is full.
     pub fn controls_load(&self, is_gathered: bool) -> bool {
-        is_gathered && !self.grace.defers_rebuild() && self.uses(Heuristic::LoadControl)
+        is_gathered
+            && !self.grace.defers_rebuild()
+            && !self.grains.is_heavy()
+            && self.uses(Heuristic::LoadControl)
+    }
+
+    /// Whether copies should be compressed before they are evicted. Once even that has not made them fit, a hit on a
+    /// compressed copy costs more than a line that runahead has found.
+    pub fn compresses(&self) -> bool {
+        self.uses(Heuristic::Compression) && !self.grains.is_heavy()
     }
 
     /// How long a vCPU should keep a page that it was granted for writing.
@@ -317,7 +331,9 @@ impl Policy {
 
     /// Whether runahead should report a page that it finds missing.
     pub fn is_worth_finding(&self, (page, access): Guess, epoch: Epoch) -> bool {
-        !self.requested.has(page, access, epoch) && !self.is_contested(page)
+        !self.requested.has(page, access, epoch)
+            && !self.is_contested(page)
+            && self.grains.of(page) == Grain::Page
     }
 
     /// The account to charge for running ahead from a miss at `pc`, if that is worth it.

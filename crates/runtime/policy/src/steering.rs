@@ -44,6 +44,8 @@ pub struct Tally {
     pub fighting: u64,
     /// The most pages that one node wrote.
     pub written_pages: u64,
+    /// Whether some node was getting through its misses by the line.
+    pub relies_on_lines: bool,
     /// The best node to gather on, if any will have them.
     pub offer: Option<Offer>,
     /// Only in a view's first epoch. Nodes may remember different ones, and a newcomer has none.
@@ -110,6 +112,7 @@ impl Tally {
         self.active = self.active.saturating_add(other.active);
         self.fighting = self.fighting.saturating_add(other.fighting);
         self.written_pages = self.written_pages.max(other.written_pages);
+        self.relies_on_lines |= other.relies_on_lines;
         self.offer = self.offer.max(other.offer);
         self.lesson = self.lesson.max(other.lesson);
     }
@@ -141,6 +144,11 @@ impl Tally {
     fn lacks_cores(&self) -> bool {
         self.active - self.active / 5 > self.one_node()
     }
+
+    /// vCPUs that update a table by the line share its locks too, and spread they have been twenty times slower.
+    fn may_gain_by_spreading(&self) -> bool {
+        self.lacks_cores() && !self.relies_on_lines
+    }
 }
 
 impl Steering {
@@ -149,7 +157,7 @@ impl Steering {
         let may_leave = self.winner.is_none_or(|winner| self.now + so_far.elapsed >= winner.stays_until);
         self.trial.is_some()
             || if self.placement.is_some() {
-                may_leave && so_far.lacks_cores()
+                may_leave && so_far.may_gain_by_spreading()
             } else {
                 so_far.is_thrashing()
             }
@@ -194,7 +202,7 @@ impl Steering {
         // Thrashing can cost a hundred times the speed, and so does not wait for the end of a stay.
         let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);
         let is_promising = match self.placement {
-            Some(_) => has_stayed && window.lacks_cores(),
+            Some(_) => has_stayed && window.may_gain_by_spreading(),
             None => (has_stayed || has_collapsed) && window.is_thrashing(),
         };
         if is_promising {

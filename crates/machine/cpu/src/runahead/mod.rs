@@ -32,9 +32,9 @@ use sites::{Exploration, Sites};
 pub(crate) use speculation::Speculation;
 
 /// What a miss that blocks the real hart is taken to cost, in instructions.
-const MISS_INSTRUCTIONS: u64 = 10_000;
+const MISS_INSTRUCTIONS: u64 = 30_000;
 /// A pass ends when it has run so long without touching a new line of a page that the node lacks.
-const DRY_INSTRUCTIONS: u64 = 16_000;
+const DRY_INSTRUCTIONS: u64 = 48_000;
 const MOST_ROUNDS: u32 = 8;
 const RESUMPTIONS_AT_ONCE: usize = 16;
 /// Before so many, the store buffer is emptied unless it has room for so many lines.

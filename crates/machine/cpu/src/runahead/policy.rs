@@ -9,7 +9,7 @@ use spanvm_units::{LINE_BYTES, LineNumber};
 use super::{MISS_INSTRUCTIONS, Want};
 
 /// What it costs to fetch one more line in a batch, and to give it back.
-const LINE_INSTRUCTIONS: u64 = 300;
+const LINE_INSTRUCTIONS: u64 = 2_500;
 /// Misses that are further apart than this do not add up.
 const SPARSE_INSTRUCTIONS: u64 = MISS_INSTRUCTIONS / 2;
 /// So many misses in quick succession spend a pass. The next begins then if it has paid. Each that has not makes the
@@ -113,7 +113,13 @@ impl Policy {
     pub fn handle_miss(&mut self, retired: u64) {
         let since = retired.wrapping_sub(std::mem::replace(&mut self.last_miss, retired));
         self.debt = self.debt.saturating_sub(since) + SPARSE_INSTRUCTIONS;
-        self.pass.iter_mut().for_each(|pass| pass.cost += MISS_INSTRUCTIONS);
+        if let Some(pass) = &mut self.pass {
+            pass.cost += MISS_INSTRUCTIONS;
+            // Beyond the end of the pass, one miss is as sure a sign as several.
+            if pass.depth.is_some_and(|depth| retired.wrapping_sub(pass.began) >= depth) {
+                self.debt = self.debt.max(LEAST_PATIENCE * SPARSE_INSTRUCTIONS);
+            }
+        }
     }
 
     pub fn is_spent(&self) -> bool {

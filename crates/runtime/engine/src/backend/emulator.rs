@@ -15,9 +15,10 @@ use spanvm_profile::CodePage;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
 use spanvm_vcpu::Vcpu;
 
-use super::runahead::Runahead;
+use super::page_runahead::PageRunahead;
+use super::runahead::{Lookout, Phase};
 use super::tlbs::{Fenced, Tlbs};
-use super::{Backend, GuestMemory, Run, Serial, Stop, Survey, observe, time_slice};
+use super::{Ahead, Backend, GuestMemory, Run, Serial, Stop, Survey, observe_hart, time_slice};
 use crate::context::Context;
 use crate::probe::Clues;
 
@@ -26,7 +27,6 @@ const INTERPRETED_SLICE_INSTRUCTIONS: u64 = 20_000;
 const TRANSLATED_SLICE_INSTRUCTIONS: u64 = 200_000;
 /// A slice looks for a spin after these too, since a parked vCPU often holds the lock that another wants.
 const EARLY_PIECES_INSTRUCTIONS: [u64; 2] = [8_000, 32_000];
-const SAMPLED_INSTRUCTIONS: u64 = 32;
 
 pub(crate) struct Emulator {
     translator: Option<Arc<Translator>>,
@@ -40,10 +40,16 @@ pub(crate) struct Emulator {
 struct Kick(AtomicBool);
 
 #[derive(Default)]
+pub(crate) struct EmulatorVcpu {
+    fenced: Fenced,
+    lookout: Lookout,
+}
+
+#[derive(Default)]
 pub(crate) struct EmulatorWorker {
     /// The TLB that is in this thread's caches.
     tlb: TlbId,
-    runahead: Runahead,
+    runahead: PageRunahead,
 }
 
 /// A hart with all that it needs to run.
@@ -62,6 +68,7 @@ struct MemoryBus<'a, M> {
     tlb: TlbId,
     fenced: &'a mut Fenced,
     lines: Option<&'a LineCache>,
+    is_ahead: bool,
     has_missed_load: bool,
     missed_line: Option<LineNumber>,
 }
@@ -78,11 +85,11 @@ impl Emulator {
 }
 
 impl Backend for Emulator {
-    type VcpuContext = Fenced;
+    type VcpuContext = EmulatorVcpu;
     type WorkerContext = EmulatorWorker;
 
     fn run(&self, run: Run, memory: &mut impl GuestMemory) -> Stop {
-        let Run { slot, vcpu, context: fenced, worker, advice, .. } = run;
+        let Run { slot, vcpu, context: EmulatorVcpu { fenced, lookout }, worker, advice, .. } = run;
         if let Some(hold) = advice.timer_hold {
             vcpu.hart.hold_timer(hold.instructions, hold.most_instructions, hold.ticks);
         }
@@ -96,24 +103,32 @@ impl Backend for Emulator {
                 tlb: id,
                 fenced,
                 lines: run.lines,
+                is_ahead: false,
                 has_missed_load: false,
                 missed_line: None,
             },
             translator: self.translator.as_deref(),
             kick: &self.kicks[slot].0,
         };
-        let mut exit = core.run_slice(advice, run.time_slice, self.kicks.len());
-        let full_slice = core.slice_instructions();
+        let (mut exit, ahead) = match lookout.begin_slice(core.hart) {
+            Phase::Real => (core.run_slice(advice, run.time_slice, self.kicks.len()), None),
+            Phase::Due => match spanvm_cpu::run_to_lock(core.hart, core.tlb, &mut core.bus) {
+                Ok(()) => {
+                    lookout.start(core.hart);
+                    (Exit::Limit, Some(core.run_ahead(lookout)))
+                }
+                Err(exit) => (exit, None),
+            },
+            Phase::Ahead | Phase::Fetching => (Exit::Limit, Some(core.run_ahead(lookout))),
+        };
         if let Exit::Miss { page, access } = &mut exit {
-            let (is_load, line) =
-                (core.bus.has_missed_load, core.bus.missed_line.filter(|line| line.page() == *page));
-            let miss = Miss { page: *page, access: *access, is_load, line, cpu: observe(vcpu) };
-            *access = follow_advice(memory.handle_miss(miss), miss, vcpu, (id, &mut tlb), memory);
+            *access = core.handle_miss(*page, *access, lookout, advice.runahead_instructions);
         }
+        let full_slice = core.slice_instructions();
         let clues = if run.wants_clues { gather_clues(&vcpu.hart, &tlb, exit) } else { Clues::default() };
         self.tlbs.take_back(id, tlb, fenced, |page| memory.handle_revoked(page));
         worker.tlb = id;
-        Stop { exit, clues, full_slice }
+        Stop { exit, clues, full_slice, ahead }
     }
 
     fn set_kicked(&self, slot: usize, is_kicked: bool) {
@@ -153,8 +168,14 @@ impl Backend for Emulator {
         self.tlbs.next_serial()
     }
 
-    fn fence(&self, vcpu: &mut Fenced, range: Option<Range<u64>>, asid: Option<u16>, fence: Option<Serial>) {
-        vcpu.add(range, asid, fence);
+    fn fence(
+        &self,
+        vcpu: &mut EmulatorVcpu,
+        range: Option<Range<u64>>,
+        asid: Option<u16>,
+        fence: Option<Serial>,
+    ) {
+        vcpu.fenced.add(range, asid, fence);
     }
 
     fn fork(&self, vcpu: &Vcpu, worker: &mut EmulatorWorker) {
@@ -163,28 +184,6 @@ impl Backend for Emulator {
 
     fn run_ahead(&self, worker: &mut EmulatorWorker, memory: &impl Survey, now: GuestTime) -> Vec<Guess> {
         worker.runahead.run(memory, self.translator.as_deref(), now)
-    }
-}
-
-/// Returns the access to request.
-fn follow_advice(
-    advice: Advice,
-    Miss { page, access, .. }: Miss,
-    vcpu: &Vcpu,
-    (id, tlb): (TlbId, &mut Tlb),
-    memory: &mut impl GuestMemory,
-) -> Access {
-    match advice {
-        Advice::FetchPage(access) => access,
-        Advice::FetchLine(_) => access,
-        Advice::TimeSlice => Access::Write,
-        Advice::Delegate(access) => {
-            let pin_code = |code| memory.pin_code(code, id, vcpu.hart.retired());
-            if let Some(delegation) = Delegation::begin(&vcpu.hart, tlb, page, pin_code) {
-                memory.delegate(page, delegation, observe(vcpu));
-            }
-            access
-        }
     }
 }
 
@@ -197,6 +196,50 @@ fn gather_clues(hart: &Hart, tlb: &Tlb, exit: Exit) -> Clues {
 }
 
 impl<M: GuestMemory> Core<'_, M> {
+    /// Follows the advice for a miss, and returns the access to request.
+    fn handle_miss(
+        &mut self,
+        page: PageNumber,
+        access: Access,
+        lookout: &mut Lookout,
+        depth: Option<u64>,
+    ) -> Access {
+        let (cpu, line) = (observe_hart(self.hart), self.bus.missed_line.filter(|line| line.page() == page));
+        let MemoryBus { memory, tlb, has_missed_load, .. } = &mut self.bus;
+        let advice = memory.handle_miss(Miss { page, access, is_load: *has_missed_load, line, cpu });
+        match advice {
+            Advice::FetchLine(_) => {
+                depth.into_iter().for_each(|depth| lookout.handle_miss(self.hart, &self.bus, depth));
+                return access;
+            }
+            Advice::Delegate(_) => {
+                let pin_code = |code| memory.pin_code(code, *tlb, cpu.retired);
+                if let Some(delegation) = Delegation::begin(self.hart, self.tlb, page, pin_code) {
+                    memory.delegate(page, delegation, cpu);
+                }
+            }
+            Advice::FetchPage(_) | Advice::TimeSlice => {}
+        }
+        // The page will be pinned, and the instruction must be the next to run.
+        lookout.phase = Phase::Real;
+        if let Advice::FetchPage(access) | Advice::Delegate(access) = advice { access } else { Access::Write }
+    }
+
+    fn run_ahead(&mut self, lookout: &mut Lookout) -> Ahead {
+        let (limit, runahead) = (self.slice_instructions(), lookout.runahead());
+        let before = runahead.instructions();
+        self.bus.is_ahead = true;
+        let is_over = match self.translator {
+            Some(translator) => translator.run_ahead(runahead, self.tlb, &mut self.bus, limit, self.kick),
+            None => spanvm_cpu::run_ahead(runahead, self.tlb, &mut self.bus, limit, self.kick),
+        };
+        let (instructions, wanted) = (runahead.instructions() - before, runahead.take_wanted());
+        if is_over {
+            lookout.phase = Phase::Fetching;
+        }
+        Ahead { instructions, wanted }
+    }
+
     fn run_slice(&mut self, advice: SliceAdvice, time_slice: Option<PageNumber>, vcpus: usize) -> Exit {
         let limit = advice.limit.unwrap_or(self.slice_instructions());
         let exit = match time_slice {
@@ -204,27 +247,7 @@ impl<M: GuestMemory> Core<'_, M> {
             None if advice.looks_for_spin => self.execute_in_pieces(limit),
             None => self.execute(limit),
         };
-        let exit = if advice.looks_for_spin { self.look_for_spin(exit) } else { exit };
-        if exit == Exit::Limit && advice.limit.is_none() { self.sample_lines() } else { exit }
-    }
-
-    /// A hit on a line leaves no trace. So the hart runs a few more instructions without the lines, and the first that it
-    /// then misses is a sample of those that it uses.
-    fn sample_lines(&mut self) -> Exit {
-        if !self.may_go_on() || self.kick.load(Relaxed) {
-            return Exit::Limit;
-        }
-        let Some(lines) = self.bus.lines.take() else { return Exit::Limit };
-        match (
-            spanvm_cpu::run(self.hart, self.tlb, &mut self.bus, SAMPLED_INSTRUCTIONS, self.kick),
-            self.bus.missed_line,
-        ) {
-            (Exit::Miss { access, .. }, Some(line)) if lines.access(line).is_some() => {
-                self.bus.memory.handle_sampled_hit(line, access);
-                Exit::Limit
-            }
-            (exit, _) => exit,
-        }
+        if advice.looks_for_spin { self.look_for_spin(exit) } else { exit }
     }
 
     fn execute_in_pieces(&mut self, mut left: u64) -> Exit {
@@ -281,7 +304,19 @@ impl<M: GuestMemory> Core<'_, M> {
 
 impl<M: GuestMemory> Bus for MemoryBus<'_, M> {
     fn frame(&mut self, page: PageNumber, access: Access) -> Lookup {
-        self.memory.map(page, access, self.tlb)
+        if self.is_ahead {
+            self.memory.map_ahead(page, self.tlb)
+        } else {
+            self.memory.map(page, access, self.tlb)
+        }
+    }
+
+    fn may_write(&self, page: PageNumber) -> bool {
+        self.memory.may_write(page)
+    }
+
+    fn note_line_hit(&mut self, line: LineNumber) {
+        self.memory.handle_sampled_hit(line);
     }
 
     fn seal(&mut self, page: PageNumber) -> Option<Frame> {

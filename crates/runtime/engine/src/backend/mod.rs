@@ -5,6 +5,7 @@
 //! processor's virtualization would keep second-level page tables where this keeps TLBs.
 
 mod emulator;
+mod page_runahead;
 mod runahead;
 mod time_slice;
 mod tlbs;
@@ -12,13 +13,13 @@ mod tlbs;
 use std::ops::Range;
 
 use spanvm_coherence::{TlbId, TlbSet};
-use spanvm_cpu::{Delegation, Exit, Lookup, Privilege};
+use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Privilege, Want};
 use spanvm_memory::{Frame, LineCache};
 use spanvm_policy::{Advice, Cpu, Guess, Miss, SliceAdvice};
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
 use spanvm_vcpu::Vcpu;
 
-pub(crate) use self::runahead::{Presence, Survey};
+pub(crate) use self::page_runahead::{Presence, Survey};
 pub(crate) use self::tlbs::Serial;
 use crate::probe::Clues;
 
@@ -95,6 +96,15 @@ pub(crate) struct Stop {
     pub clues: Clues,
     /// How many instructions a slice runs if nothing ends it early.
     pub full_slice: u64,
+    /// What runahead has done, if it has had the slice.
+    pub ahead: Option<Ahead>,
+}
+
+/// A slice of runahead.
+pub(crate) struct Ahead {
+    pub instructions: u64,
+    /// What the vCPU should have before its next slice.
+    pub wanted: Vec<Want>,
 }
 
 /// Guest memory, as one running vCPU sees it.
@@ -112,7 +122,13 @@ pub(crate) trait GuestMemory {
     fn handle_miss(&mut self, miss: Miss) -> Advice;
 
     /// A sample of the vCPU's accesses has found it using a line that is here.
-    fn handle_sampled_hit(&mut self, line: LineNumber, access: Access);
+    fn handle_sampled_hit(&mut self, line: LineNumber);
+
+    /// As [`GuestMemory::map`] for reading, but for runahead, which a wrong answer costs only time.
+    fn map_ahead(&mut self, page: PageNumber, tlb: TlbId) -> Lookup;
+
+    /// Whether the vCPU could write a page that is here without waiting.
+    fn may_write(&self, page: PageNumber) -> bool;
 
     /// Seals and pins the code that a delegation takes along, for a vCPU that has retired so many instructions.
     fn pin_code(&mut self, page: PageNumber, tlb: TlbId, retired: u64) -> Option<Frame>;
@@ -127,7 +143,11 @@ pub(crate) trait GuestMemory {
 }
 
 /// What the rest of the engine may know of a vCPU's processor.
-pub(crate) fn observe(Vcpu { hart, .. }: &Vcpu) -> Cpu {
+pub(crate) fn observe(vcpu: &Vcpu) -> Cpu {
+    observe_hart(&vcpu.hart)
+}
+
+fn observe_hart(hart: &Hart) -> Cpu {
     Cpu {
         pc: hart.pc,
         retired: hart.retired(),

@@ -1,151 +1,68 @@
-//! Runahead: running a copy of a vCPU that waits, only to learn which pages it will miss next.
+//! When a vCPU's slice goes to its [`Runahead`], and not to the vCPU itself.
 //!
-//! Nothing that the copy does counts. It has a TLB of its own, which is never given a frame of the guest's to
-//! write: a page that it writes is copied first, into a frame that is in no pool. A page that is not here reads as
-//! zeros, which is a free lock, an empty list or a pointer that traps. It takes no interrupt, and ends at a trap, a
-//! device, a call or a wait.
+//! ```text
+//! Real --misses lines often--> Due --reaches a lock, or misses again--> Ahead --the pass or round ends--> Fetching
+//!   ^                                                                     ^                                  |
+//!   |                                                                     +------ there are resumptions -----+
+//!   +----------------------------------------------------- there are none, or an interrupt is due ----------+
+//! ```
 //!
-//! Coherence does not know of that TLB, so no page waits for runahead. A frame may be put to another use while the
-//! copy reads it, which spoils a guess. Each episode starts with the TLB empty.
+//! Runahead has no effect on the guest, so all of this may be dropped at any time.
 
-use std::sync::LazyLock;
-use std::sync::atomic::AtomicBool;
+use spanvm_cpu::{Bus, Hart, Runahead, RunaheadOptions};
 
-use spanvm_cpu::{Bus, Exit, Hart, Lookup, Tlb};
-use spanvm_jit::Translator;
-use spanvm_memory::Frame;
-use spanvm_policy::Guess;
-use spanvm_units::{Access, GuestTime, PageNumber};
-
-const TLB_ENTRIES: usize = 512;
-const MOST_GUESSES: usize = 32;
-const MOST_WRITTEN_PAGES: usize = 128;
-const MOST_INSTRUCTIONS: u64 = 100_000;
-/// An episode ends when it has gone this far with no new guess.
-const FRUITLESS_INSTRUCTIONS: u64 = 4000;
-const FRUITLESS_PAGES: usize = 64;
-
-static ZEROS: LazyLock<Frame> = LazyLock::new(Frame::leak);
-thread_local!(static SCRATCH: [Frame; MOST_WRITTEN_PAGES] = std::array::from_fn(|_| Frame::leak()));
-
-/// Guest memory, as far as runahead may know it.
-pub(crate) trait Survey {
-    /// `None` outside RAM.
-    fn look(&self, page: PageNumber, access: Access) -> Option<Presence>;
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// The vCPU runs.
+    #[default]
+    Real,
+    /// It runs on to where it holds no lock, and a pass starts there.
+    Due,
+    /// A pass or a round of resumptions runs.
+    Ahead,
+    /// What that has found is on its way.
+    Fetching,
 }
 
-/// What a node has of a page.
-pub(crate) struct Presence {
-    /// Its frame, to read.
-    pub frame: Option<Frame>,
-    /// Whether the access would miss, and the page may be asked for.
-    pub is_wanted: bool,
+/// One vCPU's runahead.
+#[derive(Default)]
+pub(super) struct Lookout {
+    pub phase: Phase,
+    /// Made when the vCPU first misses a line.
+    runahead: Option<Box<Runahead>>,
 }
 
-/// What a worker keeps from one episode to the next.
-pub(super) struct Runahead {
-    tlb: Tlb,
-    /// The copy to run next.
-    copy: Option<Hart>,
-}
-
-struct Episode<'a, T> {
-    memory: &'a T,
-    now: GuestTime,
-    /// The pages in the scratch frames, in order.
-    written: Vec<PageNumber>,
-    guesses: Vec<Guess>,
-    fruitless_pages: usize,
-}
-
-impl Default for Runahead {
-    fn default() -> Self {
-        Self { tlb: Tlb::with_most_entries(TLB_ENTRIES), copy: None }
-    }
-}
-
-impl Runahead {
-    pub fn fork(&mut self, hart: &Hart) {
-        self.copy = Some(hart.without_interrupts());
-    }
-
-    /// Runs the copy, until it finds nothing more or has enough.
-    pub fn run(
-        &mut self,
-        memory: &impl Survey,
-        translator: Option<&Translator>,
-        now: GuestTime,
-    ) -> Vec<Guess> {
-        let mut copy = self.copy.take().expect("a vCPU has been forked");
-        let (tlb, start, never) = (&mut self.tlb, copy.retired(), AtomicBool::new(false));
-        tlb.fence(None, None);
-        tlb.forget_all(None);
-        let mut episode =
-            Episode { memory, now, written: Vec::new(), guesses: Vec::new(), fruitless_pages: 0 };
-        loop {
-            let known = episode.guesses.len();
-            let exit = match translator {
-                Some(translator) => {
-                    translator.run(&mut copy, tlb, &mut episode, FRUITLESS_INSTRUCTIONS, &never)
+impl Lookout {
+    /// Says what the slice that begins is for.
+    pub fn begin_slice(&mut self, hart: &Hart) -> Phase {
+        self.phase = match self.phase {
+            Phase::Ahead | Phase::Fetching if hart.is_interrupt_due() => Phase::Real,
+            Phase::Fetching => {
+                if self.runahead().resume() {
+                    Phase::Ahead
+                } else {
+                    Phase::Real
                 }
-                None => spanvm_cpu::run(&mut copy, tlb, &mut episode, FRUITLESS_INSTRUCTIONS, &never),
-            };
-            if exit != Exit::Limit
-                || episode.guesses.len() == known
-                || copy.retired() - start > MOST_INSTRUCTIONS
-            {
-                return episode.guesses;
             }
-        }
-    }
-}
-
-impl<T: Survey> Episode<'_, T> {
-    fn guess(&mut self, page: PageNumber, access: Access) {
-        self.fruitless_pages = 0;
-        match self.guesses.iter_mut().find(|(guessed, _)| *guessed == page) {
-            Some((_, guessed)) => *guessed = access.max(*guessed),
-            None => self.guesses.push((page, access)),
-        }
-    }
-
-    fn scratch_copy(&mut self, page: PageNumber, original: Frame) -> Lookup {
-        let Some(frame) = SCRATCH.with(|frames| frames.get(self.written.len()).copied()) else {
-            return Lookup::Missing;
+            phase => phase,
         };
-        frame.copy_from(original);
-        self.written.push(page);
-        Lookup::Present(frame)
+        self.phase
     }
-}
 
-/// A page is called missing only to end the episode.
-impl<T: Survey> Bus for Episode<'_, T> {
-    fn frame(&mut self, page: PageNumber, access: Access) -> Lookup {
-        if let Some(position) = self.written.iter().position(|&written| written == page) {
-            return Lookup::Present(SCRATCH.with(|frames| frames[position]));
+    /// The vCPU must wait for a line.
+    pub fn handle_miss(&mut self, hart: &Hart, bus: &impl Bus, depth_instructions: u64) {
+        let options = RunaheadOptions { depth_instructions, ..RunaheadOptions::default() };
+        if self.runahead.get_or_insert_with(|| Runahead::new(options).into()).handle_miss(hart, bus) {
+            if self.phase == Phase::Due { self.start(hart) } else { self.phase = Phase::Due }
         }
-        self.fruitless_pages += 1;
-        if self.guesses.len() == MOST_GUESSES || self.fruitless_pages > FRUITLESS_PAGES {
-            return Lookup::Missing;
-        }
-        let Some(presence) = self.memory.look(page, access) else { return Lookup::NotRam };
-        if presence.is_wanted {
-            self.guess(page, access);
-        }
-        let frame = presence.frame.unwrap_or(*ZEROS);
-        if access == Access::Write { self.scratch_copy(page, frame) } else { Lookup::Present(frame) }
     }
 
-    fn seal(&mut self, page: PageNumber) -> Option<Frame> {
-        self.memory.look(page, Access::Read)?.frame
+    pub fn start(&mut self, hart: &Hart) {
+        self.runahead().start(hart);
+        self.phase = Phase::Ahead;
     }
 
-    fn is_rehearsal(&self) -> bool {
-        true
-    }
-
-    fn now(&self) -> GuestTime {
-        self.now
+    pub fn runahead(&mut self) -> &mut Runahead {
+        self.runahead.as_mut().expect("the vCPU has missed a line")
     }
 }

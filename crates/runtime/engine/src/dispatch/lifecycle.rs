@@ -287,7 +287,8 @@ impl Dispatcher {
         let (node, now) = (&self.node, self.node.now());
         self.vcpus.iter_mut().for_each(|state| node.policy.on_cut(&mut state.history, now));
         let (pages, has_vcpus) = (self.memory.cache_pages(node), node.is_gathered_here());
-        self.node.policy.placer.on_cut(now, pages, has_vcpus, self.devices.is_some())
+        let tally = self.node.policy.placer.on_cut(now, pages, has_vcpus, self.devices.is_some());
+        Tally { relies_on_lines: self.node.policy.grains.is_heavy(), ..tally }
     }
 
     /// The vCPUs are saved, and are about to leave this node.

@@ -4,14 +4,60 @@
 
 use std::time::Duration;
 
-use spanvm_policy::{Guess, Heuristic, Hint, History, Lookahead, WorkingSetAdvice};
+use spanvm_coherence::Need;
+use spanvm_cpu::Want;
+use spanvm_policy::{Grain, Guess, Heuristic, Hint, History, Lookahead, WorkingSetAdvice};
 use spanvm_profile::Count;
-use spanvm_units::{Access, NodeId, PageNumber};
+use spanvm_units::{Access, LineNumber, NodeId, PageNumber};
 
 use super::{Dispatcher, Worker};
 use crate::backend::{Backend, Presence, Survey};
 use crate::vcpus::VcpuState;
 use crate::wire::{Message, Refused};
+
+/// More would flood the lanes, for a guess.
+const MOST_PAGES_PER_PASS: usize = 128;
+
+/// Prefetches what runahead wants of the pages that should come whole, and returns the lines that it wants of the others.
+pub(super) fn sort_by_grain(guest: &Dispatcher, wanted: &[Want]) -> Vec<(LineNumber, Need)> {
+    let (node, grains) = (&guest.node, &guest.node.policy.grains);
+    let mut last_line = None;
+    for want in wanted {
+        if let Want::Line(line, access) = *want {
+            if last_line.replace(line) != Some(line) {
+                grains.on_find(line.page());
+            }
+            if access == Access::Write {
+                node.rents_to_write(line.page());
+            }
+        }
+    }
+    let (mut lines, mut last_page, mut pages) = (Vec::with_capacity(wanted.len()), None, 0);
+    for &want in wanted {
+        let guess = match want {
+            Want::Line(line, access) if node.is_ram(line.page()) && grains.of(line.page()) == Grain::Line => {
+                lines.push((line, need_for(guest, access)));
+                continue;
+            }
+            Want::Line(line, access) => (line.page(), access),
+            Want::Page(page, access) => (page, access),
+        };
+        if last_page.replace(guess) != Some(guess) && pages < MOST_PAGES_PER_PASS {
+            pages += usize::from(prefetch(guest, guess));
+        }
+    }
+    node.count(Count::RunaheadPages, pages as u64);
+    lines
+}
+
+/// Gathered vCPUs have no rivals, so they may as well be able to write what they read.
+pub(super) fn need_for(guest: &Dispatcher, access: Access) -> Need {
+    match access {
+        Access::Write => Need::Write,
+        Access::Read if guest.node.is_gathered() => Need::ReadOrWrite,
+        Access::Read => Need::Read,
+    }
+}
 
 /// Says whether the page is now on its way.
 fn prefetch(guest: &Dispatcher, guess @ (page, _): Guess) -> bool {

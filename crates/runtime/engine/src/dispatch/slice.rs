@@ -1,7 +1,7 @@
 //! A slice: a worker takes a vCPU out of its slot, runs it until it must wait or has had its share, and puts it back.
 
-use spanvm_coherence::{Need, TlbId};
-use spanvm_cpu::{Delegation, Exit, Lookup};
+use spanvm_coherence::TlbId;
+use spanvm_cpu::{Delegation, Exit, Lookup, Want};
 use spanvm_memory::Frame;
 use spanvm_policy::{Advice, Cpu, Effort, Ending, Grain, History, Miss};
 use spanvm_profile::Count;
@@ -45,10 +45,10 @@ impl Slice<'_> {
         if self.state.rank() == Rank::Ordinary {
             self.state.history.quantum = guest.node.scheduler.new_quantum(&self.worker.runner);
         }
-        let (stop, missed_line) = self.execute(before);
+        let (mut stop, missed_line) = self.execute(before);
         let (exit, cpu) = (stop.exit, self.state.cpu());
         self.account(&stop, cpu, cpu.retired.wrapping_sub(before.retired));
-        self.update_pins(exit, cpu, missed_line.is_some());
+        self.update_pins(exit, cpu, missed_line.is_some() || stop.ahead.is_some());
         let awaited = match (exit, missed_line) {
             (Exit::Miss { access, .. }, Some(line)) => {
                 self.handle_line_miss(line, access);
@@ -59,6 +59,9 @@ impl Slice<'_> {
             }
             _ => None,
         };
+        if let Some(ahead) = stop.ahead.take() {
+            self.fetch(&ahead.wanted);
+        }
         // Before the vCPU can run again, so that what it sends stays in order.
         guest.route(slot, self.state.handle_stop(&guest.node, stop));
         if let Some(missed) = awaited {
@@ -103,9 +106,13 @@ impl Slice<'_> {
     }
 
     /// Tells all who keep accounts.
-    fn account(&mut self, &Stop { exit, full_slice, .. }: &Stop, cpu: Cpu, instructions: u64) {
+    fn account(&mut self, stop: &Stop, cpu: Cpu, retired: u64) {
         let node = &self.guest.node;
-        node.count(Count::Instructions, instructions);
+        let (&Stop { exit, full_slice, .. }, ahead) =
+            (stop, stop.ahead.as_ref().map_or(0, |ahead| ahead.instructions));
+        node.count(Count::Instructions, retired);
+        node.count(Count::RunaheadInstructions, ahead);
+        let instructions = retired + ahead;
         self.state
             .history
             .quantum
@@ -121,7 +128,7 @@ impl Slice<'_> {
             Exit::Miss { page, .. } if self.state.time_slice.is_none() => Ending::Missed(page),
             _ => Ending::Other,
         };
-        node.policy.on_slice_end(&mut self.state.history, node.now(), instructions, ending);
+        node.policy.on_slice_end(&mut self.state.history, node.now(), retired, ending);
     }
 
     fn update_pins(&mut self, exit: Exit, cpu: Cpu, awaits_line: bool) {
@@ -138,13 +145,23 @@ impl Slice<'_> {
         }
     }
 
+    /// Requests what runahead has found, and parks the vCPU until the lines have come.
+    fn fetch(&mut self, wanted: &[Want]) {
+        let mut lines = prefetch::sort_by_grain(self.guest, wanted);
+        if !lines.is_empty() {
+            self.state.park(Wait::Lines);
+            self.guest.memory(|memory| memory.request_lines(self.slot, &mut lines));
+        }
+    }
+
     fn handle_line_miss(&mut self, line: LineNumber, access: Access) {
         let node = &self.guest.node;
         node.count(Count::Misses, 1);
         node.count(Count::LineMisses, 1);
         self.state.park(Wait::Lines);
-        self.guest
-            .memory(|memory| memory.request_lines(self.slot, &mut [(line, need_for(self.guest, access))]));
+        self.guest.memory(|memory| {
+            memory.request_lines(self.slot, &mut [(line, prefetch::need_for(self.guest, access))])
+        });
     }
 
     /// Parks the vCPU and requests the page, unless it has been delegated. Says whether it waits for the page.
@@ -169,15 +186,6 @@ impl Slice<'_> {
     }
 }
 
-/// Gathered vCPUs have no rivals, so they may as well be able to write what they read.
-fn need_for(guest: &Dispatcher, access: Access) -> Need {
-    match access {
-        Access::Write => Need::Write,
-        Access::Read if guest.node.is_gathered() => Need::ReadOrWrite,
-        Access::Read => Need::Read,
-    }
-}
-
 /// Guest memory, for the vCPU that a slice runs.
 struct SliceMemory<'a> {
     guest: &'a Dispatcher,
@@ -199,15 +207,7 @@ impl GuestMemory for SliceMemory<'_> {
         if node.policy.on_tlb_fill(self.history, page, access, node.is_gathered()) {
             prefetch::follow_stride(guest, self.history);
         }
-        let mapped = guest.memory(|memory| memory.map(page, access, tlb, self.temporary_frames));
-        if self.temporary_frames.are_many() {
-            node.cpus.set_kicked(self.slot, true);
-        }
-        match mapped {
-            Some((frame, Access::Read)) => Lookup::Present(frame),
-            Some((frame, Access::Write)) => Lookup::Writable(frame),
-            None => Lookup::Missing,
-        }
+        self.map_now(page, access, tlb)
     }
 
     fn seal(&mut self, page: PageNumber, tlb: TlbId) -> Option<Frame> {
@@ -229,12 +229,23 @@ impl GuestMemory for SliceMemory<'_> {
         advice
     }
 
-    fn handle_sampled_hit(&mut self, line: LineNumber, access: Access) {
-        let grains = &self.guest.node.policy.grains;
-        grains.on_sampled_hit(line.page());
-        if grains.of(line.page()) == Grain::Page {
-            self.guest.memory(|memory| memory.prefetch((line.page(), access)));
+    fn handle_sampled_hit(&mut self, line: LineNumber) {
+        if self.guest.node.policy.grains.on_hit(line.page(), &mut self.history.line_hits) {
+            self.guest.memory(|memory| memory.prefetch((line.page(), Access::Read)));
         }
+    }
+
+    fn map_ahead(&mut self, page: PageNumber, tlb: TlbId) -> Lookup {
+        let node = &self.guest.node;
+        match page {
+            _ if !node.is_ram(page) => Lookup::NotRam,
+            _ if node.policy.grains.of(page) == Grain::Line => Lookup::Missing,
+            _ => self.map_now(page, Access::Read, tlb),
+        }
+    }
+
+    fn may_write(&self, page: PageNumber) -> bool {
+        !self.guest.memory(|memory| memory.peek(page, Access::Write)).1
     }
 
     fn pin_code(&mut self, page: PageNumber, tlb: TlbId, retired: u64) -> Option<Frame> {
@@ -265,5 +276,20 @@ impl GuestMemory for SliceMemory<'_> {
 
     fn now(&self) -> GuestTime {
         self.guest.node.now()
+    }
+}
+
+impl SliceMemory<'_> {
+    fn map_now(&mut self, page: PageNumber, access: Access, tlb: TlbId) -> Lookup {
+        let (guest, node) = (self.guest, &self.guest.node);
+        let mapped = guest.memory(|memory| memory.map(page, access, tlb, self.temporary_frames));
+        if self.temporary_frames.are_many() {
+            node.cpus.set_kicked(self.slot, true);
+        }
+        match mapped {
+            Some((frame, Access::Read)) => Lookup::Present(frame),
+            Some((frame, Access::Write)) => Lookup::Writable(frame),
+            None => Lookup::Missing,
+        }
     }
 }

@@ -163,9 +163,7 @@ impl Cache {
                 None if pages.has_surplus() => {
                     compressed.tick();
                     match pages.choose_copy() {
-                        Some(page) if node.policy.uses(Heuristic::Compression) => {
-                            pages.compress(page, actions)
-                        }
+                        Some(page) if node.policy.compresses() => pages.compress(page, actions),
                         Some(page) => pages.evict(page, actions),
                         None => {}
                     }
@@ -178,7 +176,8 @@ impl Cache {
 
     /// A copy has left the TLBs, to be compressed.
     pub fn compress(&mut self, node: &LocalNode, page: PageNumber, frame: Frame, shards: usize) {
-        if !self.compressed.put(node, page, frame, shards) && self.pages.is_compressed(page) {
+        let may_stay = self.compressed.put(node, page, frame, shards) && node.policy.compresses();
+        if !may_stay && self.pages.is_compressed(page) {
             self.pages.evict(page, &mut self.actions);
         }
     }

@@ -76,7 +76,9 @@ impl Batch {
 }
 
 /// The records of a batch that a peer has sent. There are none after an error.
-pub(super) fn records(mut batch: &[u8]) -> impl Iterator<Item = Result<(LineNumber, Record<'_>), Refused>> {
+pub(super) fn records(
+    mut batch: &[u8],
+) -> impl Iterator<Item = Result<(LineNumber, Record<'_>), Refused>> + Clone {
     std::iter::from_fn(move || {
         let rest = Some(std::mem::take(&mut batch)).filter(|rest| !rest.is_empty())?;
         let split = split_record(rest).ok_or(Refused::Misplaced("a malformed batch of lines"));

@@ -3,7 +3,7 @@
 //! There is a holder for each home, with a lock of its own, so a batch takes one lock. Records are queued and sent under that
 //! lock, which keeps them in order. Those for this node's own home wait in the same way until the caller takes them.
 //!
-//! Lines leave in the order in which they came, when the cache is half full, so that a request seldom finds its set full.
+//! Lines leave in the order in which they came, when the cache is a quarter full, so that a request seldom finds its set full.
 //! Nearly all are used once, and a page whose lines are used often is fetched whole.
 
 use std::collections::VecDeque;
@@ -26,9 +26,12 @@ use crate::backend::Backend;
 use crate::node::{LocalNode, Urgency};
 use crate::wire::{Message, Refused};
 
-const WAYS_PER_HELD_LINE: usize = 2;
+const WAYS_PER_HELD_LINE: usize = 4;
 /// When no line has come for so long, all go home, and then cost a cut nothing.
 const LONGEST_IDLE: Duration = Duration::from_secs(2);
+/// Lines are evicted many at a time, which saves messages, and the rest are looked at this often.
+const EVICTIONS_PER_FILLING: usize = 128;
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(10);
 const NOTHING_DUE: u64 = u64::MAX;
 
 pub(super) struct Lines {
@@ -42,8 +45,28 @@ pub(super) struct Lines {
     /// How many lines have been granted, which is the clock that they age by, and how many of those are still here.
     grants: AtomicU64,
     held: AtomicU64,
-    /// That clock when it was last seen to move, and the host's time then.
-    last_look: Mutex<(u64, Duration)>,
+    last_look: Mutex<Look>,
+}
+
+/// A look for old lines.
+#[derive(Default)]
+struct Look {
+    at: Duration,
+    /// The count of grants then, and when that was last seen to change.
+    grants: u64,
+    granted_at: Duration,
+}
+
+impl Look {
+    /// Says whether lines have stopped coming, unless the last look was too recent.
+    fn take(&mut self, now: Duration, grants: u64) -> Option<bool> {
+        if now < self.at + EXPIRY_INTERVAL {
+            return None;
+        }
+        *self =
+            Self { at: now, grants, granted_at: if grants == self.grants { self.granted_at } else { now } };
+        Some(now >= self.granted_at + LONGEST_IDLE)
+    }
 }
 
 #[repr(align(128))]
@@ -100,6 +123,11 @@ impl Lines {
         self.cache.get().filter(|_| self.held.load(Relaxed) > 0)
     }
 
+    /// About how many lines are here.
+    pub fn count(&self) -> usize {
+        self.held.load(Relaxed) as usize
+    }
+
     /// How many lines stay in the cache.
     pub fn capacity(&self) -> usize {
         (self.ways / WAYS_PER_HELD_LINE).max(1)
@@ -120,6 +148,7 @@ impl Lines {
         wanted.sort_by_cached_key(|&(line, _)| home_of(line));
         for lines in wanted.chunk_by(|a, b| home_of(a.0) == home_of(b.0)) {
             self.change(node, self.home(home_of(lines[0].0)), pending, |state, ways| {
+                lines.iter().for_each(|&(line, _)| ways.cache.expect_tags(line));
                 let mut must_wait = |&&(line, need): &_| {
                     state.holder.handle_miss(line, need, Waiter(slot as u16), ways, &mut state.actions)
                 };
@@ -144,11 +173,16 @@ impl Lines {
         self.cache.get().ok_or(Refused::Misplaced("lines that were not asked for"))?;
         let outcome = self.change(node, self.home(from), pending, |state, ways| {
             let (now, before) = (self.grants.load(Relaxed), state.ages.len());
+            ways.expect(records(batch).flatten().map(|(line, _)| line));
             let outcome = records(batch).try_for_each(|record| state.handle_record(from, record?, now, ways));
             let granted = (state.ages.len() - before) as u64;
             self.held.fetch_add(granted, Relaxed);
             let now = self.grants.fetch_add(granted, Relaxed) + granted;
-            self.evict_older(state, now.saturating_sub(self.capacity() as u64), ways);
+            let (oldest_kept, at_once) =
+                (now.saturating_sub(self.capacity() as u64), self.capacity() / EVICTIONS_PER_FILLING);
+            if state.ages.get(at_once).is_some_and(|&(_, granted_at)| granted_at < oldest_kept) {
+                self.evict_older(state, oldest_kept, ways);
+            }
             outcome
         });
         self.collect(node, pending);
@@ -180,15 +214,9 @@ impl Lines {
 
     /// Evicts the old lines of homes that have granted none lately, and all lines if no home has.
     pub fn expire(&self, node: &LocalNode, now: Duration, pending: &mut Pending) {
-        if self.held.load(Relaxed) > 0 {
-            let grants = self.grants.load(Relaxed);
-            let is_idle = match &mut *self.last_look.lock() {
-                (seen, since) if *seen == grants => now >= *since + LONGEST_IDLE,
-                look => {
-                    *look = (grants, now);
-                    false
-                }
-            };
+        let grants = self.grants.load(Relaxed);
+        let look = self.cache().and_then(|_| self.last_look.lock().take(now, grants));
+        if let Some(is_idle) = look {
             let oldest_kept = if is_idle { u64::MAX } else { grants.saturating_sub(self.capacity() as u64) };
             for home in &self.homes {
                 self.change(node, home, pending, |state, ways| self.evict_older(state, oldest_kept, ways));
@@ -208,7 +236,10 @@ impl Lines {
         for (home, lines) in self.homes.iter().zip(written) {
             node.count(Count::LineWriteBacks, lines.len() as u64);
             self.change(node, home, pending, |state, _| {
-                for line in lines {
+                for (position, &line) in lines.iter().enumerate() {
+                    if position % 64 == 0 {
+                        ways.expect(lines[position..].iter().take(64).copied());
+                    }
                     let bytes = ways.clean(line);
                     if !strikes("dropped-line-write-back", 10) {
                         state.queue(node, home.id, line, Record::WriteBack(&bytes));
@@ -298,6 +329,8 @@ impl Lines {
 
     fn evict_older(&self, state: &mut State, oldest_kept: u64, ways: &AuditedWays) {
         let before = state.ages.len();
+        let old = state.ages.iter().take_while(|(_, granted_at)| *granted_at < oldest_kept);
+        old.for_each(|&(line, _)| ways.cache.expect_tags(line));
         while let Some((line, _)) = state.ages.pop_front_if(|(_, granted_at)| *granted_at < oldest_kept) {
             state.holder.evict(line, ways, &mut state.actions);
         }
@@ -346,6 +379,7 @@ impl State {
     }
 
     fn release_older(&mut self, passed: u64, ways: &AuditedWays) {
+        ways.expect(self.leaving.iter().take_while(|(_, grace)| *grace < passed).map(|&(line, _)| line));
         while let Some((line, _)) = self.leaving.pop_front_if(|(_, grace)| *grace < passed) {
             self.holder.handle_grace(line, ways, &mut self.actions);
         }
@@ -374,6 +408,12 @@ impl State {
 }
 
 impl AuditedWays<'_> {
+    /// Overlaps the host's cache misses for lines whose content is about to be used.
+    fn expect(&self, lines: impl Iterator<Item = LineNumber> + Clone) {
+        lines.clone().for_each(|line| self.cache.expect_tags(line));
+        lines.for_each(|line| self.cache.expect_content(line));
+    }
+
     /// The bytes of a written line, which now counts as unwritten. No vCPU is running.
     fn clean(&self, line: LineNumber) -> LineBytes {
         let bytes = self.cache.clean(line);

@@ -47,6 +47,8 @@ use crate::scheduler::{Rank, Task};
 use crate::wire::{Claim, Coherence, Message, Refused};
 
 const MOST_SHARDS: u32 = 64;
+/// What so many held lines cost a cut, a written page does.
+const LINES_PER_WRITTEN_PAGE: usize = 8;
 const SHARDS_TRIMMED_AT_ONCE: usize = 2;
 /// A new home page is looked at once, between one and two of these after it got its frame.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
@@ -207,7 +209,10 @@ impl Memory {
         let caches = self.shards.iter_mut().map(|shard| &shard.get_mut().cache);
         let (written, frames) =
             caches.fold((0, 0), |sum, cache| (sum.0 + cache.written_pages(), sum.1 + cache.frames()));
-        CachePages { written, room: node.cx.pool.free_pages() + frames }
+        CachePages {
+            written: written + self.lines.count() / LINES_PER_WRITTEN_PAGE,
+            room: node.cx.pool.free_pages() + frames,
+        }
     }
 
     /// How many of this home's pages the epoch that ends was allowed to change.
