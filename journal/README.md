@@ -56,6 +56,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [metadata](metadata.md) | What a touched page costs its home. |
 | [eviction](eviction.md) | Which copy leaves a full cache. |
 | [run-ahead](run-ahead.md) | Having several misses in flight. |
+| [lines](lines.md) | Fetching 64 bytes instead of a page, for a table that fits in no node. |
 | [deep-runahead](deep-runahead.md) | Hits on single lines, and finding a thousand misses at once. |
 | [hot-page](hot-page.md) | A page that 128 vCPUs fight for. |
 | [delegation](delegation.md) | Sending the vCPU to the page. |
