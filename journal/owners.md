@@ -31,5 +31,31 @@ The simulator has one thread, so this says nothing about races, which have [chec
 A plain miss can be followed through ten files, which [architecture.md](../docs/architecture.md#one-miss) lists. That leaves out the leaves that it
 only calls, such as the vCPU's slot and the encoding of messages.
 
+**Is it slower?** The assemblers show no slowdown, but the runs are too noisy to rule out one of a tenth. For a single miss or interrupt, the question is open.
+
+We timed `b996f86`, just before the change, and `7b67dab`, just after it, turn about, three times each. The machine was a virtual one with 32 AMD EPYC cores, which ran nothing
+else, but its host had other tenants. Each round began with `spanvm-bench fault --figure read,interrupt --runs 3 --seed 1`, whose medians are below. Then each assembler ran once,
+on the reads of `spanvm-bench reads --short --seed 1`, with 20 vCPUs on ten protected nodes of 3 cores. `spanvm-bench assemble` always runs QEMU first, and we had no time for that. So we gave its commands
+to `spanvm run` ourselves, with [the baseline's](baseline.md) sizes of memory, and took `job_seconds` from `--summary`.
+
+| | Before, run by run | After, run by run | Before: median (range) | After: median (range) |
+|---|---|---|---|---|
+| idba, s | 13.4, 23.5, 14.8 | 15.0, 18.7, 13.2 | 14.8 (13.4-23.5) | 15.0 (13.2-18.7) |
+| abyss, s | 25.9, 41.5, 20.6 | 24.5, 25.0, 20.4 | 25.9 (20.6-41.5) | 24.5 (20.4-25.0) |
+| minia, s | 33.7, **not finished**, 26.1 | 29.5, 28.2, 28.6 | 33.7 (26.1 to not finished) | 28.6 (28.2-29.5) |
+| A page read, µs | 28.7, 55.9, 26.7 | 44.3, 49.9, 27.1 | 28.7 (26.7-55.9) | **44.3** (27.1-49.9) |
+| Bare TCP for it, µs | 14.9, 14.9, 15.2 | 18.7, 21.5, 15.2 | 14.9 (14.9-15.2) | 18.7 (15.2-21.5) |
+| `read_vs_floor` | 1.93, 3.52, 1.76 | 2.01, 2.28, 1.79 | 1.93 (1.76-3.52) | 2.01 (1.79-2.28) |
+| An interrupt, µs | 23.3, 42.3, 21.5 | 41.5, 32.3, 22.5 | 23.3 (21.5-42.3) | **32.3** (22.5-41.5) |
+| Bare TCP for it, µs | 14.0, 18.7, 13.9 | 18.8, 18.4, 13.7 | 14.0 (13.9-18.7) | 18.4 (13.7-18.8) |
+| `interrupt_vs_floor` | 1.66, 2.07, 1.59 | 2.22, 1.76, 1.61 | 1.66 (1.59-2.07) | 1.76 (1.61-2.22) |
+| The cores' wait for the host, s | 4.1, 400.6, 0.2 | 2.7, 50.1, 0.1 | | |
+
+- **The host disturbed the second round, and the old code more,** which flatters the new. Our time limit stopped that run of minia after 59 s, boot included, and the median counts it as the slowest.
+- **The medians of a read and an interrupt are 54% and 39% worse.** They lie within the old code's range, but only because of its disturbed run. Bare TCP, which runs none of the engine, was also a quarter to a third
+  slower in the new code's first two rounds, so we suspect the host. We have not shown it.
+- **The third round was quiet for both.** There the new code took 11% less for idba, 1% less for abyss and 10% more for minia. A read took 0.4 µs longer, and an interrupt 1.0 µs. That is one pair of runs.
+- All 17 finished assemblies passed `spanvm-bench check`, with the same share of the genome before and after. All six of abyss's also held 31 31-mers that are not in the genome. None was compared with QEMU's.
+
 **The words changed too.** The engine had some sixty words of its own, such as seat, attic and usher, and four of them meant more than one thing. A reader could not
 look any of them up. [The index](README.md#old-words) has the old ones beside the field's.
