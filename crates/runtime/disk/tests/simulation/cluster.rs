@@ -128,6 +128,11 @@ impl Cluster {
         self.change_view(members, replicas);
     }
 
+    /// Members and zombies.
+    pub fn running_nodes(&self) -> u32 {
+        self.nodes.values().filter(|node| node.replication.is_some()).count() as u32
+    }
+
     pub fn any_member(&mut self) -> NodeId {
         *self.view.members.choose(&mut self.rng).unwrap()
     }

@@ -14,8 +14,9 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 const FAULTS: [Fault; 4] = [Fault::Full, Fault::Full, Fault::Unreadable, Fault::LosesWrites];
-/// Reaches a rare state: the only seeded replica fails when one of two fills has been sealed.
-const RARE_SEEDS: [u64; 1] = [4104];
+/// These reach a rare state: the only seeded replica fails when one of two fills has been sealed. Any new message moves
+/// it to other seeds. They are those that get stuck if `can_spare` counts each copy as soon as it is sealed.
+const RARE_SEEDS: [u64; 2] = [5593, 10_774];
 const STEPS_TO_SETTLE: u32 = 200_000;
 
 /// Runs a guest through trouble on each seed, and hands over the cluster at a random moment.
@@ -169,16 +170,18 @@ fn damage_is_mended_while_the_guest_writes_over_it() {
 
 #[test]
 fn new_replica_whose_disk_hangs_does_not_hold_the_guest_up_for_ever() {
-    for seed in 0..200 {
-        let cluster = &mut Cluster::boot(seed);
+    let hang_new_replica = |cluster: &mut Cluster| {
         settle(cluster);
         cluster.rearrange();
         let filling = cluster.view.replicas.iter().find(|replica| !replica.seeded);
         cluster.hung = filling.map(|replica| replica.node);
         let first = cluster.guest.next_id;
-        work(cluster, 6000);
-        assert!(cluster.guest.next_id > first + 50, "the guest waits, on seed {seed}");
+        // A step is one node's, and zombies take their share, so the primary's clock slows as they grow in number.
+        work(cluster, 1500 * cluster.running_nodes());
+        assert!(cluster.guest.next_id > first + 50, "the guest waits");
         cluster.hung = None;
         settle(cluster);
-    }
+    };
+    (0..200).for_each(|seed| hang_new_replica(&mut Cluster::boot(seed)));
+    for_each_seed(&[], hang_new_replica);
 }
