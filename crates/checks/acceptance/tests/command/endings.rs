@@ -194,7 +194,11 @@ fn status_and_metrics_show_a_job_that_is_blocked_on_its_output() {
     );
 
     let _attach = sandbox.start(&mut sandbox.spanvm("attach"));
-    wait_until("the job goes on", || (!sandbox.status()["detail"].to_string().contains("job")).then_some(()));
+    wait_until("the job goes on", || {
+        let status = sandbox.status();
+        let is_attached = status["state"] == "running" && status["output"]["client_attached"] == true;
+        (is_attached && !status["detail"].to_string().contains("job")).then_some(())
+    });
 }
 
 #[test]
