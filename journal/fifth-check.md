@@ -75,7 +75,8 @@ holds each system call that names a file in the folder. That costs a round trip 
 **Full disks.** A file size limit of zero was tried first. The old code then ended with 125, because every write failed, even those of the
 journal. The wrong answer needs a disk that takes writes over old data and refuses new blocks, which the same filter imitates.
 
-**Steady input.** Ten bytes a second are sent by the thread that injects the faults. From a thread of their own, a byte could fall between a
+**Steady input.** Input that keeps coming would shake loose a byte that a fault has left stuck, so at every other fault it rests until the beacon is heard.
+Otherwise ten bytes a second are sent by the thread that injects the faults. From a thread of their own, a byte could fall between a
 fault's entry in the history and the fault, and `Freeze` would accuse a guest that had rightly heard it.
 
 **An old state folder.** Its client cannot know how far its forerunner got, so lines may come twice at the seam. Input is paused before the kill,

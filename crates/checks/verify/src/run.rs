@@ -63,7 +63,7 @@ pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> 
         recoveries: Vec::new(),
         may_stop: None,
     };
-    let played = play(&mut nemesis, command, scenario.workload, &plan);
+    let played = play(&mut nemesis, command, scenario.workload, &plan, seed);
     if let Err(error) = &played {
         recorder.record(Event::GaveUp(format!("{error:#}")));
         // For the timeline alone, so it may fail.
@@ -108,6 +108,7 @@ fn play(
     command: std::process::Command,
     workload: Workload,
     plan: &[Fault],
+    seed: u64,
 ) -> Result<()> {
     nemesis.await_nodes()?;
     nemesis.client.start(command)?;
@@ -115,7 +116,12 @@ fn play(
     if workload.is_linux() {
         nemesis.ledger = Some(Ledger::start(nemesis.cluster.forwarded_port, &nemesis.recorder));
     }
-    plan.iter().try_for_each(|&fault| nemesis.inflict(fault))?;
+    for (turn, &fault) in (seed % 2..).zip(plan) {
+        // Input that keeps coming would shake loose a byte that a fault has left stuck, so every other fault goes
+        // without it. Busy loops are there to be interrupted, and so always get it.
+        nemesis.client.leaves_beacons_alone = turn % 2 == 0 && workload != Workload::BusyLinux;
+        nemesis.inflict(fault)?;
+    }
     if plan.last().is_some_and(|fault| fault.kind.is_fatal() || fault.kind.ends_the_job()) {
         Ok(())
     } else {

@@ -1,7 +1,8 @@
 //! Outside a freeze, no vCPU and no stream stands still for five seconds, at any time.
 //!
 //! The watch lasts from the boot until the guest is told to stop, through every rebuild, rejoin and drain. All that
-//! while the client sends ten bytes of input a second, and under Linux it stores records over TCP.
+//! while the client sends ten bytes of input a second or waits for a beacon to be heard, and under Linux it stores
+//! records over TCP.
 
 use std::fmt;
 use std::ops::Range;

@@ -54,6 +54,8 @@ pub(crate) struct Client {
     awaited: usize,
     /// When steady input is next due, unless it is hushed.
     next_chatter: Option<Instant>,
+    /// Whether steady input also waits while the last beacon is unheard.
+    pub leaves_beacons_alone: bool,
     output: Arc<Mutex<Output>>,
     recorder: Recorder,
 }
@@ -74,6 +76,7 @@ impl Client {
             sent: 0,
             awaited: 0,
             next_chatter: None,
+            leaves_beacons_alone: false,
             output,
             recorder,
         })
@@ -132,7 +135,8 @@ impl Client {
     /// Sends the steady input that is due. No thread does this, so that no byte can fall between a fault's entry in
     /// the history and the fault itself.
     pub fn chatter(&mut self) -> io::Result<()> {
-        if self.next_chatter.is_none_or(|due| Instant::now() < due) {
+        let is_hushed = self.leaves_beacons_alone && !self.is_beacon_heard();
+        if is_hushed || self.next_chatter.is_none_or(|due| Instant::now() < due) {
             return Ok(());
         }
         self.next_chatter = Some(Instant::now() + CHATTER_EVERY);
@@ -153,6 +157,10 @@ impl Client {
     /// Whether every vCPU has reported work since the last beacon.
     pub fn is_up_to_date(&self) -> bool {
         self.output.lock().heard.iter().all(|&heard| heard >= Some(self.awaited))
+    }
+
+    fn is_beacon_heard(&self) -> bool {
+        self.output.lock().heard.iter().any(|&heard| heard >= Some(self.awaited))
     }
 
     /// Returns once all output is in the history.
