@@ -219,6 +219,11 @@ impl Hart {
         self.timer_spacing = instructions;
     }
 
+    /// Counts a wait as so many of the instructions that [space](Hart::space_timer_interrupts) timer interrupts.
+    pub fn count_wait(&mut self, instructions: u64) {
+        self.timer_spaced_until = self.timer_spaced_until.saturating_sub(instructions);
+    }
+
     /// Holds the next timer interrupt back for so many more instructions, but for no more than `most` from now,
     /// nor for longer than the `ticks` of its holds add up to, if that is more than a fifth of a second.
     pub fn hold_timer(&mut self, instructions: u64, most: u64, ticks: u64) {

@@ -22,6 +22,9 @@ use crate::{
 const MOST_LINE_MISSES: u8 = 3;
 /// How far a pass of runahead goes, at the most.
 const RUNAHEAD_INSTRUCTIONS: u64 = 200_000;
+/// Ticks are spaced by instructions, so a program that misses all the time would keep its vCPU from the guest's other tasks
+/// for seconds. A tick of a gathered vCPU seldom misses, and so costs little beside fifty misses.
+const INSTRUCTIONS_PER_MISS: u64 = 1_000;
 
 /// What a node has learned.
 #[derive(Default)]
@@ -164,11 +167,13 @@ impl Policy {
         // No other node waits for the pins of gathered vCPUs.
         let pinned = pinned_instructions.filter(|_| !is_gathered);
         let spinning = history.was_spinning.then_some(SPINNERS_SLICE_INSTRUCTIONS);
+        let resumes_program = is_gathered && cpu.is_user && history.misses_at.0 == cpu.retired;
         SliceAdvice {
             limit: spinning.or(pinned).or_else(|| history.boost.instructions_left(cpu)),
             looks_for_spin: self.uses(Heuristic::SpinDetection),
             runahead_instructions: self.uses(Heuristic::DeepRunahead).then_some(RUNAHEAD_INSTRUCTIONS),
             timer_hold: holds_timer.then(|| TimerHold::after(contested_ticks)),
+            waited_instructions: if resumes_program { INSTRUCTIONS_PER_MISS } else { 0 },
         }
     }
 

@@ -31,6 +31,8 @@ pub struct SliceAdvice {
     pub runahead_instructions: Option<u64>,
     /// For how long to hold its timer back first.
     pub timer_hold: Option<TimerHold>,
+    /// How many instructions the wait before the slice stands for, in the spacing of timer interrupts.
+    pub waited_instructions: u64,
 }
 
 /// Why a slice has ended.

@@ -39,6 +39,24 @@ fn a_spaced_timer_soon_reaches_a_hart_that_pauses_for_it() {
 }
 
 #[test]
+fn a_spaced_timer_soon_reaches_a_hart_whose_waits_are_counted() {
+    let ticks = [0, 1000].map(|waited_instructions| {
+        let mut machine = Machine::with_program(
+            "la t0, 2f; csrw stvec, t0; li t0, 32; csrw sie, t0; csrw 0x14d, zero; csrsi sstatus, 2
+             1: j 1b
+             .balign 4; 2: addi a0, a0, 1; csrw 0x14d, zero; sret",
+        );
+        machine.hart.space_timer_interrupts(50_000);
+        for _ in 0..400 {
+            machine.hart.count_wait(waited_instructions);
+            assert_eq!(machine.run_for(100), Exit::Limit);
+        }
+        machine.hart.x[10]
+    });
+    assert!(ticks[0] == 1 && (8..12).contains(&ticks[1]), "{ticks:?}");
+}
+
+#[test]
 fn attention_ends_an_endless_loop() {
     for source in ["1: j 1b", "1: beqz zero, 1b", "csrw stvec, zero; ebreak"] {
         let Machine { hart, tlb, ram } = &mut Machine::with_program(source);
