@@ -149,6 +149,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [litmus](litmus.md) | Making tests of memory ordering race. |
 | [exhaustive-checks](exhaustive-checks.md) | Visiting every state of the protocols. |
 | [interleavings](interleavings.md) | Checking the code in which threads meet. |
+| [checking-lines](checking-lines.md) | Auditing lines beside pages, and a stall that their checks found. |
 | [fuzzing](fuzzing.md) | Everything that reads input. |
 | [reach](reach.md) | Showing that the fault tests reach what they claim to. |
 | [narrowed-tests](narrowed-tests.md) | Tests that still passed, but had come to check less. |

@@ -106,8 +106,9 @@ const HOT_PAGE: Workload = Toy("test=counter rounds=20000 method=atomic");
 const MUCH_MEMORY: Workload = Toy("test=memory rounds=1 bytes=4M");
 
 /// Gathered vCPUs have no rivals to recall their lines.
-const LINES_FOUGHT_OVER: &[&str] = &["line_requests", "line_recalls", "line_write_backs"];
-const LINES_GATHERED: &[&str] = &["line_requests", "line_write_backs", "gatherings"];
+const LINES_FOUGHT_OVER: &[&str] =
+    &["line_requests", "line_recalls", "line_write_backs", "runahead_instructions"];
+const LINES_GATHERED: &[&str] = &["line_requests", "line_write_backs", "runahead_instructions", "gatherings"];
 
 const DEVICES: Target = Target::Role("devices");
 const IN_REBUILD: &[Kind] = &[FaultInRebuild, ResetInRebuild, FaultInRebuild, FaultInRebuild];
@@ -177,7 +178,7 @@ pub const SCENARIOS: &[Scenario] = {
             SHORT_OF_PAGES,
             Against("hub", &[Bounce, Silence, Bounce]),
         )
-        .reaching(&["evictions", "line_requests", "line_write_backs"]),
+        .reaching(&["evictions", "line_requests", "line_write_backs", "runahead_instructions"]),
         scenario("spread-line-linux", Linux, spread(by_lines(SMALL_LINUX)), Listed(&[Kill, Silence, Drain]))
             .reaching(LINES_FOUGHT_OVER),
         scenario("line-linux", Linux, by_lines(SMALL_LINUX), Listed(&[Kill, Isolate, Drain]))
