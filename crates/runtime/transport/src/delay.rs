@@ -3,16 +3,21 @@
 //! Time that a frame spent in its socket while no thread looked is taken off, since on a longer wire it would
 //! have passed on the way. Each lane's frames still go in order, to one thread at a time. Only frames are late:
 //! the lanes' own acknowledgments are not.
+//!
+//! A longer wire adds time and nothing else. So held frames are served as sockets are: urgent lanes first, and the others
+//! in turn, a batch at a time. A backlog in one lane holds up no other, and keeps no thread for long.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
+use spanvm_units::Lane;
 
 use crate::link::Link;
 use crate::poller::LinkId;
+use crate::record::BATCH_BYTES;
 use crate::sys;
 
 /// A sleep ends tens of microseconds late, so the last of a frame's time is spent polling.
@@ -27,32 +32,60 @@ pub struct DelayLine {
 
 #[derive(Default)]
 struct State {
-    /// In the order in which they were read.
+    /// The links that have held frames or a batch with a handler, in the order of their next turns.
+    queues: VecDeque<Queue>,
+}
+
+struct Queue {
+    link: LinkId,
     frames: VecDeque<Held>,
-    /// The links of which a frame is with a handler.
-    busy: Vec<LinkId>,
+    /// Whether a batch is with a handler.
+    is_busy: bool,
 }
 
 struct Held {
-    link: LinkId,
     due: Instant,
     bytes: Vec<u8>,
 }
 
-impl State {
-    /// The first frame of each link that is not busy, with its place in the queue.
-    fn heads(&self) -> impl Iterator<Item = (usize, &Held)> {
-        let mut passed = self.busy.clone();
-        self.frames.iter().enumerate().filter(move |(_, held)| {
-            let is_head = !passed.contains(&held.link);
-            passed.extend(is_head.then_some(held.link));
-            is_head
-        })
+impl Queue {
+    fn due_at(&self) -> Option<Instant> {
+        self.frames.front().filter(|_| !self.is_busy).map(|held| held.due)
     }
 
-    fn take_due(&mut self, now: Instant) -> Option<Held> {
-        let (index, _) = self.heads().find(|(_, held)| held.due <= now)?;
-        self.frames.remove(index)
+    fn take_batch(&mut self, now: Instant) -> Vec<Held> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while let Some(held) = self.frames.pop_front_if(|held| held.due <= now && bytes < BATCH_BYTES) {
+            bytes += held.bytes.len();
+            batch.push(held);
+        }
+        self.is_busy = true;
+        batch
+    }
+}
+
+impl State {
+    fn hold(&mut self, link: LinkId, held: Held) {
+        match self.queues.iter_mut().find(|queue| queue.link == link) {
+            Some(queue) => queue.frames.push_back(held),
+            None => self.queues.push_back(Queue { link, frames: [held].into(), is_busy: false }),
+        }
+    }
+
+    /// A batch that was due by `now`, from the first link that is urgent, or that is not.
+    fn begin_turn(&mut self, now: Instant, is_urgent: bool) -> Option<(LinkId, Vec<Held>)> {
+        let mut queues =
+            self.queues.iter_mut().filter(|queue| (queue.link.lane == Lane::Urgent) == is_urgent);
+        let queue = queues.find(|queue| queue.due_at().is_some_and(|due| due <= now))?;
+        Some((queue.link, queue.take_batch(now)))
+    }
+
+    fn end_turn(&mut self, link: LinkId) {
+        let index = self.queues.iter().position(|queue| queue.link == link);
+        let queue = index.and_then(|index| self.queues.remove(index)).expect("a busy link has a queue");
+        if !queue.frames.is_empty() {
+            self.queues.push_back(Queue { is_busy: false, ..queue });
+        }
     }
 }
 
@@ -80,29 +113,29 @@ impl DelayLine {
                 due.set(now + self.delay.saturating_sub(waited));
                 Ok(count)
             },
-            |frame| {
-                let held = Held { link: link.id, due: due.get(), bytes: frame.to_vec() };
-                self.state.lock().frames.push_back(held);
-            },
+            |frame| self.state.lock().hold(link.id, Held { due: due.get(), bytes: frame.to_vec() }),
         )
     }
 
-    /// Delivers the frames whose time has come.
-    pub fn release(&self, mut deliver: impl FnMut(LinkId, &[u8])) {
+    /// Delivers the urgent frames whose time has come, and begins batches of the others for as long as `budget`.
+    pub fn release(&self, budget: Duration, mut deliver: impl FnMut(LinkId, &[u8])) {
+        // Read once, since other threads may read frames as fast as this one delivers them. They release too.
         let now = Instant::now();
-        let mut state = self.state.lock();
-        // Bounded, since other threads may read frames as fast as this one delivers them. They release too.
-        for _ in 0..state.frames.len() {
-            let Some(Held { link, bytes, .. }) = state.take_due(now) else { return };
-            state.busy.push(link);
-            MutexGuard::unlocked(&mut state, || deliver(link, &bytes));
-            state.busy.retain(|&busy| busy != link);
-        }
+        while self.serve_next(now, true, &mut deliver) {}
+        let began = Instant::now();
+        while self.serve_next(now, false, &mut deliver) && began.elapsed() <= budget {}
+    }
+
+    fn serve_next(&self, now: Instant, is_urgent: bool, mut deliver: impl FnMut(LinkId, &[u8])) -> bool {
+        let Some((link, batch)) = self.state.lock().begin_turn(now, is_urgent) else { return false };
+        batch.into_iter().for_each(|held| deliver(link, &held.bytes));
+        self.state.lock().end_turn(link);
+        true
     }
 
     /// How long a poll may sleep, if a frame is waiting for one.
     pub fn longest_sleep(&self) -> Option<Duration> {
-        let due = self.state.lock().heads().map(|(_, held)| held.due).min()?;
+        let due = self.state.lock().queues.iter().filter_map(Queue::due_at).min()?;
         Some(due.saturating_duration_since(Instant::now() + SLEEP_MARGIN))
     }
 }

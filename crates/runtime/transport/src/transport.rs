@@ -295,7 +295,7 @@ impl Transport {
             self.serve(ready, |link| delay.read(link, ready.ended, &unwatched));
             changed = true;
         }
-        delay.release(|link, frame| {
+        delay.release(NON_URGENT_BUDGET, |link, frame| {
             deliver(link, frame);
             changed = true;
         });

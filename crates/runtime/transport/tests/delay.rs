@@ -77,3 +77,38 @@ fn delayed_frames_arrive_once_and_in_order_with_many_threads() {
     });
     settle(&a, &b);
 }
+
+#[test]
+fn backlog_in_one_lane_holds_up_no_other() {
+    const BACKLOG: usize = 1000;
+    let added = Duration::from_secs(1);
+    let [a, b] = pair(added);
+    Lane::ALL.into_iter().for_each(|lane| _ = a.send(b.me(), lane, b"hello"));
+    a.flush();
+    let mut lanes = Vec::new();
+    let mut poll = || {
+        a.poll(None, |_, _, _| Ok(()));
+        b.poll(None, |_, lane, _| {
+            lanes.push(lane);
+            Ok(())
+        });
+        lanes.len()
+    };
+    wait_until("every lane is open", || poll() == Lane::ALL.len());
+
+    for (lane, count) in [(Lane::Bulk, BACKLOG), (Lane::Pages, 1), (Lane::Urgent, 1)] {
+        (0..count).for_each(|_| _ = a.send(b.me(), lane, &[0; 1024]));
+        a.flush();
+        let sent_at = Instant::now();
+        while sent_at.elapsed() < added / 10 {
+            poll();
+        }
+    }
+    let before = poll();
+    thread::sleep(added);
+    wait_until("all have arrived", || poll() == Lane::ALL.len() + BACKLOG + 2);
+    for lane in [Lane::Urgent, Lane::Pages] {
+        let overtaken_by = lanes[before..].iter().position(|&arrived| arrived == lane);
+        assert!(overtaken_by.is_none_or(|frames| frames < BACKLOG / 2), "{lane:?}: {overtaken_by:?}");
+    }
+}
