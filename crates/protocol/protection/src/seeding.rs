@@ -37,6 +37,11 @@ impl Seeding {
         2 * seeds >= self.pages
     }
 
+    /// Seeding has left too little for the guest.
+    pub fn handle_stall(&mut self) {
+        self.pages = (self.pages / 2).max(FIRST_PAGES).min(self.most_pages);
+    }
+
     /// An epoch that tried the quota has committed, so long after its cut. The guest's own writes can make
     /// commits slow, so the quota stays at least as large as their limit.
     pub fn handle_commit(&mut self, took: Duration, write_limit_pages: usize) {

@@ -23,3 +23,14 @@ fn quota_is_judged_only_by_epochs_that_use_it() {
     let seeding = Seeding::new(ROOM_PAGES);
     assert!(seeding.is_tried_by(seeding.pages()) && !seeding.is_tried_by(seeding.pages() / 10));
 }
+
+#[test]
+fn each_stall_halves_the_quota_but_none_ends_it() {
+    let mut seeding = Seeding::new(ROOM_PAGES);
+    let first_pages = seeding.pages();
+    quota_after(&mut seeding, 10);
+    seeding.handle_stall();
+    assert_eq!(seeding.pages(), ROOM_PAGES / 2);
+    (0..50).for_each(|_| seeding.handle_stall());
+    assert_eq!(seeding.pages(), first_pages);
+}

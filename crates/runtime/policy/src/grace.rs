@@ -1,55 +1,91 @@
-//! The *recovery grace*: the first second of a failover's view, which belongs to the guest.
+//! The *recovery grace*: a second that belongs to the guest, and not to the *repair* of its protection.
 //!
-//! The pause lasts until every vCPU has been heard from, and each starts with no copies, so each has hundreds of misses
-//! to get through, one after another. Nothing that can wait should slow those down or undo them. So for that second:
+//! A failover's pause lasts until every vCPU has been heard from, and each starts with no copies, so each has hundreds of
+//! misses to get through, one after another. Nothing that can wait should slow those down or undo them. So for a second:
 //!
 //! - only pages that are missed are rebuilt, since a sweep of the rest makes every miss wait milliseconds;
 //! - nothing is seeded, since staging runs before the guest, and commits wait for it;
 //! - load control is off.
 //!
 //! A planned view would empty the caches again, and protects nothing. So it waits until even a slow host's pause is over.
+//!
+//! Afterwards repair takes whatever the cores and the links can give. If that stalls a vCPU, in any view, repair waits for
+//! another second, and so does the planned view that follows it. Repair still has half of the time. Every node has the
+//! same tallies, so all of them wait together: a miss is quick only while no node is busy.
 
 use std::time::Duration;
 
-const GRACE_FROM_VIEWS: Duration = Duration::from_secs(3);
+use spanvm_units::GuestTime;
 
-/// What a node still puts off after a failover, and until which host time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum RecoveryGrace {
-    /// Rebuilding, seeding and planned views, since this time.
-    Full(Duration),
-    /// Only planned views, since the same time.
-    FromViews(Duration),
-    /// Nothing.
-    #[default]
-    Over,
+use crate::Tally;
+
+const GRACE_FROM_VIEWS: Duration = Duration::from_secs(3);
+const LONGEST_STALL_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 5;
+const LENGTH_TICKS: u64 = GuestTime::TICKS_PER_SECOND;
+
+/// What a node puts off for the guest's sake, and until which host time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RecoveryGrace {
+    repair_waits_until: Option<Duration>,
+    views_wait_until: Option<Duration>,
+    /// Whether a stall has made repair wait, in this view.
+    was_renewed: bool,
+    /// How long until one may. This is counted in tallies, since the hosts' clocks would not agree on the epoch.
+    ticks_to_renewal: u64,
 }
 
 impl RecoveryGrace {
-    /// How long the full grace lasts.
-    pub const LENGTH: Duration = Duration::from_secs(1);
+    /// How long a grace lasts.
+    pub const LENGTH: Duration = Duration::from_nanos(LENGTH_TICKS * GuestTime::NANOS_PER_TICK);
+
+    /// For a view that has undone work.
+    pub fn after_failover(now: Duration) -> Self {
+        Self {
+            repair_waits_until: Some(now + Self::LENGTH),
+            views_wait_until: Some(now + GRACE_FROM_VIEWS),
+            was_renewed: false,
+            ticks_to_renewal: LENGTH_TICKS,
+        }
+    }
 
     /// Whether rebuilding and seeding should wait.
     pub fn defers_rebuild(self) -> bool {
-        matches!(self, Self::Full(_))
+        self.repair_waits_until.is_some()
     }
 
     /// Whether a planned view should wait.
     pub fn defers_views(self) -> bool {
-        self != Self::Over
+        self.views_wait_until.is_some()
+    }
+
+    /// Whether this is the grace that a failover begins with.
+    pub fn is_failovers(self) -> bool {
+        self.defers_rebuild() && !self.was_renewed
     }
 
     /// When to call [`RecoveryGrace::advance`].
     pub fn next_step_at(self) -> Option<Duration> {
-        match self {
-            Self::Full(since) => Some(since + Self::LENGTH),
-            Self::FromViews(since) => Some(since + GRACE_FROM_VIEWS),
-            Self::Over => None,
-        }
+        self.repair_waits_until.into_iter().chain(self.views_wait_until).min()
     }
 
-    /// Goes on to the next stage.
-    pub fn advance(&mut self) {
-        *self = if let Self::Full(since) = *self { Self::FromViews(since) } else { Self::Over };
+    /// Ends the waits that are over.
+    pub fn advance(&mut self, now: Duration) {
+        self.repair_waits_until.take_if(|until| *until <= now);
+        self.views_wait_until.take_if(|until| *until <= now);
+    }
+
+    /// Takes all nodes' tally of the last epoch. Says whether another grace begins.
+    pub fn handle_tally(&mut self, tally: &Tally, now: Duration) -> bool {
+        self.ticks_to_renewal = self.ticks_to_renewal.saturating_sub(tally.elapsed);
+        let has_stalled = tally.is_repairing && tally.longest_stall >= LONGEST_STALL_TICKS;
+        let is_renewed = has_stalled && self.ticks_to_renewal == 0;
+        if is_renewed {
+            self.repair_waits_until = Some(now + Self::LENGTH);
+            (self.was_renewed, self.ticks_to_renewal) = (true, 2 * LENGTH_TICKS);
+        }
+        if tally.is_repairing && self.was_renewed {
+            self.views_wait_until = self.views_wait_until.max(Some(now + Self::LENGTH));
+        }
+        is_renewed
     }
 }

@@ -27,6 +27,8 @@ struct Tallies {
     running: Tally,
     /// All nodes', as far as they have come, of the epoch that is being staged.
     staging: Tally,
+    /// All nodes', of the last epoch for which all have come.
+    last: Tally,
     steering: Steering,
     /// Where the vCPUs are to be after the next cut.
     next: Placement,
@@ -57,10 +59,12 @@ impl Placer {
     /// its room.
     pub fn on_cut(&mut self, now: GuestTime, pages: CachePages, has_vcpus: bool, has_devices: bool) -> Tally {
         let eighths = if has_vcpus { 10 } else { 8 + u64::from(has_devices) };
+        let offer = self.offer.map(|offer| Offer { room_pages: pages.room as u64 * eighths / 8, ..offer });
         Tally {
             elapsed: now.0.saturating_sub(std::mem::replace(&mut self.since, now).0),
             written_pages: pages.written as u64,
-            offer: self.offer.map(|offer| Offer { room_pages: pages.room as u64 * eighths / 8, ..offer }),
+            offer,
+            devices_offer: offer.filter(|_| has_devices),
             ..std::mem::take(&mut self.tallies.get_mut().running)
         }
     }
@@ -75,10 +79,15 @@ impl Placer {
     pub fn decide(&self, ended_with_move: bool) -> Tally {
         let tallies = &mut *self.tallies.lock();
         let tally = std::mem::take(&mut tallies.staging);
+        tallies.last = tally;
         if !ended_with_move {
             tallies.next = tallies.steering.handle_tally(tally);
         }
         tally
+    }
+
+    pub(crate) fn last_tally(&self) -> Tally {
+        self.tallies.lock().last
     }
 
     /// Where the vCPUs are to be after the next cut.

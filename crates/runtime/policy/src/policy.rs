@@ -135,9 +135,14 @@ impl Policy {
         self.placer.enter_view(time, offer.filter(|_| self.switches.is_on(Heuristic::Gathering)));
         self.working_set.enter_view();
         let graced_since = failed_over_at.filter(|_| self.uses(Heuristic::RecoveryGrace));
-        self.grace = graced_since.map_or(RecoveryGrace::Over, RecoveryGrace::Full);
+        self.grace = graced_since.map(RecoveryGrace::after_failover).unwrap_or_default();
         (self.urgent, self.requested, self.runahead) = Default::default();
         self.on_move();
+    }
+
+    /// An epoch is about to be cut, at this host time. Says whether a grace begins.
+    pub fn renews_grace(&mut self, now: Duration) -> bool {
+        self.uses(Heuristic::RecoveryGrace) && self.grace.handle_tally(&self.placer.last_tally(), now)
     }
 
     /// The vCPUs have moved between nodes.
@@ -183,6 +188,7 @@ impl Policy {
             Ending::Preempted => Between::Core,
             Ending::Missed(page) if self.is_contested(page) => Between::ContestedPage,
             Ending::Missed(_) => Between::Page,
+            Ending::Device => Between::Device,
             Ending::Spinning | Ending::Other => Between::Other,
         };
         history.was_spinning = ending == Ending::Spinning;
@@ -202,7 +208,7 @@ impl Policy {
     /// Whether workers should prefer one vCPU each, if the cache is full.
     pub fn controls_load(&self, is_gathered: bool) -> bool {
         is_gathered
-            && !self.grace.defers_rebuild()
+            && !self.grace.is_failovers()
             && !self.grains.is_heavy()
             && self.uses(Heuristic::LoadControl)
     }

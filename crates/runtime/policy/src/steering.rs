@@ -4,6 +4,9 @@
 //! but have one node's cores and cache. Which is faster changes as a program goes along, so the other is *tried*
 //! whenever it looks promising, and kept if the guest then gets through more instructions.
 //!
+//! That sum can hide a vCPU that stands still while others run loops of their own. So one that fighting has *stalled*
+//! gathers them, however fast the rest are.
+//!
 //! A new view starts spread. If gathering had won in the view before, its first tally says so, and nothing is tried anew.
 //!
 //! Every node is given the same tallies, and so makes the same decisions with no message of their own.
@@ -23,8 +26,12 @@ const SHORTEST_STAY: u64 = 1000 * MILLISECOND;
 const MOST_GROWTH: u64 = 4;
 const STAY_PER_TRIAL: u64 = 12;
 const LONGEST_STAY: u64 = 60_000 * MILLISECOND;
-/// A new view has cold caches, and parity to make, so a trial would say little for this long.
+/// A new view has cold caches, so a trial would say little for this long.
 const STAY_IN_NEW_VIEW: u64 = 6000 * MILLISECOND;
+/// Nor does it while parity is being made. The planned view that often follows comes within this time.
+const STAY_AFTER_REPAIR: u64 = 3000 * MILLISECOND;
+const LONGEST_FIGHT: u64 = 400 * MILLISECOND;
+const LEAST_STAY_AFTER_STALL: u64 = 10_000 * MILLISECOND;
 const LONG_LULL: u64 = 3000 * MILLISECOND;
 /// The speed to beat is the best lately, so that a passing stall does not flatter a trial. It fades over this long.
 const MEMORY: u64 = 4000 * MILLISECOND;
@@ -42,12 +49,22 @@ pub struct Tally {
     pub active: u64,
     /// Waiting for pages that another node had taken away.
     pub fighting: u64,
+    /// The most that such waits have put one vCPU behind.
+    pub longest_fight: u64,
+    /// The same, for all waits for pages and devices.
+    pub longest_stall: u64,
+    /// Whether a node is rebuilding or seeding.
+    pub is_repairing: bool,
     /// The most pages that one node wrote.
     pub written_pages: u64,
     /// Whether some node was getting through its misses by the line.
     pub relies_on_lines: bool,
     /// The best node to gather on, if any will have them.
     pub offer: Option<Offer>,
+    /// What the node with the devices offers.
+    pub devices_offer: Option<Offer>,
+    /// Whether a node has found that a round trip takes a millisecond or more.
+    pub is_link_slow: bool,
     /// Only in a view's first epoch. Nodes may remember different ones, and a newcomer has none.
     pub lesson: Option<Lesson>,
 }
@@ -84,6 +101,8 @@ pub struct Steering {
     /// For how long one node has had cores enough.
     lull: u64,
     trial: Option<Trial>,
+    /// How long the vCPUs were kept gathered after the last stall.
+    stay_after_stall: u64,
     /// How the last trial ended.
     winner: Option<Winner>,
 }
@@ -111,9 +130,14 @@ impl Tally {
         self.running = self.running.saturating_add(other.running);
         self.active = self.active.saturating_add(other.active);
         self.fighting = self.fighting.saturating_add(other.fighting);
+        self.longest_fight = self.longest_fight.max(other.longest_fight);
+        self.longest_stall = self.longest_stall.max(other.longest_stall);
+        self.is_repairing |= other.is_repairing;
         self.written_pages = self.written_pages.max(other.written_pages);
         self.relies_on_lines |= other.relies_on_lines;
         self.offer = self.offer.max(other.offer);
+        self.devices_offer = self.devices_offer.max(other.devices_offer);
+        self.is_link_slow |= other.is_link_slow;
         self.lesson = self.lesson.max(other.lesson);
     }
 
@@ -122,6 +146,16 @@ impl Tally {
         let elapsed = self.elapsed.saturating_add(next.elapsed);
         self.merge(next);
         (self.elapsed, self.offer) = (elapsed, next.offer);
+    }
+
+    /// On a slow link, an interrupt from another node's devices takes a dozen round trips. So their node is the best,
+    /// unless another has more cores or twice the room.
+    fn best_offer(&self) -> Option<Offer> {
+        let is_good_enough = |offer: &Offer| {
+            self.offer
+                .is_some_and(|best| offer.cores >= best.cores && offer.room_pages >= best.room_pages / 2)
+        };
+        self.devices_offer.filter(|_| self.is_link_slow).filter(is_good_enough).or(self.offer)
     }
 
     fn speed(&self) -> u64 {
@@ -165,6 +199,7 @@ impl Steering {
 
     /// Takes all nodes' tally of an epoch, and says where the vCPUs are to run.
     pub fn handle_tally(&mut self, tally: Tally) -> Placement {
+        let tally = Tally { offer: tally.best_offer(), ..tally };
         self.now = self.now.saturating_add(tally.elapsed);
         if let Some((lesson, offer)) = tally.lesson.zip(tally.offer) {
             self.recall(lesson, offer);
@@ -174,6 +209,9 @@ impl Steering {
         if self.window.elapsed >= WINDOW_TICKS {
             let window = std::mem::take(&mut self.window);
             match self.trial {
+                _ if self.placement.is_none() && window.longest_fight >= LONGEST_FIGHT => {
+                    self.end_stall(&window)
+                }
                 Some(trial) => self.judge(trial, &window),
                 None => self.consider(&window),
             }
@@ -194,10 +232,21 @@ impl Steering {
         self.placement = Some(offer.node);
     }
 
+    fn end_stall(&mut self, window: &Tally) {
+        let Some(offer) = window.offer else { return };
+        let stay = (MOST_GROWTH * self.stay_after_stall).clamp(LEAST_STAY_AFTER_STALL, LONGEST_STAY);
+        (self.trial, self.stay_after_stall) = (None, stay);
+        self.recall(Lesson { stay, stay_left: stay }, offer);
+    }
+
     fn consider(&mut self, window: &Tally) {
         let faded = self.best_speed - self.best_speed.saturating_mul(window.elapsed.min(MEMORY)) / MEMORY;
         self.best_speed = if self.placement.is_some() { window.speed().max(faded) } else { window.speed() };
         self.note_lull(window);
+        if let Some(winner) = self.winner.as_mut().filter(|winner| winner.is_gathered && window.is_repairing)
+        {
+            winner.stays_until = winner.stays_until.max(self.now + STAY_AFTER_REPAIR);
+        }
         let has_stayed = self.winner.is_none_or(|winner| self.now >= winner.stays_until);
         // Thrashing can cost a hundred times the speed, and so does not wait for the end of a stay.
         let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);

@@ -8,14 +8,17 @@ use crate::steering::Tally;
 
 /// A sheet is handed in when it covers this long.
 const SHEET_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 1000;
+/// A vCPU that waits longer than this for each instruction falls behind. That is a thousandth of its usual speed.
+const SLOWEST_INSTRUCTION_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 250_000;
 
 /// What a vCPU does between two slices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Between {
-    /// It is idle, spins, or waits for a device or a fence.
+    /// It is idle, spins, or waits for a fence.
     #[default]
     Other,
     Core,
+    Device,
     Page,
     /// For a page that another node had taken away.
     ContestedPage,
@@ -26,15 +29,26 @@ pub(crate) struct Timesheet {
     tally: Tally,
     wait: Between,
     since: GuestTime,
+    /// The time that it has waited for pages and devices, less what it has made up for since, by running or by having
+    /// nothing to run.
+    stall: u64,
+    /// The same, for contested pages alone.
+    fight: u64,
 }
 
 impl Timesheet {
     /// Notes the wait that a slice ended, and returns how much of it was for a contested page.
     pub fn begin_slice(&mut self, now: GuestTime) -> u64 {
         let waited = self.advance(now);
-        self.tally.active += if self.wait == Between::Other { 0 } else { waited };
+        self.tally.active += if matches!(self.wait, Between::Other | Between::Device) { 0 } else { waited };
         let fought = if self.wait == Between::ContestedPage { waited } else { 0 };
         self.tally.fighting += fought;
+        self.fight += fought;
+        match self.wait {
+            Between::Other => self.make_up(waited),
+            Between::Core => {}
+            Between::Device | Between::Page | Between::ContestedPage => self.stall += waited,
+        }
         fought
     }
 
@@ -43,6 +57,7 @@ impl Timesheet {
         let ran = self.advance(now);
         if let Some(instructions) = instructions {
             self.tally.merge(Tally { instructions, running: ran, active: ran, ..Tally::default() });
+            self.make_up(instructions * SLOWEST_INSTRUCTION_TICKS);
         }
         self.wait = wait;
     }
@@ -60,7 +75,11 @@ impl Timesheet {
     /// All that has been noted, and the wait so far, for the end of an epoch.
     pub fn close(&mut self, now: GuestTime) -> Tally {
         self.begin_slice(now);
-        std::mem::take(&mut self.tally)
+        Tally { longest_stall: self.stall, longest_fight: self.fight, ..std::mem::take(&mut self.tally) }
+    }
+
+    fn make_up(&mut self, ticks: u64) {
+        (self.stall, self.fight) = (self.stall.saturating_sub(ticks), self.fight.saturating_sub(ticks));
     }
 
     fn advance(&mut self, now: GuestTime) -> u64 {

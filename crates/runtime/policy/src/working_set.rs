@@ -65,6 +65,8 @@ struct State {
     listed_at: Duration,
     /// The latest list that this node has made or been sent.
     pages: Vec<Guess>,
+    /// When it was given to the node with the vCPUs. It is kept until that has made its own, since a view may come first.
+    handed_over_at: Option<Duration>,
     /// Where the vCPUs were at the last look.
     placement: Placement,
 }
@@ -84,6 +86,11 @@ impl WorkingSet {
         self.is_link_slow.load(Relaxed)
     }
 
+    /// Whether this node has a list, which only a slow link leads to.
+    pub fn has_list(&self) -> bool {
+        !self.state.lock().pages.is_empty()
+    }
+
     /// Time has passed on the node `me`, whose checkpoints `backup` keeps.
     pub fn on_time(
         &self,
@@ -94,11 +101,18 @@ impl WorkingSet {
     ) -> Vec<WorkingSetAdvice> {
         let mut advice = Vec::new();
         let Some(mut state) = self.state.try_lock() else { return advice };
+        if state.handed_over_at.take_if(|at| now >= *at + 2 * LIST_INTERVAL).is_some() {
+            state.pages = Vec::new();
+        }
         if std::mem::replace(&mut state.placement, placement) != placement {
-            self.set_slow_in_a_row(&mut state, 0);
+            // A list may have come before this look, and told the node with the vCPUs that its link is slow.
+            if placement != Some(me) {
+                self.set_slow_in_a_row(&mut state, 0);
+            }
             state.listed_at = now;
             if let Some(node) = placement.filter(|_| !state.pages.is_empty()) {
-                advice.push(match std::mem::take(&mut state.pages) {
+                state.handed_over_at = Some(now);
+                advice.push(match state.pages.clone() {
                     pages if node == me => self.prefetch(&mut state, pages),
                     pages => WorkingSetAdvice::Send(node, Hint::WorkingSet(pages)),
                 });
@@ -132,14 +146,15 @@ impl WorkingSet {
                 self.set_slow_in_a_row(state, if is_slow { state.slow_in_a_row + 1 } else { 0 });
             }
             Hint::WorkingSet(pages) if has_vcpus => return Some(self.prefetch(state, pages)),
-            Hint::WorkingSet(pages) => state.pages = pages,
+            Hint::WorkingSet(pages) => (state.pages, state.handed_over_at) = (pages, None),
         }
         None
     }
 
     /// This node has listed its working set.
     pub fn on_list(&self, pages: Vec<Guess>) {
-        self.state.lock().pages = pages;
+        let state = &mut *self.state.lock();
+        (state.pages, state.handed_over_at) = (pages, None);
     }
 
     /// Only a node on a slow link makes a list, so having one says that this node's link is slow too.

@@ -63,3 +63,29 @@ fn a_new_view_gathers_at_once_if_that_had_won_and_tries_again_later() {
     assert_eq!(windows_gathered(after, 50, spread, gathered), 50);
     assert!(windows_gathered(after, 400, window(20, 19, 0, 2000), gathered) < 100);
 }
+
+#[test]
+fn vcpus_are_not_left_spread_while_one_stands_still_however_fast_the_rest_are() {
+    let spread = Tally { longest_fight: 5 * WINDOW_TICKS, ..window(20, 19, 1, 2000) };
+    assert!(windows_gathered(&mut Steering::default(), 1000, spread, window(20, 3, 0, 300)) > 990);
+}
+
+#[test]
+fn spreading_is_not_tried_during_a_repair_or_just_after_it() {
+    let (spread, gathered) = (window(20, 1, 18, 10), window(20, 3, 0, 300));
+    let steering = &mut Steering::default();
+    windows_gathered(steering, 5, spread, gathered);
+    assert_eq!(windows_gathered(steering, 1000, spread, Tally { is_repairing: true, ..gathered }), 1000);
+    assert_eq!(windows_gathered(steering, 25, spread, gathered), 25);
+    assert!(windows_gathered(steering, 25, spread, gathered) < 25);
+}
+
+#[test]
+fn on_a_slow_link_the_vcpus_join_the_devices_unless_there_is_much_more_room_elsewhere() {
+    const DEVICES: NodeId = NodeId(1);
+    let choice = |is_link_slow, room_pages| {
+        let devices_offer = Some(Offer { cores: CORES, room_pages, node: DEVICES });
+        Steering::default().handle_tally(Tally { devices_offer, is_link_slow, ..window(20, 1, 18, 10) })
+    };
+    assert_eq!([choice(true, 600), choice(true, 400), choice(false, 600)], [DEVICES, HUB, HUB].map(Some));
+}

@@ -135,6 +135,11 @@ impl Checkpoints {
         self.0.lock().committed_at
     }
 
+    /// Whether this node had nothing left to seed or rebuild when it last staged.
+    pub fn is_whole(&self) -> bool {
+        self.0.lock().is_whole
+    }
+
     /// Whether the guest has done nothing here since the last cut.
     pub fn is_quiesced(&self) -> bool {
         self.0.lock().is_quiesced
@@ -143,6 +148,11 @@ impl Checkpoints {
     /// The guest runs again, though it had stopped for a planned view.
     pub fn handle_resumed(&mut self) {
         self.0.get_mut().is_quiesced = false;
+    }
+
+    /// Rebuilding and seeding have stalled a vCPU.
+    pub fn handle_stall(&mut self) {
+        self.0.get_mut().seeding.handle_stall();
     }
 
     /// When this node should end the epoch, if it can.

@@ -213,8 +213,8 @@ impl Dispatcher {
             node.clock = Clock::starting_at(node.clock.now(now), now);
         }
         if node.policy.grace.next_step_at().is_some_and(|due| due <= now) {
-            node.policy.grace.advance();
-            self.memory(|memory| memory.resume_rebuild());
+            node.policy.grace.advance(now);
+            self.memory(|memory| memory.follow_grace());
         }
         if self.cut_due_at().is_some_and(|due| due <= now) {
             self.cut();
@@ -246,6 +246,12 @@ impl Dispatcher {
     }
 
     fn cut(&mut self) {
+        // A guest that has stopped for a planned view has said so, and must stay stopped.
+        if !self.is_quiescing() && self.node.policy.renews_grace(self.node.host_time()) {
+            self.memory(|memory| memory.follow_grace());
+            self.checkpoints.handle_stall();
+            tracing::debug!("a vCPU has stalled, so rebuilding and seeding wait");
+        }
         self.memory(|memory| memory.write_back_lines());
         self.memory.end_delegations(&self.node);
         let (parts, tally, is_moving) = (self.save_parts(), self.close_tally(), self.node.is_move_due());
@@ -288,7 +294,12 @@ impl Dispatcher {
         self.vcpus.iter_mut().for_each(|state| node.policy.on_cut(&mut state.history, now));
         let (pages, has_vcpus) = (self.memory.cache_pages(node), node.is_gathered_here());
         let tally = self.node.policy.placer.on_cut(now, pages, has_vcpus, self.devices.is_some());
-        Tally { relies_on_lines: self.node.policy.grains.is_heavy(), ..tally }
+        Tally {
+            relies_on_lines: self.node.policy.grains.is_heavy(),
+            is_repairing: self.node.is_protected() && !self.checkpoints.is_whole(),
+            is_link_slow: self.node.policy.working_set.has_list(),
+            ..tally
+        }
     }
 
     /// The vCPUs are saved, and are about to leave this node.

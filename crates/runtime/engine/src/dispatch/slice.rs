@@ -126,6 +126,7 @@ impl Slice<'_> {
             Exit::Spin => Ending::Spinning,
             // Time slices already give the page one node's speed, so gathering would gain nothing.
             Exit::Miss { page, .. } if self.state.time_slice.is_none() => Ending::Missed(page),
+            Exit::Device(_) => Ending::Device,
             _ => Ending::Other,
         };
         node.policy.on_slice_end(&mut self.state.history, node.now(), retired, ending);

@@ -291,8 +291,11 @@ impl Home {
         self.store.enter_view(view, &mut self.store_actions);
     }
 
-    pub fn resume_rebuild(&mut self) {
-        self.store.resume_background_rebuild(&mut self.store_actions);
+    pub fn defer_rebuild(&mut self, defers: bool) {
+        match defers {
+            true => self.store.hold_background_rebuild(),
+            false => self.store.resume_background_rebuild(&mut self.store_actions),
+        }
     }
 
     pub fn rows_left(&self) -> usize {

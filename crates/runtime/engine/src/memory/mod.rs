@@ -529,8 +529,9 @@ impl Call<'_> {
         self.change_all(|shard| shard.home.enter_view(&view, defers_rebuild));
     }
 
-    pub fn resume_rebuild(&mut self) {
-        self.change_all(|shard| shard.home.resume_rebuild());
+    /// Holds or resumes the background rebuild, as the recovery grace now says.
+    pub fn follow_grace(&mut self) {
+        self.change_all(|shard| shard.home.defer_rebuild(shard.node.policy.grace.defers_rebuild()));
     }
 
     /// Crosses a shard, unless something that needed it already has. Says whether it was the last, so that every page

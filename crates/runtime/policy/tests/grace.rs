@@ -1,0 +1,58 @@
+//! The recovery grace, against made-up tallies.
+
+use std::time::Duration;
+
+use spanvm_policy::{RecoveryGrace, Tally, WINDOW_TICKS};
+
+const EPOCH: Duration = Duration::from_millis(100);
+
+fn epoch(is_repairing: bool, has_stalled: bool) -> Tally {
+    let longest_stall = if has_stalled { 5 * WINDOW_TICKS } else { 0 };
+    Tally { elapsed: WINDOW_TICKS, is_repairing, longest_stall, ..Tally::default() }
+}
+
+/// The grace in each of these epochs, on a host that takes `length` for each.
+fn follow(mut grace: RecoveryGrace, length: Duration, epochs: &[Tally]) -> Vec<RecoveryGrace> {
+    let step = |(number, tally)| {
+        grace.advance(length * number);
+        grace.handle_tally(tally, length * number);
+        grace
+    };
+    (1..).zip(epochs).map(step).collect()
+}
+
+#[test]
+fn repair_that_stalls_nobody_waits_only_for_the_first_second_of_a_failover() {
+    let graces = follow(RecoveryGrace::after_failover(Duration::ZERO), EPOCH, &[epoch(true, false); 100]);
+    assert!(graces[..9].iter().all(|grace| grace.is_failovers()));
+    assert!(!graces[9..].iter().any(|grace| grace.defers_rebuild()));
+    assert!(!graces[29..].iter().any(|grace| grace.defers_views()));
+}
+
+#[test]
+fn repair_and_a_guest_that_it_stalls_share_the_time() {
+    let graces = follow(RecoveryGrace::default(), EPOCH, &[epoch(true, true); 100]);
+    for two_seconds in graces.windows(20) {
+        assert_eq!(two_seconds.iter().filter(|grace| grace.defers_rebuild()).count(), 10);
+    }
+    assert!(!graces.iter().any(|grace| grace.is_failovers()));
+}
+
+#[test]
+fn hosts_whose_clocks_differ_begin_each_grace_in_the_same_epoch() {
+    let beginnings = |length| {
+        let graces = follow(RecoveryGrace::default(), length, &[epoch(true, true); 100]);
+        let begins = |pair: &[RecoveryGrace]| !pair[0].defers_rebuild() && pair[1].defers_rebuild();
+        graces.windows(2).map(begins).collect::<Vec<_>>()
+    };
+    assert_eq!(beginnings(EPOCH.mul_f64(0.99)), beginnings(EPOCH.mul_f64(1.01)));
+}
+
+#[test]
+fn planned_view_waits_one_second_after_a_repair_that_has_stalled_the_guest() {
+    let epochs =
+        [vec![epoch(true, true)], vec![epoch(true, false); 49], vec![epoch(false, true); 50]].concat();
+    let graces = follow(RecoveryGrace::default(), EPOCH, &epochs);
+    assert!(graces[..59].iter().all(|grace| grace.defers_views()));
+    assert!(!graces[59..].iter().any(|grace| grace.defers_views() || grace.defers_rebuild()));
+}
