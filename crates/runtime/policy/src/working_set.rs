@@ -23,6 +23,8 @@ pub const WORKING_SET_PAGES_PER_SHARD: usize = 64;
 
 const PING_INTERVAL: Duration = Duration::from_millis(250);
 const LIST_INTERVAL: Duration = Duration::from_secs(1);
+/// Long enough for the next node to make a list of its own, or for its loss to be noticed.
+const KEPT_AFTER_HANDOVER: Duration = Duration::from_secs(5);
 /// A link is slow if so many round trips in a row have taken this long.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(1);
 const SLOW_IN_A_ROW: u32 = 4;
@@ -65,7 +67,7 @@ struct State {
     listed_at: Duration,
     /// The latest list that this node has made or been sent.
     pages: Vec<Guess>,
-    /// When it was given to the node with the vCPUs. It is kept until that has made its own, since a view may come first.
+    /// When it was given to the node with the vCPUs. It is kept for a while, since another view may come at once.
     handed_over_at: Option<Duration>,
     /// Where the vCPUs were at the last look.
     placement: Placement,
@@ -101,7 +103,7 @@ impl WorkingSet {
     ) -> Vec<WorkingSetAdvice> {
         let mut advice = Vec::new();
         let Some(mut state) = self.state.try_lock() else { return advice };
-        if state.handed_over_at.take_if(|at| now >= *at + 2 * LIST_INTERVAL).is_some() {
+        if state.handed_over_at.take_if(|at| now >= *at + KEPT_AFTER_HANDOVER).is_some() {
             state.pages = Vec::new();
         }
         if std::mem::replace(&mut state.placement, placement) != placement {

@@ -22,9 +22,10 @@ fn hands_over(policy: &Policy, second: u64) -> bool {
 fn list_outlives_a_view_that_ends_at_once_but_does_not_go_stale() {
     let mut policy = Policy::default();
     policy.working_set.on_hint(Duration::ZERO, OTHER, list(), false);
-    for _ in 0..2 {
+    for second in [0, 4] {
         policy.on_view(GuestTime(0), None, None);
-        assert!(hands_over(&policy, 1));
+        assert!(hands_over(&policy, second));
+        assert!(!hands_over(&policy, second + 3));
     }
     assert!(!hands_over(&policy, 10));
     policy.on_view(GuestTime(0), None, None);
