@@ -76,7 +76,8 @@ impl RecoveryGrace {
 
     /// Takes all nodes' tally of the last epoch. Says whether another grace begins.
     pub fn handle_tally(&mut self, tally: &Tally, now: Duration) -> bool {
-        self.ticks_to_renewal = self.ticks_to_renewal.saturating_sub(tally.elapsed);
+        // However long the epochs are, seeds go out in every other one.
+        self.ticks_to_renewal = self.ticks_to_renewal.saturating_sub(tally.elapsed.min(LENGTH_TICKS));
         let has_stalled = tally.is_repairing && tally.longest_stall >= LONGEST_STALL_TICKS;
         let is_renewed = has_stalled && self.ticks_to_renewal == 0;
         if is_renewed {

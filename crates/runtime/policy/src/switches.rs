@@ -41,7 +41,7 @@ heuristics! {
     WorkerQueues "worker-queues" "Each worker has a run queue of its own",
     SharedTlbs "shared-tlbs" "vCPUs in one address space share TLBs",
     BackgroundWork "background-work" "Staging is left to idle cores where it can be",
-    RecoveryGrace "recovery-grace" "Rebuilding and planned views wait for the first second after a failover",
+    RecoveryGrace "recovery-grace" "Rebuilding and planned views wait after a failover, and while they stall a vCPU",
     Hub "hub" "Where memory is short, one node is home to nothing, so that all of its memory is a cache",
     AdaptiveSpin "adaptive-spin" "A worker with nothing to do polls for a while before it sleeps",
     BusyPollWindow "busy-poll-window" "A worker goes on polling for milliseconds after traffic in pages",

@@ -39,6 +39,13 @@ fn repair_and_a_guest_that_it_stalls_share_the_time() {
 }
 
 #[test]
+fn repair_goes_on_though_every_epoch_is_longer_than_a_grace_and_its_turn() {
+    let long_epoch = Tally { elapsed: 30 * WINDOW_TICKS, ..epoch(true, true) };
+    let graces = follow(RecoveryGrace::default(), 30 * EPOCH, &[long_epoch; 10]);
+    assert_eq!(graces.iter().filter(|grace| grace.defers_rebuild()).count(), 5);
+}
+
+#[test]
 fn hosts_whose_clocks_differ_begin_each_grace_in_the_same_epoch() {
     let beginnings = |length| {
         let graces = follow(RecoveryGrace::default(), length, &[epoch(true, true); 100]);
