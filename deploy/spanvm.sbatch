@@ -10,20 +10,25 @@
 #
 # Every server must see the current folder. The job's keys, state and logs are in spanvm-JOB there.
 #
+# Before the time limit the guest is suspended, and the job is put back in the queue for the same servers, whose disks
+# have the snapshot. With SPANVM_SHARED_SCRATCH=1, SPANVM_SCRATCH is one folder that all servers see, and any will do.
+# SPANVM_RESUME=spanvm-JOB has a new job go on with the guest that another left suspended.
+#
 #SBATCH --job-name spanvm
 #SBATCH --exclusive
 #SBATCH --mem 0
 #SBATCH --no-kill
-#SBATCH --no-requeue
-#SBATCH --signal B:TERM@300
+#SBATCH --requeue
+#SBATCH --open-mode append
+#SBATCH --signal B:USR1@600
 
 set -euo pipefail
 
 spanvm=${SPANVM:-spanvm}
 first_port=${SPANVM_PORT:-7100}
-# On each server's own disk: it takes the replicas of the guest's disks.
-scratch=${SPANVM_SCRATCH:-/var/tmp}/spanvm-$SLURM_JOB_ID-$SRANDOM
-folder=$PWD/spanvm-$SLURM_JOB_ID
+folder=$(realpath -m "${SPANVM_RESUME:-spanvm-$SLURM_JOB_ID}")
+is_resuming=${SPANVM_RESUME:-}
+[ "${SLURM_RESTART_COUNT:-0}" = 0 ] || [ ! -e "$folder/state/run.json" ] || is_resuming=1
 patience_s=120
 
 say() { echo "spanvm.sbatch: $*" >&2; }
@@ -34,6 +39,11 @@ fact() { scontrol show node "$1" | grep -oP "\b$2=\K\S+"; }
 # Followed by a server and a command. Each has a step of its own, so the loss of one server touches no other's.
 on=(srun --nodes 1 --ntasks 1 --overlap --whole --cpu-bind none --quiet --input none --nodelist)
 
+# scratch_of RANK: a node's folder, which takes its replica of the guest's disks and its share of a snapshot.
+scratch_of() {
+    if [ -n "${SPANVM_SHARED_SCRATCH:-}" ]; then echo "$scratch-$1"; else echo "$scratch-${servers[$1]}"; fi
+}
+
 # keep_node RANK: starts a node again whenever it dies, and it then joins by itself. A drained node exits with 0.
 keep_node() {
     local server=${servers[$1]} address=${addresses[$1]} step=
@@ -42,7 +52,7 @@ keep_node() {
     trap '[ -z "$step" ] || kill "$step"; wait; exit' TERM
     while :; do
         "${on[@]}" "$server" "$spanvm" node --config "$folder/cluster.toml" --listen "$address" \
-            --state "$scratch-$1" --server-memory "${memory_mib}M" \
+            --state "$(scratch_of "$1")" --server-memory "${memory_mib}M" \
             ${SPANVM_NODE_MEMORY:+--node-memory "$SPANVM_NODE_MEMORY"} &
         step=$!
         wait "$step" && return
@@ -54,6 +64,24 @@ stop_nodes() {
     trap - EXIT
     kill "${keepers[@]}" 2>/dev/null || :
     wait
+}
+
+# A guest that cannot be suspended is ended, while the nodes are still there to give back its results and --disk.
+handle_time_limit() {
+    is_out_of_time=1
+    "$spanvm" suspend --state "$folder/state" || kill -TERM "$client" 2>/dev/null || :
+}
+
+# Slurm ends this script when it takes the job back, and lets only a waiting job be tied to servers.
+requeue() {
+    trap '' TERM
+    if [ -n "${SPANVM_SHARED_SCRATCH:-}" ]; then
+        scontrol requeue "$SLURM_JOB_ID"
+    else
+        scontrol requeuehold "$SLURM_JOB_ID" &&
+            scontrol update JobId="$SLURM_JOB_ID" ReqNodeList="$SLURM_JOB_NODELIST" &&
+            scontrol release "$SLURM_JOB_ID"
+    fi
 }
 
 wait_for_node() {
@@ -68,29 +96,54 @@ names=()
 for rank in "${!servers[@]}"; do
     names+=("$(fact "${servers[rank]}" NodeAddr):$((first_port + rank))")
 done
-"$spanvm" init "$folder" --cluster "$(IFS=,; echo "${names[*]}")" >/dev/null
+cluster=$(IFS=,; echo "${names[*]}")
+if [ -e "$folder/scratch" ] && [ -n "$is_resuming${SLURM_RESTART_COUNT:-}" ]; then
+    # The key stays, and the addresses may be new.
+    rm -rf "$folder/next"
+    "$spanvm" init "$folder/next" --cluster "$cluster" >/dev/null
+    mv "$folder/next/cluster.toml" "$folder/"
+    rm -r "$folder/next"
+else
+    [ -z "$is_resuming" ] || { say "$folder holds no job to resume"; exit 125; }
+    "$spanvm" init "$folder" --cluster "$cluster" >/dev/null
+    echo "${SPANVM_SCRATCH:-/var/tmp}/spanvm-$SLURM_JOB_ID-$SRANDOM" >"$folder/scratch"
+fi
+scratch=$(<"$folder/scratch")
 mapfile -t addresses < <(grep -oP '^ +"\K[^"]+' "$folder/cluster.toml")
 
 keepers=()
 trap stop_nodes EXIT
 for rank in "${!servers[@]}"; do
-    keep_node "$rank" &>"$folder/${servers[rank]}.log" &
+    keep_node "$rank" &>>"$folder/${servers[rank]}.log" &
     keepers+=($!)
 done
 for address in "${addresses[@]}"; do
     wait_for_node "$address"
 done
 
-# The warning of the time limit goes to COMMAND, while the nodes are still there to give back its results and --disk.
+verb=run
+[ -z "$is_resuming" ] || { verb=resume; set --; }
 # The client has a session of its own, so that it hears Ctrl-C once, through the trap: a second signal would force.
-setsid "$spanvm" run --config "$folder/cluster.toml" --state "$folder/state" "$@" <&0 &
+setsid "$spanvm" "$verb" --config "$folder/cluster.toml" --state "$folder/state" "$@" <&0 &
 client=$!
 trap 'kill -TERM "$client"' TERM INT
+is_out_of_time=
+trap handle_time_limit USR1
 status=0
 while kill -0 "$client" 2>/dev/null; do
     wait "$client" || :
 done
 wait "$client" || status=$?
+
+if grep -qs '"stage": "Suspended"' "$folder/state/run.json"; then
+    stop_nodes
+    if [ -n "$is_out_of_time" ] && requeue; then
+        say "the guest is suspended, and the job is back in the queue"
+    else
+        say "the snapshot stays in $scratch-* on $SLURM_JOB_NODELIST: a job there with SPANVM_RESUME=$folder goes on from it"
+    fi
+    exit "$status"
+fi
 
 # Results that did not reach --out are on the servers' own disks, which the user can reach only during this job.
 keep_replicas=$((status == 125))
@@ -104,8 +157,8 @@ if [ "$keep_replicas" = 1 ]; then
     say "the nodes' replicas stay in $scratch-* on each server: \`spanvm cp --from\` reads the job's files from them"
 else
     for rank in "${!servers[@]}"; do
-        "${on[@]}" "${servers[rank]}" --immediate=10 rm -rf "$scratch-$rank" &>>"$folder/cleanup.log" ||
-            say "$scratch-$rank stays on ${servers[rank]}"
+        "${on[@]}" "${servers[rank]}" --immediate=10 rm -rf "$(scratch_of "$rank")" &>>"$folder/cleanup.log" ||
+            say "$(scratch_of "$rank") stays on ${servers[rank]}"
     done
 fi
 exit "$status"

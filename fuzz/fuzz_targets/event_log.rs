@@ -46,6 +46,7 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
 fn status() -> GuestStatus {
     let (view, epoch) = (ViewId(2), Epoch(7));
     GuestStatus {
+        suspension: Default::default(),
         disks: Default::default(),
         run: RunId(1),
         state: GuestState::Running,

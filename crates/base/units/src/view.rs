@@ -95,6 +95,8 @@ pub struct Resume {
     pub vcpu_sources: Vec<NodeId>,
     /// The same for the devices.
     pub devices_source: NodeId,
+    /// Whether the guest stays at that commit for the whole view, so that the members can save it.
+    pub is_held: bool,
 }
 
 /// The members, and what each of them holds.
@@ -211,6 +213,26 @@ impl View {
         view.stripes.iter_mut().for_each(|stripe| stripe.seeded |= whole);
         view.replicas.iter_mut().for_each(|replica| replica.seeded |= whole);
         view
+    }
+
+    /// Whether the guest does nothing in this view, since it is being suspended.
+    pub fn is_held(&self) -> bool {
+        self.resume.as_ref().is_some_and(|resume| resume.is_held)
+    }
+
+    /// Puts another node in the place of a member, with all that the member holds.
+    pub fn replace(&mut self, old: NodeId, new: Member) {
+        let rename = |node: NodeId| if node == old { new.id } else { node };
+        self.members.iter_mut().filter(|member| member.id == old).for_each(|member| *member = new);
+        self.backups = self.backups.iter().map(|(&node, &backup)| (rename(node), rename(backup))).collect();
+        let stripes = self.stripes.iter_mut().chain(self.inheritances.iter_mut().map(|it| &mut it.from));
+        let sources =
+            self.resume.iter_mut().flat_map(|it| it.vcpu_sources.iter_mut().chain([&mut it.devices_source]));
+        (self.homes.iter_mut().chain(&mut self.hosts).chain([&mut self.devices]))
+            .chain(stripes.map(|stripe| &mut stripe.holder))
+            .chain(self.replicas.iter_mut().map(|replica| &mut replica.node))
+            .chain(sources)
+            .for_each(|node| *node = rename(*node));
     }
 
     /// Every member but one.

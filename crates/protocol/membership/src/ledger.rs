@@ -13,6 +13,7 @@ use crate::assign::ids;
 use crate::event::{Departure, Staged};
 use crate::fit::DoesNotFit;
 use crate::planner::Planner;
+use crate::suspension::{Suspension, SuspensionStep};
 
 /// The most members that vote in the log.
 pub(crate) const MAX_VOTERS: usize = 5;
@@ -33,6 +34,8 @@ pub(crate) enum Command {
     Withdraw(NodeId),
     /// The operator wants a member taken out.
     Drain(NodeId),
+    /// A step towards a snapshot.
+    Suspension(ViewId, SuspensionStep),
 }
 
 /// What a command did.
@@ -43,6 +46,7 @@ pub(crate) enum Change {
     Applied(Member),
     Departed(NodeId, Departure),
     DrainAnswered(NodeId),
+    SuspensionAdvanced,
     /// This node has been sent the whole ledger.
     Restored(Box<Ledger>),
 }
@@ -91,6 +95,7 @@ pub(crate) struct Ledger {
     pub unsettled: bool,
     /// Whether a planned view waits for a quiesced commit.
     pub quiescing: bool,
+    pub suspension: Suspension,
     pub planner: Planner,
     pub applicants: Vec<Applicant>,
     /// Everyone who has left. An identity never comes back.
@@ -111,6 +116,7 @@ impl Ledger {
             exposed: true,
             unsettled: false,
             quiescing: false,
+            suspension: Suspension::Unasked,
             applicants: Vec::new(),
             departed: BTreeMap::new(),
             failovers: 0,
@@ -118,8 +124,23 @@ impl Ledger {
         }
     }
 
+    /// The ledger of a guest that goes on from a held view, unless it cannot do without the member that is `lost`.
+    pub fn after_suspension(held: Arc<View>, lost: Option<NodeId>) -> Option<Self> {
+        let epoch = held.resume.as_ref().filter(|resume| resume.is_held)?.epoch;
+        let mut ledger = Self { epoch, exposed: false, ..Self::new(held) };
+        match lost {
+            Some(node) if ledger.can_spare(node) => ledger.evict(node, &mut Vec::new()),
+            Some(_) => return None,
+            None => ledger.enter(ledger.view.successor(false), &mut Vec::new()),
+        }
+        ledger.record(format!("the guest was resumed from the commit of epoch {epoch}"));
+        Some(ledger)
+    }
+
     pub fn apply(&mut self, command: Command, changes: &mut Vec<Change>) {
         match command {
+            _ if self.suspension == Suspension::Done => {}
+            Command::Suspension(view, step) if view == self.view.id => self.advance_suspension(step, changes),
             Command::Commit { view, epoch, staged } if view == self.view.id && epoch == self.epoch.next() => {
                 self.commit(epoch, staged, changes);
             }
@@ -208,8 +229,32 @@ impl Ledger {
         if staged.whole && !self.whole {
             self.whole = true;
             self.review();
-        } else if staged.quiesced && self.quiescing {
+        } else if staged.quiesced && self.quiescing && self.unsettled {
             self.enter_planned_view(changes);
+        } else if staged.quiesced && self.quiescing {
+            self.suspension = Suspension::Saving(ids(&self.view.members).into_iter().collect());
+            self.enter(self.view.successor(self.whole), changes);
+        }
+    }
+
+    fn advance_suspension(&mut self, step: SuspensionStep, changes: &mut Vec<Change>) {
+        changes.push(Change::SuspensionAdvanced);
+        match (step, &mut self.suspension) {
+            (SuspensionStep::Ask, Suspension::Unasked | Suspension::Failed(..)) => {
+                self.suspension = Suspension::Asked;
+                self.review();
+            }
+            (SuspensionStep::Saved(node), Suspension::Saving(unsaved)) => {
+                if unsaved.remove(&node) && unsaved.is_empty() {
+                    self.suspension = Suspension::Done;
+                }
+            }
+            (SuspensionStep::Failed(node), Suspension::Saving(_)) => {
+                self.suspension = Suspension::Failed(self.view.id, node);
+                self.enter(self.view.successor(self.whole), changes);
+                self.record(format!("node {node} could not save its share, so the guest is not suspended"));
+            }
+            _ => {}
         }
     }
 
@@ -237,13 +282,13 @@ impl Ledger {
         }
     }
 
-    /// Decides whether a planned view is due.
+    /// Decides whether a planned view is due: for a move, or else for a suspension.
     fn review(&mut self) {
         if self.whole && self.unsettled {
-            self.quiescing =
+            self.unsettled =
                 self.planner.clone().plan(self.view.successor(self.whole), &self.admitted()).is_some();
-            self.unsettled = self.quiescing;
         }
+        self.quiescing = self.whole && (self.unsettled || self.suspension == Suspension::Asked);
     }
 
     fn admitted(&self) -> Vec<Member> {
@@ -281,6 +326,9 @@ impl Ledger {
         let view = self.planner.fail_over(rest, node);
         self.unsettled |= view.members.iter().any(|member| !self.planner.owners.contains(&member.id));
         (self.exposed, self.failovers) = (true, self.failovers + 1);
+        if let Suspension::Saving(_) = self.suspension {
+            self.suspension = Suspension::Asked;
+        }
         self.enter(view, changes);
         self.depart(node, Departure::Evicted, changes);
     }
@@ -289,7 +337,8 @@ impl Ledger {
         let then = &self.committed_in;
         let source = |host: &NodeId| if view.member(*host).is_some() { *host } else { then.backups[host] };
         let (vcpu_sources, devices_source) = (then.hosts.iter().map(source).collect(), source(&then.devices));
-        view.resume = Some(Resume { epoch: self.epoch, vcpu_sources, devices_source });
+        let is_held = matches!(self.suspension, Suspension::Saving(_));
+        view.resume = Some(Resume { epoch: self.epoch, vcpu_sources, devices_source, is_held });
         (self.view, self.whole, self.quiescing) = (Arc::new(view), false, false);
         changes.push(Change::Entered(self.view.clone()));
     }

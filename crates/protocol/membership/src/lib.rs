@@ -26,6 +26,7 @@ mod stagings;
 mod status;
 mod store;
 mod stripes;
+mod suspension;
 
 pub use event::{Departure, Event, FreezeReason, Staged};
 pub use fit::DoesNotFit;
@@ -38,3 +39,4 @@ pub use placement::{NumaRange, first_view, numa_ranges, place};
 pub use spanvm_units::{Inheritance, Member, Replica, Resume, Room, Shape, Stripe, View, Violation};
 pub use spanvm_units::{MAX_STRIPE_WIDTH, MIN_PROTECTED_MEMBERS};
 pub use status::{State, Status};
+pub use suspension::{Suspension, SuspensionStep, view_after_suspension};

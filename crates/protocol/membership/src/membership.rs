@@ -16,6 +16,7 @@ use crate::ledger::{Change, Command, DrainRefused, Ledger};
 use crate::log::Log;
 use crate::message::{Body, Message, Outbox};
 use crate::stagings::Stagings;
+use crate::suspension::SuspensionStep;
 
 /// One node's part in agreeing on commits and views.
 ///
@@ -50,6 +51,16 @@ impl Membership {
     pub fn found(me: NodeId, first: impl Into<Arc<View>>, now: Duration) -> Self {
         let first = first.into();
         let log = first.shape.protect.then(|| Log::found(me, Ledger::new(first.clone())));
+        Self::in_view(me, first, log, now)
+    }
+
+    /// Starts as a member of the [view after a suspension](crate::view_after_suspension), which there must be.
+    pub fn after_suspension(me: NodeId, held: Arc<View>, lost: Option<NodeId>, now: Duration) -> Self {
+        let ledger = Ledger::after_suspension(held, lost).expect("the guest can go on");
+        Self::in_view(me, ledger.view.clone(), Some(Log::found(me, ledger)), now)
+    }
+
+    fn in_view(me: NodeId, first: Arc<View>, log: Option<Log>, now: Duration) -> Self {
         let mut this = Self::new(*first.member(me).expect("a founder is in the first view"), log, now);
         this.connections = Connections::of_founders(me, &first.members);
         this.detector.watch(&first, std::iter::empty());
@@ -150,6 +161,14 @@ impl Membership {
         Ok(())
     }
 
+    /// Asks once for a step of a suspension. The request can be lost, so repeat it until [`Membership::status`] shows it.
+    pub fn request_suspension(&mut self, view: ViewId, step: SuspensionStep) {
+        if self.departure.is_none() {
+            self.ask_leader(Body::Suspension(view, step));
+            self.settle(false);
+        }
+    }
+
     /// The next thing for this node to act on.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.out.events.pop_front()
@@ -189,6 +208,7 @@ impl Membership {
                 }
             }
             Body::Drain(node) => self.propose(Command::Drain(node)),
+            Body::Suspension(view, step) => self.propose(Command::Suspension(view, step)),
             Body::Dropped(departure) => self.leave(departure),
             Body::Farewell => {}
         }
@@ -294,7 +314,7 @@ impl Membership {
             Change::Applied(member) if member.id != self.me.id => {
                 self.connections.connect(member, &mut self.out)
             }
-            Change::Applied(_) => {}
+            Change::Applied(_) | Change::SuspensionAdvanced => {}
             Change::Departed(node, departure) if node == self.me.id => self.leave(departure),
             Change::Departed(node, departure) => self.connections.dismiss(node, departure, &mut self.out),
             Change::DrainAnswered(node) => _ = self.drain.take_if(|asked| *asked == node),

@@ -14,6 +14,7 @@ use crate::ledger::Ledger;
 use crate::record::Record;
 use crate::roll_call::Call;
 use crate::store;
+use crate::suspension::SuspensionStep;
 
 /// A message from one node's membership to another's, for the urgent lane. It belongs to no view.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +36,8 @@ pub(crate) enum Body {
     Dropped(Departure),
     /// Its answer: it need not be told again.
     Farewell,
+    /// To the leader. Whoever wants it repeats it until the log shows it.
+    Suspension(ViewId, SuspensionStep),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

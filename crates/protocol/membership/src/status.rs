@@ -9,6 +9,7 @@ use crate::event::{Departure, FreezeReason};
 use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::membership::Membership;
+use crate::suspension::Suspension;
 
 /// A failover that has not come by now is not coming: somebody still hears the suspect.
 const FAILOVER_EXPECTED_WITHIN: Duration = Duration::from_secs(2);
@@ -57,6 +58,8 @@ pub struct Status {
     pub draining: Option<NodeId>,
     /// Whether a join or a drain still has things to move.
     pub moving: bool,
+    /// How far a suspension has got.
+    pub suspension: Suspension,
     /// How often the guest has gone back to a commit because a member was lost.
     pub failovers: u32,
     /// The latest losses, joins and drains, oldest first.
@@ -87,6 +90,7 @@ impl Membership {
             joining: ledger.iter().flat_map(|ledger| &ledger.applicants).map(|a| a.member.id).collect(),
             draining: ledger.and_then(|ledger| ledger.planner.leaving),
             moving: ledger.is_some_and(|ledger| ledger.unsettled),
+            suspension: ledger.map(|ledger| ledger.suspension.clone()).unwrap_or_default(),
             failovers: ledger.map_or(0, |ledger| ledger.failovers),
             history: ledger.iter().flat_map(|ledger| &ledger.history).cloned().collect(),
             advice: self.advice(state, freeze),
@@ -127,6 +131,10 @@ impl Membership {
             return Some(format!("This node is out: {departure}.{remedy}"));
         }
         match (state, freeze, self.ledger()) {
+            (_, _, Some(Ledger { suspension: Suspension::Done, .. })) => Some("The guest is saved.".into()),
+            (State::Running, _, Some(Ledger { suspension: Suspension::Saving(_), .. })) => {
+                Some("The guest is being suspended, and waits while its nodes save it.".into())
+            }
             (State::Frozen, Some(reason), ledger) => {
                 let cause = match ledger {
                     Some(ledger) if ledger.is_protected() => {

@@ -50,6 +50,16 @@ impl<Part: Ord> Checkpoints<Part> {
         self.staged.clear();
     }
 
+    /// Takes a part from a snapshot.
+    pub fn load(&mut self, part: Part, saved: Vec<u8>) {
+        self.committed.insert(part, saved);
+    }
+
+    /// The parts that the last commit left here.
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
+        self.committed.keys()
+    }
+
     /// A part as of the last commit.
     pub fn committed(&self, part: &Part) -> Option<&[u8]> {
         self.committed.get(part).map(Vec::as_slice)

@@ -17,7 +17,7 @@ use crate::parity::Parities;
 use crate::rebuild::{Debt, Rebuild};
 use crate::scratch::Scratch;
 use crate::store::Store;
-use crate::{Changes, Delta, Piece, Violation};
+use crate::{Changes, Delta, Excerpt, Holding, Piece, Violation};
 
 /// How many rows of discarded columns are freed in an epoch, so that a view never waits for it.
 const FREED_ROWS_PER_EPOCH: usize = 8192;
@@ -278,6 +278,28 @@ impl HomeStore {
     /// Whatever needs the rest does them first.
     pub fn update_parity(&mut self, piece: Piece) -> bool {
         self.parities.update(piece)
+    }
+}
+
+/// Snapshots, which are of a view in which nothing has happened.
+impl HomeStore {
+    /// Copies out some rows of a column, from `first_row` on.
+    pub fn excerpt(&self, holding: Holding, first_row: usize) -> Excerpt {
+        let column = match holding {
+            Holding::Slab(slab) => self.store.slabs.get(&slab),
+            Holding::Parity(stripe) => self.parities.stripes.get(&stripe),
+        };
+        Excerpt::of(holding, column.unwrap_or(&Column::default()), first_row)
+    }
+
+    /// Takes an excerpt back, before the first view. Every parity needs one, even if it is empty.
+    pub fn load(&mut self, excerpt: &Excerpt) -> Result<(), Violation> {
+        let rows = self.store.rows();
+        let column = match excerpt.holding {
+            Holding::Slab(slab) => self.store.slabs.entry(slab).or_default(),
+            Holding::Parity(stripe) => self.parities.stripes.entry(stripe).or_default(),
+        };
+        excerpt.put_in(column, rows, &self.pool)
     }
 }
 

@@ -9,6 +9,7 @@ mod checkpoints;
 mod column;
 mod delta;
 mod epochs;
+mod excerpt;
 mod home_store;
 mod pace;
 mod parity;
@@ -26,6 +27,7 @@ pub use checkpoints::Checkpoints;
 pub use column::Shard;
 pub use delta::Delta;
 pub use epochs::{Epochs, Step};
+pub use excerpt::{Excerpt, Holding};
 pub use home_store::{Action, HomeStore, Message, StagedShard};
 pub use pace::{Awaited, Pace};
 pub use piece::Piece;
@@ -37,7 +39,7 @@ pub enum Violation {
     /// A delta's masks and bytes disagree.
     #[error("a malformed delta")]
     MalformedDelta,
-    /// A piece of a checkpoint does not start where the last one ended.
+    /// A piece of a checkpoint or a snapshot does not start where the last one ended.
     #[error("a piece of a checkpoint is out of place")]
     MisplacedPiece,
     /// A delta for a parity that is elsewhere.

@@ -36,6 +36,11 @@ impl Store {
         (slab, self.shard.row(offset))
     }
 
+    /// The length of a whole column.
+    pub fn rows(&self) -> usize {
+        self.shard.row(self.shape.slab_pages)
+    }
+
     pub fn page(&self, slab: SlabId, row: usize) -> PageNumber {
         self.shape.page(slab, self.shard.offset(row))
     }

@@ -93,7 +93,12 @@ impl Cluster {
     /// The first home is lost, and the others go back to a commit.
     fn fail_over(&mut self, committed: u64) {
         let from = self.view.stripes.remove(0);
-        let resume = Resume { epoch: Epoch(committed), vcpu_sources: Vec::new(), devices_source: NODES[1] };
+        let resume = Resume {
+            epoch: Epoch(committed),
+            vcpu_sources: Vec::new(),
+            devices_source: NODES[1],
+            is_held: false,
+        };
         (self.view.id, self.view.resume, self.view.homes[0]) = (ViewId(2), Some(resume), NODES[HOLDER]);
         self.view.inheritances = vec![Inheritance { slab: SlabId(0), from }];
         let mut actions = Vec::new();

@@ -39,6 +39,7 @@ enum Event {
     Request(ViewId, DiskRequest),
     Message(NodeId, Message),
     ReadOut(String, Sender<Result<Extents, Error>>),
+    TieToShare(ViewId, Sender<Result<(), Error>>),
     Tick,
     Idle,
 }
@@ -121,6 +122,13 @@ impl Disks {
         answer.recv().expect("the thread outlives its handle")
     }
 
+    /// Syncs this node's copy, if it has one, for a share of a held view. A later change spends that share. This blocks too.
+    pub fn tie_to_share(&self, view: ViewId) -> Result<(), Error> {
+        let (reply, answer) = mpsc::channel();
+        self.post(Event::TieToShare(view, reply));
+        answer.recv().expect("the thread outlives its handle")
+    }
+
     fn post(&self, event: Event) {
         self.events.send(event).expect("the thread outlives its handle");
     }
@@ -176,6 +184,12 @@ impl<O: Outside> Driver<O> {
             }
             Event::Tick => self.replication.handle_tick(&mut self.outside),
             Event::Idle => self.replication.scrub(&mut self.outside),
+            Event::TieToShare(view, reply) => {
+                let synced =
+                    self.replication.sync_copy(view).map_err(Error::on("sync the disks in", &self.folder));
+                let _ =
+                    reply.send(synced.and_then(|copy| copy.map_or(Ok(()), |copy| copy.tie_to_share(view))));
+            }
             Event::ReadOut(serial, reply) => {
                 let extents = self.replication.sealed_copy().map(|copy| copy.extents(&serial));
                 let _ = reply.send(extents.unwrap_or(Err(Error::NoCopy(serial))));

@@ -12,7 +12,7 @@ use crate::image::Image;
 use crate::layout::{self, at};
 use crate::paced_file::Access;
 use crate::pulse::Pulse;
-use crate::{Catalog, Error, Extents, RunId, Seal, Stamp, Storage, ViewRecord};
+use crate::{Catalog, Error, Extents, RunId, Seal, Stamp, Storage, ViewRecord, spend_share};
 
 /// One life of a node's folder.
 #[derive(Debug)]
@@ -21,6 +21,10 @@ pub struct Folder {
     me: NodeId,
     pulse: Pulse,
     copy: Option<OpenCopy>,
+    /// The last view that was recorded.
+    view: ViewId,
+    /// A change in a later view than this spends the folder's share, unless that has been seen to.
+    share_view: Option<ViewId>,
 }
 
 #[derive(Debug)]
@@ -35,7 +39,14 @@ impl Folder {
     /// A folder with no copy open. It need not exist yet.
     pub fn new(path: &Path, me: NodeId) -> Self {
         layout::survive_file_size_limit();
-        Self { path: path.to_owned(), me, pulse: Pulse::new(), copy: None }
+        Self {
+            path: path.to_owned(),
+            me,
+            pulse: Pulse::new(),
+            copy: None,
+            view: ViewId::default(),
+            share_view: Some(ViewId::default()),
+        }
     }
 
     /// Beats whenever a step of work on the copy is done.
@@ -63,6 +74,27 @@ impl Folder {
         let path =
             |copy: &OpenCopy| Some(layout::image_path(&copy.path, copy.seal.catalog.position(serial)?));
         Extents::open(&self.copy.as_ref().and_then(path).ok_or_else(|| Error::NoCopy(serial.to_owned()))?)
+    }
+
+    /// Makes the open copy, which has been synced, the one that goes with a share of `view`.
+    pub(crate) fn tie_to_share(&mut self, view: ViewId) -> Result<(), Error> {
+        self.share_view = Some(view);
+        let Some(own) = &self.copy else { return Ok(()) };
+        for other in
+            layout::copies(&self.path, own.seal.catalog.run)?.iter().filter(|&path| *path != own.path)
+        {
+            layout::remove_copy(other, &self.pulse).map_err(Error::on("remove", other))?;
+        }
+        Ok(())
+    }
+
+    fn copy_to_change(&mut self) -> io::Result<&mut OpenCopy> {
+        if self.share_view.is_some_and(|share_view| self.view > share_view) {
+            let run = self.copy().seal.catalog.run;
+            spend_share(&self.path, run)?;
+            self.share_view = None;
+        }
+        Ok(self.copy())
     }
 
     fn copy(&mut self) -> &mut OpenCopy {
@@ -121,6 +153,7 @@ impl OpenCopy {
 
 impl Storage for Folder {
     fn record_view(&mut self, run: RunId, record: &ViewRecord) -> io::Result<()> {
+        self.view = record.id;
         let path = layout::record_path(&self.path, run, self.me);
         layout::create_directory(layout::parent(&path))
             .and_then(|()| layout::store(&path, record))
@@ -163,11 +196,11 @@ impl Storage for Folder {
     }
 
     fn write(&mut self, disk: usize, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.copy().images[disk].write(offset, data)
+        self.copy_to_change()?.images[disk].write(offset, data)
     }
 
     fn zero(&mut self, disk: usize, offset: u64, bytes: u64) -> io::Result<()> {
-        self.copy().images[disk].zero(offset, bytes)
+        self.copy_to_change()?.images[disk].zero(offset, bytes)
     }
 
     /// The stamp goes with the last disk, which is the one that a job flushes, and so costs no sync of its own.

@@ -66,6 +66,12 @@ impl<S: Storage> Keeper<S> {
         })
     }
 
+    /// Makes every change that this copy has had survive a loss of power.
+    pub fn sync_all(&mut self) -> io::Result<()> {
+        self.catalog()?;
+        self.sync(self.stamp)
+    }
+
     pub fn read(&mut self, span: Span) -> io::Result<Vec<u8>> {
         self.try_read(span).inspect_err(|error| self.note_damage(error))
     }

@@ -5,9 +5,10 @@
 //! disks/run-RUN/copy-BORN-NODE/0.img, 1.img…  a copy
 //! disks/run-RUN/copy-BORN-NODE/0.sums…        its checksums; the last disk's hold its stamp too
 //! disks/run-RUN/copy-BORN-NODE/seal.json      there only while the copy is complete
+//! disks/run-RUN/share                         the node's share of a snapshot; see `share`
 //! ```
 //!
-//! Each path names its run and its life of the node, so a restarted process never writes to an old one's files.
+//! Each path of a copy names its run and its life of the node, so a restarted process never writes to an old one's files.
 
 use std::fs::{self, File};
 use std::io::{self, Write};

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | Before boot | The client reads [`Extents`] and each replica of the first view writes them to an [`Import`]. |
 //! | While the guest runs | [`Disks`] runs the [`Replication`] state machine over a [`Folder`], on a thread. |
+//! | When it is suspended | Each node has a [`ShareWriter`] put its memory beside its copy. A later life may [`adopt_copy`]. |
 //! | When it has stopped | The client gathers the nodes' [`Holdings`], and has [`recover_from`] feed an [`Export`]. [`discard`] frees them. |
 //! | With only the folders left | [`recover`] does the same. |
 
@@ -31,6 +32,7 @@ mod pulse;
 mod recovery;
 mod replication;
 mod salvage;
+mod share;
 mod sparse;
 mod stamp;
 mod storage;
@@ -47,6 +49,7 @@ pub use message::Message;
 pub use recovery::{Recovered, discard, recover, recover_from};
 pub use replication::{Health, Outside, Replication};
 pub use salvage::{Sink, Source};
+pub use share::{Manifest, ShareReader, ShareReport, ShareWriter, adopt_copy, spend_share};
 pub use sparse::{Extent, Extents};
 pub use stamp::{FlushNumber, Stamp};
 pub use storage::{Damage, Seal, Span, Storage, ViewRecord};

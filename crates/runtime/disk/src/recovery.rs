@@ -71,11 +71,12 @@ pub fn recover_from(
     Err(first_failure.expect("a copy was tried"))
 }
 
-/// Removes a run's copies from a folder, once its disk has been exported or is not wanted.
+/// Removes a run's copies and its share from a folder, once its disk has been exported or is not wanted.
 ///
 /// The records stay, which are tiny: without them a stale copy in a folder that was missed would pass for good.
 pub fn discard(folder: &Path, run: RunId) -> Result<(), Error> {
     let remove = |copy: &PathBuf| layout::remove_copy(copy, &Pulse::new()).map_err(Error::on("remove", copy));
+    crate::share::remove_share(folder, run).map_err(Error::on("remove a share from", folder))?;
     layout::copies(folder, run)?.iter().try_for_each(remove)
 }
 

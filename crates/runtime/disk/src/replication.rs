@@ -4,6 +4,7 @@
 //! entered it. So a primary that has been replaced can reach only a replica that has not yet heard from its
 //! successor, and only with committed changes, which the successor is about to make again.
 
+use std::io;
 use std::time::Duration;
 
 use spanvm_board::{DiskError, DiskRequest};
@@ -125,6 +126,16 @@ impl<S: Storage> Replication<S> {
     pub fn sealed_copy(&mut self) -> Option<&mut S> {
         let is_replica = self.keeper.view.replica(self.keeper.me).is_some();
         (is_replica && self.keeper.is_whole()).then_some(&mut self.keeper.storage)
+    }
+
+    /// Syncs this node's copy and lends its storage, if it is a replica. It must still be in `view`.
+    pub fn sync_copy(&mut self, view: ViewId) -> io::Result<Option<&mut S>> {
+        if view != self.keeper.view.id {
+            return Err(io::Error::other("the guest has gone on"));
+        } else if self.keeper.view.replica(self.keeper.me).is_none() {
+            return Ok(None);
+        }
+        self.keeper.sync_all().map(|()| Some(&mut self.keeper.storage))
     }
 
     /// The storage, while there is still time to open an imported copy in it.

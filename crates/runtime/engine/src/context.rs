@@ -44,7 +44,7 @@ pub(crate) struct Alarm {
 }
 
 impl Context {
-    pub fn new(me: NodeId, host: Arc<dyn Host>, pool: Pool) -> Self {
+    pub fn new(me: NodeId, host: Arc<dyn Host>, pool: Arc<Pool>) -> Self {
         let (alarm, frozen, report, epochs) = Default::default();
         let translator = host.translation().and_then(|options| {
             Translator::new(options).inspect_err(|why| tracing::warn!("only interpreting: {why}")).ok()
@@ -56,7 +56,7 @@ impl Context {
             grace_clock: Arc::new(1.into()),
             me,
             host,
-            pool: Arc::new(pool),
+            pool,
             alarm,
             frozen,
             report,

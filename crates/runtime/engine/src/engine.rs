@@ -9,14 +9,16 @@ use std::time::Duration;
 
 use spanvm_board::boot::Segment;
 use spanvm_board::{Board, DiskError, Mark};
-use spanvm_membership::{Departure, DrainRefused, Event, Member, Membership, View};
+use spanvm_membership::{
+    Departure, DrainRefused, Event, Member, Membership, SuspensionStep, View, view_after_suspension,
+};
 use spanvm_memory::Pool;
 use spanvm_profile::{Profile, Readings};
 use spanvm_sync::{Level, Mutex, Stopped, WorldLock};
 use spanvm_units::{Lane, NodeId, ViewId};
 
 use crate::context::Context;
-use crate::dispatch::{BootSpec, Dispatcher, Inbox};
+use crate::dispatch::{BootSpec, Dispatcher, Inbox, Share, ShareCursor};
 use crate::memory::DeferredFree;
 use crate::probe::Recording;
 use crate::wire::{Envelope, Refused};
@@ -33,6 +35,11 @@ pub struct Engine {
     deferred: Mutex<DeferredFree>,
 }
 
+/// The held view has ended, so a share of it is of no use.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the guest has gone on")]
+pub struct ViewEnded;
+
 struct Group {
     membership: Membership,
     next_tick: Duration,
@@ -43,7 +50,7 @@ impl Engine {
     /// A founding node. Of the boot image, it loads the pages that it is the home of.
     pub fn boot(me: NodeId, host: Arc<dyn Host>, pool: Pool, spec: &BootSpec, segments: &[Segment]) -> Self {
         spec.view.members.iter().filter(|member| member.id != me).for_each(|member| host.connect(member));
-        let cx = Arc::new(Context::new(me, host, pool));
+        let cx = Arc::new(Context::new(me, host, Arc::new(pool)));
         let inbox = Inbox::power_on(cx.clone(), spec, segments);
         Self::new(Membership::found(me, spec.view.clone(), cx.host.now()), inbox, cx)
     }
@@ -51,8 +58,23 @@ impl Engine {
     /// A node that asks to join a running guest.
     pub fn join(me: Member, host: Arc<dyn Host>, pool: Pool, contacts: Vec<Member>) -> Self {
         contacts.iter().for_each(|member| host.connect(member));
-        let cx = Arc::new(Context::new(me.id, host, pool));
+        let cx = Arc::new(Context::new(me.id, host, Arc::new(pool)));
         Self::new(Membership::join(me, contacts, cx.host.now()), Inbox::default(), cx)
+    }
+
+    /// A node that goes on from its share of a held view. The guest must be able to do without the member that is `lost`.
+    pub fn resume(
+        me: NodeId,
+        host: Arc<dyn Host>,
+        share: Share,
+        held: Arc<View>,
+        lost: Option<NodeId>,
+    ) -> Self {
+        let view = view_after_suspension(held.clone(), lost).expect("the guest can go on");
+        view.members.iter().filter(|member| member.id != me).for_each(|member| host.connect(member));
+        let cx = Arc::new(Context::new(me, host, share.pool.clone()));
+        let inbox = Inbox::from_share(&cx, view, share, lost.is_some());
+        Self::new(Membership::after_suspension(me, held, lost, cx.host.now()), inbox, cx)
     }
 
     fn new(membership: Membership, inbox: Inbox, cx: Arc<Context>) -> Self {
@@ -166,6 +188,26 @@ impl Engine {
 
     fn with_guest<R>(&self, use_guest: impl FnOnce(&Dispatcher) -> R) -> Option<R> {
         self.world.read().guest.as_ref().map(use_guest)
+    }
+}
+
+/// Being suspended.
+impl Engine {
+    /// Asks once for a step of a suspension. Repeat it until [`Engine::status`] shows it.
+    pub fn request_suspension(&self, view: ViewId, step: SuspensionStep) {
+        self.consult(|membership, _| membership.request_suspension(view, step));
+    }
+
+    /// The start of this node's share of a held view.
+    pub fn begin_share(&self, view: ViewId) -> Result<ShareCursor, ViewEnded> {
+        self.with_guest(Dispatcher::begin_share).flatten().filter(|it| it.view.id == view).ok_or(ViewEnded)
+    }
+
+    /// The share's next record, for [`Share::load`], unless there are no more.
+    pub fn continue_share(&self, cursor: &mut ShareCursor) -> Result<Option<Vec<u8>>, ViewEnded> {
+        let inbox = self.world.read();
+        let guest = inbox.guest.as_ref().filter(|guest| guest.view().id == cursor.view.id);
+        Ok(guest.ok_or(ViewEnded)?.continue_share(cursor))
     }
 }
 

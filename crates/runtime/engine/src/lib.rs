@@ -32,8 +32,8 @@ mod turnover;
 mod vcpus;
 pub mod wire;
 
-pub use dispatch::{BootSpec, Worked, Worker};
-pub use engine::Engine;
+pub use dispatch::{BootSpec, Share, ShareCursor, Worked, Worker};
+pub use engine::{Engine, ViewEnded};
 pub use host::{Handover, Host, LineHandover, Translation};
 pub use probe::Recording;
 pub use spanvm_policy::{Heuristic, LineUse, Switches};

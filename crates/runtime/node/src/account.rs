@@ -52,6 +52,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
         }),
         detail: membership.advice,
         disks,
+        suspension: membership.suspension,
     })
 }
 

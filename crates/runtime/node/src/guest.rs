@@ -13,8 +13,10 @@ use parking_lot::{Condvar, Mutex};
 use spanvm_board::boot::Segment;
 use spanvm_board::{Board, DiskRequest, Mark};
 use spanvm_disk::Disks;
-use spanvm_engine::{BootSpec, Engine, Handover, Host, LineHandover, Status, Switches, Translation, wire};
-use spanvm_membership::{Departure, DrainRefused, Member, View};
+use spanvm_engine::{
+    BootSpec, Engine, Handover, Host, LineHandover, Share, ShareCursor, Status, Switches, Translation, ViewEnded, wire,
+};
+use spanvm_membership::{Departure, DrainRefused, Member, SuspensionStep, View};
 use spanvm_memory::{Pool, SpillError};
 use spanvm_policy::workers::Neighbours;
 use spanvm_profile::{Count, Meter, Profile, Readings};
@@ -50,6 +52,8 @@ pub(crate) enum Origin {
     Boot(BootSpec, Vec<Segment>),
     /// It asks these members to let it in.
     Join(Vec<Member>),
+    /// It is one of those that go on from a held view, with or without all of its members.
+    Snapshot { share: Share, held: Arc<View>, lost: Option<NodeId> },
 }
 
 /// A running guest. Its threads last as long as the process.
@@ -78,8 +82,6 @@ impl Guest {
     /// Starts this node's share of a guest.
     pub fn start(setup: Setup, origin: Origin) -> io::Result<Arc<Self>> {
         let (me, transport) = (setup.me, setup.transport.clone());
-        let pool = Pool::new(me.budget_pages as usize, Some(spill_file(&setup.folder)?))?
-            .stopping_with(stop_for_spill);
         let engine_for_disks = Arc::new(OnceLock::new());
         let traffic = Arc::new(Meter::default());
         let switches = switches()?;
@@ -96,9 +98,11 @@ impl Guest {
             changed: Condvar::new(),
             setup,
         });
+        let pool = || pool(&me, &host.setup.folder);
         let engine = Arc::new(match origin {
-            Origin::Boot(spec, segments) => Engine::boot(me.id, host.clone(), pool, &spec, &segments),
-            Origin::Join(contacts) => Engine::join(me, host.clone(), pool, contacts),
+            Origin::Boot(spec, segments) => Engine::boot(me.id, host.clone(), pool()?, &spec, &segments),
+            Origin::Join(contacts) => Engine::join(me, host.clone(), pool()?, contacts),
+            Origin::Snapshot { share, held, lost } => Engine::resume(me.id, host.clone(), share, held, lost),
         });
         let lane_bytes =
             spanvm_capacity::lane_bytes(u64::from(me.budget_pages) * spanvm_units::PAGE_BYTES as u64);
@@ -158,6 +162,21 @@ impl Guest {
         self.engine.drain(node)
     }
 
+    /// Asks once for a step of a suspension.
+    pub fn request_suspension(&self, view: ViewId, step: SuspensionStep) {
+        self.engine.request_suspension(view, step);
+    }
+
+    /// The start of this node's share of a held view.
+    pub fn begin_share(&self, view: ViewId) -> Result<ShareCursor, ViewEnded> {
+        self.engine.begin_share(view)
+    }
+
+    /// The share's next record, unless there are no more.
+    pub fn continue_share(&self, cursor: &mut ShareCursor) -> Result<Option<Vec<u8>>, ViewEnded> {
+        self.engine.continue_share(cursor)
+    }
+
     /// Why this node is no longer a member, if it is not.
     pub fn departure(&self) -> Option<Departure> {
         self.engine.departure()
@@ -172,6 +191,11 @@ impl Guest {
     pub fn disks(&self) -> &Disks {
         &self.host.disks
     }
+}
+
+/// The frames of a node.
+pub(crate) fn pool(me: &Member, folder: &Path) -> io::Result<Pool> {
+    Ok(Pool::new(me.budget_pages as usize, Some(spill_file(folder)?))?.stopping_with(stop_for_spill))
 }
 
 /// A file for frames beyond the budget. It has no name, so guest memory never outlives the process.

@@ -2,7 +2,8 @@
 //!
 //! A `process` starts as an idle `node`. It comes by a `guest` when a client's `requests` lead to `loading` one,
 //! or when its `lookout` finds one to join. The `workers` then run the guest, and on the node with the devices a
-//! `session` joins it to its client.
+//! `session` joins it to its client. `suspending` saves the node's share of the guest, and `resuming` is the third way to
+//! come by one.
 
 mod account;
 mod audit;
@@ -16,8 +17,10 @@ mod lookout;
 mod node;
 mod process;
 mod requests;
+mod resuming;
 mod sampler;
 mod session;
+mod suspending;
 mod switch;
 mod visit;
 mod watchdog;

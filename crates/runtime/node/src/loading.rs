@@ -13,17 +13,17 @@ use spanvm_control::{Plan, Reply, Request};
 use spanvm_disk::{Catalog, DiskSpec, Extent, Import};
 use spanvm_engine::BootSpec;
 use spanvm_transport::ClientStream;
-use spanvm_units::{PAGE_BYTES, PageNumber};
+use spanvm_units::{PAGE_BYTES, PageNumber, View};
 
 use crate::guest::Origin;
 use crate::node::Node;
 use crate::requests::{refusal, reply};
 
 /// The client may be sending terabytes of disk to other nodes before it starts this one.
-const TIMEOUT: Duration = Duration::from_secs(4 * 3600);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(4 * 3600);
 
 #[derive(Debug, thiserror::Error)]
-enum LoadError {
+pub(crate) enum LoadError {
     #[error("the plan makes no sense, or is not for this node")]
     Plan,
     #[error("it was sent memory or disks that are not its own")]
@@ -88,8 +88,7 @@ fn receive(node: &Node, client: &mut ClientStream, plan: &Plan) -> Result<Option
     }
 }
 
-fn check_this_server(node: &Node, plan: &Plan) -> Result<(), LoadError> {
-    let view = &plan.view;
+pub(crate) fn check_this_server(node: &Node, view: &View, replica_bytes: u64) -> Result<(), LoadError> {
     let is_replica = view.replicas.iter().any(|replica| replica.node == node.me.id);
     let room = view.room(node.me.id).ok_or(LoadError::Plan)?;
     let needs = Needs {
@@ -100,11 +99,11 @@ fn check_this_server(node: &Node, plan: &Plan) -> Result<(), LoadError> {
         has_client: false,
         budget_pages: node.me.budget_pages,
         file_pages: room.most_file_pages(),
-        replica_bytes: if is_replica { plan.replica_bytes } else { 0 },
+        replica_bytes: if is_replica { replica_bytes } else { 0 },
     };
     let limits = Limits::of_this_process(&node.folder.0);
     needs.check(&limits).map_err(LoadError::Shortage)?;
-    if let Err(shortage) = (Needs { replica_bytes: plan.replica_bytes, ..needs }).check(&limits) {
+    if let Err(shortage) = (Needs { replica_bytes, ..needs }).check(&limits) {
         tracing::warn!("this node could not take over a replica of the disks, since it has {shortage}");
     }
     let Some(server_bytes) = node.options.own_server_bytes() else { return Ok(()) };
@@ -122,7 +121,7 @@ impl<'a> Cargo<'a> {
         if !is_sound {
             return Err(LoadError::Plan);
         }
-        check_this_server(node, plan)?;
+        check_this_server(node, view, plan.replica_bytes)?;
         let disks =
             board.disks.iter().map(|disk| DiskSpec { serial: disk.serial.clone(), bytes: disk.bytes });
         let catalog = Catalog { run: plan.run, disks: disks.collect() };

@@ -1,4 +1,4 @@
-//! What a node is doing. It goes from idle to a guest once, by a client's loading it or by joining, never both.
+//! What a node is doing. It goes from idle to a guest once, by a client's loading or resuming it, or by joining.
 
 use std::net::{SocketAddr, TcpListener};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -15,6 +15,7 @@ use spanvm_transport::{Keys, Transport};
 
 use crate::guest::{Guest, Origin, Setup};
 use crate::process::{NodeError, NodeOptions};
+use crate::suspending::OwnShare;
 use crate::switch::Switch;
 use crate::{account, requests};
 
@@ -30,6 +31,7 @@ pub(crate) struct Node {
     /// The guest's output that waits here, while this node runs the devices.
     pub backlog: Mutex<Option<Backlog>>,
     pub switch: Switch,
+    pub share: OwnShare,
     transport: Arc<Transport>,
     state: Mutex<State>,
     partings: Sender<Parting>,
@@ -53,6 +55,10 @@ enum Phase {
 pub(crate) enum Parting {
     #[error("the guest has ended")]
     GuestEnded,
+    #[error("the guest is suspended")]
+    Suspended,
+    #[error("it has no part in resuming the guest")]
+    NotResumed,
     #[error("{0}")]
     Dropped(Departure),
     #[error("the guest that it asked to join is out of reach")]
@@ -91,6 +97,7 @@ impl Node {
             open_sessions: 0.into(),
             backlog: None.into(),
             switch: Switch::default(),
+            share: OwnShare::default(),
             transport,
             state,
             partings,

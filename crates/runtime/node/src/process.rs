@@ -30,7 +30,7 @@ use spanvm_units::{NodeId, PAGE_BYTES};
 use crate::disk_watch::DiskWatch;
 use crate::log::Log;
 use crate::node::{Node, Parting};
-use crate::{backlog, farewell, lookout};
+use crate::{backlog, farewell, lookout, suspending};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -146,6 +146,8 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     thread::spawn(move || lookout::run(&lookout));
     let watched = node.clone();
     thread::spawn(move || backlog::watch(&watched));
+    let watched = node.clone();
+    thread::spawn(move || suspending::watch(&watched));
 
     let is_terminated =
         farewell::heed_sigterm(node.clone()).map_err(|error| NodeError::Host("listen for signals", error))?;
@@ -157,8 +159,9 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
         Parting::Failed(error) => Err(error),
         Parting::Dropped(Departure::Drained) | Parting::Terminated => Ok(()),
         _ if is_terminated.load(Ordering::SeqCst) => Ok(()),
-        Parting::GuestEnded if once => Ok(()),
+        Parting::GuestEnded | Parting::Suspended if once => Ok(()),
         Parting::GuestEnded | Parting::Dropped(_) | Parting::NobodyToJoin => Err(start_anew(listener, false)),
+        Parting::Suspended | Parting::NotResumed => Err(start_anew(listener, false)),
         Parting::DiskFailed(_) => Err(start_anew(listener, true)),
     }
 }

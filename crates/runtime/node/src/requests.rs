@@ -9,13 +9,14 @@ use std::sync::Arc;
 
 use spanvm_control::wire::{self, WireError};
 use spanvm_control::{LONGEST_PROFILE, Reply, Request};
-use spanvm_disk::{Holdings, RunId, Seal, Source};
+use spanvm_disk::{Holdings, RunId, Seal, ShareReport, Source};
+use spanvm_membership::SuspensionStep;
 use spanvm_transport::ClientStream;
 
 use crate::guest::Guest;
 use crate::node::{Node, Parting};
 use crate::visit::Visit;
-use crate::{loading, session};
+use crate::{loading, resuming, session};
 
 pub(crate) fn serve(node: &Node, client: ClientStream) {
     let from = client.socket().peer_addr();
@@ -57,9 +58,23 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
             Request::Profile { run, duration } => guest_of(node, run).map_or_else(Reply::Refused, |guest| {
                 Reply::Profile(Box::new(guest.profile(duration.min(LONGEST_PROFILE))))
             }),
-            Request::DiskExtent { .. } | Request::Segment { .. } | Request::Prepare | Request::Start => {
-                refusal("no guest is being loaded")
+            Request::Suspend { run, view } => {
+                reply(guest_of(node, run).map(|guest| guest.request_suspension(view, SuspensionStep::Ask)))
             }
+            Request::Share(run) => Reply::Share(ShareReport::of(&node.folder.0, run)),
+            Request::LoadShare { run, view } => return resuming::serve(node, &mut client, run, view),
+            Request::Leave(run) if guest_of(node, run).is_ok() => {
+                let sent = wire::send(&mut client, &Reply::Done);
+                node.part(Parting::Suspended);
+                sent?;
+                continue;
+            }
+            Request::Leave(_) => Reply::Done,
+            Request::DiskExtent { .. }
+            | Request::Segment { .. }
+            | Request::Prepare
+            | Request::Start
+            | Request::Resume { .. } => refusal("no guest is being loaded"),
         };
         wire::send(&mut client, &reply)?;
     }

@@ -21,11 +21,11 @@ use spanvm_disk::RunId;
 use spanvm_transport::{ClientReader, ClientStream, ClientWriter};
 use spanvm_units::ViewId;
 
-use crate::account;
 use crate::guest::Guest;
 use crate::node::Node;
 use crate::requests::refusal;
 use crate::switch::{Port, Switch};
+use crate::{account, suspending};
 
 /// The most of one stream that is copied while the board is held.
 const PIECE_BYTES: usize = 128 << 10;
@@ -83,7 +83,7 @@ pub(crate) fn serve(
         });
         let is_superseded = || node.sessions.load(Ordering::Relaxed) != number;
         node.open_sessions.fetch_add(1, Ordering::Relaxed);
-        let told = session.tell(run, wanted, &mut writer, is_superseded);
+        let told = session.tell(node, run, wanted, &mut writer, is_superseded);
         node.open_sessions.fetch_sub(1, Ordering::Relaxed);
         let _ = writer.socket().shutdown(Shutdown::Both);
         listening.join().expect("a panic ends the process").and(told)
@@ -114,6 +114,7 @@ impl Session<'_> {
 
     fn tell(
         &self,
+        node: &Node,
         run: RunId,
         wanted: Offsets,
         writer: &mut ClientWriter,
@@ -123,6 +124,9 @@ impl Session<'_> {
         let (mut changes, mut next_heartbeat, mut was_stalled) = (0, Instant::now(), false);
         while !self.closed.load(Ordering::Relaxed) && !is_superseded() {
             let Some(mut news) = self.exchange_with_board(&mut sent) else { break };
+            if news.iter().any(|it| matches!(it, Downstream::Output { .. } | Downstream::Frame(_))) {
+                suspending::before_output(node, run, self.view);
+            }
             // The client learns that the guest runs again before it sees any new work, and why a disk has failed.
             let needs_reason = matches!(news[..], [Downstream::Halted(Halt::DiskFailed)]);
             if Instant::now() >= next_heartbeat || (was_stalled && !news.is_empty()) || needs_reason {

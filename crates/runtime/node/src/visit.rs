@@ -10,10 +10,10 @@ use spanvm_disk::RunId;
 use spanvm_transport::{ClientReader, ClientStream, ClientWriter};
 use spanvm_units::ViewId;
 
-use crate::account;
 use crate::guest::Guest;
 use crate::node::Node;
 use crate::requests::refusal;
+use crate::{account, suspending};
 
 pub(crate) struct Visit<'a> {
     pub node: &'a Node,
@@ -28,6 +28,7 @@ impl Visit<'_> {
         if self.guest.with_board(self.view, |_, _| ()).is_none() {
             return wire::send(&mut client, &refusal("this node does not run the devices in that view"));
         }
+        suspending::before_output(self.node, self.run, self.view);
         wire::send(&mut client, &Reply::Done)?;
         let (mut reader, mut writer) = client.split();
         thread::scope(|scope| {

@@ -159,6 +159,22 @@ pub enum Command {
         #[arg(long)]
         force: bool,
     },
+    /// Save the guest in its nodes' folders, and stop them; its client exits with 75
+    #[command(after_help = examples::SUSPEND)]
+    Suspend {
+        #[command(flatten)]
+        state: State,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
+    /// Go on with a suspended guest, and be its client
+    #[command(after_help = examples::RESUME)]
+    Resume {
+        #[command(flatten)]
+        state: State,
+        #[command(flatten)]
+        cluster: Cluster,
+    },
     /// Free what is kept of a run that has ended
     #[command(after_help = examples::RM)]
     Rm(State),

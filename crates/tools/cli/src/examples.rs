@@ -19,7 +19,8 @@ Exit status:
   COMMAND's own, which is 128+N if signal N ended it, and so 137 if the guest killed it for memory
   125  spanvm's own error            130, 143  a second Ctrl-C or SIGTERM cut the power
   126  COMMAND cannot be run         141       whatever read stdout went away
-  127  COMMAND was not found         129       a hangup; the guest runs on";
+  127  COMMAND was not found         129       a hangup; the guest runs on
+  75   the guest was suspended";
 
 pub const ATTACH: &str = "\
 Example:
@@ -71,6 +72,16 @@ pub const STOP: &str = "\
 Examples:
   spanvm stop --state run1 >>job.out
   spanvm stop --config lab/cluster.toml --force";
+
+pub const SUSPEND: &str = "\
+Examples:
+  spanvm suspend --state run1
+  spanvm suspend --config lab/cluster.toml";
+
+pub const RESUME: &str = "\
+Examples:
+  spanvm resume --state run1 >>job.out
+  spanvm resume --state run1 --config moved/cluster.toml     the nodes' folders are at other addresses";
 
 pub const CP: &str = "\
 Examples:

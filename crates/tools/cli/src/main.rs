@@ -66,6 +66,10 @@ fn execute(Arguments { command, config }: Arguments) -> Result<u8> {
             client::copy(&target(state, cluster)?, &path, &folder)?
         }
         Command::Stop { state, cluster, force } => client::stop(&target(state, cluster)?, force)?,
+        Command::Suspend { state, cluster } => client::suspend(&target(state, cluster)?)?,
+        Command::Resume { state, cluster: Cluster { cluster, keys } } => {
+            return Ok(client::resume(&find(state)?, keys.map(|keys| (cluster, keys)))?);
+        }
         Command::Rm(state) => client::remove(&find(state)?)?,
         Command::AddNode { state, node_memory } => {
             writeln!(io::stdout(), "{}", client::add_node(&find(state)?, node_memory)?)?;

@@ -26,6 +26,7 @@ use crate::machine::claim_disk;
 use crate::notice::{Notice, Notifier};
 use crate::report::Survey;
 use crate::session::Outbound;
+use crate::snapshot::{Snapshot, Traffic};
 use crate::state::{Run, Stage};
 use crate::stop::StopRequest;
 use crate::stopping::{Stopping, signal_status};
@@ -34,7 +35,7 @@ use crate::terminal::{Escape, RawTerminal};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::Painter;
 use crate::watch::summary;
-use crate::{Error, StateFolder, detach, ending, kernel_log, say, window};
+use crate::{Error, StateFolder, detach, ending, kernel_log, say, suspend, window};
 
 /// How often the client looks whether its local nodes still exist.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
@@ -47,6 +48,8 @@ enum Outcome {
     Detached(u8),
     /// The job has started, and is for a client in the background.
     HandedOver,
+    /// The guest lives in its snapshot.
+    Suspended,
 }
 
 /// The one client of a guest.
@@ -74,6 +77,7 @@ pub(crate) fn become_client(state: &StateFolder) -> Result<u8, Error> {
         Stage::Loading => ending::end(state, &mut client.nodes, 0).and(Err(Error::NeverStarted)),
         Stage::Ending(status) => ending::end(state, &mut client.nodes, status).map(|()| status),
         Stage::Ended => Err(Error::Ended),
+        Stage::Suspended => Err(Error::Suspended(state.path().to_owned())),
         // It could misread the folder, and then end a guest that is well.
         Stage::Started if run.version != VERSION => Err(Error::AnotherBuild),
         Stage::Started => client.resume(&run),
@@ -90,7 +94,9 @@ pub(crate) fn stop_as_client(state: &StateFolder, request: StopRequest) -> Resul
     }
     client.takes_stdin = false;
     client.notifier.send(Notice::Signal(request.signal));
-    client.resume(&Run { forwards: Vec::new(), ..run }).map(drop)
+    client.resume(&Run { forwards: Vec::new(), ..run })?;
+    let was_suspended = state.run().is_ok_and(|run| run.stage == Stage::Suspended);
+    if was_suspended { stop_as_client(state, request) } else { Ok(()) }
 }
 
 /// A folder from a backup may not know that its guest has started, so only the nodes can say that it has not.
@@ -144,7 +150,7 @@ impl Client {
     /// Opens the streams and the forwarded ports. If this fails, the guest is as it was.
     pub fn prepare(&self, run: &Run, job: Option<Job>) -> Result<Follower, Error> {
         let (streams, sinks) = Streams::open(&self.state, job, run.detached, self.notifier.clone())?;
-        let outbound = Outbound::new(streams, self.notifier.clone());
+        let outbound = Outbound::new(streams, Traffic::of(&self.state), self.notifier.clone());
         let to_guest = outbound.clone();
         let forwarder = Forwarder::start(&run.forwards, move |frame| to_guest.send_frame(frame.to_vec()))?;
         *self.ports.lock() = Some(forwarder);
@@ -158,7 +164,7 @@ impl Client {
         let leaves_nothing = match &outcome {
             Ok(Outcome::Finished(_)) => !streams.has_unsent_results(),
             Ok(Outcome::Stopped(_)) => !streams.has_command(),
-            Ok(Outcome::Detached(_) | Outcome::HandedOver) => false,
+            Ok(Outcome::Detached(_) | Outcome::HandedOver | Outcome::Suspended) => false,
             Err(error) => error.means_guest_is_over() && !streams.has_command(),
         };
         if run.has_job && leaves_nothing {
@@ -181,6 +187,14 @@ impl Client {
                 events::record(state, &Event::Detached);
                 say(format_args!("the guest runs on: `spanvm attach --state {}`", state.path().display()));
                 Ok(status)
+            }
+            Ok(Outcome::Suspended) => {
+                suspend::settle(state, run, nodes)?;
+                say(format_args!(
+                    "the guest is suspended: `spanvm resume --state {}`",
+                    state.path().display()
+                ));
+                Ok(suspend::SUSPENDED)
             }
             Ok(Outcome::HandedOver) => {
                 detach::start_background_client(state)?;
@@ -241,7 +255,7 @@ impl Client {
         let mut stopping = Stopping::new(&state, run, streams.clone());
         loop {
             let notice = self.inbox.recv_timeout(WATCH_INTERVAL).ok();
-            let lost = || self.check_local_nodes(run).err().map(Notice::Failed);
+            let lost = || self.check_local_nodes(run, &streams).err().map(Notice::Failed);
             match (notice.or_else(lost), stopping.status_if_cut_short()) {
                 (None | Some(Notice::Finished(_)), None) if hands_over && streams.has_job_started() => {
                     return Ok(Outcome::HandedOver);
@@ -256,6 +270,7 @@ impl Client {
                     say(error);
                     return Ok(Outcome::Stopped(signal_status(SIGTERM)));
                 }
+                (Some(Notice::Failed(Error::Suspended(_))), _) => return Ok(Outcome::Suspended),
                 // The guest was to end anyway.
                 (
                     Some(Notice::Failed(Error::AllNodesLost | Error::Lost(_) | Error::Unprotected(_))),
@@ -292,8 +307,8 @@ impl Client {
     }
 
     /// On this machine a dead node can be told from a silent one, so there is no need to wait for it.
-    fn check_local_nodes(&mut self, run: &Run) -> Result<(), Error> {
-        if !run.is_local() {
+    fn check_local_nodes(&mut self, run: &Run, streams: &Streams) -> Result<(), Error> {
+        if !run.is_local() || streams.is_suspended() {
             return Ok(());
         }
         self.nodes.reap();
@@ -302,7 +317,9 @@ impl Client {
         let dead = roster.members().find(|member| !live.iter().any(|node| node.id == member.id));
         match dead {
             Some(member) if !roster.protect => Err(Error::Unprotected(member.id)),
-            Some(_) if live.is_empty() => Err(Error::AllNodesLost),
+            Some(_) if live.is_empty() => Snapshot::find(&self.state, run)
+                .map(|_| streams.handle_suspension())
+                .or(Err(Error::AllNodesLost)),
             _ => Ok(()),
         }
     }

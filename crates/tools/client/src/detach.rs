@@ -20,6 +20,7 @@ use crate::outlet::Outlet;
 use crate::state::Stage;
 use crate::stop::StopRequest;
 use crate::stopping::{Insistence, signal_status};
+use crate::suspend::SUSPENDED;
 use crate::{Error, OWN_ERROR, StateFolder};
 
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -79,8 +80,10 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         folder::lock(&state.streams().join("attach.lock")).map_err(Error::file("write in", state.path()))?;
     let _lock = lock.ok_or_else(|| Error::ClientAttached(state.path().to_owned()))?;
     let (mut signals, mut insistence) = (heed_signals()?, Insistence::default());
-    if state.run()?.stage != Stage::Ended {
-        start_background_client(state)?;
+    match state.run()?.stage {
+        Stage::Suspended => return Err(Error::Suspended(state.path().to_owned())),
+        Stage::Ended => {}
+        _ => start_background_client(state)?,
     }
     let mut outputs =
         [open_output(state, STREAMS[0], io::stdout())?, open_output(state, STREAMS[1], io::stderr())?];
@@ -121,6 +124,7 @@ fn exit_status(state: &StateFolder) -> Result<u8, Error> {
     match run.stage {
         Stage::Ended => Ok(run.exit_status.unwrap_or(OWN_ERROR)),
         Stage::Ending(_) => Ok(OWN_ERROR),
+        Stage::Suspended => Ok(SUSPENDED),
         Stage::Loading | Stage::Started => Err(Error::BackgroundGone(state.path().to_owned())),
     }
 }

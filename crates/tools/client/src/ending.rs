@@ -99,7 +99,8 @@ pub(crate) fn conclude(state: &StateFolder, run: &Run) -> Result<(), Error> {
 /// Local nodes are killed even if the state folder can no longer be written.
 pub(crate) fn stop_nodes(state: &StateFolder, nodes: &mut LocalNodes, status: u8) -> Result<Run, Error> {
     let run = state.run().inspect_err(|_| nodes.kill())?;
-    let noted = if run.stage == Stage::Started { state.enter_stage(Stage::Ending(status)) } else { Ok(()) };
+    let is_under_way = matches!(run.stage, Stage::Started | Stage::Suspended);
+    let noted = if is_under_way { state.enter_stage(Stage::Ending(status)) } else { Ok(()) };
     let elsewhere = replicas::remote_nodes(state, &run);
     if run.is_local() {
         nodes.kill();
@@ -115,7 +116,8 @@ pub(crate) fn stop_nodes(state: &StateFolder, nodes: &mut LocalNodes, status: u8
 fn dismiss_all(state: &StateFolder, run: &Run, addresses: BTreeSet<SocketAddr>) -> Result<(), Error> {
     let (keys, roster) = (load_keys(&run.keys)?, state.roster());
     let is_member = |address| roster.members().any(|member| member.address == address);
-    let mut is_known = run.is_local() || matches!(run.stage, Stage::Loading | Stage::Ended);
+    let mut is_known =
+        run.is_local() || matches!(run.stage, Stage::Loading | Stage::Suspended | Stage::Ended);
     let mut doubts = Vec::new();
     for (address, outcome) in fan_out(addresses, |address| (address, dismiss(address, &keys, run.id))) {
         match outcome {

@@ -138,6 +138,27 @@ pub enum Error {
     #[error("{error}; {advice}")]
     Advised { error: String, advice: String },
 
+    #[error("the guest is suspended: `spanvm resume --state {path}` goes on with it, and `spanvm stop --state {path}` gives it up", path = .0.display())]
+    Suspended(PathBuf),
+    #[error(
+        "a guest without protection has no commit to stop at, so it cannot be suspended: run it on three nodes or more"
+    )]
+    CannotSuspend,
+    #[error("node {0} could not save its share, so the guest runs on: its node.log says why")]
+    NotSuspended(NodeId),
+    #[error(
+        "found no running guest, and no snapshot of one: start the nodes on their folders, and name them with --config if they have moved"
+    )]
+    NoSnapshot,
+    #[error(
+        "the snapshot is older than output that has left the guest, so it cannot be resumed, and is left as it is"
+    )]
+    StaleSnapshot,
+    #[error("the snapshot is damaged beyond repair, and is left as it is: {}", .0.join("; "))]
+    BrokenSnapshot(Vec<String>),
+    #[error("another build of spanvm, with another protocol, made the snapshot: resume with that one")]
+    SnapshotOfAnotherBuild,
+
     #[error("a guest without protection cannot change its nodes: run it on three or more")]
     FixedMembers,
     #[error(
@@ -170,6 +191,11 @@ impl Error {
     pub(crate) fn with_advice(self, advice: String) -> Self {
         let chain = std::iter::successors(Some(&self as &dyn std::error::Error), |error| error.source());
         Self::Advised { error: chain.map(ToString::to_string).collect::<Vec<_>>().join(": "), advice }
+    }
+
+    /// Whether the guest's memory is gone from its nodes.
+    pub(crate) fn means_nodes_are_lost(&self) -> bool {
+        matches!(self, Self::AllNodesLost | Self::Lost(_))
     }
 
     /// Whether the guest has nothing left to lose: it is dead, it has halted, or its job can never run.

@@ -14,13 +14,14 @@ use spanvm_board::Halt;
 use spanvm_control::folder::NodeFolder;
 use spanvm_control::{Description, Downstream, GuestState, GuestStatus, Request, Roster};
 use spanvm_forward::Forwarder;
-use spanvm_membership::Member;
+use spanvm_membership::{Member, Suspension};
 use spanvm_transport::Keys;
 
 use crate::canvass::{Canvass, Sighting};
 use crate::loss::Inquest;
 use crate::narrator::Narrator;
 use crate::session::{Outbound, Session};
+use crate::snapshot::Snapshot;
 use crate::state::Run;
 use crate::streams::{Sinks, Streams};
 use crate::watch::events::Chronicle;
@@ -83,6 +84,20 @@ impl Follower {
 
     /// Carries the guest's traffic until it has halted and all its output has been passed on.
     pub fn follow(mut self) -> Result<Halt, Error> {
+        let outcome = self.carry();
+        let is_saved = |error: &Error| {
+            matches!(error, Error::Suspended(_))
+                || error.means_nodes_are_lost() && Snapshot::find(&self.state, &self.run).is_ok()
+        };
+        if !outcome.as_ref().is_err_and(is_saved) {
+            return outcome;
+        }
+        self.outbound.streams.handle_suspension();
+        self.sinks.drain();
+        Err(Error::Suspended(self.state.path().to_owned()))
+    }
+
+    fn carry(&mut self) -> Result<Halt, Error> {
         self.roster = self.state.roster();
         loop {
             let Some(&Member { address: devices, .. }) = self.roster.member(self.roster.devices) else {
@@ -93,7 +108,8 @@ impl Follower {
             let attach =
                 Request::Attach { run: self.run.id, view: self.roster.view, wanted: self.sinks.wanted() };
             let began = Instant::now();
-            match Session::open(devices, &self.keys, self.patience, &attach, &self.outbound) {
+            match Session::open(devices, &self.keys, self.patience, &attach, self.roster.view, &self.outbound)
+            {
                 Ok(session) => {
                     if let Some(halt) = self.attend(session)? {
                         self.sinks.drain();
@@ -117,9 +133,11 @@ impl Follower {
             match session.receive() {
                 Ok(Downstream::Progress(progress)) => session.handle_progress(progress),
                 Ok(Downstream::Output { stream, offset, bytes }) => {
+                    self.outbound.traffic.record(view)?;
                     self.sinks.handle_output(stream, offset, bytes)?
                 }
                 Ok(Downstream::Frame(frame)) => {
+                    self.outbound.traffic.record(view)?;
                     self.ports.lock().iter().for_each(|to| to.handle_frame(&frame))
                 }
                 Ok(Downstream::Status(status)) => self.handle_heartbeat(&status)?,
@@ -153,7 +171,7 @@ impl Follower {
     /// Waits until the node that runs the devices in the newest view says so itself.
     fn find_devices(&mut self) -> Result<(), Error> {
         let began = Instant::now();
-        loop {
+        while !self.outbound.streams.is_suspended() {
             let sighting = self.canvass().poll(SILENCE);
             match sighting.map(|sighting| self.handle_sighting(sighting)).transpose()?.flatten() {
                 Some(node) if node.member.id == self.roster.devices => return Ok(()),
@@ -161,6 +179,7 @@ impl Follower {
                 None => self.narrator.handle_silence(began),
             }
         }
+        Err(Error::Suspended(self.state.path().to_owned()))
     }
 
     /// Returns the node's description if it is in the newest view.
@@ -173,6 +192,10 @@ impl Follower {
         };
         if let Some(status) = node.guest(self.run.id) {
             self.learn_view(status)?;
+            // A node that was cut off may still tell of a suspension that the guest has been resumed from.
+            if status.suspension == Suspension::Done && status.roster.view == self.roster.view {
+                return Err(Error::Suspended(self.state.path().to_owned()));
+            }
         }
         if node.ended == Some(self.run.id) {
             return Err(Error::StoppedElsewhere);

@@ -29,7 +29,7 @@ const CLUSTER_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a node may be out of reach because it is starting, or returning to idle from its last guest.
 const STARTING_TIME: Duration = Duration::from_secs(2);
 /// A replica syncs the whole of the disks before it is prepared.
-const LOADING_PATIENCE: Duration = Duration::from_secs(600);
+pub(crate) const LOADING_PATIENCE: Duration = Duration::from_secs(600);
 
 /// A guest, and the idle nodes that are to run it.
 pub(crate) struct Launch {
@@ -40,9 +40,10 @@ pub(crate) struct Launch {
     pub node_disk: Option<Size>,
 }
 
-struct Recruit {
-    member: Member,
-    connection: Connection,
+/// An idle node.
+pub(crate) struct Recruit {
+    pub member: Member,
+    pub connection: Connection,
 }
 
 /// A guest that every node is ready to start.
@@ -51,11 +52,9 @@ pub(crate) struct Loaded(Vec<Recruit>);
 impl Launch {
     pub fn load(self, state: &StateFolder, run: &Run) -> Result<Loaded, Error> {
         let keys = load_keys(&run.keys)?;
-        let patience = if run.is_local() { LOCAL_PATIENCE } else { CLUSTER_PATIENCE };
         progress::begin(Step::Meeting, self.addresses.len() as u64);
         let mut recruits = try_fan_out(&self.addresses, |&address| {
-            Recruit::meet(address, &keys, patience)
-                .inspect(|_| progress::advance(Step::Meeting, |met| met + 1))
+            Recruit::meet(address, &keys, run).inspect(|_| progress::advance(Step::Meeting, |met| met + 1))
         })?;
         let view = self.place(recruits.iter().map(|recruit| recruit.member).collect())?;
         let boot = self.machine.boot(&view)?;
@@ -103,7 +102,8 @@ impl Loaded {
 }
 
 impl Recruit {
-    fn meet(address: SocketAddr, keys: &Keys, patience: Duration) -> Result<Self, Error> {
+    pub fn meet(address: SocketAddr, keys: &Keys, run: &Run) -> Result<Self, Error> {
+        let patience = if run.is_local() { LOCAL_PATIENCE } else { CLUSTER_PATIENCE };
         let deadline = Instant::now() + STARTING_TIME;
         loop {
             let answer = Connection::open(address, keys, patience)

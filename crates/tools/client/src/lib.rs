@@ -8,6 +8,8 @@
 //! does what [`attach`] does: a `follower` keeps a `session` open to the node with the devices, with a `canvass`
 //! to find that node, and moves bytes to and from the `streams`, until the `ending`.
 //!
+//! [`suspend`] has the nodes write a `snapshot`, and [`resume`] makes a guest of that in the place of `launch`.
+//!
 //! Other commands find a `target`, and some then `visit` the guest's runner, whether or not there is a client.
 
 mod attend;
@@ -38,14 +40,17 @@ mod recover;
 mod remains;
 mod replicas;
 mod report;
+mod resume;
 mod run;
 mod session;
 mod size;
+mod snapshot;
 mod state;
 mod stop;
 mod stopping;
 mod storage;
 mod streams;
+mod suspend;
 mod syncer;
 mod target;
 pub mod terminal;
@@ -71,11 +76,13 @@ pub use recover::recover_disk;
 pub use remains::remove;
 pub use replicas::recover_disk_from;
 pub use report::{Subject, status};
+pub use resume::resume;
 pub use run::{NodeOptions, RunOptions, run};
 pub use size::{NotASize, Size};
 pub use spanvm_disk::RunId;
 pub use state::StateFolder;
 pub use stop::stop;
 pub use storage::StorageOptions;
+pub use suspend::suspend;
 pub use visit::{ExecOptions, exec};
 pub use watch::{metrics, profile, serve_metrics, top};

@@ -25,7 +25,7 @@ pub struct Listing {
 #[derive(Debug, Serialize)]
 struct Entry {
     id: String,
-    /// As `status` has it, or `unknown`.
+    /// As `status` has it, or `suspended`, or `unknown`.
     state: String,
     exit_status: Option<u8>,
     keeps_disk: bool,
@@ -80,7 +80,10 @@ impl Entry {
         Self {
             id: run.id.to_string(),
             folder: state.path().display().to_string(),
-            state: status(&Subject::State(state)).map_or("unknown".into(), |report| report.state.to_string()),
+            state: status(&Subject::State(state)).map_or("unknown".into(), |report| match report.suspended {
+                true => "suspended".into(),
+                false => report.state.to_string(),
+            }),
             exit_status: run.exit_status.filter(|_| has_ended),
             keeps_disk: has_ended && run.holds_results,
             began: humantime::format_rfc3339_seconds(run.began).to_string(),

@@ -35,7 +35,16 @@ impl LocalNodes {
 
     /// Starts a guest's first nodes, and returns their addresses.
     pub fn start(&mut self, count: usize, settings: LocalSettings) -> Result<Vec<SocketAddr>, Error> {
-        let cores = usable_cores(None);
+        self.start_in(&Vec::from_iter((0..count).map(|index| self.state.node(index))), settings)
+    }
+
+    /// The same, in these folders.
+    pub fn start_in(
+        &mut self,
+        folders: &[NodeFolder],
+        settings: LocalSettings,
+    ) -> Result<Vec<SocketAddr>, Error> {
+        let (count, cores) = (folders.len(), usable_cores(None));
         let each = settings.pin_cores.unwrap_or(0);
         if count * each > cores.len() {
             return Err(Error::TooFewCores { needed: count * each, available: cores.len() });
@@ -43,13 +52,7 @@ impl LocalNodes {
         let listeners = (0..count).map(|_| listen()).collect::<Result<Vec<_>, _>>()?;
         let addresses: Vec<_> = listeners.iter().map(|&(_, address)| address).collect();
         for (index, listener) in listeners.into_iter().enumerate() {
-            self.spawn(
-                &self.state.node(index),
-                listener,
-                &addresses,
-                settings,
-                &cores[index * each..][..each],
-            )?;
+            self.spawn(&folders[index], listener, &addresses, settings, &cores[index * each..][..each])?;
         }
         Ok(addresses)
     }
@@ -70,7 +73,7 @@ impl LocalNodes {
     }
 
     /// Making the folder is what claims its number, so two commands at once get two folders.
-    fn new_folder(&self) -> Result<NodeFolder, Error> {
+    pub fn new_folder(&self) -> Result<NodeFolder, Error> {
         let mut index = self.state.nodes().len();
         loop {
             let folder = self.state.node(index);

@@ -27,6 +27,8 @@ use spanvm_board::STREAM_BUFFER_BYTES;
 
 use crate::watch::progress;
 
+const ANY_BOOT: u64 = u64::MAX;
+
 /// Where a stream ends up, and how much of it has.
 pub struct Outlet {
     target: File,
@@ -51,7 +53,7 @@ struct Record {
     length: u64,
     /// What to add to an offset in the stream to get its position in that file. It wraps.
     displacement: u64,
-    /// The boot of this machine in which `offset` was written.
+    /// The boot of this machine in which `offset` was written, or [`ANY_BOOT`] if all of it is synced.
     boot: u64,
 }
 
@@ -67,7 +69,10 @@ impl Outlet {
         // SAFETY: only the client that holds the state folder's lock touches this file, and never shortens it.
         let mut mapping = unsafe { memmap2::MmapOptions::new().len(size_of::<Record>()).map_mut(&file)? };
         let (record, boot): (&mut Record, _) = (bytemuck::from_bytes_mut(&mut mapping), this_boot());
-        if record.boot != boot {
+        if record.boot == ANY_BOOT {
+            record.boot = boot;
+            mapping.flush()?;
+        } else if record.boot != boot {
             *record = Record { offset: 0, length: 0, boot, ..*record };
         }
         let target = File::from(target);
@@ -79,6 +84,13 @@ impl Outlet {
             _ => outlet.found = read_back(&outlet.target, bytemuck::from_bytes(&outlet.mapping)),
         }
         Ok(outlet)
+    }
+
+    /// Syncs the target and then the record, which therefore holds after a loss of power, and on another machine.
+    pub(crate) fn close_durably(mut self) -> io::Result<()> {
+        self.file()?.iter().try_for_each(File::sync_data)?;
+        bytemuck::from_bytes_mut::<Record>(&mut self.mapping).boot = ANY_BOOT;
+        self.mapping.flush()
     }
 
     /// The target, if it is a file, which must be synced before the guest may forget what it was passed.

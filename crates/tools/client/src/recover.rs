@@ -23,6 +23,7 @@ pub fn recover_disk(state: &StateFolder, target: Option<&Path>) -> Result<PathBu
         (None, Stage::Ended) => {}
         (Some(_), Stage::Ended) => return Err(Error::DiskSaved(disk)),
         (Some(target), _) => return export(state, &run, DATA_SERIAL, target).map(|_| target.to_owned()),
+        (None, Stage::Suspended) => return Err(Error::Suspended(state.path().to_owned())),
         (None, _) => {
             let _lock = state.lock()?;
             ending::conclude(state, &ending::stop_nodes(state, &mut LocalNodes::of(state), OWN_ERROR)?)?;

@@ -14,6 +14,7 @@ use spanvm_units::NodeId;
 use spanvm_watch::Report;
 
 use crate::canvass::Canvass;
+use crate::snapshot::Snapshot;
 use crate::state::{Run, Stage};
 use crate::{Error, StateFolder, load_keys};
 
@@ -92,8 +93,13 @@ impl Subject {
                 // A client notes that a run is ending before it stops the nodes, so the stage is read again.
                 let is_lost = survey.has_lost(run.id)
                     && state.run().is_ok_and(|run| run.stage == Stage::Started || run.is_lost);
-                if is_lost { lost() } else { survey.report(&state.roster()) }
+                match is_lost {
+                    true if Snapshot::find(state, &run).is_ok() => suspended(),
+                    true => lost(),
+                    false => survey.report(&state.roster()),
+                }
             }
+            Stage::Suspended => suspended(),
             _ if run.is_lost => lost(),
             _ => stopped(),
         })
@@ -102,6 +108,11 @@ impl Subject {
 
 pub(crate) fn stopped() -> Report {
     Report::new(GuestState::Stopped, &Roster::default(), None)
+}
+
+fn suspended() -> Report {
+    let detail = "The guest is suspended. `spanvm resume` goes on with it.";
+    Report { suspended: true, detail: Some(detail.into()), ..stopped() }
 }
 
 pub(crate) fn lost() -> Report {
@@ -165,6 +176,10 @@ impl Survey {
     /// Whether the guest has a client, if the node with the devices has answered.
     pub fn has_client(&self) -> Option<bool> {
         Some(self.usages.get(&self.best.as_ref()?.roster.devices)?.backlog?.has_client)
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.is_loading
     }
 
     pub fn may_have_members(&self) -> bool {
@@ -310,6 +325,7 @@ mod tests {
                 rollback: None,
                 detail: None,
                 disks: Default::default(),
+                suspension: Default::default(),
             };
             let (member, activity) = (member(id), Activity::Member(status));
             let node = Description { member, activity, ended: None, usage: Usage::default() };

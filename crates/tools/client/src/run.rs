@@ -17,6 +17,7 @@ use crate::attend::{Client, catch_up, heed_signals};
 use crate::follower::Follower;
 use crate::launch::Launch;
 use crate::machine::{Machine, claim_disk};
+use crate::snapshot::Snapshot;
 use crate::state::{LocalSettings, Nodes, Run, Stage};
 use crate::watch::events::{self, Event};
 use crate::{
@@ -110,6 +111,10 @@ fn vacate(state: &StateFolder) -> Result<(), Error> {
     };
     if lives {
         Err(Error::GuestLives { folder })
+    } else if earlier.stage == Stage::Suspended
+        || earlier.stage == Stage::Started && Snapshot::find(state, &earlier).is_ok()
+    {
+        Err(Error::Suspended(folder))
     } else if earlier.has_unsaved_disk() {
         Err(Error::UnsavedDisk { folder })
     } else {

@@ -16,9 +16,11 @@ use spanvm_control::wire::{self, WireError};
 use spanvm_control::{CallError, Connection, Downstream, INPUT_WINDOW_BYTES, InputProgress, Offsets};
 use spanvm_control::{Request, Upstream};
 use spanvm_transport::{ClientReader, ClientWriter, Keys};
+use spanvm_units::ViewId;
 
 use crate::Error;
 use crate::notice::{Notice, Notifier};
+use crate::snapshot::Traffic;
 use crate::streams::Streams;
 
 const PIECE_BYTES: usize = 128 << 10;
@@ -29,6 +31,7 @@ const MAX_WAITING_FRAMES: usize = 4096;
 #[derive(Clone)]
 pub(crate) struct Outbound {
     pub streams: Arc<Streams>,
+    pub traffic: Arc<Traffic>,
     frames: Arc<Mutex<VecDeque<Vec<u8>>>>,
     notifier: Notifier,
 }
@@ -48,6 +51,7 @@ struct Shared {
 
 struct Writer {
     writer: ClientWriter,
+    view: ViewId,
     shared: Arc<Shared>,
     outbound: Outbound,
     sent: Offsets,
@@ -56,8 +60,8 @@ struct Writer {
 }
 
 impl Outbound {
-    pub fn new(streams: Arc<Streams>, notifier: Notifier) -> Self {
-        Self { streams, frames: Arc::default(), notifier }
+    pub fn new(streams: Arc<Streams>, traffic: Traffic, notifier: Notifier) -> Self {
+        Self { streams, traffic: Arc::new(traffic), frames: Arc::default(), notifier }
     }
 
     pub fn send_frame(&self, frame: Vec<u8>) {
@@ -76,6 +80,7 @@ impl Session {
         keys: &Keys,
         patience: Duration,
         attach: &Request,
+        view: ViewId,
         outbound: &Outbound,
     ) -> Result<Self, CallError> {
         let mut connection = Connection::open(address, keys, patience)?;
@@ -86,7 +91,8 @@ impl Session {
         let session = Self { reader, shared: Arc::default(), outbound: outbound.clone() };
         let (shared, outbound) = (session.shared.clone(), outbound.clone());
         let (sent, acknowledged) = Default::default();
-        let writer = Writer { writer, shared, outbound, sent, acknowledged, buffer: vec![0; PIECE_BYTES] };
+        let writer =
+            Writer { writer, view, shared, outbound, sent, acknowledged, buffer: vec![0; PIECE_BYTES] };
         thread::spawn(move || writer.run());
         Ok(session)
     }
@@ -146,6 +152,9 @@ impl Writer {
         let room = (accepted + INPUT_WINDOW_BYTES).saturating_sub(offset).min(PIECE_BYTES as u64) as usize;
         let count = self.outbound.streams.input(stream, offset, &mut self.buffer[..room])?;
         self.sent[stream.index()] = offset + count as u64;
+        if count > 0 {
+            self.outbound.traffic.record(self.view)?;
+        }
         Ok((count > 0).then(|| Upstream::Input { stream, offset, bytes: self.buffer[..count].to_vec() }))
     }
 }

@@ -68,6 +68,8 @@ pub(crate) enum Stage {
     /// No node has been started, so the replicas hold nothing of value.
     Loading,
     Started,
+    /// The guest is in its snapshot, and no node runs it.
+    Suspended,
     /// The run is over, with this exit status, but its nodes may be there and its disk is not written back.
     Ending(u8),
     Ended,
@@ -117,7 +119,7 @@ impl Run {
 
     /// Whether the replicas may hold writes that the user's file does not.
     pub fn has_unsaved_disk(&self) -> bool {
-        self.disk.is_some() && matches!(self.stage, Stage::Started | Stage::Ending(_))
+        self.disk.is_some() && matches!(self.stage, Stage::Started | Stage::Suspended | Stage::Ending(_))
     }
 }
 

@@ -12,6 +12,7 @@ use std::fs::File;
 use std::io::{self, IsTerminal, Read};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
@@ -49,6 +50,7 @@ pub(crate) struct Streams {
     /// How much of the job stream's input the guest has for good, once a node has said.
     job_input_committed: Mutex<Option<u64>>,
     guest_ran_at: Mutex<Instant>,
+    is_suspended: AtomicBool,
     notifier: Notifier,
 }
 
@@ -101,6 +103,7 @@ impl Streams {
             earlier_input,
             job_input_committed,
             guest_ran_at,
+            is_suspended: AtomicBool::new(false),
             notifier,
         });
         let (kills, queues, threads) = Default::default();
@@ -145,6 +148,15 @@ impl Streams {
 
     pub fn handle_guest_running(&self) {
         *self.guest_ran_at.lock() = Instant::now();
+    }
+
+    /// The guest is in its snapshot, which still has output that has been passed on since its last acknowledgment.
+    pub fn handle_suspension(&self) {
+        self.is_suspended.store(true, Ordering::SeqCst);
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.is_suspended.load(Ordering::SeqCst)
     }
 
     /// How long ago a node last said that the guest runs, or else this client began.
@@ -292,6 +304,9 @@ impl Sinks {
                     (Ok(passed), None) => streams.settle(stream, passed),
                     (Err(error), _) => return streams.notifier.send(Notice::Failed(error)),
                 }
+            }
+            if let Some(Err(error)) = outlet.filter(|_| streams.is_suspended()).map(Outlet::close_durably) {
+                say(Error::host("sync the guest's output")(error));
             }
         }));
         Ok(())

@@ -46,6 +46,9 @@ impl Target {
     pub fn survey(&mut self) -> Result<Survey, Error> {
         let survey = match &self.subject {
             Subject::State(state) => match state.run() {
+                Ok(run) if run.id == self.run && run.stage == Stage::Suspended => {
+                    return Err(Error::Suspended(state.path().to_owned()));
+                }
                 Ok(run) if run.id == self.run && !run.has_ended() => Survey::of(state, &run)?,
                 // A folder that the user did not name goes with its guest.
                 Ok(_) | Err(Error::NoRun(_)) => Survey::default(),

@@ -63,11 +63,14 @@ impl Connection {
         Ok(wire::send(&mut self.0, request)?)
     }
 
-    /// Reads one reply. A refusal is an error.
+    /// Reads one reply, for as long as the node is working on it. A refusal is an error.
     pub fn receive(&mut self) -> Result<Reply, CallError> {
-        match wire::receive(&mut self.0)? {
-            Reply::Refused(reason) => Err(CallError::Refused(reason)),
-            reply => Ok(reply),
+        loop {
+            match wire::receive(&mut self.0)? {
+                Reply::Working => {}
+                Reply::Refused(reason) => return Err(CallError::Refused(reason)),
+                reply => return Ok(reply),
+            }
         }
     }
 

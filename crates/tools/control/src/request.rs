@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::Config;
-use spanvm_disk::{Extent, Holdings, Piece, RunId, Seal};
+use spanvm_disk::{Extent, Holdings, Piece, RunId, Seal, ShareReport};
 use spanvm_membership::View;
 use spanvm_profile::Profile;
 use spanvm_units::{NodeId, ViewId};
@@ -54,6 +54,16 @@ pub enum Request {
     Discard(RunId),
     /// Watch your vCPUs for this long, up to [`LONGEST_PROFILE`]. The reply is [`Reply::Profile`].
     Profile { run: RunId, duration: Duration },
+    /// Asks once for the guest to be suspended. It is void if `view` has ended.
+    Suspend { run: RunId, view: ViewId },
+    /// What does your folder hold of a run's snapshots? The reply is [`Reply::Share`].
+    Share(RunId),
+    /// Reserves an idle node, which reads its share of a held view. Any number of [`Reply::Working`] come first.
+    LoadShare { run: RunId, view: ViewId },
+    /// Goes on from that view, in which the nodes that have read a share have taken their writers' places.
+    Resume { held: Arc<View>, lost: Option<NodeId> },
+    /// The guest lives in its snapshot. The node leaves it, if it is in it, and may take part in it again.
+    Leave(RunId),
 }
 
 /// What a node answers.
@@ -71,6 +81,10 @@ pub enum Reply {
     Piece(Piece),
     /// See [`Request::Profile`].
     Profile(Box<Profile>),
+    /// See [`Request::Share`].
+    Share(ShareReport),
+    /// The real reply is still to come.
+    Working,
 }
 
 /// A guest that is about to boot, less the contents of its memory and its disks.

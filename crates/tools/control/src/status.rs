@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spanvm_disk::{Health, RunId};
-use spanvm_membership::{Member, Replica, View, hub_of};
+use spanvm_membership::{Member, Replica, Suspension, View, hub_of};
 use spanvm_profile::Readings;
 use spanvm_units::{Epoch, NodeId, ViewId};
 
@@ -90,6 +90,8 @@ pub struct GuestStatus {
     pub detail: Option<String>,
     /// How the disks are, as far as this member knows.
     pub disks: Health,
+    /// How far a suspension has got.
+    pub suspension: Suspension,
 }
 
 /// Work that was undone, and done again.

@@ -21,6 +21,8 @@ pub struct Report {
     pub protected: bool,
     /// Whether it has stopped because its nodes have died, and not because it ended or was told to.
     pub lost: bool,
+    /// Whether it has stopped in a snapshot, from which it can go on.
+    pub suspended: bool,
     /// The current view.
     pub view: ViewId,
     /// The last commit.
@@ -103,6 +105,7 @@ impl Report {
             state,
             protected: false,
             lost: false,
+            suspended: false,
             view: roster.view,
             epoch: Epoch(0),
             checkpoint_age_seconds: None,

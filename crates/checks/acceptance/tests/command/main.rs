@@ -24,6 +24,7 @@ mod privacy;
 mod profile;
 mod room;
 mod spared;
+mod suspend;
 mod terminal;
 mod upgrade;
 mod visits;

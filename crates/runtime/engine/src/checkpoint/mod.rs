@@ -90,6 +90,13 @@ struct State {
     reports: usize,
 }
 
+impl Kept {
+    /// Takes a part from a snapshot.
+    pub fn load(&mut self, part: Part, saved: Vec<u8>) {
+        self.parts.load(part, saved);
+    }
+}
+
 impl Checkpoints {
     pub fn new(node: &LocalNode, kept: Kept, shards: usize, pace: Pace, undo_pages: usize) -> Self {
         let (committed, now) = (Epoch(node.epoch.0 - 1), node.host_time());
@@ -126,8 +133,18 @@ impl Checkpoints {
     }
 
     /// A part as of the last commit, which this node must have.
-    pub fn committed(&mut self, part: Part) -> Vec<u8> {
-        self.0.get_mut().kept.parts.committed(&part).expect("a source has the part").to_vec()
+    pub fn committed(&self, part: Part) -> Vec<u8> {
+        self.0.lock().kept.parts.committed(&part).expect("a source has the part").to_vec()
+    }
+
+    /// The parts that this node has as of the last commit.
+    pub fn parts(&self) -> Vec<Part> {
+        self.0.lock().kept.parts.parts().copied().collect()
+    }
+
+    /// The guest's time at the last commit.
+    pub fn committed_time(&self) -> GuestTime {
+        self.0.lock().kept.time
     }
 
     /// When the last committed epoch was cut.

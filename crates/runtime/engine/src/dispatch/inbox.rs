@@ -14,7 +14,7 @@ use spanvm_membership::View;
 use spanvm_units::NodeId;
 
 use super::lifecycle::Legacy;
-use super::{BootSpec, Dispatcher, planted};
+use super::{BootSpec, Dispatcher, Share, planted};
 use crate::context::Context;
 use crate::memory::DeferredFree;
 use crate::status::Rollback;
@@ -34,6 +34,14 @@ pub(crate) struct Inbox {
 impl Inbox {
     pub fn power_on(cx: Arc<Context>, spec: &BootSpec, segments: &[Segment]) -> Self {
         Self { guest: Some(Dispatcher::power_on(cx, spec, segments)), ..Self::default() }
+    }
+
+    /// Goes on from a snapshot, in the view that follows the held one.
+    pub fn from_share(cx: &Arc<Context>, view: Arc<View>, share: Share, has_lost_member: bool) -> Self {
+        let guest = Dispatcher::resume(cx.clone(), view, Legacy::of(cx, share, has_lost_member));
+        let mut inbox = Self { guest: Some(guest), ..Self::default() };
+        inbox.start_if_restored();
+        inbox
     }
 
     /// Takes a message, unless it needs the world stopped and [`Inbox::admit`].

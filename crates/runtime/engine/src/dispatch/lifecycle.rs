@@ -15,14 +15,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spanvm_board::boot::Segment;
 use spanvm_board::{Board, Config};
-use spanvm_membership::View;
+use spanvm_membership::{Room, View};
+use spanvm_memory::Pool;
 use spanvm_planted::planted;
 use spanvm_policy::{Grains, Offer, Policy, Tally};
 use spanvm_protection::Pace;
 use spanvm_units::{Epoch, GuestTime, Lane, NodeId, PageNumber, VcpuId};
 use spanvm_vcpu::{Part, VcpuMessage};
 
-use super::Dispatcher;
+use super::{Dispatcher, Share};
 use crate::backend::Backend;
 use crate::checkpoint::{Checkpoints, Demands, Event, Kept, Saved, SavedState};
 use crate::clock::Clock;
@@ -69,8 +70,21 @@ pub(super) struct Restoring {
 impl Legacy {
     /// That of a node that has been in no view.
     pub fn empty(cx: &Context, view: &View) -> Self {
-        let (memory, policy) = (LastingMemory::empty(cx, view), Policy::new(cx.switches));
+        let (memory, policy) = (LastingMemory::empty(cx.me, &cx.pool, view), Policy::new(cx.switches));
         Self { memory, checkpoints: Kept::default(), policy, has_rolled_back: false }
+    }
+
+    /// That of a held view, read back from a snapshot.
+    pub fn of(cx: &Context, Share { memory, checkpoints, .. }: Share, has_lost_member: bool) -> Self {
+        Self { memory, checkpoints, policy: Policy::new(cx.switches), has_rolled_back: has_lost_member }
+    }
+}
+
+/// Sets frames aside for slabs and parity, if they do not all fit in RAM.
+pub(super) fn divide(pool: &Pool, room: &Room) {
+    if let Some(lasting_pages) = room.lasting_pages {
+        let divided = pool.divide(lasting_pages as usize, room.working_pages as usize);
+        divided.expect("the host has addresses for the budget");
     }
 }
 
@@ -92,6 +106,9 @@ impl Dispatcher {
     pub(super) fn resume(cx: Arc<Context>, view: Arc<View>, legacy: Legacy) -> Self {
         let (me, mut guest) = (cx.me, Self::new(cx, view.clone(), legacy));
         let resume = view.resume.as_ref().expect("every view but the first starts from a commit");
+        if resume.is_held {
+            return guest;
+        }
         let vcpus = (0..).map(|vcpu| Part::Vcpu(VcpuId(vcpu))).zip(resume.vcpu_sources.iter().copied());
         let parts: Vec<(Part, NodeId)> = vcpus.chain([(Part::Devices, resume.devices_source)]).collect();
         guest.restoring.missing =
@@ -109,10 +126,7 @@ impl Dispatcher {
     fn new(cx: Arc<Context>, view: Arc<View>, legacy: Legacy) -> Self {
         let Legacy { mut memory, checkpoints, mut policy, has_rolled_back } = legacy;
         let room = view.room(cx.me).expect("a node enters only its own views");
-        if let Some(lasting_pages) = room.lasting_pages {
-            let divided = cx.pool.divide(lasting_pages as usize, room.working_pages as usize);
-            divided.expect("the host has addresses for the budget");
-        }
+        divide(&cx.pool, &room);
         cx.host.enter_view(&view);
 
         let (now, time) = (cx.host.now(), checkpoints.time);
@@ -144,8 +158,9 @@ impl Dispatcher {
         guest
     }
 
+    /// In a held view no part is ever restored, so nothing runs, nothing is cut, and nothing leaves.
     pub(super) fn is_restoring(&self) -> bool {
-        !self.restoring.missing.is_empty()
+        !self.restoring.missing.is_empty() || self.node.view.is_held()
     }
 
     /// Takes the checkpoint of a part that this node is to run.
@@ -189,6 +204,9 @@ impl Dispatcher {
     /// How long the guest had run since the last commit's cut when it stopped, unless it stopped for a planned
     /// view. A node can be lost while the others are stopped for one, and then they are frozen too.
     pub(super) fn uncommitted_work(&self, frozen_at: Option<Duration>) -> Option<Duration> {
+        if self.node.view.is_held() {
+            return frozen_at.map(|_| Duration::ZERO);
+        }
         let is_planned = self.checkpoints.is_quiesced() && frozen_at.is_none();
         let stopped_at = frozen_at.unwrap_or(self.node.host_time());
         (!is_planned).then(|| stopped_at.saturating_sub(self.checkpoints.committed_at()))

@@ -7,12 +7,14 @@
 //! | [`slice`], [`prefetch`] | A running vCPU's dealings with memory. |
 //! | [`lifecycle`] | Cuts and views, which concern every owner at once. |
 //! | [`inbox`] | Messages that belong to another view or epoch. |
+//! | [`share`] | What every owner keeps from view to view, into a snapshot and out of one. |
 
 mod effects;
 mod inbox;
 mod lifecycle;
 mod planted;
 mod prefetch;
+mod share;
 mod slice;
 
 use std::sync::Arc;
@@ -28,6 +30,7 @@ use self::effects::DeviceWiring;
 pub(crate) use self::inbox::Inbox;
 pub use self::lifecycle::BootSpec;
 use self::lifecycle::Restoring;
+pub use self::share::{Share, ShareCursor};
 use crate::backend::{Backend, WorkerContext};
 use crate::checkpoint::{Checkpoints, Event};
 use crate::devices::Devices;

@@ -302,6 +302,10 @@ impl Home {
         self.store.rows_left()
     }
 
+    pub fn store(&self) -> &HomeStore {
+        &self.store
+    }
+
     pub fn leave(self) -> (HomeStore, Directory) {
         (self.store, self.directory)
     }

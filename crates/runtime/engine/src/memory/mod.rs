@@ -17,6 +17,7 @@ mod lines;
 mod shard;
 mod undo_budget;
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -25,10 +26,10 @@ use smallvec::SmallVec;
 use spanvm_board::boot::Segment;
 use spanvm_coherence::{Need, TlbId, Waiter};
 use spanvm_membership::View;
-use spanvm_memory::{Frame, LineCache, PageBytes};
+use spanvm_memory::{Frame, LineCache, PageBytes, Pool};
 use spanvm_policy::{CachePages, Guess, Heuristic, WORKING_SET_PAGES_PER_SHARD};
 use spanvm_profile::Count;
-use spanvm_protection::{self as protection, HomeStore, Pace};
+use spanvm_protection::{self as protection, Excerpt, Holding, HomeStore, Pace};
 use spanvm_sync::{Level, Mutex};
 use spanvm_units::{Access, Epoch, LineNumber, NodeId, PAGE_BYTES, PageNumber, VcpuId};
 
@@ -41,7 +42,6 @@ use self::line_outboxes::LineOutboxes;
 use self::lines::Lines;
 use self::shard::{Common, DEVICES, NOBODY, OWN_MESSAGE, OpenShard, Shard};
 use self::undo_budget::UndoBudget;
-use crate::context::Context;
 use crate::node::LocalNode;
 use crate::scheduler::{Rank, Task};
 use crate::wire::{Claim, Coherence, Message, Refused};
@@ -109,15 +109,24 @@ pub(crate) struct Call<'a> {
 
 impl LastingMemory {
     /// That of a node that has been in no view.
-    pub fn empty(cx: &Context, view: &View) -> Self {
+    pub fn empty(me: NodeId, pool: &Arc<Pool>, view: &View) -> Self {
         let count = MOST_SHARDS.min(view.shape.slab_pages);
         let store =
-            |number| HomeStore::new(cx.me, view.shape, protection::Shard { number, count }, cx.pool.clone());
+            |number| HomeStore::new(me, view.shape, protection::Shard { number, count }, pool.clone());
         Self { stores: (0..count).map(store).collect(), busiest_copies: Vec::new() }
     }
 
     pub fn shards(&self) -> usize {
         self.stores.len()
+    }
+
+    /// Takes a piece of a snapshot.
+    pub fn load(&mut self, shard: usize, excerpt: &Excerpt) -> Result<(), Refused> {
+        Ok(self
+            .stores
+            .get_mut(shard)
+            .ok_or(Refused::Misplaced("a shard that there is not"))?
+            .load(excerpt)?)
     }
 
     /// The copies that the last view used most.
@@ -187,6 +196,15 @@ impl Memory {
     /// Whether the running epoch should end, for want of room for undo.
     pub fn is_nearly_full(&self, node: &LocalNode) -> bool {
         self.common.undo.is_nearly_full(node.epoch)
+    }
+
+    pub fn shards(&self) -> usize {
+        self.shards.len()
+    }
+
+    /// A piece of a shard's home store, for a snapshot.
+    pub fn excerpt(&self, shard: usize, holding: Holding, first_row: usize) -> Excerpt {
+        self.shards[shard].lock().home.store().excerpt(holding, first_row)
     }
 
     /// The most rows that are still to be rebuilt or seeded.

@@ -26,6 +26,8 @@ pub(crate) enum Event {
         memory_bytes: u64,
     },
     JobStarted,
+    Suspended,
+    Resumed,
     View {
         view: ViewId,
         members: Vec<Member>,

@@ -39,7 +39,12 @@ impl History {
 
     pub fn view(self) -> View {
         let view = self.lost.into_iter().flatten().fold(first_view(), fail_over);
-        let resume = Resume { epoch: self.start, vcpu_sources: Vec::new(), devices_source: view.devices };
+        let resume = Resume {
+            epoch: self.start,
+            vcpu_sources: Vec::new(),
+            devices_source: view.devices,
+            is_held: false,
+        };
         View { resume: (self.losses() > 0).then_some(resume), ..view }
     }
 }

@@ -1,0 +1,47 @@
+//! Suspending a guest, as the log sees it, and going on from a snapshot.
+//!
+//! A suspension is a planned view in which the guest is *held* at its commit. Each member saves its share of that view,
+//! and says so in the log. The last to do so ends the log: no view follows, so the shares stay current. If a member is
+//! lost first, the guest fails over and is held again once it is whole. If one cannot save its share, the guest runs on.
+//!
+//! To resume is to found a new log on the view that follows the held one. A member whose share is gone is evicted from it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{NodeId, View, ViewId};
+
+use crate::ledger::Ledger;
+
+/// How far a suspension has got.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Suspension {
+    /// Nobody has asked for one.
+    #[default]
+    Unasked,
+    /// The guest will be held once nothing is being rebuilt or moved.
+    Asked,
+    /// It is held, and these members have yet to save their shares.
+    Saving(BTreeSet<NodeId>),
+    /// Every share is saved, and the members may go.
+    Done,
+    /// A member could not save its share of this view, so the guest runs on.
+    Failed(ViewId, NodeId),
+}
+
+/// A request about a suspension. It is void outside the view that it is made in, and may be repeated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SuspensionStep {
+    /// The operator wants one.
+    Ask,
+    /// A member's share would now survive a loss of power.
+    Saved(NodeId),
+    /// A member has given up.
+    Failed(NodeId),
+}
+
+/// The view in which a guest goes on from the shares of a held one, if it can do without the member that is `lost`.
+pub fn view_after_suspension(held: Arc<View>, lost: Option<NodeId>) -> Option<Arc<View>> {
+    Ledger::after_suspension(held, lost).map(|ledger| ledger.view)
+}

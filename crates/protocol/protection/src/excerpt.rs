@@ -1,0 +1,65 @@
+//! A home store's content in pieces, for a snapshot.
+
+use serde::{Deserialize, Serialize};
+use spanvm_memory::Pool;
+use spanvm_units::{NodeId, SlabId, StripeId, View};
+
+use crate::column::Column;
+use crate::{Delta, Violation};
+
+/// Few enough that the shard's lock is soon free again.
+const MOST_ROWS: usize = 256;
+
+/// What one column of a home store is a part of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    /// A slab that the node is the home of.
+    Slab(SlabId),
+    /// A parity that it holds.
+    Parity(StripeId),
+}
+
+/// Some rows of one column. A row that has no frame is left out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Excerpt {
+    pub(crate) holding: Holding,
+    rows: Vec<(usize, Delta)>,
+}
+
+impl Holding {
+    /// All that a view gives to a node.
+    pub fn all_of(view: &View, node: NodeId) -> impl Iterator<Item = Self> {
+        let slabs = (0..).map(SlabId).zip(&view.homes).filter(move |&(_, &home)| home == node);
+        let parities = view.stripes.iter().filter(move |stripe| stripe.holder == node);
+        slabs.map(|(slab, _)| Self::Slab(slab)).chain(parities.map(|stripe| Self::Parity(stripe.id)))
+    }
+}
+
+impl Excerpt {
+    /// A blank row with a frame stays in: the rebuild takes a missing parity frame for proof that its pages are zero.
+    pub(crate) fn of(holding: Holding, column: &Column, first_row: usize) -> Self {
+        let rows = std::iter::successors(column.next_from(first_row), |row| column.next_from(row + 1));
+        let copy = |row| {
+            let mut content = Delta::default();
+            content.compare(None, column.get(row));
+            (row, content)
+        };
+        Self { holding, rows: rows.take(MOST_ROWS).map(copy).collect() }
+    }
+
+    /// The row at which the next excerpt begins, unless this one is empty.
+    pub fn next_row(&self) -> Option<usize> {
+        self.rows.last().map(|(row, _)| row + 1)
+    }
+
+    pub(crate) fn put_in(&self, column: &mut Column, rows: usize, pool: &Pool) -> Result<(), Violation> {
+        for (row, content) in &self.rows {
+            if *row >= rows || column.get(*row).is_some() {
+                return Err(Violation::MisplacedPiece);
+            }
+            content.check()?;
+            content.apply(column.touch(*row, pool));
+        }
+        Ok(())
+    }
+}

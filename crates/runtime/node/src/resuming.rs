@@ -1,0 +1,120 @@
+//! Going on from a share.
+//!
+//! The node belongs to the client for as long as their connection lasts, as when it is loaded. It only reads its share,
+//! so if the guest does not start, the snapshot is as it was. The node then starts anew, which frees what it has read.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use spanvm_control::wire::{self, WireError};
+use spanvm_control::{Reply, Request};
+use spanvm_disk::{Manifest, RunId, ShareReader, adopt_copy};
+use spanvm_engine::Share;
+use spanvm_engine::wire::Refused;
+use spanvm_membership::{View, view_after_suspension};
+use spanvm_transport::{ClientStream, VERSION};
+use spanvm_units::{NodeId, ViewId};
+
+use crate::guest::{self, Origin};
+use crate::loading::{self, LoadError};
+use crate::node::{Node, Parting};
+use crate::requests::{refusal, reply};
+
+const WORKING_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+enum ResumeError {
+    #[error("it has no share of that snapshot that this build can read")]
+    AnotherShare,
+    #[error("its share makes no sense: {0}")]
+    Record(#[from] Refused),
+    #[error("it cannot make room for its share: {0}")]
+    Room(#[from] io::Error),
+    #[error(transparent)]
+    Server(#[from] LoadError),
+    #[error(transparent)]
+    Disk(#[from] spanvm_disk::Error),
+    #[error(transparent)]
+    Client(#[from] WireError),
+}
+
+pub(crate) fn serve(
+    node: &Node,
+    client: &mut ClientStream,
+    run: RunId,
+    view: ViewId,
+) -> Result<(), WireError> {
+    if !node.reserve(run) {
+        return wire::send(
+            client,
+            &refusal("it is busy with another guest, or has been told that this one is over"),
+        );
+    }
+    let outcome = receive(node, client, run, view);
+    let Ok(Some(origin)) = outcome else {
+        node.part(Parting::NotResumed);
+        return outcome.map(drop);
+    };
+    tracing::info!("run {run} goes on from its snapshot of view {view}");
+    node.share.set(view);
+    node.start_guest(run, origin);
+    wire::send(client, &Reply::Done)
+}
+
+/// Returns `None` if it has refused.
+fn receive(
+    node: &Node,
+    client: &mut ClientStream,
+    run: RunId,
+    view: ViewId,
+) -> Result<Option<Origin>, WireError> {
+    client.socket().set_read_timeout(Some(loading::TIMEOUT))?;
+    let read = read_share(node, client, run, view);
+    wire::send(client, &reply(read.as_ref().map(drop)))?;
+    let Ok((share, own)) = read else { return Ok(None) };
+    match wire::receive(client)? {
+        Request::Resume { held, lost } if can_go_on(node, &own, &held, lost) => {
+            Ok(Some(Origin::Snapshot { share, held, lost }))
+        }
+        _ => Err(WireError::Malformed),
+    }
+}
+
+/// Also returns the held view, with this node in the place of the share's writer.
+fn read_share(
+    node: &Node,
+    client: &mut ClientStream,
+    run: RunId,
+    id: ViewId,
+) -> Result<(Share, View), ResumeError> {
+    let (Manifest { version, node: writer, view }, mut reader) = ShareReader::open(&node.folder.0, run)?;
+    if (version, view.id) != (VERSION, id) {
+        return Err(ResumeError::AnotherShare);
+    }
+    let mut view = Arc::unwrap_or_clone(view);
+    view.replace(writer, node.me);
+    loading::check_this_server(node, &view, 0)?;
+    let mut share = Share::new(node.me.id, guest::pool(&node.me, &node.folder.0)?, &view);
+    let mut told_at = Instant::now();
+    while let Some(record) = reader.read()? {
+        share.load(&record)?;
+        if told_at.elapsed() > WORKING_INTERVAL {
+            wire::send(client, &Reply::Working)?;
+            told_at = Instant::now();
+        }
+    }
+    if view.replicas.iter().any(|replica| replica.node == node.me.id) {
+        adopt_copy(&node.folder.0, run, node.me.id)?;
+    }
+    Ok((share, view))
+}
+
+/// Whether the client's view is the one that this node has read, but for its number and the other members' names.
+fn can_go_on(node: &Node, own: &View, held: &Arc<View>, lost: Option<NodeId>) -> bool {
+    let mut expected = View { id: held.id, ..own.clone() };
+    own.members.iter().zip(&held.members).for_each(|(old, &new)| expected.replace(old.id, new));
+    let is_in_place = own.members.iter().zip(&held.members).any(|pair| pair == (&node.me, &node.me));
+    let is_sound = is_in_place && expected == **held && held.check().is_ok() && lost != Some(node.me.id);
+    is_sound && view_after_suspension(held.clone(), lost).is_some()
+}

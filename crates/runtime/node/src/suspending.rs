@@ -1,0 +1,122 @@
+//! A node's part in a suspension: it saves its share of every held view, and tells the log how that went.
+//!
+//! Nobody outside has to stay for this. The guest ends up in a whole snapshot, or runs on.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
+use std::thread;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use spanvm_disk::{Manifest, RunId, ShareWriter, spend_share};
+use spanvm_engine::ViewEnded;
+use spanvm_membership::{Suspension, SuspensionStep, View};
+use spanvm_transport::VERSION;
+use spanvm_units::ViewId;
+
+use crate::guest::Guest;
+use crate::node::{Node, Parting};
+
+const INTERVAL: Duration = Duration::from_millis(50);
+/// A disk that finishes nothing for so long must not hold the guest any longer.
+const TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a node stays once all is saved, so that its peers and its clients hear of that.
+const LINGERING: Duration = Duration::from_secs(2);
+
+#[derive(Debug, thiserror::Error)]
+enum SaveError {
+    #[error(transparent)]
+    Disk(#[from] spanvm_disk::Error),
+    #[error(transparent)]
+    ViewEnded(#[from] ViewEnded),
+    #[error("its disk does not answer")]
+    Stalled,
+}
+
+/// The view of the share that this node's folder may hold, unless that is known to be spent.
+#[derive(Default)]
+pub(crate) struct OwnShare(Mutex<Option<ViewId>>);
+
+impl OwnShare {
+    pub fn set(&self, view: ViewId) {
+        *self.0.lock() = Some(view);
+    }
+}
+
+/// To be called before anything of a view goes to a client.
+pub(crate) fn before_output(node: &Node, run: RunId, view: ViewId) {
+    let spend = |_| spend_share(&node.folder.0, run);
+    let spent: Option<io::Result<()>> = node.share.0.lock().take_if(|saved| view > *saved).map(spend);
+    if let Some(Err(error)) = spent {
+        // The client keeps a record too, and a failing disk is no reason to hold the guest's output back.
+        tracing::warn!("cannot mark this node's share as spent: {error}");
+    }
+}
+
+/// Runs for as long as the node has its guest.
+pub(crate) fn watch(node: &Arc<Node>) {
+    let mut outcome: Option<(ViewId, SuspensionStep)> = None;
+    loop {
+        thread::sleep(INTERVAL);
+        let Some((run, guest)) = node.guest() else { continue };
+        let Some(view) = guest.view().filter(|view| view.is_held()) else { continue };
+        if outcome.is_none_or(|(saved, _)| saved != view.id) {
+            outcome = Some((view.id, attempt(node, run, &guest, &view)));
+        }
+        match (guest.status().membership.suspension, outcome) {
+            (Suspension::Done, _) => break,
+            (Suspension::Saving(unsaved), Some((view, step))) if unsaved.contains(&node.me.id) => {
+                guest.request_suspension(view, step);
+            }
+            _ => {}
+        }
+    }
+    thread::sleep(LINGERING);
+    node.part(Parting::Suspended);
+}
+
+fn attempt(node: &Arc<Node>, run: RunId, guest: &Arc<Guest>, view: &Arc<View>) -> SuspensionStep {
+    let (pulse, beats) = mpsc::sync_channel(1);
+    let work = (node.clone(), guest.clone(), view.clone());
+    let saving = thread::spawn(move || save(&work.0, run, &work.1, work.2, &pulse));
+    let saved = loop {
+        match beats.recv_timeout(TIMEOUT) {
+            Ok(()) => {}
+            Err(RecvTimeoutError::Timeout) => break Err(SaveError::Stalled),
+            Err(RecvTimeoutError::Disconnected) => break saving.join().expect("a panic ends the process"),
+        }
+    };
+    match saved {
+        Ok(()) => SuspensionStep::Saved(node.me.id),
+        Err(error) => {
+            tracing::error!("cannot save this node's share of view {}: {error}", view.id);
+            SuspensionStep::Failed(node.me.id)
+        }
+    }
+}
+
+/// The draft is there before anything is read, so whatever leaves the guest after that finds it, and spends it.
+fn save(
+    node: &Node,
+    run: RunId,
+    guest: &Guest,
+    view: Arc<View>,
+    pulse: &SyncSender<()>,
+) -> Result<(), SaveError> {
+    // An attempt that was given up on may wake, and must not touch the files of a later one.
+    static WRITING: Mutex<()> = Mutex::new(());
+    let _writing = WRITING.lock();
+    let (id, mut cursor) = (view.id, guest.begin_share(view.id)?);
+    node.share.set(id);
+    let mut share =
+        ShareWriter::begin(&node.folder.0, run, &Manifest { version: VERSION, node: node.me.id, view })?;
+    guest.disks().tie_to_share(id)?;
+    while let Some(record) = guest.continue_share(&mut cursor)? {
+        share.write(&record)?;
+        let _ = pulse.try_send(());
+    }
+    share.finish()?;
+    tracing::info!("this node's share of view {id} is saved");
+    Ok(())
+}

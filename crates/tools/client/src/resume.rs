@@ -1,0 +1,135 @@
+//! `spanvm resume`: making a guest of its snapshot and some idle nodes.
+//!
+//! Every node reads and checks its share before any goes on, and nothing before the guest's next output changes the snapshot.
+//! So this can be killed, or fail, or lose power, and be run again. A member whose share is missing or damaged is one more
+//! lost node: the guest begins with a failover, and any idle node then joins it.
+
+use std::net::SocketAddr;
+use std::path::{self, PathBuf};
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use spanvm_capacity::allow_many_files;
+use spanvm_control::{CallError, GuestState, Request, Roster};
+use spanvm_membership::{Suspension, View, view_after_suspension};
+use spanvm_transport::Keys;
+use spanvm_units::NodeId;
+
+use crate::fanout::fan_out;
+use crate::launch::{LOADING_PATIENCE, Recruit};
+use crate::local::LocalNodes;
+use crate::machine::claim_disk;
+use crate::report::Survey;
+use crate::snapshot::{Place, Snapshot};
+use crate::state::{Nodes, Run, Stage};
+use crate::watch::events::{self, Event};
+use crate::{Error, StateFolder, attach, load_keys, say, suspend};
+
+const INTERVAL: Duration = Duration::from_millis(100);
+
+/// Goes on from a guest's snapshot, unless the guest runs already, and then does what [`attach`] does.
+///
+/// `cluster` has the addresses of the nodes that have the folders now and the folder with their keys, if those have changed.
+pub fn resume(state: &StateFolder, cluster: Option<(Vec<SocketAddr>, PathBuf)>) -> Result<u8, Error> {
+    allow_many_files();
+    state.run()?;
+    let lock = state.lock()?;
+    let mut run = state.run()?;
+    if let Some((addresses, keys)) = cluster {
+        (run.nodes, run.keys) =
+            (Nodes::Cluster(addresses), path::absolute(&keys).map_err(Error::file("use", &keys))?);
+    } else if run.is_local() {
+        // The folder may have been moved.
+        run.keys = state.keys();
+    }
+    if let Some(snapshot) = snapshot_to_go_on_from(state, &run)? {
+        let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
+        let mut nodes = LocalNodes::of(state);
+        restore(state, &run, &mut nodes, &snapshot).inspect_err(|_| nodes.kill())?;
+    }
+    drop(lock);
+    attach(state)
+}
+
+/// `None` if there is a guest to attach to, or if `attach` can best say why there is not.
+fn snapshot_to_go_on_from(state: &StateFolder, run: &Run) -> Result<Option<Snapshot>, Error> {
+    let mut first_epoch = None;
+    while run.stage == Stage::Started {
+        let survey = Survey::of(state, run)?;
+        match survey.best {
+            None if survey.is_loading() => {}
+            None => break,
+            // The last resume may have been killed when it had started only some of the nodes.
+            Some(status) if status.state == GuestState::Frozen || status.suspension == Suspension::Done => {
+                return Ok(Snapshot::find(state, run).ok());
+            }
+            Some(status) if matches!(status.suspension, Suspension::Asked | Suspension::Saving(_)) => {}
+            Some(status) if !status.roster.protect || status.state == GuestState::Stopped => return Ok(None),
+            Some(status) if status.epoch > *first_epoch.get_or_insert(status.epoch) => return Ok(None),
+            Some(_) => {}
+        }
+        sleep(INTERVAL);
+    }
+    matches!(run.stage, Stage::Started | Stage::Suspended).then(|| Snapshot::find(state, run)).transpose()
+}
+
+fn restore(state: &StateFolder, run: &Run, nodes: &mut LocalNodes, snapshot: &Snapshot) -> Result<(), Error> {
+    suspend::free_nodes(state, run, nodes)?;
+    let (keys, shares) = (load_keys(&run.keys)?, start_nodes(run, nodes, snapshot)?);
+    let mut held = View { id: snapshot.last_view, ..View::clone(&snapshot.held) };
+    let (mut recruits, mut useless) = (Vec::new(), Vec::new());
+    for (writer, outcome) in
+        fan_out(shares, |(writer, address)| (writer, load(run, &keys, address, snapshot)))
+    {
+        match outcome {
+            Ok(recruit) => {
+                held.replace(writer, recruit.member);
+                recruits.push(recruit);
+            }
+            Err(error) => useless.push((writer, error.to_string())),
+        }
+    }
+    let (held, lost) = (Arc::new(held), snapshot.lost_member(&useless)?);
+    useless.iter().for_each(|(_, reason)| say(format_args!("{reason}; the guest goes on without it")));
+    let view = view_after_suspension(held.clone(), lost).expect("the guest can do without that member");
+    state.save_roster(&Roster::from(&*view))?;
+    state.save_run(&Run { stage: Stage::Started, ..run.clone() })?;
+    events::record(state, &Event::Resumed);
+    // A node that fails from here on is the guest's affair: it is a member that has gone silent.
+    let request = Request::Resume { held, lost };
+    fan_out(&mut recruits, |recruit| drop(recruit.connection.order(&request)));
+    Ok(())
+}
+
+/// Starts a node in each local folder that has a share, and one more if a share is missing. Returns where every share is.
+fn start_nodes(
+    run: &Run,
+    nodes: &mut LocalNodes,
+    snapshot: &Snapshot,
+) -> Result<Vec<(NodeId, SocketAddr)>, Error> {
+    let (mut shares, mut writers, mut folders) = (Vec::new(), Vec::new(), Vec::new());
+    for (writer, place) in snapshot.shares.iter().cloned() {
+        match place {
+            Place::Node(address) => shares.push((writer, address)),
+            Place::Folder(folder) => {
+                writers.push(writer);
+                folders.push(folder);
+            }
+        }
+    }
+    if let Nodes::Local(settings) = run.nodes {
+        if snapshot.shares.len() < snapshot.held.members.len() {
+            folders.push(nodes.new_folder()?);
+        }
+        shares.extend(writers.into_iter().zip(nodes.start_in(&folders, settings)?));
+    }
+    Ok(shares)
+}
+
+fn load(run: &Run, keys: &Keys, address: SocketAddr, snapshot: &Snapshot) -> Result<Recruit, Error> {
+    let (mut recruit, failed) = (Recruit::meet(address, keys, run)?, Error::node(address));
+    recruit.connection.set_patience(LOADING_PATIENCE).map_err(CallError::from).map_err(&failed)?;
+    recruit.connection.order(&Request::LoadShare { run: run.id, view: snapshot.held.id }).map_err(failed)?;
+    Ok(recruit)
+}

@@ -1,0 +1,146 @@
+//! `spanvm suspend`: having the nodes save the guest, and leave it.
+//!
+//! The nodes do the work, and go on with it if this command is killed. The snapshot is theirs alone: the state folder
+//! only notes afterwards that there is one, and `resume` does not depend on that note.
+
+use std::fs::{self, File};
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use spanvm_control::{Connection, GuestStatus, Request};
+use spanvm_disk::RunId;
+use spanvm_membership::Suspension;
+use spanvm_transport::Keys;
+
+use crate::fanout::fan_out;
+use crate::local::LocalNodes;
+use crate::snapshot::Snapshot;
+use crate::state::{Run, Stage};
+use crate::target::Target;
+use crate::watch::events::{self, Event};
+use crate::{Error, StateFolder, Subject, detach, load_keys, replicas};
+
+/// The exit status of a client whose guest is suspended: `EX_TEMPFAIL` of sysexits.h.
+pub(crate) const SUSPENDED: u8 = 75;
+const INTERVAL: Duration = Duration::from_millis(50);
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A node gives back all its memory on the way to being idle.
+const LEAVING_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Saves a guest in its nodes' folders, and waits until they and its client have left it.
+pub fn suspend(subject: &Subject) -> Result<(), Error> {
+    let mut target = Target::find(subject)?;
+    let find_snapshot = |target: &Target| match subject {
+        Subject::State(state) => {
+            Snapshot::find(state, &Some(state.run()?).filter(|run| !run.has_ended()).ok_or(Error::Ended)?)
+        }
+        Subject::Cluster { .. } => Snapshot::find_at(target.addresses(), &target.keys, target.run),
+    };
+    match have_saved(&mut target) {
+        // The nodes may have left between two looks.
+        Err(Error::Ended | Error::Suspended(_)) if find_snapshot(&target).is_ok() => {}
+        outcome => outcome?,
+    }
+    match subject {
+        Subject::State(state) => wait_for_client(state),
+        Subject::Cluster { .. } => {
+            release(target.addresses(), &target.keys, target.run);
+            Ok(())
+        }
+    }
+}
+
+fn have_saved(target: &mut Target) -> Result<(), Error> {
+    let first =
+        Some(target.status()?).filter(|it| it.roster.protect).ok_or(Error::CannotSuspend)?.roster.view;
+    loop {
+        let status = target.status()?;
+        match status.suspension {
+            Suspension::Done => return Ok(()),
+            Suspension::Failed(view, node) if view >= first => return Err(Error::NotSuspended(node)),
+            Suspension::Unasked | Suspension::Failed(..) => ask(target, &status),
+            Suspension::Asked | Suspension::Saving(_) => {}
+        }
+        sleep(INTERVAL);
+    }
+}
+
+/// A request can be lost with the member that took it, and asking twice does no harm.
+fn ask(target: &Target, GuestStatus { roster, leader, .. }: &GuestStatus) {
+    if let Some(member) = roster.member(leader.unwrap_or(roster.devices)) {
+        let request = Request::Suspend { run: target.run, view: roster.view };
+        let _ =
+            Connection::open(member.address, &target.keys, PATIENCE).and_then(|mut to| to.order(&request));
+    }
+}
+
+/// A client settles the run once it has passed on the output that it has. Without one, this does.
+fn wait_for_client(state: &StateFolder) -> Result<(), Error> {
+    let is_settled = || state.run().is_ok_and(|run| run.stage != Stage::Started);
+    while (state.has_client() || detach::has_background_client(state)) && !is_settled() {
+        sleep(INTERVAL);
+    }
+    let deadline = Instant::now() + LEAVING_PATIENCE;
+    let _lock = loop {
+        match state.lock() {
+            // The guest is saved. Whoever keeps the folder for this long is resuming it, or ending it.
+            Err(Error::ClientAttached(_)) if Instant::now() > deadline => return Ok(()),
+            Err(Error::ClientAttached(_)) => {}
+            lock => break lock?,
+        }
+    };
+    let run = state.run()?;
+    if run.stage == Stage::Started && Snapshot::find(state, &run).is_ok() {
+        settle(state, &run, &mut LocalNodes::of(state))?;
+    }
+    Ok(())
+}
+
+/// Frees the nodes of a guest that lives in its snapshot, and readies the state folder for a loss of power.
+pub(crate) fn settle(state: &StateFolder, run: &Run, nodes: &mut LocalNodes) -> Result<(), Error> {
+    free_nodes(state, run, nodes)?;
+    events::record(state, &Event::Suspended);
+    for path in [state.streams(), state.console_log()] {
+        sync_tree(&path).map_err(Error::file("sync", &path))?;
+    }
+    state.enter_stage(Stage::Suspended)
+}
+
+pub(crate) fn free_nodes(state: &StateFolder, run: &Run, nodes: &mut LocalNodes) -> Result<(), Error> {
+    let elsewhere = replicas::remote_nodes(state, run);
+    if run.is_local() {
+        nodes.kill();
+    }
+    release(elsewhere, &load_keys(&run.keys)?, run.id);
+    Ok(())
+}
+
+/// Tells nodes to leave a guest, until none that answers is in it. One that has left may meanwhile have asked to join.
+fn release(addresses: impl IntoIterator<Item = SocketAddr>, keys: &Keys, run: RunId) {
+    let (mut addresses, deadline) = (Vec::from_iter(addresses), Instant::now() + LEAVING_PATIENCE);
+    let was_in_guest = |&address: &SocketAddr| {
+        let mut connection = Connection::open(address, keys, PATIENCE).ok()?;
+        let is_in_guest = connection.describe().map_or(true, |node| node.activity.run() == Some(run));
+        let _ = connection.order(&Request::Leave(run));
+        Some(is_in_guest)
+    };
+    addresses.sort_unstable();
+    addresses.dedup();
+    while fan_out(&addresses, was_in_guest).contains(&Some(true)) && Instant::now() < deadline {
+        sleep(INTERVAL);
+    }
+}
+
+fn sync_tree(path: &Path) -> io::Result<()> {
+    let kind = match fs::symlink_metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        metadata => metadata?.file_type(),
+    };
+    if kind.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| sync_tree(&entry?.path()))?;
+    }
+    if kind.is_dir() || kind.is_file() { File::open(path)?.sync_all() } else { Ok(()) }
+}
