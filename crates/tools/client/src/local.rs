@@ -73,7 +73,7 @@ impl LocalNodes {
     }
 
     /// Making the folder is what claims its number, so two commands at once get two folders.
-    pub fn new_folder(&self) -> Result<NodeFolder, Error> {
+    fn new_folder(&self) -> Result<NodeFolder, Error> {
         let mut index = self.state.nodes().len();
         loop {
             let folder = self.state.node(index);

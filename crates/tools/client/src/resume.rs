@@ -99,10 +99,15 @@ fn restore(state: &StateFolder, run: &Run, nodes: &mut LocalNodes, snapshot: &Sn
     // A node that fails from here on is the guest's affair: it is a member that has gone silent.
     let request = Request::Resume { held, lost };
     fan_out(&mut recruits, |recruit| drop(recruit.connection.order(&request)));
+    // A node whose share was of no use joins by itself. A folder that is gone needs a new one in its place.
+    if let (Nodes::Local(settings), true) = (&run.nodes, lost.is_some() && useless.is_empty()) {
+        let peers = Vec::from_iter(view.members.iter().map(|member| member.address));
+        nodes.add(&peers, *settings).map(drop).unwrap_or_else(say);
+    }
     Ok(())
 }
 
-/// Starts a node in each local folder that has a share, and one more if a share is missing. Returns where every share is.
+/// Starts a node in each local folder that has a share, and returns where every share is.
 fn start_nodes(
     run: &Run,
     nodes: &mut LocalNodes,
@@ -119,9 +124,6 @@ fn start_nodes(
         }
     }
     if let Nodes::Local(settings) = run.nodes {
-        if snapshot.shares.len() < snapshot.held.members.len() {
-            folders.push(nodes.new_folder()?);
-        }
         shares.extend(writers.into_iter().zip(nodes.start_in(&folders, settings)?));
     }
     Ok(shares)

@@ -99,7 +99,7 @@ impl<'a> Guest<'a> {
     }
 }
 
-/// Every file of this name in the nodes' folders, by its folder's name.
+/// Every file of this name under a folder, in order.
 fn files(root: &Path, name: &str) -> Vec<PathBuf> {
     let entries =
         Vec::from_iter(fs::read_dir(root).into_iter().flatten().flatten().map(|entry| entry.path()));
@@ -162,8 +162,8 @@ fn catch(stage: &str, has_come: impl Fn() -> bool) {
 }
 
 /// The process that now runs in a node's folder, or last did.
-fn node_in(sandbox: &Sandbox, folder: &str) -> Option<u32> {
-    let note = fs::read(sandbox.path(&format!("state/{folder}/node.json"))).ok()?;
+fn node_in(sandbox: &Sandbox, folder: usize) -> Option<u32> {
+    let note = fs::read(sandbox.path(&format!("state/node{folder}/node.json"))).ok()?;
     Some(pid(&serde_json::from_slice(&note).ok()?))
 }
 
@@ -367,9 +367,10 @@ fn crash_in_resume(victim: Victim) {
     let sandbox = Sandbox::new();
     let mut guest = Guest::start_quiet(&sandbox);
     for stage in ["a node has started", "the disks are adopted", "the view is on record", "the guest runs"] {
+        let member = pid(&protected_on(&sandbox, 4)[0]);
+        let folder = (0..).find(|&folder| node_in(&sandbox, folder) == Some(member)).unwrap();
         guest.suspend();
-        let folder = shares(&sandbox)[0].ancestors().nth(3).unwrap().file_name().unwrap().to_owned();
-        let node = || node_in(&sandbox, folder.to_str().unwrap());
+        let node = || node_in(&sandbox, folder);
         let seals = || files(&sandbox.path("state"), "seal.json").len();
         let view = || read(&sandbox, "state/view.json");
         let before = (node(), seals(), view());
