@@ -22,6 +22,8 @@ Names are looked up once, by `init`. Debian maps a server's own name to loopback
 
 ## Slurm
 
+*Since this was written, the time limit [suspends](suspend.md) the guest.*
+
 One `srun` for all nodes is the obvious script, but a dead node could then not be started again alone. So each server has a step of its own, in a loop.
 
 Tried on Slurm 22.05, with four `slurmd` on one machine in a network namespace, as the user `nobody`, with no cgroups:

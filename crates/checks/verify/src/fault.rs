@@ -79,6 +79,16 @@ pub enum Kind {
     OldClient,
     /// The client's connections lead to an idle node of the same cluster for a while.
     Redirect,
+    /// `spanvm suspend`, all nodes are killed and started again, and `spanvm resume`.
+    Suspend,
+    /// The same, and its folder is gone meanwhile.
+    SuspendAndWipe,
+    /// The same, and a byte changes in every block of its share.
+    SuspendAndDamage,
+    /// The same, and it is killed as it begins to write its share.
+    LossInSuspend,
+    /// The same, but all lose power as soon as the other nodes have written their shares.
+    PowerLossInSuspend,
     /// It is killed, just before or after the client gets SIGTERM. It ends a job.
     Terminate,
     /// The same with SIGINT, as from Ctrl-C.
@@ -152,6 +162,9 @@ impl Kind {
             | FullDisks | DamagedLastReplica | PowerLossAndMishaps => Outcome::Either,
             Split | LongSplit | CutLink | CutOneWay | PauseTwo | KillTwo => Outcome::Freezes,
             NarrowLink => Outcome::Freezes,
+            Suspend | SuspendAndWipe | SuspendAndDamage | LossInSuspend | PowerLossInSuspend => {
+                Outcome::Either
+            }
             // A node whose links all fail one way cannot keep a connection up, and then looks like one cut off.
             Mute | Deafen | SecondFault | FaultInRebuild | FullDisk | PowerLoss => Outcome::Either,
         }
@@ -177,6 +190,12 @@ impl Kind {
                 | LossBesideHungLog
                 | DamagedSpill
         )
+    }
+
+    /// Whether the guest is saved in the course of it, and gets a new client.
+    pub fn suspends(self) -> bool {
+        use Kind::*;
+        matches!(self, Suspend | SuspendAndWipe | SuspendAndDamage | LossInSuspend | PowerLossInSuspend)
     }
 
     /// Whether the guest's memory is gone afterwards.

@@ -5,6 +5,7 @@
 
 mod endings;
 mod mishaps;
+mod suspensions;
 
 use std::ops::Range;
 use std::thread;
@@ -172,6 +173,9 @@ impl Nemesis {
             }
             Redirect => cluster.divert_clients_to_idle_node()?,
             Drain | OldClient | PowerLoss => {}
+            Suspend | SuspendAndWipe | SuspendAndDamage | LossInSuspend | PowerLossInSuspend => {
+                suspensions::suspend_and_resume(self, kind, victim)?
+            }
             Terminate | Interrupt | TerminateInCopyOut | ForceInCopyOut | FullDisks | DamagedLastReplica
             | PowerLossAndMishaps => {
                 unreachable!("{kind:?} takes a course of its own")
@@ -185,6 +189,9 @@ impl Nemesis {
         use Kind::*;
         match kind {
             Bounce | PowerLoss => Ok(()),
+            Suspend | SuspendAndWipe | SuspendAndDamage | LossInSuspend | PowerLossInSuspend => {
+                self.await_work()
+            }
             ShortPause => self.linger(20..2500),
             Kill | LongPause | Isolate | SlowLoss => self.await_work_and_linger(),
             LoseLargePackets | LoseLargeInbound | LoseLargeOutbound => self.await_loss(),

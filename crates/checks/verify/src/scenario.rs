@@ -183,6 +183,24 @@ pub const SCENARIOS: &[Scenario] = {
             .reaching(LINES_FOUGHT_OVER),
         scenario("line-linux", Linux, by_lines(SMALL_LINUX), Listed(&[Kill, Isolate, Drain]))
             .reaching(LINES_GATHERED),
+        scenario(
+            "suspend",
+            Linux,
+            SMALL_LINUX,
+            Aimed(&[(LossInSuspend, DEVICES), (SuspendAndWipe, DEVICES), (Suspend, Target::Any)]),
+        ),
+        scenario(
+            "spread-suspend",
+            MUCH_MEMORY,
+            spread(WITH_HUB),
+            Listed(&[PowerLossInSuspend, SuspendAndDamage, Kill]),
+        ),
+        scenario(
+            "spilled-suspend",
+            Toy("test=memory rounds=1 bytes=6M"),
+            SPILLING,
+            Listed(&[Suspend, SuspendAndWipe]),
+        ),
         scenario("linux", Linux, SMALL_LINUX, Mixed(8)),
         scenario(
             "connection",

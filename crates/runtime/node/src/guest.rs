@@ -14,7 +14,8 @@ use spanvm_board::boot::Segment;
 use spanvm_board::{Board, DiskRequest, Mark};
 use spanvm_disk::Disks;
 use spanvm_engine::{
-    BootSpec, Engine, Handover, Host, LineHandover, Share, ShareCursor, Status, Switches, Translation, ViewEnded, wire,
+    BootSpec, Engine, Handover, Host, LineHandover, Share, ShareCursor, Status, Switches, Translation,
+    ViewEnded, wire,
 };
 use spanvm_membership::{Departure, DrainRefused, Member, SuspensionStep, View};
 use spanvm_memory::{Pool, SpillError};

@@ -26,6 +26,7 @@ pub fn connections_outlive_nodes(evidence: &Evidence) -> Ruling {
     let mut may_end = false;
     for entry in evidence.entries {
         match entry.event {
+            Event::Fault(fault) if fault.kind.suspends() => may_end = true,
             Event::Fault(fault) => may_end = matches!(fault.kind, Kind::KillClient | Kind::OldClient),
             Event::Disconnected(_) if !may_end => return Err(entry.to_string()),
             _ => {}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -111,6 +111,19 @@ impl Client {
             thread::sleep(POLL);
         }
         self.process.is_none()
+    }
+
+    /// Waits for the exit status that says that the guest is suspended, which is no end of the run.
+    pub fn await_suspension(&mut self, limit: Duration) -> Result<()> {
+        let (mut process, began) = (self.process.take().context("the client has gone")?, Instant::now());
+        while process.0.try_wait()?.is_none() {
+            ensure!(began.elapsed() < limit, "waited {limit:?} for the guest to be suspended");
+            thread::sleep(POLL);
+        }
+        let status = process.0.wait()?;
+        self.recorder.record(Event::Did(format!("see the client end with {status}")));
+        ensure!(status.code() == Some(75), "the client of a suspended guest ended with {status}");
+        Ok(())
     }
 
     /// How it ended, the first time that it is found to have.
