@@ -52,6 +52,9 @@ repeated that output to a pipe. So at a suspension it syncs that record, and mar
 A resume that found a folder missing made a new one for a spare node before it had read the shares. When it then refused the snapshot, the new folder had
 the missing one's name, and the test could not put the old one back. The spare is now started only once the guest goes on.
 
+At first any write to a node's copy of the disks spent its share. But a resume without a replica's folder fills a new copy at once, and so made its own snapshot stale. Now
+only a share that has a copy is spent in that way.
+
 ## What is not done
 
 A guest without protection has no commits and keeps no checkpoints, so it cannot be suspended. The guest's date is not set forward. Nothing has been

@@ -12,7 +12,8 @@ use crate::image::Image;
 use crate::layout::{self, at};
 use crate::paced_file::Access;
 use crate::pulse::Pulse;
-use crate::{Catalog, Error, Extents, RunId, Seal, Stamp, Storage, ViewRecord, spend_share};
+use crate::share::spend_share_with_copy;
+use crate::{Catalog, Error, Extents, RunId, Seal, Stamp, Storage, ViewRecord};
 
 /// One life of a node's folder.
 #[derive(Debug)]
@@ -91,7 +92,7 @@ impl Folder {
     fn copy_to_change(&mut self) -> io::Result<&mut OpenCopy> {
         if self.share_view.is_some_and(|share_view| self.view > share_view) {
             let run = self.copy().seal.catalog.run;
-            spend_share(&self.path, run)?;
+            spend_share_with_copy(&self.path, run)?;
             self.share_view = None;
         }
         Ok(self.copy())

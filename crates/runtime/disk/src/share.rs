@@ -189,6 +189,16 @@ pub fn spend_share(folder: &Path, run: RunId) -> io::Result<()> {
     if spent.exists() { layout::sync_parent(&spent) } else { Ok(()) }
 }
 
+/// The same before a change to the folder's copy of the disks, unless the share is known to have none.
+///
+/// A resume without a replica's folder at once fills a new copy elsewhere, which changes nothing of the snapshot.
+pub(crate) fn spend_share_with_copy(folder: &Path, run: RunId) -> io::Result<()> {
+    match ShareReader::open(folder, run) {
+        Ok((Manifest { node, view, .. }, _)) if view.replicas.iter().all(|it| it.node != node) => Ok(()),
+        _ => spend_share(folder, run),
+    }
+}
+
 /// Makes the copy of the disks that goes with a share the import of another life of the node.
 ///
 /// The files only get second names, so the copy stays that of its last keeper until a view on record says otherwise.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use spanvm_capacity::allow_many_files;
 use spanvm_control::{CallError, GuestState, Request, Roster};
 use spanvm_membership::{Suspension, View, view_after_suspension};
-use spanvm_transport::Keys;
+use spanvm_transport::{Keys, VERSION};
 use spanvm_units::NodeId;
 
 use crate::fanout::fan_out;
@@ -24,7 +24,7 @@ use crate::report::Survey;
 use crate::snapshot::{Place, Snapshot};
 use crate::state::{Nodes, Run, Stage};
 use crate::watch::events::{self, Event};
-use crate::{Error, StateFolder, attach, load_keys, say, suspend};
+use crate::{Error, StateFolder, attach, detach, load_keys, say, suspend};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 
@@ -33,7 +33,11 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// `cluster` has the addresses of the nodes that have the folders now and the folder with their keys, if those have changed.
 pub fn resume(state: &StateFolder, cluster: Option<(Vec<SocketAddr>, PathBuf)>) -> Result<u8, Error> {
     allow_many_files();
-    state.run()?;
+    if state.run()?.version != VERSION {
+        return Err(Error::SnapshotOfAnotherBuild);
+    } else if detach::has_background_client(state) {
+        return attach(state);
+    }
     let lock = state.lock()?;
     let mut run = state.run()?;
     if let Some((addresses, keys)) = cluster {

@@ -414,6 +414,27 @@ fn power_cut_at_any_stage_of_a_resume_leaves_the_snapshot() {
 }
 
 #[test]
+fn filling_a_new_replica_leaves_the_snapshot_current_and_a_write_to_the_disks_does_not() {
+    let sandbox = Sandbox::new();
+    let text = "sync; echo ready; read; date >written; sync; sleep 1000";
+    let mut guest =
+        Guest { sandbox: &sandbox, client: Some(start(&sandbox, PROTECTED, text)), output: String::new() };
+    guest.suspend();
+    fs::remove_dir_all(sandbox.path("state/node0")).unwrap();
+    guest.resume("");
+    protected_on(&sandbox, 4);
+    cut_power(&sandbox);
+    guest.collect();
+    guest.resume("");
+    guest.client().send(b"\n");
+    wait_until("the guest writes", || files(&sandbox.path("state"), "share.spent").pop());
+    cut_power(&sandbox);
+    // Only the replica is left to tell.
+    fs::remove_file(sandbox.path("state/streams/traffic.json")).unwrap();
+    assert_refused_and_left(&sandbox, "older than output");
+}
+
+#[test]
 fn detached_job_keeps_its_files_and_its_log() {
     let sandbox = Sandbox::new();
     let text = "seq 100000 >out/numbers; echo ready; until [ -e go ]; do sleep 0.1; done; echo done; exit 3";
