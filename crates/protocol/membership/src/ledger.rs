@@ -245,7 +245,8 @@ impl Ledger {
                 self.review();
             }
             (SuspensionStep::Saved(node), Suspension::Saving(unsaved)) => {
-                if unsaved.remove(&node) && unsaved.is_empty() {
+                unsaved.remove(&node);
+                if unsaved.is_empty() {
                     self.suspension = Suspension::Done;
                 }
             }

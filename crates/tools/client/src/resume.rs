@@ -58,12 +58,17 @@ pub fn resume(state: &StateFolder, cluster: Option<(Vec<SocketAddr>, PathBuf)>) 
 
 /// `None` if there is a guest to attach to, or if `attach` can best say why there is not.
 fn snapshot_to_go_on_from(state: &StateFolder, run: &Run) -> Result<Option<Snapshot>, Error> {
+    match run.stage {
+        Stage::Started => {}
+        Stage::Suspended => return Snapshot::find(state, run).map(Some),
+        Stage::Loading | Stage::Ending(_) | Stage::Ended => return Ok(None),
+    }
     let mut first_epoch = None;
-    while run.stage == Stage::Started {
+    loop {
         let survey = Survey::of(state, run)?;
         match survey.best {
             None if survey.is_loading() => {}
-            None => break,
+            None => return Snapshot::find(state, run).map(Some),
             // The last resume may have been killed when it had started only some of the nodes.
             Some(status) if status.state == GuestState::Frozen || status.suspension == Suspension::Done => {
                 return Ok(Snapshot::find(state, run).ok());
@@ -75,7 +80,6 @@ fn snapshot_to_go_on_from(state: &StateFolder, run: &Run) -> Result<Option<Snaps
         }
         sleep(INTERVAL);
     }
-    matches!(run.stage, Stage::Started | Stage::Suspended).then(|| Snapshot::find(state, run)).transpose()
 }
 
 fn restore(state: &StateFolder, run: &Run, nodes: &mut LocalNodes, snapshot: &Snapshot) -> Result<(), Error> {
