@@ -44,7 +44,10 @@ fn all_of_every_vcpus_time_is_accounted_for_once() {
 #[test]
 fn contended_counter_is_the_hottest_page_and_is_named_with_its_instruction() {
     let sandbox = Sandbox::new();
-    let _run = start_toy(&sandbox, "--nodes 2", "test=counter method=atomic rounds=1000000000000");
+    // On a busy host the nodes may gather the vCPUs, and then nothing is missed.
+    let mut counter = toy(&sandbox, "--nodes 2", "test=counter method=atomic rounds=1000000000000");
+    let mut run = sandbox.start(counter.env("SPANVM_WITHOUT", "gathering"));
+    run.wait_for("\n", LIMIT);
     wait_until("the counter is blamed", || {
         let hottest = &profile(&sandbox)["pages"][0];
         let is_named =
