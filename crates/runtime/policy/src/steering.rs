@@ -100,6 +100,8 @@ pub struct Steering {
     best_speed: u64,
     /// For how long one node has had cores enough.
     lull: u64,
+    /// What the last tally said. A running epoch's does not say it yet.
+    relies_on_lines: bool,
     trial: Option<Trial>,
     /// How long the vCPUs were kept gathered after the last stall.
     stay_after_stall: u64,
@@ -178,11 +180,6 @@ impl Tally {
     fn lacks_cores(&self) -> bool {
         self.active - self.active / 5 > self.one_node()
     }
-
-    /// vCPUs that update a table by the line share its locks too, and spread they have been twenty times slower.
-    fn may_gain_by_spreading(&self) -> bool {
-        self.lacks_cores() && !self.relies_on_lines
-    }
 }
 
 impl Steering {
@@ -191,7 +188,7 @@ impl Steering {
         let may_leave = self.winner.is_none_or(|winner| self.now + so_far.elapsed >= winner.stays_until);
         self.trial.is_some()
             || if self.placement.is_some() {
-                may_leave && so_far.may_gain_by_spreading()
+                may_leave && self.may_gain_by_spreading(so_far)
             } else {
                 so_far.is_thrashing()
             }
@@ -201,6 +198,7 @@ impl Steering {
     pub fn handle_tally(&mut self, tally: Tally) -> Placement {
         let tally = Tally { offer: tally.best_offer(), ..tally };
         self.now = self.now.saturating_add(tally.elapsed);
+        self.relies_on_lines = tally.relies_on_lines;
         if let Some((lesson, offer)) = tally.lesson.zip(tally.offer) {
             self.recall(lesson, offer);
             return self.placement;
@@ -251,7 +249,7 @@ impl Steering {
         // Thrashing can cost a hundred times the speed, and so does not wait for the end of a stay.
         let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);
         let is_promising = match self.placement {
-            Some(_) => has_stayed && window.may_gain_by_spreading(),
+            Some(_) => has_stayed && self.may_gain_by_spreading(window),
             None => (has_stayed || has_collapsed) && window.is_thrashing(),
         };
         if is_promising {
@@ -260,6 +258,11 @@ impl Steering {
         } else if self.placement.is_some() {
             self.placement = window.offer.map(|offer| offer.node);
         }
+    }
+
+    /// vCPUs that update a table by the line share its locks too, and spread they have been twenty times slower.
+    fn may_gain_by_spreading(&self, tally: &Tally) -> bool {
+        tally.lacks_cores() && !self.relies_on_lines
     }
 
     /// After a lull, what comes may be another program, and what was learnt of the last says little.

@@ -38,6 +38,14 @@ fn vcpus_that_thrash_stay_gathered_but_for_the_odd_trial() {
 }
 
 #[test]
+fn vcpus_that_rely_on_lines_get_no_trial_and_no_short_epochs() {
+    let (steering, running) = (&mut Steering::default(), window(20, 3, 0, 300));
+    let gathered = Tally { relies_on_lines: true, ..running };
+    assert_eq!(windows_gathered(steering, 3000, window(20, 1, 18, 10), gathered), 3000);
+    assert!(!steering.awaits_tally(&running));
+}
+
+#[test]
 fn a_gathering_that_turns_out_slower_is_undone() {
     let (spread, gathered) = (window(20, 5, 12, 500), window(20, 3, 0, 300));
     assert!(windows_gathered(&mut Steering::default(), 3000, spread, gathered) < 300);
