@@ -38,3 +38,4 @@ the CPU from the counter. Now each miss of a program on a gathered vCPU counts a
 | Longest | 3.57 s, 3.62 s | 2.23 s, 2.86 s |
 
 **What is left.** `spread-line-linux` failed once, with a pause of 5.7 s, when the machine's load was 155. Its audit shows steady progress. Spread Linux is slow on lines that it should have bought, and has little slack.
+`line-linux` failed once too, with a stall of 5.3 s at a load of 110. Nine views came within three seconds, and each began with no lines: a new view requests the busiest pages of the last, but not its lines.
