@@ -47,6 +47,15 @@ Because a resume can now come to nothing and be run again, the second must not u
 The snapshot holds output that the client has passed on but had not acknowledged by the cut. After a reboot the client distrusts its record of how far it got, and would have
 repeated that output to a pipe. So at a suspension it syncs that record, and marks it as good in any boot.
 
+## Measurements
+
+One run, on one machine of 32 cores whose load average was over 100, so the times are rough. Five nodes held a toy guest that had filled 1,000 MiB.
+Each share took 253 to 257 MiB. `spanvm suspend` took 0.88 s, and the client said that the guest was resumed 0.33 s after `spanvm resume` began, with the shares still in the host's cache.
+
+The Slurm script was tried on Slurm 22.05, with four `slurmd` on one machine, and `scancel --batch --signal USR1` in the place of the time limit. A job on three of them was suspended,
+requeued for the same three, and COMPLETED, with each of its 200 lines once in the job's output and once in its results. A running job cannot be tied to servers, so the script requeues it held, ties it,
+and releases it, in the time that Slurm gives it to end. `SPANVM_SHARED_SCRATCH` and `SPANVM_RESUME` were not tried.
+
 ## What went wrong
 
 A resume that found a folder missing made a new one for a spare node before it had read the shares. When it then refused the snapshot, the new folder had
@@ -55,7 +64,9 @@ the missing one's name, and the test could not put the old one back. The spare i
 At first any write to a node's copy of the disks spent its share. But a resume without a replica's folder fills a new copy at once, and so made its own snapshot stale. Now
 only a share that has a copy is spent in that way.
 
+The checker first damaged a share by whole blocks of 4 KiB, and gave up on that of a hub, which has no slabs and took 3,807 bytes. It now inverts one bit of any share.
+
 ## What is not done
 
 A guest without protection has no commits and keeps no checkpoints, so it cannot be suspended. The guest's date is not set forward. Nothing has been
-measured on separate servers, or with more than a few hundred megabytes of guest memory.
+measured on separate servers, or with more than a gigabyte of guest memory.

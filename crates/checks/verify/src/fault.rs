@@ -83,7 +83,7 @@ pub enum Kind {
     Suspend,
     /// The same, and its folder is gone meanwhile.
     SuspendAndWipe,
-    /// The same, and a byte changes in every block of its share.
+    /// The same, and one bit changes in its share.
     SuspendAndDamage,
     /// The same, and it is killed as it begins to write its share.
     LossInSuspend,

@@ -37,8 +37,8 @@ pub(super) fn suspend_and_resume(nemesis: &mut Nemesis, kind: Kind, victim: usiz
     match kind {
         Kind::SuspendAndWipe => nemesis.cluster.wipe(victim)?,
         Kind::SuspendAndDamage => {
-            let blocks = files::damage(&files::named(&nemesis.cluster.folder_of(victim), "share"), |_| true)?;
-            nemesis.cluster.did(format!("damage {blocks} blocks of the share of node{victim}"));
+            files::damage_middle(&files::named(&nemesis.cluster.folder_of(victim), "share"))?;
+            nemesis.cluster.did(format!("damage the share of node{victim}"));
         }
         _ => {}
     }

@@ -51,6 +51,18 @@ pub fn empty(files: &[PathBuf]) -> Result<()> {
     Ok(files.iter().try_for_each(|file| fs::write(file, b""))?)
 }
 
+/// Inverts one bit in the middle of each file, however short.
+pub fn damage_middle(files: &[PathBuf]) -> Result<()> {
+    ensure!(!files.is_empty(), "found no file to damage");
+    for file in files {
+        let (file, mut byte) = (File::options().read(true).write(true).open(file)?, [0]);
+        let middle = file.metadata()?.len() / 2;
+        file.read_exact_at(&mut byte, middle)?;
+        file.write_all_at(&[byte[0] ^ 1], middle)?;
+    }
+    Ok(())
+}
+
 /// Inverts the first byte of every block that is chosen and not all zeros, and returns how many there were.
 pub fn damage(files: &[PathBuf], is_chosen: impl Fn(&[u8]) -> bool) -> Result<usize> {
     let (mut damaged, mut block) = (0, [0; BLOCK_BYTES]);
