@@ -77,6 +77,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [credit](credit.md) | Writing a copy again without asking its home. |
 | [favourites](favourites.md) | Twenty vCPUs on three cores. |
 | [starvation](starvation.md) | Why the vCPU that takes the interrupts did no work. |
+| [stalls-in-repair](stalls-in-repair.md) | Why a guest stood still while parity was rebuilt and seeded. |
 | [profile](profile.md) | Making the time visible. |
 | [judging-an-assembly](judging-an-assembly.md) | Choosing reads, and deciding that contigs are right. |
 

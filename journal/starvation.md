@@ -60,10 +60,10 @@ always asked again before its handler had ended. Then no share of a core helps, 
 
 In that calmer run, vCPU 0 went from about 37% of another vCPU's work to about 60%. Three runs of `dd` to and from a disk and through the job's streams, on one node and on four, showed no cost beyond their noise.
 
-## Not cured
+## What was left
 
 With 16 busy vCPUs, round trips of 1 ms and a host loaded to two or three times its cores, `spanvm-verify` still saw stalls of 5 to 10 s in several runs. In most that we read, every vCPU was slow, and not vCPU 0 alone.
 A join is four planned views, each of which empties the caches, and commits take 0.2 to 0.6 s while parity is seeded. A record that is synced and confirmed over TCP waits for several commits in a row.
 
 Putting off the seeding for the first second of every planned view gave a shorter stall in six pairs of eight, with a mean of 3.8 s against 4.4, and still failed one. That was too little evidence for making every join and drain slower.
-Keeping the caches through a planned view is the thing to try.
+The planned views proved to be the smaller part: see [stalls in repair](stalls-in-repair.md).
