@@ -58,6 +58,8 @@ enum Faults {
     Mixed(usize),
     /// These, in this order, against random targets.
     Listed(&'static [Kind]),
+    /// So many of [`Kind::MIXED`], and then these.
+    MixedThen(usize, &'static [Kind]),
     /// These, in this order, against one role.
     Against(&'static str, &'static [Kind]),
     /// These, in this order, each against its own target.
@@ -181,7 +183,7 @@ pub const SCENARIOS: &[Scenario] = {
         .reaching(&["evictions", "line_requests", "line_write_backs", "runahead_instructions"]),
         scenario("spread-line-linux", Linux, spread(by_lines(SMALL_LINUX)), Listed(&[Kill, Silence, Drain]))
             .reaching(LINES_FOUGHT_OVER),
-        scenario("line-linux", Linux, by_lines(SMALL_LINUX), Listed(&[Kill, Isolate, Drain]))
+        scenario("line-linux", Linux, by_lines(SMALL_LINUX), MixedThen(3, &[Kill, Isolate, Drain]))
             .reaching(LINES_GATHERED),
         scenario(
             "suspend",
@@ -310,12 +312,13 @@ pub const SCENARIOS: &[Scenario] = {
             .reaching(LINES_FOUGHT_OVER),
         scenario("hot-line-litmus", HOT_LINE_LITMUS, spread(by_lines(PAIRS)), Mixed(4))
             .reaching(LINES_FOUGHT_OVER),
-        scenario("line-litmus", HOT_LITMUS, by_lines(PAIRS), Listed(&[Kill, Drain])).reaching(LINES_GATHERED),
+        scenario("line-litmus", HOT_LITMUS, by_lines(PAIRS), MixedThen(2, &[Kill, Drain]))
+            .reaching(LINES_GATHERED),
         scenario("spread-line-race", RACE, spread(by_lines(STRIPED)), Mixed(4)).reaching(LINES_FOUGHT_OVER),
-        scenario("line-race", RACE, by_lines(STRIPED), Listed(&[Kill, Drain])).reaching(LINES_GATHERED),
+        scenario("line-race", RACE, by_lines(STRIPED), MixedThen(2, &[Kill, Drain])).reaching(LINES_GATHERED),
         scenario("spread-line-counter", COUNTER, spread(by_lines(MIRRORED)), Mixed(4))
             .reaching(LINES_FOUGHT_OVER),
-        scenario("line-counter", COUNTER, by_lines(MIRRORED), Listed(&[Kill, Drain]))
+        scenario("line-counter", COUNTER, by_lines(MIRRORED), MixedThen(2, &[Kill, Drain]))
             .reaching(LINES_GATHERED),
         scenario(
             "spread-line-memory",
@@ -324,7 +327,8 @@ pub const SCENARIOS: &[Scenario] = {
             Listed(&[Kill, Wipe, Bounce, Silence]),
         )
         .reaching(LINES_FOUGHT_OVER),
-        scenario("line-memory", MEMORY, by_lines(STRIPED), Listed(&[Kill, Drain])).reaching(LINES_GATHERED),
+        scenario("line-memory", MEMORY, by_lines(STRIPED), MixedThen(2, &[Kill, Drain]))
+            .reaching(LINES_GATHERED),
         scenario("spread-line-shootdown", SHOOTDOWN, spread(by_lines(OVERCOMMITTED)), Listed(&[Kill, Drain]))
             .reaching(LINES_FOUGHT_OVER),
         scenario("race", RACE, STRIPED, Mixed(4)),
@@ -359,6 +363,9 @@ impl Scenario {
     pub fn plan(&self, random: &mut impl Rng) -> Vec<Fault> {
         let kinds: Vec<Kind> = match self.faults {
             Faults::Mixed(count) => Kind::MIXED.choose_multiple(random, count).copied().collect(),
+            Faults::MixedThen(count, kinds) => {
+                Kind::MIXED.choose_multiple(random, count).chain(kinds).copied().collect()
+            }
             Faults::Listed(kinds) | Faults::Against(_, kinds) => kinds.to_vec(),
             Faults::Aimed(faults) => faults.iter().map(|&(kind, _)| kind).collect(),
             Faults::EachNode => [Kill, Silence]
