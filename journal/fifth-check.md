@@ -56,7 +56,7 @@ first mend was not enough. With one core, vCPU 0 did nothing for 59 s while each
 
 The second mend ended that. But it leaves little slack: in these guests one synced record takes 1 to 3 s when nothing is wrong, and vCPU 0 is
 still the slowest. All four shapes failed with seed 12, when they ran side by side and took 60 s in place of 40, and the last failed on two cores.
-How much of that is the machine's load is not known. So these four scenarios are not in the default set yet, and nothing in them was made easier.
+How much of that is the machine's load is not known. Nothing in the four scenarios was made easier.
 
 One more run of the first shape kept every promise and failed `Reach`, because both kills met vCPUs that were spread. A scenario that must reach
 `gathered` now waits for that before each fault.

@@ -84,6 +84,8 @@ const LINUX_WITH_HUB: Shape = Shape { cores: Some(2), ..shape(8, 8, "256M", "56M
 /// With its copies compressed, a table that is counted in seconds would nearly fit.
 const SHORT_OF_PAGES: Shape =
     Shape { lines: Some("adaptive"), without: Some("compression"), ..LINUX_WITH_HUB };
+/// Links so slow that the vCPUs are gathered, on a node that has a core for every fourth.
+const STARVED: Shape = Shape { cores: Some(2), round_trip_us: Some(1000), ..shape(5, 8, "2G", "1G") };
 /// Slow links draw each step of a failover out, so that `status` is sure to be asked during it.
 const MONITORED: Shape = Shape { is_monitored: true, round_trip_us: Some(10_000), ..STRIPED };
 /// The guest is larger than all of its nodes' RAM.
@@ -168,6 +170,7 @@ pub const SCENARIOS: &[Scenario] = {
             ]),
         scenario("overflowing", OverflowingLinux, LINUX_WITH_HUB, Against("hub", &[Bounce, Silence, Bounce]))
             .reaching(&["hub", "evictions", "credited_writes", "gatherings"]),
+        scenario("starvation", BusyLinux, STARVED, Against("devices", &[Kill, Kill])).reaching(&["gathered"]),
         scenario(
             "hung-replica",
             Linux,
@@ -202,6 +205,24 @@ pub const SCENARIOS: &[Scenario] = {
             Toy("test=memory rounds=1 bytes=6M"),
             SPILLING,
             Listed(&[Suspend, SuspendAndWipe]),
+        ),
+        scenario(
+            "starved-one-core",
+            BusyLinux,
+            Shape { cores: Some(1), ..STARVED },
+            Against("devices", &[Kill, Kill]),
+        ),
+        scenario(
+            "starved-crowd",
+            BusyLinux,
+            Shape { cpus: 16, ..STARVED },
+            Against("devices", &[Kill, Kill]),
+        ),
+        scenario(
+            "starved-four-cores",
+            BusyLinux,
+            Shape { cpus: 16, cores: Some(4), ..STARVED },
+            Against("devices", &[Kill, Kill]),
         ),
         scenario("linux", Linux, SMALL_LINUX, Mixed(8)),
         scenario(
