@@ -75,6 +75,6 @@ failure, and threads that share a lock around their output are an ordinary progr
   checker, one of which had met no fault. Its proxies started two threads for each connection, and each start or end changes the process's mappings. Stalled lanes were dialed anew, which made it worse. With threads
   that are used again, the same seed and eight runs at once, a reset cost 0.18 s at worst, with 47% stolen. We had first suspected the transport, and then the client.
 - **`hot-litmus` paused 8 to 11 s after a loss on slow links.** The loss had parted one pair, gathering was forbidden, and the other pairs waited for it at a barrier while it did 25 steps. They had no work to show. Our first cure
-  was to keep slow links out of the scenario. A second reader found that weaker, so it was undone: a team that is done now plays on until all are, under the same faults and limits.
+  was to keep slow links out of the scenario. A separate review found that weaker, so it was undone: a team that is done now plays on until all are, under the same faults and limits.
 
 Linux with `SPANVM_NO_GATHER=1` on slow links does break the limit, with no loss at all. `--spread` still shows that.
