@@ -20,6 +20,10 @@ Both were judged by argument. Only the second was built, and neither has been ti
 The price is that each write waits for a commit, so a guest that writes one block and waits pays an epoch for it. Depth
 is what hides this: the ring has 256 entries with indirect descriptors, and 8 MiB may be pending.
 
+**Such waits come in chains.** While a guest writes much memory, its epochs last a second. A record that comes by TCP, is synced and is confirmed waits for several commits in a row, and
+`spanvm-verify` once saw that take 5.5 s with no fault at all. So an epoch for which a disk request or a network frame waits now lasts at most 250 ms. One for which only stdout waits still
+takes its second, since nothing follows from that, and cuts are dear.
+
 ## The rules that follow
 
 - A request stays in the board, and so in the checkpoint, until it is done. After a rollback all pending requests are

@@ -17,6 +17,8 @@ const LONGEST_AWAITED_EPOCH: Duration = Duration::from_millis(150);
 const EPOCH_PER_WRITTEN_PAGE: Duration = Duration::from_micros(70);
 /// But the first output of a view ends a pause, and seeds go out by the epoch. So a young view has short epochs.
 const LEAST_EPOCHS_IN_VIEW_AGE: u32 = 8;
+/// And a record that comes by TCP and is synced waits for five or six commits in a row.
+const LONGEST_EPOCH_IN_EXCHANGE: Duration = Duration::from_millis(250);
 const SLOW_STAGING: Duration = Duration::from_millis(500);
 /// Up to this, a limit that is used still creeps up. Or else a few commits that were slow for another reason, as in
 /// a rebuild, would hold it down for good.
@@ -32,6 +34,8 @@ pub enum Awaited {
     No,
     /// Output or protection does, while the guest runs on.
     InPassing,
+    /// A disk request or a network frame does, and the next will follow its answer.
+    InExchange,
     /// The guest has stopped for a planned view, so a longer epoch would save nothing.
     AtStandstill,
 }
@@ -81,11 +85,13 @@ impl Pace {
     /// When the running epoch should end.
     pub fn cut_due_at(&self, is_nearly_full: bool, awaited: Awaited) -> Duration {
         let young_epoch = self.cut_at.saturating_sub(self.began_at) / LEAST_EPOCHS_IN_VIEW_AGE;
+        let in_passing = self.awaited_epoch.max(self.busy_epoch.min(young_epoch));
         self.cut_at
             + match awaited {
                 _ if is_nearly_full => Duration::ZERO,
                 Awaited::AtStandstill => SHORTEST_AWAITED_EPOCH,
-                Awaited::InPassing => self.awaited_epoch.max(self.busy_epoch.min(young_epoch)),
+                Awaited::InExchange => in_passing.min(LONGEST_EPOCH_IN_EXCHANGE),
+                Awaited::InPassing => in_passing,
                 Awaited::No => LONGEST_EPOCH,
             }
     }

@@ -57,6 +57,11 @@ fn output_waits_for_a_busy_epoch_only_in_an_old_view() {
 }
 
 #[test]
+fn six_exchanges_in_a_row_take_well_under_five_seconds_however_much_is_written() {
+    assert!(6 * busy_epoch(Duration::from_secs(60), Awaited::InExchange) < Duration::from_secs(2));
+}
+
+#[test]
 fn guest_that_has_stopped_for_a_view_does_not_wait_out_its_epoch() {
     assert!(busy_epoch(Duration::from_secs(60), Awaited::AtStandstill) < Duration::from_millis(10));
 }

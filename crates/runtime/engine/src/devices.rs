@@ -33,7 +33,9 @@ pub(crate) struct Devices {
     pins: Mutex<Vec<PageNumber>>,
     /// Whether the world waits for something that the running epoch has done.
     output_waits: AtomicBool,
-    /// Whether that is the guest's end, so that a longer epoch would gain nothing.
+    /// Whether that is a disk request or a network frame, to which the guest will get an answer.
+    exchange_waits: AtomicBool,
+    /// Whether it is the guest's end, so that a longer epoch would gain nothing.
     halt_waits: AtomicBool,
 }
 
@@ -50,12 +52,23 @@ impl Devices {
     pub fn new(board: Board) -> Self {
         let state =
             State { released: board.mark(), at_cut: board.mark(), board, next_disk_request: 0, alarm: None };
-        let (is_scheduled, pins, output_waits, halt_waits) = Default::default();
-        Self { state: Mutex::new(Level::Board, state), is_scheduled, pins, output_waits, halt_waits }
+        let (is_scheduled, pins, output_waits, exchange_waits, halt_waits) = Default::default();
+        Self {
+            state: Mutex::new(Level::Board, state),
+            is_scheduled,
+            pins,
+            output_waits,
+            exchange_waits,
+            halt_waits,
+        }
     }
 
     pub fn output_waits(&self) -> bool {
         self.output_waits.load(SeqCst)
+    }
+
+    pub fn exchange_waits(&self) -> bool {
+        self.exchange_waits.load(SeqCst)
     }
 
     pub fn halt_waits(&self) -> bool {
@@ -120,7 +133,7 @@ impl Devices {
 
     /// The board as this epoch leaves it.
     pub fn cut(&mut self) -> Board {
-        (*self.output_waits.get_mut(), *self.halt_waits.get_mut()) = (false, false);
+        (self.output_waits, self.exchange_waits, self.halt_waits) = Default::default();
         let state = self.state.get_mut();
         state.at_cut = state.board.mark();
         state.board.clone()
@@ -147,8 +160,13 @@ impl Devices {
             state.released = mark;
             host.wake_clients();
         } else if node.is_protected() && mark != state.at_cut {
-            let has_just_halted = mark.halted && !state.at_cut.halted && !self.halt_waits.swap(true, SeqCst);
-            if !self.output_waits.swap(true, SeqCst) || has_just_halted {
+            let before = &state.at_cut;
+            let is_exchange = mark.frames != before.frames || mark.disk_requests != before.disk_requests;
+            let raise = |flag: &AtomicBool, is_so: bool| is_so && !flag.swap(true, SeqCst);
+            if raise(&self.output_waits, true)
+                | raise(&self.exchange_waits, is_exchange)
+                | raise(&self.halt_waits, mark.halted && !before.halted)
+            {
                 node.cx.alarm.ring_now();
             }
         }

@@ -61,6 +61,7 @@ pub(crate) enum Effect {
 pub(crate) struct Demands {
     pub is_quiescing: bool,
     pub output_waits: bool,
+    pub exchange_waits: bool,
     pub halt_waits: bool,
     pub is_nearly_full: bool,
 }
@@ -180,10 +181,11 @@ impl Checkpoints {
         } else if node.is_move_due() || demands.halt_waits {
             return Some(Duration::ZERO);
         }
-        let awaited = match (demands.is_quiescing, demands.output_waits || !state.is_whole) {
-            (true, _) => Awaited::AtStandstill,
-            (false, true) => Awaited::InPassing,
-            (false, false) => Awaited::No,
+        let awaited = match demands {
+            Demands { is_quiescing: true, .. } => Awaited::AtStandstill,
+            Demands { exchange_waits: true, .. } => Awaited::InExchange,
+            _ if demands.output_waits || !state.is_whole => Awaited::InPassing,
+            _ => Awaited::No,
         };
         let paced = node.is_protected().then(|| state.pace.cut_due_at(demands.is_nearly_full, awaited));
         let window = Duration::from_nanos(WINDOW_TICKS * GuestTime::NANOS_PER_TICK);

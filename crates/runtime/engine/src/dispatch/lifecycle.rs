@@ -245,6 +245,7 @@ impl Dispatcher {
         let demands = Demands {
             is_quiescing: self.is_quiescing(),
             output_waits: self.devices.as_ref().is_some_and(Devices::output_waits),
+            exchange_waits: self.devices.as_ref().is_some_and(Devices::exchange_waits),
             halt_waits: self.devices.as_ref().is_some_and(Devices::halt_waits),
             is_nearly_full: self.memory.is_nearly_full(&self.node),
         };
