@@ -18,9 +18,9 @@ use std::time::Duration;
 use spanvm_units::GuestTime;
 
 use crate::Tally;
+use crate::timesheet::LONGEST_STALL_TICKS;
 
 const GRACE_FROM_VIEWS: Duration = Duration::from_secs(3);
-const LONGEST_STALL_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 5;
 const LENGTH_TICKS: u64 = GuestTime::TICKS_PER_SECOND;
 
 /// What a node puts off for the guest's sake, and until which host time.

@@ -238,9 +238,10 @@ impl Policy {
         let Miss { page, cpu, .. } = miss;
         let (retired, repeats) = history.misses_at;
         history.misses_at = (cpu.retired, if retired == cpu.retired { repeats.saturating_add(1) } else { 1 });
-        // On a slow link a line takes as long as its page, which would serve the next misses too.
+        // Only pages are pinned, and served in turn. And on a slow link a line takes as long as its page.
         let may_rent = history.misses_at.1 <= MOST_LINE_MISSES
             && !history.is_boosted(cpu)
+            && !history.timesheet.is_stalled()
             && !self.working_set.is_link_slow();
         if let Some(line) = miss.line.filter(|_| may_rent) {
             self.grains.on_miss(page);

@@ -10,6 +10,8 @@ use crate::steering::Tally;
 const SHEET_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 1000;
 /// A vCPU that waits longer than this for each instruction falls behind. That is a thousandth of its usual speed.
 const SLOWEST_INSTRUCTION_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 250_000;
+/// One that has fallen so far behind is *stalled*.
+pub(crate) const LONGEST_STALL_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 5;
 
 /// What a vCPU does between two slices.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,6 +39,10 @@ pub(crate) struct Timesheet {
 }
 
 impl Timesheet {
+    pub fn is_stalled(&self) -> bool {
+        self.stall >= LONGEST_STALL_TICKS
+    }
+
     /// Notes the wait that a slice ended, and returns how much of it was for a contested page.
     pub fn begin_slice(&mut self, now: GuestTime) -> u64 {
         let waited = self.advance(now);
