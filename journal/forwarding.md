@@ -21,6 +21,12 @@ These came from its source, before any test failed.
 The host's socket is set to reset on close until the guest has closed its direction. A client that stops, or is killed, cannot make
 a truncated stream look whole.
 
+## Frames that a view loses
+
+`spanvm-verify` once saw a connection silent for 5.2 s, while the vCPUs had paused for less than two. A record had been sent just as a node joined, and the guest first saw it five seconds later.
+A join is four views, and a failover followed. Each view ends the client's session, and we infer that each attempt to send the record met one, and doubled the wait for the next.
+So a new session now begins by repeating the last 128 frames. TCP ignores those that it has had.
+
 ## Figures
 
 The tests use a second smoltcp as the guest. To check against a real stack, we joined the gateway by a TAP device to the host's Linux

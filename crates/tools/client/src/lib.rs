@@ -22,6 +22,7 @@ mod ending;
 mod error;
 mod fanout;
 mod follower;
+mod frames;
 mod kernel_log;
 mod keys;
 mod launch;

@@ -3,7 +3,6 @@
 //! The caller reads, and a thread writes. Each session starts afresh: it sends input from what that node's
 //! board has accepted, which after a rollback is less than the last session sent, and acknowledges again.
 
-use std::collections::VecDeque;
 use std::net::{Shutdown, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,20 +18,19 @@ use spanvm_transport::{ClientReader, ClientWriter, Keys};
 use spanvm_units::ViewId;
 
 use crate::Error;
+use crate::frames::Frames;
 use crate::notice::{Notice, Notifier};
 use crate::snapshot::Traffic;
 use crate::streams::Streams;
 
 const PIECE_BYTES: usize = 128 << 10;
-/// Beyond this, frames are dropped, as a switch would drop them.
-const MAX_WAITING_FRAMES: usize = 4096;
 
 /// Everything that is on its way to the guest. It outlives sessions.
 #[derive(Clone)]
 pub(crate) struct Outbound {
     pub streams: Arc<Streams>,
     pub traffic: Arc<Traffic>,
-    frames: Arc<Mutex<VecDeque<Vec<u8>>>>,
+    frames: Arc<Mutex<Frames>>,
     notifier: Notifier,
 }
 
@@ -56,6 +54,7 @@ struct Writer {
     outbound: Outbound,
     sent: Offsets,
     acknowledged: Offsets,
+    next_frame: usize,
     buffer: Vec<u8>,
 }
 
@@ -65,11 +64,8 @@ impl Outbound {
     }
 
     pub fn send_frame(&self, frame: Vec<u8>) {
-        let mut frames = self.frames.lock();
-        if frames.len() < MAX_WAITING_FRAMES {
-            frames.push_back(frame);
-            self.streams.bell.ring();
-        }
+        self.frames.lock().push(frame);
+        self.streams.bell.ring();
     }
 }
 
@@ -90,9 +86,17 @@ impl Session {
         writer.socket().set_write_timeout(None).map_err(WireError::from)?;
         let session = Self { reader, shared: Arc::default(), outbound: outbound.clone() };
         let (shared, outbound) = (session.shared.clone(), outbound.clone());
-        let (sent, acknowledged) = Default::default();
-        let writer =
-            Writer { writer, view, shared, outbound, sent, acknowledged, buffer: vec![0; PIECE_BYTES] };
+        let (sent, acknowledged, next_frame) = Default::default();
+        let writer = Writer {
+            writer,
+            view,
+            shared,
+            outbound,
+            sent,
+            acknowledged,
+            next_frame,
+            buffer: vec![0; PIECE_BYTES],
+        };
         thread::spawn(move || writer.run());
         Ok(session)
     }
@@ -135,7 +139,8 @@ impl Writer {
 
     /// A turn for each kind of traffic, so that a large input starves none of the rest.
     fn next_batch(&mut self) -> Result<Vec<Upstream>, Error> {
-        let mut batch: Vec<_> = self.outbound.frames.lock().drain(..).map(Upstream::Frame).collect();
+        let frames = self.outbound.frames.lock().take(&mut self.next_frame);
+        let mut batch: Vec<_> = frames.into_iter().map(Upstream::Frame).collect();
         let settled = self.outbound.streams.settled();
         if std::mem::replace(&mut self.acknowledged, settled) != settled {
             batch.push(Upstream::Acknowledge(settled));
