@@ -13,7 +13,7 @@ During the repair it got through about 10 misses and under 0.1 million instructi
 
 | What the logs showed | Cause | Cure |
 |---|---|---|
-| A device access took up to 90 ms while seeds were going out. | `--add-round-trip` held the frames of all lanes in one queue, and delivered them in the order of arrival. A miss thus waited behind thousands of seeds, which no real wire makes it do. Each look at the queue also walked it, under a lock. | Each lane has a queue, and they are served as sockets are. No frame is held for less time than before. |
+| A device access took up to 90 ms while seeds were going out. | `--add-round-trip` held the frames of all lanes in one queue, and delivered them in the order of arrival. A miss thus waited behind thousands of seeds, where a real wire would have shared itself between the lanes. The new queues have no limit on bandwidth, so they flatter a narrow link. Each look at the queue also walked it, under a lock. | Each lane has a queue, and they are served as sockets are. No frame is held for less time than before. |
 | With that mended, the guest still ran at a tenth of its speed or less. | The quota of seeds grows until a commit takes 350 ms, and the next epoch is cut at once. So repair never pauses, and nothing asked what that left for the guest. | When a vCPU is *stalled*, all nodes pause the repair for a second, and halve the quota. The planned view that follows waits a second too. |
 | A stall of 5.7 s before any fault, with the vCPUs spread. | Steering keeps whichever placement retires more instructions. The busy loops of some vCPUs won the trial, while vCPU 0 retired 100,000 a second. Trials also ran in mid-repair, where a move takes seconds. | A vCPU that is stalled by contested pages gathers them, for 10 s or more. Spreading is not tried during a repair, or for 3 s after it. |
 | Each join moved the vCPUs to the new node, away from the devices. | An empty node has the most room. But each interrupt is then a dozen round trips. | On a slow link the devices' node is preferred, unless another has more cores or twice the room. |

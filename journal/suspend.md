@@ -66,6 +66,8 @@ only a share that has a copy is spent in that way.
 
 The checker first damaged a share by whole blocks of 4 KiB, and gave up on that of a hub, which has no slabs and took 3,807 bytes. It now inverts one bit of any share.
 
+The test that kills a node in the middle of a resume once hung, because it had aimed at a node that was already dead. It now picks a living member.
+
 ## What is not done
 
 A guest without protection has no commits and keeps no checkpoints, so it cannot be suspended. The guest's date is not set forward. Nothing has been

@@ -224,6 +224,7 @@ pub const SCENARIOS: &[Scenario] = {
             Shape { cpus: 16, cores: Some(4), ..STARVED },
             Against("devices", &[Kill, Kill]),
         ),
+        scenario("starved-narrow", BusyLinux, STARVED, Against("devices", &[SlowLoss, SlowLoss])),
         scenario("linux", Linux, SMALL_LINUX, Mixed(8)),
         scenario(
             "connection",

@@ -368,7 +368,7 @@ fn crash_in_resume(victim: Victim) {
     let mut guest = Guest::start_quiet(&sandbox);
     for stage in ["a node has started", "the disks are adopted", "the view is on record", "the guest runs"] {
         let member = pid(&protected_on(&sandbox, 4)[0]);
-        let folder = (0..).find(|&folder| node_in(&sandbox, folder) == Some(member)).unwrap();
+        let folder = (0..64).find(|&folder| node_in(&sandbox, folder) == Some(member)).unwrap();
         guest.suspend();
         let node = || node_in(&sandbox, folder);
         let seals = || files(&sandbox.path("state"), "seal.json").len();

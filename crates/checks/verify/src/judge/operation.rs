@@ -23,11 +23,14 @@ pub fn everything_comes_back(evidence: &Evidence) -> Ruling {
 
 /// The client carries forwarded connections, so they may end with it.
 pub fn connections_outlive_nodes(evidence: &Evidence) -> Ruling {
-    let mut may_end = false;
+    let (mut may_end, mut is_suspension) = (false, false);
     for entry in evidence.entries {
         match entry.event {
-            Event::Fault(fault) if fault.kind.suspends() => may_end = true,
-            Event::Fault(fault) => may_end = matches!(fault.kind, Kind::KillClient | Kind::OldClient),
+            Event::Fault(fault) => {
+                is_suspension = fault.kind.suspends();
+                may_end = is_suspension || matches!(fault.kind, Kind::KillClient | Kind::OldClient);
+            }
+            Event::Healing if is_suspension => may_end = false,
             Event::Disconnected(_) if !may_end => return Err(entry.to_string()),
             _ => {}
         }
@@ -59,9 +62,13 @@ pub fn the_operator_is_told(evidence: &Evidence) -> Ruling {
     for episode in episodes(evidence).filter(|episode| !was_abandoned(episode)) {
         let kind = episode.fault.kind;
         let freezes = kind.outcome() == Outcome::Freezes;
-        let word = if kind == Kind::FullDisk { "disk" } else { "" };
+        let word = match kind {
+            Kind::FullDisk => "disk",
+            Kind::SuspendAndDamage => "goes on without it",
+            _ => "",
+        };
         let tells = |entry: &Entry| matches!(&entry.event, Event::Notice(text) if text.starts_with("spanvm: ") && text.contains(word));
-        if (freezes || kind.loses_a_node() || kind == Kind::FullDisk) && !episode.after.iter().any(tells) {
+        if (freezes || kind.loses_a_node() || !word.is_empty()) && !episode.after.iter().any(tells) {
             return Err(format!("the client said nothing of {episode}"));
         }
         if let Some(status) = statuses(episode.unhealed()).next_back()

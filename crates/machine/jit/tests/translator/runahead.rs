@@ -115,11 +115,7 @@ fn translated_and_interpreted_passes_agree() {
                 let mut theirs = pass(ours.instructions());
                 assert!(spanvm_cpu::run_ahead(&mut theirs, tlb, &mut Watched(ram), u64::MAX, &NEVER));
                 // An SC that fails has asked for its line only in translated code.
-                let page = |want: &Want| match *want {
-                    Want::Line(line, _) => line.page(),
-                    Want::Page(page, _) => page,
-                };
-                let is_wanted = |want| wanted.iter().any(|ours| page(ours) == page(&want));
+                let is_wanted = |want| wanted.contains(&want);
                 let agree = ours.hart() == theirs.hart() && theirs.take_wanted().into_iter().all(is_wanted);
                 passes.set(passes.get() + 1);
                 differences.set(differences.get() + u64::from(!agree));

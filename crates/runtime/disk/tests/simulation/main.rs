@@ -16,7 +16,8 @@ use rand::seq::IndexedRandom;
 const FAULTS: [Fault; 4] = [Fault::Full, Fault::Full, Fault::Unreadable, Fault::LosesWrites];
 /// These reach a rare state: the only seeded replica fails when one of two fills has been sealed. Any new message moves
 /// it to other seeds. They are those that get stuck if `can_spare` counts each copy as soon as it is sealed.
-const RARE_SEEDS: [u64; 2] = [5593, 10_774];
+/// The first did so once.
+const RARE_SEEDS: [u64; 3] = [4104, 5593, 10_774];
 const STEPS_TO_SETTLE: u32 = 200_000;
 
 /// Runs a guest through trouble on each seed, and hands over the cluster at a random moment.
