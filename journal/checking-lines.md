@@ -37,5 +37,8 @@ the CPU from the counter. Now each miss of a program on a gathered vCPU counts a
 | 90th percentile | 0.89 s, 0.96 s | 0.32 s, 0.45 s |
 | Longest | 3.57 s, 3.62 s | 2.23 s, 2.86 s |
 
+The gathered scenarios first left out slow links. A separate review found that weaker, and with them `line-linux` failed four seeds of seven on a loaded machine. They are back, and
+[a miss on a slow link now takes its page](lines.md#line-or-page). Two more failures on quiet machines turned out not to be about lines: [a chain of long epochs](disk-completion.md), and [frames lost at views](forwarding.md#frames-that-a-view-loses).
+
 **What is left.** `spread-line-linux` failed once, with a pause of 5.7 s, when the machine's load was 155. Its audit shows steady progress. Spread Linux is slow on lines that it should have bought, and has little slack.
 `line-linux` failed once too, with a stall of 5.3 s at a load of 110. Nine views came within three seconds, and each began with no lines: a new view requests the busiest pages of the last, but not its lines.

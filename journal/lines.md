@@ -29,6 +29,9 @@ A table that is used evenly never pays that much for one page. Stacks, hot words
 - **That a blocking miss is worth one line.** A page that was read in order blocked twelve times before it was bought. It now blocks twice, or six times while lines are in heavy use.
 - **That the cache could be half full.** Sets of eight ways overflowed, and each overflow waits for a grace period. At a quarter full, abyss went from 740,000 lines a second to 1,040,000.
 
+Two kinds of miss always take the page, since `spanvm-verify` found stalls of 5 to 6 s without these rules: one on a slow link, where a line takes as long as its page, and one of a vCPU that has fallen a fifth of
+a second behind, since only pages are pinned and served in turn.
+
 ## Measured
 
 These are **single runs, most of them cut short, and none on a quiet machine of the benchmark's shape.** They show where the time goes, and are not benchmark results. Ten protected nodes ran 20 gathered vCPUs on three cores.
@@ -42,8 +45,18 @@ Machine A has 32 cores, which other work had loaded two or three times over. Mac
 | abyss, loading its filter | A | 1,050,000 to 1,100,000 | 280 to 325 | about 2,900 over the whole job |
 | k-mer counter, on earlier code | A, B | 310,000 to 330,000 | about 30 | 17 times as fast |
 
-idba blocks 30 to 45 times in a million instructions, and the rate of lines is in the study's range, so those two of its signs are met. **The third, idba in about 390 s, is not.** On B it had done 320 of its 400 billion
-instructions after 692 s, where one ideal node takes 206 s for all. No run on *E. coli* has been taken to its end.
+idba blocks 30 to 45 times in a million instructions, and the rate of lines is in the study's range, so those two of its signs are met. **The third, idba in about 390 s, is not.** On B it had done 320 billion
+instructions after 692 s, where one ideal node takes 206 s for the whole job.
+
+**From start to end, lines have gained nothing yet.** Two clusters ran idba on *E. coli* side by side on A, unpinned, in guests of 768 MiB, while the load fell from about 45 to 10. Both gave right contigs.
+
+| Seconds, to the nearest 30 but for the sum | Counting | Building the table | The rest | In all | MiB beyond the cap |
+|---|---|---|---|---|---|
+| Pages, compressed | 90 | 510 | 150 | 740 | 152 |
+| Lines and deep runahead | 90 | 360 | 270 | 734 | 254 |
+
+That is about 5.6 times the 130 s that QEMU took on another day, and the bar is 3. Lines win the phase that they were made for. They lose the last phases, whose data would fit if it were compressed:
+once lines are in heavy use compression is off, and nothing tries it again. An earlier run took 829 s, because a mistake in steering cut its epochs to a tenth of a second.
 
 The gathered node's three cores are the limit. A profile of them in idba's table phase gave 27% to translated code, real and speculative, 9% to the host's kernel and 7% to copying. Another 21% went to runahead's
 slow path: translating addresses, and searching the line cache. abyss is also limited by two or three homes, since its filter lies in few slabs.
@@ -69,4 +82,5 @@ to one trial of spreading. So the nodes make no such trial while lines are in he
 - **Memory.** The line cache, the line directory and the table of rents are outside the pool and the forecast. The gathered node was 130 to 290 MiB beyond its cap, and the bar is 160.
 - **Undo of lines is not reserved.** A home stops granting lines when its room is used up, but must take back all that are out.
 - **Lines escape the pacing of epochs.** A cut may write back the whole cache, and it scans every tag while the guest is stopped. At the largest cache that could take seconds.
+- **A way back to compression,** when a later phase fits.
 - **Runahead's cost for each miss,** and its rent.
