@@ -65,6 +65,7 @@ At first any write to a node's copy of the disks spent its share. But a resume w
 only a share that has a copy is spent in that way.
 
 The checker first damaged a share by whole blocks of 4 KiB, and gave up on that of a hub, which has no slabs and took 3,807 bytes. It now inverts one bit of any share.
+A separate review noted that nothing checked whether that was noticed. It was, but a share whose head was damaged was dropped with no word to the operator. `resume` now always says why.
 
 The test that kills a node in the middle of a resume once hung, because it had aimed at a node that was already dead. It now picks a living member.
 

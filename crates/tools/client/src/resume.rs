@@ -99,7 +99,8 @@ fn restore(state: &StateFolder, run: &Run, nodes: &mut LocalNodes, snapshot: &Sn
         }
     }
     let (held, lost) = (Arc::new(held), snapshot.lost_member(&useless)?);
-    useless.iter().for_each(|(_, reason)| say(format_args!("{reason}; the guest goes on without it")));
+    lost.iter().for_each(|(_, reason)| say(format_args!("{reason}; the guest goes on without it")));
+    let lost = lost.map(|(node, _)| node);
     let view = view_after_suspension(held.clone(), lost).expect("the guest can do without that member");
     state.save_roster(&Roster::from(&*view))?;
     state.save_run(&Run { stage: Stage::Started, ..run.clone() })?;

@@ -87,15 +87,17 @@ impl Snapshot {
         snapshot.lost_member(&[]).map(|_| snapshot)
     }
 
-    /// The member that the guest must do without, if these shares have proved useless, each for a reason.
-    pub fn lost_member(&self, useless: &[(NodeId, String)]) -> Result<Option<NodeId>, Error> {
+    /// The member that the guest must do without and why, if these shares have proved useless, each for a reason.
+    pub fn lost_member(&self, useless: &[(NodeId, String)]) -> Result<Option<(NodeId, String)>, Error> {
         let members = self.held.members.iter();
         let missing = members.filter(|member| self.shares.iter().all(|&(node, _)| node != member.id));
         let missing =
             missing.map(|it| (it.id, format!("no share was found of the node that was at {}", it.address)));
         match &Vec::from_iter(missing.chain(useless.iter().cloned()))[..] {
             [] => Ok(None),
-            &[(node, _)] if view_after_suspension(self.held.clone(), Some(node)).is_some() => Ok(Some(node)),
+            [lost] if view_after_suspension(self.held.clone(), Some(lost.0)).is_some() => {
+                Ok(Some(lost.clone()))
+            }
             lost => Err(Error::BrokenSnapshot(lost.iter().map(|(_, reason)| reason.clone()).collect())),
         }
     }
