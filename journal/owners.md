@@ -31,7 +31,7 @@ The simulator has one thread, so this says nothing about races, which have [chec
 A plain miss can be followed through ten files, which [architecture.md](../docs/architecture.md#one-miss) lists. That leaves out the leaves that it
 only calls, such as the vCPU's slot and the encoding of messages.
 
-**Is it slower?** The assemblers show no slowdown, but the runs are too noisy to rule out one of a tenth. For a single miss or interrupt, the question is open.
+**Is it slower?** The assemblers show no slowdown, but the runs are too noisy to rule out one of a tenth. A single miss or interrupt may be about a tenth slower: see the second table.
 
 We timed `b996f86`, just before the change, and `7b67dab`, just after it, turn about, three times each. The machine was a virtual one with 32 AMD EPYC cores, which ran nothing
 else, but its host had other tenants. Each round began with `spanvm-bench fault --figure read,interrupt --runs 3 --seed 1`, whose medians are below. Then each assembler ran once,
@@ -56,6 +56,32 @@ to `spanvm run` ourselves, with [the baseline's](baseline.md) sizes of memory, a
   slower in the new code's first two rounds, so we suspect the host. We have not shown it.
 - **The third round was quiet for both.** There the new code took 11% less for idba, 1% less for abyss and 10% more for minia. A read took 0.4 µs longer, and an interrupt 1.0 µs. That is one pair of runs.
 - All 17 finished assemblies passed `spanvm-bench check`, with the same share of the genome before and after. All six of abyss's also held 31 31-mers that are not in the genome. None was compared with QEMU's.
+
+**We timed the same two commits again,** on a machine of the same kind, turn about, and this time with QEMU. Each round ran `spanvm-bench fault --figure read,interrupt --runs 5 --seed 1`, and then
+`spanvm-bench assemble --short --runs 1 --seed 1`, with `--figure vs-qemu` for idba and abyss and `--figure protection` for minia. We allowed a round 335 s, which was too little: five of the six were stopped in minia's part.
+
+| | Before, run by run | After, run by run | Before: median | After: median |
+|---|---|---|---|---|
+| idba, s | 12.2, 12.0, 16.0 | 17.7, 12.5, 14.8 | 12.2 | **14.8** |
+| QEMU for it, s | 15.6, 16.7, 21.4 | 21.1, 16.0, 18.3 | 16.7 | 18.3 |
+| abyss, s | 30.8, 21.7, 32.2 | 29.4, 20.5, 36.5 | 30.8 | 29.4 |
+| QEMU for it, s | 22.7, 17.2, 26.1 | 21.9, 16.4, 25.4 | 22.7 | 21.9 |
+| minia, s | 36.3, 27.0, 33.7 | 24.9, 26.6, not reached | 33.7 | |
+| minia unprotected, s | stopped, 23.7, 26.9 | 23.6, 24.2, not reached | | |
+| A page read, µs | 27.5, 27.5, 27.5 | 41.9, 27.5, 31.1 | 27.5 | **31.1** |
+| Its 99th percentile, µs | 75.1, 75.1, 73.5 | 113.5, 87.1, 93.5 | 75.1 | **93.5** |
+| Bare TCP for it, µs | 15.1, 14.4, 14.8 | 16.7, 15.9, 15.4 | 14.8 | 15.9 |
+| An interrupt, µs | 22.1, 22.1, 21.7 | 25.9, 24.3, 22.5 | 22.1 | **24.3** |
+| Its 99th percentile, µs | 52.7, 50.7, 51.9 | 79.1, 67.9, 60.7 | 51.9 | **67.9** |
+| Bare TCP for it, µs | 13.9, 9.6, 13.7 | 13.3, 13.5, 13.7 | 13.7 | 13.5 |
+| The cores' wait for the host, s | 328.1, 1.5, 44.6 | 77.6, 10.8, 454.0 | | |
+
+- **The assemblers again show no slowdown beyond the noise.** idba's median is 21% worse, but within the old code's range. In the second round, the quietest, the new code took 4% more for idba, 6% less for abyss and 1% less for minia.
+- **A read and an interrupt may well be slower.** Their medians are 13% and 10% worse, and outside the old code's range. The interrupt and both 99th percentiles were worse in all three rounds. Bare TCP was 7% slower for the read
+  and no slower for the interrupt, so we can no longer put it all down to the host.
+- idba's and abyss's 31-mers were exactly QEMU's in all six runs. So **QEMU's abyss holds the same 31 31-mers that are not in the genome,** and they are not spanvm's doing.
+- minia's contigs held 99.92% of the genome and nothing else. In the four rounds that got so far, two for each commit, they were 152 31-mers from QEMU's first run: 76 more and 76 fewer, all in the genome.
+  Only once was there time for a second run of QEMU, with the old code. It differed from the first by 152 too, and agreed exactly with spanvm. For the new code that comparison was never finished.
 
 **The words changed too.** The engine had some sixty words of its own, such as seat, attic and usher, and four of them meant more than one thing. A reader could not
 look any of them up. [The index](README.md#old-words) has the old ones beside the field's.
