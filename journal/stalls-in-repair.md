@@ -55,3 +55,12 @@ and a miss took tens of milliseconds. A new view's prefetch of written pages als
 
 **Wrong guesses.** That a working set could be dropped 2 s after it was handed over: it then ran out while a loss was being noticed, and that view had none, and paused for 5.3 s. That each node could time its pauses by its own
 clock: they drifted apart, and some node was always seeding. They are now counted in the tallies.
+
+## Old and new on two cores
+
+Each of the five starvation scenarios ran once with seed 2, with all its nodes held to two cores of an otherwise quiet machine. With 32 cores, `96c488d` passes them all.
+
+| Longest stall, s | `starvation` | `starved-one-core` | `starved-crowd` | `starved-four-cores` | `starved-narrow` |
+|---|---|---|---|---|---|
+| `96c488d` | **5.6** | **5.5** | **12.3** | **8.5** | **11.3** |
+| `ea3f322` | 2.6 | 2.5 | 2.6 | 3.8 | 3.2 |
