@@ -39,6 +39,17 @@ pub fn assert_no_store_is_buffered(races: usize, race: impl Fn(&str) -> Ram) {
     }
 }
 
+/// Both harts count in one word with an AMO, and in the next with LR and SC.
+pub fn assert_contended_atomics_lose_no_update(race: impl Fn(&str) -> Ram) {
+    let ram = race(
+        "li t0, 1; addi a0, s1, 8
+         1: amoadd.w zero, t0, (s1)
+         2: lr.d t1, (a0); addi t1, t1, 1; sc.d t1, t1, (a0); bnez t1, 2b
+            addi s2, s2, -1; bnez s2, 1b",
+    );
+    assert_eq!([ram.get(SHARED), ram.get(SHARED + 8)], [2 * STEPS; 2]);
+}
+
 /// Store buffering: each hart counts up in its own word, and notes the other's after each step. Returns how
 /// many pairs of steps each missed the other's store.
 fn buffered_stores(store: &str, load: &str, race: impl Fn(&str) -> Ram) -> usize {

@@ -3,7 +3,7 @@
 use spanvm_cpu::Exit;
 
 use crate::machine::Ram;
-use crate::race::{self, SHARED, STEPS};
+use crate::race::{self, SHARED};
 
 fn race(source: &str) -> Ram {
     race::race(source, |mut machine| {
@@ -32,11 +32,5 @@ fn stores_are_seen_in_order_and_whole_within_a_cache_line() {
 
 #[test]
 fn contended_atomics_lose_no_update() {
-    let ram = race(
-        "li t0, 1; addi a0, s1, 8
-         1: amoadd.w zero, t0, (s1)
-         2: lr.d t1, (a0); addi t1, t1, 1; sc.d t1, t1, (a0); bnez t1, 2b
-            addi s2, s2, -1; bnez s2, 1b",
-    );
-    assert_eq!([ram.get(SHARED), ram.get(SHARED + 8)], [2 * STEPS; 2]);
+    race::assert_contended_atomics_lose_no_update(race);
 }

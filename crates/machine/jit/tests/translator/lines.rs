@@ -8,7 +8,7 @@ use spanvm_memory::{Frame, LineCache};
 use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PageNumber, RAM_BASE};
 
 use crate::machine::{Machine, Ram, page};
-use crate::race::{self, SHARED, STEPS};
+use crate::race::{self, SHARED};
 use crate::same_state::seeds;
 use crate::trial;
 
@@ -167,11 +167,5 @@ fn fences_and_atomics_on_lines_keep_a_load_behind_an_earlier_store() {
 
 #[test]
 fn contended_atomics_on_a_line_lose_no_update() {
-    let ram = race(
-        "li t0, 1; addi a0, s1, 8
-         1: amoadd.w zero, t0, (s1)
-         2: lr.d t1, (a0); addi t1, t1, 1; sc.d t1, t1, (a0); bnez t1, 2b
-            addi s2, s2, -1; bnez s2, 1b",
-    );
-    assert_eq!([ram.get(SHARED), ram.get(SHARED + 8)], [2 * STEPS; 2]);
+    race::assert_contended_atomics_lose_no_update(race);
 }
