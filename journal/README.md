@@ -134,6 +134,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [old-folders](old-folders.md) | A client whose state folder is behind its guest, and what may end a guest. |
 | [endings](endings.md) | Keeping a job's results however it ends, and keeping them inside `--out`. |
 | [suspend](suspend.md) | Saving a guest as one more view, and when a snapshot is stale. |
+| [spent-snapshots](spent-snapshots.md) | Why two nodes must know that a snapshot is stale before any output leaves. |
 | [way-in](way-in.md) | `exec`, `cp`, detached jobs, and when a guest is lost for good. |
 | [node-lives](node-lives.md) | How a node starts, ends and comes back. |
 | [versions](versions.md) | Which builds may talk to each other, and how a forgotten version is caught. |

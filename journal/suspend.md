@@ -38,9 +38,9 @@ second names by hard links. The first names stay, so a resume that fails halfway
 | Once a later epoch has committed. | The same, a second later. |
 | Once something has left the guest. | Chosen. |
 
-Three things can leave. A replica renames its share as spent before its first write in a later view. The node with the devices does so before it sends a client
+Three things can leave. A replica renames its share as spent before its first write in a later view. Two nodes do so before a client is sent
 anything. The client records the newest view in which it has passed anything either way. Renaming needs no free room, and with the client's record either side can be
-put back from a backup. One case has a single witness: if only `exec` has seen the resumed guest, and the folder of the node with the devices is then lost with the power, the snapshot still passes.
+put back from a backup. At first only the node with the devices did, which [was one witness too few](spent-snapshots.md).
 
 Because a resume can now come to nothing and be run again, the second must not use the first one's view numbers. It starts above any that is on record.
 

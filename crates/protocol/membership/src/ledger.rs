@@ -13,7 +13,7 @@ use crate::assign::ids;
 use crate::event::{Departure, Staged};
 use crate::fit::DoesNotFit;
 use crate::planner::Planner;
-use crate::suspension::{Suspension, SuspensionStep};
+use crate::suspension::{LastSnapshot, Suspension, SuspensionStep};
 
 /// The most members that vote in the log.
 pub(crate) const MAX_VOTERS: usize = 5;
@@ -96,6 +96,7 @@ pub(crate) struct Ledger {
     /// Whether a planned view waits for a quiesced commit.
     pub quiescing: bool,
     pub suspension: Suspension,
+    pub last_snapshot: Option<LastSnapshot>,
     pub planner: Planner,
     pub applicants: Vec<Applicant>,
     /// Everyone who has left. An identity never comes back.
@@ -117,6 +118,7 @@ impl Ledger {
             unsettled: false,
             quiescing: false,
             suspension: Suspension::Unasked,
+            last_snapshot: None,
             applicants: Vec::new(),
             departed: BTreeMap::new(),
             failovers: 0,
@@ -127,7 +129,8 @@ impl Ledger {
     /// The ledger of a guest that goes on from a held view, unless it cannot do without the member that is `lost`.
     pub fn after_suspension(held: Arc<View>, lost: Option<NodeId>) -> Option<Self> {
         let epoch = held.resume.as_ref().filter(|resume| resume.is_held)?.epoch;
-        let mut ledger = Self { epoch, exposed: false, ..Self::new(held) };
+        let last_snapshot = Some(LastSnapshot::of(&held));
+        let mut ledger = Self { epoch, exposed: false, last_snapshot, ..Self::new(held) };
         match lost {
             Some(node) if ledger.can_spare(node) => ledger.evict(node, &mut Vec::new()),
             Some(_) => return None,
@@ -234,6 +237,7 @@ impl Ledger {
         } else if staged.quiesced && self.quiescing {
             self.suspension = Suspension::Saving(ids(&self.view.members).into_iter().collect());
             self.enter(self.view.successor(self.whole), changes);
+            self.last_snapshot = Some(LastSnapshot::of(&self.view));
         }
     }
 
@@ -254,6 +258,14 @@ impl Ledger {
                 self.suspension = Suspension::Failed(self.view.id, node);
                 self.enter(self.view.successor(self.whole), changes);
                 self.record(format!("node {node} could not save its share, so the guest is not suspended"));
+            }
+            (_, Suspension::Saving(_)) => {}
+            (SuspensionStep::Spend, _) => self.last_snapshot.iter_mut().for_each(|it| it.is_given_up = true),
+            (SuspensionStep::Spent(node), _) => {
+                if let Some(snapshot) = self.last_snapshot.as_mut().filter(|it| it.is_given_up) {
+                    snapshot.witnesses.insert(node);
+                    snapshot.review(&self.view);
+                }
             }
             _ => {}
         }
@@ -341,6 +353,7 @@ impl Ledger {
         let is_held = matches!(self.suspension, Suspension::Saving(_));
         view.resume = Some(Resume { epoch: self.epoch, vcpu_sources, devices_source, is_held });
         (self.view, self.whole, self.quiescing) = (Arc::new(view), false, false);
+        self.last_snapshot.iter_mut().for_each(|snapshot| snapshot.review(&self.view));
         changes.push(Change::Entered(self.view.clone()));
     }
 

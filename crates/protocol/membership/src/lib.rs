@@ -39,4 +39,4 @@ pub use placement::{NumaRange, first_view, numa_ranges, place};
 pub use spanvm_units::{Inheritance, Member, Replica, Resume, Room, Shape, Stripe, View, Violation};
 pub use spanvm_units::{MAX_STRIPE_WIDTH, MIN_PROTECTED_MEMBERS};
 pub use status::{State, Status};
-pub use suspension::{Suspension, SuspensionStep, view_after_suspension};
+pub use suspension::{LastSnapshot, Suspension, SuspensionStep, view_after_suspension};

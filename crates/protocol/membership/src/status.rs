@@ -9,7 +9,7 @@ use crate::event::{Departure, FreezeReason};
 use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::membership::Membership;
-use crate::suspension::Suspension;
+use crate::suspension::{LastSnapshot, Suspension};
 
 /// A failover that has not come by now is not coming: somebody still hears the suspect.
 const FAILOVER_EXPECTED_WITHIN: Duration = Duration::from_secs(2);
@@ -60,6 +60,8 @@ pub struct Status {
     pub moving: bool,
     /// How far a suspension has got.
     pub suspension: Suspension,
+    /// The last snapshot that was begun, if any was.
+    pub last_snapshot: Option<LastSnapshot>,
     /// How often the guest has gone back to a commit because a member was lost.
     pub failovers: u32,
     /// The latest losses, joins and drains, oldest first.
@@ -91,6 +93,7 @@ impl Membership {
             draining: ledger.and_then(|ledger| ledger.planner.leaving),
             moving: ledger.is_some_and(|ledger| ledger.unsettled),
             suspension: ledger.map(|ledger| ledger.suspension.clone()).unwrap_or_default(),
+            last_snapshot: ledger.and_then(|ledger| ledger.last_snapshot.clone()),
             failovers: ledger.map_or(0, |ledger| ledger.failovers),
             history: ledger.iter().flat_map(|ledger| &ledger.history).cloned().collect(),
             advice: self.advice(state, freeze),

@@ -5,6 +5,9 @@
 //! lost first, the guest fails over and is held again once it is whole. If one cannot save its share, the guest runs on.
 //!
 //! To resume is to found a new log on the view that follows the held one. A member whose share is gone is evicted from it.
+//!
+//! A guest that has gone on from a held view may give no client anything until that snapshot is *spent*. It takes the
+//! word of two members, since the snapshot could be resumed without the folder of one.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,7 +15,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use spanvm_units::{NodeId, View, ViewId};
 
+use crate::assign::ids;
 use crate::ledger::Ledger;
+
+const WITNESSES: usize = 2;
 
 /// How far a suspension has got.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +45,40 @@ pub enum SuspensionStep {
     Saved(NodeId),
     /// A member has given up.
     Failed(NodeId),
+    /// The node with the devices has something for a client, and so needs the last snapshot spent.
+    Spend,
+    /// A member's folder has no current share of that snapshot, and never will.
+    Spent(NodeId),
+}
+
+/// The snapshot of the last held view, whether or not it was finished.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LastSnapshot {
+    /// That view.
+    pub view: ViewId,
+    /// Whether every member is to spend its share.
+    pub is_given_up: bool,
+    /// Whether enough of them have.
+    pub is_spent: bool,
+    /// Those that have.
+    pub witnesses: BTreeSet<NodeId>,
+    /// The members that may have a share.
+    holders: BTreeSet<NodeId>,
+}
+
+impl LastSnapshot {
+    pub(crate) fn of(held: &View) -> Self {
+        let holders = ids(&held.members).into_iter().collect();
+        Self { view: held.id, is_given_up: false, is_spent: false, witnesses: BTreeSet::new(), holders }
+    }
+
+    /// A member that came later has only a note to show, which a full disk may refuse. So it counts only where too few
+    /// holders are left.
+    pub(crate) fn review(&mut self, view: &View) {
+        let holders_left = view.members.iter().filter(|member| self.holders.contains(&member.id)).count();
+        let counts = |node: &&NodeId| holders_left < WITNESSES || self.holders.contains(node);
+        self.is_spent |= self.witnesses.iter().filter(counts).count() >= WITNESSES;
+    }
 }
 
 /// The view in which a guest goes on from the shares of a held one, if it can do without the member that is `lost`.

@@ -6,6 +6,7 @@
 //! disks/run-RUN/copy-BORN-NODE/0.sums…        its checksums; the last disk's hold its stamp too
 //! disks/run-RUN/copy-BORN-NODE/seal.json      there only while the copy is complete
 //! disks/run-RUN/share                         the node's share of a snapshot; see `share`
+//! disks/run-RUN/spent.json                    the view of the last snapshot that the guest has left behind
 //! ```
 //!
 //! Each path of a copy names its run and its life of the node, so a restarted process never writes to an old one's files.

@@ -49,7 +49,7 @@ pub use message::Message;
 pub use recovery::{Recovered, discard, recover, recover_from};
 pub use replication::{Health, Outside, Replication};
 pub use salvage::{Sink, Source};
-pub use share::{Manifest, ShareReader, ShareReport, ShareWriter, adopt_copy, spend_share};
+pub use share::{Manifest, ShareReader, ShareReport, ShareWriter, adopt_copy, note_spent, spend_share};
 pub use sparse::{Extent, Extents};
 pub use stamp::{FlushNumber, Stamp};
 pub use storage::{Damage, Seal, Span, Storage, ViewRecord};

@@ -3,6 +3,7 @@
 //! The file is a [`Manifest`] and then the engine's records, each with its length and a checksum of all that came before,
 //! and last an empty record. It is a draft until it is whole and synced. It is renamed as *spent* before anything that
 //! the guest does later leaves this node, whether to a client or to the disks, which are a part of the snapshot too.
+//! Every member also notes which snapshot is spent, since one that came later has no share to rename.
 //!
 //! This file is part of the wire format: see `make protocol`.
 
@@ -24,6 +25,7 @@ use crate::{Error, Holdings, RunId, Seal};
 const DRAFT: &str = "share.draft";
 const CURRENT: &str = "share";
 const SPENT: &str = "share.spent";
+const NOTE: &str = "spent.json";
 const BUFFER_BYTES: usize = 1 << 20;
 /// A sync after so much keeps the last one short, so that a slow disk can be told from one that hangs.
 const SYNC_BYTES: usize = 256 << 20;
@@ -47,6 +49,8 @@ pub struct ShareReport {
     pub manifest: Option<Manifest>,
     /// Whether something has left the guest since.
     pub is_spent: bool,
+    /// The snapshots of this view and all before it are spent, whether or not the folder had a share of them.
+    pub spent_through: ViewId,
     /// The newest view that the folder has on record.
     pub last_view: ViewId,
 }
@@ -75,6 +79,7 @@ impl ShareReport {
         Self {
             is_spent: current.is_none() && spent.is_some(),
             manifest: current.or(spent),
+            spent_through: layout::load(&path(folder, run, NOTE)).ok().flatten().unwrap_or_default(),
             last_view: newest.map(|view| view.id).unwrap_or_default(),
         }
     }
@@ -189,7 +194,13 @@ pub fn spend_share(folder: &Path, run: RunId) -> io::Result<()> {
     if spent.exists() { layout::sync_parent(&spent) } else { Ok(()) }
 }
 
-/// The same before a change to the folder's copy of the disks, unless the share is known to have none.
+/// Durably notes that the snapshot of a view is spent. It does need room.
+pub fn note_spent(folder: &Path, run: RunId, view: ViewId) -> io::Result<()> {
+    layout::create_directory(&layout::run_path(folder, run))?;
+    layout::store(&path(folder, run, NOTE), &view)
+}
+
+/// Spends a share before a change to the folder's copy of the disks, unless the share is known to have none.
 ///
 /// A resume without a replica's folder at once fills a new copy elsewhere, which changes nothing of the snapshot.
 pub(crate) fn spend_share_with_copy(folder: &Path, run: RunId) -> io::Result<()> {

@@ -177,8 +177,13 @@ impl Engine {
 
     /// This node's account of the guest.
     pub fn status(&self) -> Status {
-        let membership = self.group.lock().membership.status();
+        let membership = self.membership();
         Status { membership, rollback: self.world.read().rollback, counters: self.cx.counters() }
+    }
+
+    /// The part of that which the log knows.
+    pub fn membership(&self) -> spanvm_membership::Status {
+        self.group.lock().membership.status()
     }
 
     /// Running vCPUs are kicked, so that this does not wait for their slices to end.

@@ -143,6 +143,11 @@ impl Guest {
         self.engine.status()
     }
 
+    /// The part of that which the log knows.
+    pub fn membership(&self) -> spanvm_membership::Status {
+        self.engine.membership()
+    }
+
     /// This node's dials.
     pub fn readings(&self) -> Readings {
         let mut readings = Readings { vcpu_nanos: self.timesheet.read(), ..self.engine.readings() };

@@ -20,6 +20,7 @@ mod requests;
 mod resuming;
 mod sampler;
 mod session;
+mod spending;
 mod suspending;
 mod switch;
 mod visit;

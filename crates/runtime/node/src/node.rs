@@ -15,7 +15,6 @@ use spanvm_transport::{Keys, Transport};
 
 use crate::guest::{Guest, Origin, Setup};
 use crate::process::{NodeError, NodeOptions};
-use crate::suspending::OwnShare;
 use crate::switch::Switch;
 use crate::{account, requests};
 
@@ -31,7 +30,8 @@ pub(crate) struct Node {
     /// The guest's output that waits here, while this node runs the devices.
     pub backlog: Mutex<Option<Backlog>>,
     pub switch: Switch,
-    pub share: OwnShare,
+    /// Held while the share in the folder is written or spent.
+    pub share: Mutex<()>,
     transport: Arc<Transport>,
     state: Mutex<State>,
     partings: Sender<Parting>,
@@ -97,7 +97,7 @@ impl Node {
             open_sessions: 0.into(),
             backlog: None.into(),
             switch: Switch::default(),
-            share: OwnShare::default(),
+            share: Mutex::default(),
             transport,
             state,
             partings,

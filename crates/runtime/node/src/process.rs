@@ -30,7 +30,7 @@ use spanvm_units::{NodeId, PAGE_BYTES};
 use crate::disk_watch::DiskWatch;
 use crate::log::Log;
 use crate::node::{Node, Parting};
-use crate::{backlog, farewell, lookout, suspending};
+use crate::{backlog, farewell, lookout, spending, suspending};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -148,6 +148,8 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     thread::spawn(move || backlog::watch(&watched));
     let watched = node.clone();
     thread::spawn(move || suspending::watch(&watched));
+    let watched = node.clone();
+    thread::spawn(move || spending::watch(&watched));
 
     let is_terminated =
         farewell::heed_sigterm(node.clone()).map_err(|error| NodeError::Host("listen for signals", error))?;

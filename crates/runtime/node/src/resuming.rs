@@ -57,7 +57,6 @@ pub(crate) fn serve(
         return outcome.map(drop);
     };
     tracing::info!("run {run} goes on from its snapshot of view {view}");
-    node.share.set(view);
     node.start_guest(run, origin);
     wire::send(client, &Reply::Done)
 }

@@ -25,7 +25,7 @@ use crate::guest::Guest;
 use crate::node::Node;
 use crate::requests::refusal;
 use crate::switch::{Port, Switch};
-use crate::{account, suspending};
+use crate::{account, spending};
 
 /// The most of one stream that is copied while the board is held.
 const PIECE_BYTES: usize = 128 << 10;
@@ -83,7 +83,7 @@ pub(crate) fn serve(
         });
         let is_superseded = || node.sessions.load(Ordering::Relaxed) != number;
         node.open_sessions.fetch_add(1, Ordering::Relaxed);
-        let told = session.tell(node, run, wanted, &mut writer, is_superseded);
+        let told = session.tell(run, wanted, &mut writer, is_superseded);
         node.open_sessions.fetch_sub(1, Ordering::Relaxed);
         let _ = writer.socket().shutdown(Shutdown::Both);
         listening.join().expect("a panic ends the process").and(told)
@@ -114,7 +114,6 @@ impl Session<'_> {
 
     fn tell(
         &self,
-        node: &Node,
         run: RunId,
         wanted: Offsets,
         writer: &mut ClientWriter,
@@ -122,10 +121,15 @@ impl Session<'_> {
     ) -> Result<(), WireError> {
         let mut sent = Sent { output: wanted, progress: None, halt: false };
         let (mut changes, mut next_heartbeat, mut was_stalled) = (0, Instant::now(), false);
-        while !self.closed.load(Ordering::Relaxed) && !is_superseded() {
+        let is_open = || !self.closed.load(Ordering::Relaxed) && !is_superseded();
+        let mut may_release = false;
+        while is_open() {
             let Some(mut news) = self.exchange_with_board(&mut sent) else { break };
-            if news.iter().any(|it| matches!(it, Downstream::Output { .. } | Downstream::Frame(_))) {
-                suspending::before_output(node, run, self.view);
+            if !may_release && news.iter().any(is_output) {
+                may_release = self.await_release(run, writer, is_open)?;
+                if !may_release {
+                    break;
+                }
             }
             // The client learns that the guest runs again before it sees any new work, and why a disk has failed.
             let needs_reason = matches!(news[..], [Downstream::Halted(Halt::DiskFailed)]);
@@ -147,6 +151,22 @@ impl Session<'_> {
         Ok(())
     }
 
+    /// Waits until the last snapshot is spent, unless the session ends first. The client goes on hearing how the guest is.
+    fn await_release(
+        &self,
+        run: RunId,
+        writer: &mut ClientWriter,
+        is_open: impl Fn() -> bool,
+    ) -> Result<bool, WireError> {
+        while !spending::may_release(self.guest, self.view) {
+            let status = account::status(run, self.guest).filter(|status| status.roster.view == self.view);
+            let Some(status) = status.filter(|_| is_open()) else { return Ok(false) };
+            wire::send(writer, &Downstream::Status(Box::new(status)))?;
+            thread::sleep(spending::INTERVAL);
+        }
+        Ok(true)
+    }
+
     /// Gives the board what it has room for, and takes what it has for the client. `None` once the view has ended.
     fn exchange_with_board(&self, sent: &mut Sent) -> Option<Vec<Downstream>> {
         let mut waiting = self.waiting.lock();
@@ -156,6 +176,10 @@ impl Session<'_> {
             sent.take_news(board, released, frames)
         })
     }
+}
+
+fn is_output(message: &Downstream) -> bool {
+    matches!(message, Downstream::Output { .. } | Downstream::Frame(_))
 }
 
 fn is_trickle(news: &[Downstream]) -> bool {

@@ -2,14 +2,12 @@
 //!
 //! Nobody outside has to stay for this. The guest ends up in a whole snapshot, or runs on.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::thread;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use spanvm_disk::{Manifest, RunId, ShareWriter, spend_share};
+use spanvm_disk::{Manifest, RunId, ShareWriter};
 use spanvm_engine::ViewEnded;
 use spanvm_membership::{Suspension, SuspensionStep, View};
 use spanvm_transport::VERSION;
@@ -32,26 +30,6 @@ enum SaveError {
     ViewEnded(#[from] ViewEnded),
     #[error("its disk does not answer")]
     Stalled,
-}
-
-/// The view of the share that this node's folder may hold, unless that is known to be spent.
-#[derive(Default)]
-pub(crate) struct OwnShare(Mutex<Option<ViewId>>);
-
-impl OwnShare {
-    pub fn set(&self, view: ViewId) {
-        *self.0.lock() = Some(view);
-    }
-}
-
-/// To be called before anything of a view goes to a client.
-pub(crate) fn before_output(node: &Node, run: RunId, view: ViewId) {
-    let spend = |_| spend_share(&node.folder.0, run);
-    let spent: Option<io::Result<()>> = node.share.0.lock().take_if(|saved| view > *saved).map(spend);
-    if let Some(Err(error)) = spent {
-        // The client keeps a record too, and a failing disk is no reason to hold the guest's output back.
-        tracing::warn!("cannot mark this node's share as spent: {error}");
-    }
 }
 
 /// Runs for as long as the node has its guest.
@@ -105,10 +83,8 @@ fn save(
     pulse: &SyncSender<()>,
 ) -> Result<(), SaveError> {
     // An attempt that was given up on may wake, and must not touch the files of a later one.
-    static WRITING: Mutex<()> = Mutex::new(());
-    let _writing = WRITING.lock();
+    let _writing = node.share.lock();
     let (id, mut cursor) = (view.id, guest.begin_share(view.id)?);
-    node.share.set(id);
     let mut share =
         ShareWriter::begin(&node.folder.0, run, &Manifest { version: VERSION, node: node.me.id, view })?;
     guest.disks().tie_to_share(id)?;

@@ -2,7 +2,7 @@
 
 use std::net::Shutdown;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use spanvm_control::wire::{self, WireError};
 use spanvm_control::{Downstream, HEARTBEAT, Reply, Upstream};
@@ -13,7 +13,10 @@ use spanvm_units::ViewId;
 use crate::guest::Guest;
 use crate::node::Node;
 use crate::requests::refusal;
-use crate::{account, suspending};
+use crate::{account, spending};
+
+/// A visitor that is refused comes again, and one that has given up must not keep a thread through a freeze.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 pub(crate) struct Visit<'a> {
     pub node: &'a Node,
@@ -25,10 +28,17 @@ pub(crate) struct Visit<'a> {
 
 impl Visit<'_> {
     pub fn serve(&self, mut client: ClientStream) -> Result<(), WireError> {
-        if self.guest.with_board(self.view, |_, _| ()).is_none() {
+        let has_devices = || self.guest.with_board(self.view, |_, _| ()).is_some();
+        let deadline = Instant::now() + PATIENCE;
+        while has_devices() && !spending::may_release(self.guest, self.view) {
+            if Instant::now() > deadline {
+                return wire::send(&mut client, &refusal("the guest's snapshot is not yet marked as spent"));
+            }
+            thread::sleep(spending::INTERVAL);
+        }
+        if !has_devices() {
             return wire::send(&mut client, &refusal("this node does not run the devices in that view"));
         }
-        suspending::before_output(self.node, self.run, self.view);
         wire::send(&mut client, &Reply::Done)?;
         let (mut reader, mut writer) = client.split();
         thread::scope(|scope| {

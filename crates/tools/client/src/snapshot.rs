@@ -2,7 +2,7 @@
 //!
 //! A snapshot is *whole* if at most one member's share is missing, and the guest can do without that member. It is *stale* once
 //! anything has passed between the guest and the world in a later view, since to go on from it would then repeat output, lose
-//! input, or meet a disk from its future. The nodes mark their shares before that happens, and the client keeps its [`Traffic`]
+//! input, or meet a disk from its future. At least two nodes mark their shares before that happens, and the client keeps its [`Traffic`]
 //! on record, so either can be restored from a backup and the other still knows.
 
 use std::io;
@@ -69,6 +69,7 @@ impl Snapshot {
         let last_view = reports.iter().map(|(report, _)| report.last_view).fold(newest.view.id, ViewId::max);
         let mut snapshot = Self { held: newest.view.clone(), shares: Vec::new(), last_view };
         let mut is_stale = last_traffic > newest.view.id;
+        is_stale |= reports.iter().any(|(report, _)| report.spent_through >= newest.view.id);
         for (report, place) in &reports {
             let Some(manifest) = report.manifest.as_ref().filter(|it| it.view == newest.view) else {
                 continue;

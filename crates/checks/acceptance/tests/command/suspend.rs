@@ -243,6 +243,43 @@ fn snapshot_that_is_older_than_output_is_refused_whichever_folders_are_put_back(
     assert_refused_and_left(&sandbox, "older than output");
 }
 
+/// What `exec` sees passes neither through the client nor through the state folder.
+#[test]
+fn snapshot_that_only_a_visitor_has_seen_past_is_refused_without_any_one_folder() {
+    let sandbox = Sandbox::new();
+    let mut guest = Guest::start_quiet(&sandbox);
+    guest.suspend();
+    copy(&sandbox, "state", "then");
+    guest.resume("");
+    protected_on(&sandbox, 4);
+    assert_eq!(succeed(&sandbox, sandbox.spanvm("exec").args(["--", "echo", "seen"])).stdout, "seen\n");
+    cut_power(&sandbox);
+    copy(&sandbox, "then/streams", "state/streams");
+    for node in 0..4 {
+        let folder = sandbox.path(&format!("state/node{node}"));
+        fs::rename(&folder, sandbox.path("away")).unwrap();
+        assert_refused_and_left(&sandbox, "older than output");
+        fs::rename(sandbox.path("away"), &folder).unwrap();
+    }
+}
+
+#[test]
+fn node_that_came_after_a_snapshot_knows_that_it_is_stale() {
+    let sandbox = Sandbox::new();
+    let mut guest = Guest::start_quiet(&sandbox);
+    guest.suspend();
+    copy(&sandbox, "state", "then");
+    guest.resume("");
+    protected_on(&sandbox, 4);
+    succeed(&sandbox, &mut sandbox.spanvm("add-node"));
+    succeed(&sandbox, sandbox.spanvm("exec").args(["--", "true"]));
+    wait_until("the new node has heard", || files(&sandbox.path("state/node4"), "spent.json").pop());
+    cut_power(&sandbox);
+    copy(&sandbox, "state/node4", "then/node4");
+    copy(&sandbox, "then", "state");
+    assert_refused_and_left(&sandbox, "older than output");
+}
+
 #[test]
 fn disk_keeps_its_writes_on_other_addresses_and_without_its_first_replica() {
     let sandbox = Sandbox::new();
