@@ -27,4 +27,21 @@ A node that is not a replica never leaves for this reason, as nothing would keep
 
 A hung disk also held up two things that did not need it. A view was called whole only when every member's disk thread had seen it; now only those with a copy to fill are
 asked. And writes waited for a replica that was still being filled; now the primary gives that fill up after twelve ticks of two seconds with no answer. That is safe only before the seal
-is sent, so the seal waits until the rest of the fill has been answered. The guest then runs, but is unprotected until that disk answers: the node cannot leave, since its loss would be a second one.
+is sent, so the seal waits until the rest of the fill has been answered. The guest then runs, but the node cannot leave, since its loss would be a second one.
+
+## A replica that is never filled
+
+That left the guest unprotected for as long as the disk hung. It was worse than it looked: no view may follow one that is not whole, so no node could join or be drained either. A disk that was
+full did the same. Three tests showed it, each still unprotected after a minute.
+
+| Option | Why not, or why |
+|---|---|
+| Let the node leave once memory has been rebuilt. | With two members left there would be no majority, and with more it costs a second rebuild, all of it unprotected. |
+| Have the primary fill another node within the view. | Recovery trusts a view's record to name the replicas. |
+| A planned view that moves only the replica. | Chosen. |
+
+Each member's report of an epoch now says whether memory is whole, apart from the disks. A node that is to be filled *declines* its replica when its disk has been silent for twenty seconds, or has failed five fills.
+Once memory is whole, the next view calls the stripes seeded, takes in any node that waits to join, and names the next node in turn. It keeps no list of bad disks, since one may have been mended by the time that its turn comes again.
+If every disk is full the replica would go round for ever, and each view empties the caches, so a node waits twice as long each time before it declines.
+
+If the disk that hangs is under the only complete copy, there is nothing to fill from, and the guest waits for it.

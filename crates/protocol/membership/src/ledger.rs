@@ -36,6 +36,8 @@ pub(crate) enum Command {
     Drain(NodeId),
     /// A step towards a snapshot.
     Suspension(ViewId, SuspensionStep),
+    /// A member's disk hangs or fails, so its replica will never be filled.
+    DeclineReplica { view: ViewId, node: NodeId },
 }
 
 /// What a command did.
@@ -89,6 +91,10 @@ pub(crate) struct Ledger {
     committed_in: Arc<View>,
     /// Whether the current view has had a whole commit.
     pub whole: bool,
+    /// Whether it has had one that was whole but for the disks.
+    is_memory_whole: bool,
+    /// The member that has declined its replica in this view.
+    declining: Option<NodeId>,
     /// Whether there has been no commit since power-on or the last failover.
     pub exposed: bool,
     /// Whether a join or a drain may have left something to move.
@@ -114,6 +120,8 @@ impl Ledger {
             view: first,
             epoch: Epoch(0),
             whole: false,
+            is_memory_whole: false,
+            declining: None,
             exposed: true,
             unsettled: false,
             quiescing: false,
@@ -162,6 +170,13 @@ impl Ledger {
             Command::Withdraw(node) if self.applicant(node).is_some() => {
                 self.applicants.retain(|applicant| applicant.member.id != node);
                 self.depart(node, Departure::Evicted, changes);
+                self.review();
+            }
+            // A move is prepared under protection, so there the member can simply leave.
+            Command::DeclineReplica { view, node }
+                if view == self.view.id && self.planner.moving.is_none() =>
+            {
+                self.declining = Some(node);
                 self.review();
             }
             Command::Drain(node) => self.drain(node, changes),
@@ -229,9 +244,11 @@ impl Ledger {
     fn commit(&mut self, epoch: Epoch, staged: Staged, changes: &mut Vec<Change>) {
         (self.epoch, self.committed_in, self.exposed) = (epoch, self.view.clone(), false);
         changes.push(Change::Committed(epoch));
-        if staged.whole && !self.whole {
-            self.whole = true;
+        if (staged.whole && !self.whole) || (staged.is_memory_whole && !self.is_memory_whole) {
+            (self.whole, self.is_memory_whole) = (staged.whole, true);
             self.review();
+        } else if staged.quiesced && self.quiescing && !self.whole {
+            self.pass_replica_on(changes);
         } else if staged.quiesced && self.quiescing && self.unsettled {
             self.enter_planned_view(changes);
         } else if staged.quiesced && self.quiescing {
@@ -295,13 +312,28 @@ impl Ledger {
         }
     }
 
-    /// Decides whether a planned view is due: for a move, or else for a suspension.
+    /// Decides whether a planned view is due: for a replica that was declined, for a move, or else for a suspension.
     fn review(&mut self) {
         if self.whole && self.unsettled {
             self.unsettled =
                 self.planner.clone().plan(self.view.successor(self.whole), &self.admitted()).is_some();
         }
-        self.quiescing = self.whole && (self.unsettled || self.suspension == Suspension::Asked);
+        self.quiescing = match self.whole {
+            true => self.unsettled || self.suspension == Suspension::Asked,
+            false => self.view_with_another_replica().is_some(),
+        };
+    }
+
+    fn view_with_another_replica(&self) -> Option<View> {
+        let declining = self.declining.filter(|_| self.is_memory_whole)?;
+        self.planner.pass_replica_on(&self.view, declining, &self.admitted())
+    }
+
+    fn pass_replica_on(&mut self, changes: &mut Vec<Change>) {
+        let next = self.view_with_another_replica().zip(self.declining);
+        let (view, declining) = next.expect("every change to the plan is reviewed");
+        self.enter_with_joiners(view, changes);
+        self.record(format!("the disk of node {declining} takes no replica, so another node is given it"));
     }
 
     fn admitted(&self) -> Vec<Member> {
@@ -312,16 +344,21 @@ impl Ledger {
         let (successor, joiners, leaving) =
             (self.view.successor(self.whole), self.admitted(), self.planner.leaving);
         let view = self.planner.plan(successor, &joiners).expect("every change to the plan is reviewed");
+        self.enter_with_joiners(view, changes);
+        if let Some(node) = leaving.filter(|&node| self.view.member(node).is_none()) {
+            self.record(format!("node {node} was drained, and has left"));
+            self.depart(node, Departure::Drained, changes);
+        }
+    }
+
+    fn enter_with_joiners(&mut self, view: View, changes: &mut Vec<Change>) {
+        let joiners = self.admitted();
         self.applicants.retain(|applicant| view.member(applicant.member.id).is_none());
         self.enter(view, changes);
         for Member { id, address, .. } in joiners {
             if self.view.member(id).is_some() {
                 self.record(format!("node {id} at {address} joined"));
             }
-        }
-        if let Some(node) = leaving.filter(|&node| self.view.member(node).is_none()) {
-            self.record(format!("node {node} was drained, and has left"));
-            self.depart(node, Departure::Drained, changes);
         }
     }
 
@@ -353,6 +390,7 @@ impl Ledger {
         let is_held = matches!(self.suspension, Suspension::Saving(_));
         view.resume = Some(Resume { epoch: self.epoch, vcpu_sources, devices_source, is_held });
         (self.view, self.whole, self.quiescing) = (Arc::new(view), false, false);
+        (self.is_memory_whole, self.declining) = (false, None);
         self.last_snapshot.iter_mut().for_each(|snapshot| snapshot.review(&self.view));
         changes.push(Change::Entered(self.view.clone()));
     }

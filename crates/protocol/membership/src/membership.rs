@@ -169,6 +169,14 @@ impl Membership {
         }
     }
 
+    /// Asks once that another node take the replica which this one is to be filled with. Repeat it until the view ends.
+    pub fn decline_replica(&mut self, view: ViewId) {
+        if self.departure.is_none() {
+            self.ask_leader(Body::DeclineReplica(view));
+            self.settle(false);
+        }
+    }
+
     /// The next thing for this node to act on.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.out.events.pop_front()
@@ -209,6 +217,7 @@ impl Membership {
             }
             Body::Drain(node) => self.propose(Command::Drain(node)),
             Body::Suspension(view, step) => self.propose(Command::Suspension(view, step)),
+            Body::DeclineReplica(view) => self.propose(Command::DeclineReplica { view, node: from }),
             Body::Dropped(departure) => self.leave(departure),
             Body::Farewell => {}
         }

@@ -38,6 +38,8 @@ pub(crate) enum Body {
     Farewell,
     /// To the leader. Whoever wants it repeats it until the log shows it.
     Suspension(ViewId, SuspensionStep),
+    /// To the leader, from a member whose disk cannot be filled, until the view ends.
+    DeclineReplica(ViewId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

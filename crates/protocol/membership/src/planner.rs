@@ -65,6 +65,21 @@ impl Planner {
         Some(view)
     }
 
+    /// The view in which the next node in turn is filled in the place of `declining`, unless there is no such node.
+    ///
+    /// Memory must be whole in `view`. Joiners come in with nothing, since one of them may be the only choice.
+    pub fn pass_replica_on(&self, view: &View, declining: NodeId, joiners: &[Member]) -> Option<View> {
+        let mut next = View { replicas: view.replicas.clone(), ..view.successor(true) };
+        next.members.extend(joiners);
+        let (members, staying) = (ids(&next.members), ids(&self.staying(&next)));
+        let in_turn = members.iter().skip_while(|&&node| node != declining).chain(&members);
+        let mut free = in_turn.filter(|&&node| view.replicas.iter().all(|replica| replica.node != node));
+        let taker = *free.find(|node| staying.contains(node))?;
+        next.replicas.iter_mut().find(|replica| replica.node == declining && !replica.seeded)?.node = taker;
+        next.backups = self.backups(&staying);
+        Some(next)
+    }
+
     /// Checks that the others could hold the guest without `node`.
     pub fn check_room_without(&self, view: &View, node: NodeId) -> Result<(), DoesNotFit> {
         let mut trial = Self { leaving: Some(node), moving: None, ..self.clone() };

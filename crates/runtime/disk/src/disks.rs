@@ -49,6 +49,7 @@ enum Event {
 struct Status {
     whole_view: Option<ViewId>,
     health: Health,
+    failed_fills: u32,
 }
 
 impl Disks {
@@ -112,6 +113,11 @@ impl Disks {
         let (health, silence) = (self.status.lock().health.clone(), self.pulse.silence());
         let is_stalled = silence > STALLED && self.view.lock().replica(self.me).is_some();
         if is_stalled && !matches!(health, Health::MustLeave(_)) { Health::Stalled(silence) } else { health }
+    }
+
+    /// How many times this node's own disk has failed while its copy was being filled, in the last view that its thread saw.
+    pub fn failed_fills(&self) -> u32 {
+        self.status.lock().failed_fills
     }
 
     /// The content of a disk, on a seeded replica, after the guest has stopped. Unlike the other methods this one
@@ -212,7 +218,8 @@ impl<O: Outside> Driver<O> {
 
     fn publish(&mut self) {
         let (whole_view, health) = (self.replication.whole_view(), self.replication.health());
-        let now = Status { whole_view, health: health.clone() };
+        let now =
+            Status { whole_view, health: health.clone(), failed_fills: self.replication.failed_fills() };
         let before = std::mem::replace(&mut *self.status.lock(), now);
         match health {
             _ if health == before.health => {}

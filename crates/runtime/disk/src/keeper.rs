@@ -22,6 +22,8 @@ pub(crate) struct Keeper<S> {
     sealed: bool,
     /// Whether a copy has been begun, and neither sealed nor abandoned.
     filling: bool,
+    /// How many fills this node's own disk has failed in this view.
+    pub failed_fills: u32,
     view_recorded: bool,
     sync_failure: Option<String>,
     /// The latest that the primaries have sent.
@@ -35,14 +37,26 @@ impl<S: Storage> Keeper<S> {
     pub fn new(me: NodeId, storage: S) -> Self {
         let (view, sealed, filling, view_recorded, sync_failure, stamp, damage, scrubbed) =
             Default::default();
-        Self { me, view, storage, sealed, filling, view_recorded, sync_failure, stamp, damage, scrubbed }
+        Self {
+            me,
+            view,
+            storage,
+            sealed,
+            filling,
+            failed_fills: 0,
+            view_recorded,
+            sync_failure,
+            stamp,
+            damage,
+            scrubbed,
+        }
     }
 
     pub fn enter_view(&mut self, view: ViewRecord) {
         self.abandon_fill();
         self.sealed = view.replica(self.me).is_some_and(|replica| replica.seeded);
         self.view = view;
-        self.view_recorded = false;
+        (self.view_recorded, self.failed_fills) = (false, 0);
     }
 
     /// Whether this node has all that the view asks of it.
@@ -61,6 +75,7 @@ impl<S: Storage> Keeper<S> {
     pub fn carry_out(&mut self, order: &Order) -> Outcome {
         self.try_order(order).map_err(|error| {
             self.note_damage(&error);
+            self.failed_fills += u32::from(self.filling || matches!(order, Order::Begin { .. }));
             self.abandon_fill();
             error.to_string()
         })

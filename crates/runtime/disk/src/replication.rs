@@ -117,6 +117,11 @@ impl<S: Storage> Replication<S> {
         whole.then_some(self.keeper.view.id)
     }
 
+    /// How many times in this view this node's own disk has failed while its copy was being filled.
+    pub fn failed_fills(&self) -> u32 {
+        self.keeper.failed_fills
+    }
+
     /// How the disks are.
     pub fn health(&self) -> Health {
         self.primary.as_ref().map_or_else(|| self.health.clone(), |primary| primary.health(self.keeper.me))

@@ -165,6 +165,11 @@ impl Engine {
         self.consult(|membership, _| membership.request_drain(node))
     }
 
+    /// Asks once that another node take the replica which this one is to be filled with. Repeat it until the view ends.
+    pub fn decline_replica(&self, view: ViewId) {
+        self.consult(|membership, _| membership.decline_replica(view));
+    }
+
     /// The present view, unless this node is still joining.
     pub fn view(&self) -> Option<Arc<View>> {
         self.with_guest(|guest| guest.view().clone())

@@ -168,6 +168,11 @@ impl Guest {
         self.engine.drain(node)
     }
 
+    /// Asks once that another node take the replica which this one is to be filled with.
+    pub fn decline_replica(&self, view: ViewId) {
+        self.engine.decline_replica(view);
+    }
+
     /// Asks once for a step of a suspension.
     pub fn request_suspension(&self, view: ViewId, step: SuspensionStep) {
         self.engine.request_suspension(view, step);

@@ -248,6 +248,7 @@ fn wait_for_parting(node: &Arc<Node>, partings: &Receiver<Parting>) -> Parting {
         if let Some(departure) = guest.departure() {
             return Parting::Dropped(departure);
         }
+        disk_watch.review_fill(node, &guest);
         if let Some(why) = disk_watch.reason_to_leave(node, run, &guest) {
             return Parting::DiskFailed(why);
         }

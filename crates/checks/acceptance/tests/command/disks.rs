@@ -158,3 +158,52 @@ fn replica_whose_disk_hangs_is_reported_and_leaves_unless_the_other_hangs_too() 
     signal(run.id(), Signal::INT);
     assert_flushed_writes_saved(&sandbox, &run.finish(LIMIT).stdout);
 }
+
+/// The node in `node1` is lost, and the one in `node2`, which is to take its replica, has a disk that `spoil` has harmed.
+fn fill_on_a_bad_disk(nodes: usize, spoil: impl Fn(&Sandbox, &Value)) {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let mut run =
+        sandbox.start(&mut toy(&sandbox, &format!("--nodes {nodes} --disk data.img"), ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    let before = protected_on(&sandbox, nodes);
+    spoil(&sandbox, &before[2]);
+    signal(pid(&before[1]), Signal::KILL);
+    wait_until("the guest has failed over", || (sandbox.status()["failovers"] == 1).then_some(()));
+    let failed_over = Instant::now();
+    let _spare = (nodes == 3).then(|| sandbox.start(&mut sandbox.spanvm("add-node")));
+    while sandbox.status()["protected"] == false {
+        assert!(failed_over.elapsed() < Duration::from_secs(60), "{}", sandbox.status());
+        sleep(Duration::from_millis(200));
+    }
+    // The new replica must be good enough to be the only one.
+    signal(pid(&before[0]), Signal::KILL);
+    see_more_flushes(&mut run);
+    signal(run.id(), Signal::INT);
+    assert_flushed_writes_saved(&sandbox, &run.finish(LIMIT).stdout);
+}
+
+fn hang_third_disk(sandbox: &Sandbox, node: &Value) {
+    succeed(
+        sandbox,
+        Command::new("mkfifo").arg(run_folder(sandbox, 2).join(format!("view-{}.new", node["id"]))),
+    );
+}
+
+#[test]
+fn new_replica_whose_disk_hangs_moves_to_another_member() {
+    fill_on_a_bad_disk(4, hang_third_disk);
+}
+
+#[test]
+fn new_replica_whose_disk_hangs_moves_to_a_node_that_joins() {
+    fill_on_a_bad_disk(3, hang_third_disk);
+}
+
+#[test]
+fn new_replica_whose_disk_is_full_moves_to_another_member() {
+    fill_on_a_bad_disk(4, |_, node| {
+        let limit = Rlimit { current: Some(1 << 20), maximum: None };
+        prlimit(Pid::from_raw(pid(node) as i32), Resource::Fsize, limit).unwrap();
+    });
+}

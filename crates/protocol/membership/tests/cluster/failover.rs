@@ -178,3 +178,23 @@ fn a_loss_at_the_instant_that_protection_is_back_is_survived() {
         await_failover(&mut world, second);
     }
 }
+
+#[test]
+fn replica_is_passed_on_until_a_disk_takes_it() {
+    for (seed, nodes) in (0..40).zip([3, 4, 5, 8].into_iter().cycle()) {
+        let mut world = World::start(Setup::new(nodes, seed));
+        let members = world.members();
+        // Only the last member's disk is left to take it, or with three members none.
+        members[2..3.max(nodes - 1)].iter().for_each(|&node| world.hang_disk(node));
+        let victim = members[seed as usize / 4 % 2];
+        world.crash(victim);
+        await_failover(&mut world, victim);
+        let taker = if nodes == 3 { world.add_node() } else { members[nodes - 1] };
+        world.settle();
+        assert!(world.view().replicas.iter().any(|replica| replica.node == taker));
+
+        let victim = world.view().devices;
+        world.crash(victim);
+        await_failover(&mut world, victim);
+    }
+}

@@ -175,6 +175,10 @@ impl World {
         answer
     }
 
+    pub fn hang_disk(&mut self, node: NodeId) {
+        self.nodes.get_mut(&node).unwrap().engine.has_hung_disk = true;
+    }
+
     pub fn run(&mut self, span: Duration) {
         let end = self.now + span;
         while self.now < end {
@@ -235,6 +239,10 @@ impl World {
             if !self.network.is_paused(id) {
                 let node = self.nodes.get_mut(&id).unwrap();
                 node.membership.handle_tick(node.offset + end.mul_f64(node.rate));
+                if let Some(view) = node.engine.view.as_ref().filter(|_| node.engine.is_unfilled) {
+                    self.oracle.declined.insert(view.id);
+                    node.membership.decline_replica(view.id);
+                }
                 self.pump(id);
             }
         }
@@ -260,7 +268,7 @@ impl World {
                 if let Event::Probe(to) = event {
                     self.probe((id, to));
                 }
-                self.observe(&mut node.engine, &event);
+                self.observe(id, &mut node.engine, &event);
                 node.engine.handle_event(event);
             } else if let Some((to, message)) = node.membership.poll_message() {
                 if node.engine.lanes.contains(&to) {
@@ -287,7 +295,7 @@ impl World {
         self.nodes.insert(id, node);
     }
 
-    fn observe(&mut self, engine: &mut Engine, event: &Event) {
+    fn observe(&mut self, id: NodeId, engine: &mut Engine, event: &Event) {
         match event {
             Event::Committed(epoch) => self.oracle.observe_commit(engine.view.as_ref().unwrap(), *epoch),
             Event::Enter(view) => {
@@ -297,6 +305,8 @@ impl World {
                     view.stripes.iter().all(|s| s.seeded) && view.replicas.iter().all(|r| r.seeded);
                 engine.whole_at = if is_seeded { self.now } else { self.now + seeding };
                 engine.next_cut_at = self.now;
+                engine.is_unfilled =
+                    engine.has_hung_disk && view.replicas.iter().any(|r| r.node == id && !r.seeded);
             }
             _ => {}
         }

@@ -14,13 +14,15 @@ pub struct Oracle {
     pub evicted: Vec<NodeId>,
     staged: BTreeMap<(ViewId, Epoch), BTreeMap<NodeId, Staged>>,
     pub draining: BTreeSet<NodeId>,
+    /// The views in which a member has declined its replica.
+    pub declined: BTreeSet<ViewId>,
 }
 
 impl Oracle {
     pub fn new(first: Arc<View>) -> Self {
         first.check().unwrap();
         let (commits, evicted, staged, draining) = Default::default();
-        Self { views: vec![first], commits, evicted, staged, draining }
+        Self { views: vec![first], commits, evicted, staged, draining, declined: BTreeSet::new() }
     }
 
     pub fn view(&self) -> &Arc<View> {
@@ -39,7 +41,8 @@ impl Oracle {
         let reports = self.staged.remove(&(view.id, epoch)).unwrap();
         assert_eq!(reports.len(), view.members.len(), "epoch {epoch} was committed before all had staged it");
         let (whole, quiesced) = (reports.values().all(|s| s.whole), reports.values().all(|s| s.quiesced));
-        self.commits.push((view.id, Staged { whole, quiesced }));
+        let is_memory_whole = reports.values().all(|s| s.is_memory_whole);
+        self.commits.push((view.id, Staged { whole, is_memory_whole, quiesced }));
     }
 
     pub fn observe_view(&mut self, view: &Arc<View>) {
@@ -48,6 +51,9 @@ impl Oracle {
         }
         let before = self.view().clone();
         view.check().unwrap();
+        if self.declined.contains(&before.id) && before.members.iter().all(|m| view.member(m.id).is_some()) {
+            return self.observe_passed_replica(view);
+        }
         view.check_follows(&before, self.is_whole()).unwrap();
         let (resume, then) = (view.resume.as_ref().unwrap(), self.last_committed_in().unwrap());
         assert_eq!(resume.epoch.index(), self.commits.len());
@@ -70,6 +76,19 @@ impl Oracle {
             }
             _ => panic!("{gone:?} left at once"),
         }
+    }
+
+    /// Memory stays where it is, and no replica counts as seeded that was not.
+    fn observe_passed_replica(&mut self, view: &Arc<View>) {
+        let (before, &(last_view, last)) = (self.view(), self.commits.last().unwrap());
+        assert!(last_view == before.id && last.is_memory_whole && last.quiesced);
+        view.check_follows(before, true).unwrap();
+        assert_eq!(
+            (&view.homes, view.resume.as_ref().unwrap().epoch.index()),
+            (&before.homes, self.commits.len())
+        );
+        assert!(view.replicas.iter().all(|replica| replica.seeded == before.replicas.contains(replica)));
+        self.views.push(view.clone());
     }
 
     pub fn is_protected(&self) -> bool {
