@@ -33,8 +33,14 @@ were weighed by argument, and only the last was built.
   is sixteen times the last, so a flush after one small write leaves little unchecked, and a terabyte written with no flush costs seven syncs.
 
 Recovery takes a block that matches its checksum from either copy. One that matches in neither is damage if it is outside the windows, and recovery
-refuses. Inside them it is taken as it is, with a warning. That is the hole that remains: damage near an unflushed write, in the only copy left, is
-reported as a possibility and not as an error. A restarted node never reopens its copy, so a running guest needs no such excuse.
+refuses. Inside them it may be either. A restarted node never reopens its copy, so a running guest needs no such excuse.
+
+At first such a block was taken as it was, with a warning, and recovery exited 0 and deleted the replicas. So damage near an unflushed write, in the only copy left, came back as a good disk.
+Only a sync before every write could tell the two apart, and even that not for a block that was itself being written. So recovery now refuses these blocks too, unless it is given `--unchecked`, which
+needs `--to` and keeps the replicas. The price is that after a real loss of power under a guest that was writing, the operator will often need that flag.
+
+Refusing alone would have broken `spanvm stop`, which kills both replicas while they may be between the checksums and the data of the same write. But a killed process loses nothing that it has written, and is in the middle of one
+change at most. So before each change, the first page of the checksums gets the sums that its blocks may have meanwhile, and a flush clears them. That is one more small write, and no sync. We have not measured it.
 
 A checksum of zeros is zero, so the table is as sparse as the image, and a hole where the table has a checksum shows that a file has lost its blocks.
 

@@ -43,7 +43,7 @@ libfuzzer_sys::fuzz_target!(|input: ([bool; 3], Vec<Edit>, Vec<&[u8]>)| {
     if let Ok(sample) = fs::read(&path) {
         fs::write(&path, damaged(&sample, &edits)).unwrap();
     }
-    let _ = spanvm_disk::recover(&[root.path()], None, "data", &root.path().join("recovered"));
+    let _ = spanvm_disk::recover(&[root.path()], None, "data", &root.path().join("recovered"), spanvm_disk::Unchecked::Take);
 });
 
 fn imported(path: &Path) -> Folder {

@@ -5,6 +5,9 @@
 //! them is written, and forgets them once both files are synced. A mismatch outside every window is damage.
 //!
 //! Each window costs a sync. Each is sixteen times as wide as the last, so only a few are opened between flushes.
+//!
+//! A process that is killed can be in the middle of only one change. So the rest of the first page says what else the
+//! blocks of the last change may sum to, and a mere kill leaves no block that cannot be checked. That costs no sync.
 
 use std::io;
 use std::ops::Range;
@@ -21,6 +24,9 @@ use crate::sparse::BLOCK_BYTES;
 const HEADER_BYTES: usize = 512;
 /// The checksums start on a page of their own.
 const TABLE_OFFSET: u64 = 4096;
+const ALTERNATIVES_OFFSET: u64 = HEADER_BYTES as u64;
+/// The most that one change may write, for its old checksums to fit beside the header.
+pub(crate) const MAX_CHANGE_BYTES: usize = 2 << 20;
 const SUM_BYTES: u64 = 4;
 const FIRST_WINDOW_BYTES: u64 = 64 << 10;
 
@@ -38,6 +44,14 @@ pub(crate) fn sum_of(block: &[u8]) -> Sum {
 pub(crate) struct Checksums {
     file: PacedFile,
     header: Header,
+    alternatives: Alternatives,
+}
+
+/// What the blocks of a change sum to while the image and the table disagree. Those beyond `sums` are zeros.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Alternatives {
+    range: Range<u64>,
+    sums: Vec<Sum>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -57,14 +71,16 @@ impl Checksums {
     /// A new file has one window over the whole disk. A damaged header has none, so it excuses no mismatch.
     pub fn open(path: PathBuf, disk_bytes: u64, access: Access, pulse: Pulse) -> io::Result<Self> {
         let file = PacedFile::open(path, end_in_table(disk_bytes), access, pulse)?;
-        let mut sums = Self { file, header: Header::default() };
+        let mut sums = Self { file, header: Header::default(), alternatives: Alternatives::default() };
         if access == Access::Create {
             sums.header.windows.push(0..disk_bytes);
             sums.write_header()?;
         } else {
-            let mut sector = [0; HEADER_BYTES];
-            sums.file.read(0, &mut sector)?;
-            sums.header = Header::decode(&sector).unwrap_or_default();
+            let mut page = [0; TABLE_OFFSET as usize];
+            sums.file.read(0, &mut page)?;
+            let (sector, rest) = page.split_first_chunk().expect("a page is larger than a sector");
+            sums.header = Header::decode(sector).unwrap_or_default();
+            sums.alternatives = Alternatives::decode(rest).unwrap_or_default();
         }
         Ok(sums)
     }
@@ -103,8 +119,28 @@ impl Checksums {
         self.header.windows.iter().any(|window| window.start <= range.start && range.end <= window.end)
     }
 
-    /// Must succeed before a range, or its checksums, are changed.
-    pub fn open_window(&mut self, range: &Range<u64>) -> io::Result<()> {
+    /// Whether a block is as it was before the last change, or as it is to be after it, and no flush has come since.
+    pub fn is_alternative(&self, offset: u64, sum: Sum) -> bool {
+        let Alternatives { range, sums } = &self.alternatives;
+        let index = offset.saturating_sub(range.start) / BLOCK_BYTES;
+        range.contains(&offset) && sum == sums.get(index as usize).copied().unwrap_or_default()
+    }
+
+    /// Must succeed before a range, or its checksums, are changed. `alternatives` are the sums that the table will
+    /// not have for a moment, and none if those are of zeros.
+    pub fn begin_change(&mut self, range: &Range<u64>, alternatives: &[Sum]) -> io::Result<()> {
+        self.open_window(range)?;
+        self.write_alternatives(Alternatives { range: range.clone(), sums: alternatives.to_vec() })
+    }
+
+    fn write_alternatives(&mut self, alternatives: Alternatives) -> io::Result<()> {
+        let bytes = alternatives.encode();
+        assert!(ALTERNATIVES_OFFSET + bytes.len() as u64 <= TABLE_OFFSET, "a change is too large");
+        self.alternatives = alternatives;
+        self.file.write(ALTERNATIVES_OFFSET, &bytes)
+    }
+
+    fn open_window(&mut self, range: &Range<u64>) -> io::Result<()> {
         if self.is_in_window(range) {
             return Ok(());
         }
@@ -118,8 +154,11 @@ impl Checksums {
         if std::mem::take(&mut self.header.windows).is_empty() { Ok(()) } else { self.write_header() }
     }
 
-    /// Only after the image is synced, if there is a stamp.
+    /// Only after the image is synced.
     pub fn sync(&mut self, stamp: Option<Stamp>) -> io::Result<()> {
+        if !self.alternatives.range.is_empty() {
+            self.write_alternatives(Alternatives::default())?;
+        }
         if let Some(stamp) = stamp {
             self.header.stamp = stamp;
             self.write_header()?;
@@ -148,6 +187,19 @@ impl Header {
     fn decode(sector: &[u8; HEADER_BYTES]) -> Option<Self> {
         let (sum, body) = sector.split_at(size_of::<Sum>());
         (sum == crc32fast::hash(body).to_le_bytes()).then(|| postcard::from_bytes(body).ok())?
+    }
+}
+
+impl Alternatives {
+    fn encode(&self) -> Vec<u8> {
+        let body = postcard::to_stdvec(self).expect("sums can be encoded");
+        [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (sum, body) = bytes.split_first_chunk()?;
+        let (alternatives, rest) = postcard::take_from_bytes(body).ok()?;
+        (*sum == crc32fast::hash(&body[..body.len() - rest.len()]).to_le_bytes()).then_some(alternatives)
     }
 }
 

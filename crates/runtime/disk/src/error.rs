@@ -30,6 +30,15 @@ pub enum Error {
         /// How many.
         blocks: usize,
     },
+    /// Some blocks may be damaged in every copy that could be read, or only half written.
+    #[error(
+        "{blocks} blocks of the disk cannot be checked: either the power failed while the guest wrote them, or they are \
+         damaged; bring the other replica back, or take them as they are with --unchecked"
+    )]
+    Unchecked {
+        /// How many.
+        blocks: usize,
+    },
     /// A record is lost that may have shown the copies to be stale.
     #[error(
         "cannot tell whether the copy that was found is up to date ({0}): bring more of the run's nodes back, or \

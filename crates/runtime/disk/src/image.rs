@@ -9,7 +9,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::checksums::{Checksums, Sum, sum_of};
+use crate::checksums::{Checksums, MAX_CHANGE_BYTES, Sum, sum_of};
 use crate::paced_file::{Access, PacedFile};
 use crate::pulse::Pulse;
 use crate::sparse::{BLOCK_BYTES, CHUNK_BYTES, non_zero_extents};
@@ -20,9 +20,9 @@ const BLOCK: usize = BLOCK_BYTES as usize;
 /// A part of a disk, as recovery finds it. Whatever no piece covers is sound, and all zeros.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Piece {
-    /// Blocks that match their checksums.
+    /// Blocks that match their checksums, or are whole on either side of the last change.
     Sound(Extent),
-    /// A block that does not, where a write may have been under way when its node stopped.
+    /// A block that does not, where a write may have been under way when the power failed. Or it may be damaged.
     Torn(Extent),
     /// A block that does not, with no such excuse.
     Damaged(Extent),
@@ -83,7 +83,9 @@ impl Image {
                 }
             }
         }
-        self.write_blocks(&blocks, if whole.is_empty() { data } else { &whole })
+        let parts = if whole.is_empty() { data } else { &whole }.chunks(MAX_CHANGE_BYTES);
+        let mut parts = (blocks.start..).step_by(MAX_CHANGE_BYTES).zip(parts);
+        parts.try_for_each(|(start, part)| self.write_blocks(&(start..start + part.len() as u64), part))
     }
 
     pub fn zero(&mut self, offset: u64, bytes: u64) -> io::Result<()> {
@@ -96,7 +98,7 @@ impl Image {
         if hole.is_empty() {
             return Ok(());
         }
-        self.sums.open_window(&hole)?;
+        self.sums.begin_change(&hole, &[])?;
         self.data.zero(hole.clone())?;
         self.sums.zero(&hole)
     }
@@ -129,7 +131,7 @@ impl Image {
         let matches = self.read_and_compare(start, &mut chunk)?;
         let mut pieces = Vec::new();
         for ((offset, block), matches) in (start..).step_by(BLOCK).zip(chunk.chunks_mut(BLOCK)).zip(matches) {
-            if !matches {
+            if !matches && !self.sums.is_alternative(offset, sum_of(block)) {
                 let is_excused = self.sums.is_in_window(&(offset..offset + block.len() as u64));
                 let extent = Extent { offset, data: block.to_vec() };
                 pieces.push(if is_excused { Piece::Torn(extent) } else { Piece::Damaged(extent) });
@@ -153,8 +155,8 @@ impl Image {
 
     /// The checksums go first, so that a disk with no room for them fails before any data has changed.
     fn write_blocks(&mut self, range: &Range<u64>, blocks: &[u8]) -> io::Result<()> {
-        self.sums.open_window(range)?;
         let (old, new) = (self.sums.read(range)?, Vec::from_iter(blocks.chunks(BLOCK).map(sum_of)));
+        self.sums.begin_change(range, &old)?;
         let outcome = self.sums.write(range.start, &new).and_then(|()| self.data.write(range.start, blocks));
         // If this fails too, the blocks count as damaged, which is safe.
         outcome.inspect_err(|_| drop(self.restore_sums(range, old)))

@@ -1,6 +1,7 @@
 //! Getting the guest's disk out of its replicas, once no node writes to them.
 //!
-//! It gives every write that a flush confirmed, or refuses, or says what it could not rule out.
+//! It gives every write that a flush confirmed, or refuses, or says what it could not rule out. Unless it is told to, it
+//! gives no block that it has not checked.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -10,7 +11,9 @@ use spanvm_units::NodeId;
 
 use crate::pulse::Pulse;
 use crate::salvage::Salvage;
-use crate::{Error, Holdings, RunId, SealedCopy, Source, layout};
+use crate::{Error, Holdings, RunId, SealedCopy, Source, Unchecked, layout};
+
+const MOST_OFFSETS_NAMED: usize = 16;
 
 /// How a disk was recovered.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,11 +35,12 @@ pub fn recover(
     run: Option<RunId>,
     serial: &str,
     target: &Path,
+    unchecked: Unchecked,
 ) -> Result<Recovered, Error> {
     let folders = Vec::from_iter(folders.iter().map(|folder| folder.as_ref().to_owned()));
     let run = only_run(&folders, run, serial)?;
     let sources = folders.into_iter().map(|folder| Ok((Holdings::of(&folder, run)?, folder)));
-    recover_from(&sources.collect::<Result<Vec<_>, Error>>()?, Holdings::default(), serial, target)
+    recover_from(&sources.collect::<Result<Vec<_>, Error>>()?, Holdings::default(), serial, target, unchecked)
 }
 
 /// The same from any sources, each with its holdings. `known` is what the caller can add of its own.
@@ -45,6 +49,7 @@ pub fn recover_from(
     mut known: Holdings,
     serial: &str,
     target: &Path,
+    unchecked: Unchecked,
 ) -> Result<Recovered, Error> {
     assert!(known.copies.is_empty(), "every copy has a source");
     sources.iter().for_each(|(holdings, _)| known.add(holdings.clone()));
@@ -60,7 +65,7 @@ pub fn recover_from(
     }
     let (mut warnings, mut first_failure) = (Vec::new(), None);
     for (rank, &(_, copy)) in trusted.iter().enumerate() {
-        match export(&trusted, rank, serial, target, &mut warnings) {
+        match export(&trusted, rank, serial, target, unchecked, &mut warnings) {
             Ok(()) => return Ok(account(&known, trusted[0].1, copy, warnings)),
             Err(error) => {
                 warnings.push(format!("the replica of node {} was of no use: {error}", copy.seal.node));
@@ -86,6 +91,7 @@ fn export(
     rank: usize,
     serial: &str,
     target: &Path,
+    unchecked: Unchecked,
     warnings: &mut Vec<String>,
 ) -> Result<(), Error> {
     let (source, SealedCopy { seal, .. }) = trusted[rank];
@@ -101,9 +107,12 @@ fn export(
             warnings.push(format!("the replica of node {} could not be read: {error}", other.seal.node));
         }
     }
-    if let blocks @ 1.. = salvage.finish()? {
+    let offsets = salvage.finish(unchecked)?;
+    if !offsets.is_empty() {
+        let first = Vec::from_iter(offsets.iter().take(MOST_OFFSETS_NAMED).map(u64::to_string)).join(", ");
         warnings.push(format!(
-            "{blocks} blocks could not be checked, since writes that no flush had confirmed were under way near them"
+            "{} blocks could not be checked, and may be wrong; the first are at the offsets {first}",
+            offsets.len()
         ));
     }
     Ok(())

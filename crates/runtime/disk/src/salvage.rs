@@ -16,6 +16,16 @@ use crate::{Error, Export, Extent, Piece, Seal, layout};
 /// A copy with more bad blocks than this is not worth starting from.
 const MAX_FLAWS: usize = 1 << 20;
 
+/// What becomes of blocks that match their checksums in no copy, where writes that no flush had confirmed were under way.
+/// A loss of power does that, and so does damage, and nothing tells the two apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unchecked {
+    /// No disk is written.
+    Refuse,
+    /// They are taken as they are, with a warning that says where.
+    Take,
+}
+
 /// What takes the pieces of a disk.
 pub type Sink<'a> = &'a mut dyn FnMut(Piece) -> Result<(), Error>;
 
@@ -103,10 +113,13 @@ impl<'a> Salvage<'a> {
         })
     }
 
-    /// Replaces the target, unless a block is damaged. Returns how many are torn.
-    pub fn finish(self) -> Result<usize, Error> {
+    /// Replaces the target, unless a block is damaged. Returns the offsets of those that could not be checked.
+    pub fn finish(self, unchecked: Unchecked) -> Result<Vec<u64>, Error> {
         match self.damaged_blocks() {
-            0 => self.export.finish().map(|()| self.flaws.len()),
+            0 if unchecked == Unchecked::Refuse && !self.flaws.is_empty() => {
+                Err(Error::Unchecked { blocks: self.flaws.len() })
+            }
+            0 => self.export.finish().map(|()| self.flaws.into_keys().collect()),
             blocks => Err(Error::Damaged { blocks }),
         }
     }

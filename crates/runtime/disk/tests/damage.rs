@@ -9,7 +9,7 @@ use std::process::Command;
 
 use common::{Cluster, RUN, SEEDED, UNSEEDED, import};
 use spanvm_board::{DiskError, DiskOp};
-use spanvm_disk::{Error, Health, Recovered, RunId, recover};
+use spanvm_disk::{Error, Health, Recovered, RunId, Unchecked, recover};
 use tempfile::{TempDir, tempdir};
 
 const BLOCK: usize = 4096;
@@ -63,8 +63,12 @@ fn backup(folder: &TempDir) -> TempDir {
 
 /// The first sixteen blocks of the disk.
 fn recovered(folders: &[&TempDir]) -> Result<(Vec<u8>, Recovered), Error> {
+    recovered_with(folders, Unchecked::Refuse)
+}
+
+fn recovered_with(folders: &[&TempDir], unchecked: Unchecked) -> Result<(Vec<u8>, Recovered), Error> {
     let target = tempfile::NamedTempFile::new().unwrap();
-    let how = recover(folders, None, "data", target.path())?;
+    let how = recover(folders, None, "data", target.path(), unchecked)?;
     let mut start = vec![0; 16 * BLOCK];
     File::open(target.path()).unwrap().read_exact_at(&mut start, 0).unwrap();
     Ok((start, how))
@@ -170,9 +174,42 @@ fn write_that_was_under_way_is_not_taken_for_damage() {
     cluster.write(0, &[2; 8 * BLOCK]).unwrap();
     stop(cluster);
     fs::copy(file(&flushed, "0.img"), file(&a, "0.img")).unwrap();
-    assert!(assert_recovers(&[&a], 1).warnings[0].contains("8 blocks could not be checked"));
+    assert!(assert_recovers(&[&a], 1).warnings.iter().all(|warning| !warning.contains("blocks")));
     damage(&a, 4000);
     assert!(matches!(recovered(&[&a]), Err(Error::Damaged { blocks: 1 })), "nothing was written there");
+}
+
+#[test]
+fn damage_near_a_write_that_was_under_way_is_never_given_as_good() {
+    for block in [2, 5] {
+        let (mut cluster, [a, b]) = boot();
+        cluster.write(2 * BLOCK as u64, &[1; BLOCK]).unwrap();
+        stop(cluster);
+        damage(&a, block);
+        assert_recovers(&[&a, &b], 1);
+        assert!(matches!(recovered(&[&a]), Err(Error::Unchecked { blocks: 1 })));
+        let (start, how) = recovered_with(&[&a], Unchecked::Take).unwrap();
+        assert_eq!(start[block * BLOCK + 99], b'?');
+        assert!(how.warnings[0].ends_with(&format!("offsets {}", block * BLOCK)), "{how:?}");
+    }
+}
+
+#[test]
+fn node_that_is_killed_while_it_zeroes_leaves_every_block_checked() {
+    let (mut cluster, [a, _b]) = boot();
+    cluster.run(DiskOp::Zero { offset: 0, len: 8 * BLOCK as u32 }).unwrap();
+    stop(cluster);
+    overwrite(file(&a, "0.sums"), 4096, &[7; 4 * 8]);
+    assert_recovers(&[&a], 0);
+}
+
+#[test]
+fn block_that_has_lost_a_flushed_write_is_damaged() {
+    let (mut cluster, [a, _b]) = boot();
+    save(&mut cluster, 2);
+    stop(cluster);
+    overwrite(file(&a, "0.img"), 0, &[1; BLOCK]);
+    assert!(matches!(recovered(&[&a]), Err(Error::Damaged { blocks: 1 })));
 }
 
 #[test]

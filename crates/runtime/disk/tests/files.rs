@@ -8,7 +8,7 @@ use std::path::Path;
 
 use common::{Cluster, DISK_BYTES, RUN, SEEDED, UNSEEDED, import};
 use spanvm_board::{DiskError, DiskOp};
-use spanvm_disk::{Error, Export, Extent, Extents, Health, RunId, discard, recover};
+use spanvm_disk::{Error, Export, Extent, Extents, Health, RunId, Unchecked, discard, recover};
 use spanvm_units::NodeId;
 use tempfile::{TempDir, tempdir};
 
@@ -19,7 +19,7 @@ fn folders<const N: usize>() -> [TempDir; N] {
 fn recovered(folders: &[&TempDir], run: Option<RunId>) -> Result<Vec<u8>, Error> {
     let scratch = tempdir().unwrap();
     let target = scratch.path().join("disk");
-    recover(folders, run, "data", &target).map(|_| fs::read(target).unwrap())
+    recover(folders, run, "data", &target, Unchecked::Refuse).map(|_| fs::read(target).unwrap())
 }
 
 fn sealed_copies(folder: &TempDir) -> usize {
@@ -143,7 +143,10 @@ fn recovery_never_mixes_runs() {
 fn recovery_refuses_a_folder_that_is_not_there() {
     let [a] = folders();
     import(a.path(), 1, RUN, b"imported");
-    assert!(recover(&[a.path(), &a.path().join("typo")], None, "data", &a.path().join("out")).is_err());
+    assert!(
+        recover(&[a.path(), &a.path().join("typo")], None, "data", &a.path().join("out"), Unchecked::Refuse)
+            .is_err()
+    );
 }
 
 #[test]

@@ -19,11 +19,11 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Whether a view's output may go to a client, which it then may for the rest of that view. If not, ask again.
 pub(crate) fn may_release(guest: &Guest, view: ViewId) -> bool {
-    let is_free = guest.membership().last_snapshot.is_none_or(|snapshot| snapshot.is_spent);
-    if !is_free {
+    let Some(snapshot) = guest.membership().last_snapshot else { return true };
+    if !snapshot.is_given_up {
         guest.request_suspension(view, SuspensionStep::Spend);
     }
-    is_free
+    snapshot.is_spent
 }
 
 /// Runs for as long as the node has its guest, on a thread of its own, since its disk may hang.

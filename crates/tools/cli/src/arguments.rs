@@ -141,6 +141,9 @@ pub enum Command {
         /// Which run's disk, if those folders hold several
         #[arg(long, value_name = "ID", requires = "from")]
         run: Option<RunId>,
+        /// Read the disk of a guest that has ended even if a loss of power has left blocks that cannot be checked
+        #[arg(long)]
+        unchecked: bool,
         /// A file, or a folder whose contents are wanted. A relative path starts at /job
         #[arg(value_name = "GUEST_PATH")]
         path: PathBuf,
@@ -211,6 +214,9 @@ pub enum Command {
         /// The file to write [default: the run's --disk]
         #[arg(long, value_name = "FILE")]
         to: Option<PathBuf>,
+        /// Take blocks that cannot be checked, as a loss of power leaves them, although they may be damaged
+        #[arg(long, requires = "to")]
+        unchecked: bool,
     },
     /// Make a new cluster's file and keys
     #[command(after_help = examples::INIT)]

@@ -17,7 +17,9 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::CommandFactory;
 use serde::Serialize;
-use spanvm_client::{self as client, ExecOptions, OWN_ERROR, RunOptions, StateFolder, Subject, say};
+use spanvm_client::{
+    self as client, ExecOptions, OWN_ERROR, RunOptions, StateFolder, Subject, Unchecked, say,
+};
 
 use crate::arguments::{Arguments, Cluster, Command, State};
 
@@ -59,11 +61,11 @@ fn execute(Arguments { command, config }: Arguments) -> Result<u8> {
             print(&client::profile(&subject(state, cluster)?, image.as_deref(), seconds, rows)?, json)?;
         }
         Command::Plan(plan) => return plan.execute(),
-        Command::Cp { from, run, path, folder, .. } if !from.is_empty() => {
-            client::copy_from(&from, run, &path, &folder)?
+        Command::Cp { from, run, path, folder, unchecked, .. } if !from.is_empty() => {
+            client::copy_from(&from, run, &path, &folder, choice(unchecked))?
         }
-        Command::Cp { state, cluster, path, folder, .. } => {
-            client::copy(&target(state, cluster)?, &path, &folder)?
+        Command::Cp { state, cluster, path, folder, unchecked, .. } => {
+            client::copy(&target(state, cluster)?, &path, &folder, choice(unchecked))?
         }
         Command::Stop { state, cluster, force } => client::stop(&target(state, cluster)?, force)?,
         Command::Suspend { state, cluster } => client::suspend(&target(state, cluster)?)?,
@@ -75,12 +77,12 @@ fn execute(Arguments { command, config }: Arguments) -> Result<u8> {
             writeln!(io::stdout(), "{}", client::add_node(&find(state)?, node_memory)?)?;
         }
         Command::Drain { state, cluster, node } => client::drain(&target(state, cluster)?, node)?,
-        Command::RecoverDisk { from, run, to: Some(to), .. } if !from.is_empty() => {
-            client::recover_disk_from(&from, run, &to)?;
+        Command::RecoverDisk { from, run, to: Some(to), unchecked, .. } if !from.is_empty() => {
+            client::recover_disk_from(&from, run, &to, choice(unchecked))?;
             writeln!(io::stdout(), "the disk is in {}", to.display())?;
         }
-        Command::RecoverDisk { state, to, .. } => {
-            let file = client::recover_disk(&find(state)?, to.as_deref())?;
+        Command::RecoverDisk { state, to, unchecked, .. } => {
+            let file = client::recover_disk(&find(state)?, to.as_deref(), choice(unchecked))?;
             writeln!(io::stdout(), "the disk is in {}", file.display())?;
         }
         Command::Init { folder, cluster, node_memory } => {
@@ -129,4 +131,8 @@ fn print(report: &(impl Serialize + Display), json: bool) -> Result<()> {
 
 fn find(State { state }: State) -> Result<StateFolder> {
     Ok(StateFolder::find(state.as_deref())?)
+}
+
+fn choice(takes_unchecked: bool) -> Unchecked {
+    if takes_unchecked { Unchecked::Take } else { Unchecked::Refuse }
 }

@@ -3,7 +3,7 @@
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use spanvm_disk::{RunId, recover};
+use spanvm_disk::{RunId, Unchecked, recover};
 use spanvm_job::record::{Kind, Record};
 use spanvm_job::{Destination, Results};
 
@@ -14,7 +14,7 @@ use crate::{Error, Subject, remains, replicas, say};
 
 /// Puts the guest's file at `path`, or the contents of its folder there, into `folder`. A guest that has ended is read
 /// from its root disk.
-pub fn copy(subject: &Subject, path: &Path, folder: &Path) -> Result<(), Error> {
+pub fn copy(subject: &Subject, path: &Path, folder: &Path, unchecked: Unchecked) -> Result<(), Error> {
     let origin = in_guest(path);
     let open = |reserved: &[PathBuf]| Results::open(&Destination::new(&origin, folder, reserved)?);
     let state = match subject {
@@ -32,7 +32,7 @@ pub fn copy(subject: &Subject, path: &Path, folder: &Path) -> Result<(), Error> 
     let results = open(&run.reserved_paths(state))?;
     if has_ended {
         return remains::fetch(&origin, &results, |disk| {
-            replicas::export(state, &run, ROOT_SERIAL, disk).map(drop)
+            replicas::export(state, &run, ROOT_SERIAL, disk, unchecked).map(drop)
         });
     }
     copy_live(subject, &origin, &results).map_err(|error| match error {
@@ -61,11 +61,17 @@ fn copy_live(subject: &Subject, origin: &Path, results: &Results) -> Result<(), 
 }
 
 /// The same, from the root disk in some nodes' folders. If they hold those of several runs, `run` says which.
-pub fn copy_from(nodes: &[PathBuf], run: Option<RunId>, path: &Path, folder: &Path) -> Result<(), Error> {
+pub fn copy_from(
+    nodes: &[PathBuf],
+    run: Option<RunId>,
+    path: &Path,
+    folder: &Path,
+    unchecked: Unchecked,
+) -> Result<(), Error> {
     let origin = in_guest(path);
     let results = Results::open(&Destination::new(&origin, folder, nodes)?)?;
     remains::fetch(&origin, &results, |disk| {
-        Ok(recover(nodes, run, ROOT_SERIAL, disk).map(replicas::tell).map(drop)?)
+        Ok(recover(nodes, run, ROOT_SERIAL, disk, unchecked).map(replicas::tell).map(drop)?)
     })
 }
 

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use spanvm_control::{CallError, Connection, Request};
-use spanvm_disk::RunId;
+use spanvm_disk::{RunId, Unchecked};
 use spanvm_membership::Member;
 use spanvm_transport::Keys;
 
@@ -74,12 +74,13 @@ pub(crate) fn fail(state: &StateFolder, nodes: &mut LocalNodes, error: Error) ->
 pub(crate) fn conclude(state: &StateFolder, run: &Run) -> Result<(), Error> {
     let mut unread = None;
     if let Some(disk) = run.disk.as_ref().filter(|_| run.has_unsaved_disk()) {
-        let recovered = replicas::export(state, run, DATA_SERIAL, disk).inspect_err(|_| {
-            say(format_args!(
-                "the disk is still in its replicas: see `spanvm recover-disk --state {}`",
-                state.path().display()
-            ));
-        })?;
+        let recovered =
+            replicas::export(state, run, DATA_SERIAL, disk, Unchecked::Refuse).inspect_err(|_| {
+                say(format_args!(
+                    "the disk is still in its replicas: see `spanvm recover-disk --state {}`",
+                    state.path().display()
+                ));
+            })?;
         unread = recovered.unread;
     }
     state.enter_stage(Stage::Ended)?;

@@ -80,7 +80,7 @@ pub use report::{Subject, status};
 pub use resume::resume;
 pub use run::{NodeOptions, RunOptions, run};
 pub use size::{NotASize, Size};
-pub use spanvm_disk::RunId;
+pub use spanvm_disk::{RunId, Unchecked};
 pub use state::StateFolder;
 pub use stop::stop;
 pub use storage::StorageOptions;

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use spanvm_control::GuestState::{Frozen, Stopped};
+use spanvm_disk::Unchecked;
 
 use crate::local::LocalNodes;
 use crate::machine::DATA_SERIAL;
@@ -13,7 +14,12 @@ use crate::{Error, OWN_ERROR, StateFolder, Subject, ending, status};
 /// Writes a run's disk to `target`, or else back to its `--disk` file, and returns which.
 ///
 /// A guest that still runs is refused. A frozen one is left as it is if there is a `target`, and otherwise ended.
-pub fn recover_disk(state: &StateFolder, target: Option<&Path>) -> Result<PathBuf, Error> {
+/// Only a `target` takes unchecked blocks, so that they never cost the user the `--disk` file or the replicas.
+pub fn recover_disk(
+    state: &StateFolder,
+    target: Option<&Path>,
+    unchecked: Unchecked,
+) -> Result<PathBuf, Error> {
     let run = state.run()?;
     let disk = run.disk.clone().ok_or(Error::NoDisk)?;
     if !matches!(status(&Subject::State(state.clone()))?.state, Frozen | Stopped) {
@@ -22,7 +28,9 @@ pub fn recover_disk(state: &StateFolder, target: Option<&Path>) -> Result<PathBu
     match (target, run.stage) {
         (None, Stage::Ended) => {}
         (Some(_), Stage::Ended) => return Err(Error::DiskSaved(disk)),
-        (Some(target), _) => return export(state, &run, DATA_SERIAL, target).map(|_| target.to_owned()),
+        (Some(target), _) => {
+            return export(state, &run, DATA_SERIAL, target, unchecked).map(|_| target.to_owned());
+        }
         (None, Stage::Suspended) => return Err(Error::Suspended(state.path().to_owned())),
         (None, _) => {
             let _lock = state.lock()?;

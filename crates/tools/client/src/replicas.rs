@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use spanvm_control::{CallError, Connection, Reply, Request};
 use spanvm_disk::{
-    Error as DiskError, Holdings, Recovered, RunId, Seal, Sink, Source, ViewRecord, recover, recover_from,
+    Error as DiskError, Holdings, Recovered, RunId, Seal, Sink, Source, Unchecked, ViewRecord, recover,
+    recover_from,
 };
 use spanvm_transport::Keys;
 
@@ -24,8 +25,13 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const READING_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Writes the disk in some nodes' folders to `target`. If they hold those of several runs, `run` says which.
-pub fn recover_disk_from(folders: &[PathBuf], run: Option<RunId>, target: &Path) -> Result<(), Error> {
-    tell(recover(folders, run, DATA_SERIAL, target)?);
+pub fn recover_disk_from(
+    folders: &[PathBuf],
+    run: Option<RunId>,
+    target: &Path,
+    unchecked: Unchecked,
+) -> Result<(), Error> {
+    tell(recover(folders, run, DATA_SERIAL, target, unchecked)?);
     Ok(())
 }
 
@@ -35,6 +41,7 @@ pub(crate) fn export(
     run: &Run,
     serial: &str,
     target: &Path,
+    unchecked: Unchecked,
 ) -> Result<Recovered, Error> {
     let keys = load_keys(&run.keys)?;
     let folders = if run.is_local() { state.nodes() } else { Vec::new() };
@@ -49,7 +56,7 @@ pub(crate) fn export(
         Some((ask(address, &keys, run.id).ok()?, Place::Node(address, &keys)))
     });
     sources.extend(answers.into_iter().flatten());
-    match recover_from(&sources, last_seen(state), serial, target) {
+    match recover_from(&sources, last_seen(state), serial, target, unchecked) {
         Ok(recovered) => Ok(tell(recovered)),
         Err(DiskError::NoCopy(_) | DiskError::OnlyStale { .. }) => Err(Error::NoReplica),
         Err(error) => Err(error.into()),

@@ -207,3 +207,23 @@ fn new_replica_whose_disk_is_full_moves_to_another_member() {
         prlimit(Pid::from_raw(pid(node) as i32), Resource::Fsize, limit).unwrap();
     });
 }
+
+#[test]
+fn recovery_gives_blocks_that_it_cannot_check_only_when_told_to() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let job = "yes | dd of=/dev/vdb bs=4K count=2 iflag=fullblock oflag=direct; echo ready; sleep 1000";
+    let run = crate::start(&sandbox, "--nodes 3 --memory 256M --disk data.img", job);
+    let nodes = protected_on(&sandbox, 3);
+    cut_power(&sandbox, run);
+    fs::remove_dir_all(sandbox.path("state/node1")).unwrap();
+    let image = run_folder(&sandbox, 0).join(format!("copy-0-{}/1.img", nodes[0]["id"]));
+    File::options().write(true).open(image).unwrap().write_all_at(b"?", 20_000).unwrap();
+
+    let finished = sandbox.start(&mut sandbox.spanvm("recover-disk")).finish(LIMIT);
+    assert!(finished.code == Some(125) && finished.stderr.contains("--unchecked"), "{finished}");
+    assert!(fs::read(sandbox.path("data.img")).unwrap().iter().all(|&byte| byte == 0));
+    let finished = succeed(&sandbox, sandbox.spanvm("recover-disk").args(["--to", "copy", "--unchecked"]));
+    assert!(finished.stderr.contains("offsets 16384"), "{finished}");
+    assert!(fs::read(sandbox.path("copy")).unwrap().starts_with(b"y\n"));
+}
