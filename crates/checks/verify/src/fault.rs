@@ -89,6 +89,8 @@ pub enum Kind {
     LossInSuspend,
     /// The same, but all lose power as soon as the other nodes have written their shares.
     PowerLossInSuspend,
+    /// All lose power at a stage of `suspend` or `resume`, and `resume` is run. If that must refuse, it ends a run.
+    PowerLossAt(Stage),
     /// It is killed, just before or after the client gets SIGTERM. It ends a job.
     Terminate,
     /// The same with SIGINT, as from Ctrl-C.
@@ -107,6 +109,32 @@ pub enum Kind {
     KillTwo,
     /// All nodes and the client are killed together. It ends a run.
     PowerLoss,
+}
+
+/// How far a suspension, and the resume after it, have got.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Stage {
+    /// The guest is held, and no share has been begun.
+    Held,
+    /// All shares but two are written.
+    Saving,
+    /// The nodes are reading their shares.
+    Loading,
+    /// A node has taken its replica over.
+    Adopted,
+    /// The client has recorded the view in which the guest goes on.
+    Recorded,
+    /// The nodes are in that view, and nothing has left the guest.
+    Started,
+    /// New output has left. Then the victim's folder is lost, and the client's is put back.
+    Released,
+}
+
+impl Stage {
+    /// Whether there is a snapshot to go on from.
+    pub fn has_snapshot(self) -> bool {
+        (Self::Loading..=Self::Started).contains(&self)
+    }
 }
 
 /// What must become of the guest until a fault is lifted.
@@ -165,6 +193,7 @@ impl Kind {
             Suspend | SuspendAndWipe | SuspendAndDamage | LossInSuspend | PowerLossInSuspend => {
                 Outcome::Either
             }
+            PowerLossAt(_) => Outcome::Either,
             // A node whose links all fail one way cannot keep a connection up, and then looks like one cut off.
             Mute | Deafen | SecondFault | FaultInRebuild | FullDisk | PowerLoss => Outcome::Either,
         }
@@ -195,12 +224,17 @@ impl Kind {
     /// Whether the guest is saved in the course of it, and gets a new client.
     pub fn suspends(self) -> bool {
         use Kind::*;
-        matches!(self, Suspend | SuspendAndWipe | SuspendAndDamage | LossInSuspend | PowerLossInSuspend)
+        matches!(self, PowerLossAt(_))
+            || matches!(
+                self,
+                Suspend | SuspendAndWipe | SuspendAndDamage | LossInSuspend | PowerLossInSuspend
+            )
     }
 
     /// Whether the guest's memory is gone afterwards.
     pub fn is_fatal(self) -> bool {
-        matches!(self, Self::KillTwo | Self::PowerLoss | Self::PowerLossAndMishaps)
+        matches!(self, Self::PowerLossAt(stage) if !stage.has_snapshot())
+            || matches!(self, Self::KillTwo | Self::PowerLoss | Self::PowerLossAndMishaps)
     }
 
     /// Whether the client exits in the course of it, with a status that need not be 0.

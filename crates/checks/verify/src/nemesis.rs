@@ -5,6 +5,7 @@
 
 mod endings;
 mod mishaps;
+mod power_cuts;
 mod suspensions;
 
 use std::ops::Range;
@@ -82,6 +83,9 @@ impl Nemesis {
         }
         if fault.kind == Kind::PowerLossAndMishaps {
             return mishaps::cut_power_and_meddle(self, victim);
+        }
+        if let (Kind::PowerLossAt(stage), true) = (fault.kind, fault.kind.is_fatal()) {
+            return power_cuts::lose_guest(self, stage, victim, other);
         }
         self.strike(fault.kind, victim, other)?;
         self.client.send_beacon()?;
@@ -176,6 +180,7 @@ impl Nemesis {
             Suspend | SuspendAndWipe | SuspendAndDamage | LossInSuspend | PowerLossInSuspend => {
                 suspensions::suspend_and_resume(self, kind, victim)?
             }
+            PowerLossAt(stage) => power_cuts::interrupt_resume(self, stage)?,
             Terminate | Interrupt | TerminateInCopyOut | ForceInCopyOut | FullDisks | DamagedLastReplica
             | PowerLossAndMishaps => {
                 unreachable!("{kind:?} takes a course of its own")
@@ -192,6 +197,7 @@ impl Nemesis {
             Suspend | SuspendAndWipe | SuspendAndDamage | LossInSuspend | PowerLossInSuspend => {
                 self.await_work()
             }
+            PowerLossAt(_) => self.await_work(),
             ShortPause => self.linger(20..2500),
             Kill | LongPause | Isolate | SlowLoss => self.await_work_and_linger(),
             LoseLargePackets | LoseLargeInbound | LoseLargeOutbound => self.await_loss(),

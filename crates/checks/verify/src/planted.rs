@@ -26,7 +26,7 @@ pub const PLANTS: &[(&str, &str, &[Check])] = &[
     ("misdirected-interrupt", "interrupts", &[Guest]),
     ("reordered-interrupt", "interrupts", &[Guest]),
     ("early-output", "crashes", &[Output]),
-    ("dropped-delta", "spread-memory", &[Guest, Output]),
+    ("dropped-delta", "lost-data", &[Guest, Output]),
     ("dropped-write-back", "spread-memory", &[Guest, OneWriter]),
     ("skipped-undo", "crashes", &[Guest, Output]),
     ("dropped-line-write-back", "spread-line-memory", &[Guest, OneWriter]),

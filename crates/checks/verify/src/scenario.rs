@@ -4,6 +4,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::fault::Kind::{self, *};
+use crate::fault::Stage::*;
 use crate::fault::{Fault, Target};
 use crate::workload::Workload::{self, *};
 
@@ -116,6 +117,13 @@ const LINES_GATHERED: &[&str] = &["line_requests", "line_write_backs", "runahead
 
 const DEVICES: Target = Target::Role("devices");
 const IN_REBUILD: &[Kind] = &[FaultInRebuild, ResetInRebuild, FaultInRebuild, FaultInRebuild];
+const IN_RESUME: &[Kind] = &[
+    PowerLossAt(Loading),
+    PowerLossAt(Adopted),
+    PowerLossAt(Recorded),
+    PowerLossAt(Started),
+    PowerLossAt(Released),
+];
 const LARGE_PACKETS: &[Kind] = &[LoseLargePackets, LoseLargeInbound, LoseLargeOutbound, NarrowLink];
 
 const fn shape(nodes: usize, cpus: usize, memory: &'static str, node_memory: &'static str) -> Shape {
@@ -206,6 +214,9 @@ pub const SCENARIOS: &[Scenario] = {
             SPILLING,
             Listed(&[Suspend, SuspendAndWipe]),
         ),
+        scenario("cut-resume", MUCH_MEMORY, spread(STRIPED), Against("devices", IN_RESUME)),
+        scenario("cut-held", ToyDisk, on_faulty_disks(MIRRORED), Listed(&[PowerLossAt(Held)])),
+        scenario("cut-saving", ToyDisk, on_faulty_disks(MIRRORED), Listed(&[PowerLossAt(Saving)])),
         scenario(
             "starved-one-core",
             BusyLinux,
@@ -308,6 +319,13 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("spread-race", RACE, spread(STRIPED), Mixed(4)),
         scenario("spread-memory", MEMORY, spread(STRIPED), Listed(&[Kill, Wipe, Bounce, Silence]))
             .reaching(&["write_backs", "prefetches"]),
+        // The last node has no vCPU, and is home to all that the program checks and to nothing that it needs in order to run.
+        scenario(
+            "lost-data",
+            Toy("test=memory rounds=1 bytes=256K home=4"),
+            spread(Shape { cpus: 4, ..STRIPED }),
+            Aimed(&[(Kill, Target::Node(4)), (Wipe, Target::Node(4))]),
+        ),
         scenario(
             "spread-zombies",
             MEMORY,

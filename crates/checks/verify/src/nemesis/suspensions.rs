@@ -50,7 +50,7 @@ pub(super) fn suspend_and_resume(nemesis: &mut Nemesis, kind: Kind, victim: usiz
 
 /// Waits until each of some nodes has a file with one of some names. An earlier share looks the same, so such a fault
 /// must be the first suspension of its run.
-fn await_files(nemesis: &Nemesis, nodes: &[usize], names: &[&str]) -> Result<()> {
+pub(super) fn await_files(nemesis: &Nemesis, nodes: &[usize], names: &[&str]) -> Result<()> {
     let deadline = Instant::now() + LONG_PATIENCE;
     let has_one = |&node: &usize| {
         let runs =

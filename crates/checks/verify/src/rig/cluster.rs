@@ -235,6 +235,11 @@ impl Cluster {
         Ok(())
     }
 
+    /// Whether any node has a file of this name open.
+    pub fn has_open(&self, name: &str) -> bool {
+        self.processes.iter().flatten().any(|process| files::is_open(process.0.id(), name))
+    }
+
     /// Copies the node's folder, as it is at one moment, into the folder `backup`.
     pub fn back_up(&self, node: usize, backup: &str) -> Result<()> {
         self.pause(&[node])?;

@@ -45,6 +45,12 @@ pub fn nameless(pid: u32, folder: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(fs::read_dir(format!("/proc/{pid}/fd"))?.flatten().map(|entry| entry.path()).filter(is_one).collect())
 }
 
+/// Whether a process has a file of this name open.
+pub fn is_open(pid: u32, name: &str) -> bool {
+    let mut links = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    links.any(|link| fs::read_link(link.path()).is_ok_and(|file| file.ends_with(name)))
+}
+
 /// Cuts each file to no bytes, as a power cut may.
 pub fn empty(files: &[PathBuf]) -> Result<()> {
     ensure!(!files.is_empty(), "found no file to empty");
