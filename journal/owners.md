@@ -87,7 +87,7 @@ Last, we ran `fault` eight times each, turn about, on a quiet machine, for `b996
 13.5 to 13.9 after (13.7). A read took 16.3 to 24.1 µs before (16.9) and 16.7 to 24.3 after (17.1). **So an interrupt is about 4% slower,** and a read by little or nothing. We have not found where that goes.
 
 **One planted bug now escapes its checks at times.** With `dropped-delta`, the damaged guest often hangs before it can print a wrong answer. Such a run fails `Pause`, `Stall` and `Liveness`, but the hunt asks for
-`Guest` or `Output`, and two hunts of three ended without either. We left the hunt as it is, and do not know whether it did the same before.
+`Guest` or `Output`, and two hunts of three ended without either. We do not know whether it did the same before. [A scenario of its own](lost-data.md) now catches it.
 
 **The words changed too.** The engine had some sixty words of its own, such as seat, attic and usher, and four of them meant more than one thing. A reader could not
 look any of them up. [The index](README.md#old-words) has the old ones beside the field's.

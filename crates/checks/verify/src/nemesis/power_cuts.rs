@@ -16,24 +16,26 @@ use crate::fault::Stage;
 use crate::rig::{CLIENT_FOLDER, Cluster, Process, files};
 
 const OWN_ERROR: i32 = 125;
+/// More of a share than a node reads when it is only asked what it has.
+const HEAD_BYTES: u64 = 2 << 20;
 
 /// Returns when `spanvm resume` has been started for the second time.
 pub(super) fn interrupt_resume(nemesis: &mut Nemesis, stage: Stage) -> Result<()> {
     suspend(nemesis)?;
     // With no commit, no output can leave and make the snapshot stale.
     nemesis.cluster.network.cut(|_, _| true);
-    let seals = |cluster: &Cluster| -> usize {
-        (0..cluster.size()).map(|node| files::named(&cluster.folder_of(node), "seal.json").len()).sum()
-    };
     let view = |cluster: &Cluster| fs::read(cluster.path(CLIENT_FOLDER).join("view.json")).ok();
-    let (old_seals, old_view) = (seals(&nemesis.cluster), view(&nemesis.cluster));
+    let seals = |cluster: &Cluster| count_files(cluster, "seal.json");
+    // A node begins an audit log as it enters its first view.
+    let logs = |cluster: &Cluster| count_files(cluster, "audit-");
+    let (old_seals, old_view, old_logs) =
+        (seals(&nemesis.cluster), view(&nemesis.cluster), logs(&nemesis.cluster));
     resume(nemesis)?;
     await_stage(&nemesis.cluster, stage, |cluster| match stage {
-        // A share is also opened for a moment when the snapshot is looked for.
-        Stage::Loading => (0..2).all(|_| cluster.has_open("share")) || seals(cluster) > old_seals,
+        Stage::Loading => cluster.is_reading("share", HEAD_BYTES) || seals(cluster) > old_seals,
         Stage::Adopted => seals(cluster) > old_seals,
         Stage::Recorded => view(cluster) != old_view,
-        _ => view(cluster) != old_view && cluster.status().is_ok_and(|status| !status.nodes.is_empty()),
+        _ => logs(cluster) == old_logs + cluster.size(),
     })?;
     switch_off_and_on(nemesis)?;
     nemesis.client.set_chatty(true);
@@ -97,6 +99,10 @@ fn switch_off_and_on(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.client.kill();
     nemesis.cluster.heal()?;
     nemesis.await_nodes()
+}
+
+fn count_files(cluster: &Cluster, word: &str) -> usize {
+    (0..cluster.size()).map(|node| files::named(&cluster.folder_of(node), word).len()).sum()
 }
 
 fn await_stage(cluster: &Cluster, stage: Stage, has_come: impl Fn(&Cluster) -> bool) -> Result<()> {

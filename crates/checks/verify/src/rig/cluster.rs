@@ -235,9 +235,9 @@ impl Cluster {
         Ok(())
     }
 
-    /// Whether any node has a file of this name open.
-    pub fn has_open(&self, name: &str) -> bool {
-        self.processes.iter().flatten().any(|process| files::is_open(process.0.id(), name))
+    /// Whether any node is reading a file of this name, beyond so many bytes.
+    pub fn is_reading(&self, name: &str, bytes: u64) -> bool {
+        self.processes.iter().flatten().any(|process| files::position(process.0.id(), name) > Some(bytes))
     }
 
     /// Copies the node's folder, as it is at one moment, into the folder `backup`.

@@ -45,10 +45,12 @@ pub fn nameless(pid: u32, folder: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(fs::read_dir(format!("/proc/{pid}/fd"))?.flatten().map(|entry| entry.path()).filter(is_one).collect())
 }
 
-/// Whether a process has a file of this name open.
-pub fn is_open(pid: u32, name: &str) -> bool {
-    let mut links = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-    links.any(|link| fs::read_link(link.path()).is_ok_and(|file| file.ends_with(name)))
+/// How far a process has got in a file of this name, if it has one open.
+pub fn position(pid: u32, name: &str) -> Option<u64> {
+    let mut links = fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten();
+    let link = links.find(|link| fs::read_link(link.path()).is_ok_and(|file| file.ends_with(name)))?;
+    let facts = fs::read_to_string(Path::new(&format!("/proc/{pid}/fdinfo")).join(link.file_name())).ok()?;
+    facts.lines().find_map(|line| line.strip_prefix("pos:")?.trim().parse().ok())
 }
 
 /// Cuts each file to no bytes, as a power cut may.
