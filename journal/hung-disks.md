@@ -32,7 +32,7 @@ is sent, so the seal waits until the rest of the fill has been answered. The gue
 ## A replica that is never filled
 
 That left the guest unprotected for as long as the disk hung. It was worse than it looked: no view may follow one that is not whole, so no node could join or be drained either. A disk that was
-full did the same. Three tests showed it, each still unprotected after a minute.
+full did the same. In tests of both, the guest was still unprotected after a minute.
 
 | Option | Why not, or why |
 |---|---|

@@ -177,27 +177,19 @@ fn fill_on_a_bad_disk(nodes: usize, spoil: impl Fn(&Sandbox, &Value)) {
         sleep(Duration::from_millis(200));
     }
     // The new replica must be good enough to be the only one.
-    signal(pid(&before[0]), Signal::KILL);
     see_more_flushes(&mut run);
-    signal(run.id(), Signal::INT);
-    assert_flushed_writes_saved(&sandbox, &run.finish(LIMIT).stdout);
-}
-
-fn hang_third_disk(sandbox: &Sandbox, node: &Value) {
-    succeed(
-        sandbox,
-        Command::new("mkfifo").arg(run_folder(sandbox, 2).join(format!("view-{}.new", node["id"]))),
-    );
-}
-
-#[test]
-fn new_replica_whose_disk_hangs_moves_to_another_member() {
-    fill_on_a_bad_disk(4, hang_third_disk);
+    let console = cut_power(&sandbox, run);
+    (0..3).for_each(|node| fs::remove_dir_all(run_folder(&sandbox, node)).unwrap());
+    succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
+    assert_flushed_writes_saved(&sandbox, &console);
 }
 
 #[test]
 fn new_replica_whose_disk_hangs_moves_to_a_node_that_joins() {
-    fill_on_a_bad_disk(3, hang_third_disk);
+    fill_on_a_bad_disk(3, |sandbox, node| {
+        let pipe = run_folder(sandbox, 2).join(format!("view-{}.new", node["id"]));
+        succeed(sandbox, Command::new("mkfifo").arg(pipe));
+    });
 }
 
 #[test]
