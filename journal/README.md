@@ -136,6 +136,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [suspend](suspend.md) | Saving a guest as one more view, and when a snapshot is stale. |
 | [spent-snapshots](spent-snapshots.md) | Why two nodes must know that a snapshot is stale before any output leaves. |
 | [way-in](way-in.md) | `exec`, `cp`, detached jobs, and when a guest is lost for good. |
+| [shared-input](shared-input.md) | `--share` with a server that remembers nothing, links among the inputs, and growing the disk. |
 | [node-lives](node-lives.md) | How a node starts, ends and comes back. |
 | [versions](versions.md) | Which builds may talk to each other, and how a forgotten version is caught. |
 | [launching](launching.md) | The cluster file, Slurm and systemd. |

@@ -1,6 +1,6 @@
 # The job protocol
 
-> **Later.** The two gaps under "What is left" were closed for pipes and files: see [killed-client.md](killed-client.md).
+> **Later.** The two gaps under "What is left" were closed for pipes and files: see [killed-client.md](killed-client.md). Files can now also be [read where they lie](shared-input.md).
 
 **The problem.** `spanvm run -- COMMAND` must act like a local command, over byte pipes that can be rolled back, to a client that can be
 killed at any moment, from a guest that may be hostile. The same code has to drive QEMU, or the benchmark would time two different things.

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <fts.h>
 #include <glob.h>
+#include <libgen.h>
 #include <mntent.h>
 #include <stdio.h>
 #include <string.h>
@@ -29,8 +30,19 @@ static void receive_file(const char *name, mode_t mode, uint64_t bytes) {
         fail("write", name);
 }
 
+// Whatever goes wrong here shows when `path` itself is made.
+void make_parents(const char *path) {
+    char *copy = strdupa(path);
+    for (char *slash = copy; (slash = strchr(slash + 1, '/')); *slash = '/') {
+        *slash = 0;
+        mkdir(copy, 0755);
+    }
+}
+
 void receive_entry(struct record record) {
     mode_t mode = record.header.mode;
+    if (access(dirname(strdupa(record.name)), F_OK) != 0)
+        make_parents(record.name);
     switch (record.header.kind) {
     case REGULAR_FILE:
         receive_file(record.name, mode, record.header.number);

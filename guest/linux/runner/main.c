@@ -1,4 +1,5 @@
-// Runs one job and powers off. With an argument, it only listens for visits, or serves one.
+// Runs one job and powers off. With an argument, it only sets up a guest that has a shell, listens for
+// visits, or serves one.
 //
 // The exit status is sent last, so a client that has it has everything. Power goes off only when the client
 // says so, because output that is still in a port would be lost.
@@ -15,7 +16,7 @@
 
 #include "runner.h"
 
-// Puts the inputs in the current folder as they come.
+// Puts the inputs in their places as they come.
 static struct request receive_request(void) {
     struct request request = {0};
     for (bool complete = false; !complete;) {
@@ -28,6 +29,10 @@ static struct request receive_request(void) {
             add_argument(&request, &record);
         } else if (record.header.kind == VARIABLE) {
             set_variable(&record);
+        } else if (record.header.kind == GROW) {
+            grow_root(record.header.number);
+        } else if (record.header.kind == MOUNT) {
+            mount_share(record.header.number, record.name);
         } else {
             receive_entry(record);
         }
@@ -105,11 +110,22 @@ static void run_job(void) {
     power_off();
 }
 
+// A request with no command. The init that follows inherits its variables.
+static void set_up_for_shell(void) {
+    fail_on_console();
+    open_ports();
+    receive_request();
+    execl("/usr/bin/busybox", "busybox", "init", NULL);
+    fail("start", "init");
+}
+
 int main(int count, char **arguments) {
     if (count == 3 && strcmp(arguments[1], "visit") == 0)
         serve_visit(atoi(arguments[2]));
     else if (count == 2 && strcmp(arguments[1], "listen") == 0)
         listen_for_visits(NULL);
+    else if (count == 2 && strcmp(arguments[1], "setup") == 0)
+        set_up_for_shell();
     else if (getpid() == 1)
         run_job();
     return 1;

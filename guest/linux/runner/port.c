@@ -15,7 +15,7 @@
 enum { RETRY_US = 10000 };
 
 int ports[PORT_STDERR + 1] = {-1, -1, -1, -1};
-static bool is_visit;
+static bool is_visit, has_shell;
 
 static bool file_holds(const char *path, const char *text) {
     char found[64] = "";
@@ -50,6 +50,10 @@ void open_ports(void) {
     for (enum port port = PORT_JOB; port <= PORT_STDERR; port++)
         while ((ports[port] = try_open_port(names[port])) < 0)
             usleep(RETRY_US);
+}
+
+void fail_on_console(void) {
+    has_shell = true;
 }
 
 void use_socket(int socket) {
@@ -141,6 +145,8 @@ void fail(const char *action, const char *subject) {
         fprintf(stderr, "runner: %s\n", message);
         sync();
     }
+    if (has_shell)
+        exit(1);  // Nobody reads the job stream. Linux panics, which ends the run as a failure.
     send_record((struct header){.kind = FAILURE, .data_bytes = strlen(message)}, "", message);
     if (is_visit)
         exit(1);

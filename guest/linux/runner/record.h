@@ -4,7 +4,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
-enum { VERSION = 3, MAX_NAME_BYTES = 4096, MAX_DATA_BYTES = 16 << 10 };
+enum { VERSION = 4, MAX_NAME_BYTES = 4096, MAX_DATA_BYTES = 16 << 10 };
 
 enum port { PORT_JOB = 1, PORT_STDIO, PORT_STDERR };
 
@@ -26,6 +26,8 @@ enum kind {
     RESIZE,
     FETCH,
     STOP,
+    GROW,
+    MOUNT,
 };
 
 struct header {

@@ -26,6 +26,7 @@ struct request {
 // port.c
 extern int ports[PORT_STDERR + 1];
 void open_ports(void);
+void fail_on_console(void);
 void use_socket(int socket);
 size_t read_port(enum port port, void *buffer, size_t capacity);
 bool write_all(int fd, const void *bytes, size_t count);
@@ -35,11 +36,16 @@ void send_record(struct header header, const char *name, const void *data);
 _Noreturn void fail(const char *action, const char *subject);
 
 // files.c
+void make_parents(const char *path);
 void receive_entry(struct record record);
 void send_tree(const char *path);
 void send_results(void);
 bool has_results(void);
 void sync_data_disks(void);
+
+// mounts.c
+void grow_root(uint64_t bytes);
+void mount_share(uint64_t number, const char *path);
 
 // command.c
 pthread_t start_thread(void *(*run)(void *), void *argument);

@@ -17,8 +17,8 @@ use crate::terminal::{Terminal, Transfer};
 use crate::uart::Uart;
 use crate::virtio::{self, Slot};
 use crate::{
-    AccessFault, Config, DiskError, DiskRequest, Dma, Event, Halt, MAX_FRAME_BYTES, Mark, Miss, Output,
-    Progress, Request, StreamId,
+    AccessFault, Config, DiskError, DiskRequest, Dma, Event, FsRequest, Halt, MAX_FRAME_BYTES, Mark, Miss,
+    Output, Progress, Request, StreamId,
 };
 
 /// Every device of one guest, and everything on its way in or out.
@@ -76,7 +76,7 @@ impl Board {
             rtc: Rtc::new(config.wall_clock_at_boot_ns),
             uart: Uart::default(),
             terminal: Terminal::default(),
-            virtio: virtio::slots(&config.disks),
+            virtio: virtio::slots(config),
             outside: Outside::default(),
             events: VecDeque::new(),
             misses_reported: 0,
@@ -258,5 +258,20 @@ impl Board {
     /// any request that it took from the board before the last rollback.
     pub fn handle_disk_done(&mut self, id: u64, result: Result<Vec<u8>, DiskError>) {
         self.outside.disks.complete(id, result);
+    }
+
+    /// How many requests about the host's files the guest has made.
+    pub fn fs_requests_made(&self) -> u64 {
+        self.outside.host_files.submitted()
+    }
+
+    /// Those that have no reply yet, from `from_id` on. They need not be released.
+    pub fn fs_requests(&self, from_id: u64) -> impl Iterator<Item = &FsRequest> {
+        self.outside.host_files.pending(from_id)
+    }
+
+    /// Answers one of them. Unknown ids are ignored, and a rollback matters as in [`Board::handle_disk_done`].
+    pub fn handle_fs_reply(&mut self, id: u64, reply: Vec<u8>) {
+        self.outside.host_files.complete(id, reply);
     }
 }

@@ -12,6 +12,8 @@ pub struct Config {
     pub ram_bytes: u64,
     /// The disks, at most [`MAX_DISKS`](crate::layout::MAX_DISKS). Linux calls the first `/dev/vda`.
     pub disks: Vec<DiskConfig>,
+    /// Whether there is a virtio-fs device, through which the client shows some of its files.
+    pub has_host_files: bool,
     /// The time of day at guest time zero, in nanoseconds since 1970.
     pub wall_clock_at_boot_ns: u64,
     /// Secret random bytes for the device tree, so that Linux need not wait for entropy.

@@ -40,7 +40,8 @@ pub(crate) fn watch(node: &Node) {
 
 impl Watch {
     fn look(&mut self, board: &Board, released: &Mark, has_client: bool) -> Backlog {
-        let mut backlog = Backlog { has_client, bytes: 0, blocked: Duration::ZERO };
+        let awaits_files = board.fs_requests(0).next().is_some();
+        let mut backlog = Backlog { has_client, bytes: 0, blocked: Duration::ZERO, awaits_files };
         for (stream, full) in JOB_STREAMS.into_iter().zip(&mut self.full) {
             let output = board.output(stream, 0, released);
             let since = full

@@ -1,6 +1,7 @@
 //! The node's end of a session: between a client and the board, for one view.
 //!
-//! Nothing leaves beyond the released mark. Nothing here needs to survive: input that the board has no room for
+//! Nothing leaves beyond the released mark, but for questions about the host's files, which change nothing.
+//! Nothing here needs to survive: input that the board has no room for
 //! yet waits here, but the client still has it. The session ends with its view, since the next may take the
 //! board back to the last commit, and it ends when another client attaches.
 
@@ -54,6 +55,7 @@ struct WaitingInput {
 struct Sent {
     output: Offsets,
     progress: Option<InputProgress>,
+    next_fs_request: u64,
     halt: bool,
 }
 
@@ -108,6 +110,9 @@ impl Session<'_> {
                 Upstream::Frame(frame) => {
                     _ = self.guest.with_board(self.view, |board, _| board.handle_frame(&frame))
                 }
+                Upstream::FsReply { id, bytes } => {
+                    _ = self.guest.with_board(self.view, |board, _| board.handle_fs_reply(id, bytes))
+                }
             }
         }
     }
@@ -119,7 +124,7 @@ impl Session<'_> {
         writer: &mut ClientWriter,
         is_superseded: impl Fn() -> bool,
     ) -> Result<(), WireError> {
-        let mut sent = Sent { output: wanted, progress: None, halt: false };
+        let mut sent = Sent { output: wanted, progress: None, next_fs_request: 0, halt: false };
         let (mut changes, mut next_heartbeat, mut was_stalled) = (0, Instant::now(), false);
         let is_open = || !self.closed.load(Ordering::Relaxed) && !is_superseded();
         let mut may_release = false;
@@ -225,6 +230,8 @@ impl Sent {
         if self.progress.replace(progress) != Some(progress) {
             news.push(Downstream::Progress(progress));
         }
+        news.extend(board.fs_requests(self.next_fs_request).cloned().map(Downstream::FsRequest));
+        self.next_fs_request = board.fs_requests_made();
         // Frames first: the client may be gone as soon as it has a job's last output.
         news.extend(frames.into_iter().map(Downstream::Frame));
         for stream in StreamId::ALL {

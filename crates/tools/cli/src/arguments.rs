@@ -33,6 +33,9 @@ pub enum Command {
     Attach {
         #[command(flatten)]
         state: State,
+        /// If a shared file cannot be read, give the job the error instead of waiting for it to be mended
+        #[arg(long)]
+        pass_read_errors: bool,
         /// Be the client that `run --detach` leaves behind
         #[arg(long, hide = true)]
         in_background: bool,
@@ -121,6 +124,9 @@ pub enum Command {
         /// How many functions, instructions and pages to list
         #[arg(long, value_name = "N", default_value_t = 20)]
         rows: usize,
+        /// Draw a flame graph in this SVG file too
+        #[arg(long, value_name = "FILE")]
+        flame_graph: Option<PathBuf>,
         /// Print one JSON object
         #[arg(long)]
         json: bool,
@@ -343,9 +349,15 @@ pub struct Run {
     /// Lead a port on this machine's loopback to one of the guest's
     #[arg(long, value_name = "HOST_PORT:GUEST_PORT")]
     forward: Vec<Forward>,
-    /// A file or folder to put in /job
-    #[arg(long = "in", value_name = "PATH", requires = "command")]
+    /// A file or folder to copy into the guest, at /job/NAME
+    #[arg(long = "in", value_name = "SOURCE[:NAME]")]
     inputs: Vec<PathBuf>,
+    /// A folder or file to show to the guest where it lies, read-only [default place: /job/NAME]
+    #[arg(long = "share", value_name = "DIR[:GUEST_PATH]")]
+    shares: Vec<PathBuf>,
+    /// The least room on the guest's disk for all that it writes, results included [default: what the image has free]
+    #[arg(long, value_name = "SIZE")]
+    scratch: Option<Size>,
     /// The folder that takes what COMMAND leaves in /job/out
     #[arg(long, value_name = "DIR", requires = "command")]
     out: Option<PathBuf>,
@@ -414,23 +426,26 @@ impl From<Run> for RunOptions {
                 added_round_trip: run.add_round_trip.unwrap_or_default(),
             },
         };
-        let Run { memory, image, kernel, initrd, append, disk, command, inputs, out, .. } = run;
+        let Run {
+            memory, image, kernel, initrd, append, disk, scratch, command, inputs, shares, out, ..
+        } = run;
         let environment = run.environment.variables();
         let vcpus = run.cpus.unwrap_or(nodes.count());
         Self {
-            machine: MachineOptions { vcpus, memory, image, kernel, initrd, append, disk },
+            machine: MachineOptions { vcpus, memory, image, kernel, initrd, append, disk, scratch },
             nodes,
             node_disk: run.node_disk,
             protect: !run.no_protect,
             interpret: run.interpret,
-            job: (!command.is_empty()).then_some(spanvm_job::Request {
+            request: spanvm_job::Request {
                 command,
                 inputs,
+                shares,
                 out,
                 environment,
                 grace_s: run.grace,
-                reserved: Vec::new(),
-            }),
+                ..Default::default()
+            },
             grace_s: run.grace,
             detach: run.detach,
             forwards: run.forward,

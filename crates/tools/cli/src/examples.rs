@@ -11,6 +11,7 @@ pub const RUN: &str = "\
 Examples:
   spanvm run --nodes 4 --cpus 8 --memory 2G
   spanvm run --nodes 4 --in reads.fa --out result -- minia -in reads.fa -out out/genome
+  spanvm run --share /data/reads --scratch 500G --in params.v2:params --out result -- COMMAND…
   spanvm run --config lab/cluster.toml --state run1 --cpus 384 --memory 1.5T -- nproc
 
 Sizes are written 512M, 4G or 1.5T. QEMU's -m, -smp, -kernel, -initrd, -append, -hda and -nographic work too.
@@ -57,7 +58,7 @@ Examples:
 
 pub const PROFILE: &str = "\
 Example:
-  spanvm profile --state run1 --seconds 30";
+  spanvm profile --state run1 --seconds 30 --flame-graph run1.svg";
 
 pub const PLAN: &str = "\
 Examples:

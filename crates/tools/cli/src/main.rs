@@ -14,7 +14,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::CommandFactory;
 use serde::Serialize;
 use spanvm_client::{
@@ -36,13 +36,19 @@ fn execute(Arguments { command, config }: Arguments) -> Result<u8> {
     match command {
         Command::Run(run) => {
             let mut options = RunOptions::from(*run);
-            options.job.iter_mut().for_each(|job| job.reserved.extend(config.clone()));
+            options.request.reserved.extend(config);
             return Ok(client::run(&options)?);
         }
-        Command::Attach { state, in_background: true } => {
+        Command::Attach { state, in_background: true, .. } => {
             return Ok(client::attend_in_background(&find(state)?)?);
         }
-        Command::Attach { state, .. } => return Ok(client::attach(&find(state)?)?),
+        Command::Attach { state, pass_read_errors, .. } => {
+            let state = find(state)?;
+            if pass_read_errors {
+                client::pass_read_errors(&state)?;
+            }
+            return Ok(client::attach(&state)?);
+        }
         Command::Exec { state, cluster, environment, tty, command } => {
             let options = ExecOptions { command, environment: environment.variables(), terminal: tty };
             return Ok(client::exec(&target(state, cluster)?, &options)?);
@@ -57,8 +63,13 @@ fn execute(Arguments { command, config }: Arguments) -> Result<u8> {
         Command::Metrics { state, cluster, address, .. } => {
             client::serve_metrics(subject(state, cluster)?, address)?
         }
-        Command::Profile { state, cluster, image, seconds, rows, json } => {
-            print(&client::profile(&subject(state, cluster)?, image.as_deref(), seconds, rows)?, json)?;
+        Command::Profile { state, cluster, image, seconds, rows, flame_graph, json } => {
+            let findings = client::profile(&subject(state, cluster)?, image.as_deref(), seconds, rows)?;
+            print(&findings, json)?;
+            if let Some(path) = flame_graph {
+                let svg = findings.flame_graph.to_string();
+                std::fs::write(&path, svg).with_context(|| format!("cannot write {}", path.display()))?;
+            }
         }
         Command::Plan(plan) => return plan.execute(),
         Command::Cp { from, run, path, folder, unchecked, .. } if !from.is_empty() => {

@@ -20,6 +20,7 @@ use spanvm_job::Job;
 use spanvm_transport::VERSION;
 
 use crate::follower::{Follower, Ports};
+use crate::host_files::{FileServer, pass_read_errors};
 use crate::launch::Launch;
 use crate::local::LocalNodes;
 use crate::machine::claim_disk;
@@ -92,6 +93,8 @@ pub(crate) fn stop_as_client(state: &StateFolder, request: StopRequest) -> Resul
     if request.force || !has_work_to_save || run.stage != Stage::Started || run.version != VERSION {
         return ending::end(state, &mut client.nodes, signal_status(request.signal));
     }
+    // The job cannot end while it waits for a read.
+    pass_read_errors(state)?;
     client.takes_stdin = false;
     client.notifier.send(Notice::Signal(request.signal));
     client.resume(&Run { forwards: Vec::new(), ..run })?;
@@ -150,7 +153,8 @@ impl Client {
     /// Opens the streams and the forwarded ports. If this fails, the guest is as it was.
     pub fn prepare(&self, run: &Run, job: Option<Job>) -> Result<Follower, Error> {
         let (streams, sinks) = Streams::open(&self.state, job, run.detached, self.notifier.clone())?;
-        let outbound = Outbound::new(streams, Traffic::of(&self.state), self.notifier.clone());
+        let files = FileServer::start(&self.state, run, self.notifier.clone())?;
+        let outbound = Outbound::new(streams, Traffic::of(&self.state), files, self.notifier.clone());
         let to_guest = outbound.clone();
         let forwarder = Forwarder::start(&run.forwards, move |frame| to_guest.send_frame(frame.to_vec()))?;
         *self.ports.lock() = Some(forwarder);

@@ -30,12 +30,21 @@ pub enum Error {
     #[error("another guest has {} as its --disk: stop that one, or use a copy", .0.display())]
     DiskInUse(PathBuf),
     #[error(
-        "the inputs take {}, and the image's disk has room for {}: build an image with a larger --size, which `spanvm plan` works out",
-        Bytes(*.staged_bytes), Bytes(*.free_bytes)
+        "the inputs and --scratch take {}, and the image's disk can grow to hold {}: use --share, or build an image with a larger --size",
+        Bytes(*.job_bytes), Bytes(*.most_bytes)
     )]
-    ImageTooSmall { staged_bytes: u64, free_bytes: u64 },
-    #[error("a COMMAND needs an image to run in: give --image")]
-    CommandWithoutImage,
+    ImageTooSmall { job_bytes: u64, most_bytes: u64 },
+    #[error("a COMMAND, --in and --scratch need an image: give --image")]
+    NeedsImage,
+    #[error(
+        "the job cannot read the shared {}: {reason}; put it back as it was, or tell the job with `spanvm attach --pass-read-errors`",
+        path.display()
+    )]
+    SharedFile { path: PathBuf, reason: String },
+    #[error(
+        "the job has been told to end, but needs its shared files for that: its owner must run `spanvm attach`"
+    )]
+    AwaitsFiles,
     #[error("{0}; add nodes, raise --node-memory or --node-disk, or lower --memory")]
     DoesNotFit(DoesNotFit),
     #[error(transparent)]
@@ -223,6 +232,17 @@ impl Error {
 
     pub(crate) fn host<E: Into<io::Error>>(action: &'static str) -> impl Fn(E) -> Self {
         move |reason| Self::Host { action, reason: reason.into() }
+    }
+
+    pub(crate) fn shared_file(path: &Path, reason: &io::Error) -> Self {
+        let has_changed = reason.kind() == io::ErrorKind::StaleNetworkFileHandle;
+        let reason =
+            if has_changed { "it has changed since it was opened".into() } else { reason.to_string() };
+        // A file that changed while there was no client may have no known name.
+        Self::SharedFile {
+            path: if path.as_os_str().is_empty() { "file".into() } else { path.into() },
+            reason,
+        }
     }
 
     pub(crate) fn node(address: SocketAddr) -> impl Fn(CallError) -> Self {

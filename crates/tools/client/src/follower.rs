@@ -140,6 +140,7 @@ impl Follower {
                     self.outbound.traffic.record(view)?;
                     self.ports.lock().iter().for_each(|to| to.handle_frame(&frame))
                 }
+                Ok(Downstream::FsRequest(request)) => session.handle_fs_request(request),
                 Ok(Downstream::Status(status)) => self.handle_heartbeat(&status)?,
                 Ok(Downstream::Halted(halt)) => return Ok(Some(halt)),
                 Err(_) => break,

@@ -9,11 +9,12 @@ use std::time::SystemTime;
 use spanvm_board::boot::{self, Boot, NumaNode};
 use spanvm_board::{Config, DiskConfig};
 use spanvm_disk::Export;
-use spanvm_job::{JOB_COMMAND_LINE, Request, SHELL_COMMAND_LINE, staged_bytes};
+use spanvm_job::{JOB_COMMAND_LINE, Place, Request, SETUP_WORD, SHELL_COMMAND_LINE};
 use spanvm_membership::{View, numa_ranges};
 use spanvm_symbols::Sources;
 use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, PAGE_BYTES, PageNumber};
 
+use crate::root_disk::RootDisk;
 use crate::{Error, Size, terminal};
 
 /// The serial of the disk that `--disk` names.
@@ -43,6 +44,8 @@ pub struct MachineOptions {
     pub append: Option<String>,
     /// A disk whose writes are kept.
     pub disk: Option<PathBuf>,
+    /// The least room on the root disk beside the inputs. Without it, there is as much as they take.
+    pub scratch: Option<Size>,
 }
 
 /// A machine whose files can all be read.
@@ -50,8 +53,12 @@ pub(crate) struct Machine {
     pub board: Config,
     /// The content of each of the board's disks.
     pub disk_files: Vec<PathBuf>,
-    /// The room that a replica of them takes once the job's inputs are there.
+    /// The room that a replica of them takes once the job's inputs are there, and any `--scratch` is used.
     pub replica_bytes: u64,
+    /// The size of the root disk, if the guest must grow it.
+    pub grown_root_bytes: Option<u64>,
+    /// Whether a guest with no job has anything to be sent before its shell starts.
+    pub needs_setup: bool,
     kernel_path: PathBuf,
     image: Option<PathBuf>,
     kernel: Vec<u8>,
@@ -68,12 +75,6 @@ pub(crate) struct DiskFile {
 }
 
 impl DiskFile {
-    /// The root disk of an image, or of the default image if that exists.
-    pub fn of_image(image: Option<&Path>) -> Result<Option<Self>, Error> {
-        let measure = |image: &Path| Self::measure(&root_disk_of(image), IMAGE_ADVICE);
-        image.map_or_else(|| Ok(measure(&default_image()).ok()), |image| measure(image).map(Some))
-    }
-
     pub fn measure(path: &Path, advice: &'static str) -> Result<Self, Error> {
         check_is_file(path, advice)?;
         let file = File::open(path).and_then(|file| file.metadata()).map_err(Error::file("open", path))?;
@@ -86,32 +87,50 @@ impl DiskFile {
     }
 }
 
+/// The root disk of an image, or of the default image if that exists.
+pub(crate) fn measure_image(image: Option<&Path>) -> Result<Option<RootDisk>, Error> {
+    let measure = |image: &Path| RootDisk::measure(&root_disk_of(image), IMAGE_ADVICE);
+    image.map_or_else(|| Ok(measure(&default_image()).ok()), |image| measure(image).map(Some))
+}
+
 impl Machine {
-    pub fn check(options: &MachineOptions, job: Option<&Request>) -> Result<Self, Error> {
-        let has_job = job.is_some();
+    pub fn check(options: &MachineOptions, request: &Request) -> Result<Self, Error> {
+        let has_job = !request.command.is_empty();
+        let needs_image = has_job || !request.inputs.is_empty() || options.scratch.is_some();
         let image = options.image.clone().or_else(|| options.kernel.is_none().then(default_image));
         let (kernel_path, advice) = match (&options.kernel, &image) {
             (None, Some(image)) => (image.join("Image"), IMAGE_ADVICE),
             (kernel, _) => (kernel.clone().unwrap_or_default(), "give --kernel an ELF file or a Linux Image"),
         };
-        let start_of_line = match (&image, has_job) {
-            (Some(_), true) => Some(JOB_COMMAND_LINE),
-            (Some(_), false) => Some(SHELL_COMMAND_LINE),
-            (None, true) => return Err(Error::CommandWithoutImage),
-            (None, false) => None,
+        let start_of_line = match image {
+            Some(_) if has_job => Some(JOB_COMMAND_LINE),
+            Some(_) => Some(SHELL_COMMAND_LINE),
+            None if needs_image => return Err(Error::NeedsImage),
+            None => None,
         };
+        let has_setup = needs_image || !request.shares.is_empty() || !request.environment.is_empty();
+        let needs_setup = has_setup && image.is_some() && !has_job;
         let size = terminal::size().filter(|_| image.is_some() && !has_job);
         let size = size.map(|(rows, columns)| format!("spanvm.rows={rows} spanvm.cols={columns}"));
         let mut machine = Self {
-            board: board(options)?,
+            board: Config { has_host_files: !request.shares.is_empty(), ..board(options)? },
             disk_files: Vec::new(),
             replica_bytes: 0,
+            grown_root_bytes: None,
+            needs_setup,
             kernel: read(&kernel_path, advice)?,
             kernel_path,
             image: image.clone(),
             initrd: options.initrd.as_deref().map(|path| read(path, "check --initrd")).transpose()?,
             command_line: Vec::from_iter(
-                start_of_line.into_iter().chain(size.as_deref()).chain(options.append.as_deref()),
+                [
+                    start_of_line,
+                    needs_setup.then_some(SETUP_WORD),
+                    size.as_deref(),
+                    options.append.as_deref(),
+                ]
+                .into_iter()
+                .flatten(),
             )
             .join(" "),
         };
@@ -120,37 +139,44 @@ impl Machine {
             return Err(Error::TooSmallForLinux { memory: options.memory, least });
         }
         if let Some(image) = image {
-            let root = machine.add_disk(ROOT_SERIAL, &root_disk_of(&image), true, IMAGE_ADVICE)?;
-            let staged_bytes = staged_bytes(job.map_or(&[], |job| &job.inputs))?;
-            if staged_bytes > root.free_bytes() {
-                return Err(Error::ImageTooSmall { staged_bytes, free_bytes: root.free_bytes() });
-            }
-            machine.replica_bytes += staged_bytes;
+            machine.add_root_disk(&root_disk_of(&image), request.staged_bytes()?, options.scratch)?;
         }
         if let Some(path) = &options.disk {
             let advice = "make a file for --disk with `truncate -s 1G`";
-            let DiskFile { bytes, .. } = machine.add_disk(DATA_SERIAL, path, has_job, advice)?;
+            let file = DiskFile::measure(path, advice)?;
+            machine.add_disk(DATA_SERIAL, path, file, has_job)?;
             // Better to learn now than after the job that it cannot be written back.
-            drop(Export::begin(path, bytes)?);
+            drop(Export::begin(path, file.bytes)?);
         }
         Ok(machine)
+    }
+
+    fn add_root_disk(&mut self, path: &Path, staged_bytes: u64, scratch: Option<Size>) -> Result<(), Error> {
+        let root = RootDisk::measure(path, IMAGE_ADVICE)?;
+        let job_bytes = staged_bytes.saturating_add(scratch.map_or(0, |size| size.0));
+        if job_bytes > root.most_room_bytes() {
+            return Err(Error::ImageTooSmall { job_bytes, most_bytes: root.most_room_bytes() });
+        }
+        let bytes = root.bytes_with_room_for(if scratch.is_some() { job_bytes } else { 2 * staged_bytes });
+        self.grown_root_bytes = (bytes > root.file.bytes).then_some(bytes);
+        self.replica_bytes += job_bytes;
+        self.add_disk(ROOT_SERIAL, path, DiskFile { bytes, ..root.file }, true)
     }
 
     fn add_disk(
         &mut self,
         serial: &str,
         path: &Path,
+        DiskFile { bytes, stored_bytes }: DiskFile,
         halts_on_error: bool,
-        advice: &'static str,
-    ) -> Result<DiskFile, Error> {
-        let file @ DiskFile { bytes, stored_bytes } = DiskFile::measure(path, advice)?;
+    ) -> Result<(), Error> {
         if bytes == 0 || !bytes.is_multiple_of(SECTOR_BYTES) {
             return Err(Error::DiskSize { path: path.to_owned(), bytes });
         }
         self.board.disks.push(DiskConfig { serial: serial.to_owned(), bytes, halts_on_error });
         self.disk_files.push(path.to_owned());
         self.replica_bytes += stored_bytes;
-        Ok(file)
+        Ok(())
     }
 
     /// About how much of the disks is not holes.
@@ -159,12 +185,12 @@ impl Machine {
     }
 
     /// The files that the guest's code comes from, given a job's inputs.
-    pub fn sources(&self, inputs: &[PathBuf]) -> Sources {
+    pub fn sources(&self, inputs: Vec<Place>) -> Sources {
         let absolute = |path: &PathBuf| std::path::absolute(path).unwrap_or_default();
         Sources {
             kernel: absolute(&self.kernel_path),
             root_disk: self.image.as_ref().map(|image| absolute(&root_disk_of(image))),
-            inputs: inputs.iter().map(absolute).collect(),
+            inputs: inputs.into_iter().map(|place| place.source).collect(),
         }
     }
 
@@ -205,6 +231,7 @@ fn board(&MachineOptions { vcpus, memory, .. }: &MachineOptions) -> Result<Confi
         vcpus,
         ram_bytes: memory.0,
         disks: Vec::new(),
+        has_host_files: false,
         wall_clock_at_boot_ns: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64,
         rng_seed: rand::random(),
     })

@@ -178,6 +178,12 @@ impl Survey {
         Some(self.usages.get(&self.best.as_ref()?.roster.devices)?.backlog?.has_client)
     }
 
+    /// Whether the guest waits for a shared file, and has no client to answer.
+    pub fn awaits_files_in_vain(&self) -> bool {
+        let backlog = || self.usages.get(&self.best.as_ref()?.roster.devices)?.backlog;
+        backlog().is_some_and(|backlog| backlog.awaits_files && !backlog.has_client)
+    }
+
     pub fn is_loading(&self) -> bool {
         self.is_loading
     }

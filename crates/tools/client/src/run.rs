@@ -10,7 +10,7 @@ use spanvm_capacity::{Limits, Needs, allow_many_files};
 use spanvm_control::{GuestState, folder};
 use spanvm_disk::{Export, RunId};
 use spanvm_forward::Forward;
-use spanvm_job::{Job, printable};
+use spanvm_job::{Job, Request, Setup, printable};
 use spanvm_membership::Shape;
 
 use crate::attend::{Client, catch_up, heed_signals};
@@ -38,8 +38,8 @@ pub struct RunOptions {
     pub protect: bool,
     /// Whether its code is only interpreted.
     pub interpret: bool,
-    /// The command to run in it. Without one, stdin and stdout are its console.
-    pub job: Option<spanvm_job::Request>,
+    /// What it is given, and what it runs. With no command, stdin and stdout are its console.
+    pub request: Request,
     /// Whether to leave the job to a client in the background, once it has started.
     pub detach: bool,
     /// How long the guest has to heed a signal.
@@ -68,7 +68,7 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     allow_many_files();
     // Even the checks make files, which must not be left behind.
     let signals = heed_signals()?;
-    let machine = Machine::check(&options.machine, options.job.as_ref())?;
+    let machine = Machine::check(&options.machine, &options.request)?;
     if let Some(summary) = &options.summary {
         drop(Export::begin(summary, 0)?);
     }
@@ -142,7 +142,11 @@ fn set_up(
         folder::create_private(&run.keys).map_err(Error::file("keep the key in", &run.keys))?;
         load_keys(&run.keys).map(drop).or_else(|_| keygen(&run.keys))?;
     }
-    let job = options.job.as_ref().map(|request| create_job(&client.state, run, request)).transpose()?;
+    let request = Request { root_disk_bytes: machine.grown_root_bytes, ..options.request.clone() };
+    if machine.needs_setup {
+        Setup::save(&client.state.setup(), &request)?.into_iter().for_each(say);
+    }
+    let job = run.has_job.then(|| create_job(&client.state, run, request)).transpose()?;
     if run.detached {
         job.iter().try_for_each(Job::close_stdin)?;
     }
@@ -154,9 +158,8 @@ fn set_up(
     Ok((follower, addresses))
 }
 
-fn create_job(state: &StateFolder, run: &Run, request: &spanvm_job::Request) -> Result<Job, Error> {
+fn create_job(state: &StateFolder, run: &Run, mut request: Request) -> Result<Job, Error> {
     request.out.iter().try_for_each(|out| state.check_apart_from(out))?;
-    let mut request = request.clone();
     request.reserved.extend(run.reserved_paths(state));
     Ok(Job::create(&state.streams().join("job"), &request)?)
 }
@@ -203,18 +206,17 @@ impl RunOptions {
             began: SystemTime::now(),
             nodes,
             keys,
-            has_job: self.job.is_some(),
+            has_job: !self.request.command.is_empty(),
             grace_s: self.grace_s,
             holds_results: false,
-            command: printable(
-                self.job.as_ref().map(|job| job.command.join(" ".as_ref())).unwrap_or_default().as_bytes(),
-            ),
+            command: printable(self.request.command.join(" ".as_ref()).as_bytes()),
             detached: self.detach,
             exit_status: None,
             disk: self.machine.disk.as_deref().map(absolute).transpose()?,
             forwards: self.forwards.clone(),
             summary: self.summary.as_deref().map(absolute).transpose()?,
-            sources: machine.sources(self.job.as_ref().map_or(&[], |job| &job.inputs)),
+            sources: machine.sources(self.request.input_places()?),
+            shares: self.request.share_places()?,
             temporary: self.state.is_none(),
             is_lost: false,
         })

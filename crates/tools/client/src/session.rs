@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use spanvm_board::StreamId;
+use spanvm_board::{FsRequest, StreamId};
 use spanvm_control::wire::{self, WireError};
 use spanvm_control::{CallError, Connection, Downstream, INPUT_WINDOW_BYTES, InputProgress, Offsets};
 use spanvm_control::{Request, Upstream};
@@ -19,6 +19,7 @@ use spanvm_units::ViewId;
 
 use crate::Error;
 use crate::frames::Frames;
+use crate::host_files::FileServer;
 use crate::notice::{Notice, Notifier};
 use crate::snapshot::Traffic;
 use crate::streams::Streams;
@@ -31,6 +32,7 @@ pub(crate) struct Outbound {
     pub streams: Arc<Streams>,
     pub traffic: Arc<Traffic>,
     frames: Arc<Mutex<Frames>>,
+    files: Option<FileServer>,
     notifier: Notifier,
 }
 
@@ -44,6 +46,8 @@ pub(crate) struct Session {
 #[derive(Default)]
 struct Shared {
     accepted: Mutex<Option<Offsets>>,
+    /// They end with the session, since a rollback gives their ids to other requests.
+    fs_replies: Mutex<Vec<Upstream>>,
     closed: AtomicBool,
 }
 
@@ -59,8 +63,13 @@ struct Writer {
 }
 
 impl Outbound {
-    pub fn new(streams: Arc<Streams>, traffic: Traffic, notifier: Notifier) -> Self {
-        Self { streams, traffic: Arc::new(traffic), frames: Arc::default(), notifier }
+    pub fn new(
+        streams: Arc<Streams>,
+        traffic: Traffic,
+        files: Option<FileServer>,
+        notifier: Notifier,
+    ) -> Self {
+        Self { streams, traffic: Arc::new(traffic), frames: Arc::default(), files, notifier }
     }
 
     pub fn send_frame(&self, frame: Vec<u8>) {
@@ -105,6 +114,15 @@ impl Session {
         wire::receive(&mut self.reader)
     }
 
+    pub fn handle_fs_request(&self, request: FsRequest) {
+        let Some(files) = &self.outbound.files else { return };
+        let (id, shared, streams) = (request.id, self.shared.clone(), self.outbound.streams.clone());
+        files.submit(request, move |bytes| {
+            shared.fs_replies.lock().push(Upstream::FsReply { id, bytes });
+            streams.bell.ring();
+        });
+    }
+
     pub fn handle_progress(&self, progress: InputProgress) {
         *self.shared.accepted.lock() = Some(progress.accepted);
         self.outbound.streams.handle_progress(progress);
@@ -141,6 +159,7 @@ impl Writer {
     fn next_batch(&mut self) -> Result<Vec<Upstream>, Error> {
         let frames = self.outbound.frames.lock().take(&mut self.next_frame);
         let mut batch: Vec<_> = frames.into_iter().map(Upstream::Frame).collect();
+        batch.append(&mut self.shared.fs_replies.lock());
         let settled = self.outbound.streams.settled();
         if std::mem::replace(&mut self.acknowledged, settled) != settled {
             batch.push(Upstream::Acknowledge(settled));

@@ -15,6 +15,7 @@ use spanvm_control::folder::{self, NodeFolder};
 use spanvm_control::{Roster, key_file};
 use spanvm_disk::RunId;
 use spanvm_forward::Forward;
+use spanvm_job::Place;
 use spanvm_symbols::Sources;
 
 use crate::{Error, Size};
@@ -53,6 +54,8 @@ pub(crate) struct Run {
     pub holds_results: bool,
     pub disk: Option<PathBuf>,
     pub forwards: Vec<Forward>,
+    #[serde(default)]
+    pub shares: Vec<Place>,
     pub summary: Option<PathBuf>,
     #[serde(default)]
     pub sources: Sources,
@@ -115,6 +118,11 @@ impl Run {
         let sometimes =
             [&self.disk, &self.summary, &self.sources.root_disk, &env::current_exe().ok()].map(Clone::clone);
         always.into_iter().chain(sometimes.into_iter().flatten()).collect()
+    }
+
+    /// What a guest must not read even if it is in a shared folder: this run's keys, and the folders of unnamed runs.
+    pub fn secret_paths(&self, state: &StateFolder) -> Vec<PathBuf> {
+        [state.path.clone(), key_file(&self.keys)].into_iter().chain(temporary_homes()).collect()
     }
 
     /// Whether the replicas may hold writes that the user's file does not.
@@ -287,6 +295,11 @@ impl StateFolder {
 
     pub(crate) fn streams(&self) -> PathBuf {
         self.path.join("streams")
+    }
+
+    /// What a guest with no job is sent, if anything.
+    pub(crate) fn setup(&self) -> PathBuf {
+        self.streams().join("setup")
     }
 
     pub(crate) fn console_log(&self) -> PathBuf {

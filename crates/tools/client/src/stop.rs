@@ -129,6 +129,12 @@ fn wind_down(target: &mut Target) -> Result<(), Error> {
             JobStage::Ended if target.survey()?.has_client() != Some(false) => attended_at = Instant::now(),
             JobStage::Ended if attended_at.elapsed() > CLIENT_PATIENCE => return Ok(()),
             JobStage::Ended => {}
+            // Linux cannot even close a shared file without an answer.
+            JobStage::Running if target.survey()?.awaits_files_in_vain() => {
+                if attended_at.elapsed() > CLIENT_PATIENCE {
+                    return Err(Error::AwaitsFiles);
+                }
+            }
             JobStage::Running => attended_at = Instant::now(),
             JobStage::NoJob => loop {
                 target.status()?;

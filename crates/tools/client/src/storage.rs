@@ -8,13 +8,11 @@ use std::path::PathBuf;
 
 use serde::Serialize;
 use spanvm_capacity::Bytes;
-use spanvm_job::staged_bytes;
+use spanvm_job::Request;
 
-use crate::machine::DiskFile;
+use crate::machine::{DiskFile, measure_image};
+use crate::root_disk::overhead_bytes;
 use crate::{Error, Size};
-
-/// ext4's tables and the blocks that it holds back, and a replica's checksums, take less than a fiftieth together.
-const BYTES_PER_BYTE_OF_OVERHEAD: u64 = 50;
 
 /// The files of a job, and the room that there is for them.
 #[derive(Clone, Debug, Default)]
@@ -48,9 +46,12 @@ pub(crate) struct Storage {
     spill_bytes: u64,
     /// All of those.
     folder_bytes: u64,
-    /// The least `--size` of the image.
+    /// The least size of the root disk.
     root_disk_bytes: u64,
+    /// Whether the image's disk cannot grow to that.
     image_is_too_small: bool,
+    /// Whether it grows to that only if `spanvm run` is told to.
+    needs_scratch_flag: bool,
     folder_is_too_small: bool,
 }
 
@@ -58,14 +59,15 @@ impl Storage {
     pub fn of(options: &StorageOptions, spill_bytes: u64) -> Result<Self, Error> {
         let bytes = |size: Option<Size>| size.map_or(0, |size| size.0);
         let sum = |parts: &[u64]| parts.iter().copied().fold(0, u64::saturating_add);
-        let image = DiskFile::of_image(options.image.as_deref())?;
+        let image = measure_image(options.image.as_deref())?;
         let data_disk = options.disk.as_deref().map(|path| DiskFile::measure(path, "check --disk"));
         let data_disk_bytes = data_disk.transpose()?.unwrap_or_default().bytes;
-        let image_bytes = image.unwrap_or_default().stored_bytes;
-        let input_bytes = sum(&[staged_bytes(&options.inputs)?, bytes(options.more_inputs)]);
+        let image_bytes = image.map_or(0, |root| root.file.stored_bytes);
+        let request = Request { inputs: options.inputs.clone(), ..Request::default() };
+        let input_bytes = sum(&[request.staged_bytes()?, bytes(options.more_inputs)]);
         let (scratch_bytes, result_bytes) = (bytes(options.scratch), bytes(options.results));
         let job_bytes = sum(&[input_bytes, scratch_bytes, result_bytes]);
-        let overhead_bytes = job_bytes / BYTES_PER_BYTE_OF_OVERHEAD;
+        let overhead_bytes = overhead_bytes(job_bytes);
         let root_disk_bytes = sum(&[image_bytes, job_bytes, overhead_bytes]);
         let folder_bytes = sum(&[root_disk_bytes, data_disk_bytes, spill_bytes]);
         Ok(Self {
@@ -78,7 +80,10 @@ impl Storage {
             spill_bytes,
             folder_bytes,
             root_disk_bytes,
-            image_is_too_small: image.is_some_and(|it| it.free_bytes() < sum(&[job_bytes, overhead_bytes])),
+            image_is_too_small: image.is_some_and(|it| it.most_room_bytes() < job_bytes),
+            needs_scratch_flag: image.is_some_and(|it| {
+                it.bytes_with_room_for(job_bytes) > it.bytes_with_room_for(input_bytes.saturating_mul(2))
+            }),
             folder_is_too_small: options.server_disk.is_some_and(|free| free.0 < folder_bytes),
         })
     }
@@ -109,6 +114,9 @@ impl fmt::Display for Storage {
         if self.image_is_too_small {
             let gib = self.root_disk_bytes.div_ceil(1 << 30);
             writeln!(f, "The job does not fit on the image's disk: build the image with --size {gib}G.")?;
+        } else if self.needs_scratch_flag {
+            let gib = (self.scratch_bytes + self.result_bytes).div_ceil(1 << 30);
+            writeln!(f, "The guest's disk must grow: give `spanvm run` --scratch {gib}G.")?;
         }
         Ok(())
     }

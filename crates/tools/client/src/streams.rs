@@ -21,7 +21,7 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use spanvm_board::StreamId;
 use spanvm_control::{InputProgress, Offsets};
-use spanvm_job::{Job, Phase, Stream};
+use spanvm_job::{Job, Phase, Setup, Stream};
 
 use crate::console::Console;
 use crate::doorbell::Doorbell;
@@ -42,6 +42,7 @@ pub(crate) struct Streams {
     pub bell: Doorbell,
     console: Console,
     job: Option<Job>,
+    setup: Option<Setup>,
     /// Held while a job's phase is acted on, so that an earlier phase never follows a later one.
     state: Mutex<StateFolder>,
     settled: Mutex<Offsets>,
@@ -71,7 +72,7 @@ impl Streams {
         is_detached: bool,
         notifier: Notifier,
     ) -> Result<(Arc<Self>, Sinks), Error> {
-        let console = Console::open(state)?;
+        let (console, setup) = (Console::open(state)?, Setup::load(&state.setup())?);
         let outlet = |name, own: &dyn AsFd| {
             let log = is_detached.then(|| detach::open_log(state, name)).transpose()?;
             let target = log.as_ref().map_or(own.as_fd(), File::as_fd);
@@ -98,6 +99,7 @@ impl Streams {
             bell,
             console,
             job,
+            setup,
             state,
             settled,
             earlier_input,
@@ -213,7 +215,10 @@ impl Streams {
         match self.job_stream(stream) {
             Some((job, stream)) => Ok(job.input(stream, offset, buffer)?),
             None if stream == StreamId::Console => self.console.input(offset, buffer),
-            None => Ok(0),
+            None => match &self.setup {
+                Some(setup) if stream == StreamId::Job => Ok(setup.input(offset, buffer)?),
+                _ => Ok(0),
+            },
         }
     }
 

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spanvm_board::{Halt, StreamId};
+use spanvm_board::{FsRequest, Halt, StreamId};
 
 use crate::GuestStatus;
 
@@ -43,6 +43,12 @@ pub enum Upstream {
     Acknowledge(Offsets),
     /// An Ethernet frame for the guest.
     Frame(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// The reply to a [`Downstream::FsRequest`] of this same session.
+    FsReply {
+        id: u64,
+        #[serde(with = "serde_bytes")]
+        bytes: Vec<u8>,
+    },
 }
 
 /// From the node. Output, frames and the halt are sent only once they are released.
@@ -64,4 +70,6 @@ pub enum Downstream {
     Status(Box<GuestStatus>),
     /// The guest has halted, and all its output has been sent.
     Halted(Halt),
+    /// A question about the host's files. Each session is asked all that have no reply yet.
+    FsRequest(FsRequest),
 }

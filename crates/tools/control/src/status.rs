@@ -61,6 +61,8 @@ pub struct Backlog {
     pub bytes: u64,
     /// How long a stream has been full with none of it taken. The job blocks when it writes to that stream.
     pub blocked: Duration,
+    /// Whether the guest has asked about a shared file, and has no answer yet.
+    pub awaits_files: bool,
 }
 
 /// A member's account of the guest.

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum JobError {
-    #[error("cannot read --in {}", path.display())]
-    Input { path: PathBuf, source: io::Error },
-    #[error("--in {} is not a file, folder or link: pass a pipe as standard input", .0.display())]
+    #[error("cannot read {flag} {}", path.display())]
+    Input { flag: &'static str, path: PathBuf, source: io::Error },
+    #[error("{} is not a file, folder or link: pass a pipe as standard input", .0.display())]
     InputKind(PathBuf),
-    #[error("--in {} needs a name of its own under /job: rename it", .0.display())]
+    #[error("{} needs a place of its own in the guest, which is not inside another's: write SOURCE:NAME", .0.display())]
     InputName(PathBuf),
     #[error("--in {} changed while it was being sent: run the job again", .0.display())]
     InputChanged(PathBuf),
@@ -39,7 +39,7 @@ pub enum JobError {
 
 impl JobError {
     pub(crate) fn input(path: &Path) -> impl Fn(io::Error) -> Self {
-        move |source| Self::Input { path: path.to_owned(), source }
+        move |source| Self::Input { flag: "--in", path: path.to_owned(), source }
     }
 
     pub(crate) fn output(path: &Path) -> impl Fn(io::Error) -> Self {

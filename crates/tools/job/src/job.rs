@@ -33,6 +33,8 @@ const UNSYNCED_BYTES: u64 = 512 << 10;
 pub struct Job {
     script: Script,
     results: Option<Results>,
+    /// What there is to say about the inputs, until that is taken.
+    remarks: Mutex<Vec<Remark>>,
     spool: Spool,
     /// For each stream, output that has arrived but is not settled: the start of a record. Held while that
     /// stream's output is handled, and taken before `state`.
@@ -57,7 +59,7 @@ impl Job {
     /// Starts a job whose state is kept in `folder`, in place of any that was there. The inputs and the `--out`
     /// folder are checked now, so call this before the guest boots.
     pub fn create(folder: &Path, request: &Request) -> Result<Self, JobError> {
-        let request = SavedRequest::new(request)?;
+        let (request, remarks) = SavedRequest::new(request)?;
         fs::create_dir_all(folder).map_err(JobError::state(folder))?;
         let file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
         file.save(&Progress::default())?;
@@ -66,6 +68,7 @@ impl Job {
         let bytes = postcard::to_stdvec(&request).expect("plain data can be serialized");
         fs::write(folder.join(REQUEST_FILE), bytes).map_err(JobError::state(folder))?;
         let job = Self::open(folder, request, file, Progress::default())?;
+        *job.remarks.lock() = remarks;
         for name in [REQUEST_FILE, PROGRESS_FILE, ".", ".."] {
             fs::File::open(folder.join(name))
                 .and_then(|it| it.sync_all())
@@ -109,6 +112,7 @@ impl Job {
         Ok(Self {
             script: request.script,
             results: request.out.as_ref().map(Results::open).transpose()?,
+            remarks: Mutex::default(),
             spool: Spool::open(&folder.join(STDIN_FILE))?,
             unsettled: Default::default(),
             state: Mutex::new(state),
@@ -228,9 +232,9 @@ impl Job {
         self.progress().has_unsent_results
     }
 
-    /// What the user should know about the results that have come since the last call.
+    /// What the user should know about the inputs and the results, and has not been told.
     pub fn take_remarks(&self) -> Vec<Remark> {
-        self.results.iter().flat_map(Results::take_remarks).collect()
+        self.remarks.lock().drain(..).chain(self.results.iter().flat_map(Results::take_remarks)).collect()
     }
 
     fn wait_for_stdin_room(&self) -> bool {

@@ -12,29 +12,38 @@
 //! machine lose power, and another can [`Job::resume`].
 
 mod error;
+mod inputs;
 mod job;
 mod links;
+mod place;
 mod progress;
 pub mod record;
 mod request;
 mod reserved;
 mod results;
+mod root_disk;
 mod salvage;
+mod setup;
 mod siphon;
 mod stdin;
 mod stream;
 
 pub use error::JobError;
 pub use job::Job;
+pub use place::Place;
 pub use progress::Phase;
-pub use request::{Request, encode_command, staged_bytes};
+pub use request::{Request, encode_command};
 pub use results::{Destination, RESULTS_PATH, Remark, Results};
-pub use salvage::{open_root_disk, salvage};
+pub use root_disk::{most_root_disk_bytes, open_root_disk};
+pub use salvage::salvage;
+pub use setup::Setup;
 pub use siphon::siphon;
 pub use stream::Stream;
 
 /// The kernel command line that boots an image to a shell on the console.
 pub const SHELL_COMMAND_LINE: &str = "console=ttyS0 root=/dev/vda rw panic=-1";
+/// What is added to that for a shell that has a [`Setup`].
+pub const SETUP_WORD: &str = "spanvm.setup";
 /// The kernel command line that boots an image to run a job. A damaged root file system ends the job.
 pub const JOB_COMMAND_LINE: &str =
     "console=ttyS0 root=/dev/vda rw rootflags=errors=panic panic=-1 spanvm.job";

@@ -16,7 +16,7 @@
 use crate::JobError;
 
 /// The version that the runner must state in [`Kind::Ready`].
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 /// The longest name in a record.
 pub const MAX_NAME_BYTES: usize = 4096;
 /// The most data in a record from the guest.
@@ -26,7 +26,7 @@ pub const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_NAME_BYTES + MAX_DATA_BYT
 
 const HEADER_BYTES: usize = 24;
 
-/// What a record says. Names are relative to `/job` on the way in, and to `/job/out` on the way out.
+/// What a record says. Names are absolute on the way in, and relative to `/job/out` on the way out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// Out: the ports are open. `mode` is the version. Linux drops what a closed port is sent, so input waits.
@@ -66,6 +66,10 @@ pub enum Kind {
     /// In, on a visit: give the job SIGTERM, or power off a guest that has none.
     /// The `mode` of the [`Kind::Exit`] that follows is a [`JobStage`].
     Stop,
+    /// In: grow the root file system to `number` bytes.
+    Grow,
+    /// In: mount at `name` what the client shares as entry `number` of the virtio-fs device.
+    Mount,
 }
 
 /// How far the job had got, by the runner's own word, when a visit began.
@@ -90,7 +94,7 @@ impl JobStage {
 
 impl Kind {
     /// Every kind.
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 19] = [
         Self::Ready,
         Self::Argument,
         Self::Folder,
@@ -108,6 +112,8 @@ impl Kind {
         Self::Resize,
         Self::Fetch,
         Self::Stop,
+        Self::Grow,
+        Self::Mount,
     ];
 }
 

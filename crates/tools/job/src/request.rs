@@ -3,9 +3,8 @@
 //! The inputs may be far larger than memory, so a [`Script`] holds only their records and where their contents
 //! go. The same offset always yields the same byte: a file that changes on the way is an error.
 
-use std::collections::HashSet;
 use std::ffi::OsString;
-use std::fs::{self, File, Metadata};
+use std::fs::{File, Metadata};
 use std::iter::repeat;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -13,57 +12,69 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use crate::inputs::{Entry, Inputs};
 use crate::record::{Kind, Record};
-use crate::{Destination, JobError, RESULTS_PATH};
+use crate::{Destination, JobError, Place, RESULTS_PATH, Remark};
 
 /// Linux's `MAX_ARG_STRLEN`, which counts the final zero.
 const MAX_ARGUMENT_BYTES: usize = 128 << 10;
-const GUEST_BLOCK_BYTES: u64 = 4096;
 
 /// A job as the user gives it.
 #[derive(Clone, Debug, Default)]
 pub struct Request {
-    /// The program and its arguments.
+    /// The program and its arguments. A [`Setup`](crate::Setup) has none.
     pub command: Vec<OsString>,
     /// Additions to its environment, each as `NAME=VALUE`.
     pub environment: Vec<OsString>,
     /// How long it has to end after a signal, before it is killed.
     pub grace_s: u32,
-    /// Files and trees to put in `/job`. A link is followed if it is named here, and kept if it is inside a tree.
+    /// Files and trees to copy to the guest, each as [`Place::parse`] reads it.
     pub inputs: Vec<PathBuf>,
+    /// Files and trees to mount there, written in the same way.
+    pub shares: Vec<PathBuf>,
+    /// The size of the root disk, if that is more than the image's file system has.
+    pub root_disk_bytes: Option<u64>,
     /// The folder that takes what is left in `/job/out`.
     pub out: Option<PathBuf>,
     /// Paths that no result may take or lead elsewhere, should they lie inside `out`.
     pub reserved: Vec<PathBuf>,
 }
 
+impl Request {
+    /// What is copied, and where to.
+    pub fn input_places(&self) -> Result<Vec<Place>, JobError> {
+        Place::parse_all("--in", &self.inputs)
+    }
+
+    /// What is mounted, and where.
+    pub fn share_places(&self) -> Result<Vec<Place>, JobError> {
+        Place::parse_all("--share", &self.shares)
+    }
+
+    /// The room that the inputs take on the guest's disk.
+    pub fn staged_bytes(&self) -> Result<u64, JobError> {
+        Ok(self.list_inputs()?.bytes())
+    }
+
+    fn list_inputs(&self) -> Result<Inputs, JobError> {
+        Inputs::list(&self.input_places()?, &self.share_places()?)
+    }
+}
+
 /// The records that say what is to be run, and with what added to its environment.
 pub fn encode_command(command: &[OsString], environment: &[OsString]) -> Result<Vec<u8>, JobError> {
+    if command.is_empty() { Err(JobError::Command) } else { encode_words(command, environment) }
+}
+
+fn encode_words(command: &[OsString], environment: &[OsString]) -> Result<Vec<u8>, JobError> {
     let fits = |word: &OsString| word.len() < MAX_ARGUMENT_BYTES && !word.as_bytes().contains(&0);
-    if command.is_empty() || !command.iter().chain(environment).all(fits) {
+    if !command.iter().chain(environment).all(fits) {
         return Err(JobError::Command);
     }
     let words = repeat(Kind::Argument).zip(command).chain(repeat(Kind::Variable).zip(environment));
     Ok(words
         .flat_map(|(kind, word)| Record { data: word.as_bytes(), ..Record::new(kind) }.encode())
         .collect())
-}
-
-/// The room that some `--in` paths take on the guest's disk.
-pub fn staged_bytes(inputs: &[PathBuf]) -> Result<u64, JobError> {
-    inputs.iter().map(|given| tree_bytes(&fs::canonicalize(given).map_err(JobError::input(given))?)).sum()
-}
-
-fn tree_bytes(path: &Path) -> Result<u64, JobError> {
-    let unreadable = JobError::input(path);
-    let metadata = fs::symlink_metadata(path).map_err(&unreadable)?;
-    let mut bytes = metadata.len().next_multiple_of(GUEST_BLOCK_BYTES);
-    if metadata.is_dir() {
-        for child in fs::read_dir(path).map_err(&unreadable)? {
-            bytes += tree_bytes(&child.map_err(&unreadable)?.path())?;
-        }
-    }
-    Ok(bytes)
 }
 
 /// The job stream's input, up to and including the record that starts the command.
@@ -92,22 +103,25 @@ impl From<&Metadata> for FileVersion {
 }
 
 impl Script {
-    pub(crate) fn new(request: &Request) -> Result<Self, JobError> {
+    /// Also returns what the user should know about the inputs.
+    pub(crate) fn new(request: &Request) -> Result<(Self, Vec<Remark>), JobError> {
         let mut script = Self::default();
-        script.add(Piece::Record(encode_command(&request.command, &request.environment)?));
-        let mut names = HashSet::new();
-        for given in &request.inputs {
-            let path = fs::canonicalize(given).map_err(JobError::input(given))?;
-            let name = given.file_name().or(path.file_name()).filter(|&name| names.insert(name.to_owned()));
-            let name = name.ok_or_else(|| JobError::InputName(given.clone()))?;
-            script.add_tree(&path, Path::new(name))?;
+        script.add(Piece::Record(encode_words(&request.command, &request.environment)?));
+        if let Some(number) = request.root_disk_bytes {
+            script.add_record(Record { number, ..Record::new(Kind::Grow) });
+        }
+        let (inputs, shares) = (request.list_inputs()?, request.share_places()?);
+        inputs.entries.iter().try_for_each(|entry| script.add_entry(entry))?;
+        for (number, share) in (0..).zip(&shares) {
+            let name = share.guest_path.as_os_str().as_bytes();
+            script.add_record(Record { number, name, ..Record::new(Kind::Mount) });
         }
         script.add_record(Record {
             mode: request.grace_s,
             number: request.out.is_some().into(),
             ..Record::new(Kind::Start)
         });
-        Ok(script)
+        Ok((script, inputs.remarks))
     }
 
     pub(crate) fn len(&self) -> u64 {
@@ -136,26 +150,17 @@ impl Script {
         Ok(filled)
     }
 
-    fn add_tree(&mut self, path: &Path, name: &Path) -> Result<(), JobError> {
-        let unreadable = JobError::input(path);
-        let metadata = fs::symlink_metadata(path).map_err(&unreadable)?;
-        let mode = metadata.mode() & 0o7777;
-        let entry = |kind| Record { mode, name: name.as_os_str().as_bytes(), ..Record::new(kind) };
-        if metadata.is_file() {
-            File::open(path).map_err(&unreadable)?;
-            self.add_record(Record { number: metadata.len(), ..entry(Kind::File) });
-            self.add(Piece::Contents { path: path.into(), version: FileVersion::from(&metadata) });
-        } else if metadata.is_symlink() {
-            let target = fs::read_link(path).map_err(&unreadable)?;
-            self.add_record(Record { data: target.as_os_str().as_bytes(), ..entry(Kind::Link) });
+    fn add_entry(&mut self, Entry { source, guest_path, metadata, target }: &Entry) -> Result<(), JobError> {
+        let (mode, name) = (metadata.mode() & 0o7777, guest_path.as_os_str().as_bytes());
+        let record = |kind| Record { mode, name, ..Record::new(kind) };
+        if let Some(target) = target {
+            self.add_record(Record { data: target.as_os_str().as_bytes(), ..record(Kind::Link) });
         } else if metadata.is_dir() {
-            self.add_record(entry(Kind::Folder));
-            for child in fs::read_dir(path).map_err(&unreadable)? {
-                let child = child.map_err(&unreadable)?;
-                self.add_tree(&child.path(), &name.join(child.file_name()))?;
-            }
+            self.add_record(record(Kind::Folder));
         } else {
-            return Err(JobError::InputKind(path.to_owned()));
+            File::open(source).map_err(JobError::input(source))?;
+            self.add_record(Record { number: metadata.len(), ..record(Kind::File) });
+            self.add(Piece::Contents { path: source.into(), version: FileVersion::from(metadata) });
         }
         Ok(())
     }
@@ -212,9 +217,13 @@ pub(crate) struct SavedRequest {
 }
 
 impl SavedRequest {
-    pub(crate) fn new(request: &Request) -> Result<Self, JobError> {
+    pub(crate) fn new(request: &Request) -> Result<(Self, Vec<Remark>), JobError> {
+        if request.command.is_empty() {
+            return Err(JobError::Command);
+        }
         let out =
             request.out.as_deref().map(|out| Destination::new(RESULTS_PATH.as_ref(), out, &request.reserved));
-        Ok(Self { script: Script::new(request)?, out: out.transpose()? })
+        let (script, remarks) = Script::new(request)?;
+        Ok((Self { script, out: out.transpose()? }, remarks))
     }
 }

@@ -52,12 +52,13 @@ pub struct Results {
     remarks: Mutex<Vec<Remark>>,
 }
 
-/// A result that is not as the guest had it.
+/// A result that is not as the guest had it, or an input that is not as the host has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Remark {
     Diverted { name: String },
     LinkLeftOut { name: String, target: String },
+    LinkDangles { link: PathBuf, target: PathBuf },
 }
 
 impl Destination {
@@ -184,6 +185,10 @@ impl fmt::Display for Remark {
             }
             Self::LinkLeftOut { name, target } => {
                 write!(f, "the link {name} is left out, since it leads outside the results, to {target}")
+            }
+            Self::LinkDangles { link, target } => {
+                let (link, target) = (link.display(), target.display());
+                write!(f, "the link {link} leads to {target}, which the guest has not been given")
             }
         }
     }

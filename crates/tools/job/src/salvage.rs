@@ -4,15 +4,13 @@
 //! The disk was never unmounted and its guest may be hostile: what can be read is saved, the rest is reported, and
 //! the work is held to what the disk has room for.
 
-use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use ext4_view::{Ext4, Ext4Error, Metadata};
 
 use crate::record::{Kind, MAX_DATA_BYTES, MAX_NAME_BYTES, Record};
-use crate::{JobError, Results, printable};
+use crate::{JobError, Results, open_root_disk, printable};
 
 const LEAST_INODE_BYTES: u64 = 128;
 const MOST_DEPTH: usize = 128;
@@ -107,22 +105,6 @@ impl Salvage<'_> {
         }
         Ok(())
     }
-}
-
-/// Opens a root disk, and says how many bytes it has. The library takes memory on the superblock's word, so that must
-/// first claim no more blocks than the file has.
-pub fn open_root_disk(path: &Path) -> Option<(Ext4, u64)> {
-    const BLOCKS_LOW_AT: u64 = 0x404;
-    const BLOCKS_HIGH_AT: u64 = 0x550;
-    const LEAST_BLOCK_BYTES: u64 = 1024;
-    let file = File::open(path).ok()?;
-    let word = |offset| {
-        let mut bytes = [0; 4];
-        file.read_exact_at(&mut bytes, offset).ok().map(|()| u64::from(u32::from_le_bytes(bytes)))
-    };
-    let blocks = word(BLOCKS_HIGH_AT)? << 32 | word(BLOCKS_LOW_AT)?;
-    let bytes = file.metadata().ok()?.len();
-    (blocks <= bytes / LEAST_BLOCK_BYTES).then(|| Some((Ext4::load_from_path(path).ok()?, bytes)))?
 }
 
 fn unreadable<E: ToString>(path: &[u8]) -> impl Fn(E) -> JobError {

@@ -13,6 +13,7 @@ use spanvm_profile::{Cost, Count, Doing, MissKind, PageCost, Profile, Tally};
 use spanvm_symbols::{Place, Symbols};
 use spanvm_units::{NodeId, PageNumber, VcpuId};
 
+use crate::FlameGraph;
 use crate::words::{bytes, count, duration, percent, plural};
 
 /// What was learnt from one node.
@@ -42,6 +43,9 @@ pub struct Findings {
     pub(crate) functions: Vec<Named>,
     instructions: Vec<Instruction>,
     pub(crate) pages: Vec<Page>,
+    /// Every function, and not only the rows that are listed.
+    #[serde(skip)]
+    pub flame_graph: FlameGraph,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -84,6 +88,8 @@ impl Findings {
         let mut instructions: Vec<_> = instructions.collect();
         let files = sum_by(&instructions, rows, |place| place.file.clone());
         let functions = sum_by(&instructions, rows, |place| format!("{}  {}", place.file, place.symbol));
+        let mut flame_graph = FlameGraph::default();
+        instructions.iter().for_each(|each| flame_graph.add(&each.place, &each.cost));
         instructions.truncate(rows);
         let pages = profile.pages.ranked().into_iter().take(rows);
         Self {
@@ -95,6 +101,7 @@ impl Findings {
             files,
             functions,
             instructions,
+            flame_graph,
             pages: pages.map(|(page, cost)| Page::new(page, cost, symbols)).collect(),
         }
     }

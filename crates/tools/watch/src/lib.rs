@@ -1,6 +1,7 @@
 //! What a person or a monitor is shown of a running guest. Nothing here talks to a node.
 
 mod findings;
+mod flame;
 pub mod metrics;
 mod report;
 mod summary;
@@ -8,6 +9,7 @@ mod top;
 mod words;
 
 pub use findings::{Findings, NodeProfile};
+pub use flame::FlameGraph;
 pub use report::{Dials, NodeReport, Output, Report};
 pub use summary::Summary;
 pub use top::Top;

@@ -123,7 +123,10 @@ impl Report {
     }
 
     /// Takes the word of the node with the devices, and says so if the job is held up or may be.
-    pub fn note_backlog(&mut self, Backlog { has_client, bytes: waiting_bytes, blocked }: Backlog) {
+    pub fn note_backlog(
+        &mut self,
+        Backlog { has_client, bytes: waiting_bytes, blocked, awaits_files }: Backlog,
+    ) {
         const LASTING: Duration = Duration::from_secs(2);
         let blocked_seconds = blocked.as_secs_f64();
         self.output = Some(Output { client_attached: has_client, waiting_bytes, blocked_seconds });
@@ -132,6 +135,9 @@ impl Report {
         let trouble = match (blocked >= LASTING, has_client) {
             (true, true) => format!("{blockage}. Check the client, and whatever reads its output."),
             (true, false) => format!("{blockage}, and it has no client. `spanvm attach` lets it go on."),
+            (false, false) if awaits_files => {
+                "The guest waits for a shared file, and has no client. `spanvm attach` lets it go on.".into()
+            }
             (false, false) if waiting_bytes > 0 => {
                 format!(
                     "The job has no client, and {} of output waits for `spanvm attach`.",

@@ -70,7 +70,8 @@ fn plan_counts_inputs_scratch_and_results() {
     };
     assert_eq!(plan("--scratch 4G --server-disk 8G"), (Some(0), 7));
     assert_eq!(plan("--scratch 4G --server-disk 7G"), (Some(1), 7));
-    assert_eq!(plan("--scratch 14G"), (Some(1), 17), "the image has 16 GiB");
+    assert_eq!(plan("--scratch 14G"), (Some(0), 17), "the image has 16 GiB, and grows");
+    assert_eq!(plan("--scratch 9T").0, Some(1), "it grows to 8 TiB");
 }
 
 /// A guest on three nodes that writes to its disk for ever. The replicas are in `node0` and `node1`.

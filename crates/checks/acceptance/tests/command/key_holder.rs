@@ -58,6 +58,17 @@ fn job_with_no_client_is_told_and_its_owner_finds_the_results_later() {
 }
 
 #[test]
+fn job_that_cannot_end_without_its_shared_files_is_not_waited_for() {
+    let sandbox = Sandbox::new();
+    let _cluster = cluster_of(&sandbox, 3);
+    let flags = "--config cluster.toml --memory 256M --share cluster.toml --out result";
+    signal(start(&sandbox, flags, &format!("exec 3<cluster.toml; {JOB}")).id(), Signal::KILL);
+    refused(&sandbox, &mut by_file("stop", ""), "needs its shared files");
+    assert_eq!(sandbox.start(&mut sandbox.spanvm("attach")).finish(LIMIT).code, Some(3));
+    assert_eq!(read(&sandbox, "result/told"), "told\n");
+}
+
+#[test]
 fn client_of_a_guest_that_was_stopped_from_elsewhere_says_so_and_ends() {
     let sandbox = Sandbox::new();
     let _cluster = cluster_of(&sandbox, 3);

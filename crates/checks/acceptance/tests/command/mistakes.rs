@@ -23,7 +23,8 @@ fn impossible_flags_are_refused() {
         ("--nodes 0", "--nodes"),
         ("--forward 22", "HOST_PORT:GUEST_PORT"),
         ("--pin-cores 60000", "pin fewer"),
-        ("--in reads.fa", "COMMAND"),
+        ("--out result", "COMMAND"),
+        ("--in reads.fa", "cannot read --in reads.fa"),
         ("--cluster 127.0.0.1:1", "--keys"),
         ("--summary /proc/summary", "/proc/summary"),
     ];

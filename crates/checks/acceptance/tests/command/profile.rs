@@ -42,6 +42,18 @@ fn all_of_every_vcpus_time_is_accounted_for_once() {
 }
 
 #[test]
+fn flame_graph_is_drawn_after_the_loss_of_a_node() {
+    let sandbox = Sandbox::new();
+    let _run = start_toy(&sandbox, "--nodes 4", "test=counter method=atomic rounds=1000000000000");
+    signal(pid(&protected_on(&sandbox, 4)[0]), Signal::KILL);
+    protected_on(&sandbox, 3);
+    wait_until("the counter's function has a box", || {
+        succeed(&sandbox, sandbox.spanvm("profile").args(["--seconds=1", "--flame-graph=flame.svg"]));
+        crate::read(&sandbox, "flame.svg").contains("<title>add_atomically: ").then_some(())
+    });
+}
+
+#[test]
 fn contended_counter_is_the_hottest_page_and_is_named_with_its_instruction() {
     let sandbox = Sandbox::new();
     // On a busy host the nodes may gather the vCPUs, and then nothing is missed.

@@ -117,7 +117,7 @@ impl Machine<'_> {
             interrupt(tree, layout::UART_IRQ)
         })?;
         device(tree, "rtc", &["google,goldfish-rtc"], layout::RTC, |tree| interrupt(tree, layout::RTC_IRQ))?;
-        (0..virtio::occupied_slots(&self.config.disks) as u32).try_for_each(|slot| {
+        (0..virtio::occupied_slots(self.config) as u32).try_for_each(|slot| {
             let base = layout::VIRTIO.base + u64::from(slot) * VIRTIO_SLOT_BYTES;
             device(tree, "virtio_mmio", &["virtio,mmio"], Window { base, bytes: VIRTIO_SLOT_BYTES }, |tree| {
                 interrupt(tree, layout::VIRTIO_IRQ + slot)

@@ -6,6 +6,7 @@
 
 mod disks;
 mod frames;
+mod host_files;
 mod streams;
 
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,8 @@ pub(crate) use disks::DiskQueue;
 pub use disks::{DiskError, DiskOp, DiskRequest, MAX_PENDING_DISK_BYTES};
 pub(crate) use frames::FrameQueue;
 pub use frames::MAX_FRAME_BYTES;
+pub(crate) use host_files::FsQueue;
+pub use host_files::{FsRequest, MAX_FS_REPLY_BYTES, MAX_FS_REQUEST_BYTES};
 pub use streams::{Output, STREAM_BUFFER_BYTES, StreamId};
 pub(crate) use streams::{Pipe, Stream};
 
@@ -41,6 +44,7 @@ pub(crate) struct Outside {
     pub frames_out: FrameQueue,
     pub frames_in: FrameQueue,
     pub disks: DiskQueue,
+    pub host_files: FsQueue,
     pub halt: Option<Halt>,
 }
 

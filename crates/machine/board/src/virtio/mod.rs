@@ -7,6 +7,7 @@
 mod block;
 mod chain;
 mod console;
+mod fs;
 mod mmio;
 mod net;
 mod queue;
@@ -15,12 +16,13 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use mmio::Slot;
 
-use crate::DiskConfig;
+use crate::Config;
 use crate::dma::Pass;
 use crate::layout::{MAX_DISKS, VIRTIO_SLOTS};
 use crate::outside::Outside;
 use block::Block;
 use console::Console;
+use fs::Fs;
 use net::Net;
 use queue::Queue;
 
@@ -56,6 +58,7 @@ enum Occupant {
     Block(Block),
     Net(Net),
     Console(Box<Console>),
+    Fs(Fs),
     Vacancy(Vacancy),
 }
 
@@ -65,6 +68,7 @@ impl Occupant {
             Self::Block(block) => block,
             Self::Net(net) => net,
             Self::Console(console) => console.as_mut(),
+            Self::Fs(fs) => fs,
             Self::Vacancy(vacancy) => vacancy,
         }
     }
@@ -89,18 +93,21 @@ impl Device for Vacancy {
 }
 
 /// How many slots hold a device.
-pub(crate) fn occupied_slots(disks: &[DiskConfig]) -> usize {
-    disks.len() + VIRTIO_SLOTS - MAX_DISKS
+pub(crate) fn occupied_slots(config: &Config) -> usize {
+    occupants(config).count()
 }
 
 /// Every slot, as at power-on.
-pub(crate) fn slots(disks: &[DiskConfig]) -> Vec<Slot> {
-    assert!(disks.len() <= MAX_DISKS, "more disks than virtio slots");
-    let disks = disks.iter().enumerate().map(|(disk, config)| Occupant::Block(Block::new(disk, config)));
+pub(crate) fn slots(config: &Config) -> Vec<Slot> {
+    assert!(config.disks.len() <= MAX_DISKS, "more disks than virtio slots");
+    let vacancies = std::iter::repeat(Occupant::Vacancy(Vacancy));
+    occupants(config).chain(vacancies).take(VIRTIO_SLOTS).map(Slot::new).collect()
+}
+
+fn occupants(config: &Config) -> impl Iterator<Item = Occupant> {
+    let disks =
+        config.disks.iter().enumerate().map(|(disk, config)| Occupant::Block(Block::new(disk, config)));
     disks
         .chain([Occupant::Net(Net::default()), Occupant::Console(Box::default())])
-        .chain(std::iter::repeat(Occupant::Vacancy(Vacancy)))
-        .take(VIRTIO_SLOTS)
-        .map(Slot::new)
-        .collect()
+        .chain(config.has_host_files.then(|| Occupant::Fs(Fs::default())))
 }

@@ -21,3 +21,8 @@ fn junk_sbi_calls_harm_nothing() {
 fn junk_in_virtio_rings_harms_nothing() {
     [Target::Block, Target::Net, Target::Ports].into_iter().for_each(survives);
 }
+
+#[test]
+fn junk_for_the_file_system_harms_nothing() {
+    survives(Target::Fs);
+}

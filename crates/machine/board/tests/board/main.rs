@@ -3,6 +3,7 @@
 mod block;
 mod boot;
 mod console;
+mod fs;
 mod hostile;
 mod net;
 mod plic;

@@ -139,9 +139,9 @@ fn feature_that_was_not_offered_is_refused() {
 }
 
 #[test]
-fn slots_hold_the_disks_the_network_the_console_and_then_nothing() {
+fn slots_hold_the_disks_the_network_the_console_the_file_system_and_then_nothing() {
     let mut rig = Rig::new(1);
-    assert_eq!([0, 1, 2, 3, 4, 7].map(|slot| rig.load(register(slot, 8), 4)), [2, 2, 1, 3, 0, 0]);
+    assert_eq!([0, 1, 2, 3, 4, 7].map(|slot| rig.load(register(slot, 8), 4)), [2, 2, 1, 3, 26, 0]);
 }
 
 #[test]

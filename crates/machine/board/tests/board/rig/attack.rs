@@ -7,7 +7,9 @@
 use spanvm_board::{DiskError, DiskOp, Mark, Request, StreamId, layout, sbi};
 use spanvm_units::{RAM_BASE, VcpuId};
 
-use super::{NET, PORTS, QUEUE_SIZE, RAM_BYTES, ROOT_DISK, Rig, Ring, descriptor, register, restored, start};
+use super::{
+    FS, NET, PORTS, QUEUE_SIZE, RAM_BYTES, ROOT_DISK, Rig, Ring, descriptor, register, restored, start,
+};
 
 const VCPUS: usize = 4;
 const MAX_MOVES: usize = 300;
@@ -25,6 +27,7 @@ pub enum Target {
     Block,
     Net,
     Ports,
+    Fs,
 }
 
 struct Script<'a>(&'a [u8]);
@@ -105,6 +108,7 @@ impl Attack<'_> {
             Target::Block => start(&mut self.rig, ROOT_DISK, [0]).into(),
             Target::Net => start(&mut self.rig, NET, [0, 1]).into(),
             Target::Ports => start(&mut self.rig, PORTS, [2, 3, 4, 5]).into(),
+            Target::Fs => start(&mut self.rig, FS, [0, 1]).into(),
             _ => Vec::new(),
         };
     }
@@ -155,6 +159,7 @@ impl Attack<'_> {
             Target::Block => (register(ROOT_DISK, 4 * script.below(80)), 4),
             Target::Net => (register(NET, 4 * script.below(80)), 4),
             Target::Ports => (register(PORTS, 4 * script.below(80)), 4),
+            Target::Fs => (register(FS, 4 * script.below(80)), 4),
         };
         let (address, bytes) = match script.below(16) {
             0 => (address.wrapping_add(script.value()), script.pick(&[0, 1, 2, 3, 4, 8, 255])),
@@ -243,6 +248,9 @@ impl Attack<'_> {
             _ => {
                 for request in board.disk_requests(0, &self.released).cloned().collect::<Vec<_>>() {
                     board.handle_disk_done(request.id, Ok(vec![1; checked_result_bytes(&request.op)]));
+                }
+                for request in board.fs_requests(0).cloned().collect::<Vec<_>>() {
+                    board.handle_fs_reply(request.id, bytes.clone());
                 }
             }
         }

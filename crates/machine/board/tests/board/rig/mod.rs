@@ -21,6 +21,7 @@ pub const ROOT_DISK: u64 = 0;
 pub const DATA_DISK: u64 = 1;
 pub const NET: u64 = 2;
 pub const PORTS: u64 = 3;
+pub const FS: u64 = 4;
 
 pub fn config(vcpus: usize) -> Config {
     let disk =
@@ -29,6 +30,7 @@ pub fn config(vcpus: usize) -> Config {
         vcpus,
         ram_bytes: RAM_BYTES,
         disks: vec![disk("root"), disk("data")],
+        has_host_files: false,
         wall_clock_at_boot_ns: BOOT_TIME_NS,
         rng_seed: [7; 32],
     }
@@ -61,7 +63,7 @@ pub struct Rig {
 impl Rig {
     pub fn new(vcpus: usize) -> Self {
         Self {
-            board: Board::new(&config(vcpus)),
+            board: Board::new(&Config { has_host_files: true, ..config(vcpus) }),
             memory: Memory::new(RAM_BYTES),
             now: GuestTime(0),
             replies: Vec::new(),

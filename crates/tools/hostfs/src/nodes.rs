@@ -1,0 +1,94 @@
+//! The numbers by which the guest knows files, which FUSE calls nodes.
+//!
+//! A number is a hash of the path, and for anything but a folder also of the size and the time of the last change. So every
+//! server gives the same one, and a file that has changed is another node: the guest never reads a mixture of two versions.
+//!
+//! The way back, from a number to its path, is only a cache. It is kept in a file that is never synced, and if a number is
+//! not there, every share is searched once.
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::Once;
+
+use cap_std::fs::{Metadata, MetadataExt};
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::error;
+use crate::tree::Tree;
+
+/// The top folder's number, which FUSE fixes. Zero means that there is no such file.
+pub(crate) const TOP: u64 = 1;
+
+pub(crate) struct Nodes {
+    paths: Mutex<HashMap<u64, PathBuf>>,
+    /// For each node: a zero, its number and a checksum in hexadecimal, and its path.
+    log: File,
+    search: Once,
+}
+
+pub(crate) fn number(path: &Path, metadata: &Metadata) -> u64 {
+    let version =
+        [metadata.len(), metadata.mtime() as u64, metadata.mtime_nsec() as u64, metadata.is_file().into()];
+    let seed = if metadata.is_dir() { 0 } else { xxh3_64(version.map(u64::to_le_bytes).as_flattened()) };
+    xxh3_64_with_seed(path.as_os_str().as_bytes(), seed).max(TOP + 1)
+}
+
+impl Nodes {
+    pub fn open(log: &Path) -> io::Result<Self> {
+        let (mut log, mut bytes) =
+            (File::options().read(true).append(true).create(true).open(log)?, Vec::new());
+        log.read_to_end(&mut bytes)?;
+        let paths =
+            bytes.split(|&byte| byte == 0).filter_map(decode).chain([(TOP, PathBuf::new())]).collect();
+        Ok(Self { paths: Mutex::new(paths), log, search: Once::new() })
+    }
+
+    /// Numbers a file that the guest is about to hear of. Of two paths with one hash, the second is refused.
+    pub fn add(&self, path: &Path, metadata: &Metadata) -> io::Result<u64> {
+        let node = number(path, metadata);
+        let mut paths = self.paths.lock();
+        let known = paths.entry(node).or_insert_with(|| {
+            // A log that cannot be written costs the next server a search.
+            let _ = (&self.log).write_all(&encode(node, path));
+            path.to_owned()
+        });
+        if known == path { Ok(node) } else { Err(error(libc::EOVERFLOW)) }
+    }
+
+    pub fn path(&self, node: u64, tree: &Tree) -> io::Result<PathBuf> {
+        let known = || self.paths.lock().get(&node).cloned();
+        let after_search = || {
+            self.search.call_once(|| self.add_all(tree));
+            known()
+        };
+        known().or_else(after_search).ok_or(error(libc::ESTALE))
+    }
+
+    fn add_all(&self, tree: &Tree) {
+        let mut folders = vec![PathBuf::new()];
+        while let Some(folder) = folders.pop() {
+            for path in tree.names(&folder).into_iter().flatten().map(|name| folder.join(name)) {
+                let Ok(metadata) = tree.metadata(&path) else { continue };
+                let _ = self.add(&path, &metadata);
+                folders.extend(metadata.is_dir().then_some(path));
+            }
+        }
+    }
+}
+
+/// A record has a checksum, since a loss of power may leave part of one.
+fn encode(node: u64, path: &Path) -> Vec<u8> {
+    let path = path.as_os_str().as_bytes();
+    [format!("\0{node:016x}{:016x}", xxh3_64_with_seed(path, node)).as_bytes(), path].concat()
+}
+
+fn decode(record: &[u8]) -> Option<(u64, PathBuf)> {
+    let node = u64::from_str_radix(str::from_utf8(record.get(..16)?).ok()?, 16).ok()?;
+    let path = Path::new(OsStr::from_bytes(record.get(32..)?));
+    (encode(node, path)[1..] == *record).then(|| (node, path.to_owned()))
+}

@@ -1,0 +1,98 @@
+//! What `--in` puts on the guest's disk, entry by entry.
+//!
+//! A link must lead the guest to what it leads the host to. So it stays a link if the guest has that file too, among the
+//! inputs or the shared folders, and otherwise gives way to a copy of the file. One that can do neither is reported.
+
+use std::fs::{self, Metadata};
+use std::path::{Path, PathBuf};
+
+use crate::{JobError, Place, Remark};
+
+const GUEST_BLOCK_BYTES: u64 = 4096;
+
+/// Every input, each folder before its contents.
+#[derive(Default)]
+pub(crate) struct Inputs {
+    pub entries: Vec<Entry>,
+    pub remarks: Vec<Remark>,
+}
+
+pub(crate) struct Entry {
+    pub source: PathBuf,
+    pub guest_path: PathBuf,
+    pub metadata: Metadata,
+    /// For a link, its target in the guest.
+    pub target: Option<PathBuf>,
+}
+
+struct Walk<'a> {
+    places: &'a [Place],
+    /// The folders that are being listed, outermost first. A link to one of them, or to above one, would never end.
+    open_folders: Vec<PathBuf>,
+    found: Inputs,
+}
+
+impl Inputs {
+    pub fn list(inputs: &[Place], shares: &[Place]) -> Result<Self, JobError> {
+        let places = [inputs, shares].concat();
+        Place::check_apart(&places)?;
+        let mut walk = Walk { places: &places, open_folders: Vec::new(), found: Self::default() };
+        inputs.iter().try_for_each(|tree| walk.add(tree, &tree.source, &tree.guest_path))?;
+        Ok(walk.found)
+    }
+
+    /// The room that they take.
+    pub fn bytes(&self) -> u64 {
+        let sizes = self.entries.iter().map(|entry| entry.metadata.len().next_multiple_of(GUEST_BLOCK_BYTES));
+        sizes.fold(0, u64::saturating_add)
+    }
+}
+
+impl Walk<'_> {
+    fn add(&mut self, tree: &Place, source: &Path, guest_path: &Path) -> Result<(), JobError> {
+        let metadata = fs::symlink_metadata(source).map_err(JobError::input(source))?;
+        let kind = metadata.file_type();
+        let entry = Entry { source: source.into(), guest_path: guest_path.into(), metadata, target: None };
+        if kind.is_symlink() {
+            return self.add_link(tree, entry);
+        } else if !kind.is_file() && !kind.is_dir() {
+            return Err(JobError::InputKind(source.to_owned()));
+        }
+        self.found.entries.push(entry);
+        if kind.is_dir() { self.add_contents(tree, source, guest_path) } else { Ok(()) }
+    }
+
+    fn add_contents(&mut self, tree: &Place, folder: &Path, guest_path: &Path) -> Result<(), JobError> {
+        self.open_folders.push(folder.to_owned());
+        for child in fs::read_dir(folder).map_err(JobError::input(folder))? {
+            let child = child.map_err(JobError::input(folder))?;
+            self.add(tree, &child.path(), &guest_path.join(child.file_name()))?;
+        }
+        self.open_folders.pop();
+        Ok(())
+    }
+
+    fn add_link(&mut self, tree: &Place, link: Entry) -> Result<(), JobError> {
+        let own_target = fs::read_link(&link.source).map_err(JobError::input(&link.source))?;
+        let end = fs::canonicalize(&link.source).ok();
+        // The guest has devices of its own.
+        let is_the_guests =
+            tree.is_a_system() || end.as_ref().is_some_and(|end| !end.is_file() && !end.is_dir());
+        let target = if is_the_guests {
+            own_target
+        } else if let Some(target) = tree.retarget(&link.source, self.places) {
+            target
+        } else if let Some(source) = end.filter(|end| !self.open_folders.iter().any(|it| it.starts_with(end)))
+        {
+            let copy = Place { source, guest_path: link.guest_path };
+            return self.add(&copy, &copy.source, &copy.guest_path);
+        } else {
+            self.found
+                .remarks
+                .push(Remark::LinkDangles { link: link.source.clone(), target: own_target.clone() });
+            own_target
+        };
+        self.found.entries.push(Entry { target: Some(target), ..link });
+        Ok(())
+    }
+}

@@ -1,0 +1,79 @@
+//! Where a file or folder of the host's appears in the guest, and where its links should then lead.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Component, Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::JobError;
+
+const JOB_PATH: &str = "/job";
+
+/// One `--in` or `--share`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// The host's path. It is absolute, and has no link in it.
+    pub source: PathBuf,
+    /// The guest's path. It is absolute too.
+    pub guest_path: PathBuf,
+}
+
+impl Place {
+    /// Reads the `SOURCE[:NAME]` of a `flag`. A word that names a file is all SOURCE, whatever colons it has.
+    pub fn parse(flag: &'static str, word: &Path) -> Result<Self, JobError> {
+        let bytes = word.as_os_str().as_bytes();
+        let colon = bytes.iter().rposition(|&byte| byte == b':').filter(|_| word.symlink_metadata().is_err());
+        let path = |bytes| Path::new(OsStr::from_bytes(bytes));
+        let given = colon.map_or(word, |colon| path(&bytes[..colon]));
+        let unreadable = |source| JobError::Input { flag, path: given.to_owned(), source };
+        let source = fs::canonicalize(given).map_err(unreadable)?;
+        if !source.is_file() && !source.is_dir() {
+            return Err(JobError::InputKind(given.to_owned()));
+        }
+        let own_name = || given.file_name().or(source.file_name()).map(Path::new);
+        let name = colon.map(|colon| path(&bytes[colon + 1..])).or_else(own_name).unwrap_or(Path::new(""));
+        let guest_path: PathBuf = Path::new(JOB_PATH).join(name).components().collect();
+        let climbs = guest_path.components().any(|step| step == Component::ParentDir);
+        if climbs || Path::new(JOB_PATH).starts_with(&guest_path) {
+            return Err(JobError::InputName(word.to_owned()));
+        }
+        Ok(Self { source, guest_path })
+    }
+
+    /// The same, for each time that the flag was given.
+    pub fn parse_all(flag: &'static str, words: &[PathBuf]) -> Result<Vec<Self>, JobError> {
+        words.iter().map(|word| Self::parse(flag, word)).collect()
+    }
+
+    /// Refuses places of which one would hide another, or be made twice.
+    pub(crate) fn check_apart(places: &[Self]) -> Result<(), JobError> {
+        let mut sorted = Vec::from_iter(places);
+        sorted.sort_by_key(|place| &place.guest_path);
+        let clash = sorted.windows(2).find(|pair| pair[1].guest_path.starts_with(&pair[0].guest_path));
+        clash.map_or(Ok(()), |pair| Err(JobError::InputName(pair[1].source.clone())))
+    }
+
+    /// The target to give to a link that lies in this place, at the host's path `link`, so that it leads the guest to the
+    /// same file as it does the host. `None` if that file is in none of the `places`.
+    pub fn retarget(&self, link: &Path, places: &[Self]) -> Option<PathBuf> {
+        let (target, end) = (fs::read_link(link).ok()?, fs::canonicalize(link).ok()?);
+        let depth = link.strip_prefix(&self.source).ok()?.components().count().checked_sub(1)?;
+        let in_guest = |place: &Self| {
+            let rest = end.strip_prefix(&place.source).ok()?;
+            Some(place.guest_path.iter().chain(rest).collect())
+        };
+        // A link that stays within its own tree is left relative, so that the tree can be copied.
+        let within = crate::links::confine(&target, depth, &self.source);
+        within
+            .filter(|_| end.starts_with(&self.source))
+            .or_else(|| [self].into_iter().chain(places).find_map(in_guest))
+    }
+
+    /// Whether it is the root folder of a system, such as an unpacked container. Its links are for after a `chroot`.
+    pub fn is_a_system(&self) -> bool {
+        let has = |name| self.source.join(name).symlink_metadata().is_ok();
+        has("etc") && (has("usr") || has("bin"))
+    }
+}
