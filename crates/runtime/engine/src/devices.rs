@@ -94,8 +94,9 @@ impl Devices {
         let state = &mut *self.state.lock();
         self.is_scheduled.store(false, SeqCst);
         let pins = std::mem::take(&mut *self.pins.lock());
-        let input_room = |board: &Board| StreamId::ALL.map(|stream| board.input_room(stream));
-        let room_before = input_room(&state.board);
+        let for_client =
+            |board: &Board| (StreamId::ALL.map(|it| board.input_room(it)), board.fs_requests_made());
+        let before = for_client(&state.board);
 
         let progress = state.board.advance(wiring, node.now());
         pins.into_iter().for_each(|page| wiring.unpin(page));
@@ -108,7 +109,7 @@ impl Devices {
         // The alarm may have gone off, and the deadline be the same.
         node.set_alarm(Task::Devices, &mut state.alarm, None);
         node.set_alarm(Task::Devices, &mut state.alarm, state.board.deadline());
-        if input_room(&state.board) != room_before {
+        if for_client(&state.board) != before {
             node.cx.host.wake_clients();
         }
     }
