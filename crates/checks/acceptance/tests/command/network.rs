@@ -53,6 +53,21 @@ fn ssh_runs_a_command_in_the_guest() {
 }
 
 #[test]
+fn scp_copies_both_ways_after_the_loss_of_a_node() {
+    let (sandbox, data) = (Sandbox::new(), noise(200_000));
+    fs::write(sandbox.path("data"), &data).unwrap();
+    let (run, ssh) = serve_ssh(&sandbox, "--nodes 3 --cpus 2 --memory 256M");
+    signal(pid(with_role(&protected_on(&sandbox, 3), "devices")), Signal::KILL);
+    let flags = ssh.get_args().filter(|&word| word != "root@127.0.0.1");
+    let flags = Vec::from_iter(flags.map(|word| if word == "-p" { "-P".as_ref() } else { word }));
+    for files in [["data", "root@127.0.0.1:copy"], ["root@127.0.0.1:copy", "fetched"]] {
+        succeed(&sandbox, Command::new("scp").args(&flags).args(files));
+    }
+    assert!(fs::read(sandbox.path("fetched")).unwrap() == data);
+    assert_eq!(run.finish(LIMIT).code, Some(0));
+}
+
+#[test]
 fn ssh_lives_through_the_loss_of_the_node_with_the_devices() {
     let sandbox = Sandbox::new();
     let (run, mut ssh) = serve_ssh(&sandbox, "--nodes 3 --cpus 2 --memory 256M");
