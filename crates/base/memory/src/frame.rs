@@ -199,3 +199,10 @@ impl LineFrame {
         self.frame.write(self.offset, bytes);
     }
 }
+
+/// Says that this core will soon use the bytes at a host address. Many such hints in a row overlap their misses.
+#[inline]
+pub fn prefetch(address: usize) {
+    // SAFETY: a prefetch is only a hint, and never faults.
+    unsafe { asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags)) }
+}

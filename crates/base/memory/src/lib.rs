@@ -17,9 +17,9 @@ mod table;
 
 pub use compressed::{Compressed, Compressor};
 pub use compressed_cache::CompressedCache;
-pub use frame::{Frame, LineFrame};
+pub use frame::{Frame, LineFrame, prefetch};
 pub use heap::{return_free_pages, return_large_blocks};
-pub use line_cache::{Geometry, LineCache, Marks, SetFull, tag};
+pub use line_cache::{Geometry, LineCache, SetFull, tag};
 pub use pool::{Pool, Usage};
 pub use rows::Rows;
 pub use spill::SpillError;

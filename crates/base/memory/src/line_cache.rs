@@ -1,32 +1,20 @@
-//! A node's cache of single lines, from pages that it does not hold.
+//! A vCPU's cache of single lines, from pages that its node does not hold.
 //!
-//! It is set-associative, and all of the node's workers share it. A line is in one place, so the host's own coherence
-//! orders their accesses to it, as it does for a frame. Each *way* has 64 bytes and a tag, which names the line and
-//! the node's rights to it.
+//! It is set-associative, and small enough to stay in a host core's own cache. Each *way* has 64 bytes and a tag, which
+//! names the line and the vCPU's rights to it.
 //!
-//! A hart checks the tag and then makes its access, with no lock. So a right that has been
-//! [restricted](LineCache::restrict) may still be in use until a *grace period* has passed: until every run of a hart
-//! that had begun by then has ended. Only after that is the content final, and may the way be used again.
-//!
-//! Calls about different lines may race. The caller orders those about one line.
+//! A hart checks the tag and then makes its access, with no lock. So the cache may be changed only while its hart is not running.
 
-use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::io;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 
-use spanvm_planted::strikes;
 use spanvm_units::{Access, LINE_BYTES, LineNumber, MAX_RAM_BYTES, PAGE_LINES};
 
 use crate::region::Region;
-use crate::{LineBytes, LineFrame, huge_table};
+use crate::{LineBytes, LineFrame, prefetch};
 
 const WAYS: usize = 8;
-/// The clock that dates reservations ticks so many times while the cache fills once.
-const TICKS_PER_FILLING: u64 = 32;
-/// That clock is coarse, so in a cache of so many sets one line in so many stands for all, and its counter seldom moves between cores.
-const LEAST_SAMPLED_SETS: usize = 1024;
-const LINES_PER_SAMPLE: u64 = 61;
 
 /// The fields of a tag, which translated code reads too. A free way's tag is zero.
 pub mod tag {
@@ -43,20 +31,18 @@ pub mod tag {
     /// A hart has used the right to write.
     pub const WRITTEN: u64 = 1 << 56;
 
-    pub(super) const RESERVED: u64 = WRITE << 1;
+    /// The way is taken.
+    pub(super) const TAKEN: u64 = WRITE << 1;
+    pub(super) const REQUESTED: u64 = TAKEN << 1;
+    /// A runahead has come to the line.
+    pub(super) const FORESEEN: u64 = REQUESTED << 1;
     /// What says whose way it is.
-    pub(super) const NAME: u64 = RESERVED | (READ - 1);
-    /// The clock when the way was reserved is in this byte.
-    pub(super) const DATE_SHIFT: u32 = 40;
+    pub(super) const NAME: u64 = TAKEN | (READ - 1);
 
-    const _: () = assert!(RESERVED < 1 << DATE_SHIFT);
+    const _: () = assert!(FORESEEN < USED);
 
-    pub(super) fn rights(access: Option<Access>) -> u64 {
-        match access {
-            None => 0,
-            Some(Access::Read) => READ,
-            Some(Access::Write) => READ | WRITE,
-        }
+    pub(super) fn rights(access: Access) -> u64 {
+        if access == Access::Write { READ | WRITE } else { READ }
     }
 
     pub(super) fn access(tag: u64) -> Option<Access> {
@@ -78,27 +64,13 @@ pub struct LineCache {
     sets: Box<[Set]>,
     /// The ways' content, in the order of their tags.
     content: Region,
-    reservations: Counter,
 }
-
-/// It changes all the time, so it shares no line of the host's cache with what harts read.
-#[repr(align(64))]
-struct Counter(AtomicU64);
 
 /// Every way that could hold a line is taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SetFull {
-    /// The line that has been there longest, of those that have rights. The others are on their way in or out.
+    /// A line that is not requested, if there is one: by preference, one that has been used and is not foreseen.
     pub victim: Option<LineNumber>,
-}
-
-/// What harts have done with a line.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Marks {
-    /// One has accessed it.
-    pub is_used: bool,
-    /// One may have changed it.
-    pub is_written: bool,
 }
 
 /// Where a cache lies in the host's memory, for translated code.
@@ -127,137 +99,84 @@ impl LineCache {
         let sets = lines.div_ceil(WAYS).max(1);
         assert!(u32::try_from(sets).is_ok(), "half of a hash chooses the set");
         let content = Region::in_ram((sets * WAYS).div_ceil(PAGE_LINES))?;
-        Ok(Self { sets: huge_table(sets, |_| Set::default()), content, reservations: Counter(0.into()) })
+        Ok(Self { sets: (0..sets).map(|_| Set::default()).collect(), content })
     }
 
-    /// How many lines it has room for.
-    pub fn capacity(&self) -> usize {
-        self.sets.len() * WAYS
-    }
-
-    /// Takes a way for a line that has none. The line has no rights yet.
+    /// Marks a line as requested, in a way of its own.
+    #[inline]
     pub fn reserve(&self, line: LineNumber) -> Result<(), SetFull> {
-        assert!(line.0 < tag::READ && !self.is_reserved(line), "line {line} cannot be reserved");
-        let (ways, now) = (&self.sets[self.set_of(line)].0, self.now());
-        let new = line.0 | tag::RESERVED | u64::from(now) << tag::DATE_SHIFT;
-        let take = |way: &AtomicU64| {
-            way.load(Relaxed) == 0 && way.compare_exchange(0, new, Acquire, Relaxed).is_ok()
-        };
-        if ways.iter().any(take) {
-            self.count_reservation(line);
-            return Ok(());
-        }
-        let age = |tag: &u64| now.wrapping_sub((tag >> tag::DATE_SHIFT) as u8);
-        let with_rights = ways.iter().map(|way| way.load(Relaxed)).filter(|tag| tag & tag::READ != 0);
-        Err(SetFull { victim: with_rights.max_by_key(age).map(tag::line) })
+        assert!(line.0 < tag::READ, "there is no line {line}");
+        let free = || self.first_way(line, |tag| tag == 0);
+        let (way, tag) = self.search(line).or_else(free).ok_or_else(|| self.choose_victim(line))?;
+        self.tag(way).store(tag | line.0 | tag::TAKEN | tag::REQUESTED, Relaxed);
+        Ok(())
     }
 
-    /// Sets the content of a line that no hart can be using.
-    pub fn fill(&self, line: LineNumber, bytes: &LineBytes) {
-        let way = self.way_of(line);
-        assert_eq!(tag::access(self.tag(way).load(Relaxed)), None, "line {line} is in use");
-        self.frame(way).write(bytes);
-    }
-
-    /// Lets harts use a line from now on.
-    pub fn grant(&self, line: LineNumber, access: Access) {
-        self.tag(self.way_of(line)).fetch_or(tag::rights(Some(access)), SeqCst);
-    }
-
-    /// Takes away all but `keep` of the rights to a line. That is complete only after a grace period.
-    pub fn restrict(&self, line: LineNumber, keep: Option<Access>) {
-        let lost = tag::rights(Some(Access::Write)) & !tag::rights(keep);
-        self.tag(self.way_of(line)).fetch_and(!lost, SeqCst);
-    }
-
-    /// The content of a line that no hart can be writing.
-    pub fn read(&self, line: LineNumber) -> LineBytes {
-        let way = self.way_of(line);
-        assert!(self.tag(way).load(Relaxed) & tag::WRITE == 0, "line {line} may be changing");
-        self.frame(way).to_bytes()
-    }
-
-    /// Clears and returns the marks of a line that no hart can be writing.
-    pub fn take_marks(&self, line: LineNumber) -> Marks {
-        let old = self.tag(self.way_of(line)).fetch_and(!(tag::USED | tag::WRITTEN), SeqCst);
-        assert!(old & tag::WRITE == 0, "line {line} may be changing");
-        Marks { is_used: old & tag::USED != 0, is_written: old & tag::WRITTEN != 0 }
-    }
-
-    /// The lines that may have changed. No hart may be running.
-    pub fn written_lines(&self) -> impl Iterator<Item = LineNumber> {
-        let tags = self.sets.iter().flat_map(|set| &set.0).map(|way| way.load(Relaxed));
-        tags.filter(|tag| tag & tag::WRITTEN != 0).map(tag::line)
-    }
-
-    /// The content of such a line, which then counts as unchanged. No hart may be running.
-    pub fn clean(&self, line: LineNumber) -> LineBytes {
-        let way = self.way_of(line);
-        self.tag(way).store(self.tag(way).load(Relaxed) & !tag::WRITTEN, Relaxed);
-        self.frame(way).to_bytes()
-    }
-
-    /// Frees the way of a line that no hart can be using.
-    pub fn release(&self, line: LineNumber) {
-        let old = self.tag(self.way_of(line)).swap(0, SeqCst);
-        assert_eq!(tag::access(old), None, "line {line} is in use");
-    }
-
-    fn count_reservation(&self, line: LineNumber) {
-        let lines = if self.sets.len() < LEAST_SAMPLED_SETS { 1 } else { LINES_PER_SAMPLE };
-        if line.0.is_multiple_of(lines) {
-            self.reservations.0.fetch_add(lines, Relaxed);
-        }
-    }
-
-    /// Says that a line's tags will soon be needed. Many such hints in a row overlap their misses in the host's caches.
+    /// Ends a line's request, and lets the hart use it. One that it can read already keeps its content.
     #[inline]
-    pub fn expect_tags(&self, line: LineNumber) {
-        prefetch(&raw const self.sets[self.set_of(line)] as usize);
+    pub fn grant(&self, line: LineNumber, access: Access, bytes: &LineBytes) {
+        let (way, tag) = self.search(line).expect("the line is requested");
+        if tag::access(tag).is_none() {
+            self.frame(way).write(bytes);
+        }
+        self.tag(way).store(tag & !tag::REQUESTED | tag::rights(access), Relaxed);
     }
 
-    /// The same for its content, if it has a way.
+    /// Takes every right to a line away, and returns its content if that was written. Only a request keeps the way.
     #[inline]
-    pub fn expect_content(&self, line: LineNumber) {
-        self.search(line).inspect(|&(way, _)| prefetch(self.frame(way).address()));
+    pub fn revoke(&self, line: LineNumber) -> Option<LineBytes> {
+        let (way, tag) = self.search(line).expect("the line is held");
+        let kept = if tag & tag::REQUESTED != 0 { tag::NAME | tag::REQUESTED } else { 0 };
+        self.tag(way).store(tag & kept, Relaxed);
+        (tag & tag::WRITTEN != 0).then(|| self.frame(way).to_bytes())
     }
 
-    /// Whether a line has a way, with rights or without.
-    pub fn is_reserved(&self, line: LineNumber) -> bool {
-        self.search(line).is_some()
+    /// Every line that was written, with its content. Each then counts as unwritten.
+    pub fn clean(&self) -> impl Iterator<Item = (LineNumber, LineBytes)> {
+        self.tags().filter(|(_, tag)| tag & tag::WRITTEN != 0).map(|(way, tag)| {
+            self.tag(way).store(tag & !tag::WRITTEN, Relaxed);
+            (tag::line(tag), self.frame(way).to_bytes())
+        })
     }
 
-    /// The node's rights to a line.
-    pub fn access(&self, line: LineNumber) -> Option<Access> {
-        tag::access(self.search(line)?.1)
+    /// Whether a line has been [foreseen](Self::foresee) since this was last asked.
+    #[inline]
+    pub fn take_foreseen(&self, line: LineNumber) -> bool {
+        let foreseen = self.search(line).filter(|(_, tag)| tag & tag::FORESEEN != 0);
+        foreseen.inspect(|&(way, tag)| self.tag(way).store(tag & !tag::FORESEEN, Relaxed)).is_some()
     }
 
-    /// Whether a hart has used a line, if the line has a way.
+    /// The hart's rights to a line, and whether it is requested.
+    #[inline]
+    pub fn standing(&self, line: LineNumber) -> (Option<Access>, bool) {
+        self.search(line).map_or((None, false), |(_, tag)| (tag::access(tag), tag & tag::REQUESTED != 0))
+    }
+
+    /// Whether the hart has used a line, if the line has a way.
     pub fn is_used(&self, line: LineNumber) -> Option<bool> {
         Some(self.search(line)?.1 & tag::USED != 0)
     }
 
-    /// Every line that has a way, with its rights.
-    pub fn lines(&self) -> impl Iterator<Item = (LineNumber, Option<Access>)> {
-        let tags = self.sets.iter().flat_map(|set| &set.0).map(|way| way.load(Acquire));
-        tags.filter(|&tag| tag != 0).map(|tag| (tag::line(tag), tag::access(tag)))
+    /// Every line that has a way.
+    pub fn lines(&self) -> impl Iterator<Item = LineNumber> {
+        self.tags().filter(|&(_, tag)| tag != 0).map(|(_, tag)| tag::line(tag))
+    }
+
+    /// Says that this core is about to use some lines, so that its misses in the host's caches overlap.
+    pub fn expect(&self, lines: impl Iterator<Item = LineNumber> + Clone) {
+        lines.clone().for_each(|line| prefetch(&raw const self.sets[self.set_of(line)] as usize));
+        lines.filter_map(|line| self.search(line)).for_each(|(way, _)| prefetch(self.frame(way).address()));
     }
 }
 
-/// For harts, which may use what they find until their run ends.
+/// For the hart, which may use what it finds until its run ends.
 impl LineCache {
     /// Finds a line for an access, and marks it.
     #[inline]
     pub fn hit(&self, line: LineNumber, access: Access) -> Option<LineFrame> {
         let (way, tag) = self.search(line).filter(|&(_, tag)| tag::access(tag) >= Some(access))?;
         let marks = if access == Access::Write { tag::USED | tag::WRITTEN } else { tag::USED };
-        if tag & marks != marks {
-            self.tag(way).fetch_or(marks, Relaxed);
-        }
-        // As if the host had preempted the hart here, which only a grace period makes harmless.
-        if strikes("preempted-line-access", 50) || strikes("no-grace-period", 50) {
-            std::thread::sleep(std::time::Duration::from_micros(500));
-        }
+        self.tag(way).store(tag | marks, Relaxed);
         Some(self.frame(way))
     }
 
@@ -266,6 +185,12 @@ impl LineCache {
     pub fn peek(&self, line: LineNumber) -> Option<(LineBytes, Access)> {
         let (way, tag) = self.search(line)?;
         tag::access(tag).map(|access| (self.frame(way).to_bytes(), access))
+    }
+
+    /// The hart is likely to use a line again soon.
+    #[inline]
+    pub fn foresee(&self, line: LineNumber) {
+        self.search(line).inspect(|&(way, tag)| self.tag(way).store(tag | tag::FORESEEN, Relaxed));
     }
 
     /// Where it lies, for as long as it lives.
@@ -285,15 +210,33 @@ impl LineCache {
     /// The number of a line's way, and its tag.
     #[inline]
     fn search(&self, line: LineNumber) -> Option<(usize, u64)> {
-        let set = self.set_of(line);
-        let tags = self.sets[set].0.iter().map(|way| way.load(Acquire));
-        (set * WAYS..).zip(tags).find(|(_, tag)| tag & tag::NAME == line.0 | tag::RESERVED)
+        self.first_way(line, |tag| tag & tag::NAME == line.0 | tag::TAKEN)
     }
 
-    fn way_of(&self, line: LineNumber) -> usize {
-        self.search(line).unwrap_or_else(|| panic!("line {line} is not reserved")).0
+    /// Tries all ways of a line's set, which spares the host a branch that it cannot predict.
+    #[inline]
+    fn first_way(&self, line: LineNumber, suits: impl Fn(u64) -> bool) -> Option<(usize, u64)> {
+        let (set, ways) = (self.set_of(line), &self.sets[self.set_of(line)].0);
+        let found = ways.iter().rev().fold(0u8, |found, way| found << 1 | u8::from(suits(way.load(Relaxed))));
+        let first = found.trailing_zeros() as usize;
+        Some((set * WAYS + first, ways.get(first)?.load(Relaxed)))
     }
 
+    /// The search starts at a way that depends on the line, so that no way is always the one to go.
+    #[cold]
+    fn choose_victim(&self, line: LineNumber) -> SetFull {
+        let ways = self.sets[self.set_of(line)].0.iter().cycle().skip(line.0 as usize % WAYS).take(WAYS);
+        let held = ways.map(|way| way.load(Relaxed)).filter(|tag| tag & tag::REQUESTED == 0);
+        SetFull {
+            victim: held.min_by_key(|tag| tag & (tag::USED | tag::FORESEEN) != tag::USED).map(tag::line),
+        }
+    }
+
+    fn tags(&self) -> impl Iterator<Item = (usize, u64)> {
+        self.sets.iter().flat_map(|set| &set.0).map(|way| way.load(Relaxed)).enumerate()
+    }
+
+    #[inline]
     fn tag(&self, way: usize) -> &AtomicU64 {
         &self.sets[way / WAYS].0[way % WAYS]
     }
@@ -302,16 +245,6 @@ impl LineCache {
     fn frame(&self, way: usize) -> LineFrame {
         LineFrame::containing(self.content.frame(way / PAGE_LINES), way % PAGE_LINES * LINE_BYTES)
     }
-
-    fn now(&self) -> u8 {
-        (self.reservations.0.load(Relaxed) / (self.capacity() as u64).div_ceil(TICKS_PER_FILLING)) as u8
-    }
-}
-
-#[inline]
-fn prefetch(address: usize) {
-    // SAFETY: a prefetch is only a hint, and never faults.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::without_provenance(address)) }
 }
 
 impl Drop for LineCache {

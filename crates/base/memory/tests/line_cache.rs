@@ -1,6 +1,6 @@
 //! The cache of lines, as its owner sees it.
 
-use spanvm_memory::{LineCache, Marks, SetFull};
+use spanvm_memory::{LineCache, SetFull};
 use spanvm_units::Access::{Read, Write};
 use spanvm_units::LineNumber;
 
@@ -10,54 +10,39 @@ fn a_line_is_found_only_with_the_rights_that_it_has() {
     let hits = || [Read, Write].map(|access| cache.hit(line, access).is_some());
     assert_eq!(hits(), [false, false]);
     cache.reserve(line).unwrap();
-    cache.fill(line, &[7; 64]);
-    assert_eq!(hits(), [false, false]);
-    cache.grant(line, Read);
-    assert_eq!(hits(), [true, false]);
-    assert_eq!(cache.take_marks(line), Marks { is_used: true, is_written: false });
-    cache.grant(line, Write);
+    assert_eq!((hits(), cache.standing(line)), ([false, false], (None, true)));
+    cache.grant(line, Read, &[7; 64]);
+    assert_eq!((hits(), cache.standing(line)), ([true, false], (Some(Read), false)));
+    cache.reserve(line).unwrap();
+    assert_eq!(cache.revoke(line), None);
+    assert_eq!((hits(), cache.standing(line)), ([false, false], (None, true)));
+    cache.grant(line, Write, &[7; 64]);
     cache.hit(line, Write).unwrap().write(&[8; 64]);
-    cache.restrict(line, Some(Read));
-    assert_eq!(hits(), [true, false]);
-    cache.restrict(line, None);
-    assert_eq!(hits(), [false, false]);
-    assert_eq!((cache.read(line), cache.take_marks(line).is_written), ([8; 64], true));
-    cache.release(line);
-    assert_eq!(cache.lines().count(), 0);
+    assert_eq!(cache.revoke(line), Some([8; 64]));
+    assert_eq!((hits(), cache.lines().count()), ([false, false], 0));
 }
 
 #[test]
-fn a_full_set_offers_its_oldest_line_that_has_rights() {
-    let cache = LineCache::new(1).unwrap();
-    let ways = cache.capacity() as u64;
-    (0..ways).for_each(|number| cache.reserve(LineNumber(number)).unwrap());
-    assert_eq!(cache.reserve(LineNumber(ways)), Err(SetFull { victim: None }));
-    (0..ways).for_each(|number| cache.grant(LineNumber(number), Read));
-    for new in (ways..1000).map(LineNumber) {
-        let oldest = LineNumber(new.0 - ways);
-        assert_eq!(cache.reserve(new), Err(SetFull { victim: Some(oldest) }));
-        cache.restrict(oldest, None);
-        cache.release(oldest);
-        cache.reserve(new).unwrap();
-        cache.grant(new, Read);
+fn a_written_line_is_cleaned_once_for_each_time_that_it_is_written() {
+    let (cache, line) = (LineCache::new(100).unwrap(), LineNumber(5));
+    cache.reserve(line).unwrap();
+    cache.grant(line, Write, &[0; 64]);
+    for byte in 1..3 {
+        assert_eq!(cache.clean().count(), 0);
+        cache.hit(line, Write).unwrap().write(&[byte; 64]);
+        assert_eq!(Vec::from_iter(cache.clean()), [(line, [byte; 64])]);
     }
+    assert_eq!(cache.revoke(line), None);
 }
 
 #[test]
-fn threads_that_race_for_one_set_never_share_a_way() {
-    let cache = &LineCache::new(1).unwrap();
-    std::thread::scope(|scope| {
-        for number in 0..4 {
-            scope.spawn(move || {
-                let line = LineNumber(number.into());
-                for _ in 0..100_000 {
-                    if cache.reserve(line).is_ok() {
-                        cache.fill(line, &[number; 64]);
-                        assert_eq!(cache.read(line), [number; 64]);
-                        cache.release(line);
-                    }
-                }
-            });
-        }
-    });
+fn a_full_set_offers_a_line_that_is_done_with_and_never_one_that_is_requested() {
+    let (cache, new) = (LineCache::new(1).unwrap(), LineNumber(1000));
+    let lines = Vec::from_iter((0..).map(LineNumber).take_while(|&line| cache.reserve(line).is_ok()));
+    assert_eq!(cache.reserve(new), Err(SetFull { victim: None }));
+    lines.iter().for_each(|&line| cache.grant(line, Read, &[0; 64]));
+    lines[2..4].iter().for_each(|&line| _ = cache.hit(line, Read));
+    cache.foresee(lines[2]);
+    assert_eq!(cache.reserve(new), Err(SetFull { victim: Some(lines[3]) }));
+    assert_eq!([cache.take_foreseen(lines[2]), cache.take_foreseen(lines[2])], [true, false]);
 }

@@ -13,11 +13,9 @@ pub enum Level {
     Checkpoints,
     /// The devices, which reach memory and vCPUs under their lock so that their effects keep their order.
     Board,
-    /// The lines that a node exchanges with its own home.
-    Loopback,
     /// One shard of guest memory.
     Shard,
-    /// The lines that a node holds of one home.
+    /// The lines that one vCPU holds, or a home's answers to it.
     Lines,
     /// One vCPU slot.
     Slot,

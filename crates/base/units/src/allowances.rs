@@ -16,9 +16,9 @@ pub fn compression_table_bytes(budget_bytes: usize) -> usize {
     MOST_TABLE_BYTES.min(budget_bytes / BUDGET_PER_TABLE_BYTE)
 }
 
-/// The most that a node's cache of lines takes, if it has so much room for copies and undo.
-pub fn line_cache_bytes(room_bytes: usize) -> usize {
-    const ROOM_PER_LINE_BYTE: usize = 6;
-    const MOST_BYTES: usize = 512 << 20;
-    MOST_BYTES.min(room_bytes / ROOM_PER_LINE_BYTE)
+/// How many lines each vCPU's cache has room for. That is enough for a pass of runahead, unless the node is tiny.
+pub fn line_cache_lines(budget_bytes: usize) -> usize {
+    const BUDGET_PER_LINE: usize = 4096;
+    const MOST_LINES: usize = 8192;
+    MOST_LINES.min(budget_bytes / BUDGET_PER_LINE)
 }

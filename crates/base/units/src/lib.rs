@@ -11,7 +11,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use allowances::{compression_table_bytes, line_cache_bytes, translated_code_bytes};
+pub use allowances::{compression_table_bytes, line_cache_lines, translated_code_bytes};
 pub use check::Violation;
 pub use load::Load;
 pub use room::Room;

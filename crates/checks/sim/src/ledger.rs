@@ -13,7 +13,7 @@ use spanvm_board::boot::Segment;
 use spanvm_engine::{Handover, LineHandover};
 use spanvm_membership::View;
 use spanvm_units::{
-    Access, Epoch, LINE_BYTES, LineNumber, NodeId, PAGE_BYTES, PAGE_LINES, PageNumber, ViewId,
+    Access, Epoch, LINE_BYTES, LineNumber, NodeId, PAGE_BYTES, PAGE_LINES, PageNumber, VcpuId, ViewId,
 };
 
 use crate::{Violation, ensure};
@@ -27,9 +27,9 @@ pub(crate) struct Ledger {
 
 #[derive(Clone)]
 struct Page {
-    /// Who holds all of it, and who holds single lines.
+    /// Who holds all of it, and which vCPUs hold single lines.
     holders: BTreeMap<NodeId, Access>,
-    line_holders: BTreeMap<(LineNumber, NodeId), Access>,
+    line_holders: BTreeMap<(LineNumber, NodeId, VcpuId), Access>,
     /// For each line, its hash as each epoch that changed it left it, in order.
     versions: Vec<Vec<(Epoch, u64)>>,
     /// For each line, the last epoch in which a node gave up the right to write it.
@@ -73,7 +73,7 @@ impl Ledger {
         }
 
         let Some(access) = access else { return Ok(()) };
-        let line_holders = page.line_holders.iter().map(|((_, holder), theirs)| (holder, theirs));
+        let line_holders = page.line_holders.iter().map(|((_, holder, _), theirs)| (holder, theirs));
         let rival =
             page.holders.iter().chain(line_holders).find(|&(_, &theirs)| access.max(theirs) == Access::Write);
         ensure!(
@@ -85,24 +85,24 @@ impl Ledger {
     }
 
     pub fn check_line(&mut self, node: NodeId, handover: &LineHandover) -> Result<(), Violation> {
-        let LineHandover { view, epoch, line, access, bytes } = *handover;
+        let LineHandover { view, epoch, vcpu, line, access, bytes } = *handover;
         let page = self.page(view, line.page());
-        let had = page.line_holders.remove(&(line, node));
+        let had = page.line_holders.remove(&(line, node, vcpu));
         page.check_content(node, view, epoch, line, had, FxBuildHasher.hash_one(&bytes[..]))?;
 
         let Some(access) = access else { return Ok(()) };
         ensure!(
-            page.holders.is_empty(),
+            page.holders.values().all(|&theirs| access.max(theirs) == Access::Read),
             "node {node} gets line {line} in view {view} beside {:?}",
             page.holders
         );
-        let is_rival = |&(&(other, _), &theirs): &_| other == line && access.max(theirs) == Access::Write;
+        let is_rival = |&(&(other, _, _), &theirs): &_| other == line && access.max(theirs) == Access::Write;
         let rival = page.line_holders.iter().find(is_rival);
         ensure!(
             rival.is_none(),
             "node {node} gets {access:?} of line {line} in view {view} beside {rival:?}"
         );
-        page.line_holders.insert((line, node), access);
+        page.line_holders.insert((line, node, vcpu), access);
         Ok(())
     }
 

@@ -33,7 +33,7 @@ pub const PLANTS: &[(&str, &str, &[Check])] = &[
     ("skipped-line-undo", "spread-line-memory", &[Guest, Output]),
     ("two-line-writers", "spread-line-race", &[OneWriter, Tso]),
     ("usable-recalled-line", "spread-line-memory", &[Guest, OneWriter]),
-    ("no-grace-period", "spread-line-litmus", &[Guest, OneWriter]),
+    ("recall-under-running-vcpu", "spread-line-litmus", &[Guest, OneWriter]),
     ("accepted-old-view", "spread-zombies", &[Guest, Output, Tso, OneWriter]),
     ("rewound-clock", "crashes", &[Time]),
     ("slow-failover", "crashes", &[Pause]),

@@ -21,6 +21,11 @@ pub trait Bus {
         None
     }
 
+    /// Whether a page is known to be served by lines, which is cheaper to ask than for its frame.
+    fn is_rented(&self, _page: PageNumber) -> bool {
+        false
+    }
+
     /// Whether a store to a page that is here would go ahead without a miss. A [`Runahead`](crate::Runahead) asks this,
     /// and never asks for a frame to write.
     fn may_write(&self, _page: PageNumber) -> bool {
@@ -43,7 +48,10 @@ pub trait Bus {
     /// The hart has hit a line. Translated code reports only a sample, of about one hit in 500.
     ///
     /// A hit on a line costs several times one on a frame, so a page that keeps being reported is better held whole.
-    fn note_line_hit(&mut self, _line: LineNumber) {}
+    /// Says whether it is, by now.
+    fn note_line_hit(&mut self, _line: LineNumber) -> bool {
+        false
+    }
 
     /// The hart has fenced these translations in the TLB that it runs with, which may not be its only one.
     fn note_fence(&mut self, _range: Option<Range<u64>>, _asid: Option<u16>) {}

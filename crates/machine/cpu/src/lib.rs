@@ -30,7 +30,7 @@ pub use inspect::Touch;
 pub use interpreter::{Delegation, Progress, Standstill, Watch, run};
 pub use interrupts::{Interrupt, InterruptController};
 pub use runahead::locks::run_to_lock;
-pub use runahead::{Runahead, RunaheadOptions, Want, run_ahead};
+pub use runahead::{Plan, Runahead, RunaheadOptions, Want, run_ahead};
 pub use spin::run_looking_for_spin;
 pub use tlb::{Tlb, TlbSizes};
 pub use walk::Satp;

@@ -225,7 +225,9 @@ impl<'a> Mmu<'a> {
         if kept.is_none()
             && let Some(found) = self.bus.lines().and_then(|lines| lines.hit(line, access))
         {
-            self.bus.note_line_hit(line);
+            if self.bus.note_line_hit(line) && self.borrow(self.space, address, translation, access).is_ok() {
+                self.tlb.show_data(address, self.reach);
+            }
             self.tlb.leaves().show(address, translation, self.reach);
             return Ok(Some(Spot::in_line(found, address)));
         }
@@ -244,7 +246,7 @@ impl<'a> Mmu<'a> {
         Ok(self.frame(Space::PHYSICAL, address, identity, access)?.map(|frame| (frame, offset_of(address))))
     }
 
-    fn frame(
+    pub fn frame(
         &mut self,
         space: Space,
         address: u64,
@@ -258,7 +260,7 @@ impl<'a> Mmu<'a> {
     }
 
     /// Asks the bus for a frame that the TLB lacks.
-    pub fn borrow(
+    fn borrow(
         &mut self,
         space: Space,
         address: u64,

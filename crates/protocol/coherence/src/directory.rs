@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use spanvm_units::{Access, NodeId, PageNumber};
 
-use crate::{PageMap, Violation};
+use crate::{BY_LINES, Need, PageMap, Violation};
 
 /// What a home must send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -40,12 +40,21 @@ pub enum HomeAction {
 /// Who holds each page of a home, and who waits for it. A new view starts with an empty one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Directory {
-    home: NodeId,
-    /// The pages that only the home holds, which are most, at a byte each.
-    at_home: PageMap<Access>,
+    /// The home, and then [`BY_LINES`].
+    own: [NodeId; 2],
+    /// The pages that only the home or their own lines hold, which are most, at a byte each.
+    at_home: PageMap<AtHome>,
     abroad: FxHashMap<PageNumber, Holders>,
     /// Never empty. The recalls for the first request have been sent.
     waiting: FxHashMap<PageNumber, VecDeque<Request>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum AtHome {
+    Whole(Access),
+    ByLines(Access),
+    /// Both read it.
+    Both,
 }
 
 /// One writer, or some readers, sorted.
@@ -61,7 +70,7 @@ impl Directory {
     /// A home's directory, in which nobody holds anything.
     pub fn new(home: NodeId) -> Self {
         let (at_home, abroad, waiting) = Default::default();
-        Self { home, at_home, abroad, waiting }
+        Self { own: [home, BY_LINES], at_home, abroad, waiting }
     }
 
     /// A node asks for more of a page than it has. It asks once, and waits for the grant.
@@ -108,7 +117,13 @@ impl Directory {
 
     /// Whether the home holds a page, and no other node does.
     pub fn is_only_at_home(&self, page: PageNumber) -> bool {
-        self.at_home.get(&page).is_some()
+        matches!(self.at_home.get(&page), Some(AtHome::Whole(_)))
+    }
+
+    /// What a page's lines should ask for, to meet a need. They leave a page to those who read it whole, if they can.
+    pub fn access_for(&self, page: PageNumber, need: Need) -> Access {
+        let is_read = || self.holders(page).is_some_and(|(access, _)| access == Access::Read);
+        if need == Need::ReadOrWrite && !is_read() { Access::Write } else { need.access() }
     }
 
     /// What the home believes that a node may do with a page.
@@ -165,19 +180,29 @@ impl Directory {
     }
 
     fn holders(&self, page: PageNumber) -> Option<(Access, &[NodeId])> {
-        let at_home = self.at_home.get(&page).map(|&access| (access, std::slice::from_ref(&self.home)));
+        let at_home = self.at_home.get(&page).map(|&at_home| self.expand(at_home));
         at_home.or_else(|| self.abroad.get(&page).map(|(access, nodes)| (*access, &nodes[..])))
     }
 
     fn take_holders(&mut self, page: PageNumber) -> Option<Holders> {
-        let at_home = self.at_home.remove(&page).map(|access| (access, SmallVec::from_slice(&[self.home])));
-        at_home.or_else(|| self.abroad.remove(&page))
+        let at_home = self.at_home.remove(&page).map(|at_home| self.expand(at_home));
+        at_home.map(|(access, nodes)| (access, nodes.into())).or_else(|| self.abroad.remove(&page))
+    }
+
+    fn expand(&self, at_home: AtHome) -> (Access, &[NodeId]) {
+        match at_home {
+            AtHome::Whole(access) => (access, &self.own[..1]),
+            AtHome::ByLines(access) => (access, &self.own[1..]),
+            AtHome::Both => (Access::Read, &self.own),
+        }
     }
 
     fn put_holders(&mut self, page: PageNumber, (access, nodes): Holders) {
         match nodes[..] {
             [] => {}
-            [only] if only == self.home => self.at_home.insert_in_run(page, access),
+            [only] if only == self.own[0] => self.at_home.insert_in_run(page, AtHome::Whole(access)),
+            [BY_LINES] => self.at_home.insert_in_run(page, AtHome::ByLines(access)),
+            _ if nodes[..] == self.own => self.at_home.insert_in_run(page, AtHome::Both),
             _ => drop(self.abroad.insert(page, (access, nodes))),
         }
     }

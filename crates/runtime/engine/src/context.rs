@@ -25,8 +25,6 @@ pub(crate) struct Context {
     pub translator: Option<Arc<Translator>>,
     pub switches: Switches,
     pub is_audited: bool,
-    /// Numbers the grace periods, from one.
-    pub grace_clock: Arc<AtomicU64>,
     /// Set while membership wants the guest stopped for lack of a node.
     pub frozen: AtomicBool,
     /// A staged epoch that membership has not heard of yet. Its lock comes before the stop-the-world lock, so it must wait.
@@ -53,7 +51,6 @@ impl Context {
             translator: translator.map(Arc::new),
             switches: host.switches(),
             is_audited: host.is_audited(),
-            grace_clock: Arc::new(1.into()),
             me,
             host,
             pool,

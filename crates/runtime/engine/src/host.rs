@@ -7,7 +7,7 @@ pub use spanvm_jit::Options as Translation;
 use spanvm_membership::{Member, View};
 use spanvm_memory::{Frame, LineBytes};
 use spanvm_policy::Switches;
-use spanvm_units::{Access, Epoch, Lane, LineNumber, NodeId, PageNumber, ViewId};
+use spanvm_units::{Access, Epoch, Lane, LineNumber, NodeId, PageNumber, VcpuId, ViewId};
 
 /// A change in what a node may do with a page. A view's end ends all of its rights, and is not reported.
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +30,7 @@ pub struct Handover {
 pub struct LineHandover {
     pub view: ViewId,
     pub epoch: Epoch,
+    pub vcpu: VcpuId,
     pub line: LineNumber,
     pub access: Option<Access>,
     pub bytes: LineBytes,

@@ -177,7 +177,7 @@ impl LocalNode {
         let vcpus = self.vcpus().count();
         self.cpus = Cpus::new(&self.cx, &self.view, vcpus);
         self.scheduler = Scheduler::new(&self.cx, &self.view, self.epoch, vcpus);
-        self.policy.on_move();
+        self.policy.on_move(self.host_time());
     }
 
     pub fn crossing(&self, sent_in: Epoch) -> Crossing {

@@ -83,10 +83,10 @@ pub(crate) enum Message<'a> {
     /// For the receiver to run, at the start of a view.
     Restore(Part, #[serde(with = "serde_bytes")] &'a [u8]),
     Hint(Hint),
-    /// A batch of requests, releases and write-backs of lines.
-    LinesForHome(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// A batch of a vCPU's requests, releases and write-backs of lines.
+    LinesForHome(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
     /// A batch of grants and recalls of lines.
-    LinesForHolder(#[serde(with = "serde_bytes")] &'a [u8]),
+    LinesForHolder(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -173,7 +173,7 @@ impl Message<'_> {
             Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) => Lane::Bulk,
             Self::Hint(Hint::WorkingSet(_)) => Lane::Bulk,
             Self::Hint(_) => Lane::Urgent,
-            Self::LinesForHome(_) | Self::LinesForHolder(_) => Lane::Pages,
+            Self::LinesForHome(..) | Self::LinesForHolder(..) => Lane::Pages,
             Self::CreditWanted | Self::Credit(_) => Lane::Pages,
             Self::Store(_, message) => message.lane(),
             Self::Marker(lane) => *lane,

@@ -29,11 +29,11 @@ impl Audit {
         self.write(view, epoch, page, access, &frame.to_bytes());
     }
 
-    pub fn record_line(&self, LineHandover { view, epoch, line, access, bytes }: LineHandover) {
+    pub fn record_line(&self, LineHandover { view, epoch, vcpu, line, access, bytes }: LineHandover) {
         self.write(
             view,
             epoch,
-            format_args!("{}.{}", line.page(), line.offset() / LINE_BYTES),
+            format_args!("{}.{}.{vcpu}", line.page(), line.offset() / LINE_BYTES),
             access,
             &bytes,
         );

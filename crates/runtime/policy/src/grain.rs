@@ -1,7 +1,7 @@
 //! Choosing the *grain* of a miss: its line, or its whole page.
 //!
 //! A line costs about a tenth of a page to move, and a hit on it costs several times as much as a hit on a page. So this is
-//! the problem of renting or buying. A page that the cache has had to give up is *rented*, by the line. Each line that is
+//! the problem of renting or buying. While the node [rents](Renting), a page that it lacks is fetched by the line. Each line that is
 //! fetched, and each sampled hit, adds to the rent that it has paid in the present *window*. When that reaches the price of
 //! the page, the page is *bought*, and comes whole until it is evicted again.
 //!
@@ -9,31 +9,32 @@
 //! never pays enough for any page, while stacks, hot words and whatever is read in order soon do.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
-use std::time::Duration;
+use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64};
 
-use spanvm_units::PageNumber;
+use spanvm_memory::sparse_table;
+use spanvm_units::{Access, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber};
+
+use crate::Renting;
 
 /// The price of a page, in lines.
 const PRICE: u16 = 12;
-/// A miss that blocks a vCPU costs a round trip, as a miss of the page would.
-const BLOCKING_RENT: u16 = PRICE / 2;
-/// While lines are in heavy use, other vCPUs have work for that time, and a page that is bought evicts another.
-const HEAVY_BLOCKING_RENT: u16 = 2;
+/// A miss that blocks a vCPU costs a round trip too.
+const BLOCKING_RENT: u16 = 2;
+/// All cores pay rent into one table, which is slow. So one of runahead's finds pays for so many.
+const FINDS_PER_PAYMENT: u16 = 4;
 /// A hit costs a small part of a fetch, so only one report of a hit in so many pays rent.
 const REPORTS_PER_RENT: u8 = 8;
 /// A node remembers so many pages for each that it has frames for. Beyond that they share entries.
 const PAGES_PER_FRAME: usize = 16;
-/// Lines are in *heavy* use if a look finds that so many have been fetched in the last interval.
-const HEAVY_FETCHES: u64 = 4096;
-const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+const RENTS_PER_CACHE_PAGE: usize = 4;
 
-const RENT_MASK: u16 = 0xf;
-const RENTED: u16 = 1 << 4;
-const BOUGHT: u16 = 1 << 5;
-/// The page has come whole without paying. An entry of zero is a page that has never been here.
-const WHOLE: u16 = 1;
-const WINDOW_SHIFT: u32 = 6;
+/// What the node last knew of a page: nothing, that it lacked room for it, that it came unasked for, or that it paid.
+const UNKNOWN: u8 = 0;
+const EVICTED: u8 = 1;
+const WHOLE: u8 = 2;
+const BOUGHT: u8 = 3;
+/// A page's rent is in so many low bits, and above them is the window in which it was paid.
+const RENT_BITS: u32 = 4;
 
 /// How much of a page to fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,9 +49,9 @@ pub enum Grain {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum LineUse {
     /// It does not.
-    #[default]
     Never,
     /// When its cache is too small.
+    #[default]
     Adaptive,
     /// For three pages in four, and for the others unless they have been bought since they last changed hands. This is for tests.
     Eager,
@@ -60,84 +61,90 @@ pub enum LineUse {
 #[derive(Default)]
 pub struct Grains {
     usage: LineUse,
-    /// For each page: a window, whether it is rented or bought, and the rent that it has paid in that window.
-    entries: Box<[AtomicU16]>,
-    fetches: AtomicU64,
+    /// For each page. Every miss reads its state, and so that is kept apart from what changes all the time.
+    states: Box<[AtomicU8]>,
+    rents: Box<[AtomicU16]>,
     window_fetches: u64,
-    is_heavy: AtomicBool,
-    fetches_at_look: AtomicU64,
-    looked_at_ms: AtomicU64,
+    fetches: Fetches,
+    /// Whether any page is rented.
+    pub renting: Renting,
 }
+
+/// It changes all the time, so it shares no line of the host's cache.
+#[derive(Default)]
+#[repr(align(128))]
+struct Fetches(AtomicU64);
+
+/// Whether a vCPU should ask to write the lines that it only means to read. That spares it a second request if it then
+/// writes one, and costs a recall if another reads it meanwhile.
+#[derive(Debug, Default)]
+pub struct Upgrades(i8);
 
 impl Grains {
     /// For a guest with so many pages, on a node with so many frames, of which so many are for copies.
     pub fn new(usage: LineUse, ram_pages: usize, frames: usize, cache_pages: usize) -> Self {
         let count = if usage == LineUse::Never { 0 } else { ram_pages.min(frames * PAGES_PER_FRAME) };
-        let entries = spanvm_memory::sparse_table(count);
-        Self { usage, entries, window_fetches: (cache_pages / 2).max(1) as u64, ..Self::default() }
-    }
-
-    /// Whether lines are how this node is getting through its misses now.
-    pub fn is_heavy(&self) -> bool {
-        self.is_heavy.load(Relaxed)
-    }
-
-    /// Time has passed.
-    pub fn on_time(&self, now: Duration) {
-        if now >= Duration::from_millis(self.looked_at_ms.load(Relaxed)) + LOOK_INTERVAL {
-            self.looked_at_ms.store(now.as_millis() as u64, Relaxed);
-            let fetches = self.fetches.load(Relaxed);
-            self.is_heavy.store(
-                fetches.saturating_sub(self.fetches_at_look.swap(fetches, Relaxed)) >= HEAVY_FETCHES,
-                Relaxed,
-            );
-        }
+        let (states, rents) =
+            (sparse_table(count), sparse_table(count.min(cache_pages * RENTS_PER_CACHE_PAGE)));
+        let (window_fetches, renting) = ((cache_pages / 2).max(1) as u64, Renting::new(cache_pages));
+        Self { usage, states, rents, window_fetches, fetches: Fetches::default(), renting }
     }
 
     /// The cache has given a page up for want of room.
     pub fn on_eviction(&self, page: PageNumber) {
-        self.entry(page).inspect(|entry| entry.store(RENTED, Relaxed));
+        self.set(page, EVICTED);
+    }
+
+    /// A page is requested ahead of need. A request for one of its lines would only recall it.
+    pub fn on_prefetch(&self, page: PageNumber) {
+        self.set(page, BOUGHT);
     }
 
     /// A page has come whole, whatever the advice was.
     pub fn on_grant(&self, page: PageNumber) {
-        if let Some(entry) =
-            self.entry(page).filter(|entry| entry.load(Relaxed) & (BOUGHT | RENTED) != BOUGHT)
-        {
-            entry.store(WHOLE, Relaxed);
+        if self.state(page) != BOUGHT {
+            self.set(page, WHOLE);
         }
     }
 
-    /// Another node has taken a page.
+    /// Another node, or the page's own lines, have taken it.
     pub fn on_recall(&self, page: PageNumber) {
-        if self.usage == LineUse::Eager || self.is_heavy() {
-            self.on_eviction(page);
-        }
+        self.set(page, UNKNOWN);
     }
 
-    /// A page of this node's own is about to be written in place, which takes a page of undo in every epoch. While lines are
-    /// in heavy use that is dearer than lines. Says whether the page is rented instead.
+    /// Another node has taken one of a page's lines. The whole page would have gone too, so its rent so far counts for nothing.
+    pub fn on_line_recall(&self, page: PageNumber) {
+        entry(&self.rents, page).inspect(|rent| rent.store(0, Relaxed));
+    }
+
+    /// A page of this node's own is about to be written in place, which takes a page of undo in every epoch. That is
+    /// dearer than lines, if the node rents. Says whether the page is rented instead.
     pub fn on_first_write(&self, page: PageNumber) -> bool {
-        if self.is_always_rented(page) {
-            return true;
+        let is_rented = self.renting.is_on() && self.state(page) != BOUGHT;
+        if is_rented && self.state(page) == WHOLE {
+            self.set(page, UNKNOWN);
         }
-        let entry = self.entry(page).filter(|entry| self.is_heavy() && entry.load(Relaxed) & BOUGHT == 0);
-        entry.inspect(|entry| entry.store(entry.load(Relaxed) | RENTED, Relaxed)).is_some()
+        is_rented || self.is_always_rented(page)
     }
 
-    /// A vCPU must wait for a line.
-    pub fn on_miss(&self, page: PageNumber) {
+    /// A vCPU has missed a line, and can only wait for it or for its page.
+    pub fn on_miss(&self, line: LineNumber) {
         let rent = match self.usage {
             LineUse::Eager => 1,
-            _ if self.is_heavy() => HEAVY_BLOCKING_RENT,
+            _ if self.continues_sweep(line) => PRICE,
             _ => BLOCKING_RENT,
         };
-        self.pay(page, rent);
+        self.pay(line.page(), rent);
     }
 
-    /// Runahead has found that a vCPU will miss a line.
-    pub fn on_find(&self, page: PageNumber) {
-        self.pay(page, 1);
+    /// Whether a page that is missed was here, until the cache lacked room for it.
+    pub fn was_evicted(&self, page: PageNumber) -> bool {
+        self.state(page) == EVICTED
+    }
+
+    /// Runahead has found that a vCPU will miss some lines.
+    pub fn on_finds(&self, lines: impl Iterator<Item = LineNumber>) {
+        lines.step_by(FINDS_PER_PAYMENT.into()).for_each(|line| _ = self.pay(line.page(), FINDS_PER_PAYMENT));
     }
 
     /// A vCPU has been found using a line that is here. Says whether that has bought the page.
@@ -146,31 +153,42 @@ impl Grains {
         *reports == 0 && self.pay(page, 1)
     }
 
-    /// So many lines have been requested.
-    pub fn on_fetches(&self, lines: usize) {
-        self.fetches.fetch_add(lines as u64, Relaxed);
+    /// Some lines are requested.
+    pub fn on_fetches(&self, lines: &[(LineNumber, Access)]) {
+        self.fetches.0.fetch_add(lines.len() as u64, Relaxed);
+        self.renting.on_fetches(lines);
     }
 
     /// How a page should be fetched now.
     pub fn of(&self, page: PageNumber) -> Grain {
-        let is_rented = self.entry(page).is_some_and(|entry| self.is_rented(entry.load(Relaxed)));
-        if is_rented || self.is_always_rented(page) { Grain::Line } else { Grain::Page }
+        if self.is_rented(page) || self.is_always_rented(page) { Grain::Line } else { Grain::Page }
     }
 
     /// Says whether the page has just been bought.
     fn pay(&self, page: PageNumber, rent: u16) -> bool {
-        let entry = self.entry(page).map(|entry| (entry, entry.load(Relaxed)));
-        let Some((entry, old)) = entry.filter(|&(_, old)| self.is_rented(old)) else { return false };
-        let window = ((self.fetches.load(Relaxed) / self.window_fetches) as u16) << WINDOW_SHIFT;
-        let paid = rent + if (old ^ window) >> WINDOW_SHIFT == 0 { old & RENT_MASK } else { 0 };
-        entry.store(if paid >= PRICE { BOUGHT } else { window | RENTED | paid }, Relaxed);
+        let Some(entry) = entry(&self.rents, page).filter(|_| self.is_rented(page)) else { return false };
+        let (old, fetches) = (entry.load(Relaxed), self.fetches.0.load(Relaxed));
+        let window = ((fetches / self.window_fetches) as u16) << RENT_BITS;
+        let paid = rent + if (old ^ window) >> RENT_BITS == 0 { old - window } else { 0 };
+        entry.store(if paid >= PRICE { 0 } else { window + paid }, Relaxed);
+        if paid >= PRICE {
+            self.set(page, BOUGHT);
+        }
         paid >= PRICE
     }
 
-    fn is_rented(&self, entry: u16) -> bool {
-        entry & RENTED != 0
-            || entry == 0 && self.is_heavy()
-            || self.usage == LineUse::Eager && entry & BOUGHT == 0
+    /// Whether a line is at an edge of its page, and the next page on either side has come whole.
+    fn continues_sweep(&self, line: LineNumber) -> bool {
+        let neighbours = [-1, 1].map(|step| PageNumber(line.page().0.wrapping_add_signed(step)));
+        [0, PAGE_BYTES - LINE_BYTES].contains(&line.offset())
+            && neighbours.into_iter().any(|page| self.state(page) >= WHOLE)
+    }
+
+    fn is_rented(&self, page: PageNumber) -> bool {
+        match self.state(page) {
+            BOUGHT => false,
+            state => self.usage == LineUse::Eager || state != WHOLE && self.renting.is_on(),
+        }
     }
 
     /// Or else gathered vCPUs, whose pages nobody recalls, would soon have bought them all.
@@ -178,10 +196,34 @@ impl Grains {
         self.usage == LineUse::Eager && !page.0.is_multiple_of(4)
     }
 
-    fn entry(&self, page: PageNumber) -> Option<&AtomicU16> {
-        let index = page.index();
-        self.entries.get(index).or_else(|| self.entries.get(index.checked_rem(self.entries.len())?))
+    fn state(&self, page: PageNumber) -> u8 {
+        entry(&self.states, page).map_or(UNKNOWN, |state| state.load(Relaxed))
     }
+
+    fn set(&self, page: PageNumber, new: u8) {
+        entry(&self.states, page).inspect(|state| state.store(new, Relaxed));
+    }
+}
+
+impl Upgrades {
+    /// The vCPU has had to ask again, to write a line that it could read.
+    pub fn handle_upgrade(&mut self) {
+        self.0 = self.0.saturating_add(1);
+    }
+
+    /// A line that it could write, and had not written, was recalled.
+    pub fn handle_needless_recall(&mut self) {
+        self.0 = self.0.saturating_sub(1);
+    }
+
+    /// Whether it should.
+    pub fn are_likely(&self) -> bool {
+        self.0 > 0
+    }
+}
+
+fn entry<T>(table: &[T], page: PageNumber) -> Option<&T> {
+    table.get(page.index()).or_else(|| table.get(page.index().checked_rem(table.len())?))
 }
 
 impl std::str::FromStr for LineUse {

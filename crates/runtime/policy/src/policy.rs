@@ -20,8 +20,9 @@ use crate::{
 
 /// A line is not pinned, so an instruction that has missed so often asks for pages, which are.
 const MOST_LINE_MISSES: u8 = 3;
-/// How far a pass of runahead goes, at the most.
-const RUNAHEAD_INSTRUCTIONS: u64 = 200_000;
+/// What a wait for a line costs, in instructions: only its messages if other vCPUs have work for the core, or else all of its time.
+const BUSY_MISS_INSTRUCTIONS: u64 = 40_000;
+const IDLE_MISS_INSTRUCTIONS: u64 = 120_000;
 /// Ticks are spaced by instructions, so a program that misses all the time would keep its vCPU from the guest's other tasks
 /// for seconds. A tick of a gathered vCPU seldom misses, and so costs little beside fifty misses.
 const INSTRUCTIONS_PER_MISS: u64 = 1_000;
@@ -64,6 +65,8 @@ pub struct History {
     pub line_hits: u8,
     /// The count of retired instructions at its last miss, and how often it has missed there.
     misses_at: (u64, u8),
+    /// The same count when it last missed a page that had been evicted.
+    refetched_at: u64,
     /// Its last delegation did nothing, so it should fetch the page, to be sure of progress.
     was_delegated_in_vain: bool,
 }
@@ -137,7 +140,7 @@ impl Policy {
         let graced_since = failed_over_at.filter(|_| self.uses(Heuristic::RecoveryGrace));
         self.grace = graced_since.map(RecoveryGrace::after_failover).unwrap_or_default();
         (self.urgent, self.requested, self.runahead) = Default::default();
-        self.on_move();
+        (self.contested, self.hot_pages) = Default::default();
     }
 
     /// An epoch is about to be cut, at this host time. Says whether a grace begins.
@@ -146,7 +149,10 @@ impl Policy {
     }
 
     /// The vCPUs have moved between nodes.
-    pub fn on_move(&mut self) {
+    pub fn on_move(&mut self, now: Duration) {
+        if self.placer.last_tally().relies_on_lines {
+            self.grains.renting.begin(now);
+        }
         (self.contested, self.hot_pages) = Default::default();
     }
 
@@ -176,10 +182,15 @@ impl Policy {
         SliceAdvice {
             limit: spinning.or(pinned).or_else(|| history.boost.instructions_left(cpu)),
             looks_for_spin: self.uses(Heuristic::SpinDetection),
-            runahead_instructions: self.uses(Heuristic::DeepRunahead).then_some(RUNAHEAD_INSTRUCTIONS),
             timer_hold: holds_timer.then(|| TimerHold::after(contested_ticks)),
             waited_instructions: if resumes_program { INSTRUCTIONS_PER_MISS } else { 0 },
         }
+    }
+
+    /// How many instructions a wait for a line is worth, if a vCPU may run ahead to avoid some.
+    pub fn miss_instructions(&self, is_core_wanted: bool) -> Option<u64> {
+        let instructions = if is_core_wanted { BUSY_MISS_INSTRUCTIONS } else { IDLE_MISS_INSTRUCTIONS };
+        self.uses(Heuristic::DeepRunahead).then_some(instructions)
     }
 
     /// A vCPU has stopped, after so many instructions.
@@ -209,14 +220,14 @@ impl Policy {
     pub fn controls_load(&self, is_gathered: bool) -> bool {
         is_gathered
             && !self.grace.is_failovers()
-            && !self.grains.is_heavy()
+            && !self.grains.renting.is_on()
             && self.uses(Heuristic::LoadControl)
     }
 
     /// Whether copies should be compressed before they are evicted. Once even that has not made them fit, a hit on a
     /// compressed copy costs more than a line that runahead has found.
     pub fn compresses(&self) -> bool {
-        self.uses(Heuristic::Compression) && !self.grains.is_heavy()
+        self.uses(Heuristic::Compression) && !self.grains.renting.is_on()
     }
 
     /// How long a vCPU should keep a page that it was granted for writing.
@@ -238,13 +249,17 @@ impl Policy {
         let Miss { page, cpu, .. } = miss;
         let (retired, repeats) = history.misses_at;
         history.misses_at = (cpu.retired, if retired == cpu.retired { repeats.saturating_add(1) } else { 1 });
+        if !self.grains.renting.is_on() && self.grains.was_evicted(page) {
+            let last = std::mem::replace(&mut history.refetched_at, cpu.retired);
+            self.grains.renting.on_refetch(cpu.retired.wrapping_sub(last));
+        }
         // Only pages are pinned, and served in turn. And on a slow link a line takes as long as its page.
         let may_rent = history.misses_at.1 <= MOST_LINE_MISSES
             && !history.is_boosted(cpu)
             && !history.timesheet.is_stalled()
             && !self.working_set.is_link_slow();
         if let Some(line) = miss.line.filter(|_| may_rent) {
-            self.grains.on_miss(page);
+            self.grains.on_miss(line);
             if self.grains.of(page) == Grain::Line {
                 return Advice::FetchLine(line);
             }
@@ -283,6 +298,13 @@ impl Policy {
     pub fn on_recall(&self, page: PageNumber) {
         self.contested.add(page);
         self.grains.on_recall(page);
+    }
+
+    /// A line has been recalled from one of this node's vCPUs. Unless they are gathered, that was likely for another node.
+    pub fn on_line_recall(&self, line: LineNumber, is_gathered: bool) {
+        if !is_gathered {
+            self.grains.on_line_recall(line.page());
+        }
     }
 
     /// Whether another node has taken a page away lately. Such a page should not be prefetched.
@@ -341,6 +363,7 @@ impl Policy {
     /// A page is requested ahead of need.
     pub fn on_prefetch(&self, (page, access): Guess, epoch: Epoch) {
         self.requested.add(page, access, epoch);
+        self.grains.on_prefetch(page);
     }
 
     /// Whether runahead should report a page that it finds missing.

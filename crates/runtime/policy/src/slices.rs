@@ -27,8 +27,6 @@ pub struct SliceAdvice {
     pub limit: Option<u64>,
     /// Whether to stop now and then, and see if the vCPU spins.
     pub looks_for_spin: bool,
-    /// How far a pass of runahead may go, if the vCPU should run ahead when it misses lines.
-    pub runahead_instructions: Option<u64>,
     /// For how long to hold its timer back first.
     pub timer_hold: Option<TimerHold>,
     /// How many instructions the wait before the slice stands for, in the spacing of timer interrupts.

@@ -100,8 +100,6 @@ pub struct Steering {
     best_speed: u64,
     /// For how long one node has had cores enough.
     lull: u64,
-    /// What the last tally said. A running epoch's does not say it yet.
-    relies_on_lines: bool,
     trial: Option<Trial>,
     /// How long the vCPUs were kept gathered after the last stall.
     stay_after_stall: u64,
@@ -176,6 +174,16 @@ impl Tally {
             && self.running / 2 < self.one_node()
     }
 
+    /// Whether vCPUs fetch lines, and one node could do all that they get done. That node may have a larger cache.
+    fn only_waits_for_lines(&self) -> bool {
+        self.relies_on_lines && self.running < self.one_node()
+    }
+
+    /// Whether spread vCPUs will not reach a speed. Those that fetch lines always fight over some.
+    fn is_hopeless(&self, speed: u64) -> bool {
+        if self.relies_on_lines { self.speed() < speed / 4 } else { self.is_thrashing() }
+    }
+
     /// Whether more vCPUs have work than one node has cores.
     fn lacks_cores(&self) -> bool {
         self.active - self.active / 5 > self.one_node()
@@ -188,7 +196,7 @@ impl Steering {
         let may_leave = self.winner.is_none_or(|winner| self.now + so_far.elapsed >= winner.stays_until);
         self.trial.is_some()
             || if self.placement.is_some() {
-                may_leave && self.may_gain_by_spreading(so_far)
+                may_leave && so_far.lacks_cores()
             } else {
                 so_far.is_thrashing()
             }
@@ -198,7 +206,6 @@ impl Steering {
     pub fn handle_tally(&mut self, tally: Tally) -> Placement {
         let tally = Tally { offer: tally.best_offer(), ..tally };
         self.now = self.now.saturating_add(tally.elapsed);
-        self.relies_on_lines = tally.relies_on_lines;
         if let Some((lesson, offer)) = tally.lesson.zip(tally.offer) {
             self.recall(lesson, offer);
             return self.placement;
@@ -249,8 +256,8 @@ impl Steering {
         // Thrashing can cost a hundred times the speed, and so does not wait for the end of a stay.
         let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);
         let is_promising = match self.placement {
-            Some(_) => has_stayed && self.may_gain_by_spreading(window),
-            None => (has_stayed || has_collapsed) && window.is_thrashing(),
+            Some(_) => has_stayed && window.lacks_cores(),
+            None => (has_stayed || has_collapsed) && (window.is_thrashing() || window.only_waits_for_lines()),
         };
         if is_promising {
             self.trial = Some(Trial { began: self.now, rival_speed: self.best_speed });
@@ -258,11 +265,6 @@ impl Steering {
         } else if self.placement.is_some() {
             self.placement = window.offer.map(|offer| offer.node);
         }
-    }
-
-    /// vCPUs that update a table by the line share its locks too, and spread they have been twenty times slower.
-    fn may_gain_by_spreading(&self, tally: &Tally) -> bool {
-        tally.lacks_cores() && !self.relies_on_lines
     }
 
     /// After a lull, what comes may be another program, and what was learnt of the last says little.
@@ -275,7 +277,7 @@ impl Steering {
 
     fn judge(&mut self, Trial { began, rival_speed }: Trial, window: &Tally) {
         let (took, is_gathered) = (self.now - began, self.placement.is_some());
-        let is_hopeless = !is_gathered && took >= SHORTEST_TRIAL && window.is_thrashing();
+        let is_hopeless = !is_gathered && took >= SHORTEST_TRIAL && window.is_hopeless(rival_speed);
         if window.speed() > rival_speed || is_gathered && !window.lacks_cores() {
             self.end_trial(took, window.speed(), rival_speed);
         } else if is_hopeless || took >= LONGEST_TRIAL {

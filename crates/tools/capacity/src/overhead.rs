@@ -6,7 +6,7 @@
 
 use serde::Serialize;
 use spanvm_cpu::TlbSizes;
-use spanvm_units::{compression_table_bytes, translated_code_bytes};
+use spanvm_units::{compression_table_bytes, line_cache_lines, translated_code_bytes};
 
 /// The program itself, the devices' checkpoints with their pending disk writes, and what the allocator keeps.
 const PROGRAM_BYTES: u64 = 56 << 20;
@@ -19,6 +19,10 @@ const BUDGET_PER_TABLE_BYTE: u64 = 24;
 /// What the cache remembers of pages that it has evicted.
 const BUDGET_PER_HISTORY_BYTE: u64 = 32;
 const MOST_HISTORY_BYTES: u64 = 256 << 20;
+/// A line has a way in its vCPU's cache and an entry at its home, and runahead keeps state while it finds it.
+const BYTES_PER_LINE: u64 = 600;
+/// What policy remembers of each page, to choose between it and its lines.
+const BUDGET_PER_GRAIN_BYTE: u64 = 160;
 /// A small node's cut sends most of its cache at once.
 const LEAST_LANE_BYTES: u64 = 64 << 20;
 const BUDGET_PER_LANE_BYTE: u64 = 256;
@@ -37,6 +41,7 @@ pub struct Overhead {
     pub tlb_bytes: u64,
     pub window_bytes: u64,
     pub table_bytes: u64,
+    pub line_bytes: u64,
     pub lane_bytes: u64,
     /// This is not part of the node's resident size.
     pub host_bytes: u64,
@@ -57,6 +62,8 @@ impl Overhead {
             tlb_bytes: tlbs.table_bytes() as u64,
             window_bytes: tlbs.window_bytes() as u64,
             table_bytes: budget_bytes / BUDGET_PER_TABLE_BYTE + history_bytes + packing_bytes,
+            line_bytes: budget_bytes / BUDGET_PER_GRAIN_BYTE
+                + (vcpus * line_cache_lines(budget_bytes as usize)) as u64 * BYTES_PER_LINE,
             lane_bytes: lane_bytes(budget_bytes),
             host_bytes: LEAST_HOST_BYTES + budget_bytes / BUDGET_PER_HOST_BYTE,
         }
@@ -65,7 +72,12 @@ impl Overhead {
     /// How far the node's resident size can exceed its budget.
     pub fn resident_bytes(&self) -> u64 {
         let tlb_bytes = self.tlb_bytes + self.window_bytes;
-        self.program_bytes + self.code_bytes + tlb_bytes + self.table_bytes + self.lane_bytes
+        self.program_bytes
+            + self.code_bytes
+            + tlb_bytes
+            + self.table_bytes
+            + self.line_bytes
+            + self.lane_bytes
     }
 
     /// What its server needs beside the budget.

@@ -220,6 +220,7 @@ impl fmt::Display for Server {
             ("tables of pages", overhead.table_bytes),
             ("TLBs", overhead.tlb_bytes),
             ("their windows", overhead.window_bytes),
+            ("cache lines", overhead.line_bytes),
             ("messages in flight", overhead.lane_bytes),
             ("translated code", overhead.code_bytes),
             ("the program", overhead.program_bytes),

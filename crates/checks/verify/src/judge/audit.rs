@@ -38,6 +38,8 @@ pub(super) struct Change {
     page: u64,
     /// Which of the page's cache lines, unless it is about all of the page.
     part: Option<u8>,
+    /// The vCPU that holds that cache line. A page is held by all of a node's.
+    vcpu: Option<u16>,
     right: Right,
     crc: u32,
 }
@@ -47,19 +49,19 @@ impl Change {
         let mut words = line.split(' ');
         let mut number = || words.next()?.parse::<u64>().ok();
         let (at_ns, view, _epoch) = (number()?, number()?, number()?);
-        let place = words.next()?;
-        let (page, part) = match place.split_once('.') {
-            Some((page, part)) => (page, Some(part.parse().ok().filter(|&part| part < PAGE_CACHE_LINES)?)),
-            None => (place, None),
-        };
-        let page = page.parse().ok()?;
+        let mut place = words.next()?.splitn(3, '.');
+        let page = place.next()?.parse().ok()?;
+        let part = place
+            .next()
+            .map_or(Some(None), |part| part.parse().ok().filter(|&part| part < PAGE_CACHE_LINES).map(Some))?;
+        let vcpu = place.next().map(str::parse).transpose().ok()?;
         let right = match words.next()? {
             "none" => Right::None,
             "read" => Right::Read,
             "write" => Right::Write,
             _ => return None,
         };
-        Some(Self { at_ns, view, page, part, right, crc: u32::from_str_radix(words.next()?, 16).ok()? })
+        Some(Self { at_ns, view, page, part, vcpu, right, crc: u32::from_str_radix(words.next()?, 16).ok()? })
     }
 
     fn overlaps(&self, other: &Self) -> bool {
@@ -128,10 +130,10 @@ fn check_page(changes: &[(&Change, &Log)], complete_until_ns: u64) -> Ruling {
     let mut holders = Vec::<(&Change, &Log)>::new();
     let mut content = Content::default();
     for &(change, log) in changes {
-        let Change { at_ns, view, part, right, crc, .. } = *change;
+        let Change { at_ns, view, part, vcpu, right, crc, .. } = *change;
         let held = holders
             .iter()
-            .position(|(theirs, holder)| (holder.node, theirs.part) == (log.node, part))
+            .position(|(theirs, holder)| (holder.node, theirs.part, theirs.vcpu) == (log.node, part, vcpu))
             .map_or(Right::None, |at| holders.swap_remove(at).0.right);
         let what = || {
             format!("in view {view} at {at_ns} ns, node {} logs {right:?} for {}", log.node, change.place())

@@ -156,12 +156,16 @@ impl Mmu<'_> {
         let origin = |held| Origin { line, held, permitted: permitted(translation) };
         let sight = match self.bus.lines().and_then(|lines| lines.peek(line)) {
             Some((bytes, held)) => Sight::Line(bytes, origin(Some(held))),
-            None => match self.borrow(self.tlb.shown(), address, translation, Access::Read) {
+            None if self.bus.is_rented(line.page()) => Sight::Absent(Some(origin(None))),
+            None => match self.frame(self.tlb.shown(), address, translation, Access::Read) {
                 Ok(frame) => return frame.map_or(Sight::NotRam, |frame| Sight::Page(frame, translation)),
                 Err(_) => Sight::Absent(Some(origin(None))),
             },
         };
         self.speculation().has_touched_lines = true;
+        if matches!(sight, Sight::Line(..)) && self.speculation().rounds == 0 {
+            self.bus.lines().inspect(|lines| lines.foresee(line));
+        }
         sight
     }
 

@@ -17,6 +17,7 @@ mod sites;
 mod speculation;
 
 use std::mem;
+use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -26,16 +27,17 @@ use crate::assist::{Assist, Core};
 use crate::instruction::Register;
 use crate::mmu::Mmu;
 use crate::{Bus, Exit, Hart, Tlb};
+pub use policy::Plan;
 use policy::Policy;
 use resumption::STACK_BYTES;
 use sites::{Exploration, Sites};
 pub(crate) use speculation::Speculation;
 
-/// What a miss that blocks the real hart is taken to cost, in instructions.
-const MISS_INSTRUCTIONS: u64 = 30_000;
 /// A pass ends when it has run so long without touching a new line of a page that the node lacks.
 const DRY_INSTRUCTIONS: u64 = 48_000;
 const MOST_ROUNDS: u32 = 8;
+/// A round takes a round trip, as a miss does, which is dear beside a short pass.
+const LEAST_RESUMPTIONS: usize = 12;
 const RESUMPTIONS_AT_ONCE: usize = 16;
 /// Before so many, the store buffer is emptied unless it has room for so many lines.
 const BATCH_LINES: usize = 512;
@@ -51,7 +53,7 @@ pub struct RunaheadOptions {
 
 impl Default for RunaheadOptions {
     fn default() -> Self {
-        Self { depth_instructions: 500_000, frees_locks: true }
+        Self { depth_instructions: 512_000, frees_locks: true }
     }
 }
 
@@ -62,6 +64,13 @@ pub enum Want {
     Line(LineNumber, Access),
     /// Code or a page table.
     Page(PageNumber, Access),
+}
+
+impl Want {
+    /// The line, if one would serve.
+    pub fn line(&self) -> Option<LineNumber> {
+        if let Self::Line(line, _) = *self { Some(line) } else { None }
+    }
 }
 
 /// One vCPU's runahead. It may be replaced by a new one at any time.
@@ -89,39 +98,47 @@ enum Stage {
 impl Runahead {
     /// One that has nothing to do.
     pub fn new(options: RunaheadOptions) -> Self {
-        let (policy, hart) = (Policy::new(options.depth_instructions), Hart::new(VcpuId(0)));
+        let (policy, hart) = (Policy::default(), Hart::new(VcpuId(0)));
         let (sites, speculation, began, instructions) = Default::default();
         Self { options, policy, sites, hart, speculation, stage: Stage::Over, began, instructions }
     }
 
-    /// The real hart must wait for data. Says whether a pass is likely to pay. It learns only from these calls.
-    pub fn handle_miss(&mut self, hart: &Hart, bus: &impl Bus) -> bool {
-        self.policy.handle_miss(hart.retired());
-        if self.policy.is_spent() {
-            let is_used = |line| bus.lines()?.is_used(line);
-            self.stop();
-            self.policy.judge(is_used);
-            self.sites.learn(is_used);
-        }
-        self.policy.wants_pass()
+    /// The real hart must wait for a line, which costs as much as so many instructions. Returns a plan for the next pass, if
+    /// one is likely to pay. It learns only from these calls.
+    pub fn handle_miss(&mut self, hart: &Hart, bus: &impl Bus, miss_instructions: u64) -> Option<Plan> {
+        let is_used = |line| bus.lines()?.is_used(line);
+        self.stop();
+        let explorations = self.policy.judge(hart.retired(), |line| is_used(line) == Some(true));
+        self.sites.learn(explorations, is_used);
+        self.policy.advise(hart.pc, hart.get(Register::SP), miss_instructions)
     }
 
-    /// Begins a pass from where a hart is, and drops whatever is left of the last.
+    /// Begins a pass from where a hart is, and drops whatever is left of the last. With no plan, it guesses zeros and goes as
+    /// far as it may.
     pub fn start(&mut self, hart: &Hart) {
         self.stop();
-        self.sites.learn(|_| None);
-        let (guess, depth) = self.policy.begin(hart.retired());
+        let unproven = mem::take(&mut self.sites.unproven);
+        self.sites.learn(unproven, |_| None);
+        let plan = self.policy.begin(hart.retired());
+        let guess = plan.map(Plan::guess).unwrap_or_default();
+        let depth = plan.map_or(u64::MAX, Plan::depth_instructions).min(self.options.depth_instructions);
         let speculation = Speculation::begin(mem::take(&mut self.sites), guess, self.options.frees_locks);
         (self.hart, self.began) = (hart.without_interrupts(), hart.retired());
         self.speculation = Some(speculation);
         self.stage = Stage::Pass { ends_at: self.began + depth, is_dry_at: self.began + DRY_INSTRUCTIONS };
     }
 
+    /// The numbers of the passes whose lines the hart may yet use, of which the last is the latest.
+    pub fn live_passes(&self) -> RangeInclusive<u64> {
+        self.policy.live_passes()
+    }
+
     /// Begins a round, now that what was wanted has come. Says no if there is nothing more to look for.
     pub fn resume(&mut self) -> bool {
         self.end_stage();
+        let least = if self.policy.is_short() { LEAST_RESUMPTIONS } else { 1 };
         let goes_on =
-            |last: &&mut Speculation| !last.resumptions.queue.is_empty() && last.rounds < MOST_ROUNDS;
+            |last: &&mut Speculation| last.resumptions.queue.len() >= least && last.rounds < MOST_ROUNDS;
         let Some(speculation) = self.speculation.as_deref_mut().filter(goes_on) else {
             self.stop();
             return false;
@@ -174,7 +191,8 @@ impl Runahead {
         {
             speculation.drain();
             self.instructions += self.hart.retired() - self.began;
-            self.policy.handle_batch(self.hart.retired() - self.began, &speculation.wanted);
+            let Speculation { wanted, sites, .. } = &mut **speculation;
+            self.policy.handle_batch(self.hart.retired() - self.began, wanted, &mut sites.unproven);
         }
     }
 

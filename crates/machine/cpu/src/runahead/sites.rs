@@ -6,15 +6,16 @@
 use rustc_hash::FxHashMap;
 use spanvm_units::LineNumber;
 
-use super::MISS_INSTRUCTIONS;
-
+/// What a miss that blocks the real hart is taken to cost, in instructions.
+const MISS_INSTRUCTIONS: u64 = 30_000;
 /// In instructions, the distances at which a resumption can be given up.
 const REACHES: [u64; 7] = [72, 104, 160, 256, 512, 1024, 2048];
 /// What it costs to save and to restore one.
 const RESUMPTION_INSTRUCTIONS: u64 = 200;
 /// A find is believed without proof if it is this near.
 const PLAUSIBLE_INSTRUCTIONS: u64 = 256;
-/// A new site is explored at so many misses, and later at one in so many.
+/// A site is explored at one miss in so many until so many have told anything, and then less often.
+const FIRST_EXPLORED_ONE_IN: u32 = 4;
 const FIRST_EXPLORATIONS: u32 = 32;
 const EXPLORED_ONE_IN: u32 = 128;
 /// A site's counts are halved when it has been explored so often.
@@ -41,8 +42,8 @@ pub(super) struct Exploration {
 pub(super) struct Sites {
     /// By the address of the instruction.
     sites: FxHashMap<u64, Site>,
-    /// The explorations since the last pass began.
-    unproven: Vec<Exploration>,
+    /// The explorations of the running round.
+    pub unproven: Vec<Exploration>,
 }
 
 #[derive(Default)]
@@ -62,7 +63,9 @@ impl Sites {
         }
         let site = self.sites.entry(pc).or_default();
         site.misses = site.misses.wrapping_add(1);
-        if site.misses <= FIRST_EXPLORATIONS || site.misses.is_multiple_of(EXPLORED_ONE_IN) {
+        let one_in =
+            if site.explorations < FIRST_EXPLORATIONS { FIRST_EXPLORED_ONE_IN } else { EXPLORED_ONE_IN };
+        if site.misses % one_in == 1 {
             return Some(Reach { instructions: REACHES[REACHES.len() - 1], explores: true });
         }
         site.best_reach.map(|instructions| Reach { instructions, explores: false })
@@ -73,9 +76,9 @@ impl Sites {
     }
 
     /// Learns from those explorations whose start the real hart has passed. `is_used` may not know.
-    pub fn learn(&mut self, is_used: impl Fn(LineNumber) -> Option<bool>) {
+    pub fn learn(&mut self, explorations: Vec<Exploration>, is_used: impl Fn(LineNumber) -> Option<bool>) {
         let is_used = |line: Option<LineNumber>| line.and_then(&is_used);
-        for Exploration { pc, line, find } in self.unproven.drain(..) {
+        for Exploration { pc, line, find } in explorations {
             if let Some(site) = self.sites.get_mut(&pc).filter(|_| is_used(line) != Some(false)) {
                 let find = find
                     .filter(|&(distance, line)| is_used(line).unwrap_or(distance <= PLAUSIBLE_INSTRUCTIONS));

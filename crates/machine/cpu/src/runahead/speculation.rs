@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Mutex;
+use std::thread::{self, ThreadId};
 
 use spanvm_units::{Access, PageNumber};
 
@@ -18,8 +19,7 @@ const MOST_RESUMPTIONS: usize = 2048;
 const MOST_WANTED_PAGES: usize = 64;
 
 /// Those that are not in use. There are only as many as have been at once.
-#[expect(clippy::vec_box, reason = "they are lent as boxes")]
-static SPARE: Mutex<Vec<Box<Speculation>>> = Mutex::new(Vec::new());
+static SPARE: Mutex<Vec<(ThreadId, Box<Speculation>)>> = Mutex::new(Vec::new());
 
 /// The TLB has this while the copy runs.
 #[derive(Default)]
@@ -45,11 +45,18 @@ impl Speculation {
     pub const FOUND: Exit = Exit::Spin;
 
     pub(super) fn begin(sites: Sites, guess: Guess, frees_locks: bool) -> Box<Self> {
-        let spare = SPARE.lock().expect("nothing panics under the lock").pop();
-        let mut new = spare.unwrap_or_default();
+        let mut new = Self::take_spare().unwrap_or_default();
         (new.sites, new.guess, new.frees_locks) = (sites, guess, frees_locks);
         (new.rounds, new.has_touched_lines) = (0, false);
         new
+    }
+
+    /// By preference, one that is still in this core's caches.
+    fn take_spare() -> Option<Box<Self>> {
+        let (spare, me) =
+            (&mut *SPARE.lock().expect("nothing panics under the lock"), thread::current().id());
+        let own = spare.iter().rposition(|&(last_user, _)| last_user == me);
+        Some(spare.remove(own.or(spare.len().checked_sub(1))?).1)
     }
 
     /// Returns the sites.
@@ -59,7 +66,7 @@ impl Speculation {
         self.wanted_pages.clear();
         self.resumptions.clear();
         let sites = mem::take(&mut self.sites);
-        SPARE.lock().expect("nothing panics under the lock").push(self);
+        SPARE.lock().expect("nothing panics under the lock").push((thread::current().id(), self));
         sites
     }
 

@@ -53,8 +53,9 @@ impl Bus for Split<'_> {
         self.missed = Some(line);
     }
 
-    fn note_line_hit(&mut self, _: LineNumber) {
+    fn note_line_hit(&mut self, _: LineNumber) -> bool {
         self.reported_hits += 1;
+        false
     }
 
     fn seal(&mut self, page: PageNumber) -> Option<Frame> {
@@ -73,8 +74,7 @@ fn line(address: u64) -> LineNumber {
 
 fn add(lines: &LineCache, line: LineNumber, access: Access) {
     lines.reserve(line).unwrap();
-    lines.fill(line, &[0; LINE_BYTES]);
-    lines.grant(line, access);
+    lines.grant(line, access, &[0; LINE_BYTES]);
 }
 
 fn word(lines: &LineCache, address: u64) -> u64 {
@@ -118,12 +118,14 @@ fn all_but_a_sample_of_the_hits_in_a_superpage_stay_in_translated_code() {
     let addresses = || (0..PAGES).map(|number| SUPERPAGE + 4096 * number);
     // Other lines take some ways of each set first, so that these are in all of them.
     let others = || (0..2 * PAGES).map(LineNumber);
-    others().for_each(|other| _ = lines.reserve(other));
+    others()
+        .filter(|&other| lines.reserve(other).is_ok())
+        .for_each(|other| lines.grant(other, Access::Read, &[0; _]));
     for address in addresses() {
         while lines.reserve(line(address)).is_err() {
-            lines.release(others().find(|&other| lines.is_reserved(other)).unwrap());
+            lines.revoke(others().find(|&other| lines.peek(other).is_some()).unwrap());
         }
-        lines.grant(line(address), Access::Write);
+        lines.grant(line(address), Access::Write, &[0; _]);
     }
     let mut bus = Split::new(ram, SUPERPAGE, SUPERPAGE + (2 << 20) - 1, &lines);
     assert_eq!((bus.run(&translator(), &mut hart, &mut tlb), hart.x[26]), (Exit::Sbi, u64::MAX));
@@ -140,7 +142,7 @@ fn a_store_across_two_lines_changes_neither_until_it_has_both() {
     add(&lines, line(SHARED), Access::Read);
     let miss = Exit::Miss { page: page(SHARED), access: Access::Write };
     assert_eq!((bus.run(&translator, &mut hart, &mut tlb), bus.missed), (miss, Some(line(SHARED))));
-    lines.grant(line(SHARED), Access::Write);
+    add(&lines, line(SHARED), Access::Write);
     assert_eq!((bus.run(&translator, &mut hart, &mut tlb), bus.missed), (miss, Some(line(SHARED + 64))));
     assert_eq!(word(&lines, SHARED + 56), 0);
     add(&lines, line(SHARED + 64), Access::Write);

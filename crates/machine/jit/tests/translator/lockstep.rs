@@ -185,7 +185,7 @@ impl<'a> Lockstep<'a> {
             (20, Some(page)) => ram.merge(page),
             (21..30, _) => {
                 let line = ram.cache().lines().choose(random);
-                line.into_iter().for_each(|(line, _)| ram.take_line(line, keep));
+                line.into_iter().for_each(|line| ram.take_line(line, keep));
             }
             _ => {}
         }

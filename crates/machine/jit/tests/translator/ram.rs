@@ -137,7 +137,7 @@ impl Ram {
     }
 }
 
-/// Lines. The hart is not running, so every grace period is over at once.
+/// Lines. The hart is not running, so they can be changed.
 impl Ram {
     /// Serves a page by lines, until the hart needs all of it.
     pub fn split(&mut self, tlb: &mut Tlb, page: PageNumber) {
@@ -152,34 +152,35 @@ impl Ram {
 
     pub fn grant_line(&mut self, line: LineNumber, access: Access) {
         self.line_misses += 1;
-        if !self.cache().is_reserved(line) {
-            while let Err(SetFull { victim }) = self.cache().reserve(line) {
-                self.take_line(victim.expect("every line has rights"), None);
-            }
-            let mut bytes = [0; LINE_BYTES];
-            self.page(line.page()).frame.read(line.offset(), &mut bytes);
-            self.cache().fill(line, &bytes);
+        while let Err(SetFull { victim }) = self.cache().reserve(line) {
+            self.take_line(victim.expect("no other line is requested"), None);
         }
-        self.cache().grant(line, access);
+        let mut bytes = [0; LINE_BYTES];
+        self.page(line.page()).frame.read(line.offset(), &mut bytes);
+        self.cache().grant(line, access, &bytes);
     }
 
     pub fn take_line(&mut self, line: LineNumber, keep: Option<Access>) {
-        let held = self.cache().access(line);
-        self.cache().restrict(line, keep);
-        if self.cache().take_marks(line).is_written {
-            assert_eq!(held, Some(Access::Write), "line {line} was written");
-            let bytes = self.cache().read(line);
-            self.page(line.page()).frame.write(line.offset(), &bytes);
+        let (bytes, held) = self.cache().peek(line).expect("the line is held");
+        if let Some(written) = self.cache().revoke(line) {
+            assert_eq!(held, Access::Write, "line {line} was written");
+            self.page(line.page()).frame.write(line.offset(), &written);
         }
+        // A way that is given up is spoiled first, so that a hart which still used it would be found out.
+        self.cache().reserve(line).unwrap();
+        self.cache().grant(
+            line,
+            keep.unwrap_or(Access::Read).min(held),
+            &keep.map_or([0xa5; LINE_BYTES], |_| bytes),
+        );
         if keep.is_none() {
-            self.cache().fill(line, &[0xa5; LINE_BYTES]);
-            self.cache().release(line);
+            self.cache().revoke(line);
         }
     }
 
     fn cached_lines(&mut self, page: PageNumber) -> Vec<LineNumber> {
         let is_split = self.page(page).is_split;
-        page.lines().take_while(|_| is_split).filter(|&line| self.cache().is_reserved(line)).collect()
+        page.lines().take_while(|_| is_split).filter(|&line| self.cache().peek(line).is_some()).collect()
     }
 
     pub fn cache(&self) -> &LineCache {

@@ -159,7 +159,7 @@ impl Guest {
             ram.grant(tlb, page, Access::Write);
             waits += 1;
             if let Some(runahead) = &mut runahead
-                && runahead.handle_miss(hart, ram)
+                && runahead.handle_miss(hart, ram, 40_000).is_some()
             {
                 waits += explore(translator, runahead, hart, tlb, ram);
             }

@@ -1,26 +1,29 @@
 //! The home's side of coherence by the line: one entry for each page of which a line is out or is asked for.
 //!
-//! The requests for a page's lines are served in arrival order. A release is its own acknowledgment.
+//! A page stays with its lines until it is recalled, with or without an entry. The requests for a page's lines are served in arrival order. A release is its own acknowledgment.
+
+use std::collections::hash_map::Entry::Occupied;
+use std::collections::hash_map::OccupiedEntry;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use spanvm_units::{Access, LINE_BYTES, LineNumber, NodeId, PageNumber};
+use spanvm_units::{Access, LINE_BYTES, LineNumber, PageNumber};
 
-use super::Need;
-use crate::Violation;
+use super::{HolderId, Need};
+use crate::{BY_LINES, Directory, Violation};
 
 /// What a home must do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[expect(missing_docs, reason = "the fields are those of the protocol's messages")]
 pub enum LineAction {
-    /// Give a node a line. The home's frame has its current bytes.
-    Grant { line: LineNumber, to: NodeId, access: Access },
-    /// Ask a node to give a line up.
-    Recall { line: LineNumber, from: NodeId },
-    /// Ask the page directory for a page, to write, in the name of [`BY_LINES`](super::BY_LINES).
-    RequestPage(PageNumber),
-    /// Give that page up.
-    ReleasePage(PageNumber),
+    /// Give a holder a line. The home's frame has its current bytes.
+    Grant { line: LineNumber, to: HolderId, access: Access },
+    /// Ask a holder to give a line up.
+    Recall { line: LineNumber, from: HolderId },
+    /// Ask the page directory for a page in the name of [`BY_LINES`], [as a need says](Directory::access_for).
+    RequestPage(PageNumber, Need),
+    /// Give up all but so much of that page.
+    ReleasePage(PageNumber, Option<Access>),
 }
 
 /// Who holds the lines of a home's pages, and who waits for them. A new view starts with an empty one.
@@ -31,26 +34,19 @@ pub struct LineDirectory {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Entry {
-    tenure: Tenure,
+    /// What the page directory has granted. No line is held with more.
+    tenure: Option<Access>,
+    is_requested: bool,
+    /// What the page directory has let it keep, in a recall that waits for lines.
+    recalled_to: Option<Option<Access>>,
     holders: SmallVec<[Holder; 1]>,
     waiting: SmallVec<[Request; 1]>,
 }
 
-/// Where the line directory stands with the page directory.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Tenure {
-    #[default]
-    Absent,
-    Requested,
-    Held,
-    /// The page goes back as soon as its lines have.
-    Recalled,
-}
-
-/// One node's lines of a page, with a bit for each. It holds at least one.
+/// One holder's lines of a page, with a bit for each. It holds at least one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Holder {
-    node: NodeId,
+    id: HolderId,
     held: u64,
     writable: u64,
     recalled: u64,
@@ -59,22 +55,26 @@ struct Holder {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Request {
     line: LineNumber,
-    from: NodeId,
+    from: HolderId,
     need: Need,
 }
 
 type Out = Vec<LineAction>;
 
 impl LineDirectory {
-    /// A node asks for more of a line than it has. It asks once, and waits for the grant.
+    /// A holder asks for more of a line than it has. It asks once, and waits for the grant.
     pub fn handle_request(
         &mut self,
         line: LineNumber,
-        from: NodeId,
+        from: HolderId,
         need: Need,
+        pages: &Directory,
         out: &mut Out,
     ) -> Result<(), Violation> {
-        let entry = self.pages.entry(line.page()).or_default();
+        let entry = self
+            .pages
+            .entry(line.page())
+            .or_insert_with(|| Entry { tenure: pages.access_of(line.page(), BY_LINES), ..Entry::default() });
         let is_waiting = entry.waiting.iter().any(|request| (request.line, request.from) == (line, from));
         if is_waiting || entry.access_of(line, from) >= Some(need.access()) {
             return Err(Violation::Needless(line.page()));
@@ -84,74 +84,83 @@ impl LineDirectory {
         Ok(())
     }
 
-    /// A node gives a line up, asked or not, and says what it held. Its bytes must reach the frame before `out` is acted on.
+    /// A holder gives a line up, asked or not, and says what it held. Its bytes must reach the frame before `out` is acted on.
     pub fn handle_release(
         &mut self,
         line: LineNumber,
-        from: NodeId,
+        from: HolderId,
         out: &mut Out,
     ) -> Result<Access, Violation> {
         let not_held = Violation::NotHeld(line.page());
-        let entry = self.pages.get_mut(&line.page()).ok_or(not_held)?;
-        let held = entry.access_of(line, from).ok_or(not_held)?;
-        entry.holders.retain(|holder| holder.node != from || holder.give_up(bit(line)));
-        self.advance(line.page(), out);
+        let Occupied(mut entry) = self.pages.entry(line.page()) else { return Err(not_held) };
+        let held = entry.get().access_of(line, from).ok_or(not_held)?;
+        entry.get_mut().holders.retain(|holder| holder.id != from || holder.give_up(bit(line)));
+        advance(entry, out);
         Ok(held)
     }
 
     /// The page directory grants a page that was asked for.
-    pub fn handle_page_grant(&mut self, page: PageNumber, out: &mut Out) {
-        let entry = self.pages.get_mut(&page).filter(|entry| entry.tenure == Tenure::Requested);
-        entry.expect("the page was asked for").tenure = Tenure::Held;
-        self.advance(page, out);
-    }
-
-    /// The page directory wants a page back. If its release crossed this recall, there is nothing to do.
-    pub fn handle_page_recall(&mut self, page: PageNumber, out: &mut Out) {
-        if let Some(entry) = self.pages.get_mut(&page).filter(|entry| entry.tenure == Tenure::Held) {
-            entry.tenure = Tenure::Recalled;
-            entry.holders.iter_mut().for_each(|holder| holder.recall(page, holder.held, out));
-            self.advance(page, out);
-        }
-    }
-
-    /// What the home believes that a node may do with a line.
-    pub fn access_of(&self, line: LineNumber, node: NodeId) -> Option<Access> {
-        self.pages.get(&line.page())?.access_of(line, node)
-    }
-
-    fn advance(&mut self, page: PageNumber, out: &mut Out) {
-        let entry = self.pages.get_mut(&page).expect("only a page with an entry advances");
+    pub fn handle_page_grant(&mut self, page: PageNumber, access: Access, out: &mut Out) {
+        let entry =
+            self.pages.get_mut(&page).filter(|entry| entry.is_requested).expect("the page was asked for");
+        (entry.tenure, entry.is_requested) = (Some(access), false);
         entry.advance(page, out);
-        if entry.tenure == Tenure::Absent {
-            self.pages.remove(&page);
-        }
+    }
+
+    /// The page directory wants all but `keep` of a page back.
+    pub fn handle_page_recall(&mut self, page: PageNumber, keep: Option<Access>, out: &mut Out) {
+        let Occupied(mut entry) = self.pages.entry(page) else {
+            return out.push(LineAction::ReleasePage(page, keep));
+        };
+        assert!(
+            entry.get_mut().recalled_to.replace(keep).is_none(),
+            "page {page} is recalled once at a time"
+        );
+        entry.get_mut().holders.iter_mut().for_each(|holder| holder.recall(page, holder.beyond(keep), out));
+        advance(entry, out);
+    }
+
+    /// What the home believes that a holder may do with a line.
+    pub fn access_of(&self, line: LineNumber, of: HolderId) -> Option<Access> {
+        self.pages.get(&line.page())?.access_of(line, of)
+    }
+}
+
+/// Advances an entry, and removes it if no line is out or asked for.
+fn advance(mut entry: OccupiedEntry<PageNumber, Entry>, out: &mut Out) {
+    let page = *entry.key();
+    entry.get_mut().advance(page, out);
+    if entry.get().holders.is_empty() && entry.get().waiting.is_empty() {
+        entry.remove();
     }
 }
 
 impl Entry {
     fn advance(&mut self, page: PageNumber, out: &mut Out) {
-        if self.tenure == Tenure::Held {
-            let served = (0..self.waiting.len())
-                .take_while(|&turn| self.grant_or_recall(self.waiting[turn], out))
-                .count();
-            self.waiting.drain(..served);
+        if let Some(keep) = self.recalled_to {
+            if self.holders.iter().any(|holder| holder.beyond(keep) != 0) {
+                return;
+            }
+            (self.tenure, self.recalled_to) = (keep, None);
+            out.push(LineAction::ReleasePage(page, keep));
         }
-        if matches!(self.tenure, Tenure::Held | Tenure::Recalled) && self.holders.is_empty() {
-            self.tenure = Tenure::Absent;
-            out.push(LineAction::ReleasePage(page));
-        }
-        if self.tenure == Tenure::Absent && !self.waiting.is_empty() {
-            self.tenure = Tenure::Requested;
-            out.push(LineAction::RequestPage(page));
+        while let Some(&first) = self.waiting.first() {
+            if self.tenure < Some(first.need.access()) {
+                let is_new = !std::mem::replace(&mut self.is_requested, true);
+                return out.extend(is_new.then_some(LineAction::RequestPage(page, first.need)));
+            } else if !self.grant_or_recall(first, out) {
+                // A line that two want at once may well be one that they only read.
+                self.waiting[0].need = if first.need == Need::Write { Need::Write } else { Need::Read };
+                return;
+            }
+            self.waiting.remove(0);
         }
     }
 
     /// Grants a request, or recalls the line from all that stand in its way. Says whether it has granted it.
     fn grant_or_recall(&mut self, Request { line, from: to, need }: Request, out: &mut Out) -> bool {
         let (mut is_shared, mut is_blocked) = (false, false);
-        for other in
-            self.holders.iter_mut().filter(|holder| holder.node != to && holder.held & bit(line) != 0)
+        for other in self.holders.iter_mut().filter(|holder| holder.id != to && holder.held & bit(line) != 0)
         {
             is_shared = true;
             if need == Need::Write || other.writable & bit(line) != 0 {
@@ -162,9 +171,13 @@ impl Entry {
         if is_blocked {
             return false;
         }
-        let access = if need == Need::Read || is_shared { Access::Read } else { Access::Write };
-        let position = self.holders.iter().position(|holder| holder.node == to).unwrap_or_else(|| {
-            self.holders.push(Holder { node: to, held: 0, writable: 0, recalled: 0 });
+        let access = if need == Need::Read || is_shared || self.tenure < Some(Access::Write) {
+            Access::Read
+        } else {
+            Access::Write
+        };
+        let position = self.holders.iter().position(|holder| holder.id == to).unwrap_or_else(|| {
+            self.holders.push(Holder { id: to, held: 0, writable: 0, recalled: 0 });
             self.holders.len() - 1
         });
         let holder = &mut self.holders[position];
@@ -175,14 +188,22 @@ impl Entry {
         true
     }
 
-    fn access_of(&self, line: LineNumber, node: NodeId) -> Option<Access> {
-        let holder =
-            self.holders.iter().find(|holder| holder.node == node && holder.held & bit(line) != 0)?;
+    fn access_of(&self, line: LineNumber, of: HolderId) -> Option<Access> {
+        let holder = self.holders.iter().find(|holder| holder.id == of && holder.held & bit(line) != 0)?;
         Some(if holder.writable & bit(line) != 0 { Access::Write } else { Access::Read })
     }
 }
 
 impl Holder {
+    /// The lines of which it has more than so much.
+    fn beyond(&self, access: Option<Access>) -> u64 {
+        match access {
+            None => self.held,
+            Some(Access::Read) => self.writable,
+            Some(Access::Write) => 0,
+        }
+    }
+
     /// Recalls those of some lines that have not been recalled yet.
     fn recall(&mut self, page: PageNumber, lines: u64, out: &mut Out) {
         let new = lines & !self.recalled;
@@ -190,7 +211,7 @@ impl Holder {
         out.extend(
             page.lines()
                 .filter(|&line| new & bit(line) != 0)
-                .map(|line| LineAction::Recall { line, from: self.node }),
+                .map(|line| LineAction::Recall { line, from: self.id }),
         );
     }
 

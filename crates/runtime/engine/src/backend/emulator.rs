@@ -111,7 +111,7 @@ impl Backend for Emulator {
             translator: self.translator.as_deref(),
             kick: &self.kicks[slot].0,
         };
-        let (mut exit, ahead) = match lookout.begin_slice(core.hart) {
+        let (mut exit, mut ahead) = match lookout.begin_slice(core.hart, run.lines) {
             Phase::Real => (core.run_slice(advice, run.time_slice, self.kicks.len()), None),
             Phase::Due => match spanvm_cpu::run_to_lock(core.hart, core.tlb, &mut core.bus) {
                 Ok(()) => {
@@ -123,7 +123,8 @@ impl Backend for Emulator {
             Phase::Ahead | Phase::Fetching => (Exit::Limit, Some(core.run_ahead(lookout))),
         };
         if let Exit::Miss { page, access } = &mut exit {
-            *access = core.handle_miss(*page, *access, lookout, advice.runahead_instructions);
+            *access = core.handle_miss(*page, *access, lookout, run.miss_instructions);
+            ahead = (lookout.phase == Phase::Ahead).then(|| core.run_ahead(lookout));
         }
         let full_slice = core.slice_instructions();
         let clues = if run.wants_clues { gather_clues(&vcpu.hart, &tlb, exit) } else { Clues::default() };
@@ -151,18 +152,6 @@ impl Backend for Emulator {
 
     fn revoke_writes(&mut self) {
         self.tlbs.forget_writes();
-    }
-
-    fn begin_grace(&self, is_awaited: bool) -> u64 {
-        let grace = self.tlbs.begin_grace();
-        if is_awaited {
-            self.tlbs.borrowers().for_each(|slot| self.set_kicked(slot, true));
-        }
-        grace
-    }
-
-    fn oldest_grace(&self) -> u64 {
-        self.tlbs.oldest_grace()
     }
 
     fn next_fence(&self) -> Serial {
@@ -203,14 +192,14 @@ impl<M: GuestMemory> Core<'_, M> {
         page: PageNumber,
         access: Access,
         lookout: &mut Lookout,
-        depth: Option<u64>,
+        miss_instructions: Option<u64>,
     ) -> Access {
         let (cpu, line) = (observe_hart(self.hart), self.bus.missed_line.filter(|line| line.page() == page));
         let MemoryBus { memory, tlb, has_missed_load, .. } = &mut self.bus;
         let advice = memory.handle_miss(Miss { page, access, is_load: *has_missed_load, line, cpu });
         match advice {
             Advice::FetchLine(_) => {
-                depth.into_iter().for_each(|depth| lookout.handle_miss(self.hart, &self.bus, depth));
+                miss_instructions.inspect(|&cost| lookout.handle_miss(self.hart, &self.bus, cost));
                 return access;
             }
             Advice::Delegate(_) => {
@@ -234,11 +223,8 @@ impl<M: GuestMemory> Core<'_, M> {
             Some(translator) => translator.run_ahead(runahead, self.tlb, &mut self.bus, limit, self.kick),
             None => spanvm_cpu::run_ahead(runahead, self.tlb, &mut self.bus, limit, self.kick),
         };
-        let (instructions, wanted) = (runahead.instructions() - before, runahead.take_wanted());
-        if is_over {
-            lookout.phase = Phase::Fetching;
-        }
-        Ahead { instructions, wanted }
+        let instructions = runahead.instructions() - before;
+        lookout.end_slice(instructions, is_over)
     }
 
     fn run_slice(&mut self, advice: SliceAdvice, time_slice: Option<PageNumber>, vcpus: usize) -> Exit {
@@ -312,12 +298,16 @@ impl<M: GuestMemory> Bus for MemoryBus<'_, M> {
         }
     }
 
+    fn is_rented(&self, page: PageNumber) -> bool {
+        self.memory.is_rented(page)
+    }
+
     fn may_write(&self, page: PageNumber) -> bool {
         self.memory.may_write(page)
     }
 
-    fn note_line_hit(&mut self, line: LineNumber) {
-        self.memory.handle_sampled_hit(line);
+    fn note_line_hit(&mut self, line: LineNumber) -> bool {
+        self.memory.handle_sampled_hit(line)
     }
 
     fn seal(&mut self, page: PageNumber) -> Option<Frame> {

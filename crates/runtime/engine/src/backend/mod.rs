@@ -10,7 +10,7 @@ mod runahead;
 mod time_slice;
 mod tlbs;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use spanvm_coherence::{TlbId, TlbSet};
 use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Privilege, Want};
@@ -47,13 +47,6 @@ pub(crate) trait Backend {
     /// Takes the right to write out of every mapping, while no vCPU runs.
     fn revoke_writes(&mut self);
 
-    /// Begins a *grace period*, which ends when every run that is under way now has ended, and returns its number. If it
-    /// `is_awaited`, those runs are kicked.
-    fn begin_grace(&self, is_awaited: bool) -> u64;
-
-    /// The lowest number of a grace period that may not have ended.
-    fn oldest_grace(&self) -> u64;
-
     /// Names a remote fence, so that what its targets share is fenced only once.
     fn next_fence(&self) -> Serial;
 
@@ -85,6 +78,8 @@ pub(crate) struct Run<'a> {
     pub time_slice: Option<PageNumber>,
     /// The lines that it may use, beside the pages that it maps.
     pub lines: Option<&'a LineCache>,
+    /// How many instructions a wait for a line is worth, if it may run ahead to avoid some.
+    pub miss_instructions: Option<u64>,
     /// Whether a profile is being taken.
     pub wants_clues: bool,
 }
@@ -96,7 +91,7 @@ pub(crate) struct Stop {
     pub clues: Clues,
     /// How many instructions a slice runs if nothing ends it early.
     pub full_slice: u64,
-    /// What runahead has done, if it has had the slice.
+    /// What runahead has done, if it has had the slice or the end of it.
     pub ahead: Option<Ahead>,
 }
 
@@ -105,6 +100,8 @@ pub(crate) struct Ahead {
     pub instructions: u64,
     /// What the vCPU should have before its next slice.
     pub wanted: Vec<Want>,
+    /// The numbers of the passes whose lines the vCPU may yet use. The last is that of this one.
+    pub live_passes: RangeInclusive<u64>,
 }
 
 /// Guest memory, as one running vCPU sees it.
@@ -121,11 +118,14 @@ pub(crate) trait GuestMemory {
     /// The run ends with a miss.
     fn handle_miss(&mut self, miss: Miss) -> Advice;
 
-    /// A sample of the vCPU's accesses has found it using a line that is here.
-    fn handle_sampled_hit(&mut self, line: LineNumber);
+    /// A sample of the vCPU's accesses has found it using a line that is here. Says whether its page may be here too.
+    fn handle_sampled_hit(&mut self, line: LineNumber) -> bool;
 
     /// As [`GuestMemory::map`] for reading, but for runahead, which a wrong answer costs only time.
     fn map_ahead(&mut self, page: PageNumber, tlb: TlbId) -> Lookup;
+
+    /// Whether a page of RAM is to be fetched by the line.
+    fn is_rented(&self, page: PageNumber) -> bool;
 
     /// Whether the vCPU could write a page that is here without waiting.
     fn may_write(&self, page: PageNumber) -> bool;

@@ -9,7 +9,11 @@
 //!
 //! Runahead has no effect on the guest, so all of this may be dropped at any time.
 
-use spanvm_cpu::{Bus, Hart, Runahead, RunaheadOptions};
+use spanvm_cpu::{Bus, Hart, Runahead, RunaheadOptions, Want};
+use spanvm_memory::LineCache;
+use spanvm_units::LineNumber;
+
+use super::Ahead;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Phase {
@@ -30,36 +34,56 @@ pub(super) struct Lookout {
     pub phase: Phase,
     /// Made when the vCPU first misses a line.
     runahead: Option<Box<Runahead>>,
+    /// The lines that the pass and its rounds have wanted, and how many of them were wanted before the last of those.
+    fetched: Vec<LineNumber>,
+    earlier: usize,
 }
 
 impl Lookout {
     /// Says what the slice that begins is for.
-    pub fn begin_slice(&mut self, hart: &Hart) -> Phase {
+    pub fn begin_slice(&mut self, hart: &Hart, lines: Option<&LineCache>) -> Phase {
         self.phase = match self.phase {
             Phase::Ahead | Phase::Fetching if hart.is_interrupt_due() => Phase::Real,
             Phase::Fetching => {
-                if self.runahead().resume() {
-                    Phase::Ahead
-                } else {
-                    Phase::Real
-                }
+                let goes_on = self.runahead().resume();
+                // Another core may have taken the lines in, and this one would stall at each.
+                let next_used = &self.fetched[if goes_on { self.earlier } else { 0 }..];
+                lines.inspect(|cache| cache.expect(next_used.iter().copied()));
+                self.earlier = self.fetched.len();
+                if goes_on { Phase::Ahead } else { Phase::Real }
             }
             phase => phase,
         };
         self.phase
     }
 
-    /// The vCPU must wait for a line.
-    pub fn handle_miss(&mut self, hart: &Hart, bus: &impl Bus, depth_instructions: u64) {
-        let options = RunaheadOptions { depth_instructions, ..RunaheadOptions::default() };
-        if self.runahead.get_or_insert_with(|| Runahead::new(options).into()).handle_miss(hart, bus) {
-            if self.phase == Phase::Due { self.start(hart) } else { self.phase = Phase::Due }
+    /// The vCPU must wait for a line, which costs as much as so many instructions.
+    pub fn handle_miss(&mut self, hart: &Hart, bus: &impl Bus, miss_instructions: u64) {
+        if self.phase == Phase::Due {
+            return self.start(hart);
+        }
+        let runahead = self.runahead.get_or_insert_with(|| Runahead::new(RunaheadOptions::default()).into());
+        match runahead.handle_miss(hart, bus, miss_instructions) {
+            Some(plan) if plan.is_deep() => self.phase = Phase::Due,
+            Some(_) => self.start(hart),
+            None => {}
         }
     }
 
     pub fn start(&mut self, hart: &Hart) {
         self.runahead().start(hart);
-        self.phase = Phase::Ahead;
+        (self.phase, self.earlier) = (Phase::Ahead, 0);
+        self.fetched.clear();
+    }
+
+    /// Runahead has had a slice, in which the pass or the round may have ended.
+    pub fn end_slice(&mut self, instructions: u64, is_over: bool) -> Ahead {
+        let (wanted, live_passes) = (self.runahead().take_wanted(), self.runahead().live_passes());
+        self.fetched.extend(wanted.iter().filter_map(Want::line));
+        if is_over {
+            self.phase = Phase::Fetching;
+        }
+        Ahead { instructions, wanted, live_passes }
     }
 
     pub fn runahead(&mut self) -> &mut Runahead {

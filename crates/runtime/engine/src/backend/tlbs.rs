@@ -5,8 +5,7 @@
 //!
 //! [`Fenced::prepare`] leaves in a TLB only what its next borrower could have cached itself.
 
-use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use spanvm_coherence::TlbId;
@@ -26,15 +25,12 @@ pub(crate) struct Tlbs {
     /// Which is given to the next address space that has none.
     hand: AtomicUsize,
     clock: FenceClock,
-    grace_clock: Arc<AtomicU64>,
 }
 
 #[repr(align(128))]
 struct Entry {
     /// The `satp` that it was last lent for.
     space: AtomicU64,
-    /// The first grace period that began after it was lent, or `u64::MAX` while it is free.
-    lent_before: AtomicU64,
     /// Only its borrower locks this.
     ledger: Mutex<TlbLedger>,
     state: Mutex<State>,
@@ -53,18 +49,11 @@ impl Tlbs {
         let TlbSizes { count, entries } = TlbSizes::of(vcpus, cores, budget_pages * PAGE_BYTES);
         let entry = |number| Entry {
             space: u64::MAX.into(),
-            lent_before: u64::MAX.into(),
             ledger: Mutex::leaf(TlbLedger::new(number)),
             state: Mutex::leaf(State::Free(Box::new(Tlb::with_most_entries(entries)))),
         };
         let all = (0..count).map(entry).collect();
-        Self {
-            all,
-            are_shared: vcpus > cores,
-            hand: 0.into(),
-            clock: FenceClock::default(),
-            grace_clock: cx.grace_clock.clone(),
-        }
+        Self { all, are_shared: vcpus > cores, hand: 0.into(), clock: FenceClock::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -73,27 +62,6 @@ impl Tlbs {
 
     pub fn next_serial(&self) -> Serial {
         self.clock.next_serial()
-    }
-
-    pub fn begin_grace(&self) -> u64 {
-        self.grace_clock.fetch_add(1, SeqCst)
-    }
-
-    /// A hart runs only while it has a TLB, so a grace period ends when those that were lent at its start are back.
-    pub fn oldest_grace(&self) -> u64 {
-        let next = self.grace_clock.load(SeqCst);
-        if spanvm_planted::planted("no-grace-period") {
-            return next;
-        }
-        self.all.iter().map(|entry| entry.lent_before.load(SeqCst)).fold(next, u64::min)
-    }
-
-    /// The slots whose vCPUs are running.
-    pub fn borrowers(&self) -> impl Iterator<Item = usize> {
-        let lent = self.all.iter().filter(|entry| entry.lent_before.load(Relaxed) != u64::MAX);
-        lent.filter_map(
-            |entry| if let State::Lent(slot, _) = *entry.state.lock() { Some(slot) } else { None },
-        )
     }
 
     /// Lends a TLB to the vCPU in a slot. A worker would rather have the one that it had `last`.
@@ -105,8 +73,6 @@ impl Tlbs {
         let any = std::iter::repeat_with(|| self.hand.fetch_add(1, Relaxed) % count);
         let take = |entry: usize| Some((entry, self.all[entry].take(slot)?));
         let (entry, mut tlb) = suitable.chain(any).find_map(take).expect("the search has no end");
-        // Whoever does not see this store has revoked its lines before the hart can look at them.
-        self.all[entry].lent_before.store(self.grace_clock.load(SeqCst), SeqCst);
         self.all[entry].space.store(satp.0, Relaxed);
         fenced.prepare(hart, &mut tlb, &mut self.all[entry].ledger.lock(), &self.clock);
         (TlbId(entry as u16), tlb)
@@ -121,7 +87,6 @@ impl Tlbs {
         forgotten: impl FnMut(PageNumber),
     ) {
         fenced.handle_stop(&self.clock);
-        self.all[usize::from(id.0)].lent_before.store(u64::MAX, SeqCst);
         let mut state = self.all[usize::from(id.0)].state.lock();
         let State::Lent(_, pages) = &mut *state else { unreachable!("only a TLB that was lent comes back") };
         let pages = std::mem::take(pages);

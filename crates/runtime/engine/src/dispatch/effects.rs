@@ -34,7 +34,14 @@ impl Dispatcher {
             match wake {
                 Wake::Page(Requester::Slot(slot), _) => self.request(slot, Request::Granted),
                 Wake::Page(Requester::Devices, page) => self.devices().handle_grant(&self.node, page),
-                Wake::Lines(slot) => self.request(slot, Request::LinesGranted),
+                Wake::Lines(vcpu) => self
+                    .vcpus
+                    .slot_of(vcpu)
+                    .into_iter()
+                    .for_each(|slot| self.request(slot, Request::LinesGranted)),
+                Wake::Inbox(vcpu) => {
+                    self.node.cpus.set_kicked(self.vcpus.slot_of(vcpu).expect("the vCPU runs here"), true)
+                }
             }
         }
         result

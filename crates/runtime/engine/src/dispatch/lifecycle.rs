@@ -134,7 +134,11 @@ impl Dispatcher {
         let offer = Offer::of(cx.me, cx.host.cores(), view.shape.vcpus.into()).filter(|_| may_gather);
         policy.on_view(time, offer, has_rolled_back.then_some(now));
         let (frames, ram_pages) = (cx.pool.budget_pages(), view.shape.ram_pages as usize);
+        let was_renting = policy.grains.renting.is_on();
         policy.grains = Grains::new(cx.switches.lines, ram_pages, frames, room.working_pages as usize);
+        if was_renting {
+            policy.grains.renting.begin(now);
+        }
         let epoch = view.resume.as_ref().map_or(Epoch(0), |resume| resume.epoch).next();
         let node = LocalNode::new(cx, view, epoch, time, policy);
 
@@ -271,9 +275,10 @@ impl Dispatcher {
             self.checkpoints.handle_stall();
             tracing::debug!("a vCPU has stalled, so rebuilding and seeding wait");
         }
-        self.memory(|memory| memory.write_back_lines());
+        let written_lines = self.memory(|memory| memory.write_back_lines());
         self.memory.end_delegations(&self.node);
-        let (parts, tally, is_moving) = (self.save_parts(), self.close_tally(), self.node.is_move_due());
+        let (parts, tally, is_moving) =
+            (self.save_parts(), self.close_tally(written_lines), self.node.is_move_due());
         if is_moving {
             self.drop_waits_and_pins();
         }
@@ -308,13 +313,13 @@ impl Dispatcher {
             .collect()
     }
 
-    fn close_tally(&mut self) -> Tally {
+    fn close_tally(&mut self, written_lines: usize) -> Tally {
         let (node, now) = (&self.node, self.node.now());
         self.vcpus.iter_mut().for_each(|state| node.policy.on_cut(&mut state.history, now));
-        let (pages, has_vcpus) = (self.memory.cache_pages(node), node.is_gathered_here());
+        let (pages, has_vcpus) = (self.memory.cache_pages(node, written_lines), node.is_gathered_here());
         let tally = self.node.policy.placer.on_cut(now, pages, has_vcpus, self.devices.is_some());
         Tally {
-            relies_on_lines: self.node.policy.grains.is_heavy(),
+            relies_on_lines: self.node.policy.grains.renting.is_on(),
             is_repairing: self.node.is_protected() && !self.checkpoints.is_whole(),
             is_link_slow: self.node.policy.working_set.has_list(),
             ..tally

@@ -21,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use spanvm_board::{Board, Mark};
+use spanvm_coherence::HolderId;
 use spanvm_membership::View;
 use spanvm_policy::{Account, Situation};
 use spanvm_profile::Readings;
@@ -95,11 +96,11 @@ impl Dispatcher {
                 self.memory(|memory| memory.handle_coherence(from, stamp.epoch, page, message))
             }
             Message::Store(page, message) => self.memory(|memory| memory.handle_store_message(page, message)),
-            Message::LinesForHome(batch) => {
-                self.memory(|memory| memory.handle_lines_for_home(from, stamp.epoch, batch))
+            Message::LinesForHome(vcpu, batch) => {
+                self.memory(|memory| memory.handle_lines_for_home(HolderId(from, vcpu), stamp.epoch, batch))
             }
-            Message::LinesForHolder(batch) => {
-                self.memory(|memory| memory.handle_lines_for_holder(from, batch))
+            Message::LinesForHolder(vcpu, batch) => {
+                self.memory(|memory| memory.handle_lines_for_holder(from, vcpu, batch))
             }
             Message::CreditWanted => {
                 self.memory.give_credit(node, from);
@@ -188,8 +189,7 @@ impl Dispatcher {
         };
         let due_at = self.cut_due_at().into_iter().chain(node.policy.grace.next_step_at()).min();
         self.memory(|memory| memory.sweep_if_due(now));
-        self.memory(|memory| memory.expire_lines(now));
-        node.policy.grains.on_time(now);
+        node.policy.grains.renting.on_time(now, node.is_gathered());
         prefetch::keep_working_set(self, now);
         next.into_iter().chain(due_at).for_each(|time| node.cx.alarm.ring_by(time));
         due_at.is_some_and(|due| due <= now)

@@ -4,7 +4,6 @@
 
 use std::time::Duration;
 
-use spanvm_coherence::Need;
 use spanvm_cpu::Want;
 use spanvm_policy::{Grain, Guess, Heuristic, Hint, History, Lookahead, WorkingSetAdvice};
 use spanvm_profile::Count;
@@ -19,24 +18,19 @@ use crate::wire::{Message, Refused};
 const MOST_PAGES_PER_PASS: usize = 128;
 
 /// Prefetches what runahead wants of the pages that should come whole, and returns the lines that it wants of the others.
-pub(super) fn sort_by_grain(guest: &Dispatcher, wanted: &[Want]) -> Vec<(LineNumber, Need)> {
+pub(super) fn sort_by_grain(guest: &Dispatcher, wanted: &[Want]) -> Vec<(LineNumber, Access)> {
     let (node, grains) = (&guest.node, &guest.node.policy.grains);
-    let mut last_line = None;
+    grains.on_finds(wanted.iter().filter_map(Want::line));
     for want in wanted {
-        if let Want::Line(line, access) = *want {
-            if last_line.replace(line) != Some(line) {
-                grains.on_find(line.page());
-            }
-            if access == Access::Write {
-                node.rents_to_write(line.page());
-            }
+        if let Want::Line(line, Access::Write) = want {
+            node.rents_to_write(line.page());
         }
     }
     let (mut lines, mut last_page, mut pages) = (Vec::with_capacity(wanted.len()), None, 0);
     for &want in wanted {
         let guess = match want {
             Want::Line(line, access) if node.is_ram(line.page()) && grains.of(line.page()) == Grain::Line => {
-                lines.push((line, need_for(guest, access)));
+                lines.push((line, access));
                 continue;
             }
             Want::Line(line, access) => (line.page(), access),
@@ -48,15 +42,6 @@ pub(super) fn sort_by_grain(guest: &Dispatcher, wanted: &[Want]) -> Vec<(LineNum
     }
     node.count(Count::RunaheadPages, pages as u64);
     lines
-}
-
-/// Gathered vCPUs have no rivals, so they may as well be able to write what they read.
-pub(super) fn need_for(guest: &Dispatcher, access: Access) -> Need {
-    match access {
-        Access::Write => Need::Write,
-        Access::Read if guest.node.is_gathered() => Need::ReadOrWrite,
-        Access::Read => Need::Read,
-    }
 }
 
 /// Says whether the page is now on its way.

@@ -1,15 +1,15 @@
 //! A slice: a worker takes a vCPU out of its slot, runs it until it must wait or has had its share, and puts it back.
 
 use spanvm_coherence::TlbId;
-use spanvm_cpu::{Delegation, Exit, Lookup, Want};
+use spanvm_cpu::{Delegation, Exit, Lookup};
 use spanvm_memory::Frame;
 use spanvm_policy::{Advice, Cpu, Effort, Ending, Grain, History, Miss};
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
 
 use super::{Dispatcher, Worked, Worker, prefetch};
-use crate::backend::{Backend, GuestMemory, Run, Stop};
-use crate::memory::{Requester, TemporaryFrames};
+use crate::backend::{Ahead, Backend, GuestMemory, Run, Stop};
+use crate::memory::{Requester, TemporaryFrames, WantedLines};
 use crate::scheduler::Rank;
 use crate::vcpus::{Pins, Request, VcpuState, Wait};
 use crate::wire::{Message, Step};
@@ -24,10 +24,7 @@ pub(super) fn run(guest: &Dispatcher, slot: usize, worker: &mut Worker) -> Worke
     };
     guest.route(slot, guest.vcpus.put_back(&guest.node, slot, state, &mut worker.runner));
     if exit.is_some() {
-        guest.memory(|memory| {
-            memory.collect_lines();
-            memory.serve_delegations_if_due();
-        });
+        guest.memory(|memory| memory.serve_delegations_if_due());
     }
     if exit == Some(Exit::Spin) { Worked::Spun } else { Worked::Yes }
 }
@@ -50,18 +47,18 @@ impl Slice<'_> {
         self.account(&stop, cpu, cpu.retired.wrapping_sub(before.retired));
         self.update_pins(exit, cpu, missed_line.is_some() || stop.ahead.is_some());
         let awaited = match (exit, missed_line) {
-            (Exit::Miss { access, .. }, Some(line)) => {
-                self.handle_line_miss(line, access);
-                None
-            }
             (Exit::Miss { page, access }, None) => {
                 self.handle_miss(page, access, cpu).then_some((page, access))
             }
-            _ => None,
+            (Exit::Miss { access, .. }, Some(line)) => {
+                self.fetch_lines(Some((line, access)), stop.ahead.take());
+                None
+            }
+            _ => {
+                self.fetch_lines(None, stop.ahead.take());
+                None
+            }
         };
-        if let Some(ahead) = stop.ahead.take() {
-            self.fetch(&ahead.wanted);
-        }
         // Before the vCPU can run again, so that what it sends stays in order.
         guest.route(slot, self.state.handle_stop(&guest.node, stop));
         if let Some(missed) = awaited {
@@ -75,6 +72,7 @@ impl Slice<'_> {
         let (guest, slot, node) = (self.guest, self.slot, &self.guest.node);
         let VcpuState { vcpu, context, history, pins, time_slice, .. } = self.state;
         let pinned = pins.instructions_left(cpu.retired);
+        let (id, lines) = (vcpu.id(), guest.memory.lend_lines(vcpu.id()));
         let run = Run {
             slot,
             vcpu,
@@ -82,7 +80,8 @@ impl Slice<'_> {
             worker: &mut self.worker.context,
             advice: node.policy.on_slice_start(history, cpu, node.now(), pinned, node.is_gathered()),
             time_slice: time_slice.take(),
-            lines: guest.memory.line_cache(),
+            lines,
+            miss_instructions: node.policy.miss_instructions(lines.is_some() && !node.scheduler.is_slack()),
             wants_clues: node.cx.recordings.are_any(),
         };
         let temporary_frames = &mut self.worker.temporary_frames;
@@ -101,7 +100,10 @@ impl Slice<'_> {
         if let Some(page) = memory.delegated_to {
             self.state.park(Wait::Delegation { page, is_recalled: false });
         }
-        guest.memory(|memory| memory.return_temporary_frames(&mut self.worker.temporary_frames));
+        guest.memory(|memory| {
+            lines.inspect(|_| memory.return_lines(id));
+            memory.return_temporary_frames(&mut self.worker.temporary_frames);
+        });
         (stop, missed_line)
     }
 
@@ -146,23 +148,21 @@ impl Slice<'_> {
         }
     }
 
-    /// Requests what runahead has found, and parks the vCPU until the lines have come.
-    fn fetch(&mut self, wanted: &[Want]) {
-        let mut lines = prefetch::sort_by_grain(self.guest, wanted);
-        if !lines.is_empty() {
-            self.state.park(Wait::Lines);
-            self.guest.memory(|memory| memory.request_lines(self.slot, &mut lines));
+    /// Requests a line that the vCPU has missed and those that runahead has found, and parks it until they have come.
+    fn fetch_lines(&mut self, missed: Option<(LineNumber, Access)>, ahead: Option<Ahead>) {
+        let (guest, node) = (self.guest, &self.guest.node);
+        let found =
+            ahead.as_ref().map(|ahead| prefetch::sort_by_grain(guest, &ahead.wanted)).unwrap_or_default();
+        if missed.is_none() && found.is_empty() {
+            return;
         }
-    }
-
-    fn handle_line_miss(&mut self, line: LineNumber, access: Access) {
-        let node = &self.guest.node;
-        node.count(Count::Misses, 1);
-        node.count(Count::LineMisses, 1);
+        assert!(self.state.pins.is_empty(), "a vCPU that waits for lines pins no page");
+        node.count(Count::Misses, missed.is_some().into());
+        node.count(Count::LineMisses, missed.is_some().into());
+        node.policy.grains.on_fetches(if found.is_empty() { missed.as_slice() } else { &found });
         self.state.park(Wait::Lines);
-        self.guest.memory(|memory| {
-            memory.request_lines(self.slot, &mut [(line, prefetch::need_for(self.guest, access))])
-        });
+        let wanted = WantedLines { missed, found: &found, live_passes: ahead.map(|ahead| ahead.live_passes) };
+        guest.memory(|memory| memory.request_lines(self.state.vcpu.id(), wanted));
     }
 
     /// Parks the vCPU and requests the page, unless it has been delegated. Says whether it waits for the page.
@@ -230,19 +230,20 @@ impl GuestMemory for SliceMemory<'_> {
         advice
     }
 
-    fn handle_sampled_hit(&mut self, line: LineNumber) {
-        if self.guest.node.policy.grains.on_hit(line.page(), &mut self.history.line_hits) {
+    fn handle_sampled_hit(&mut self, line: LineNumber) -> bool {
+        let grains = &self.guest.node.policy.grains;
+        if grains.on_hit(line.page(), &mut self.history.line_hits) {
             self.guest.memory(|memory| memory.prefetch((line.page(), Access::Read)));
         }
+        grains.of(line.page()) == Grain::Page
     }
 
     fn map_ahead(&mut self, page: PageNumber, tlb: TlbId) -> Lookup {
-        let node = &self.guest.node;
-        match page {
-            _ if !node.is_ram(page) => Lookup::NotRam,
-            _ if node.policy.grains.of(page) == Grain::Line => Lookup::Missing,
-            _ => self.map_now(page, Access::Read, tlb),
-        }
+        if self.guest.node.is_ram(page) { self.map_now(page, Access::Read, tlb) } else { Lookup::NotRam }
+    }
+
+    fn is_rented(&self, page: PageNumber) -> bool {
+        self.guest.node.is_ram(page) && self.guest.node.policy.grains.of(page) == Grain::Line
     }
 
     fn may_write(&self, page: PageNumber) -> bool {

@@ -5,16 +5,18 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use spanvm_board::boot::Segment;
-use spanvm_coherence::{Need, TlbId};
+use spanvm_coherence::{HolderId, TlbId};
 use spanvm_memory::{Frame, PageBytes};
 use spanvm_policy::{Guess, WORKING_SET_PAGES_PER_SHARD};
 use spanvm_profile::Count;
 use spanvm_protection::{self as protection};
-use spanvm_units::{Access, Epoch, LineNumber, NodeId, PAGE_BYTES, PageNumber, VcpuId};
+use spanvm_units::{Access, Epoch, NodeId, PAGE_BYTES, PageNumber, VcpuId};
 
 use super::compression::TemporaryFrames;
 use super::delegation::Delegated;
 use super::line_batch::records;
+use super::line_post::OwnBatch;
+use super::lines::{LinesCall, WantedLines};
 use super::shard::{NOBODY, OWN_MESSAGE, OpenShard};
 use super::{Memory, Pending, Requester, Wake, cache};
 use crate::node::LocalNode;
@@ -38,7 +40,9 @@ impl<'a> Call<'a> {
 
     /// Does what has been left until its locks were free, and returns those whom it has woken.
     pub(super) fn finish(mut self) -> SmallVec<[Wake; 4]> {
-        self.send_lines();
+        if self.pending.attends_loopback || !self.pending.unflushed.is_empty() {
+            self.send_lines();
+        }
         self.pending.wakes
     }
 
@@ -259,60 +263,68 @@ impl Call<'_> {
 
 /// Lines.
 impl Call<'_> {
-    /// Requests lines for a slot, which is woken once all have come.
-    pub fn request_lines(&mut self, slot: usize, wanted: &mut [(LineNumber, Need)]) {
-        self.node.policy.grains.on_fetches(wanted.len());
-        self.memory.lines.request(self.node, slot, wanted, &mut self.pending);
+    /// Requests lines for a vCPU that is not running, which is woken once all have come.
+    pub fn request_lines(&mut self, vcpu: VcpuId, wanted: WantedLines) {
+        self.lines().request(vcpu, wanted);
+    }
+
+    /// A vCPU has ended the run for which it was [lent its lines](Memory::lend_lines).
+    pub fn return_lines(&mut self, vcpu: VcpuId) {
+        self.lines().end_run(vcpu);
     }
 
     pub fn handle_lines_for_home(
         &mut self,
-        from: NodeId,
+        from: HolderId,
         sent_in: Epoch,
         batch: &[u8],
     ) -> Result<(), Refused> {
+        if from.1.0 >= self.node.view.shape.vcpus {
+            return Err(Refused::Misplaced("a vCPU"));
+        }
         records(batch).try_for_each(|record| {
             let (line, record) = record?;
             if self.node.home_of_line(line) != Some(self.node.id) || !record.is_for_home() {
                 return Err(Refused::Misplaced("a line with another home"));
             }
-            let undo = &self.memory.common.undo;
-            Ok(self.change(line.page(), |shard| {
-                shard.home.handle_line(shard.node, undo, from, sent_in, line, record)
-            })?)
+            Ok(self.at(line.page(), |shard| shard.handle_line(from, sent_in, line, record))?)
         })
     }
 
-    pub fn handle_lines_for_holder(&mut self, from: NodeId, batch: &[u8]) -> Result<(), Refused> {
-        self.memory.lines.handle_batch(self.node, from, batch, &mut self.pending)
+    pub fn handle_lines_for_holder(
+        &mut self,
+        from: NodeId,
+        vcpu: VcpuId,
+        batch: &[u8],
+    ) -> Result<(), Refused> {
+        self.lines().handle_batch(from, vcpu, batch)
     }
 
-    /// A vCPU has stopped, which may have ended a grace period.
-    pub fn collect_lines(&mut self) {
-        self.memory.lines.collect(self.node, &mut self.pending);
+    /// Sends home the lines that the running epoch has written, just before its cut, and says how many.
+    pub fn write_back_lines(&mut self) -> usize {
+        self.lines().end_epoch()
     }
 
-    pub fn expire_lines(&mut self, now: Duration) {
-        self.memory.lines.expire(self.node, now, &mut self.pending);
-    }
-
-    /// Sends home the lines that the running epoch has written, just before its cut.
-    pub fn write_back_lines(&mut self) {
-        self.memory.lines.end_epoch(self.node, &mut self.pending);
+    fn lines(&mut self) -> LinesCall<'_> {
+        let Self { memory, node, pending } = self;
+        LinesCall { lines: &memory.lines, node, post: &memory.common.line_post, pending }
     }
 
     fn send_lines(&mut self) {
-        let (memory, node) = (self.memory, self.node);
-        while std::mem::take(&mut self.pending.has_own_lines) {
-            let batch = &mut *memory.loopback.lock();
-            memory.lines.take_own_batch(node, batch);
-            self.handle_lines_for_home(node.id, node.epoch, batch.bytes()).expect(OWN_MESSAGE);
-            batch.clear();
-            memory.common.line_outboxes.take_own_batch(node, batch);
-            self.handle_lines_for_holder(node.id, batch.bytes()).expect(OWN_MESSAGE);
-            batch.clear();
+        let (post, node) = (&self.memory.common.line_post, self.node);
+        loop {
+            while let Some(vcpu) = self.pending.unflushed.pop() {
+                post.flush(node, vcpu, &mut self.pending);
+            }
+            let handled = match post.take_own(&mut self.pending) {
+                Some(OwnBatch::ForHome(vcpu, batch)) => {
+                    self.handle_lines_for_home(HolderId(node.id, vcpu), node.epoch, &batch)
+                }
+                Some(OwnBatch::ForHolder(vcpu, batch)) => self.handle_lines_for_holder(node.id, vcpu, &batch),
+                None => return,
+            };
+            handled.expect(OWN_MESSAGE);
         }
-        self.pending.unflushed.drain(..).for_each(|holder| memory.common.line_outboxes.flush(node, holder));
     }
 }
 

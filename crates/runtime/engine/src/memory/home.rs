@@ -4,15 +4,18 @@
 //! once the epoch has room for the page's undo, if it is to be written.
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use spanvm_coherence::{BY_LINES, Directory, HomeAction, LineAction, LineDirectory, Need, Violation};
+use spanvm_coherence::{
+    BY_LINES, Directory, HolderId, HomeAction, LineAction, LineDirectory, Need, Violation,
+};
 use spanvm_membership::View;
-use spanvm_memory::{Frame, LineBytes};
+use spanvm_memory::Frame;
 use spanvm_policy::Heuristic;
 use spanvm_profile::Count;
 use spanvm_protection::{self as protection, HomeStore, Piece, StagedShard};
 use spanvm_units::{Access, Epoch, LineNumber, NodeId, PageNumber};
 
-use super::line_batch::{Record, ZEROS};
+use super::LINES_PER_WRITTEN_PAGE;
+use super::line_batch::Record;
 use super::undo_budget::UndoBudget;
 use crate::node::LocalNode;
 use crate::wire::{Claim, Content, Message, Request};
@@ -27,7 +30,9 @@ pub(super) struct Home {
     reserved: FxHashSet<PageNumber>,
     /// Requests to write for which this epoch has no room.
     awaiting_cut: Vec<(PageNumber, NodeId)>,
-    lines_awaiting_cut: Vec<(LineNumber, NodeId)>,
+    lines_awaiting_cut: Vec<(LineNumber, HolderId)>,
+    /// How many written lines have come back, and have not been counted as a page yet.
+    uncharged_lines: usize,
     /// The pages that have got their frames since the last sweep, and in the interval before it.
     new_pages: [Vec<PageNumber>; 2],
     /// What the state machines have asked for. All are empty whenever the shard is unlocked.
@@ -47,6 +52,7 @@ impl Home {
             lines,
             lines_awaiting_cut,
             line_actions,
+            uncharged_lines: 0,
             store,
             awaiting_rebuild,
             reserved,
@@ -91,14 +97,16 @@ impl Home {
         self.directory.handle_release(page, from, keep, &mut self.actions)
     }
 
-    /// This node gives up a page of its own. One that holds only zeros needs no frame.
+    /// This node gives up a page of its own. One that holds only zeros needs no frame, unless a grant of a line may
+    /// have yet to read that.
     pub fn handle_own_release(
         &mut self,
         node: &LocalNode,
         page: PageNumber,
         keep: Option<Access>,
     ) -> Result<(), Violation> {
-        if keep.is_none() && node.policy.uses(Heuristic::ShedFrames) {
+        let has_lines = self.directory.access_of(page, BY_LINES).is_some();
+        if keep.is_none() && !has_lines && node.policy.uses(Heuristic::ShedFrames) {
             node.count(Count::ShedFrames, self.store.shed_if_blank(page).into());
         }
         self.handle_release(page, node.id, keep)
@@ -168,13 +176,13 @@ impl Home {
     }
 }
 
-/// Lines. Their undo is not reserved, but counted as it comes: a holder's cache bounds what can still come once the epoch is full.
+/// Lines. Their undo is not reserved, but counted as it comes: the holders' caches bound what can still come once the epoch is full.
 impl Home {
     pub fn handle_line(
         &mut self,
         node: &LocalNode,
         undo: &UndoBudget,
-        from: NodeId,
+        from: HolderId,
         sent_in: Epoch,
         line: LineNumber,
         record: Record,
@@ -192,7 +200,11 @@ impl Home {
         match bytes {
             Some(_) if held != Some(Access::Write) => return Err(Violation::NotHeld(line.page())),
             Some(bytes) => {
-                undo.meter(&mut self.store, sent_in, |store| store.take_back_line(line, sent_in, bytes))
+                undo.meter(&mut self.store, sent_in, |store| store.take_back_line(line, sent_in, bytes));
+                self.uncharged_lines = (self.uncharged_lines + 1) % LINES_PER_WRITTEN_PAGE;
+                if self.uncharged_lines == 0 && node.is_protected() {
+                    undo.reserve(node, 1, Claim::Overdraft);
+                }
             }
             None => {}
         }
@@ -202,7 +214,7 @@ impl Home {
     fn request_line(
         &mut self,
         line: LineNumber,
-        from: NodeId,
+        from: HolderId,
         need: Need,
         has_room: bool,
     ) -> Result<(), Violation> {
@@ -214,25 +226,31 @@ impl Home {
             line,
             from,
             if has_room { need } else { Need::Read },
+            &self.directory,
             &mut self.line_actions,
         )
     }
 
+    /// A page's lines ask for it.
+    pub fn request_for_lines(
+        &mut self,
+        node: &LocalNode,
+        undo: &UndoBudget,
+        page: PageNumber,
+        need: Need,
+    ) -> Result<(), Violation> {
+        let request = Request { access: self.directory.access_for(page, need), claim: Claim::Ordinary };
+        self.handle_request(node, undo, page, BY_LINES, request)
+    }
+
     /// The directory has granted a page to its lines.
-    pub fn serve_lines(&mut self, page: PageNumber) {
-        self.lines.handle_page_grant(page, &mut self.line_actions);
+    pub fn serve_lines(&mut self, page: PageNumber, access: Access) {
+        self.lines.handle_page_grant(page, access, &mut self.line_actions);
     }
 
     /// The directory wants a page back from its lines.
-    pub fn recall_lines(&mut self, page: PageNumber) {
-        self.lines.handle_page_recall(page, &mut self.line_actions);
-    }
-
-    /// The bytes of a line that nobody can write.
-    pub fn line(&self, line: LineNumber) -> LineBytes {
-        let mut bytes = ZEROS;
-        self.store.frame(line.page()).inspect(|frame| frame.read(line.offset(), &mut bytes));
-        bytes
+    pub fn recall_lines(&mut self, page: PageNumber, keep: Option<Access>) {
+        self.lines.handle_page_recall(page, keep, &mut self.line_actions);
     }
 }
 
@@ -255,7 +273,7 @@ impl Home {
     pub fn begin_epoch(&mut self, undo: &UndoBudget) {
         self.reserved.clear();
         for (line, from) in std::mem::take(&mut self.lines_awaiting_cut) {
-            report_if_refused(from, self.request_line(line, from, Need::Write, true));
+            report_if_refused(from.0, self.request_line(line, from, Need::Write, true));
         }
         for (page, from) in self.awaiting_cut.drain(..) {
             undo.charge(self.reserved.insert(page).into());

@@ -9,8 +9,6 @@ use spanvm_units::{Access, LINE_BYTES, LineNumber};
 
 use crate::wire::Refused;
 
-/// A lane's other traffic never waits behind much more than this, and the receiver starts early on a long run of lines.
-const FULL_BYTES: usize = 16 << 10;
 const KIND_SHIFT: u32 = 56;
 const IS_ZERO: u64 = 1 << (KIND_SHIFT - 1);
 pub(super) const ZEROS: LineBytes = [0; LINE_BYTES];
@@ -37,6 +35,7 @@ impl Record<'_> {
 }
 
 impl Batch {
+    #[inline]
     pub fn push(&mut self, line: LineNumber, record: Record) {
         let (kind, bytes) = match record {
             Record::Request(Need::Read) => (0, None),
@@ -62,10 +61,6 @@ impl Batch {
         self.0.is_empty()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.0.len() >= FULL_BYTES
-    }
-
     pub fn bytes(&self) -> &[u8] {
         &self.0
     }
@@ -89,6 +84,7 @@ pub(super) fn records(
     })
 }
 
+#[inline]
 fn split_record(batch: &[u8]) -> Option<(LineNumber, Record<'_>, &[u8])> {
     let (word, mut rest) = batch.split_first_chunk()?;
     let word = u64::from_le_bytes(*word);

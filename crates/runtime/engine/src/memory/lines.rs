@@ -1,442 +1,315 @@
-//! The lines that this node holds: [`LineHolder`]s, joined to the line cache, the grace periods and the lanes.
+//! The lines that this node's vCPUs hold: a [`LineHolder`] for each, joined to its cache and to the lanes.
 //!
-//! There is a holder for each home, with a lock of its own, so a batch takes one lock. Records are queued and sent under that
-//! lock, which keeps them in order. Those for this node's own home wait in the same way until the caller takes them.
+//! A vCPU uses its cache with no lock. So a batch that comes while it runs waits in its inbox, and its worker takes that in
+//! when the run ends. Records are queued and sent under the holder's lock, which keeps them in order.
 //!
-//! Lines leave in the order in which they came, when the cache is a quarter full, so that a request seldom finds its set full.
-//! Nearly all are used once, and a page whose lines are used often is fetched whole.
+//! Most lines are used once, and one that stayed would only have to be recalled. So those that a pass of runahead has
+//! found go home once the vCPU is past them, unless a later pass has come to them too.
+//!
+//! A holder lasts for the view, even if its vCPU moves, since grants and recalls may still be on their way to it.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use spanvm_coherence::{LineHolder, LineHolderAction, Need, Waiter, Ways};
+use rustc_hash::FxHashMap;
+use spanvm_coherence::{LineHolder, LineHolderAction, Need, Ways};
 use spanvm_memory::{LineBytes, LineCache};
 use spanvm_planted::strikes;
+use spanvm_policy::Upgrades;
 use spanvm_profile::Count;
 use spanvm_sync::{Level, Mutex};
-use spanvm_units::{Access, Epoch, LineNumber, NodeId, line_cache_bytes};
+use spanvm_units::{Access, Epoch, LineNumber, NodeId, PAGE_BYTES, VcpuId, line_cache_lines};
 
 use super::line_batch::{Batch, Record, records};
+use super::line_post::LinePost;
 use super::{Pending, Wake};
 use crate::LineHandover;
-use crate::backend::Backend;
 use crate::node::{LocalNode, Urgency};
 use crate::wire::{Message, Refused};
 
-const WAYS_PER_HELD_LINE: usize = 4;
-/// When no line has come for so long, all go home, and then cost a cut nothing.
+/// When a vCPU has asked for no line for so long, all of its lines go home, and then cost it and a cut nothing.
 const LONGEST_IDLE: Duration = Duration::from_secs(2);
-/// Lines are evicted many at a time, which saves messages, and the rest are looked at this often.
-const EVICTIONS_PER_FILLING: usize = 128;
-const EXPIRY_INTERVAL: Duration = Duration::from_millis(10);
-const NOTHING_DUE: u64 = u64::MAX;
+/// A vCPU keeps so many of the lines that it has had to wait for.
+const MOST_MISSED: usize = 512;
 
-pub(super) struct Lines {
-    /// Made when the first line is wanted.
-    cache: OnceLock<LineCache>,
-    ways: usize,
-    /// In the order of the view's members.
-    homes: Box<[PerHome]>,
-    /// For each slot, how many lines its vCPU waits for.
-    awaited: Box<[AtomicU32]>,
-    /// How many lines have been granted, which is the clock that they age by, and how many of those are still here.
-    grants: AtomicU64,
-    held: AtomicU64,
-    last_look: Mutex<Look>,
+/// Each is made when its vCPU first wants a line on this node.
+pub(super) struct Lines(Box<[OnceLock<Box<Holder>>]>);
+
+/// The lines that a vCPU wants.
+pub(crate) struct WantedLines<'a> {
+    pub missed: Option<(LineNumber, Access)>,
+    pub found: &'a [(LineNumber, Access)],
+    /// If runahead has run, the passes whose lines the vCPU may yet use. The last has found these.
+    pub live_passes: Option<RangeInclusive<u64>>,
 }
 
-/// A look for old lines.
-#[derive(Default)]
-struct Look {
-    at: Duration,
-    /// The count of grants then, and when that was last seen to change.
-    grants: u64,
-    granted_at: Duration,
-}
-
-impl Look {
-    /// Says whether lines have stopped coming, unless the last look was too recent.
-    fn take(&mut self, now: Duration, grants: u64) -> Option<bool> {
-        if now < self.at + EXPIRY_INTERVAL {
-            return None;
-        }
-        *self =
-            Self { at: now, grants, granted_at: if grants == self.grants { self.granted_at } else { now } };
-        Some(now >= self.granted_at + LONGEST_IDLE)
-    }
-}
-
-#[repr(align(128))]
-struct PerHome {
-    id: NodeId,
-    /// The grace period that must have passed before any line can be released.
-    due: AtomicU64,
-    /// The same for trying again the requests that have no way.
-    retry_due: AtomicU64,
+struct Holder {
+    vcpu: VcpuId,
+    cache: LineCache,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
     holder: LineHolder,
-    actions: Vec<LineHolderAction<LineBytes>>,
-    /// The lines that were granted, each with its time. Some may have gone since.
-    ages: VecDeque<(LineNumber, u64)>,
-    /// The lines that await a grace period, each with its number.
-    leaving: VecDeque<(LineNumber, u64)>,
-    outbox: Batch,
-    /// Whether a request or a recall waits for what is in the outbox, and for what is leaving.
-    is_outbox_awaited: bool,
-    are_recalls_pending: bool,
+    /// While the vCPU runs, the batches that have come.
+    inbox: Option<Vec<(NodeId, Vec<u8>)>>,
+    /// For each home. All are empty whenever the holder is unlocked.
+    outboxes: FxHashMap<NodeId, Batch>,
+    /// The lines that runahead has found, each with its pass, and those that were missed. Some may have gone since.
+    found: VecDeque<(LineNumber, u64)>,
+    missed: VecDeque<LineNumber>,
+    last_request: Duration,
+    upgrades: Upgrades,
 }
 
-/// The line cache as a holder sees it. It reports every change of rights to whoever audits them.
+/// A holder's cache, as its state machine sees it. It reports every change of rights to whoever audits them.
 struct AuditedWays<'a> {
+    vcpu: VcpuId,
     cache: &'a LineCache,
     node: &'a LocalNode,
 }
 
+/// A locked holder, with all that it needs to act.
+struct OpenHolder<'a> {
+    state: &'a mut State,
+    ways: AuditedWays<'a>,
+    post: &'a LinePost,
+    pending: &'a mut Pending,
+}
+
+/// A call on the holders.
+pub(super) struct LinesCall<'a> {
+    pub lines: &'a Lines,
+    pub node: &'a LocalNode,
+    pub post: &'a LinePost,
+    pub pending: &'a mut Pending,
+}
+
 impl Lines {
-    pub fn new(node: &LocalNode, room_bytes: usize) -> Self {
-        let home = |id| PerHome {
-            id,
-            due: NOTHING_DUE.into(),
-            retry_due: NOTHING_DUE.into(),
-            state: Mutex::new(Level::Lines, State::default()),
-        };
-        Self {
-            cache: OnceLock::new(),
-            ways: line_cache_bytes(room_bytes) / LineCache::WAY_BYTES,
-            homes: node.view.members.iter().map(|member| home(member.id)).collect(),
-            awaited: (0..node.view.shape.vcpus).map(|_| 0.into()).collect(),
-            grants: 0.into(),
-            held: 0.into(),
-            last_look: Mutex::default(),
+    pub fn new(node: &LocalNode) -> Self {
+        Self((0..node.view.shape.vcpus).map(|_| OnceLock::new()).collect())
+    }
+
+    /// Lends a vCPU's cache for a run, if it holds any line. [`LinesCall::end_run`] must then follow.
+    pub fn begin_run(&self, vcpu: VcpuId) -> Option<&LineCache> {
+        let holder = self.0[vcpu.index()].get()?;
+        let state = &mut *holder.state.lock();
+        state.inbox = state.holder.holds_any().then(Vec::new);
+        state.inbox.as_ref().map(|_| &holder.cache)
+    }
+}
+
+impl LinesCall<'_> {
+    /// Takes in what has come while a vCPU ran.
+    pub fn end_run(&mut self, vcpu: VcpuId) {
+        self.open(self.lines.0[vcpu.index()].get().expect("its cache was lent"), |holder| {
+            for (from, batch) in holder.state.inbox.take().expect("its cache was lent") {
+                if let Err(refused) = holder.take_in(from, &batch) {
+                    tracing::error!("refused from node {from}: {refused}");
+                }
+            }
+        });
+    }
+
+    /// Requests lines for a vCPU that is not running. It is woken once it waits for none, which may be at once.
+    pub fn request(&mut self, vcpu: VcpuId, wanted: WantedLines) {
+        let holder = self.lines.0[vcpu.index()].get_or_init(|| Holder::new(self.node, vcpu));
+        self.open(holder, |holder| holder.request(wanted));
+    }
+
+    /// A batch of grants and recalls has come for a vCPU.
+    pub fn handle_batch(&mut self, from: NodeId, vcpu: VcpuId, batch: &[u8]) -> Result<(), Refused> {
+        let holder = self.lines.0.get(vcpu.index()).and_then(OnceLock::get);
+        self.open(holder.ok_or(Refused::Misplaced("lines that were not asked for"))?, |holder| {
+            match holder.state.inbox.as_mut().filter(|_| !strikes("recall-under-running-vcpu", 4)) {
+                Some(inbox) => inbox.push((from, batch.into())),
+                None => return holder.take_in(from, batch),
+            }
+            holder.pending.wakes.push(Wake::Inbox(vcpu));
+            Ok(())
+        })
+    }
+
+    /// Writes back every line that the epoch has written, and says how many. No vCPU is running, and the epoch has not ended yet.
+    pub fn end_epoch(&mut self) -> usize {
+        let holders = self.lines.0.iter().filter_map(OnceLock::get);
+        holders.map(|holder| self.open(holder, |holder| holder.end_epoch())).sum()
+    }
+
+    fn open<R>(&mut self, holder: &Holder, change: impl FnOnce(&mut OpenHolder) -> R) -> R {
+        let ways = AuditedWays { vcpu: holder.vcpu, cache: &holder.cache, node: self.node };
+        change(&mut OpenHolder {
+            state: &mut holder.state.lock(),
+            ways,
+            post: self.post,
+            pending: self.pending,
+        })
+    }
+}
+
+impl Holder {
+    fn new(node: &LocalNode, vcpu: VcpuId) -> Box<Self> {
+        let lines = line_cache_lines(node.cx.pool.budget_pages() * PAGE_BYTES);
+        let cache = LineCache::new(lines).expect("the host has room for a cache of lines");
+        Box::new(Self { vcpu, cache, state: Mutex::new(Level::Lines, State::default()) })
+    }
+}
+
+impl OpenHolder<'_> {
+    fn request(&mut self, WantedLines { missed, found, live_passes }: WantedLines) {
+        if let Some(passes) = live_passes {
+            self.evict_passed(&passes);
+            self.state.found.extend(found.iter().map(|&(line, _)| (line, *passes.end())));
         }
-    }
-
-    /// The cache, if there may be any line in it.
-    pub fn cache(&self) -> Option<&LineCache> {
-        self.cache.get().filter(|_| self.held.load(Relaxed) > 0)
-    }
-
-    /// About how many lines are here.
-    pub fn count(&self) -> usize {
-        self.held.load(Relaxed) as usize
-    }
-
-    /// How many lines stay in the cache.
-    pub fn capacity(&self) -> usize {
-        (self.ways / WAYS_PER_HELD_LINE).max(1)
-    }
-
-    /// Requests some lines. The slot is woken once all have come, which may be at once.
-    pub fn request(
-        &self,
-        node: &LocalNode,
-        slot: usize,
-        wanted: &mut [(LineNumber, Need)],
-        pending: &mut Pending,
-    ) {
-        self.cache.get_or_init(|| LineCache::new(self.ways).expect("the host has room for the line cache"));
-        let (awaited, home_of) = (&self.awaited[slot], |line: LineNumber| node.view.home_of(line.page()));
-        // One more, until all have been counted.
-        awaited.fetch_add(1, SeqCst);
-        wanted.sort_by_cached_key(|&(line, _)| home_of(line));
-        for lines in wanted.chunk_by(|a, b| home_of(a.0) == home_of(b.0)) {
-            self.change(node, self.home(home_of(lines[0].0)), pending, |state, ways| {
-                lines.iter().for_each(|&(line, _)| ways.cache.expect_tags(line));
-                let mut must_wait = |&&(line, need): &_| {
-                    state.holder.handle_miss(line, need, Waiter(slot as u16), ways, &mut state.actions)
-                };
-                awaited.fetch_add(lines.iter().filter(&mut must_wait).count() as u32, SeqCst);
+        let (State { holder, outboxes, upgrades, missed: recent, .. }, ways) = (&mut *self.state, &self.ways);
+        let (mut requests, mut out) = (0, queue_in(outboxes, ways.node));
+        if recent.len() > MOST_MISSED {
+            recent.pop_front().inspect(|&line| holder.evict(line, ways, &mut out));
+        }
+        recent.extend(missed.map(|(line, _)| line));
+        for &(line, access) in missed.iter().chain(found) {
+            if access == Access::Write && ways.standing(line) == (Some(Access::Read), false) {
+                upgrades.handle_upgrade();
+            }
+            let need = match access {
+                Access::Write => Need::Write,
+                Access::Read if upgrades.are_likely() => Need::ReadOrWrite,
+                Access::Read => Need::Read,
+            };
+            holder.handle_miss(line, need, ways, &mut |action| {
+                requests += u64::from(matches!(action, LineHolderAction::Request(..)));
+                out(action)
             });
         }
-        self.count_arrival(slot, pending);
-        self.collect(node, pending);
+        drop(out);
+        self.state.last_request = ways.node.host_time();
+        ways.node.count(Count::LineRequests, requests);
+        self.flush(Urgency::Ordinary);
+        self.wake_unless_waiting();
     }
 
-    /// Takes a batch of grants and recalls.
-    pub fn handle_batch(
-        &self,
-        node: &LocalNode,
-        from: NodeId,
-        batch: &[u8],
-        pending: &mut Pending,
-    ) -> Result<(), Refused> {
-        if batch.is_empty() {
-            return Ok(());
-        }
-        self.cache.get().ok_or(Refused::Misplaced("lines that were not asked for"))?;
-        let outcome = self.change(node, self.home(from), pending, |state, ways| {
-            let (now, before) = (self.grants.load(Relaxed), state.ages.len());
-            ways.expect(records(batch).flatten().map(|(line, _)| line));
-            let outcome = records(batch).try_for_each(|record| state.handle_record(from, record?, now, ways));
-            let granted = (state.ages.len() - before) as u64;
-            self.held.fetch_add(granted, Relaxed);
-            let now = self.grants.fetch_add(granted, Relaxed) + granted;
-            let (oldest_kept, at_once) =
-                (now.saturating_sub(self.capacity() as u64), self.capacity() / EVICTIONS_PER_FILLING);
-            if state.ages.get(at_once).is_some_and(|&(_, granted_at)| granted_at < oldest_kept) {
-                self.evict_older(state, oldest_kept, ways);
+    /// Evicts what earlier passes than these have found. What has been foreseen since counts as the latest's.
+    fn evict_passed(&mut self, passes: &RangeInclusive<u64>) {
+        let (State { holder, outboxes, found, .. }, ways) = (&mut *self.state, &self.ways);
+        let mut out = queue_in(outboxes, ways.node);
+        while let Some((line, _)) = found.pop_front_if(|(_, pass)| !passes.contains(pass)) {
+            match ways.cache.take_foreseen(line) {
+                true => found.push_back((line, *passes.end())),
+                false => holder.evict(line, ways, &mut out),
             }
-            outcome
+        }
+    }
+
+    fn take_in(&mut self, from: NodeId, batch: &[u8]) -> Result<(), Refused> {
+        let (State { holder, outboxes, upgrades, .. }, ways) = (&mut *self.state, &self.ways);
+        let (node, was_waiting, mut out) = (ways.node, holder.is_waiting(), queue_in(outboxes, ways.node));
+        ways.cache.expect(records(batch).flatten().map(|(line, _)| line));
+        let outcome = records(batch).try_for_each(|record| match record? {
+            (line, _) if node.home_of_line(line) != Some(from) => {
+                Err(Refused::Misplaced("a line with another home"))
+            }
+            (line, Record::Grant(access, bytes)) => Ok(holder.handle_grant(line, access, bytes, ways)?),
+            (line, Record::Recall) => {
+                node.count(Count::LineRecalls, 1);
+                node.policy.on_line_recall(line, node.is_gathered());
+                let is_writable = ways.standing(line).0 == Some(Access::Write);
+                holder.handle_recall(line, ways, &mut |action| {
+                    if is_writable && matches!(action, LineHolderAction::Release(_, None)) {
+                        upgrades.handle_needless_recall();
+                    }
+                    out(action)
+                });
+                Ok(())
+            }
+            _ => Err(Refused::Misplaced("a record for a home")),
         });
-        self.collect(node, pending);
+        drop(out);
+        self.flush(Urgency::Ordinary);
+        if was_waiting {
+            self.wake_unless_waiting();
+        }
         outcome
     }
 
-    /// Releases the lines whose grace periods have passed, and tries again the requests that had no way.
-    pub fn collect(&self, node: &LocalNode, pending: &mut Pending) {
-        let is_pending =
-            |home: &PerHome| home.due.load(SeqCst).min(home.retry_due.load(SeqCst)) != NOTHING_DUE;
-        if self.cache.get().is_none() || !self.homes.iter().any(is_pending) {
-            return;
+    fn end_epoch(&mut self) -> usize {
+        let (State { holder, outboxes, found, last_request, .. }, ways) = (&mut *self.state, &self.ways);
+        let (node, mut written) = (ways.node, 0);
+        if holder.holds_any() && (node.is_move_due() || node.host_time() >= *last_request + LONGEST_IDLE) {
+            let mut out = queue_in(outboxes, node);
+            ways.cache.lines().for_each(|line| holder.evict(line, ways, &mut out));
+            found.clear();
         }
-        let mut passed = node.cpus.oldest_grace();
-        loop {
-            for home in self.homes.iter().filter(|home| home.due.load(SeqCst) < passed) {
-                self.change(node, home, pending, |state, ways| state.release_older(passed, ways));
-            }
-            for home in self.homes.iter().filter(|home| home.retry_due.load(SeqCst) < passed) {
-                self.change(node, home, pending, |state, ways| state.holder.retry(ways, &mut state.actions));
-            }
-            // A retry may have displaced a line, whose grace period may be over already.
-            passed = node.cpus.oldest_grace();
-            if self.homes.iter().all(|home| home.due.load(SeqCst) >= passed) {
-                return;
-            }
-        }
-    }
-
-    /// Evicts the old lines of homes that have granted none lately, and all lines if no home has.
-    pub fn expire(&self, node: &LocalNode, now: Duration, pending: &mut Pending) {
-        let grants = self.grants.load(Relaxed);
-        let look = self.cache().and_then(|_| self.last_look.lock().take(now, grants));
-        if let Some(is_idle) = look {
-            let oldest_kept = if is_idle { u64::MAX } else { grants.saturating_sub(self.capacity() as u64) };
-            for home in &self.homes {
-                self.change(node, home, pending, |state, ways| self.evict_older(state, oldest_kept, ways));
-            }
-        }
-        self.collect(node, pending);
-    }
-
-    /// Writes back every line that the epoch has written. No vCPU is running, and the epoch has not ended yet.
-    pub fn end_epoch(&self, node: &LocalNode, pending: &mut Pending) {
-        self.collect(node, pending);
-        let Some(cache) = self.cache().filter(|_| node.is_protected()) else { return };
-        let (ways, mut written) = (AuditedWays { cache, node }, vec![Vec::new(); self.homes.len()]);
-        cache
-            .written_lines()
-            .for_each(|line| written[self.position(node.view.home_of(line.page()))].push(line));
-        for (home, lines) in self.homes.iter().zip(written) {
-            node.count(Count::LineWriteBacks, lines.len() as u64);
-            self.change(node, home, pending, |state, _| {
-                for (position, &line) in lines.iter().enumerate() {
-                    if position % 64 == 0 {
-                        ways.expect(lines[position..].iter().take(64).copied());
-                    }
-                    let bytes = ways.clean(line);
-                    if !strikes("dropped-line-write-back", 10) {
-                        state.queue(node, home.id, line, Record::WriteBack(&bytes));
-                    }
+        if holder.holds_any() && node.is_protected() {
+            for (line, bytes) in ways.cache.clean() {
+                ways.record(node.epoch, line, Some(Access::Read));
+                ways.record(node.epoch.next(), line, Some(Access::Write));
+                if !strikes("dropped-line-write-back", 10) {
+                    outbox_for(outboxes, node, line).push(line, Record::WriteBack(&bytes));
                 }
-            });
-        }
-    }
-
-    /// The vCPUs are leaving this node.
-    pub fn forget_vcpus(&mut self) {
-        self.homes.iter_mut().for_each(|home| home.state.get_mut().holder.forget_waiters());
-        self.awaited.iter_mut().for_each(|count| *count.get_mut() = 0);
-    }
-
-    /// Swaps an empty batch for what this node has to say to its own home.
-    pub fn take_own_batch(&self, node: &LocalNode, batch: &mut Batch) {
-        std::mem::swap(&mut self.home(node.id).state.lock().outbox, batch);
-    }
-
-    /// Changes one home's holder, and does all that it asks.
-    fn change<R>(
-        &self,
-        node: &LocalNode,
-        home: &PerHome,
-        pending: &mut Pending,
-        change: impl FnOnce(&mut State, &AuditedWays) -> R,
-    ) -> R {
-        let ways = AuditedWays { cache: self.cache.get().expect("a line has been wanted"), node };
-        let (mut displaced, mut state) = (Vec::new(), home.state.lock());
-        let result = change(&mut state, &ways);
-        self.act(node, home, &mut state, pending, &mut displaced);
-        drop(state);
-        for &line in &displaced {
-            let victims_home = self.home(node.view.home_of(line.page()));
-            let state = &mut *victims_home.state.lock();
-            state.holder.evict(line, &ways, &mut state.actions);
-            self.act(node, victims_home, state, pending, &mut Vec::new());
-        }
-        if !displaced.is_empty() {
-            // A retry before then would only displace more.
-            home.retry_due.store(node.cpus.begin_grace(false), SeqCst);
-        }
-        result
-    }
-
-    fn act(
-        &self,
-        node: &LocalNode,
-        home: &PerHome,
-        state: &mut State,
-        pending: &mut Pending,
-        displaced: &mut Vec<LineNumber>,
-    ) {
-        let (mut actions, mut grace, mut requests) = (std::mem::take(&mut state.actions), None, 0);
-        for action in actions.drain(..) {
-            match action {
-                LineHolderAction::Request(line, need) => {
-                    (state.is_outbox_awaited, requests) = (true, requests + 1);
-                    state.queue(node, home.id, line, Record::Request(need));
-                }
-                LineHolderAction::Release(line, bytes) => {
-                    state.queue(node, home.id, line, Record::Release(bytes.as_ref()))
-                }
-                // Every line in the list has been revoked by now, so one grace period serves all.
-                LineHolderAction::AwaitGrace(line) => {
-                    let begin = || node.cpus.begin_grace(state.are_recalls_pending);
-                    let grace = *grace.get_or_insert_with(begin);
-                    state.leaving.push_back((line, grace));
-                }
-                LineHolderAction::Displace(line) => displaced.push(line),
-                LineHolderAction::Wake(waiter) => self.count_arrival(waiter.0.into(), pending),
+                written += 1;
             }
         }
-        state.actions = actions;
-        node.count(Count::LineRequests, requests);
-        pending.has_own_lines |= home.id == node.id && !state.outbox.is_empty();
-        state.flush(node, home.id);
-        let next_grace = state.leaving.front().map_or(NOTHING_DUE, |&(_, grace)| grace);
-        home.due.store(next_grace, SeqCst);
-        match (state.holder.lacks_ways(), home.retry_due.load(SeqCst)) {
-            (true, NOTHING_DUE) => home.retry_due.store(0, SeqCst),
-            (false, due) if due != NOTHING_DUE => home.retry_due.store(NOTHING_DUE, SeqCst),
-            _ => {}
+        node.count(Count::LineWriteBacks, written as u64);
+        self.flush(Urgency::Unhurried);
+        written
+    }
+
+    fn wake_unless_waiting(&mut self) {
+        if !self.state.holder.is_waiting() {
+            self.pending.wakes.push(Wake::Lines(self.ways.vcpu));
         }
     }
 
-    fn evict_older(&self, state: &mut State, oldest_kept: u64, ways: &AuditedWays) {
-        let before = state.ages.len();
-        let old = state.ages.iter().take_while(|(_, granted_at)| *granted_at < oldest_kept);
-        old.for_each(|&(line, _)| ways.cache.expect_tags(line));
-        while let Some((line, _)) = state.ages.pop_front_if(|(_, granted_at)| *granted_at < oldest_kept) {
-            state.holder.evict(line, ways, &mut state.actions);
+    fn flush(&mut self, urgency: Urgency) {
+        let AuditedWays { vcpu, node, .. } = self.ways;
+        for (&home, outbox) in self.state.outboxes.iter_mut().filter(|(_, outbox)| !outbox.is_empty()) {
+            self.post.send(node, home, Message::LinesForHome(vcpu, outbox.bytes()), urgency, self.pending);
+            outbox.clear();
         }
-        self.held.fetch_sub((before - state.ages.len()) as u64, Relaxed);
-    }
-
-    fn count_arrival(&self, slot: usize, pending: &mut Pending) {
-        if self.awaited[slot].fetch_sub(1, SeqCst) == 1 {
-            pending.wakes.push(Wake::Lines(slot));
-        }
-    }
-
-    fn home(&self, id: NodeId) -> &PerHome {
-        &self.homes[self.position(id)]
-    }
-
-    fn position(&self, id: NodeId) -> usize {
-        self.homes.iter().position(|home| home.id == id).expect("a home is a member")
     }
 }
 
-impl State {
-    fn handle_record(
-        &mut self,
-        from: NodeId,
-        (line, record): (LineNumber, Record),
-        now: u64,
-        ways: &AuditedWays,
-    ) -> Result<(), Refused> {
-        if ways.node.home_of_line(line) != Some(from) {
-            return Err(Refused::Misplaced("a line with another home"));
+fn queue_in<'a>(
+    outboxes: &'a mut FxHashMap<NodeId, Batch>,
+    node: &'a LocalNode,
+) -> impl FnMut(LineHolderAction<LineBytes>) + 'a {
+    |action| match action {
+        LineHolderAction::Request(line, need) => {
+            outbox_for(outboxes, node, line).push(line, Record::Request(need))
         }
-        match record {
-            Record::Grant(access, bytes) => {
-                self.holder.handle_grant(line, access, bytes, ways, &mut self.actions)?;
-                self.ages.push_back((line, now));
-            }
-            Record::Recall => {
-                ways.node.count(Count::LineRecalls, 1);
-                self.are_recalls_pending = true;
-                self.holder.handle_recall(line, ways, &mut self.actions);
-            }
-            _ => return Err(Refused::Misplaced("a record for a home")),
+        LineHolderAction::Release(line, bytes) => {
+            outbox_for(outboxes, node, line).push(line, Record::Release(bytes.as_ref()))
         }
-        Ok(())
     }
+}
 
-    fn release_older(&mut self, passed: u64, ways: &AuditedWays) {
-        ways.expect(self.leaving.iter().take_while(|(_, grace)| *grace < passed).map(|&(line, _)| line));
-        while let Some((line, _)) = self.leaving.pop_front_if(|(_, grace)| *grace < passed) {
-            self.holder.handle_grace(line, ways, &mut self.actions);
-        }
-        self.is_outbox_awaited |= self.are_recalls_pending;
-        self.are_recalls_pending &= !self.leaving.is_empty();
-    }
-
-    fn queue(&mut self, node: &LocalNode, home: NodeId, line: LineNumber, record: Record) {
-        if self.outbox.is_full() {
-            self.flush(node, home);
-        }
-        self.outbox.push(line, record);
-    }
-
-    fn flush(&mut self, node: &LocalNode, home: NodeId) {
-        if home != node.id && !self.outbox.is_empty() {
-            let urgency = if std::mem::take(&mut self.is_outbox_awaited) {
-                Urgency::Ordinary
-            } else {
-                Urgency::Unhurried
-            };
-            node.send_in(node.epoch, home, Message::LinesForHome(self.outbox.bytes()), urgency);
-            self.outbox.clear();
-        }
-    }
+fn outbox_for<'a>(
+    outboxes: &'a mut FxHashMap<NodeId, Batch>,
+    node: &LocalNode,
+    line: LineNumber,
+) -> &'a mut Batch {
+    outboxes.entry(node.view.home_of(line.page())).or_default()
 }
 
 impl AuditedWays<'_> {
-    /// Overlaps the host's cache misses for lines whose content is about to be used.
-    fn expect(&self, lines: impl Iterator<Item = LineNumber> + Clone) {
-        lines.clone().for_each(|line| self.cache.expect_tags(line));
-        lines.for_each(|line| self.cache.expect_content(line));
+    /// Only a planted bug does this.
+    fn revoke_but_leave_readable(&self, line: LineNumber) -> Option<LineBytes> {
+        let ((bytes, _), written) = (self.cache.peek(line)?, self.cache.revoke(line));
+        self.cache.reserve(line).ok()?;
+        self.cache.grant(line, Access::Read, &bytes);
+        written
     }
 
-    /// The bytes of a written line, which now counts as unwritten. No vCPU is running.
-    fn clean(&self, line: LineNumber) -> LineBytes {
-        let bytes = self.cache.clean(line);
-        self.record(self.node.epoch, line, Some(Access::Read), || bytes);
-        self.record(self.node.epoch.next(), line, Some(Access::Write), || bytes);
-        bytes
-    }
-
-    fn record(
-        &self,
-        epoch: Epoch,
-        line: LineNumber,
-        access: Option<Access>,
-        bytes: impl FnOnce() -> LineBytes,
-    ) {
+    /// The line must be readable.
+    #[inline]
+    fn record(&self, epoch: Epoch, line: LineNumber, access: Option<Access>) {
         if self.node.cx.is_audited {
-            self.node.cx.host.record_line_handover(LineHandover {
-                view: self.node.view.id,
-                epoch,
-                line,
-                access,
-                bytes: bytes(),
-            });
+            let (view, (bytes, _)) = (self.node.view.id, self.cache.peek(line).expect("the line is held"));
+            let handover = LineHandover { view, epoch, vcpu: self.vcpu, line, access, bytes };
+            self.node.cx.host.record_line_handover(handover);
         }
     }
 }
@@ -444,35 +317,28 @@ impl AuditedWays<'_> {
 impl Ways for AuditedWays<'_> {
     type Bytes = LineBytes;
 
-    fn access(&self, line: LineNumber) -> Option<Access> {
-        self.cache.access(line)
+    #[inline]
+    fn standing(&self, line: LineNumber) -> (Option<Access>, bool) {
+        self.cache.standing(line)
     }
 
+    #[inline]
     fn reserve(&self, line: LineNumber) -> Result<(), Option<LineNumber>> {
         self.cache.reserve(line).map_err(|full| full.victim)
     }
 
+    #[inline]
     fn grant(&self, line: LineNumber, access: Access, bytes: &LineBytes) {
-        if self.cache.access(line).is_none() {
-            self.cache.fill(line, bytes);
+        self.cache.grant(line, access, bytes);
+        self.record(self.node.epoch, line, Some(access));
+    }
+
+    #[inline]
+    fn revoke(&self, line: LineNumber) -> Option<LineBytes> {
+        self.record(self.node.epoch, line, None);
+        if strikes("usable-recalled-line", 2000) && !self.standing(line).1 {
+            return self.revoke_but_leave_readable(line);
         }
-        self.record(self.node.epoch, line, Some(access), || self.cache.read(line));
-        self.cache.grant(line, access);
-    }
-
-    fn revoke(&self, line: LineNumber) -> bool {
-        self.cache.access(line).inspect(|_| self.cache.restrict(line, None)).is_some()
-    }
-
-    fn take_written(&self, line: LineNumber) -> Option<LineBytes> {
-        self.record(self.node.epoch, line, None, || self.cache.read(line));
-        self.cache.take_marks(line).is_written.then(|| self.cache.read(line))
-    }
-
-    fn free(&self, line: LineNumber) {
-        if strikes("usable-recalled-line", 2000) {
-            return self.cache.grant(line, Access::Read);
-        }
-        self.cache.release(line);
+        self.cache.revoke(line)
     }
 }

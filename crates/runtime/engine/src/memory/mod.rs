@@ -13,7 +13,7 @@ mod deferred_free;
 mod delegation;
 mod home;
 mod line_batch;
-mod line_outboxes;
+mod line_post;
 mod lines;
 mod shard;
 mod undo_budget;
@@ -30,16 +30,16 @@ use spanvm_memory::{LineCache, Pool};
 use spanvm_policy::{CachePages, Heuristic};
 use spanvm_protection::{self as protection, Excerpt, Holding, HomeStore, Pace};
 use spanvm_sync::{Level, Mutex};
-use spanvm_units::{Epoch, NodeId, PAGE_BYTES, PageNumber};
+use spanvm_units::{Epoch, NodeId, PageNumber, VcpuId};
 
 pub(crate) use self::call::Call;
 pub(crate) use self::compression::TemporaryFrames;
 use self::credit::Credits;
 pub(crate) use self::deferred_free::DeferredFree;
 use self::delegation::WaitQueues;
-use self::line_batch::Batch;
-use self::line_outboxes::LineOutboxes;
+use self::line_post::LinePost;
 use self::lines::Lines;
+pub(crate) use self::lines::WantedLines;
 use self::shard::{Common, DEVICES, Shard};
 use self::undo_budget::UndoBudget;
 use crate::node::LocalNode;
@@ -47,7 +47,7 @@ use crate::scheduler::{Rank, Task};
 use crate::wire::{Message, Refused};
 
 const MOST_SHARDS: u32 = 64;
-/// What so many held lines cost a cut, a written page does.
+/// What so many written lines cost an epoch, a written page does.
 const LINES_PER_WRITTEN_PAGE: usize = 8;
 /// A new view asks for this many of its old copies all at once, which on a slow link saves seconds of faults.
 const BUSIEST_PER_SHARD: usize = 24;
@@ -56,8 +56,6 @@ pub(crate) struct Memory {
     shards: Box<[Mutex<Shard>]>,
     common: Common,
     lines: Lines,
-    /// Held while lines pass between this node and its own home, which keeps them in order.
-    loopback: Mutex<Batch>,
     /// How many shards are still in the epoch before.
     shards_to_cross: AtomicUsize,
     /// How many epochs have committed in this view. A shard catches up before anything else is done with it.
@@ -83,18 +81,20 @@ pub(crate) enum Requester {
 pub(crate) enum Wake {
     /// The page is pinned until its requester unpins it.
     Page(Requester, PageNumber),
-    /// Every line that this slot has asked for has come.
-    Lines(usize),
+    /// Every line that this vCPU has asked for has come. It may have left the node since.
+    Lines(VcpuId),
+    /// A batch of lines waits for the end of this vCPU's run.
+    Inbox(VcpuId),
 }
 
 /// What a call has left to do once its locks are free.
 #[derive(Default)]
 pub(crate) struct Pending {
     wakes: SmallVec<[Wake; 4]>,
-    /// The holders whose outboxes it has added to.
-    unflushed: SmallVec<[NodeId; 2]>,
-    /// Whether it has queued lines between this node and its own home.
-    has_own_lines: bool,
+    /// The vCPUs for which it has queued answers about lines.
+    unflushed: SmallVec<[VcpuId; 8]>,
+    /// Whether it must work off the lines between this node and its own home.
+    attends_loopback: bool,
 }
 
 impl LastingMemory {
@@ -138,11 +138,10 @@ impl Memory {
                 shards,
                 undo: UndoBudget::new(pace),
                 credits: Credits::new(&node.view),
-                line_outboxes: LineOutboxes::new(&node.view),
+                line_post: LinePost::new(node),
                 wait_queues: WaitQueues::default(),
             },
-            lines: Lines::new(node, working_pages * PAGE_BYTES),
-            loopback: Mutex::new(Level::Loopback, Batch::default()),
+            lines: Lines::new(node),
             shards_to_cross: 0.into(),
             commits: 0.into(),
             swept_at: Mutex::leaf(node.host_time()),
@@ -155,9 +154,9 @@ impl Memory {
         (make(&mut call), call.finish())
     }
 
-    /// The cache in which vCPUs look for lines, if there may be any.
-    pub fn line_cache(&self) -> Option<&LineCache> {
-        self.lines.cache()
+    /// The cache in which a vCPU that is about to run looks for lines, if it has any. [`Call::return_lines`] must then follow.
+    pub fn lend_lines(&self, vcpu: VcpuId) -> Option<&LineCache> {
+        self.lines.begin_run(vcpu)
     }
 
     /// Ends the view. Its copies and its directory are freed later.
@@ -207,16 +206,15 @@ impl Memory {
 
     /// The vCPUs are leaving this node. What was requested for them still comes.
     pub fn forget_vcpus(&mut self) {
-        self.lines.forget_vcpus();
         self.shards.iter_mut().for_each(|shard| shard.get_mut().cache.pages.forget_waiters(|w| w != DEVICES));
     }
 
-    pub fn cache_pages(&mut self, node: &LocalNode) -> CachePages {
+    pub fn cache_pages(&mut self, node: &LocalNode, written_lines: usize) -> CachePages {
         let caches = self.shards.iter_mut().map(|shard| &shard.get_mut().cache);
         let (written, frames) =
             caches.fold((0, 0), |sum, cache| (sum.0 + cache.written_pages(), sum.1 + cache.frames()));
         CachePages {
-            written: written + self.lines.count() / LINES_PER_WRITTEN_PAGE,
+            written: written + written_lines / LINES_PER_WRITTEN_PAGE,
             room: node.cx.pool.free_pages() + frames,
         }
     }

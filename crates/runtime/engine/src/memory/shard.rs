@@ -6,12 +6,14 @@
 //! Every page that an epoch wrote reaches its home at the epoch's end, if not before. So a home keeps undo when it
 //! grants itself a write, and when another node returns a page; that message says which epoch wrote it.
 
-use spanvm_coherence::{BY_LINES, HolderAction, HomeAction, LineAction, Place, Reason, TlbId, Waiter};
+use spanvm_coherence::{
+    BY_LINES, HolderAction, HolderId, HomeAction, LineAction, Place, Reason, TlbId, Violation, Waiter,
+};
 use spanvm_memory::{Compressor, Frame};
 use spanvm_planted::strikes;
 use spanvm_profile::Count;
 use spanvm_protection::HomeStore;
-use spanvm_units::{Access, Epoch, NodeId, PageNumber};
+use spanvm_units::{Access, Epoch, LineNumber, NodeId, PageNumber};
 
 use super::cache::Cache;
 use super::compression::TemporaryFrames;
@@ -19,12 +21,12 @@ use super::credit::Credits;
 use super::delegation::{Delegated, WaitQueues};
 use super::home::Home;
 use super::line_batch::Record;
-use super::line_outboxes::LineOutboxes;
+use super::line_post::{Answer, LinePost};
 use super::undo_budget::UndoBudget;
 use super::{Pending, Requester, Wake};
 use crate::Handover;
 use crate::node::{LocalNode, Urgency};
-use crate::wire::{Claim, Coherence, Content, Message, Refused, Request};
+use crate::wire::{Claim, Coherence, Content, Message, Refused};
 
 pub(super) const OWN_MESSAGE: &str = "a node keeps the rules when it talks to itself";
 
@@ -47,7 +49,7 @@ pub(super) struct Common {
     pub shards: usize,
     pub undo: UndoBudget,
     pub credits: Credits,
-    pub line_outboxes: LineOutboxes,
+    pub line_post: LinePost,
     pub wait_queues: WaitQueues,
 }
 
@@ -204,6 +206,25 @@ impl OpenShard<'_> {
         Ok(())
     }
 
+    /// Takes a holder's record, and settles the shard. Nearly always that takes one answer at the most.
+    pub fn handle_line(
+        &mut self,
+        from: HolderId,
+        sent_in: Epoch,
+        line: LineNumber,
+        record: Record,
+    ) -> Result<(), Violation> {
+        let outcome = self.home.handle_line(self.node, &self.common.undo, from, sent_in, line, record);
+        if let [only] = self.home.line_actions[..] {
+            self.home.line_actions.clear();
+            self.act_for_lines(only);
+        }
+        if self.home.has_actions() || matches!(record, Record::Release(Some(_)) | Record::WriteBack(_)) {
+            self.settle();
+        }
+        outcome
+    }
+
     /// Changes a page's queue of delegations, and runs them. The home holds the page for that as any node would.
     pub fn serve_delegations(&mut self, page: PageNumber, change: impl FnOnce(&mut Vec<Delegated>)) {
         let mut hold = |access| Some((self.cache.pages.access(page, access)?, access));
@@ -347,8 +368,8 @@ impl OpenShard<'_> {
     fn act_as_home(&mut self, action: HomeAction) {
         let node = self.node;
         match action {
-            HomeAction::Recall { page, from: BY_LINES, .. } => self.home.recall_lines(page),
-            HomeAction::Grant { page, to: BY_LINES, .. } => self.home.serve_lines(page),
+            HomeAction::Recall { page, from: BY_LINES, keep } => self.home.recall_lines(page, keep),
+            HomeAction::Grant { page, to: BY_LINES, access, .. } => self.home.serve_lines(page, access),
             HomeAction::Recall { page, from, keep } if from == node.id => {
                 self.cache.handle_recall(node, page, keep)
             }
@@ -361,24 +382,21 @@ impl OpenShard<'_> {
     }
 
     fn act_for_lines(&mut self, action: LineAction) {
-        let (node, outboxes) = (self.node, &self.common.line_outboxes);
+        let (node, post) = (self.node, &self.common.line_post);
         match action {
             LineAction::Grant { line, to, access } => {
-                outboxes.push(node, to, line, Record::Grant(access, &self.home.line(line)), self.pending)
+                post.answer(to, line, Answer::Grant(access, self.home.frame(line.page())), self.pending)
             }
             LineAction::Recall { line, from } if strikes("two-line-writers", 2000) => {
                 let release = Record::Release(None);
                 _ = self.home.handle_line(node, &self.common.undo, from, node.epoch, line, release)
             }
-            LineAction::Recall { line, from } => {
-                outboxes.push(node, from, line, Record::Recall, self.pending)
+            LineAction::Recall { line, from } => post.answer(from, line, Answer::Recall, self.pending),
+            LineAction::RequestPage(page, need) => {
+                self.home.request_for_lines(node, &self.common.undo, page, need).expect(OWN_MESSAGE)
             }
-            LineAction::RequestPage(page) => {
-                let request = Request { access: Access::Write, claim: Claim::Ordinary };
-                self.home.handle_request(node, &self.common.undo, page, BY_LINES, request).expect(OWN_MESSAGE)
-            }
-            LineAction::ReleasePage(page) => {
-                self.home.handle_release(page, BY_LINES, None).expect(OWN_MESSAGE)
+            LineAction::ReleasePage(page, keep) => {
+                self.home.handle_release(page, BY_LINES, keep).expect(OWN_MESSAGE)
             }
         }
     }

@@ -65,8 +65,9 @@ impl UndoBudget {
 
     /// Whether the running epoch may still grant lines for writing.
     pub fn has_room_for_lines(&self, node: &LocalNode) -> bool {
-        let bytes = self.bytes_of(node.epoch).load(Relaxed);
-        let has_room = bytes < self.room_bytes - self.room_bytes / BOOSTED_SHARE;
+        let (limit, bytes) = (self.limit_pages, self.bytes_of(node.epoch).load(Relaxed));
+        let has_room = bytes < self.room_bytes - self.room_bytes / BOOSTED_SHARE
+            && self.written_pages.load(Relaxed) < limit - limit / BOOSTED_SHARE;
         if !has_room && !self.is_out_of_room.swap(true, Relaxed) {
             node.cx.alarm.ring_now();
         }

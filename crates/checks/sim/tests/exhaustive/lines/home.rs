@@ -1,7 +1,9 @@
 //! The page's home, with its two directories joined as the engine joins them.
 
-use spanvm_coherence::{BY_LINES, Directory, HomeAction, LineAction, LineDirectory, Need, Violation};
-use spanvm_units::{Access, NodeId};
+use spanvm_coherence::{
+    BY_LINES, Directory, HolderId, HomeAction, LineAction, LineDirectory, Need, Violation,
+};
+use spanvm_units::{Access, NodeId, VcpuId};
 
 use super::{Keep, LINES, Latest, Message, PAGE, Sent, index_of, number_of};
 use crate::printed::Printed;
@@ -36,7 +38,7 @@ impl Home {
 
     /// What it believes that a node holds: of the page, and of each line.
     pub fn belief(&self, node: usize) -> (Keep, [Keep; LINES]) {
-        let of_line = |line| self.lines.0.access_of(number_of(line), id(node));
+        let of_line = |line| self.lines.0.access_of(number_of(line), holder(node));
         (self.pages.0.access_of(PAGE, id(node)), std::array::from_fn(of_line))
     }
 
@@ -65,12 +67,13 @@ impl Home {
         self.change(sent, |Open { pages, lines, page_actions, line_actions }| match message {
             Message::Request(line, need) => lines.handle_request(
                 number_of(line),
-                id(from),
+                holder(from),
                 if has_room { need } else { Need::Read },
+                pages,
                 line_actions,
             ),
             Message::Release(line, _) => {
-                lines.handle_release(number_of(line), id(from), line_actions).map(drop)
+                lines.handle_release(number_of(line), holder(from), line_actions).map(drop)
             }
             Message::PageRequest(access) => pages.handle_request(PAGE, id(from), access, page_actions),
             Message::PageRelease(keep, _) => pages.handle_release(PAGE, id(from), keep, page_actions),
@@ -80,9 +83,9 @@ impl Home {
 
     pub fn cut(&mut self, sent: &mut Sent) -> Result<(), Flaw> {
         let waiting = std::mem::take(&mut self.awaiting_cut);
-        self.change(sent, |Open { lines, line_actions, .. }| {
+        self.change(sent, |Open { pages, lines, line_actions, .. }| {
             waiting.into_iter().try_for_each(|(line, from)| {
-                lines.handle_request(number_of(line), id(from), Need::Write, line_actions)
+                lines.handle_request(number_of(line), holder(from), Need::Write, pages, line_actions)
             })
         })
     }
@@ -111,8 +114,12 @@ impl Open {
         while !(page_actions.is_empty() && line_actions.is_empty()) {
             for action in page_actions.drain(..) {
                 match action {
-                    HomeAction::Grant { to: BY_LINES, .. } => lines.handle_page_grant(PAGE, line_actions),
-                    HomeAction::Recall { from: BY_LINES, .. } => lines.handle_page_recall(PAGE, line_actions),
+                    HomeAction::Grant { to: BY_LINES, access, .. } => {
+                        lines.handle_page_grant(PAGE, access, line_actions)
+                    }
+                    HomeAction::Recall { from: BY_LINES, keep, .. } => {
+                        lines.handle_page_recall(PAGE, keep, line_actions)
+                    }
                     HomeAction::Grant { to, access, upgrade, .. } => {
                         sent.push((to.index(), Message::PageGrant(access, (!upgrade).then_some(frame))))
                     }
@@ -123,21 +130,26 @@ impl Open {
             }
             for action in line_actions.drain(..) {
                 match action {
-                    LineAction::Grant { line, to, access } => {
-                        sent.push((to.index(), Message::Grant(index_of(line), access, frame[index_of(line)])))
-                    }
+                    LineAction::Grant { line, to, access } => sent
+                        .push((to.0.index(), Message::Grant(index_of(line), access, frame[index_of(line)]))),
                     LineAction::Recall { line, from } => {
-                        sent.push((from.index(), Message::Recall(index_of(line))))
+                        sent.push((from.0.index(), Message::Recall(index_of(line))))
                     }
-                    LineAction::RequestPage(_) => {
-                        pages.handle_request(PAGE, BY_LINES, Access::Write, page_actions)?
+                    LineAction::RequestPage(_, need) => {
+                        pages.handle_request(PAGE, BY_LINES, pages.access_for(PAGE, need), page_actions)?
                     }
-                    LineAction::ReleasePage(_) => pages.handle_release(PAGE, BY_LINES, None, page_actions)?,
+                    LineAction::ReleasePage(_, keep) => {
+                        pages.handle_release(PAGE, BY_LINES, keep, page_actions)?
+                    }
                 }
             }
         }
         Ok(())
     }
+}
+
+fn holder(node: usize) -> HolderId {
+    HolderId(id(node), VcpuId(0))
 }
 
 fn id(node: usize) -> NodeId {

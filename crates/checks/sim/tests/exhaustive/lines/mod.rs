@@ -1,8 +1,8 @@
-//! Coherence by the line: a [`Directory`] and a [`LineDirectory`], and each node's [`LineHolder`], for some lines of one page,
+//! Coherence by the line: a [`Directory`] and a [`LineDirectory`], and each vCPU's [`LineHolder`], for some lines of one page,
 //! with no bound on how often anything happens.
 //!
 //! The bytes of a line are reduced to whether they are the latest. A vCPU finds a line and uses it in two steps, between
-//! which anything may happen but the end of a grace period for that line. It may ask for more lines while it waits, as it
+//! which anything may happen, except that batches of lines wait for it. It may ask for more lines while it waits, as it
 //! does after an interrupt. A node may also hold the page whole, which it gives up at once when asked: the search of the
 //! [directory](crate::directory) has the rest of that. Messages about lines travel in batches, so they keep no order with
 //! those about the page. The home may find its epoch full at any request.
@@ -69,8 +69,6 @@ enum Event {
     Use,
     Miss(usize, Need),
     Evict(usize),
-    EndGrace(usize),
-    Retry,
     Cut,
     Move,
     MissPage(Access),
@@ -91,7 +89,7 @@ struct Role {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Bug {
-    NoGracePeriod,
+    RecallUnderRunningVcpu,
     DroppedWriteBack,
     Overtaking,
 }
@@ -113,13 +111,17 @@ impl Model for Protocol {
                 .in_flight
                 .iter()
                 .any(|(link, message)| link.node == number && matches!(message, Message::WriteBack(..)));
-            let events = node.events(role, self.bug != Some(Bug::NoGracePeriod)).into_iter();
+            let events = node.events(role).into_iter();
             let events = events.filter(|event| !(is_staging && matches!(event, Event::Cut)));
             steps.extend(events.map(|event| Step::At(number, event)));
         }
         for (position, &(link, message)) in state.in_flight.iter().enumerate() {
             let is_first = position == 0 || state.in_flight[position - 1].0 != link;
-            if is_first || self.bug == Some(Bug::Overtaking) {
+            let is_held_up = link.is_for_lines
+                && !link.is_for_home
+                && state.nodes[link.node].is_running()
+                && self.bug != Some(Bug::RecallUnderRunningVcpu);
+            if !is_held_up && (is_first || self.bug == Some(Bug::Overtaking)) {
                 steps.push(Step::Deliver { position, has_room: true });
                 if self.roles[link.node].has_epochs && matches!(message, Message::Request(..)) {
                     steps.push(Step::Deliver { position, has_room: false });
@@ -158,7 +160,7 @@ impl Model for Protocol {
             require(rights.len() < 2 || !rights.contains(&Access::Write), "a writer has company")?;
         }
         let finishes = |step: &Step| match step {
-            Step::At(_, event) => matches!(event, Event::Use | Event::EndGrace(_) | Event::Retry),
+            Step::At(_, event) => matches!(event, Event::Use),
             Step::Deliver { .. } | Step::CutAtHome => true,
         };
         if steps.iter().any(finishes) {
@@ -244,7 +246,7 @@ fn cuts_moves_and_full_epochs_lose_no_write_and_strand_nobody() {
 }
 
 #[test]
-fn a_page_is_never_held_whole_while_a_line_of_it_is_out() {
+fn a_page_is_held_whole_beside_its_lines_only_to_be_read() {
     assert_sound("with both grains on one node", &[Role { page: WHOLE_PAGE, ..WITH_EPOCHS }, ONE_LINE]);
     assert_sound("two, beside a page", &[Role { lines: &[0, 1], ways: 2, ..WRITER }, WRITER, ONLY_PAGE]);
 }
@@ -256,8 +258,8 @@ fn lines_that_compete_for_a_way_are_all_served() {
 }
 
 #[test]
-fn the_search_finds_that_lines_need_grace_periods_write_backs_and_order() {
-    for bug in [Bug::NoGracePeriod, Bug::DroppedWriteBack, Bug::Overtaking] {
+fn the_search_finds_that_lines_need_inboxes_write_backs_and_order() {
+    for bug in [Bug::RecallUnderRunningVcpu, Bug::DroppedWriteBack, Bug::Overtaking] {
         println!("{bug:?}: {}", explore(&[WITH_EPOCHS, ONE_LINE], Some(bug)).unwrap_err());
     }
 }

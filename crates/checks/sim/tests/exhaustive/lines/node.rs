@@ -2,25 +2,20 @@
 
 use std::cell::RefCell;
 
-use spanvm_coherence::{LineHolder, LineHolderAction, Waiter, Ways};
+use spanvm_coherence::{LineHolder, LineHolderAction, Ways};
 use spanvm_units::{Access, LineNumber};
 
 use super::home::Home;
 use super::{Event, Keep, LINES, Latest, Message, Role, Sent, index_of, number_of};
-use crate::printed::Printed;
-use crate::search::{Flaw, hash_of, require};
+use crate::search::{Flaw, require};
 
 #[derive(Clone, Hash)]
 pub(super) struct Node {
     number: usize,
-    holder: Printed<LineHolder>,
+    holder: LineHolder,
     set: Set,
-    /// Whether each line awaits a grace period.
-    is_leaving: [bool; LINES],
     /// The line that the vCPU has found, and has yet to use.
     found: Option<(usize, Access)>,
-    /// How many times the vCPU is still to be woken.
-    awaited: usize,
     page: Option<(Access, [Latest; LINES])>,
     awaits_page: bool,
 }
@@ -34,6 +29,7 @@ struct Set {
 #[derive(Clone, Copy, Default, Hash)]
 struct Way {
     access: Keep,
+    is_requested: bool,
     is_latest: Latest,
     is_written: bool,
 }
@@ -41,16 +37,15 @@ struct Way {
 /// A [`Set`] as a holder sees it. It asserts what the real cache does.
 struct Cache(RefCell<Set>);
 
-type Actions = Vec<LineHolderAction<Latest>>;
+type Out<'a> = &'a mut dyn FnMut(LineHolderAction<Latest>);
 
 impl Node {
     pub fn new(number: usize, ways: usize) -> Self {
-        let (is_leaving, found, awaited, page, awaits_page) = Default::default();
-        let (holder, set) = (Printed::new(LineHolder::default()), Set { ways, by_line: [None; LINES] });
-        Self { number, holder, set, is_leaving, found, awaited, page, awaits_page }
+        let (holder, found, page, awaits_page) = Default::default();
+        Self { number, holder, set: Set { ways, by_line: [None; LINES] }, found, page, awaits_page }
     }
 
-    pub fn events(&self, role: &Role, keeps_grace: bool) -> Vec<Event> {
+    pub fn events(&self, role: &Role) -> Vec<Event> {
         let (page, mut events) = (self.page.map(|(access, _)| access), Vec::new());
         let mut allow = |is_possible: bool, event| events.extend(is_possible.then_some(event));
         for &line in role.lines {
@@ -60,21 +55,22 @@ impl Node {
             for &need in role.needs {
                 allow(self.found.is_none() && held.max(page) < Some(need.access()), Event::Miss(line, need));
             }
-            allow(held.is_some(), Event::Evict(line));
-            let is_in_use = self.found.is_some_and(|(found, _)| found == line);
-            allow(self.is_leaving[line] && !(is_in_use && keeps_grace), Event::EndGrace(line));
+            allow(self.found.is_none() && held.is_some(), Event::Evict(line));
         }
         allow(self.found.is_some(), Event::Use);
-        allow(self.holder.0.lacks_ways() && self.gains_by_retry(), Event::Retry);
-        let is_stopped = role.has_epochs && self.found.is_none() && !self.is_leaving.contains(&true);
+        let is_stopped = role.has_epochs && self.found.is_none();
         allow(is_stopped && self.set.by_line.iter().flatten().any(|way| way.is_written), Event::Cut);
-        allow(is_stopped && self.awaited > 0, Event::Move);
+        allow(is_stopped && self.holder.holds_any(), Event::Move);
         role.page
             .iter()
             .for_each(|&access| allow(!self.awaits_page && page < Some(access), Event::MissPage(access)));
         allow(page == Some(Access::Write), Event::StoreToPage(0));
         allow(page.is_some() && !self.awaits_page, Event::EvictPage);
         events
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.found.is_some()
     }
 
     /// Returns the line that it has written, if it has.
@@ -90,25 +86,15 @@ impl Node {
                 return Ok((access == Access::Write).then_some(line));
             }
             Event::Miss(line, need) => {
-                // The holder only notes a miss, so no wake can come before it is counted.
-                let must_wait = self.change(sent, |holder, ways, out| {
-                    holder.handle_miss(number_of(line), need, Waiter(0), ways, out)
-                })?;
-                self.awaited += usize::from(must_wait);
+                self.change(sent, |holder, ways, mut out| {
+                    holder.handle_miss(number_of(line), need, ways, &mut out)
+                });
+                let has_line = self.set.access(line) >= Some(need.access());
+                require(has_line || self.holder.is_waiting(), "a miss leads to nothing")?;
             }
-            Event::Evict(line) => {
-                self.change(sent, |holder, ways, out| holder.evict(number_of(line), ways, out))?
-            }
-            Event::EndGrace(line) => {
-                self.is_leaving[line] = false;
-                self.change(sent, |holder, ways, out| holder.handle_grace(number_of(line), ways, out))?
-            }
-            Event::Retry => self.change(sent, |holder, ways, out| holder.retry(ways, out))?,
+            Event::Evict(line) => self.evict(line, sent),
             Event::Cut => self.write_back(sent),
-            Event::Move => {
-                self.holder.change(LineHolder::forget_waiters);
-                self.awaited = 0;
-            }
+            Event::Move => (0..LINES).for_each(|line| self.evict(line, sent)),
             Event::MissPage(access) => {
                 self.awaits_page = true;
                 sent.push((self.number, Message::PageRequest(access)));
@@ -122,14 +108,17 @@ impl Node {
     pub fn handle_message(&mut self, message: Message, sent: &mut Sent) -> Result<(), Flaw> {
         match message {
             Message::Grant(line, access, latest) => {
-                let grant = |holder: &mut LineHolder, ways: &_, out: &mut _| {
-                    holder.handle_grant(number_of(line), access, &latest, ways, out)
-                };
-                self.change(sent, grant)?.map_err(|refused| refused.to_string())?;
+                self.change(sent, |holder, ways, _| {
+                    holder.handle_grant(number_of(line), access, &latest, ways)
+                })
+                .map_err(|refused| refused.to_string())?;
                 require(self.set.way(line).is_latest, "a line is granted with an old value")
             }
             Message::Recall(line) => {
-                self.change(sent, |holder, ways, out| holder.handle_recall(number_of(line), ways, out))
+                self.change(sent, |holder, ways, mut out| {
+                    holder.handle_recall(number_of(line), ways, &mut out)
+                });
+                Ok(())
             }
             Message::PageGrant(access, lines) => {
                 let lines = lines.or(self.page.map(|(_, lines)| lines)).ok_or("an upgrade finds no copy")?;
@@ -163,17 +152,19 @@ impl Node {
 
     /// Judges it once nothing is left to finish.
     pub fn check_at_rest(&self, home: &Home) -> Result<(), Flaw> {
-        require(self.awaited == 0 && !self.awaits_page, "a vCPU waits for ever")?;
-        require(*self.holder.0 == LineHolder::default(), "a line stays busy")?;
+        require(!self.holder.is_waiting() && !self.awaits_page, "a vCPU waits for ever")?;
+        require(self.set.by_line.iter().flatten().all(|way| !way.is_requested), "a line stays requested")?;
+        require(
+            self.holder.holds_any() == self.set.by_line.iter().any(Option::is_some),
+            "the holder has lost count",
+        )?;
         require(self.set.by_line.iter().flatten().all(|way| way.access.is_some()), "a way is never freed")?;
         let held = (self.page.map(|(access, _)| access), std::array::from_fn(|line| self.set.access(line)));
         require(home.belief(self.number) == held, "the home is mistaken")
     }
 
-    /// A retry that changes nothing must not hide a deadlock.
-    fn gains_by_retry(&self) -> bool {
-        let mut after = self.clone();
-        after.handle_event(Event::Retry, &mut Sent::new()).is_err() || hash_of(&after) != hash_of(self)
+    fn evict(&mut self, line: usize, sent: &mut Sent) {
+        self.change(sent, |holder, ways, mut out| holder.evict(number_of(line), ways, &mut out));
     }
 
     fn write_back(&mut self, sent: &mut Sent) {
@@ -193,34 +184,17 @@ impl Node {
     }
 
     /// Changes the holder, and does all that it asks.
-    fn change<R>(
-        &mut self,
-        sent: &mut Sent,
-        event: impl FnOnce(&mut LineHolder, &Cache, &mut Actions) -> R,
-    ) -> Result<R, Flaw> {
-        let (mut holder, cache, mut actions) =
-            (LineHolder::clone(&self.holder.0), Cache(self.set.into()), Vec::new());
-        let result = event(&mut holder, &cache, &mut actions);
-        while !actions.is_empty() {
-            match actions.remove(0) {
-                LineHolderAction::Request(line, need) => {
-                    sent.push((self.number, Message::Request(index_of(line), need)))
-                }
-                LineHolderAction::Release(line, bytes) => {
-                    sent.push((self.number, Message::Release(index_of(line), bytes)))
-                }
-                LineHolderAction::AwaitGrace(line) => require(
-                    !std::mem::replace(&mut self.is_leaving[index_of(line)], true),
-                    "a line leaves twice",
-                )?,
-                LineHolderAction::Displace(line) => holder.evict(line, &cache, &mut actions),
-                LineHolderAction::Wake(_) => {
-                    self.awaited = self.awaited.checked_sub(1).ok_or("nobody waits")?
-                }
-            }
-        }
-        (self.holder, self.set) = (Printed::new(holder), cache.0.into_inner());
-        Ok(result)
+    fn change<R>(&mut self, sent: &mut Sent, event: impl FnOnce(&mut LineHolder, &Cache, Out) -> R) -> R {
+        let cache = Cache(self.set.into());
+        let result = event(&mut self.holder, &cache, &mut |action| {
+            let message = match action {
+                LineHolderAction::Request(line, need) => Message::Request(index_of(line), need),
+                LineHolderAction::Release(line, bytes) => Message::Release(index_of(line), bytes),
+            };
+            sent.push((self.number, message));
+        });
+        self.set = cache.0.into_inner();
+        result
     }
 }
 
@@ -237,17 +211,20 @@ impl Set {
 impl Ways for Cache {
     type Bytes = Latest;
 
-    fn access(&self, line: LineNumber) -> Keep {
-        self.0.borrow().access(index_of(line))
+    fn standing(&self, line: LineNumber) -> (Keep, bool) {
+        self.0.borrow().by_line[index_of(line)].map_or((None, false), |way| (way.access, way.is_requested))
     }
 
     fn reserve(&self, line: LineNumber) -> Result<(), Option<LineNumber>> {
         let set = &mut *self.0.borrow_mut();
-        assert!(set.by_line[index_of(line)].is_none(), "the line has a way already");
-        if set.by_line.iter().flatten().count() == set.ways {
-            return Err((0..LINES).find(|&other| set.access(other).is_some()).map(number_of));
+        if set.by_line[index_of(line)].is_none() && set.by_line.iter().flatten().count() == set.ways {
+            return Err(set
+                .by_line
+                .iter()
+                .position(|way| way.is_some_and(|way| !way.is_requested))
+                .map(number_of));
         }
-        set.by_line[index_of(line)] = Some(Way::default());
+        set.by_line[index_of(line)].get_or_insert_default().is_requested = true;
         Ok(())
     }
 
@@ -257,21 +234,13 @@ impl Ways for Cache {
         if way.access.is_none() {
             way.is_latest = latest;
         }
-        way.access = way.access.max(Some(access));
+        (way.access, way.is_requested) = (way.access.max(Some(access)), false);
     }
 
-    fn revoke(&self, line: LineNumber) -> bool {
-        self.0.borrow_mut().by_line[index_of(line)].as_mut().and_then(|way| way.access.take()).is_some()
-    }
-
-    fn take_written(&self, line: LineNumber) -> Option<Latest> {
-        let way = std::mem::take(self.0.borrow_mut().way(index_of(line)));
-        assert!(way.access.is_none(), "the line is in use");
+    fn revoke(&self, line: LineNumber) -> Option<Latest> {
+        let place = &mut self.0.borrow_mut().by_line[index_of(line)];
+        let way = place.expect("the line has a way");
+        *place = way.is_requested.then_some(Way { is_requested: true, ..Way::default() });
         way.is_written.then_some(way.is_latest)
-    }
-
-    fn free(&self, line: LineNumber) {
-        let way = self.0.borrow_mut().by_line[index_of(line)].take();
-        assert!(way.is_some_and(|way| way.access.is_none()), "the line is in use");
     }
 }

@@ -1,0 +1,140 @@
+//! Whether a node *rents*: whether it fetches lines, or only pages.
+//!
+//! It starts to when its cache *thrashes*, which is when vCPUs keep waiting for pages that it has evicted. It stops when few
+//! lines are fetched, or when they keep coming from so few pages that the cache might hold them all. If that proves wrong,
+//! it asks for four times the evidence the next time.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use spanvm_sync::Mutex;
+use spanvm_units::{Access, LineNumber, PageNumber};
+
+/// A cache thrashes if vCPUs run fewer instructions than this between such waits, over a *round* of half as many waits as it
+/// has pages. No one stretch counts for more than a few times that.
+const THRASHING_INSTRUCTIONS: u64 = 40_000;
+const LONGEST_STRETCH_INSTRUCTIONS: u64 = 8 * THRASHING_INSTRUCTIONS;
+/// After renting, the cache takes so many rounds to fill again.
+const REFILLING_ROUNDS: u32 = 3;
+/// If it thrashes this soon after, it was wrong to stop.
+const RELAPSE: Duration = Duration::from_secs(8);
+/// Renting ends if a look finds fewer fetches than this since the last.
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+const LEAST_FETCHES: u64 = 256;
+/// The lines of a sample of the pages are counted, of which the cache holds about so many. Compressed, it may hold more.
+const SAMPLED_CACHE_PAGES: u32 = 512;
+const FITTING_PAGES: usize = SAMPLED_CACHE_PAGES as usize * 5 / 4;
+/// Once there have been so many fetches for each of those pages, and some at all, there are likely to be few other pages.
+const FIRST_FETCHES_PER_PAGE: u64 = 16;
+const LEAST_SAMPLED_FETCHES: u64 = 512;
+/// Pages that several nodes write would only bounce. They are taken to be such if one line in so many is wanted for writing.
+const WRITTEN_ONE_IN: u64 = 8;
+
+/// One node's choice.
+#[derive(Default)]
+pub struct Renting {
+    is_on: AtomicBool,
+    cache_pages: u32,
+    evidence: Mutex<Evidence>,
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Evidence {
+    round: Round,
+    rounds_to_skip: u32,
+    sample: Sample,
+    /// How often in a row it has been wrong to stop, and when it last stopped.
+    relapses: u32,
+    stopped_at: Option<Duration>,
+    looked_at: Duration,
+    fetches_since_look: u64,
+}
+
+#[derive(Default)]
+struct Round {
+    waits: u32,
+    instructions: u64,
+}
+
+#[derive(Default)]
+struct Sample {
+    pages: FxHashSet<PageNumber>,
+    fetches: u64,
+    writes: u64,
+}
+
+impl Renting {
+    /// For a node that can cache so many pages.
+    pub fn new(cache_pages: usize) -> Self {
+        Self { cache_pages: cache_pages as u32, ..Self::default() }
+    }
+
+    /// Whether the node rents.
+    pub fn is_on(&self) -> bool {
+        self.is_on.load(Relaxed)
+    }
+
+    /// Starts to rent, at this time, since the vCPUs come from where that was needed.
+    pub fn begin(&self, now: Duration) {
+        let evidence = &mut *self.evidence.lock();
+        (evidence.looked_at, evidence.fetches_since_look) = (now, LEAST_FETCHES);
+        self.is_on.store(true, Relaxed);
+    }
+
+    /// A vCPU waits for a page that the cache has evicted, so many instructions after it last did.
+    pub fn on_refetch(&self, instructions: u64) {
+        let evidence = &mut *self.evidence.lock();
+        evidence.round.waits += 1;
+        evidence.round.instructions += instructions.min(LONGEST_STRETCH_INSTRUCTIONS);
+        if evidence.round.waits < self.cache_pages / 2 {
+            return;
+        }
+        let Round { waits, instructions } = std::mem::take(&mut evidence.round);
+        if let Some(left) = evidence.rounds_to_skip.checked_sub(1) {
+            evidence.rounds_to_skip = left;
+        } else if instructions / u64::from(waits) < THRASHING_INSTRUCTIONS && !self.is_on.swap(true, Relaxed)
+        {
+            let has_relapsed = evidence.stopped_at.is_some_and(|at| evidence.looked_at < at + RELAPSE);
+            evidence.relapses = if has_relapsed { evidence.relapses + 1 } else { 0 };
+            evidence.fetches_since_look = LEAST_FETCHES;
+        }
+    }
+
+    /// Some lines are requested.
+    pub fn on_fetches(&self, lines: &[(LineNumber, Access)]) {
+        let one_in = (self.cache_pages / SAMPLED_CACHE_PAGES).max(1);
+        let is_sampled = |page: PageNumber| page.0.wrapping_mul(0x9e37_79b9) <= u32::MAX / one_in;
+        let Evidence { sample, fetches_since_look, .. } = &mut *self.evidence.lock();
+        *fetches_since_look += lines.len() as u64;
+        for &(line, access) in lines.iter().filter(|(line, _)| is_sampled(line.page())) {
+            sample.pages.insert(line.page());
+            sample.fetches += 1;
+            sample.writes += u64::from(access == Access::Write);
+        }
+        if sample.pages.len() > FITTING_PAGES {
+            *sample = Sample::default();
+        }
+    }
+
+    /// Time has passed.
+    pub fn on_time(&self, now: Duration, is_gathered: bool) {
+        let Some(mut evidence) = self.evidence.try_lock().filter(|it| now >= it.looked_at + LOOK_INTERVAL)
+        else {
+            return;
+        };
+        evidence.looked_at = now;
+        let is_quiet = std::mem::take(&mut evidence.fetches_since_look) < LEAST_FETCHES;
+        let Sample { pages, fetches, writes } = &evidence.sample;
+        let enough = LEAST_SAMPLED_FETCHES.max(pages.len() as u64 * FIRST_FETCHES_PER_PAGE);
+        let may_fit = fetches.checked_shr(2 * evidence.relapses) >= Some(enough)
+            && (is_gathered || writes * WRITTEN_ONE_IN < *fetches);
+        if (is_quiet || may_fit) && self.is_on.swap(false, Relaxed) {
+            (evidence.round, evidence.sample) = Default::default();
+            evidence.stopped_at = may_fit.then_some(now);
+            evidence.rounds_to_skip = if may_fit { REFILLING_ROUNDS } else { 0 };
+        }
+    }
+}
