@@ -193,7 +193,13 @@ impl<'a> Mmu<'a> {
         } else {
             self.walk(address, purpose)?
         };
-        self.tlb.insert(self.space, address, translation);
+        self.tlb.note_walk(self.space, address, translation);
+        // A page that is served by lines gets a leaf, and would only push a frame out of the table.
+        let is_rented =
+            || PageNumber::containing(translation.base).is_some_and(|page| self.bus.is_rented(page));
+        if !(self.tlb.is_speculating() && is_rented()) {
+            self.tlb.insert(self.space, address, translation);
+        }
         Ok(translation)
     }
 

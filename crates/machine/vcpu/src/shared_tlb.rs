@@ -5,7 +5,8 @@
 //! [`Fenced::prepare`] makes the rule hold for the next one:
 //!
 //! - The TLB does each fence that the vCPU has done since it last had that TLB.
-//! - It drops the vCPU's address space if another vCPU may have added to it before this one entered that space.
+//! - It drops what other vCPUs may have added to the vCPU's address space while this one was *absent* from that. Mostly those
+//!   are the few page walks of some milliseconds. If they are too many, or too long ago, it drops the whole space.
 //!
 //! Either is left out only if the TLB has done the same already, late enough. A [`FenceClock`] tells that.
 
@@ -22,6 +23,8 @@ use spanvm_units::VcpuId;
 const KEPT_FENCES: usize = 256;
 const KEPT_SPACES: usize = 16;
 const KEPT_SERIALS: usize = 64;
+const KEPT_ABSENCES: usize = 32;
+const KEPT_LOANS: usize = 256;
 
 /// Orders what the vCPUs and the TLBs of one node do.
 #[derive(Default)]
@@ -44,6 +47,26 @@ pub struct TlbLedger {
     spaces: VecDeque<LentSpace>,
     /// Remote fences, and when it last did each.
     fences: [(Serial, Moment); KEPT_SERIALS],
+    /// The oldest come first.
+    loans: VecDeque<Loans>,
+}
+
+/// All the times that a TLB was lent at one reading of the clock, with its count of walks as the first and the last began.
+struct Loans {
+    at: Moment,
+    first_walk: u64,
+    last_walk: u64,
+}
+
+/// A vCPU's dealings with one address space.
+struct Visits {
+    satp: Satp,
+    /// The times for which its `satp` named another, the oldest first. The first begins with the clock.
+    absences: VecDeque<Range<Moment>>,
+    /// When it last left.
+    left_at: Moment,
+    /// For each TLB, the end of the last absence that it has allowed for.
+    admitted: Vec<Moment>,
 }
 
 struct LentSpace {
@@ -59,9 +82,9 @@ pub struct Fenced {
     recent: VecDeque<Fence>,
     count: u64,
     heard: Vec<u64>,
-    /// The vCPU's `satp` has had this value ever since `entered_at`.
-    satp: Satp,
-    entered_at: Moment,
+    /// The spaces that it has been in, the most recent first, and whether it is still in that.
+    visits: VecDeque<Visits>,
+    is_in_first: bool,
     /// When it last gave a TLB back.
     stopped_at: Moment,
 }
@@ -94,18 +117,45 @@ impl FenceClock {
 impl TlbLedger {
     /// For an empty TLB with this number.
     pub fn new(number: usize) -> Self {
-        Self { number, spaces: VecDeque::new(), fences: [Default::default(); KEPT_SERIALS] }
+        Self {
+            number,
+            spaces: VecDeque::new(),
+            fences: [Default::default(); KEPT_SERIALS],
+            loans: VecDeque::new(),
+        }
     }
 
-    /// Drops the translations of a hart's space, unless it could have made all of them since it `entered_at`, or
-    /// they are as it left them.
-    fn admit(&mut self, hart: &Hart, entered_at: Moment, tlb: &mut Tlb, clock: &FenceClock) {
+    /// The TLB is lent, and has made so many walks.
+    fn note_loan(&mut self, at: Moment, walks: u64) {
+        match self.loans.back_mut().filter(|loans| loans.at == at) {
+            Some(loans) => loans.last_walk = walks,
+            None => self.loans.push_back(Loans { at, first_walk: walks, last_walk: walks }),
+        }
+        if self.loans.len() > KEPT_LOANS {
+            self.loans.pop_front();
+        }
+    }
+
+    /// The walks that may have been made in a stretch of time that is over, if it still knows.
+    fn walks_during(&self, time: &Range<Moment>) -> Option<Range<u64>> {
+        let first_since = |moment| self.loans.partition_point(|loans| loans.at < moment);
+        let before = &self.loans[first_since(time.start).checked_sub(1)?];
+        Some(before.last_walk..self.loans[first_since(time.end)].first_walk)
+    }
+
+    /// Drops the translations of a hart's space that may have been made in its absence, unless they are as it left them.
+    fn admit(&mut self, hart: &Hart, visits: &mut Visits, tlb: &mut Tlb, clock: &FenceClock) {
         let (satp, last_borrower) = (hart.satp(), hart.id());
+        visits.admitted.resize(visits.admitted.len().max(self.number + 1), Moment::default());
+        let entered_at = visits.absences.back().expect("it was absent at first").end;
+        let admitted = std::mem::replace(&mut visits.admitted[self.number], entered_at);
         let known = self.spaces.iter().position(|space| space.satp == satp);
         let usable = known.and_then(|position| self.spaces.remove(position)).filter(|space| {
-            space.emptied_at > entered_at
-                || space.last_borrower == last_borrower
+            let mut new =
+                visits.absences.iter().rev().take_while(|time| time.end > admitted.max(space.emptied_at));
+            space.last_borrower == last_borrower
                 || planted("foreign-translation")
+                || new.all(|time| self.walks_during(time).is_some_and(|walks| tlb.undo_walks(walks, satp)))
         });
         let emptied_at = usable.map(|space| space.emptied_at).unwrap_or_else(|| {
             tlb.fence(None, Some(satp.asid()));
@@ -131,10 +181,12 @@ impl TlbLedger {
 impl Fenced {
     /// Makes a TLB fit for the hart, until the hart's `satp` changes or it hears of a remote fence.
     pub fn prepare(&mut self, hart: &Hart, tlb: &mut Tlb, ledger: &mut TlbLedger, clock: &FenceClock) {
-        if self.satp != hart.satp() {
-            (self.satp, self.entered_at) = (hart.satp(), clock.now());
+        self.leave_unless_in(hart.satp(), clock);
+        if !std::mem::replace(&mut self.is_in_first, true) {
+            self.enter(hart.satp(), clock.tick());
         }
-        ledger.admit(hart, self.entered_at, tlb, clock);
+        ledger.note_loan(clock.now(), tlb.walks());
+        ledger.admit(hart, &mut self.visits[0], tlb, clock);
         self.heard.resize(self.heard.len().max(ledger.number + 1), 0);
         let news = (self.count - std::mem::replace(&mut self.heard[ledger.number], self.count)) as usize;
         if news > KEPT_FENCES {
@@ -143,9 +195,34 @@ impl Fenced {
         self.recent.range(..news).for_each(|fence| ledger.catch_up(fence, tlb, clock));
     }
 
-    /// The vCPU has stopped running, and is about to give its TLB back.
-    pub fn handle_stop(&mut self, clock: &FenceClock) {
+    /// The vCPU has stopped running, and is about to give its TLB back. If it has written `satp`, it has done nothing since.
+    pub fn handle_stop(&mut self, hart: &Hart, clock: &FenceClock) {
         self.stopped_at = clock.now();
+        self.leave_unless_in(hart.satp(), clock);
+    }
+
+    /// A vCPU that has not run since its `satp` changed may be taken to have changed it only now.
+    fn leave_unless_in(&mut self, satp: Satp, clock: &FenceClock) {
+        if self.is_in_first && self.visits[0].satp != satp {
+            (self.visits[0].left_at, self.is_in_first) = (clock.tick(), false);
+        }
+    }
+
+    fn enter(&mut self, satp: Satp, now: Moment) {
+        let known = self.visits.iter().position(|visits| visits.satp == satp);
+        let mut visits = known.and_then(|position| self.visits.remove(position)).unwrap_or_else(|| Visits {
+            satp,
+            absences: VecDeque::new(),
+            left_at: Moment::default(),
+            admitted: Vec::new(),
+        });
+        visits.absences.push_back(visits.left_at..now);
+        if visits.absences.len() > KEPT_ABSENCES {
+            visits.absences.pop_front();
+            visits.absences[0].start = Moment::default();
+        }
+        self.visits.truncate(KEPT_SPACES - 1);
+        self.visits.push_front(visits);
     }
 
     /// The vCPU, which has no TLB now, must no longer see these translations.

@@ -176,7 +176,7 @@ impl Node {
         let bus = &mut Borrowing { fenced, tlb, lookups: &mut self.lookups };
         assert_eq!(spanvm_cpu::run(hart, lent, bus, 1, &AtomicBool::new(false)), Exit::Limit);
         assert_eq!(hart.pc, RAM_BASE + 4, "the instruction trapped");
-        fenced.handle_stop(&self.clock);
+        fenced.handle_stop(hart, &self.clock);
         model.ran_at = self.now;
         hart.x[10]
     }
@@ -224,6 +224,17 @@ fn vcpu_that_returns_to_a_space_sees_nothing_that_came_and_went_while_it_was_awa
     node.remap(0, 1);
     node.enter(0, 1, 0);
     assert!(!node.load(0, 0, 1));
+}
+
+#[test]
+fn vcpu_that_returns_to_a_space_costs_the_others_only_what_they_walked_meanwhile() {
+    let mut node = Node::new();
+    [(0, 0), (1, 0), (1, 2)].into_iter().for_each(|(vcpu, page)| _ = node.load(vcpu, 0, page));
+    node.enter(0, 1, 1);
+    node.load(1, 0, 1);
+    (0..PAGES).for_each(|page| node.remap(0, page));
+    node.enter(0, 1, 0);
+    assert_eq!([0, 1].map(|page| node.load(0, 0, page)), [true, false]);
 }
 
 #[test]

@@ -26,8 +26,12 @@ const LEAST_FETCHES: u64 = 256;
 /// The lines of a sample of the pages are counted, of which the cache holds about so many. Compressed, it may hold more.
 const SAMPLED_CACHE_PAGES: u32 = 512;
 const FITTING_PAGES: usize = SAMPLED_CACHE_PAGES as usize * 5 / 4;
+/// If runahead finds little, a compressed copy is cheaper than a line, and the cache may hold so many of those.
+const LEAST_LINES_PER_WAIT: u64 = 3;
+const FITTING_COMPRESSED_PAGES: usize = 4 * SAMPLED_CACHE_PAGES as usize;
 /// Once there have been so many fetches for each of those pages, and some at all, there are likely to be few other pages.
-const FIRST_FETCHES_PER_PAGE: u64 = 16;
+const FETCHES_PER_PAGE: u64 = 16;
+const FETCHES_PER_COMPRESSED_PAGE: u64 = 3;
 const LEAST_SAMPLED_FETCHES: u64 = 512;
 /// Pages that several nodes write would only bounce. They are taken to be such if one line in so many is wanted for writing.
 const WRITTEN_ONE_IN: u64 = 8;
@@ -64,6 +68,19 @@ struct Sample {
     pages: FxHashSet<PageNumber>,
     fetches: u64,
     writes: u64,
+    /// Of all lines, sampled or not: how many have been fetched, and in how many batches.
+    lines: u64,
+    waits: u64,
+}
+
+impl Sample {
+    /// How many of its pages might fit, and how many fetches for each show that there are no more.
+    fn limits(&self) -> (usize, u64) {
+        match self.lines < LEAST_LINES_PER_WAIT * self.waits {
+            true => (FITTING_COMPRESSED_PAGES, FETCHES_PER_COMPRESSED_PAGE),
+            false => (FITTING_PAGES, FETCHES_PER_PAGE),
+        }
+    }
 }
 
 impl Renting {
@@ -109,12 +126,13 @@ impl Renting {
         let is_sampled = |page: PageNumber| page.0.wrapping_mul(0x9e37_79b9) <= u32::MAX / one_in;
         let Evidence { sample, fetches_since_look, .. } = &mut *self.evidence.lock();
         *fetches_since_look += lines.len() as u64;
+        (sample.lines, sample.waits) = (sample.lines + lines.len() as u64, sample.waits + 1);
         for &(line, access) in lines.iter().filter(|(line, _)| is_sampled(line.page())) {
             sample.pages.insert(line.page());
             sample.fetches += 1;
             sample.writes += u64::from(access == Access::Write);
         }
-        if sample.pages.len() > FITTING_PAGES {
+        if sample.pages.len() > sample.limits().0 {
             *sample = Sample::default();
         }
     }
@@ -127,8 +145,8 @@ impl Renting {
         };
         evidence.looked_at = now;
         let is_quiet = std::mem::take(&mut evidence.fetches_since_look) < LEAST_FETCHES;
-        let Sample { pages, fetches, writes } = &evidence.sample;
-        let enough = LEAST_SAMPLED_FETCHES.max(pages.len() as u64 * FIRST_FETCHES_PER_PAGE);
+        let Sample { pages, fetches, writes, .. } = &evidence.sample;
+        let enough = LEAST_SAMPLED_FETCHES.max(pages.len() as u64 * evidence.sample.limits().1);
         let may_fit = fetches.checked_shr(2 * evidence.relapses) >= Some(enough)
             && (is_gathered || writes * WRITTEN_ONE_IN < *fetches);
         if (is_quiet || may_fit) && self.is_on.swap(false, Relaxed) {

@@ -14,6 +14,7 @@ pub(crate) mod leaves;
 mod sizes;
 mod spaces;
 mod table;
+mod walks;
 mod window;
 
 use std::ops::Range;
@@ -23,7 +24,7 @@ use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
 use crate::assist::Code;
 use crate::runahead::Speculation;
-use crate::walk::{Regime, Translation, span_bits};
+use crate::walk::{Regime, Satp, Translation, span_bits};
 use code_window::CodeWindow;
 use growth::Growth;
 use leaves::Leaves;
@@ -31,6 +32,7 @@ pub use sizes::TlbSizes;
 pub(crate) use spaces::Space;
 use spaces::Spaces;
 use table::{Key, Table};
+use walks::{Walk, Walks};
 use window::Window;
 
 const REACHES: usize = 3;
@@ -54,6 +56,7 @@ pub struct Tlb {
     shown: Space,
     most_entries: usize,
     growth: Growth,
+    walks: Walks,
     /// What all of its [`Code`] belongs to.
     code_generation: u64,
     /// A runahead's, while that runs with this TLB.
@@ -109,6 +112,7 @@ impl Tlb {
             shown: Space::NONE,
             most_entries: 1 << entries.clamp(FIRST_ENTRIES, Self::MOST_ENTRIES).ilog2(),
             growth: Growth::default(),
+            walks: Walks::default(),
             code_generation: 0,
             speculation: None,
         }
@@ -156,6 +160,29 @@ impl Tlb {
             let leaf = address & !(leaf_bytes - 1);
             (0..leaf_bytes).step_by(PAGE_BYTES).for_each(|offset| self.table.remove_any_space(leaf + offset));
         }
+    }
+
+    /// How many page walks it has kept the results of.
+    pub fn walks(&self) -> u64 {
+        self.walks.count()
+    }
+
+    /// Drops what some of those have found in one address space. It does nothing, and says so, if they are too long ago.
+    #[must_use]
+    pub fn undo_walks(&mut self, numbers: Range<u64>, satp: Satp) -> bool {
+        let (is_recent, space) = (self.walks.has(&numbers), self.spaces.find(satp));
+        for number in numbers.take_while(|_| is_recent) {
+            let Walk { space: walked, address, is_superpage } = self.walks.get(number);
+            match self.leaves.as_mut() {
+                _ if Some(walked) != space => continue,
+                // The entries of its other pages may have come from its leaf.
+                Some(_) if is_superpage => self.fence(Some(address..address.wrapping_add(1)), None),
+                Some(leaves) => leaves.hide(address),
+                None => {}
+            }
+            self.table.remove_any_space(address);
+        }
+        is_recent
     }
 
     /// Turns the windows to a regime's space, until the next fence or change of regime.
@@ -214,6 +241,12 @@ impl Tlb {
 
     pub(crate) fn frame(&self, space: Space, address: u64, access: Access) -> Option<Frame> {
         self.table.frame(Key::new(address, space), access)
+    }
+
+    /// A page walk has found something, which may be kept.
+    pub(crate) fn note_walk(&mut self, space: Space, address: u64, translation: Translation) {
+        self.walks.add(Walk { space, address, is_superpage: translation.level > 0 });
+        self.spaces.note_leaf(address, translation.level);
     }
 
     pub(crate) fn insert(&mut self, space: Space, address: u64, translation: Translation) {

@@ -54,6 +54,11 @@ impl Spaces {
         self.recent[0].1
     }
 
+    /// The same, if it has one already.
+    pub fn find(&self, satp: Satp) -> Option<Space> {
+        self.recent.iter().find(|&&(known, _)| known == satp).map(|&(_, space)| space)
+    }
+
     pub fn is_live(&self, space: Space) -> bool {
         space == Space::PHYSICAL || self.recent.iter().any(|&(_, live)| live == space)
     }

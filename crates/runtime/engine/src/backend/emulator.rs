@@ -128,7 +128,7 @@ impl Backend for Emulator {
         }
         let full_slice = core.slice_instructions();
         let clues = if run.wants_clues { gather_clues(&vcpu.hart, &tlb, exit) } else { Clues::default() };
-        self.tlbs.take_back(id, tlb, fenced, |page| memory.handle_revoked(page));
+        self.tlbs.take_back(id, tlb, &vcpu.hart, fenced, |page| memory.handle_revoked(page));
         worker.tlb = id;
         Stop { exit, clues, full_slice, ahead }
     }

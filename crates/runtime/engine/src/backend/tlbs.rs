@@ -83,10 +83,11 @@ impl Tlbs {
         &self,
         id: TlbId,
         mut tlb: Box<Tlb>,
+        hart: &Hart,
         fenced: &mut Fenced,
         forgotten: impl FnMut(PageNumber),
     ) {
-        fenced.handle_stop(&self.clock);
+        fenced.handle_stop(hart, &self.clock);
         let mut state = self.all[usize::from(id.0)].state.lock();
         let State::Lent(_, pages) = &mut *state else { unreachable!("only a TLB that was lent comes back") };
         let pages = std::mem::take(pages);
