@@ -26,6 +26,9 @@ The library's own passthrough file system could not be used, since its numbers a
 Reading 512 MiB once took 4.3 to 7.6 s by `--share` and 12.4 to 13.9 s by `--in`, in three whole runs of each on four protected nodes. Listing 5,000 small files took 0.25 s, and reading them all 3.6 s. The
 machine had a load of 38 on 32 cores, so these are noisy. Nothing was measured with a real file server or network.
 
+In one check by hand, three processes each summed that file twice, in a guest with half as much memory, while the client was killed six times and the node with the devices twice. All six sums were right.
+The fuzz target for the server ran 527,000 inputs in 90 s, without AddressSanitizer, and found nothing.
+
 ## When a read fails
 
 A program that reads with `fgets` until it fails cannot tell an error from the end of the file, and assembles half of the reads. The disks halt a job for this reason. Here there is something better to do, since the
