@@ -19,6 +19,6 @@ pub fn compression_table_bytes(budget_bytes: usize) -> usize {
 /// How many lines each vCPU's cache has room for. That is enough for a pass of runahead, unless the node is tiny.
 pub fn line_cache_lines(budget_bytes: usize) -> usize {
     const BUDGET_PER_LINE: usize = 4096;
-    const MOST_LINES: usize = 8192;
+    const MOST_LINES: usize = 6144;
     MOST_LINES.min(budget_bytes / BUDGET_PER_LINE)
 }

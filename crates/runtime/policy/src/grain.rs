@@ -28,9 +28,9 @@ const REPORTS_PER_RENT: u8 = 8;
 const PAGES_PER_FRAME: usize = 16;
 const RENTS_PER_CACHE_PAGE: usize = 4;
 
-/// What the node last knew of a page: nothing, that it lacked room for it, that it came unasked for, or that it paid.
+/// What the node last knew of a page: nothing, that it lost it, that it came unasked for, or that it paid.
 const UNKNOWN: u8 = 0;
-const EVICTED: u8 = 1;
+const LOST: u8 = 1;
 const WHOLE: u8 = 2;
 const BOUGHT: u8 = 3;
 /// A page's rent is in so many low bits, and above them is the window in which it was paid.
@@ -90,9 +90,9 @@ impl Grains {
         Self { usage, states, rents, window_fetches, fetches: Fetches::default(), renting }
     }
 
-    /// The cache has given a page up for want of room.
-    pub fn on_eviction(&self, page: PageNumber) {
-        self.set(page, EVICTED);
+    /// The cache has given a page up for want of room, or because it was recalled.
+    pub fn on_loss(&self, page: PageNumber) {
+        self.set(page, LOST);
     }
 
     /// A page is requested ahead of need. A request for one of its lines would only recall it.
@@ -105,11 +105,6 @@ impl Grains {
         if self.state(page) != BOUGHT {
             self.set(page, WHOLE);
         }
-    }
-
-    /// Another node, or the page's own lines, have taken it.
-    pub fn on_recall(&self, page: PageNumber) {
-        self.set(page, UNKNOWN);
     }
 
     /// Another node has taken one of a page's lines. The whole page would have gone too, so its rent so far counts for nothing.
@@ -137,9 +132,9 @@ impl Grains {
         self.pay(line.page(), rent);
     }
 
-    /// Whether a page that is missed was here, until the cache lacked room for it.
-    pub fn was_evicted(&self, page: PageNumber) -> bool {
-        self.state(page) == EVICTED
+    /// Whether a page that is missed has been here before.
+    pub fn was_lost(&self, page: PageNumber) -> bool {
+        self.state(page) == LOST
     }
 
     /// Runahead has found that a vCPU will miss some lines.

@@ -65,7 +65,7 @@ pub struct History {
     pub line_hits: u8,
     /// The count of retired instructions at its last miss, and how often it has missed there.
     misses_at: (u64, u8),
-    /// The same count when it last missed a page that had been evicted.
+    /// The same count when it last missed a page that had been lost.
     refetched_at: u64,
     /// Its last delegation did nothing, so it should fetch the page, to be sure of progress.
     was_delegated_in_vain: bool,
@@ -150,8 +150,9 @@ impl Policy {
 
     /// The vCPUs have moved between nodes.
     pub fn on_move(&mut self, now: Duration) {
-        if self.placer.last_tally().relies_on_lines {
-            self.grains.renting.begin(now);
+        match self.placer.next() {
+            Some(_) => self.grains.renting.on_gathering(),
+            None => self.grains.renting.on_spreading(self.placer.last_tally().relies_on_lines, now),
         }
         (self.contested, self.hot_pages) = Default::default();
     }
@@ -249,9 +250,9 @@ impl Policy {
         let Miss { page, cpu, .. } = miss;
         let (retired, repeats) = history.misses_at;
         history.misses_at = (cpu.retired, if retired == cpu.retired { repeats.saturating_add(1) } else { 1 });
-        if !self.grains.renting.is_on() && self.grains.was_evicted(page) {
+        if !self.grains.renting.is_on() && self.grains.was_lost(page) {
             let last = std::mem::replace(&mut history.refetched_at, cpu.retired);
-            self.grains.renting.on_refetch(cpu.retired.wrapping_sub(last));
+            self.grains.renting.on_refetch(page, cpu.retired.wrapping_sub(last));
         }
         // Only pages are pinned, and served in turn. And on a slow link a line takes as long as its page.
         let may_rent = history.misses_at.1 <= MOST_LINE_MISSES
@@ -297,7 +298,7 @@ impl Policy {
     /// A page has been recalled from this node.
     pub fn on_recall(&self, page: PageNumber) {
         self.contested.add(page);
-        self.grains.on_recall(page);
+        self.grains.on_loss(page);
     }
 
     /// A line has been recalled from one of this node's vCPUs. Unless they are gathered, that was likely for another node.

@@ -1,6 +1,6 @@
 //! Whether a node *rents*: whether it fetches lines, or only pages.
 //!
-//! It starts to when its cache *thrashes*, which is when vCPUs keep waiting for pages that it has evicted. It stops when few
+//! It starts to when its cache *thrashes*, which is when vCPUs keep waiting for ever different pages that it has lost. It stops when few
 //! lines are fetched, or when they keep coming from so few pages that the cache might hold them all. If that proves wrong,
 //! it asks for four times the evidence the next time.
 
@@ -13,11 +13,12 @@ use spanvm_sync::Mutex;
 use spanvm_units::{Access, LineNumber, PageNumber};
 
 /// A cache thrashes if vCPUs run fewer instructions than this between such waits, over a *round* of half as many waits as it
-/// has pages. No one stretch counts for more than a few times that.
+/// has pages, up to a limit. No one stretch counts for more than a few times that.
 const THRASHING_INSTRUCTIONS: u64 = 40_000;
+const MOST_ROUND_WAITS: u32 = 16_384;
 const LONGEST_STRETCH_INSTRUCTIONS: u64 = 8 * THRASHING_INSTRUCTIONS;
-/// After renting, the cache takes so many rounds to fill again.
-const REFILLING_ROUNDS: u32 = 3;
+/// If there are more waits than this for each page, a few pages are hot, and are better pinned or delegated to.
+const MOST_WAITS_PER_PAGE: usize = 4;
 /// If it thrashes this soon after, it was wrong to stop.
 const RELAPSE: Duration = Duration::from_secs(8);
 /// Renting ends if a look finds fewer fetches than this since the last.
@@ -35,12 +36,21 @@ const FETCHES_PER_COMPRESSED_PAGE: u64 = 3;
 const LEAST_SAMPLED_FETCHES: u64 = 512;
 /// Pages that several nodes write would only bounce. They are taken to be such if one line in so many is wanted for writing.
 const WRITTEN_ONE_IN: u64 = 8;
+/// If no more than one fetch in so many comes to a page that had one before the sample is full, the table is *vast*. Its pages
+/// that are still here whole then go home in every epoch for the sake of a line. So a cut drops one in so many of the written
+/// copies, though no more often than there are looks. Any that are hot are soon bought again.
+const VAST_REPEATS_ONE_IN: u64 = 10;
+const DROPPED_ONE_IN: u32 = 4;
 
 /// One node's choice.
 #[derive(Default)]
 pub struct Renting {
     is_on: AtomicBool,
     cache_pages: u32,
+    /// How many cuts have dropped copies, when the last did, and whether that was the latest cut.
+    drops: u32,
+    dropped_at: Duration,
+    is_dropping: bool,
     evidence: Mutex<Evidence>,
 }
 
@@ -48,8 +58,11 @@ pub struct Renting {
 #[repr(align(128))]
 struct Evidence {
     round: Round,
-    rounds_to_skip: u32,
+    /// After renting, the cache takes so many waits to fill again.
+    waits_to_skip: u32,
+    was_on_when_gathered: bool,
     sample: Sample,
+    is_vast: bool,
     /// How often in a row it has been wrong to stop, and when it last stopped.
     relapses: u32,
     stopped_at: Option<Duration>,
@@ -61,6 +74,7 @@ struct Evidence {
 struct Round {
     waits: u32,
     instructions: u64,
+    pages: FxHashSet<PageNumber>,
 }
 
 #[derive(Default)]
@@ -101,18 +115,37 @@ impl Renting {
         self.is_on.store(true, Relaxed);
     }
 
-    /// A vCPU waits for a page that the cache has evicted, so many instructions after it last did.
-    pub fn on_refetch(&self, instructions: u64) {
+    /// The vCPUs have been spread, at this time. They bring the choice of the node that had them.
+    pub fn on_spreading(&self, was_on: bool, now: Duration) {
+        self.evidence.lock().was_on_when_gathered = self.is_on();
+        if was_on {
+            self.begin(now);
+        }
+    }
+
+    /// They have been gathered. That they thrashed while they were spread says nothing of that.
+    pub fn on_gathering(&self) {
         let evidence = &mut *self.evidence.lock();
-        evidence.round.waits += 1;
-        evidence.round.instructions += instructions.min(LONGEST_STRETCH_INSTRUCTIONS);
-        if evidence.round.waits < self.cache_pages / 2 {
+        (evidence.round, evidence.sample) = Default::default();
+        self.is_on.store(evidence.was_on_when_gathered, Relaxed);
+    }
+
+    /// A vCPU waits for a page that the cache has lost, so many instructions after it last did.
+    pub fn on_refetch(&self, page: PageNumber, instructions: u64) {
+        let evidence = &mut *self.evidence.lock();
+        if let Some(left) = evidence.waits_to_skip.checked_sub(1) {
+            evidence.waits_to_skip = left;
             return;
         }
-        let Round { waits, instructions } = std::mem::take(&mut evidence.round);
-        if let Some(left) = evidence.rounds_to_skip.checked_sub(1) {
-            evidence.rounds_to_skip = left;
-        } else if instructions / u64::from(waits) < THRASHING_INSTRUCTIONS && !self.is_on.swap(true, Relaxed)
+        evidence.round.waits += 1;
+        evidence.round.instructions += instructions.min(LONGEST_STRETCH_INSTRUCTIONS);
+        evidence.round.pages.insert(page);
+        if evidence.round.waits < MOST_ROUND_WAITS.min(self.cache_pages / 2) {
+            return;
+        }
+        let Round { waits, instructions, pages } = std::mem::take(&mut evidence.round);
+        let thrashes = instructions / u64::from(waits) < THRASHING_INSTRUCTIONS;
+        if thrashes && pages.len() * MOST_WAITS_PER_PAGE >= waits as usize && !self.is_on.swap(true, Relaxed)
         {
             let has_relapsed = evidence.stopped_at.is_some_and(|at| evidence.looked_at < at + RELAPSE);
             evidence.relapses = if has_relapsed { evidence.relapses + 1 } else { 0 };
@@ -124,7 +157,7 @@ impl Renting {
     pub fn on_fetches(&self, lines: &[(LineNumber, Access)]) {
         let one_in = (self.cache_pages / SAMPLED_CACHE_PAGES).max(1);
         let is_sampled = |page: PageNumber| page.0.wrapping_mul(0x9e37_79b9) <= u32::MAX / one_in;
-        let Evidence { sample, fetches_since_look, .. } = &mut *self.evidence.lock();
+        let Evidence { sample, fetches_since_look, is_vast, .. } = &mut *self.evidence.lock();
         *fetches_since_look += lines.len() as u64;
         (sample.lines, sample.waits) = (sample.lines + lines.len() as u64, sample.waits + 1);
         for &(line, access) in lines.iter().filter(|(line, _)| is_sampled(line.page())) {
@@ -133,8 +166,23 @@ impl Renting {
             sample.writes += u64::from(access == Access::Write);
         }
         if sample.pages.len() > sample.limits().0 {
+            *is_vast = (sample.fetches - sample.pages.len() as u64) * VAST_REPEATS_ONE_IN <= sample.fetches;
             *sample = Sample::default();
         }
+    }
+
+    /// An epoch has been cut, at this time.
+    pub fn on_cut(&mut self, now: Duration) {
+        self.is_dropping =
+            self.is_on() && self.evidence.get_mut().is_vast && now >= self.dropped_at + LOOK_INTERVAL;
+        if self.is_dropping {
+            (self.drops, self.dropped_at) = (self.drops.wrapping_add(1), now);
+        }
+    }
+
+    /// Whether to evict a copy that the last cut has written back.
+    pub fn drops_written(&self, page: PageNumber) -> bool {
+        self.is_dropping && page.0.wrapping_add(self.drops).is_multiple_of(DROPPED_ONE_IN)
     }
 
     /// Time has passed.
@@ -144,6 +192,8 @@ impl Renting {
             return;
         };
         evidence.looked_at = now;
+        evidence.is_vast &=
+            evidence.sample.fetches < 2 * evidence.sample.pages.len() as u64 + LEAST_SAMPLED_FETCHES;
         let is_quiet = std::mem::take(&mut evidence.fetches_since_look) < LEAST_FETCHES;
         let Sample { pages, fetches, writes, .. } = &evidence.sample;
         let enough = LEAST_SAMPLED_FETCHES.max(pages.len() as u64 * evidence.sample.limits().1);
@@ -152,7 +202,7 @@ impl Renting {
         if (is_quiet || may_fit) && self.is_on.swap(false, Relaxed) {
             (evidence.round, evidence.sample) = Default::default();
             evidence.stopped_at = may_fit.then_some(now);
-            evidence.rounds_to_skip = if may_fit { REFILLING_ROUNDS } else { 0 };
+            evidence.waits_to_skip = if may_fit { self.cache_pages + self.cache_pages / 2 } else { 0 };
         }
     }
 }

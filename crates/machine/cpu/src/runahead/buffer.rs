@@ -10,7 +10,7 @@ use spanvm_units::{Access, LINE_BYTES, LineNumber, PAGE_BYTES, PAGE_LINES};
 use super::Want;
 use crate::mmu::offset_of;
 
-const MOST_LINES: usize = 4096;
+const MOST_LINES: usize = 2048;
 const MOST_COPIED_PAGES: usize = 64;
 /// A page is copied once so many of its lines have been.
 const LINES_BEFORE_COPY: u32 = 6;

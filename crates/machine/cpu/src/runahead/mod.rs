@@ -36,8 +36,9 @@ pub(crate) use speculation::Speculation;
 /// A pass ends when it has run so long without touching a new line of a page that the node lacks.
 const DRY_INSTRUCTIONS: u64 = 48_000;
 const MOST_ROUNDS: u32 = 8;
-/// A round takes a round trip, as a miss does, which is dear beside a short pass.
-const LEAST_RESUMPTIONS: usize = 12;
+/// A round takes a round trip, as a miss does. That is dearer beside a short pass.
+const LEAST_RESUMPTIONS: usize = 4;
+const LEAST_RESUMPTIONS_IF_SHORT: usize = 12;
 const RESUMPTIONS_AT_ONCE: usize = 16;
 /// Before so many, the store buffer is emptied unless it has room for so many lines.
 const BATCH_LINES: usize = 512;
@@ -75,7 +76,7 @@ impl Want {
 
 /// One vCPU's runahead. It may be replaced by a new one at any time.
 ///
-/// From the start of a pass to the end of its last round it takes up to 2.5 MiB, and otherwise a few kilobytes.
+/// From the start of a pass to the end of its last round it takes up to 1.3 MiB, and otherwise a few kilobytes.
 pub struct Runahead {
     options: RunaheadOptions,
     policy: Policy,
@@ -136,7 +137,7 @@ impl Runahead {
     /// Begins a round, now that what was wanted has come. Says no if there is nothing more to look for.
     pub fn resume(&mut self) -> bool {
         self.end_stage();
-        let least = if self.policy.is_short() { LEAST_RESUMPTIONS } else { 1 };
+        let least = if self.policy.is_short() { LEAST_RESUMPTIONS_IF_SHORT } else { LEAST_RESUMPTIONS };
         let goes_on =
             |last: &&mut Speculation| last.resumptions.queue.len() >= least && last.rounds < MOST_ROUNDS;
         let Some(speculation) = self.speculation.as_deref_mut().filter(goes_on) else {

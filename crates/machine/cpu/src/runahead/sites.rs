@@ -10,8 +10,9 @@ use spanvm_units::LineNumber;
 const MISS_INSTRUCTIONS: u64 = 30_000;
 /// In instructions, the distances at which a resumption can be given up.
 const REACHES: [u64; 7] = [72, 104, 160, 256, 512, 1024, 2048];
-/// What it costs to save and to restore one.
-const RESUMPTION_INSTRUCTIONS: u64 = 200;
+/// What it costs to save and to restore one. It runs slowly too, since each line that it touches is new to it.
+const RESUMPTION_INSTRUCTIONS: u64 = 600;
+const RESUMED_INSTRUCTION_COST: u64 = 3;
 /// A find is believed without proof if it is this near.
 const PLAUSIBLE_INSTRUCTIONS: u64 = 256;
 /// A site is explored at one miss in so many until so many have told anything, and then less often.
@@ -105,7 +106,8 @@ impl Site {
         let mut spared = 0;
         let gains = REACHES.iter().zip(self.finds).filter_map(|(&reach, finds)| {
             spared += u64::from(finds) * MISS_INSTRUCTIONS;
-            let cost = u64::from(self.explorations) * (RESUMPTION_INSTRUCTIONS + reach);
+            let cost =
+                u64::from(self.explorations) * (RESUMPTION_INSTRUCTIONS + reach * RESUMED_INSTRUCTION_COST);
             Some((spared.checked_sub(cost)?, reach))
         });
         gains.max().map(|(_, reach)| reach)

@@ -14,8 +14,8 @@ use super::resumption::{Miss, Resumptions};
 use super::sites::Sites;
 use crate::{Exit, Hart};
 
-/// A pass ends when it has saved so many, which take about 1.6 MiB.
-const MOST_RESUMPTIONS: usize = 2048;
+/// A pass ends when it has saved so many, which take about 0.8 MiB.
+const MOST_RESUMPTIONS: usize = 1024;
 const MOST_WANTED_PAGES: usize = 64;
 
 /// Those that are not in use. There are only as many as have been at once.

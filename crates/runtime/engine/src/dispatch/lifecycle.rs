@@ -286,6 +286,7 @@ impl Dispatcher {
         let write_limit_pages = self.checkpoints.cut(&self.node, parts, written_pages, is_quiesced);
 
         self.node.epoch = self.node.epoch.next();
+        self.node.policy.grains.renting.on_cut(self.node.cx.host.now());
         self.node.cx.epochs.fetch_add(1, Relaxed);
         if is_moving {
             self.node.move_vcpus();

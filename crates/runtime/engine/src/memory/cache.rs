@@ -115,8 +115,9 @@ impl Cache {
         is_last
     }
 
-    /// Gives up the rights to write that an epoch's end takes, and asks to write back what it wrote.
-    pub fn end_epoch(&mut self, node: &LocalNode, shards: usize) {
+    /// Gives up the rights to write that an epoch's end takes, and asks to write back what it wrote. Returns
+    /// those of the written copies that should then be evicted.
+    pub fn end_epoch(&mut self, node: &LocalNode, shards: usize) -> Vec<PageNumber> {
         assert!(self.revoking.is_empty(), "no TLB is in use at a cut");
         let most = most_recent_writes(node, shards);
         self.recent_writes.age(most);
@@ -134,6 +135,13 @@ impl Cache {
                 _ => {}
             }
         }
+        let dropped = self.actions.iter().filter_map(|action| match *action {
+            HolderAction::WriteBack { page, .. } if node.policy.grains.renting.drops_written(page) => {
+                Some(page)
+            }
+            _ => None,
+        });
+        dropped.collect()
     }
 
     /// How many pages the running epoch would have to write back.

@@ -103,14 +103,16 @@ impl OpenShard<'_> {
     #[cold]
     fn cross(&mut self) {
         assert_eq!(self.epoch.next(), self.node.epoch, "a shard crosses every cut");
+        let mut dropped = Vec::new();
         if self.node.is_protected() {
-            self.cache.end_epoch(self.node, self.common.shards);
+            dropped = self.cache.end_epoch(self.node, self.common.shards);
             while !self.cache.actions.is_empty() {
                 self.act_as_holder();
             }
         }
         *self.epoch = self.node.epoch;
         self.home.begin_epoch(&self.common.undo);
+        dropped.into_iter().for_each(|page| self.cache.pages.evict(page, &mut self.cache.actions));
         self.settle();
     }
 
@@ -346,7 +348,7 @@ impl OpenShard<'_> {
         );
         if reason == Reason::Eviction {
             node.count(Count::Evictions, 1);
-            node.policy.grains.on_eviction(page);
+            node.policy.grains.on_loss(page);
         }
         if keep.is_none() {
             self.cache.free(node, page, own);
