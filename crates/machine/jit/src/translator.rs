@@ -52,7 +52,7 @@ pub enum Unavailable {
     /// The processor is older than about 2013.
     #[error("the processor lacks AVX, FMA, BMI1 or BMI2")]
     Processor,
-    /// The system refuses memory that is both writable and executable.
+    /// The system refuses executable memory that comes from no file.
     #[error("cannot map memory for code: {0}")]
     Memory(#[from] std::io::Error),
 }
