@@ -1,6 +1,6 @@
 # One process, one life
 
-> **Later.** For why 256 nodes were slow to start, see [markers.md](markers.md).
+> **Later.** For why 256 nodes were slow to start, see [markers.md](markers.md). A later life now inherits its settings: see [confinement.md](confinement.md).
 
 A node must become idle after a guest, come back after it was dropped, and join after a restart with any folder. Each needs a new
 identity and no trace of the old view.

@@ -100,11 +100,17 @@ pub(crate) fn store(path: &Path, value: &impl Serialize) -> io::Result<()> {
 
 /// Makes a directory and those above it, durably.
 pub(crate) fn create_directory(path: &Path) -> io::Result<()> {
-    if !path.is_dir() {
-        create_directory(parent(path))?;
-        fs::create_dir_all(path)?;
+    if path.is_dir() {
+        // A node cannot open what is above its folder, and has synced that before it was confined.
+        return File::open(parent(path)).map_or_else(unless_denied, |parent| parent.sync_all());
     }
+    create_directory(parent(path))?;
+    fs::create_dir_all(path)?;
     sync_parent(path)
+}
+
+fn unless_denied(error: io::Error) -> io::Result<()> {
+    if error.kind() == io::ErrorKind::PermissionDenied { Ok(()) } else { Err(error) }
 }
 
 /// Removes a copy. The seal goes first, so that what a loss of power leaves is not taken for a complete copy.

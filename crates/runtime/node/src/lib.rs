@@ -3,7 +3,7 @@
 //! A `process` starts as an idle `node`. It comes by a `guest` when a client's `requests` lead to `loading` one,
 //! or when its `lookout` finds one to join. The `workers` then run the guest, and on the node with the devices a
 //! `session` joins it to its client. `suspending` saves the node's share of the guest, and `resuming` is the third way to
-//! come by one.
+//! come by one. Each life of the process leaves the next a `heritage`.
 
 mod account;
 mod audit;
@@ -11,6 +11,7 @@ mod backlog;
 mod disk_watch;
 mod farewell;
 mod guest;
+mod heritage;
 mod loading;
 mod log;
 mod lookout;
@@ -27,4 +28,5 @@ mod visit;
 mod watchdog;
 mod workers;
 
-pub use process::{NodeError, NodeOptions, run_node};
+pub use heritage::Heritage;
+pub use process::{NodeError, NodeOptions, run_later_life, run_node};

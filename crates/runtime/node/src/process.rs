@@ -8,26 +8,27 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{env, thread};
 
 use rustix::fs::Mode;
 use rustix::thread::{CpuSet, sched_setaffinity};
-use spanvm_control::folder::NodeFolder;
+use serde::{Deserialize, Serialize};
+use spanvm_confinement::Confinement;
+use spanvm_control::folder::{NodeFolder, create_private};
 use spanvm_control::key_file;
 use spanvm_membership::{Departure, Member};
 use spanvm_transport::{KeyError, Keys, VERSION};
 use spanvm_units::{NodeId, PAGE_BYTES};
 
 use crate::disk_watch::DiskWatch;
+use crate::heritage::{Heritage, any_path};
 use crate::log::Log;
 use crate::node::{Node, Parting};
 use crate::{backlog, farewell, lookout, spending, suspending};
@@ -37,12 +38,10 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the last process on this node's address may take to let go of it.
 const DYING_TIME: Duration = Duration::from_secs(10);
 
-/// In the environment of a life whose last one ended because its disk failed.
-const DISK_FAILED: &str = "SPANVM_DISK_FAILED";
 const PROBE_BYTES: usize = 1 << 20;
 
 /// All that `spanvm node` is given.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeOptions {
     /// Where it listens. Without this, at the first of `peers` that is this server's and is free.
     pub listen: Option<SocketAddr>,
@@ -53,8 +52,10 @@ pub struct NodeOptions {
     /// For a peer's address, another address to dial instead.
     pub routes: HashMap<SocketAddr, SocketAddr>,
     /// The folder with the cluster's keys.
+    #[serde(with = "any_path")]
     pub keys: PathBuf,
     /// Its own folder.
+    #[serde(with = "any_path")]
     pub state: PathBuf,
     /// How much it may hold for a guest, if not as much as the server has room for.
     pub budget_pages: Option<u32>,
@@ -102,6 +103,8 @@ pub enum NodeError {
     Folder(PathBuf, io::Error),
     #[error("another node runs in {}: give each its own --state", .0.display())]
     FolderTaken(PathBuf),
+    #[error("{} is no longer the folder that this node is confined to: start the node again", .0.display())]
+    FolderReplaced(PathBuf),
     #[error("cannot run on these --cores: give some that this server has")]
     Cores,
     #[error(transparent)]
@@ -112,29 +115,50 @@ pub enum NodeError {
 
 /// Runs a node. It returns only if the node is to stay away.
 pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
-    pin(&options.cores)?;
     // All that a node writes is about the guest, and its folder may be one that others can enter.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    if options.once && rustix::net::sockopt::socket_acceptconn(io::stdin()) == Ok(true) {
+        // A client started this node, and its terminal's signals are not for us.
+        let _ = rustix::process::setsid();
+    }
+    let (keys, listener, me) = prepare(&options)?;
+    let state = options.state.clone();
+    let heritage = create_private(&state).and_then(|()| Heritage::found(options));
+    live(heritage.map_err(|error| NodeError::Folder(state, error))?, keys, listener, me)
+}
+
+/// Goes on with a node that has executed itself anew.
+pub fn run_later_life(heritage: Heritage) -> Result<(), NodeError> {
+    heritage.check_folder()?;
+    let (keys, listener, me) = prepare(&heritage.options)?;
+    live(heritage, keys, listener, me)
+}
+
+/// Starts no thread, since confinement would not bind it.
+fn prepare(options: &NodeOptions) -> Result<(Keys, TcpListener, Member), NodeError> {
+    pin(&options.cores)?;
     spanvm_capacity::allow_many_files();
     spanvm_memory::return_large_blocks();
     spanvm_disk::survive_file_size_limit();
-    if options.once && rustix::net::sockopt::socket_acceptconn(io::stdin()) == Ok(true) {
-        // A client started this node, and its terminal's signals are not for us. In a later life this is refused.
-        let _ = rustix::process::setsid();
-    }
     let keys = Keys::load(&key_file(&options.keys))?;
+    let listener = listen(options)?;
+    let me = introduce(options, &listener)?;
+    Ok((keys, listener, me))
+}
+
+fn live(heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -> Result<(), NodeError> {
+    let options = heritage.options.clone();
     let folder = NodeFolder(options.state.clone());
     let unwritable = |error| NodeError::Folder(options.state.clone(), error);
-    let listener = listen(&options)?;
-    let me = introduce(&options, &listener)?;
     let _claim = folder.claim().map_err(unwritable)?.ok_or(NodeError::FolderTaken(options.state.clone()))?;
-    if env::var_os(DISK_FAILED).is_some() {
-        wait_for_disk(&options.state);
+    if heritage.disk_failed {
+        wait_for_disk(&heritage)?;
     }
     let log = Log::start(&folder.log()).map_err(unwritable)?;
     folder.announce(&me).map_err(unwritable)?;
     tracing::info!("node {} listens at {}", me.id, me.address);
     tracing::info!("it is build {}, and speaks version {VERSION} of the protocol", options.build);
+    tell_of(&heritage.confinement);
     warn_if_exposed(&options.keys);
     warn_if_greedy(&options, &me);
 
@@ -162,9 +186,11 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
         Parting::Dropped(Departure::Drained) | Parting::Terminated => Ok(()),
         _ if is_terminated.load(Ordering::SeqCst) => Ok(()),
         Parting::GuestEnded | Parting::Suspended if once => Ok(()),
-        Parting::GuestEnded | Parting::Dropped(_) | Parting::NobodyToJoin => Err(start_anew(listener, false)),
-        Parting::Suspended | Parting::NotResumed => Err(start_anew(listener, false)),
-        Parting::DiskFailed(_) => Err(start_anew(listener, true)),
+        Parting::GuestEnded | Parting::Dropped(_) | Parting::NobodyToJoin => {
+            Err(heritage.start_anew(listener, false))
+        }
+        Parting::Suspended | Parting::NotResumed => Err(heritage.start_anew(listener, false)),
+        Parting::DiskFailed(_) => Err(heritage.start_anew(listener, true)),
     }
 }
 
@@ -205,6 +231,13 @@ fn bind(choices: &[SocketAddr]) -> io::Result<TcpListener> {
         }
     }
     TcpListener::bind(choices)
+}
+
+fn tell_of(confinement: &Confinement) {
+    confinement.gaps.iter().for_each(|gap| tracing::warn!("{gap}"));
+    if confinement.gaps.is_empty() {
+        tracing::info!("it is confined by Landlock and seccomp");
+    }
 }
 
 /// A copy of the key may have lost its mode on the way. Refusing it now would not take it back from anyone.
@@ -256,8 +289,8 @@ fn wait_for_parting(node: &Arc<Node>, partings: &Receiver<Parting>) -> Parting {
 }
 
 /// Stays away, and silent, until the folder takes a write again.
-fn wait_for_disk(folder: &Path) {
-    let probe = folder.join("probe");
+fn wait_for_disk(heritage: &Heritage) -> Result<(), NodeError> {
+    let probe = heritage.options.state.join("probe");
     let write = || {
         File::create(&probe)
             .and_then(|mut file| file.write_all(&[1; PROBE_BYTES]).and_then(|()| file.sync_all()))
@@ -265,20 +298,8 @@ fn wait_for_disk(folder: &Path) {
     while write().is_err() {
         let _ = fs::remove_file(&probe);
         thread::sleep(PROBE_INTERVAL);
+        heritage.check_folder()?;
     }
     let _ = fs::remove_file(&probe);
-}
-
-/// The socket stays open throughout, so callers wait and are not refused. Returns only if it fails.
-fn start_anew(listener: TcpListener, disk_failed: bool) -> NodeError {
-    let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
-    let mut arguments = env::args_os();
-    let mut command = Command::new(program);
-    command.arg0(arguments.next().unwrap_or_default()).args(arguments).stdin(OwnedFd::from(listener));
-    if disk_failed {
-        command.env(DISK_FAILED, "1")
-    } else {
-        command.env_remove(DISK_FAILED)
-    };
-    NodeError::Host("start anew", command.exec())
+    Ok(())
 }

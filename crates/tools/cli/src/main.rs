@@ -24,12 +24,18 @@ use spanvm_client::{
 use crate::arguments::{Arguments, Cluster, Command, State};
 
 fn main() -> ExitCode {
-    let arguments = command_line::parse(std::env::args_os());
-    let outcome = arguments.and_then(|parsed| parsed.map_or(Ok(0), execute));
-    ExitCode::from(outcome.unwrap_or_else(|error| {
+    ExitCode::from(run().unwrap_or_else(|error| {
         say(format!("{error:#}").replace('\n', " "));
         OWN_ERROR
     }))
+}
+
+fn run() -> Result<u8> {
+    if let Some(heritage) = spanvm_node::Heritage::of_this_process() {
+        spanvm_node::run_later_life(heritage)?;
+        return Ok(0);
+    }
+    command_line::parse(std::env::args_os())?.map_or(Ok(0), execute)
 }
 
 fn execute(Arguments { command, config }: Arguments) -> Result<u8> {

@@ -5,6 +5,7 @@ mod clients;
 mod cluster;
 mod cluster_file;
 mod code;
+mod confinement;
 mod console;
 mod detached;
 mod disks;

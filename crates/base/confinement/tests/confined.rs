@@ -1,0 +1,125 @@
+//! What a confined thread can and cannot do. Confinement binds a thread, so each test gives one up.
+
+#![allow(unsafe_code)]
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::process::Command;
+use std::{ptr, thread};
+
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
+use rustix::thread::{CapabilitySet, capabilities};
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
+use spanvm_confinement::{Allowance, confine};
+
+/// Runs `trial` confined to `ROOT/own` and `ROOT/key`, on a kernel that lacks some calls. It is given ROOT and the gaps.
+fn confined_without(lacking: &[i64], trial: impl FnOnce(&Path, &[String]) + Send) {
+    let folder = tempfile::tempdir().unwrap();
+    let root = folder.path();
+    fs::create_dir(root.join("own")).unwrap();
+    ["key", "secret"].iter().for_each(|name| fs::write(root.join(name), name).unwrap());
+    let (rules, absent) =
+        (lacking.iter().map(|&call| (call, Vec::new())), SeccompAction::Errno(libc::ENOSYS as u32));
+    let old_kernel = SeccompFilter::new(rules.collect(), SeccompAction::Allow, absent, TargetArch::x86_64);
+    let old_kernel = BpfProgram::try_from(old_kernel.unwrap()).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            seccompiler::apply_filter(&old_kernel).unwrap();
+            trial(root, &confine(Allowance { folder: &root.join("own"), key_file: &root.join("key") }).gaps);
+        });
+    });
+    assert_eq!(fs::read_to_string(root.join("secret")).unwrap(), "secret");
+}
+
+fn confined(trial: impl FnOnce(&Path) + Send) {
+    confined_without(&[], |root, gaps| {
+        assert_eq!(gaps, [""; 0], "this test needs a host with Landlock and seccomp");
+        trial(root);
+    });
+}
+
+fn refusal<T>(outcome: io::Result<T>) -> Option<ErrorKind> {
+    outcome.err().map(|error| error.kind())
+}
+
+#[test]
+fn own_folder_threads_and_tcp_still_work() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    confined(|root| {
+        fs::create_dir(root.join("own/inner")).unwrap();
+        fs::write(root.join("own/file"), fs::read(root.join("key")).unwrap()).unwrap();
+        fs::hard_link(root.join("own/file"), root.join("own/inner/file")).unwrap();
+        fs::remove_dir_all(root.join("own/inner")).unwrap();
+        let address = listener.local_addr().unwrap();
+        let _near = thread::spawn(move || TcpStream::connect(address).unwrap()).join().unwrap();
+        listener.accept().unwrap();
+        fs::read("/proc/meminfo").unwrap();
+    });
+}
+
+#[test]
+fn no_other_file_can_be_read_or_changed() {
+    confined(|root| {
+        let (secret, denied) = (root.join("secret"), Some(ErrorKind::PermissionDenied));
+        assert_eq!(refusal(fs::read(&secret)), denied);
+        assert_eq!(refusal(fs::read("/etc/passwd")), denied);
+        assert_eq!(refusal(fs::read_dir(root)), denied);
+        assert_eq!(refusal(fs::remove_file(&secret)), denied);
+        assert_eq!(refusal(fs::write(root.join("key"), "")), denied);
+        assert_eq!(refusal(fs::write(root.join("new"), "")), denied);
+        assert_eq!(refusal(File::options().write(true).open("/proc/self/mem")), denied);
+        assert!(fs::hard_link(&secret, root.join("own/stolen")).is_err());
+        let truncated = rustix::fs::open(root.join("key"), OFlags::RDONLY | OFlags::TRUNC, Mode::empty());
+        assert_eq!(truncated.err(), Some(Errno::NOSYS));
+        assert_eq!(rustix::fs::chmod(&secret, Mode::RWXO), Err(Errno::NOSYS));
+    });
+}
+
+#[test]
+fn no_process_can_be_started_or_signalled_and_no_port_opened() {
+    confined(|_| {
+        let absent = Some(ErrorKind::Unsupported);
+        assert_eq!(refusal(Command::new("/bin/true").status()), absent);
+        assert_eq!(rustix::process::test_kill_process(rustix::process::Pid::INIT), Err(Errno::NOSYS));
+        assert_eq!(refusal(TcpListener::bind("127.0.0.1:0")), absent);
+        assert_eq!(refusal(UdpSocket::bind("127.0.0.1:0")), absent);
+        assert_eq!(refusal(UnixStream::connect("/run/any")), absent);
+    });
+}
+
+#[test]
+fn no_memory_is_writable_and_executable_or_becomes_executable() {
+    confined(|_| {
+        // SAFETY: the kernel chooses the address.
+        let map =
+            |protection| unsafe { mmap_anonymous(ptr::null_mut(), 4096, protection, MapFlags::PRIVATE) };
+        assert_eq!(map(ProtFlags::WRITE | ProtFlags::EXEC), Err(Errno::NOSYS));
+        let data = map(ProtFlags::WRITE).unwrap();
+        // SAFETY: nothing refers to the page.
+        assert_eq!(unsafe { mprotect(data, 4096, MprotectFlags::EXEC) }, Err(Errno::NOSYS));
+    });
+}
+
+#[test]
+fn kernel_without_landlock_is_reported_and_calls_are_still_filtered() {
+    confined_without(&[libc::SYS_landlock_create_ruleset], |root, gaps| {
+        assert!(matches!(gaps, [gap] if gap.contains("lacks Landlock")), "{gaps:?}");
+        fs::read(root.join("secret")).unwrap();
+        assert!(TcpListener::bind("127.0.0.1:0").is_err());
+    });
+}
+
+#[test]
+fn kernel_without_seccomp_is_reported_and_files_and_capabilities_are_still_withheld() {
+    confined_without(&[libc::SYS_seccomp], |root, gaps| {
+        assert!(matches!(gaps, [gap] if gap.contains("no seccomp filter")), "{gaps:?}");
+        assert!(fs::read(root.join("secret")).is_err());
+        let kept = CapabilitySet::DAC_OVERRIDE | CapabilitySet::SYS_RESOURCE;
+        assert!(kept.contains(capabilities(None).unwrap().permitted));
+    });
+}
