@@ -1,6 +1,7 @@
 # The transport
 
 > **Later.** What "Many nodes" foresees came to pass, and lanes are now dialed on demand: see [markers.md](markers.md).
+> Our records have since been measured against those of rustls: see [sealing.md](sealing.md).
 
 Figures come from one 32-core virtual machine (AMD EPYC with VAES) that others kept busy, at load averages of 19 to 45.
 Expect noise. `cargo run --release -p spanvm-transport --example round_trip` repeats the loopback ones.
