@@ -102,6 +102,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | | |
 |---|---|
 | [transport](transport.md) | Three encrypted lanes between each pair of nodes. |
+| [sealing](sealing.md) | Whether rustls or our own code should seal the records. |
 | [message-cost](message-cost.md) | What one message costs. |
 | [markers](markers.md) | Epochs and lanes with hundreds of nodes. |
 | [sharing-a-host](sharing-a-host.md) | Hundreds of nodes on 32 cores. |
@@ -138,9 +139,11 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [way-in](way-in.md) | `exec`, `cp`, detached jobs, and when a guest is lost for good. |
 | [shared-input](shared-input.md) | `--share` with a server that remembers nothing, links among the inputs, and growing the disk. |
 | [node-lives](node-lives.md) | How a node starts, ends and comes back. |
+| [confinement](confinement.md) | Code that cannot be written, and what a node gives up when it starts. |
 | [versions](versions.md) | Which builds may talk to each other, and how a forgotten version is caught. |
 | [launching](launching.md) | The cluster file, Slurm and systemd. |
 | [linux-image](linux-image.md) | Building a stock Debian guest without root. |
+| [own-programs](own-programs.md) | Programs for x86-64, packages' scripts, and a sysroot. |
 | [toy-guest](toy-guest.md) | A small kernel for more vCPUs than cores. |
 
 ## Checking it

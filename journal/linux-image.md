@@ -1,5 +1,7 @@
 # The Linux image
 
+> **Later.** An image with more packages now has their scripts run: see [own-programs.md](own-programs.md).
+
 **The problem.** The guest must be stock Debian, build on a fresh machine without root or emulation, and be cheap to start: every
 run copies the root disk to its replicas before the guest boots.
 

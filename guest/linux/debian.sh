@@ -13,10 +13,13 @@ host_mirror() {
         "Release: $release" 'Component: main' 'Identifier: Packages' | sed -n 1p
 }
 
-# Sets up an apt that knows only the guest's suite and keeps its state in the current folder.
+# prepare_apt NAME…: sets up an apt that knows only the guest's suite and keeps its state in the current folder.
+# It knows x86-64 packages too if a NAME ends in :amd64.
 prepare_apt() {
     local mirror=${DEBIAN_MIRROR:-$(host_mirror)}
     [ -n "$mirror" ] || die "apt names no Debian mirror: set DEBIAN_MIRROR"
+    local architectures='"riscv64";'
+    [[ "$* " != *':amd64 '* ]] || architectures+=' "amd64";'
     mkdir -p lists/partial archives/partial empty
     touch status
     echo "deb [signed-by=$keyring] $mirror $suite main" >sources.list
@@ -24,7 +27,7 @@ prepare_apt() {
 #clear APT::Update::Post-Invoke;
 #clear APT::Update::Post-Invoke-Success;
 #clear APT::Architectures;
-APT { Architecture "riscv64"; Architectures { "riscv64"; }; Default-Release ""; };
+APT { Architecture "riscv64"; Architectures { $architectures }; Default-Release ""; };
 APT { Install-Recommends "false"; Sandbox::User "$(id -un)"; };
 Acquire { Languages "none"; Retries "3"; };
 Debug::NoLocking "true";
@@ -38,7 +41,7 @@ END
 
 download_with_dependencies() {
     say "downloading from Debian $suite: $*"
-    prepare_apt
+    prepare_apt "$@"
     apt-get -c apt.conf -qq --download-only install "$@"
     mv archives/*.deb result/
 }
@@ -50,7 +53,7 @@ packages() {
 
 download_alone() {
     say "downloading from Debian $suite: $*"
-    prepare_apt
+    prepare_apt "$@"
     apt-get -c apt.conf -qq download "$@"
     mv ./*.deb result/
 }

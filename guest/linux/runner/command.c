@@ -95,6 +95,13 @@ int shell_status(int wait_status) {
 }
 
 // Statuses 126 and 127 are the shell's.
+_Noreturn void execute(char **arguments) {
+    execvp(arguments[0], arguments);
+    bool missing = errno == ENOENT;
+    fprintf(stderr, "%s: %s\n", arguments[0], missing ? "command not found" : strerror(errno));
+    _exit(missing ? 127 : 126);
+}
+
 _Noreturn void become_command(char **arguments, int standard[3]) {
     for (int fd = 0; fd < 3; fd++)
         dup2(standard[fd], fd);
@@ -102,10 +109,7 @@ _Noreturn void become_command(char **arguments, int standard[3]) {
     if (isatty(STDIN_FILENO))
         ioctl(STDIN_FILENO, TIOCSCTTY, 0);
     signal(SIGPIPE, SIG_DFL);
-    execvp(arguments[0], arguments);
-    bool missing = errno == ENOENT;
-    fprintf(stderr, "%s: %s\n", arguments[0], missing ? "command not found" : strerror(errno));
-    _exit(missing ? 127 : 126);
+    execute(arguments);
 }
 
 // Gives the pump one end of a new pipe, and returns the command's end.

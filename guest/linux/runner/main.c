@@ -1,5 +1,4 @@
-// Runs one job and powers off. With an argument, it only sets up a guest that has a shell, listens for
-// visits, or serves one.
+// Runs one job and powers off. With arguments, it does one small task instead: see main().
 //
 // The exit status is sent last, so a client that has it has everything. Power goes off only when the client
 // says so, because output that is still in a port would be lost.
@@ -91,6 +90,7 @@ static void run_job(void) {
     start_thread(listen_for_visits, NULL);
     open_ports();
     send_record((struct header){.kind = READY, .mode = VERSION}, "", "");
+    hand_over_foreign_programs();  // The host's answer takes longer than this.
     if (chdir("/job") != 0)
         fail("enter", "/job");
     struct request request = receive_request();
@@ -126,6 +126,12 @@ int main(int count, char **arguments) {
         listen_for_visits(NULL);
     else if (count == 2 && strcmp(arguments[1], "setup") == 0)
         set_up_for_shell();
+    else if (count == 2 && strcmp(arguments[1], "formats") == 0)
+        hand_over_foreign_programs();
+    else if (count == 2 && strcmp(arguments[1], "lock") == 0)
+        return lock_standard_input();
+    else if (count > 3 && strcmp(arguments[1], "enter") == 0)
+        enter_root(arguments[2], arguments + 3);
     else if (getpid() == 1)
         run_job();
     return 1;

@@ -50,6 +50,7 @@ void mount_share(uint64_t number, const char *path);
 // command.c
 pthread_t start_thread(void *(*run)(void *), void *argument);
 void add_argument(struct request *request, struct record *record);
+_Noreturn void execute(char **arguments);
 _Noreturn void become_command(char **arguments, int standard[3]);
 int shell_status(int wait_status);
 void start_command(const struct request *request);
@@ -58,6 +59,11 @@ void stop_command(int signal);
 bool was_command_stopped(void);
 int finish_command(void);
 void finish_output(void);
+
+// foreign.c
+void hand_over_foreign_programs(void);
+int lock_standard_input(void);
+_Noreturn void enter_root(const char *root, char **arguments);
 
 // listen.c
 void *listen_for_visits(void *unused);

@@ -10,24 +10,28 @@ const MOST_LINE_BYTES: usize = 1024;
 /// A panic is followed by a call trace, and little else.
 const TAIL_BYTES: u64 = 256 << 10;
 
-/// Finds the processes that were killed for memory. Their parents may well carry on, and exit with 0.
+/// What guest/linux/overlay/usr/lib/spanvm/emulate-x86-64 logs.
+const EMULATING: &str = "x86-64 programs are emulated from now on";
+
+/// Finds what a job's exit status would hide: a process that was killed for memory, or one that is emulated.
 #[derive(Default)]
-pub(crate) struct KillWatch {
+pub(crate) struct KernelWatch {
     line: Vec<u8>,
 }
 
-impl KillWatch {
-    /// Takes the console's next bytes, and returns a sentence for each kill.
+impl KernelWatch {
+    /// Takes the console's next bytes, and returns a sentence for each finding.
     pub fn handle_output(&mut self, bytes: &[u8]) -> Vec<String> {
-        let mut kills = Vec::new();
+        let mut findings = Vec::new();
         for &byte in bytes {
             if byte == b'\n' {
-                kills.extend(kill_in(&printable(&std::mem::take(&mut self.line))));
+                let line = printable(&std::mem::take(&mut self.line));
+                findings.extend(kill_in(&line).or_else(|| emulation_in(&line)));
             } else if self.line.len() < MOST_LINE_BYTES {
                 self.line.push(byte);
             }
         }
-        kills
+        findings
     }
 }
 
@@ -35,6 +39,11 @@ fn kill_in(line: &str) -> Option<String> {
     let (_, victim) = line.split_once("Out of memory: Killed process ")?;
     let (victim, _) = victim.split_once(" total-vm")?;
     Some(format!("the guest ran out of memory, and killed process {victim}: raise --memory"))
+}
+
+fn emulation_in(line: &str) -> Option<String> {
+    let advice = "the guest emulates x86-64 programs, without AVX, and several times more slowly than it runs riscv64 ones";
+    line.contains(EMULATING).then(|| advice.into())
 }
 
 /// The reason that the kernel gave, if the log ends with a panic.

@@ -25,7 +25,7 @@ use spanvm_job::{Job, Phase, Setup, Stream};
 
 use crate::console::Console;
 use crate::doorbell::Doorbell;
-use crate::kernel_log::KillWatch;
+use crate::kernel_log::KernelWatch;
 use crate::notice::{Notice, Notifier};
 use crate::outlet::Outlet;
 use crate::syncer::Syncer;
@@ -59,7 +59,7 @@ pub(crate) struct Streams {
 pub(crate) struct Sinks {
     streams: Arc<Streams>,
     wanted: Offsets,
-    kills: KillWatch,
+    kernel: KernelWatch,
     queues: [Option<Sender<Piece>>; StreamId::COUNT],
     threads: Vec<JoinHandle<()>>,
 }
@@ -108,8 +108,8 @@ impl Streams {
             is_suspended: AtomicBool::new(false),
             notifier,
         });
-        let (kills, queues, threads) = Default::default();
-        let mut sinks = Sinks { streams: streams.clone(), wanted, kills, queues, threads };
+        let (kernel, queues, threads) = Default::default();
+        let mut sinks = Sinks { streams: streams.clone(), wanted, kernel, queues, threads };
         outlets.into_iter().try_for_each(|(stream, outlet)| sinks.add(stream, outlet))?;
         // The last client may have passed on all that the guest can hold, and acknowledged none of it.
         StreamId::ALL
@@ -339,7 +339,7 @@ impl Sinks {
             let missed = offset.saturating_sub(self.streams.console.logged());
             self.streams.console.log(offset, &bytes)?;
             if self.streams.has_job() {
-                self.kills.handle_output(&bytes).into_iter().for_each(say);
+                self.kernel.handle_output(&bytes).into_iter().for_each(say);
             }
             if missed > 0 {
                 say(format_args!(

@@ -24,6 +24,7 @@ mod network;
 mod old_folder;
 mod privacy;
 mod profile;
+mod programs;
 mod room;
 mod shared;
 mod spared;
