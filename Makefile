@@ -13,7 +13,7 @@ all: programs guests qemu
 programs: packages
 	cargo build --release --locked --workspace
 
-guests: toy linux stock-linux $(GUESTS)/kmers $(GUESTS)/witness $(GUESTS)/ballast $(GUESTS)/pump
+guests: toy linux stock-linux sysroot $(GUESTS)/kmers $(GUESTS)/witness $(GUESTS)/ballast $(GUESTS)/pump
 
 packages:
 	@scripts/install-packages
@@ -30,6 +30,13 @@ linux: packages
 # The image for `spanvm-bench pooled`. Nothing else needs it, so `make` leaves it out.
 pooled: packages
 	guest/linux/build --out $(GUESTS)/pooled bwa gcc libc6-dev make xz-utils
+
+# The image for `make test-tools`. seqtk is there as a package for x86-64.
+tools: packages
+	guest/linux/build --out $(GUESTS)/tools default-jre-headless g++ make python3-numpy seqtk:amd64 zlib1g-dev
+
+sysroot: packages
+	guest/linux/build-sysroot --out $(GUESTS)/sysroot zlib1g-dev
 
 stock-linux: packages
 	guest/linux/build-stock $(GUESTS)/debian
@@ -58,6 +65,11 @@ $(GUESTS)/pump: guest/pump/pump.c | packages
 lint: packages
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
+	scripts/cargo-deny --locked check bans licenses sources
+
+# Apart from the lints, because it fetches RustSec's advisories, and so can fail with no change of ours.
+audit:
+	scripts/cargo-deny --locked check advisories
 
 # Running the fuzzers takes a nightly compiler, but building them does not.
 fuzzers: packages
@@ -69,6 +81,10 @@ test: lint all fuzzers planted
 	target/release/spanvm-verify
 	target/release/spanvm-verify --planted $(QUICK_PLANTS)
 	target/release/spanvm-bench demo
+
+# Apart from the other tests, because installing its image's packages takes minutes.
+test-tools: programs tools
+	cargo test --locked -p spanvm-acceptance --test command -- --ignored programs::
 
 demo: programs linux
 	target/release/spanvm-bench demo
@@ -87,5 +103,5 @@ protocol: packages
 clean:
 	rm -rf build target fuzz/target
 
-.PHONY: all programs guests packages qemu fuzzers toy linux pooled stock-linux planted lint test demo install deb protocol clean
+.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools sysroot stock-linux planted lint audit test test-tools demo install deb protocol clean
 .DELETE_ON_ERROR:
