@@ -32,6 +32,8 @@ trait Wire: Read + Write {}
 
 impl<T: Read + Write> Wire for T {}
 
+type Layer = Box<dyn FnMut(&mut dyn Wire, &[u8], usize)>;
+
 struct Loopback(TcpStream, TcpStream);
 
 impl Write for Loopback {
@@ -123,7 +125,7 @@ fn main() {
     let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     near.set_nodelay(true).unwrap();
     let (mut loopback, mut memory) = (Loopback(near, listener.accept().unwrap().0), VecDeque::new());
-    let layers: &mut [&mut dyn FnMut(&mut dyn Wire, &[u8], usize); 2] = &mut [&mut ours(), &mut theirs()];
+    let mut layers: [Layer; 2] = [Box::new(ours()), Box::new(theirs())];
     for (name, wire) in [("in memory", &mut memory as &mut dyn Wire), ("over loopback", &mut loopback)] {
         for (bytes, count) in [(86, 1), (4118, 1), (record::MAX_CONTENT_BYTES, 3)] {
             let (content, mut times) = (vec![1; bytes], [Vec::new(), Vec::new()]);
