@@ -28,11 +28,12 @@ const REPORTS_PER_RENT: u8 = 8;
 const PAGES_PER_FRAME: usize = 16;
 const RENTS_PER_CACHE_PAGE: usize = 4;
 
-/// What the node last knew of a page: nothing, that it lost it, that it came unasked for, or that it paid.
+/// What the node last knew of a page: nothing, that it lost it, that it lost it to another node while it rented, that it came unasked for, or that it paid.
 const UNKNOWN: u8 = 0;
 const LOST: u8 = 1;
-const WHOLE: u8 = 2;
-const BOUGHT: u8 = 3;
+const CONTESTED: u8 = 2;
+const WHOLE: u8 = 3;
+const BOUGHT: u8 = 4;
 /// A page's rent is in so many low bits, and above them is the window in which it was paid.
 const RENT_BITS: u32 = 4;
 
@@ -90,7 +91,7 @@ impl Grains {
         Self { usage, states, rents, window_fetches, fetches: Fetches::default(), renting }
     }
 
-    /// The cache has given a page up for want of room, or because it was recalled.
+    /// The cache has given a page up for want of room, or for its own lines.
     pub fn on_loss(&self, page: PageNumber) {
         self.set(page, LOST);
     }
@@ -107,9 +108,17 @@ impl Grains {
         }
     }
 
+    /// Another node has taken a page. If that happens while this one rents, it is likely to be taken again, and so costs twice.
+    pub fn on_rivals_recall(&self, page: PageNumber) {
+        self.set(page, if self.renting.is_on() { CONTESTED } else { LOST });
+    }
+
     /// Another node has taken one of a page's lines. The whole page would have gone too, so its rent so far counts for nothing.
     pub fn on_line_recall(&self, page: PageNumber) {
         entry(&self.rents, page).inspect(|rent| rent.store(0, Relaxed));
+        if self.state(page) < CONTESTED {
+            self.on_rivals_recall(page);
+        }
     }
 
     /// A page of this node's own is about to be written in place, which takes a page of undo in every epoch. That is
@@ -134,7 +143,7 @@ impl Grains {
 
     /// Whether a page that is missed has been here before.
     pub fn was_lost(&self, page: PageNumber) -> bool {
-        self.state(page) == LOST
+        matches!(self.state(page), LOST | CONTESTED)
     }
 
     /// Runahead has found that a vCPU will miss some lines.
@@ -167,9 +176,9 @@ impl Grains {
         let paid = rent + if (old ^ window) >> RENT_BITS == 0 { old - window } else { 0 };
         entry.store(if paid >= PRICE { 0 } else { window + paid }, Relaxed);
         if paid >= PRICE {
-            self.set(page, BOUGHT);
+            self.set(page, if self.state(page) == CONTESTED { LOST } else { BOUGHT });
         }
-        paid >= PRICE
+        self.state(page) == BOUGHT
     }
 
     /// Whether a line is at an edge of its page, and the next page on either side has come whole.

@@ -296,9 +296,9 @@ impl Policy {
     }
 
     /// A page has been recalled from this node.
-    pub fn on_recall(&self, page: PageNumber) {
+    pub fn on_recall(&self, page: PageNumber, is_gathered: bool) {
         self.contested.add(page);
-        self.grains.on_loss(page);
+        if is_gathered { self.grains.on_loss(page) } else { self.grains.on_rivals_recall(page) }
     }
 
     /// A line has been recalled from one of this node's vCPUs. Unless they are gathered, that was likely for another node.

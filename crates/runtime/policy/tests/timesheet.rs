@@ -12,7 +12,7 @@ const COLD: PageNumber = PageNumber(2);
 fn stall_and_fight(instructions: u64, endings: &[Ending]) -> (u64, u64) {
     let (mut policy, mut history) = (Policy::default(), History::default());
     let cpu = Cpu { pc: 0, retired: 0, is_user: true, is_interrupt_due: false, are_interrupts_masked: false };
-    policy.on_recall(CONTESTED);
+    policy.on_recall(CONTESTED, false);
     for (now, &ending) in (0..1000).map(|ms| GuestTime(ms * MILLISECOND)).zip(endings.iter().cycle()) {
         policy.on_slice_start(&mut history, cpu, now, None, false);
         policy.on_slice_end(&mut history, now, instructions, ending);

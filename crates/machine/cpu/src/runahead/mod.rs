@@ -246,7 +246,8 @@ fn run_pass(
         // A resumption takes its stack from there.
         mmu.copy_page(hart.get(Register::SP));
         mmu.copy_page(hart.get(Register::SP).wrapping_add(STACK_BYTES as u64 - 1));
-        if core.run(ends_at.min(stop) - retired, attention) != Exit::Limit {
+        let exit = core.run(ends_at.min(stop) - retired, attention);
+        if exit != Exit::Limit {
             return true;
         }
     }

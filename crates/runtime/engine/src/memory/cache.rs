@@ -70,7 +70,7 @@ impl Cache {
 
     pub fn handle_recall(&mut self, node: &LocalNode, page: PageNumber, keep: Option<Access>) {
         node.count(Count::OwnerChanges, self.pages.lookup(page, Access::Write).is_some().into());
-        node.policy.on_recall(page);
+        node.policy.on_recall(page, node.is_gathered());
         let stays_mapped = planted("stale-copy")
             && keep.is_none()
             && !self.pages.has_right(page, Access::Write)

@@ -6,6 +6,9 @@
 //! Most lines are used once, and one that stayed would only have to be recalled. So those that a pass of runahead has
 //! found go home once the vCPU is past them, unless a later pass has come to them too.
 //!
+//! The line that a vCPU has missed stays until it has run, or two that want it would only pass it to and fro. That delays a recall
+//! only while the vCPU waits for nothing but a core, and no longer than the epoch lasts.
+//!
 //! A holder lasts for the view, even if its vCPU moves, since grants and recalls may still be on their way to it.
 
 use std::collections::VecDeque;
@@ -24,6 +27,7 @@ use spanvm_units::{Access, Epoch, LineNumber, NodeId, PAGE_BYTES, VcpuId, line_c
 
 use super::line_batch::{Batch, Record, records};
 use super::line_post::LinePost;
+use super::shard::OWN_MESSAGE;
 use super::{Pending, Wake};
 use crate::LineHandover;
 use crate::node::{LocalNode, Urgency};
@@ -61,6 +65,8 @@ struct State {
     /// The lines that runahead has found, each with its pass, and those that were missed. Some may have gone since.
     found: VecDeque<(LineNumber, u64)>,
     missed: VecDeque<LineNumber>,
+    /// The line that the vCPU has missed, if it has not run since, and whether a recall of that waits.
+    pinned: Option<(LineNumber, bool)>,
     last_request: Duration,
     upgrades: Upgrades,
 }
@@ -98,6 +104,7 @@ impl Lines {
         let holder = self.0[vcpu.index()].get()?;
         let state = &mut *holder.state.lock();
         state.inbox = state.holder.holds_any().then(Vec::new);
+        state.pinned.take_if(|(_, is_recalled)| !*is_recalled);
         state.inbox.as_ref().map(|_| &holder.cache)
     }
 }
@@ -106,6 +113,7 @@ impl LinesCall<'_> {
     /// Takes in what has come while a vCPU ran.
     pub fn end_run(&mut self, vcpu: VcpuId) {
         self.open(self.lines.0[vcpu.index()].get().expect("its cache was lent"), |holder| {
+            holder.unpin();
             for (from, batch) in holder.state.inbox.take().expect("its cache was lent") {
                 if let Err(refused) = holder.take_in(from, &batch) {
                     tracing::error!("refused from node {from}: {refused}");
@@ -185,6 +193,7 @@ impl OpenHolder<'_> {
             });
         }
         drop(out);
+        self.state.pinned = missed.map(|(line, _)| (line, false));
         self.state.last_request = ways.node.host_time();
         ways.node.count(Count::LineRequests, requests);
         self.flush(Urgency::Ordinary);
@@ -204,7 +213,7 @@ impl OpenHolder<'_> {
     }
 
     fn take_in(&mut self, from: NodeId, batch: &[u8]) -> Result<(), Refused> {
-        let (State { holder, outboxes, upgrades, .. }, ways) = (&mut *self.state, &self.ways);
+        let (State { holder, outboxes, upgrades, pinned, .. }, ways) = (&mut *self.state, &self.ways);
         let (node, was_waiting, mut out) = (ways.node, holder.is_waiting(), queue_in(outboxes, ways.node));
         ways.cache.expect(records(batch).flatten().map(|(line, _)| line));
         let outcome = records(batch).try_for_each(|record| match record? {
@@ -212,6 +221,14 @@ impl OpenHolder<'_> {
                 Err(Refused::Misplaced("a line with another home"))
             }
             (line, Record::Grant(access, bytes)) => Ok(holder.handle_grant(line, access, bytes, ways)?),
+            (line, Record::Recall)
+                if *pinned == Some((line, false))
+                    && !holder.is_waiting()
+                    && ways.standing(line).0.is_some() =>
+            {
+                *pinned = Some((line, true));
+                Ok(())
+            }
             (line, Record::Recall) => {
                 node.count(Count::LineRecalls, 1);
                 node.policy.on_line_recall(line, node.is_gathered());
@@ -234,7 +251,16 @@ impl OpenHolder<'_> {
         outcome
     }
 
+    fn unpin(&mut self) {
+        if let Some((line, true)) = self.state.pinned.take() {
+            let mut recall = Batch::default();
+            recall.push(line, Record::Recall);
+            self.take_in(self.ways.node.view.home_of(line.page()), recall.bytes()).expect(OWN_MESSAGE);
+        }
+    }
+
     fn end_epoch(&mut self) -> usize {
+        self.unpin();
         let (State { holder, outboxes, found, last_request, .. }, ways) = (&mut *self.state, &self.ways);
         let (node, mut written) = (ways.node, 0);
         if holder.holds_any() && (node.is_move_due() || node.host_time() >= *last_request + LONGEST_IDLE) {
