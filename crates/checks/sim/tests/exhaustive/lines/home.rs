@@ -3,7 +3,7 @@
 use spanvm_coherence::{
     BY_LINES, Directory, HolderId, HomeAction, LineAction, LineDirectory, Need, Violation,
 };
-use spanvm_units::{Access, NodeId, VcpuId};
+use spanvm_units::{Access, NodeId};
 
 use super::{Keep, LINES, Latest, Message, PAGE, Sent, index_of, number_of};
 use crate::printed::Printed;
@@ -15,7 +15,7 @@ pub(super) struct Home {
     lines: Printed<LineDirectory>,
     pub frame: [Latest; LINES],
     /// Requests to write for which the epoch has no room.
-    awaiting_cut: Vec<(usize, usize)>,
+    awaiting_cut: Vec<(usize, HolderId)>,
 }
 
 /// The directories during a step, with what they have asked for.
@@ -36,15 +36,15 @@ impl Home {
         !self.awaiting_cut.is_empty()
     }
 
-    /// What it believes that a node holds: of the page, and of each line.
-    pub fn belief(&self, node: usize) -> (Keep, [Keep; LINES]) {
-        let of_line = |line| self.lines.0.access_of(number_of(line), holder(node));
-        (self.pages.0.access_of(PAGE, id(node)), std::array::from_fn(of_line))
+    /// What it believes that a vCPU holds: of the page, for the node with its number, and of each line.
+    pub fn belief(&self, holder: HolderId) -> (Keep, [Keep; LINES]) {
+        let of_line = |line| self.lines.0.access_of(number_of(line), holder);
+        (self.pages.0.access_of(PAGE, id(holder.1.index())), std::array::from_fn(of_line))
     }
 
     pub fn handle_message(
         &mut self,
-        from: usize,
+        from: HolderId,
         message: Message,
         has_room: bool,
         sent: &mut Sent,
@@ -67,16 +67,14 @@ impl Home {
         self.change(sent, |Open { pages, lines, page_actions, line_actions }| match message {
             Message::Request(line, need) => lines.handle_request(
                 number_of(line),
-                holder(from),
+                from,
                 if has_room { need } else { Need::Read },
                 pages,
                 line_actions,
             ),
-            Message::Release(line, _) => {
-                lines.handle_release(number_of(line), holder(from), line_actions).map(drop)
-            }
-            Message::PageRequest(access) => pages.handle_request(PAGE, id(from), access, page_actions),
-            Message::PageRelease(keep, _) => pages.handle_release(PAGE, id(from), keep, page_actions),
+            Message::Release(line, _) => lines.handle_release(number_of(line), from, line_actions).map(drop),
+            Message::PageRequest(access) => pages.handle_request(PAGE, from.0, access, page_actions),
+            Message::PageRelease(keep, _) => pages.handle_release(PAGE, from.0, keep, page_actions),
             _ => Ok(()),
         })
     }
@@ -85,7 +83,7 @@ impl Home {
         let waiting = std::mem::take(&mut self.awaiting_cut);
         self.change(sent, |Open { pages, lines, line_actions, .. }| {
             waiting.into_iter().try_for_each(|(line, from)| {
-                lines.handle_request(number_of(line), holder(from), Need::Write, pages, line_actions)
+                lines.handle_request(number_of(line), from, Need::Write, pages, line_actions)
             })
         })
     }
@@ -131,9 +129,9 @@ impl Open {
             for action in line_actions.drain(..) {
                 match action {
                     LineAction::Grant { line, to, access } => sent
-                        .push((to.0.index(), Message::Grant(index_of(line), access, frame[index_of(line)]))),
+                        .push((to.1.index(), Message::Grant(index_of(line), access, frame[index_of(line)]))),
                     LineAction::Recall { line, from } => {
-                        sent.push((from.0.index(), Message::Recall(index_of(line))))
+                        sent.push((from.1.index(), Message::Recall(index_of(line))))
                     }
                     LineAction::RequestPage(_, need) => {
                         pages.handle_request(PAGE, BY_LINES, pages.access_for(PAGE, need), page_actions)?
@@ -148,10 +146,6 @@ impl Open {
     }
 }
 
-fn holder(node: usize) -> HolderId {
-    HolderId(id(node), VcpuId(0))
-}
-
-fn id(node: usize) -> NodeId {
+pub(super) fn id(node: usize) -> NodeId {
     NodeId(node as u32)
 }

@@ -5,10 +5,12 @@
 //! which anything may happen, except that batches of lines wait for it. It may ask for more lines while it waits, as it
 //! does after an interrupt. A node may also hold the page whole, which it gives up at once when asked: the search of the
 //! [directory](crate::directory) has the rest of that. Messages about lines travel in batches, so they keep no order with
-//! those about the page. The home may find its epoch full at any request.
+//! those about the page. The home may find its epoch full at any request. Two vCPUs of one node keep no order with each other.
 
 mod home;
 mod node;
+
+use std::collections::BTreeSet;
 
 use spanvm_coherence::Need;
 use spanvm_units::{Access, LINE_BYTES, LineNumber, PageNumber};
@@ -76,9 +78,11 @@ enum Event {
     EvictPage,
 }
 
-/// What one node's vCPU may ask for.
+/// What one vCPU may ask for.
 #[derive(Clone, Copy, Debug)]
 struct Role {
+    /// The earlier vCPU whose node it runs on, unless it has its own. The first one's is the home.
+    joins: Option<usize>,
     lines: &'static [usize],
     needs: &'static [Need],
     page: &'static [Access],
@@ -94,9 +98,19 @@ enum Bug {
     Overtaking,
 }
 
+/// Who has been seen to hold something while a vCPU holds a line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Company {
+    LinesOnSameNode,
+    PageOnSameNode,
+    PageAtHome,
+    PageAbroad,
+}
+
 struct Protocol {
     roles: Vec<Role>,
     bug: Option<Bug>,
+    seen: BTreeSet<Company>,
 }
 
 impl Model for Protocol {
@@ -142,7 +156,7 @@ impl Model for Protocol {
             Step::Deliver { position, has_room } => match state.in_flight.remove(position) {
                 (_, Message::WriteBack(..)) if self.bug == Some(Bug::DroppedWriteBack) => {}
                 (Link { node, is_for_home: true, .. }, message) => {
-                    state.home.handle_message(node, message, has_room, &mut sent)?
+                    state.home.handle_message(state.nodes[node].id, message, has_room, &mut sent)?
                 }
                 (Link { node, .. }, message) => state.nodes[node].handle_message(message, &mut sent)?,
             },
@@ -159,6 +173,11 @@ impl Model for Protocol {
             let rights: Vec<Access> = state.nodes.iter().flat_map(|node| node.rights_to(line)).collect();
             require(rights.len() < 2 || !rights.contains(&Access::Write), "a writer has company")?;
         }
+        // The engine reads a grant's bytes at some time before the grant arrives.
+        let is_stale =
+            |&(_, message): &_| matches!(message, Message::Grant(line, ..) if !state.home.frame[line]);
+        require(!state.in_flight.iter().any(is_stale), "a line changes under its grant")?;
+        self.seen.extend(state.company());
         let finishes = |step: &Step| match step {
             Step::At(_, event) => matches!(event, Event::Use),
             Step::Deliver { .. } | Step::CutAtHome => true,
@@ -175,6 +194,18 @@ impl Model for Protocol {
 }
 
 impl State {
+    fn company(&self) -> impl Iterator<Item = Company> {
+        let holders = self.nodes.iter().filter(|holder| holder.holds_line());
+        let pairs = holders.flat_map(|holder| self.nodes.iter().map(move |other| (holder.id, other)));
+        pairs.filter_map(|(holder, other)| match other.id.0 == holder.0 {
+            true if other.holds_page() => Some(Company::PageOnSameNode),
+            true if other.holds_line() && other.id != holder => Some(Company::LinesOnSameNode),
+            false if other.holds_page() && other.id.0 == home::id(0) => Some(Company::PageAtHome),
+            false if other.holds_page() => Some(Company::PageAbroad),
+            _ => None,
+        })
+    }
+
     /// A node has written a line, so every other copy of it is old.
     fn outdate(&mut self, line: usize, writer: usize) {
         self.home.frame[line] = false;
@@ -214,24 +245,31 @@ fn index_of(line: LineNumber) -> usize {
     line.offset() / LINE_BYTES
 }
 
-const ONE_LINE: Role =
-    Role { lines: &[0], needs: &[Need::Read, Need::Write], page: &[], ways: 1, has_epochs: false };
+const ONE_LINE: Role = Role {
+    joins: None,
+    lines: &[0],
+    needs: &[Need::Read, Need::Write],
+    page: &[],
+    ways: 1,
+    has_epochs: false,
+};
 const WRITER: Role = Role { needs: &[Need::Write], ..ONE_LINE };
 const WITH_EPOCHS: Role =
     Role { needs: &[Need::Read, Need::ReadOrWrite, Need::Write], has_epochs: true, ..ONE_LINE };
 const WHOLE_PAGE: &[Access] = &[Access::Read, Access::Write];
 const ONLY_PAGE: Role = Role { lines: &[], page: WHOLE_PAGE, ways: 0, ..ONE_LINE };
 
-fn explore(roles: &[Role], bug: Option<Bug>) -> Result<usize, Flaw> {
-    let nodes = roles.iter().enumerate().map(|(number, role)| Node::new(number, role.ways)).collect();
-    search(
-        &mut Protocol { roles: roles.into(), bug },
-        State { home: Home::new(), nodes, in_flight: Vec::new() },
-    )
+fn explore(roles: &[Role], bug: Option<Bug>) -> Result<(usize, BTreeSet<Company>), Flaw> {
+    let nodes = roles.iter().enumerate().map(|(number, role)| Node::new(number, role)).collect();
+    let mut protocol = Protocol { roles: roles.into(), bug, seen: BTreeSet::new() };
+    let states = search(&mut protocol, State { home: Home::new(), nodes, in_flight: Vec::new() })?;
+    Ok((states, protocol.seen))
 }
 
-fn assert_sound(what: &str, roles: &[Role]) {
-    println!("lines, {what}: {} states", explore(roles, None).unwrap());
+fn assert_sound(what: &str, roles: &[Role]) -> BTreeSet<Company> {
+    let (states, seen) = explore(roles, None).unwrap();
+    println!("lines, {what}: {states} states, with {seen:?}");
+    seen
 }
 
 #[test]
@@ -242,13 +280,29 @@ fn three_nodes_have_one_writer_of_a_line_and_the_latest_value_and_never_deadlock
 #[test]
 fn cuts_moves_and_full_epochs_lose_no_write_and_strand_nobody() {
     assert_sound("with epochs", &[WITH_EPOCHS, WITH_EPOCHS]);
-    assert_sound("with epochs, beside a page", &[WITH_EPOCHS, WRITER, ONLY_PAGE]);
+    let seen = assert_sound("with epochs, beside a page", &[WITH_EPOCHS, WRITER, ONLY_PAGE]);
+    assert!(seen.contains(&Company::PageAbroad));
 }
 
 #[test]
 fn a_page_is_held_whole_beside_its_lines_only_to_be_read() {
-    assert_sound("with both grains on one node", &[Role { page: WHOLE_PAGE, ..WITH_EPOCHS }, ONE_LINE]);
+    let seen =
+        assert_sound("with both grains on one node", &[Role { page: WHOLE_PAGE, ..WITH_EPOCHS }, ONE_LINE]);
+    assert!(seen.contains(&Company::PageAtHome) && seen.contains(&Company::PageOnSameNode));
     assert_sound("two, beside a page", &[Role { lines: &[0, 1], ways: 2, ..WRITER }, WRITER, ONLY_PAGE]);
+}
+
+#[test]
+fn vcpus_of_one_node_are_holders_of_their_own() {
+    let neighbour = Role { joins: Some(0), ..ONE_LINE };
+    let seen =
+        assert_sound("on one node, with its page", &[Role { page: WHOLE_PAGE, ..WITH_EPOCHS }, neighbour]);
+    assert!(seen.contains(&Company::LinesOnSameNode) && seen.contains(&Company::PageOnSameNode));
+    let seen = assert_sound(
+        "on one node, beside a page",
+        &[ONLY_PAGE, ONE_LINE, Role { joins: Some(1), ..ONE_LINE }],
+    );
+    assert!(seen.contains(&Company::LinesOnSameNode) && seen.contains(&Company::PageAtHome));
 }
 
 #[test]

@@ -1,17 +1,18 @@
-//! A node with one vCPU: its [`LineHolder`], a cache of one set, and perhaps the whole page.
+//! A vCPU: its [`LineHolder`], a cache of one set, and perhaps the whole page, if it is the first on its node.
 
 use std::cell::RefCell;
 
-use spanvm_coherence::{LineHolder, LineHolderAction, Ways};
-use spanvm_units::{Access, LineNumber};
+use spanvm_coherence::{HolderId, LineHolder, LineHolderAction, Ways};
+use spanvm_units::{Access, LineNumber, VcpuId};
 
-use super::home::Home;
+use super::home::{self, Home};
 use super::{Event, Keep, LINES, Latest, Message, Role, Sent, index_of, number_of};
 use crate::search::{Flaw, require};
 
 #[derive(Clone, Hash)]
 pub(super) struct Node {
     number: usize,
+    pub id: HolderId,
     holder: LineHolder,
     set: Set,
     /// The line that the vCPU has found, and has yet to use.
@@ -40,9 +41,11 @@ struct Cache(RefCell<Set>);
 type Out<'a> = &'a mut dyn FnMut(LineHolderAction<Latest>);
 
 impl Node {
-    pub fn new(number: usize, ways: usize) -> Self {
+    pub fn new(number: usize, &Role { ways, joins, page, .. }: &Role) -> Self {
+        assert!(joins.is_none() || page.is_empty(), "a node's first vCPU stands for its whole pages");
+        let id = HolderId(home::id(joins.unwrap_or(number)), VcpuId(number as u16));
         let (holder, found, page, awaits_page) = Default::default();
-        Self { number, holder, set: Set { ways, by_line: [None; LINES] }, found, page, awaits_page }
+        Self { number, id, holder, set: Set { ways, by_line: [None; LINES] }, found, page, awaits_page }
     }
 
     pub fn events(&self, role: &Role) -> Vec<Event> {
@@ -139,6 +142,14 @@ impl Node {
         self.set.access(line).max(in_use).into_iter().chain(self.page.map(|(access, _)| access))
     }
 
+    pub fn holds_line(&self) -> bool {
+        self.holder.holds_any()
+    }
+
+    pub fn holds_page(&self) -> bool {
+        self.page.is_some()
+    }
+
     /// Whether a cut would send a line home.
     pub fn has_written(&self, line: usize) -> bool {
         self.set.by_line[line].is_some_and(|way| way.is_written)
@@ -160,7 +171,7 @@ impl Node {
         )?;
         require(self.set.by_line.iter().flatten().all(|way| way.access.is_some()), "a way is never freed")?;
         let held = (self.page.map(|(access, _)| access), std::array::from_fn(|line| self.set.access(line)));
-        require(home.belief(self.number) == held, "the home is mistaken")
+        require(home.belief(self.id) == held, "the home is mistaken")
     }
 
     fn evict(&mut self, line: usize, sent: &mut Sent) {
