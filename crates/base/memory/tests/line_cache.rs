@@ -23,6 +23,19 @@ fn a_line_is_found_only_with_the_rights_that_it_has() {
 }
 
 #[test]
+fn a_line_stays_readable_through_an_upgrade_and_keeps_its_bytes() {
+    let (cache, line) = (LineCache::new(100).unwrap(), LineNumber(5));
+    cache.reserve(line).unwrap();
+    cache.grant(line, Read, &[7; 64]);
+    cache.reserve(line).unwrap();
+    assert_eq!((cache.peek(line), cache.is_used(line)), (Some(([7; 64], Read)), Some(false)));
+    assert_eq!([Read, Write].map(|access| cache.hit(line, access).is_some()), [true, false]);
+    cache.grant(line, Write, &[9; 64]);
+    assert_eq!((cache.peek(line), cache.is_used(line)), (Some(([7; 64], Write)), Some(true)));
+    assert_eq!(cache.revoke(line), None);
+}
+
+#[test]
 fn a_written_line_is_cleaned_once_for_each_time_that_it_is_written() {
     let (cache, line) = (LineCache::new(100).unwrap(), LineNumber(5));
     cache.reserve(line).unwrap();

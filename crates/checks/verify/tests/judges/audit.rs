@@ -1,4 +1,4 @@
-//! A line is `time view epoch page right checksum`, with `page.line` for a cache line.
+//! A line is `time view epoch page right checksum`, with `page.line.vcpu` for a cache line.
 
 use super::*;
 
@@ -44,6 +44,17 @@ fn a_writer_of_a_cache_line_or_its_page_beside_anyone_is_caught() {
             assert!(ours == theirs || !is_sound(&[&first, &second, ALIVE], &[ALIVE]));
         }
     }
+}
+
+#[test]
+fn vcpus_of_one_node_hold_cache_lines_each_for_itself() {
+    let on_one_node = |lines: &[&str]| is_sound(&[lines, &[ALIVE]].concat(), &[ALIVE]);
+    assert!(on_one_node(&["1 1 1 5.7.0 write a", "2 1 1 5.7.0 none b", "3 1 1 5.7.1 write b"]));
+    assert!(on_one_node(&["1 1 1 5.7.0 read a", "2 1 1 5.7.1 read a", "3 1 1 5 read c"]));
+    assert!(!on_one_node(&["1 1 1 5.7.0 write a", "2 1 1 5.7.1 read a"]));
+    assert!(!on_one_node(&["1 1 1 5.7.0 write a", "2 1 1 5.7.0 none b", "3 1 1 5.7.1 read a"]));
+    let one_stays = ["1 1 1 5.7.0 read a", "2 1 1 5.7.1 read a", "3 1 1 5.7.0 none a", ALIVE];
+    assert!(!is_sound(&one_stays, &["4 1 1 5.7.2 write a", ALIVE]));
 }
 
 #[test]

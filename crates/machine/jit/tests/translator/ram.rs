@@ -162,19 +162,16 @@ impl Ram {
 
     pub fn take_line(&mut self, line: LineNumber, keep: Option<Access>) {
         let (bytes, held) = self.cache().peek(line).expect("the line is held");
+        let way = self.cache().hit(line, Access::Read).expect("the line is held");
         if let Some(written) = self.cache().revoke(line) {
             assert_eq!(held, Access::Write, "line {line} was written");
             self.page(line.page()).frame.write(line.offset(), &written);
         }
-        // A way that is given up is spoiled first, so that a hart which still used it would be found out.
-        self.cache().reserve(line).unwrap();
-        self.cache().grant(
-            line,
-            keep.unwrap_or(Access::Read).min(held),
-            &keep.map_or([0xa5; LINE_BYTES], |_| bytes),
-        );
-        if keep.is_none() {
-            self.cache().revoke(line);
+        // The way is spoiled, so that a hart which still used it would be found out.
+        way.write(&[0xa5; LINE_BYTES]);
+        if let Some(keep) = keep {
+            self.cache().reserve(line).unwrap();
+            self.cache().grant(line, keep.min(held), &bytes);
         }
     }
 
