@@ -143,6 +143,15 @@ impl HomeStore {
         blank.map(|frame| self.pool.free(frame)).is_some()
     }
 
+    /// A peer says that it has written something in an epoch, which must not have committed.
+    pub fn check_open(&self, epoch: Epoch) -> Result<(), Violation> {
+        if self.protect && self.store.is_committed(epoch) {
+            Err(Violation::ImpossibleEpoch(epoch))
+        } else {
+            Ok(())
+        }
+    }
+
     /// Takes back a page that was written elsewhere in an open epoch. Its undo is only what has changed.
     pub fn take_back(&mut self, page: PageNumber, epoch: Epoch, content: &PageBytes) {
         match self.protect {

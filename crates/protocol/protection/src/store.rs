@@ -81,6 +81,10 @@ impl Store {
         self.undo[age].overwrite_line(page, frame, line.offset(), content, &self.pool);
     }
 
+    pub fn is_committed(&self, epoch: Epoch) -> bool {
+        epoch < self.oldest
+    }
+
     pub fn undo_bytes(&self, epoch: Epoch) -> usize {
         self.undo[self.age(epoch)].bytes()
     }

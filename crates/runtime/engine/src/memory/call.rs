@@ -287,7 +287,7 @@ impl Call<'_> {
             if self.node.home_of_line(line) != Some(self.node.id) || !record.is_for_home() {
                 return Err(Refused::Misplaced("a line with another home"));
             }
-            Ok(self.at(line.page(), |shard| shard.handle_line(from, sent_in, line, record))?)
+            self.at(line.page(), |shard| shard.handle_line(from, sent_in, line, record))
         })
     }
 

@@ -19,6 +19,9 @@ use super::line_batch::{Batch, Record, ZEROS};
 use crate::node::{LocalNode, Urgency};
 use crate::wire::Message;
 
+/// However much a peer asks for, a batch must fit in a frame of the transport.
+const MOST_ANSWERS_PER_BATCH: usize = 8192;
+
 pub(super) struct LinePost {
     /// One for each vCPU of the guest.
     outboxes: Box<[Mutex<Outbox>]>,
@@ -78,7 +81,8 @@ impl LinePost {
     /// Sends the answers that are queued for a vCPU. They are for two nodes if it has just moved.
     pub fn flush(&self, node: &LocalNode, vcpu: VcpuId, pending: &mut Pending) {
         let Outbox { answers, batch } = &mut *self.outboxes[vcpu.index()].lock();
-        for answers in answers.chunk_by(|a, b| a.0 == b.0) {
+        for answers in answers.chunk_by(|a, b| a.0 == b.0).flat_map(|all| all.chunks(MOST_ANSWERS_PER_BATCH))
+        {
             for &(_, line, answer) in answers {
                 match answer {
                     Answer::Grant(access, frame) => {

@@ -16,6 +16,8 @@ mod line_batch;
 mod line_post;
 mod lines;
 mod shard;
+#[cfg(test)]
+mod tests;
 mod undo_budget;
 
 use std::sync::Arc;

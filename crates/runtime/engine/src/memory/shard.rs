@@ -7,7 +7,7 @@
 //! grants itself a write, and when another node returns a page; that message says which epoch wrote it.
 
 use spanvm_coherence::{
-    BY_LINES, HolderAction, HolderId, HomeAction, LineAction, Place, Reason, TlbId, Violation, Waiter,
+    BY_LINES, HolderAction, HolderId, HomeAction, LineAction, Place, Reason, TlbId, Waiter,
 };
 use spanvm_memory::{Compressor, Frame};
 use spanvm_planted::strikes;
@@ -190,12 +190,17 @@ impl OpenShard<'_> {
             Coherence::Request(request) => self.home.handle_request(node, undo, page, from, request)?,
             Coherence::Recall(keep) => self.cache.handle_recall(node, page, keep),
             Coherence::Release(keep, content) => {
+                if !matches!(content, Content::Unchanged) {
+                    self.home.store().check_open(sent_in)?;
+                }
                 self.home.handle_release(page, from, keep)?;
                 self.home.take_back(undo, page, sent_in, content);
             }
             Coherence::WriteBack { content, is_dormant } => {
                 self.home.check_write_back(page, from, sent_in == node.epoch)?;
-                self.home.take_back(undo, page, Epoch(sent_in.0 - 1), content);
+                let written_in = Epoch(sent_in.0 - 1);
+                self.home.store().check_open(written_in)?;
+                self.home.take_back(undo, page, written_in, content);
                 if !is_dormant {
                     self.home.reserve_undo(node, undo, page, Claim::Overdraft);
                 }
@@ -215,16 +220,20 @@ impl OpenShard<'_> {
         sent_in: Epoch,
         line: LineNumber,
         record: Record,
-    ) -> Result<(), Violation> {
+    ) -> Result<(), Refused> {
+        let is_written = matches!(record, Record::Release(Some(_)) | Record::WriteBack(_));
+        if is_written {
+            self.home.store().check_open(sent_in)?;
+        }
         let outcome = self.home.handle_line(self.node, &self.common.undo, from, sent_in, line, record);
         if let [only] = self.home.line_actions[..] {
             self.home.line_actions.clear();
             self.act_for_lines(only);
         }
-        if self.home.has_actions() || matches!(record, Record::Release(Some(_)) | Record::WriteBack(_)) {
+        if self.home.has_actions() || is_written {
             self.settle();
         }
-        outcome
+        Ok(outcome?)
     }
 
     /// Changes a page's queue of delegations, and runs them. The home holds the page for that as any node would.

@@ -1,0 +1,156 @@
+//! A home, and a peer that sends it what no sound node would.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use spanvm_board::boot::Segment;
+use spanvm_board::{Config, DiskRequest};
+use spanvm_coherence::Need;
+use spanvm_membership::{Member, Shape, View, first_view};
+use spanvm_memory::Pool;
+use spanvm_sync::Mutex;
+use spanvm_units::{
+    Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, RAM_BASE, VcpuId, ViewId,
+};
+
+use super::line_batch::{Batch, Record, records};
+use crate::wire::{Claim, Coherence, Content, Envelope, Message, Refused, Request, Stamp};
+use crate::{BootSpec, Engine, Handover, Host, Switches, Translation};
+
+const HOME: NodeId = NodeId(1);
+const PEER: NodeId = NodeId(2);
+const RUNNING: Epoch = Epoch(1);
+const COMMITTED: Epoch = Epoch(0);
+const BUDGET_PAGES: u32 = 16_384;
+const SHAPE: Shape = Shape {
+    vcpus: 3,
+    ram_pages: 4096,
+    slab_pages: 64,
+    protect: true,
+    interpret: true,
+    disk_pages: 0,
+    allows_hub: false,
+};
+
+/// A host that only keeps what is sent.
+#[derive(Default)]
+struct Sent(Mutex<Vec<Vec<u8>>>);
+
+struct Home {
+    engine: Engine,
+    view: Arc<View>,
+    sent: Arc<Sent>,
+}
+
+impl Home {
+    /// None of its bytes is zero.
+    fn boot() -> Self {
+        let address = |id| SocketAddr::from(([127, 0, 0, 1], id as u16));
+        let member =
+            |id| Member { id: NodeId(id), address: address(id), pid: id, budget_pages: BUDGET_PAGES };
+        let view = Arc::new(first_view(SHAPE, (1..=3).map(member).collect()).unwrap());
+        let ram = Segment { address: RAM_BASE, bytes: vec![1; SHAPE.ram_pages as usize * PAGE_BYTES] };
+        let board =
+            Config { vcpus: SHAPE.vcpus.into(), ram_bytes: ram.bytes.len() as u64, ..Config::default() };
+        let spec = BootSpec { view: view.clone(), board, entry: RAM_BASE, device_tree: 0 };
+        let (sent, pool) = (Arc::<Sent>::default(), Pool::new(BUDGET_PAGES as usize, None).unwrap());
+        Self { engine: Engine::boot(HOME, sent.clone(), pool, &spec, &[ram]), view, sent }
+    }
+
+    fn pages(&self) -> impl Iterator<Item = PageNumber> {
+        (0..SHAPE.ram_pages).map(PageNumber).filter(|&page| self.view.home_of(page) == HOME)
+    }
+
+    fn hear(&self, epoch: Epoch, message: Message) -> Result<(), Refused> {
+        let stamp = Stamp { view: self.view.id, epoch, time: GuestTime(0) };
+        self.engine.handle_message(PEER, &postcard::to_stdvec(&Envelope::Guest(stamp, message)).unwrap())
+    }
+
+    fn hear_of_line(&self, epoch: Epoch, record: Record) -> Result<(), Refused> {
+        let mut batch = Batch::default();
+        batch.push(self.pages().next().unwrap().line_at(0), record);
+        self.hear(epoch, Message::LinesForHome(VcpuId(1), batch.bytes()))
+    }
+}
+
+#[test]
+fn any_number_of_requests_for_lines_is_answered_in_batches_that_fit_a_frame() {
+    let (home, mut batch) = (Home::boot(), Batch::default());
+    let lines = Vec::from_iter(home.pages().flat_map(PageNumber::lines));
+    lines.iter().for_each(|&line| batch.push(line, Record::Request(Need::Read)));
+    home.hear(RUNNING, Message::LinesForHome(VcpuId(1), batch.bytes())).unwrap();
+    let mut granted = Vec::new();
+    for bytes in home.sent.0.lock().iter() {
+        assert!(bytes.len() < 1 << 20, "a message has {} bytes", bytes.len());
+        if let Envelope::Guest(_, Message::LinesForHolder(_, batch)) = Envelope::decode(bytes).unwrap() {
+            granted.extend(records(batch).map(|record| record.unwrap().0));
+        }
+    }
+    assert!(granted == lines);
+}
+
+#[test]
+fn a_line_that_was_written_in_a_committed_epoch_is_refused() {
+    let home = Home::boot();
+    home.hear_of_line(RUNNING, Record::Request(Need::Write)).unwrap();
+    for record in [Record::WriteBack(&[2; _]), Record::Release(Some(&[2; _]))] {
+        assert!(home.hear_of_line(COMMITTED, record).is_err());
+    }
+    home.hear_of_line(RUNNING, Record::Release(Some(&[2; _]))).unwrap();
+}
+
+#[test]
+fn a_page_that_was_written_in_a_committed_epoch_is_refused() {
+    let home = Home::boot();
+    let page = home.pages().next().unwrap();
+    let hear = |epoch, message| home.hear(epoch, Message::Coherence(page, message));
+    hear(RUNNING, Coherence::Request(Request { access: Access::Write, claim: Claim::Ordinary })).unwrap();
+    assert!(hear(COMMITTED, Coherence::Release(None, Content::Zero)).is_err());
+    assert!(hear(RUNNING, Coherence::WriteBack { content: Content::Zero, is_dormant: false }).is_err());
+    hear(RUNNING, Coherence::Release(None, Content::Zero)).unwrap();
+}
+
+impl Host for Sent {
+    fn send(&self, _: NodeId, _: Lane, message: &[u8]) {
+        self.0.lock().push(message.into());
+    }
+
+    fn now(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn has_lane_room(&self, _: NodeId, _: Lane) -> bool {
+        true
+    }
+
+    fn most_meshed(&self) -> usize {
+        usize::MAX
+    }
+
+    fn switches(&self) -> Switches {
+        Switches::default()
+    }
+
+    fn cores(&self) -> usize {
+        1
+    }
+
+    fn translation(&self) -> Option<Translation> {
+        None
+    }
+
+    fn are_disks_whole(&self, _: ViewId) -> bool {
+        true
+    }
+
+    fn enter_view(&self, _: &View) {}
+    fn connect(&self, _: &Member) {}
+    fn disconnect(&self, _: NodeId) {}
+    fn expect_vcpus(&self, _: usize) {}
+    fn wake_worker(&self) {}
+    fn wake_clients(&self) {}
+    fn record_handover(&self, _: Handover) {}
+    fn submit_to_disks(&self, _: ViewId, _: &DiskRequest) {}
+    fn handle_disk_message(&self, _: NodeId, _: &[u8]) {}
+}
