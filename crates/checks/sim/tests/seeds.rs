@@ -118,12 +118,24 @@ fn all_of_that_holds_where_markers_are_counted_by_census() {
 
 #[test]
 fn all_of_that_holds_where_copies_are_compressed_and_evicted() {
-    let mut coverage = Coverage::default();
+    with_few_frames(LineUse::Never);
+}
+
+#[test]
+fn all_of_that_holds_where_a_cache_that_thrashes_turns_to_lines() {
+    assert!(with_few_frames(LineUse::default()).line_handovers > 2000);
+}
+
+fn with_few_frames(lines: LineUse) -> Coverage {
+    let (mut coverage, mut switches) = (Coverage::default(), Switches::default());
+    switches.lines = lines;
     for (work, cores) in
         [(Work::Sweeping, Cores::Unequal), (Work::Mixed, Cores::Many), (Work::Contended, Cores::One)]
     {
         for (seed, faults) in (0..60).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
-            coverage += run_one(seed, Setup { faults, work, cores, frames: Frames::Few });
+            let report = run_with(seed, Setup { faults, work, cores, frames: Frames::Few }, switches);
+            assert!(report.violation.is_none(), "{lines:?}, {work:?}, {cores:?}, {faults:?}\n{report}");
+            coverage += report.coverage;
         }
     }
     assert!(
@@ -131,6 +143,7 @@ fn all_of_that_holds_where_copies_are_compressed_and_evicted() {
         "{coverage:?}"
     );
     assert!(coverage.views > 100 && coverage.rebuilds > 10, "{coverage:?}");
+    coverage
 }
 
 /// Runs seeds with lines in use, with and without faults.
