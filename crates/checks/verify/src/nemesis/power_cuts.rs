@@ -26,7 +26,10 @@ pub(super) fn interrupt_resume(nemesis: &mut Nemesis, stage: Stage) -> Result<()
     nemesis.cluster.network.cut(|_, _| true);
     let view = |cluster: &Cluster| fs::read(cluster.path(CLIENT_FOLDER).join("view.json")).ok();
     let seals = |cluster: &Cluster| count_files(cluster, "seal.json");
-    // A node begins an audit log as it enters its first view.
+    // Members that are cut off until they die miss pages and gain none, which a judge would take for a faulty audit log.
+    let has_members =
+        |cluster: &Cluster| cluster.unrecorded_status().is_ok_and(|status| !status.nodes.is_empty());
+    // A node begins an audit log just before it enters its first view.
     let logs = |cluster: &Cluster| count_files(cluster, "audit-");
     let (old_seals, old_view, old_logs) =
         (seals(&nemesis.cluster), view(&nemesis.cluster), logs(&nemesis.cluster));
@@ -35,7 +38,7 @@ pub(super) fn interrupt_resume(nemesis: &mut Nemesis, stage: Stage) -> Result<()
         Stage::Loading => cluster.is_reading("share", HEAD_BYTES) || seals(cluster) > old_seals,
         Stage::Adopted => seals(cluster) > old_seals,
         Stage::Recorded => view(cluster) != old_view,
-        _ => logs(cluster) == old_logs + cluster.size(),
+        _ => logs(cluster) == old_logs + cluster.size() && has_members(cluster),
     })?;
     switch_off_and_on(nemesis)?;
     nemesis.client.set_chatty(true);
