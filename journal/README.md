@@ -57,6 +57,10 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [eviction](eviction.md) | Which copy leaves a full cache. |
 | [run-ahead](run-ahead.md) | Having several misses in flight. |
 | [lines](lines.md) | Fetching 64 bytes instead of a page, for a table that fits in no node. |
+| [private-lines](private-lines.md) | Why each vCPU has lines of its own, and why readers of lines leave a page to its other readers. |
+| [renting](renting.md) | When a node fetches lines, and when it goes back to pages. |
+| [runahead-plans](runahead-plans.md) | Learning, for each place in a program, how far to run ahead and what to guess. |
+| [spread-lines](spread-lines.md) | Lines with the vCPUs on all nodes. |
 | [deep-runahead](deep-runahead.md) | Hits on single lines, and finding a thousand misses at once. |
 | [hot-page](hot-page.md) | A page that 128 vCPUs fight for. |
 | [delegation](delegation.md) | Sending the vCPU to the page. |

@@ -21,3 +21,23 @@ own fence counts only from when it stops. So a TLB now skips a fence only if it 
 
 **The cost** did not show. idba on the `--short` reads, with 20 vCPUs on 3 cores of a busy machine, took 10.4, 9.3, 7.3 and 7.6 s before, and 9.7, 7.4, 7.2 and 7.7 s after, turn about. Two threaded programs that
 switch often on the same vCPUs should lose more, and were not measured.
+
+## It had a cost after all
+
+The main job later took 8% longer than it had, and for a while we did not know why. The answer came from a profile of idba on lines, in which a sixth of the time went to filling TLBs. Counters showed that the
+gathered node dropped idba's address space from some TLB 50 to 100 times a second, and walked the page tables for three lines in four.
+
+The benchmark's guest prints a line ten times a second. Each time, a vCPU left idba for the shell, came back, and emptied every TLB that it then borrowed. With the short reads a TLB is refilled in no time, which is
+why the cost did not show. With the whole genome a refill takes tens of milliseconds, so the TLBs were never warm.
+
+So we built the option that we had turned down. A TLB keeps a ring of its last 8,192 walks, and notes the node's clock whenever it is lent. A vCPU keeps the times of its last 32 absences from a space. On a loan, the
+TLB takes back the walks that fall in those, and drops the space only if it no longer knows them. Our argument against it was wrong: a walk that is taken back is made again only if its page is used again, and most are
+then made when no vCPU is away.
+
+| idba on *E. coli*, on a loaded machine | Before | After |
+|---|---|---|
+| Times in 20 s that a TLB's translations for lines were dropped | over 1,024 | 128 to 255 |
+| Page walks in those 20 s, millions | 19.5 | 5.2 |
+| MIPS while it builds its table, in consecutive runs | 340 to 380 | 410 to 570 |
+
+A table four times as large gained nothing more, and cost 20 MiB. [performance.md](../docs/performance.md) has the alternate runs of the main job.

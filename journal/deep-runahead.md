@@ -1,5 +1,7 @@
 # Lines in translated code, and deep runahead
 
+> **Later.** Each vCPU now has [a cache of its own](private-lines.md), and [guesses and pacing are learned for each place](runahead-plans.md) in the program.
+
 **The problem.** A node can cache about 1% of the user's table, which is touched at random. A miss of a whole page then brings 4 KiB to use a few
 bytes, and a vCPU that waits for one miss at a time does almost nothing else. This entry is the processor's side of the cure: hits on single
 64-byte lines, and a copy of the hart that finds a thousand misses at once. How lines travel is the engine's affair.

@@ -1,5 +1,7 @@
 # Fetching lines instead of pages
 
+> **Later.** Lines are now on by default. They are held by [vCPUs and not by nodes](private-lines.md), with no grace periods, and [the choice of grain](renting.md) has changed. This entry is about the first design.
+
 **The problem.** On the benchmark's genome the busy data can be compressed until it fits in one node. On *E. coli*, which is 2.8 times as long, it cannot: idba had not
 finished in 540 s, where QEMU takes 130. The user's table will never fit. Each miss then moves a page of 4 KiB, and another back, to use a few bytes.
 

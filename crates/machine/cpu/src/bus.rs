@@ -13,10 +13,10 @@ pub trait Bus {
     /// The hart uses the frame for `access` only, and until its TLB is told to forget the page.
     fn frame(&mut self, page: PageNumber, access: Access) -> Lookup;
 
-    /// The lines that the node has of pages that it does not hold. It is the same cache for a whole run.
+    /// The lines that the hart has of pages that its node does not hold. It is the same cache for a whole run.
     ///
-    /// Loads, stores and atomics look there before they ask for a frame. So while a line has rights, no frame of its
-    /// page may be on loan. Fetches and page walks need the whole page.
+    /// Loads, stores and atomics look there before they ask for a frame. So a line may have rights while a frame of its
+    /// page is on loan only if both are just for reading. Fetches and page walks need the whole page.
     fn lines(&self) -> Option<&LineCache> {
         None
     }

@@ -1,4 +1,4 @@
-//! From a virtual address to the host's memory: the TLB first, then the page walk, the node's lines and the bus.
+//! From a virtual address to the host's memory: the TLB first, then the page walk, the hart's lines and the bus.
 //!
 //! An access finds all its bytes before it touches any, so it happens wholly or not at all. One that crosses a page or
 //! a line asks for the lower physical address first, the order in which a hart may hold them without deadlock.

@@ -1,7 +1,7 @@
 //! The stub that finds a line, for an access that the window does not show.
 //!
 //! It translates the address by the TLB's [leaves](spanvm_cpu::assist::Leaves), and looks the physical line up in the
-//! node's [cache](spanvm_memory::LineCache). For a runahead it looks in the [store buffer](spanvm_cpu::assist::Buffer)
+//! vCPU's [cache](spanvm_memory::LineCache). For a runahead it looks in the [store buffer](spanvm_cpu::assist::Buffer)
 //! instead. If anything is amiss it fails, and the access becomes an errand.
 
 use dynasmrt::{DynasmApi, DynasmLabelApi};

@@ -18,7 +18,7 @@ use crate::{
     SliceAdvice, Streams, Switches, TimerHold, WorkingSet,
 };
 
-/// A line is not pinned, so an instruction that has missed so often asks for pages, which are.
+/// An instruction may need two lines, and only one is kept for it. So one that has missed so often asks for pages.
 const MOST_LINE_MISSES: u8 = 3;
 /// What a wait for a line costs, in instructions: only its messages if other vCPUs have work for the core, or else all of its time.
 const BUSY_MISS_INSTRUCTIONS: u64 = 40_000;

@@ -38,11 +38,13 @@ fn vcpus_that_thrash_stay_gathered_but_for_the_odd_trial() {
 }
 
 #[test]
-fn vcpus_that_rely_on_lines_get_no_trial_and_no_short_epochs() {
-    let (steering, running) = (&mut Steering::default(), window(20, 3, 0, 300));
-    let gathered = Tally { relies_on_lines: true, ..running };
-    assert_eq!(windows_gathered(steering, 3000, window(20, 1, 18, 10), gathered), 3000);
-    assert!(!steering.awaits_tally(&running));
+fn vcpus_that_rely_on_lines_go_wherever_they_are_faster() {
+    let by_lines = |tally| Tally { relies_on_lines: true, ..tally };
+    let (mut steering, gathered) = (Steering::default(), by_lines(window(20, 3, 0, 50)));
+    let windows = windows_gathered(&mut steering, 3000, by_lines(window(20, 1, 18, 1)), gathered);
+    assert!((2900..3000).contains(&windows), "{windows}");
+    let windows = windows_gathered(&mut steering, 3000, by_lines(window(20, 10, 8, 150)), gathered);
+    assert!(windows <= 600, "{windows}");
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //!
 //! The table starts small, since there may be thousands, and grows when it thrashes.
 //! Accesses look only at its *windows*, which show the entries that the hart can use as it is now.
-//! Where there is no frame, they look at its [`leaves`], and then in the node's cache of lines.
+//! Where there is no frame, they look at its [`leaves`], and then in the hart's cache of lines.
 
 pub(crate) mod code_window;
 mod growth;

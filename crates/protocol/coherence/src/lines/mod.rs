@@ -14,7 +14,7 @@
 //! their account. A line has one writer or any number of readers. At the end of an epoch a holder also *writes back* the lines that it has
 //! written, and keeps them. Messages about a line between a holder and its home must arrive in the order in which they were made.
 //!
-//! Lines are never pinned, so a recall waits for nothing but the end of its holder's slice, and no wait can close a cycle. The price is that
+//! Only a vCPU that waits for nothing keeps a line pinned, so a recall waits for nothing but the end of its holder's slice, and no wait can close a cycle. The price is that
 //! a line may be gone before it is used. A vCPU that keeps missing must therefore ask for the page, which is pinned.
 
 mod directory;

@@ -1,11 +1,13 @@
 //! When a vCPU's slice goes to its [`Runahead`], and not to the vCPU itself.
 //!
 //! ```text
-//! Real --misses lines often--> Due --reaches a lock, or misses again--> Ahead --the pass or round ends--> Fetching
+//! Real --wants a deep pass---> Due --reaches a lock, or misses again--> Ahead --the pass or round ends--> Fetching
 //!   ^                                                                     ^                                  |
 //!   |                                                                     +------ there are resumptions -----+
 //!   +----------------------------------------------------- there are none, or an interrupt is due ----------+
 //! ```
+//!
+//! A short pass begins at the miss itself, so that its lines leave in one batch with the line that was missed.
 //!
 //! Runahead has no effect on the guest, so all of this may be dropped at any time.
 
