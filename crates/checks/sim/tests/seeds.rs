@@ -5,9 +5,16 @@ use std::thread;
 
 use spanvm_sim::{Cores, Coverage, Faults, Frames, LineUse, Setup, Switches, Work, run, run_with};
 
+/// With whole pages only, so that what a seed reaches does not change with the policy for lines.
 fn run_one(seed: u64, setup: Setup) -> Coverage {
-    let report = run(seed, setup);
-    assert!(report.violation.is_none(), "{setup:?}\n{report}");
+    run_using(LineUse::Never, seed, setup)
+}
+
+fn run_using(lines: LineUse, seed: u64, setup: Setup) -> Coverage {
+    let mut switches = Switches::default();
+    switches.lines = lines;
+    let report = run_with(seed, setup, switches);
+    assert!(report.violation.is_none(), "--lines {lines:?}, {setup:?}\n{report}");
     report.coverage
 }
 
@@ -127,15 +134,12 @@ fn all_of_that_holds_where_a_cache_that_thrashes_turns_to_lines() {
 }
 
 fn with_few_frames(lines: LineUse) -> Coverage {
-    let (mut coverage, mut switches) = (Coverage::default(), Switches::default());
-    switches.lines = lines;
+    let mut coverage = Coverage::default();
     for (work, cores) in
         [(Work::Sweeping, Cores::Unequal), (Work::Mixed, Cores::Many), (Work::Contended, Cores::One)]
     {
         for (seed, faults) in (0..60).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
-            let report = run_with(seed, Setup { faults, work, cores, frames: Frames::Few }, switches);
-            assert!(report.violation.is_none(), "{lines:?}, {work:?}, {cores:?}, {faults:?}\n{report}");
-            coverage += report.coverage;
+            coverage += run_using(lines, seed, Setup { faults, work, cores, frames: Frames::Few });
         }
     }
     assert!(
@@ -178,6 +182,18 @@ fn all_of_that_holds_where_nodes_fight_over_lines() {
 fn all_of_that_holds_where_evicted_pages_come_back_by_the_line() {
     let coverage = by_lines(0..60, LineUse::Adaptive, Work::Sweeping, Cores::Unequal, Frames::Few);
     assert!(coverage.line_handovers > 2000 && coverage.line_write_backs > 200, "{coverage:?}");
+}
+
+#[test]
+fn all_of_that_holds_with_the_settings_that_are_shipped() {
+    let mut coverage = Coverage::default();
+    for (work, cores) in [(Work::Mixed, Cores::Many), (Work::ContendedSweeping, Cores::One)] {
+        for (seed, faults) in (0..50).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
+            coverage +=
+                run_using(LineUse::default(), seed, Setup { faults, work, cores, frames: Frames::Plenty });
+        }
+    }
+    assert!(coverage.views > 40 && coverage.rebuilds > 10, "{coverage:?}");
 }
 
 #[test]
