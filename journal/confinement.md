@@ -33,7 +33,7 @@ So about 1% is left where most of the work is new code, and we have not found ou
 Firecracker has a filter for each kind of thread. A node has one for the process, because any thread can write to another's stack.
 
 **A refused call fails, and does not kill.** Every node runs the same code. If a newer C library made an unforeseen call on some rare path, all would die together, and the guest with them.
-`ENOSYS` is what a library expects of an old kernel. To find what was missing, we traced every refused call of the acceptance tests and of `spanvm-verify`. Having the kernel
+`ENOSYS` is what a library expects of an old kernel. To find what was missing, we traced every refused call of the acceptance tests and of `spanvm-verify`. That found one `prctl`, which the audit's clock makes. Having the kernel
 log refusals was dropped, since each new thread's `clone3` made a line.
 
 **Confinement outlasts `exec`,** and a node [executes itself anew](node-lives.md) after each guest. That had three consequences.

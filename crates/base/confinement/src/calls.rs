@@ -43,6 +43,8 @@ const ALWAYS: &[c_long] = &[
 const DRIVER: c_int = 0xff00;
 const USERFAULTFD: c_int = 0xaa00;
 const SOCKET_TYPE: c_int = 0xf;
+/// How `rustix` finds the clock that needs no system call.
+const PR_GET_AUXV: c_int = 0x4155_5856;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Error {
@@ -93,7 +95,8 @@ fn conditional() -> Vec<(c_long, Vec<Bits>)> {
     // `F_SETOWN` would let a descriptor signal another process.
     let commands = [F_DUPFD_CLOEXEC, F_GETFD, F_SETFD, F_GETFL, F_SETFL];
     rows.extend(commands.map(|command| (SYS_fcntl, vec![is(1, command)])));
-    rows.extend([PR_SET_NAME, PR_GET_NAME, PR_SET_TIMERSLACK].map(|option| (SYS_prctl, vec![is(0, option)])));
+    let options = [PR_SET_NAME, PR_GET_NAME, PR_SET_TIMERSLACK, PR_GET_AUXV];
+    rows.extend(options.map(|option| (SYS_prctl, vec![is(0, option)])));
     rows
 }
 
