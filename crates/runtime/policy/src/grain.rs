@@ -178,6 +178,9 @@ impl Grains {
         if paid >= PRICE {
             self.set(page, if self.state(page) == CONTESTED { LOST } else { BOUGHT });
         }
+        if paid >= PRICE && rent < PRICE {
+            self.renting.on_purchase();
+        }
         self.state(page) == BOUGHT
     }
 

@@ -1,11 +1,11 @@
 //! Whether a node *rents*: whether it fetches lines, or only pages.
 //!
 //! It starts to when its cache *thrashes*, which is when vCPUs keep waiting for ever different pages that it has lost. It stops when few
-//! lines are fetched, or when they keep coming from so few pages that the cache might hold them all. If that proves wrong,
+//! lines are fetched, when they mostly just buy their pages, or when they keep coming from so few pages that the cache might hold them all. If that proves wrong,
 //! it asks for four times the evidence the next time.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
@@ -14,9 +14,11 @@ use spanvm_units::{Access, LineNumber, PageNumber};
 
 /// A cache thrashes if vCPUs run fewer instructions than this between such waits, over a *round* of half as many waits as it
 /// has pages, up to a limit. No one stretch counts for more than a few times that.
-const THRASHING_INSTRUCTIONS: u64 = 40_000;
+const THRASHING_INSTRUCTIONS: u64 = 100_000;
+/// Renting ends compression. So it takes more, if compressed copies have spared as many waits as there were.
+const THRASHING_INSTRUCTIONS_IF_COMPRESSED: u64 = 40_000;
 const MOST_ROUND_WAITS: u32 = 16_384;
-const LONGEST_STRETCH_INSTRUCTIONS: u64 = 8 * THRASHING_INSTRUCTIONS;
+const LONGEST_STRETCH_INSTRUCTIONS: u64 = 4 * THRASHING_INSTRUCTIONS;
 /// If there are more waits than this for each page, a few pages are hot, and are better pinned or delegated to.
 const MOST_WAITS_PER_PAGE: usize = 4;
 /// If it thrashes this soon after, it was wrong to stop.
@@ -34,6 +36,9 @@ const FITTING_COMPRESSED_PAGES: usize = 4 * SAMPLED_CACHE_PAGES as usize;
 const FETCHES_PER_PAGE: u64 = 16;
 const FETCHES_PER_COMPRESSED_PAGE: u64 = 3;
 const LEAST_SAMPLED_FETCHES: u64 = 512;
+/// If fewer lines than this are fetched for each page that they buy, pages are used densely, and rent is only wasted on them.
+const LEAST_LINES_PER_PURCHASE: u64 = 24;
+const LEAST_PURCHASES: u64 = 256;
 /// Pages that several nodes write would only bounce. They are taken to be such if one line in so many is wanted for writing.
 const WRITTEN_ONE_IN: u64 = 8;
 /// If no more than one fetch in so many comes to a page that had one before the sample is full, the table is *vast*. Its pages
@@ -52,6 +57,8 @@ pub struct Renting {
     dropped_at: Duration,
     is_dropping: bool,
     evidence: Mutex<Evidence>,
+    /// In this round.
+    decompressions: Decompressions,
 }
 
 #[derive(Default)]
@@ -71,6 +78,10 @@ struct Evidence {
 }
 
 #[derive(Default)]
+#[repr(align(128))]
+struct Decompressions(AtomicU64);
+
+#[derive(Default)]
 struct Round {
     waits: u32,
     instructions: u64,
@@ -85,9 +96,20 @@ struct Sample {
     /// Of all lines, sampled or not: how many have been fetched, and in how many batches.
     lines: u64,
     waits: u64,
+    purchases: u64,
 }
 
 impl Sample {
+    /// Whether it speaks for whole pages, with evidence enough after it has been halved so often.
+    fn prefers_pages(&self, halvings: u32, is_gathered: bool) -> bool {
+        let enough = LEAST_SAMPLED_FETCHES.max(self.pages.len() as u64 * self.limits().1);
+        let may_fit = self.fetches.checked_shr(halvings) >= Some(enough)
+            && (is_gathered || self.writes * WRITTEN_ONE_IN < self.fetches);
+        let is_dense =
+            self.purchases >= LEAST_PURCHASES && self.lines < LEAST_LINES_PER_PURCHASE * self.purchases;
+        may_fit || is_dense && is_gathered
+    }
+
     /// How many of its pages might fit, and how many fetches for each show that there are no more.
     fn limits(&self) -> (usize, u64) {
         match self.lines < LEAST_LINES_PER_WAIT * self.waits {
@@ -144,13 +166,26 @@ impl Renting {
             return;
         }
         let Round { waits, instructions, pages } = std::mem::take(&mut evidence.round);
-        let thrashes = instructions / u64::from(waits) < THRASHING_INSTRUCTIONS;
+        let compression_helps = self.decompressions.0.swap(0, Relaxed) >= waits.into();
+        let least =
+            if compression_helps { THRASHING_INSTRUCTIONS_IF_COMPRESSED } else { THRASHING_INSTRUCTIONS };
+        let thrashes = instructions / u64::from(waits) < least;
         if thrashes && pages.len() * MOST_WAITS_PER_PAGE >= waits as usize && !self.is_on.swap(true, Relaxed)
         {
             let has_relapsed = evidence.stopped_at.is_some_and(|at| evidence.looked_at < at + RELAPSE);
             evidence.relapses = if has_relapsed { evidence.relapses + 1 } else { 0 };
             evidence.fetches_since_look = LEAST_FETCHES;
         }
+    }
+
+    /// A slice has used so many compressed copies.
+    pub fn on_decompressions(&self, count: usize) {
+        self.decompressions.0.fetch_add(count as u64, Relaxed);
+    }
+
+    /// A page has paid enough rent to be fetched whole.
+    pub fn on_purchase(&self) {
+        self.evidence.lock().sample.purchases += 1;
     }
 
     /// Some lines are requested.
@@ -195,14 +230,12 @@ impl Renting {
         evidence.is_vast &=
             evidence.sample.fetches < 2 * evidence.sample.pages.len() as u64 + LEAST_SAMPLED_FETCHES;
         let is_quiet = std::mem::take(&mut evidence.fetches_since_look) < LEAST_FETCHES;
-        let Sample { pages, fetches, writes, .. } = &evidence.sample;
-        let enough = LEAST_SAMPLED_FETCHES.max(pages.len() as u64 * evidence.sample.limits().1);
-        let may_fit = fetches.checked_shr(2 * evidence.relapses) >= Some(enough)
-            && (is_gathered || writes * WRITTEN_ONE_IN < *fetches);
-        if (is_quiet || may_fit) && self.is_on.swap(false, Relaxed) {
+        let prefers_pages = evidence.sample.prefers_pages(2 * evidence.relapses, is_gathered);
+        if (is_quiet || prefers_pages) && self.is_on.swap(false, Relaxed) {
             (evidence.round, evidence.sample) = Default::default();
-            evidence.stopped_at = may_fit.then_some(now);
-            evidence.waits_to_skip = if may_fit { self.cache_pages + self.cache_pages / 2 } else { 0 };
+            evidence.stopped_at = prefers_pages.then_some(now);
+            let refill = (self.cache_pages + self.cache_pages / 2).saturating_mul(evidence.relapses + 1);
+            evidence.waits_to_skip = if prefers_pages { refill } else { 0 };
         }
     }
 }

@@ -86,7 +86,10 @@ impl TemporaryFrames {
     }
 
     pub(super) fn drain(&mut self, node: &LocalNode) -> impl Iterator<Item = PageNumber> + use<'_> {
-        node.count(Count::TemporaryFrames, self.0.len() as u64);
+        if !self.0.is_empty() {
+            node.count(Count::TemporaryFrames, self.0.len() as u64);
+            node.policy.grains.renting.on_decompressions(self.0.len());
+        }
         self.0.drain(..)
     }
 }

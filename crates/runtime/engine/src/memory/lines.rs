@@ -3,15 +3,11 @@
 //! A vCPU uses its cache with no lock. So a batch that comes while it runs waits in its inbox, and its worker takes that in
 //! when the run ends. Records are queued and sent under the holder's lock, which keeps them in order.
 //!
-//! Most lines are used once, and one that stayed would only have to be recalled. So those that a pass of runahead has
-//! found go home once the vCPU is past them, unless a later pass has come to them too.
-//!
 //! The line that a vCPU has missed stays until it has run, or two that want it would only pass it to and fro. That delays a recall
 //! only while the vCPU waits for nothing but a core, and no longer than the epoch lasts.
 //!
 //! A holder lasts for the view, even if its vCPU moves, since grants and recalls may still be on their way to it.
 
-use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -20,7 +16,7 @@ use rustc_hash::FxHashMap;
 use spanvm_coherence::{LineHolder, LineHolderAction, Need, Ways};
 use spanvm_memory::{LineBytes, LineCache};
 use spanvm_planted::strikes;
-use spanvm_policy::Upgrades;
+use spanvm_policy::{Retention, Upgrades};
 use spanvm_profile::Count;
 use spanvm_sync::{Level, Mutex};
 use spanvm_units::{Access, Epoch, LineNumber, NodeId, PAGE_BYTES, VcpuId, line_cache_lines};
@@ -35,8 +31,6 @@ use crate::wire::{Message, Refused};
 
 /// When a vCPU has asked for no line for so long, all of its lines go home, and then cost it and a cut nothing.
 const LONGEST_IDLE: Duration = Duration::from_secs(2);
-/// A vCPU keeps so many of the lines that it has had to wait for.
-const MOST_MISSED: usize = 512;
 
 /// Each is made when its vCPU first wants a line on this node.
 pub(super) struct Lines(Box<[OnceLock<Box<Holder>>]>);
@@ -62,9 +56,7 @@ struct State {
     inbox: Option<Vec<(NodeId, Vec<u8>)>>,
     /// For each home. All are empty whenever the holder is unlocked.
     outboxes: FxHashMap<NodeId, Batch>,
-    /// The lines that runahead has found, each with its pass, and those that were missed. Some may have gone since.
-    found: VecDeque<(LineNumber, u64)>,
-    missed: VecDeque<LineNumber>,
+    retention: Retention,
     /// The line that the vCPU has missed, if it has not run since, and whether a recall of that waits.
     pinned: Option<(LineNumber, bool)>,
     last_request: Duration,
@@ -168,16 +160,14 @@ impl Holder {
 
 impl OpenHolder<'_> {
     fn request(&mut self, WantedLines { missed, found, live_passes }: WantedLines) {
-        if let Some(passes) = live_passes {
-            self.evict_passed(&passes);
-            self.state.found.extend(found.iter().map(|&(line, _)| (line, *passes.end())));
-        }
-        let (State { holder, outboxes, upgrades, missed: recent, .. }, ways) = (&mut *self.state, &self.ways);
+        let (State { holder, outboxes, upgrades, retention, .. }, ways) = (&mut *self.state, &self.ways);
         let (mut requests, mut out) = (0, queue_in(outboxes, ways.node));
-        if recent.len() > MOST_MISSED {
-            recent.pop_front().inspect(|&line| holder.evict(line, ways, &mut out));
+        let mut evict = |line| holder.evict(line, ways, &mut out);
+        missed.and_then(|(line, _)| retention.on_miss(line)).into_iter().for_each(&mut evict);
+        if let Some(passes) = live_passes {
+            let found = found.iter().map(|&(line, _)| line);
+            retention.on_finds(found, passes, |line| ways.cache.take_foreseen(line), evict);
         }
-        recent.extend(missed.map(|(line, _)| line));
         for &(line, access) in missed.iter().chain(found) {
             if access == Access::Write && ways.standing(line) == (Some(Access::Read), false) {
                 upgrades.handle_upgrade();
@@ -198,18 +188,6 @@ impl OpenHolder<'_> {
         ways.node.count(Count::LineRequests, requests);
         self.flush(Urgency::Ordinary);
         self.wake_unless_waiting();
-    }
-
-    /// Evicts what earlier passes than these have found. What has been foreseen since counts as the latest's.
-    fn evict_passed(&mut self, passes: &RangeInclusive<u64>) {
-        let (State { holder, outboxes, found, .. }, ways) = (&mut *self.state, &self.ways);
-        let mut out = queue_in(outboxes, ways.node);
-        while let Some((line, _)) = found.pop_front_if(|(_, pass)| !passes.contains(pass)) {
-            match ways.cache.take_foreseen(line) {
-                true => found.push_back((line, *passes.end())),
-                false => holder.evict(line, ways, &mut out),
-            }
-        }
     }
 
     fn take_in(&mut self, from: NodeId, batch: &[u8]) -> Result<(), Refused> {
@@ -261,12 +239,11 @@ impl OpenHolder<'_> {
 
     fn end_epoch(&mut self) -> usize {
         self.unpin();
-        let (State { holder, outboxes, found, last_request, .. }, ways) = (&mut *self.state, &self.ways);
+        let (State { holder, outboxes, last_request, .. }, ways) = (&mut *self.state, &self.ways);
         let (node, mut written) = (ways.node, 0);
         if holder.holds_any() && (node.is_move_due() || node.host_time() >= *last_request + LONGEST_IDLE) {
             let mut out = queue_in(outboxes, node);
             ways.cache.lines().for_each(|line| holder.evict(line, ways, &mut out));
-            found.clear();
         }
         if holder.holds_any() && node.is_protected() {
             for (line, bytes) in ways.cache.clean() {
