@@ -4,7 +4,7 @@ const BUDGET_PER_CODE_BYTE: usize = 8;
 const LEAST_CODE_BYTES: usize = 24 << 20;
 const MOST_CODE_BYTES: usize = 256 << 20;
 const BUDGET_PER_TABLE_BYTE: usize = 8;
-const MOST_TABLE_BYTES: usize = 1 << 30;
+const MOST_TABLE_BYTES: usize = 512 << 20;
 
 /// The most that a node's translated code takes.
 pub fn translated_code_bytes(budget_bytes: usize) -> usize {

@@ -25,8 +25,10 @@ const FINDS_PER_PAYMENT: u16 = 4;
 /// A hit costs a small part of a fetch, so only one report of a hit in so many pays rent.
 const REPORTS_PER_RENT: u8 = 8;
 /// A node remembers so many pages for each that it has frames for. Beyond that they share entries.
-const PAGES_PER_FRAME: usize = 16;
-const RENTS_PER_CACHE_PAGE: usize = 4;
+const PAGES_PER_FRAME: usize = 10;
+/// Rent is forgotten with its window, so far fewer entries will do for that.
+const MOST_WINDOW_FETCHES: usize = 1 << 18;
+const RENTS_PER_WINDOW_FETCH: usize = 8;
 
 /// What the node last knew of a page: nothing, that it lost it, that it lost it to another node while it rented, that it came unasked for, or that it paid.
 const UNKNOWN: u8 = 0;
@@ -85,10 +87,15 @@ impl Grains {
     /// For a guest with so many pages, on a node with so many frames, of which so many are for copies.
     pub fn new(usage: LineUse, ram_pages: usize, frames: usize, cache_pages: usize) -> Self {
         let count = if usage == LineUse::Never { 0 } else { ram_pages.min(frames * PAGES_PER_FRAME) };
-        let (states, rents) =
-            (sparse_table(count), sparse_table(count.min(cache_pages * RENTS_PER_CACHE_PAGE)));
-        let (window_fetches, renting) = ((cache_pages / 2).max(1) as u64, Renting::new(cache_pages));
-        Self { usage, states, rents, window_fetches, fetches: Fetches::default(), renting }
+        let window_fetches = (cache_pages / 2).clamp(1, MOST_WINDOW_FETCHES);
+        Self {
+            usage,
+            states: sparse_table(count),
+            rents: sparse_table(count.min(window_fetches * RENTS_PER_WINDOW_FETCH)),
+            window_fetches: window_fetches as u64,
+            fetches: Fetches::default(),
+            renting: Renting::new(cache_pages),
+        }
     }
 
     /// The cache has given a page up for want of room, or for its own lines.

@@ -20,9 +20,9 @@ const BUDGET_PER_TABLE_BYTE: u64 = 24;
 const BUDGET_PER_HISTORY_BYTE: u64 = 32;
 const MOST_HISTORY_BYTES: u64 = 256 << 20;
 /// A line has a way in its vCPU's cache and an entry at its home, and runahead keeps state while it finds it.
-const BYTES_PER_LINE: u64 = 600;
+const BYTES_PER_LINE: u64 = 400;
 /// What policy remembers of each page, to choose between it and its lines.
-const BUDGET_PER_GRAIN_BYTE: u64 = 160;
+const BUDGET_PER_GRAIN_BYTE: u64 = 400;
 /// A small node's cut sends most of its cache at once.
 const LEAST_LANE_BYTES: u64 = 64 << 20;
 const BUDGET_PER_LANE_BYTE: u64 = 256;

@@ -26,5 +26,5 @@ fn default_budget_is_half_of_a_server_that_is_too_small_for_the_worst_case() {
 #[test]
 fn the_budget_that_the_documents_recommend_fits_its_server() {
     assert!(174 * GIB + Overhead::of(174 * GIB, 48, 384).bytes() <= 192 * GIB);
-    assert_eq!(budget_within(192 * GIB, 48) / GIB, 175);
+    assert_eq!(budget_within(192 * GIB, 48) / GIB, 174);
 }
