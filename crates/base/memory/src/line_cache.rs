@@ -39,7 +39,14 @@ pub mod tag {
     /// What says whose way it is.
     pub(super) const NAME: u64 = TAKEN | (READ - 1);
 
+    /// A mark that has been [drained](LineCache::drain_marks) moves up so far, within its byte.
+    pub(super) const DRAINED_SHIFT: u32 = 1;
+
     const _: () = assert!(FORESEEN < USED);
+
+    pub(super) fn or_drained(mark: u64) -> u64 {
+        mark | mark << DRAINED_SHIFT
+    }
 
     pub(super) fn rights(access: Access) -> u64 {
         if access == Access::Write { READ | WRITE } else { READ }
@@ -139,6 +146,22 @@ impl LineCache {
         })
     }
 
+    /// Hands over the lines that the hart has used since the last call, and how. [`Self::is_used`] and [`Self::is_written`]
+    /// still know, but [`Self::clean`] and [`Self::revoke`] do not, so this is only for lines that never go home.
+    pub fn drain_marks(&mut self, mut take: impl FnMut(LineNumber, Access)) {
+        let tags = self.sets.iter_mut().flat_map(|set| &mut set.0).map(AtomicU64::get_mut);
+        for tag in tags.filter(|tag| **tag & tag::USED != 0) {
+            let marks = *tag & (tag::USED | tag::WRITTEN);
+            take(tag::line(*tag), if marks == tag::USED { Access::Read } else { Access::Write });
+            *tag = *tag & !marks | marks << tag::DRAINED_SHIFT;
+        }
+    }
+
+    /// Frees every way.
+    pub fn clear(&mut self) {
+        self.sets.fill_with(Set::default);
+    }
+
     /// Whether a line has been [foreseen](Self::foresee) since this was last asked.
     #[inline]
     pub fn take_foreseen(&self, line: LineNumber) -> bool {
@@ -154,7 +177,12 @@ impl LineCache {
 
     /// Whether the hart has used a line, if the line has a way.
     pub fn is_used(&self, line: LineNumber) -> Option<bool> {
-        Some(self.search(line)?.1 & tag::USED != 0)
+        Some(self.search(line)?.1 & tag::or_drained(tag::USED) != 0)
+    }
+
+    /// Whether the hart has written a line.
+    pub fn is_written(&self, line: LineNumber) -> bool {
+        self.search(line).is_some_and(|(_, tag)| tag & tag::or_drained(tag::WRITTEN) != 0)
     }
 
     /// Every line that has a way.

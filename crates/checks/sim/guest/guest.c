@@ -35,6 +35,9 @@ struct vcpu {
     uint32_t counted, software_taken;
     uint32_t vectors_taken[MAX_VCPUS];
     uint32_t own[MAX_SHARED], straddled[MAX_SHARED];
+#ifdef SCATTERS
+    uint32_t scattered[MAX_SHARED];
+#endif
 };
 
 static const struct plan *const plan = (void *)(RAM + PAGE);
@@ -134,6 +137,27 @@ static void sweep(struct vcpu *me, uint64_t first) {
     }
 }
 
+#ifdef SCATTERS
+// Counts at random in a table that has a line for each vCPU in every shared page. Returns whether all counts were right.
+static long scatter(struct vcpu *me) {
+    for (uint64_t left = below(me, 400); left; left--) {
+        uint64_t n = below(me, plan->shared_pages);
+        volatile uint32_t *count = (void *)((uintptr_t)shared(n) + PAGE / 2 + me->id * 64);
+        if (ADD(*count, 1) != me->scattered[n]++) return 0;
+    }
+    return 1;
+}
+
+// Calls a function in user mode, where it can have a scout. Some vCPUs pass for one thread.
+long as_program(struct vcpu *me, long (*function)(struct vcpu *));
+__asm__("as_program: addi sp, sp, -16; sd ra, 0(sp); csrrw t0, sie, zero; sd t0, 8(sp)\n"
+        "   ld tp, 0(a0); andi tp, tp, 7; lla t0, 2f; csrw stvec, t0; lla ra, 1f\n"
+        "   csrw sepc, a1; li t0, 0x120; csrc sstatus, t0; sret\n"
+        "1: ecall\n"
+        "   .option push; .option rvc; .balign 4; .option pop\n"
+        "2: ld t0, 8(sp); csrw sie, t0; ld ra, 0(sp); addi sp, sp, 16; ret");
+#endif
+
 static void step(struct vcpu *me) {
     uint64_t n = below(me, 2) ? below(me, plan->shared_pages) : below(me, 2), other = below(me, plan->vcpus);
     switch (below(me, 11)) {
@@ -217,6 +241,9 @@ void run(uint64_t id) {
 
     for (uint64_t steps = 0; steps < plan->steps; steps++) {
         if (SWEEPS && steps % STEPS_PER_SWEEP == id) sweep(me, me->random >> 40);
+#ifdef SCATTERS
+        if (below(me, 4) == 0) CHECK(as_program(me, scatter));
+#endif
         plan->contends ? contend(me) : step(me);
         if (below(me, 4) == 0) sleep(me, below(me, plan->longest_sleep));
     }

@@ -51,6 +51,10 @@ pub struct Coverage {
     pub line_recalls: u64,
     /// Lines that were sent home at a cut, and kept.
     pub line_write_backs: u64,
+    /// Trips of scouts.
+    pub scout_trips: u64,
+    /// What they reported, and the real thread came to.
+    pub scout_findings: u64,
     /// Faults that were injected.
     pub faults: u64,
     /// Views after the first.
@@ -113,6 +117,8 @@ impl std::ops::AddAssign for Coverage {
         self.line_handovers += other.line_handovers;
         self.line_recalls += other.line_recalls;
         self.line_write_backs += other.line_write_backs;
+        self.scout_trips += other.scout_trips;
+        self.scout_findings += other.scout_findings;
         self.faults += other.faults;
         self.views += other.views;
         self.rebuilds += other.rebuilds;

@@ -15,6 +15,7 @@ use spanvm_units::{GuestTime, NodeId, PAGE_BYTES, PageNumber};
 
 const GUEST_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/guest.bin"));
 const SWEEPING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/sweeping.bin"));
+const SCATTERING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/scattering.bin"));
 const SLAB_PAGES: u32 = 4;
 const ROOMY_BUDGET_PAGES: u32 = 4096;
 
@@ -57,6 +58,8 @@ pub enum Work {
     Sweeping,
     /// As `contended`, with the same sweeps.
     ContendedSweeping,
+    /// As `mixed`, with a program that counts at random in a table, which reaches scouts.
+    Scattering,
 }
 
 /// How many cores the nodes take themselves to have.
@@ -138,8 +141,11 @@ impl Scenario {
         // The guest sleeps after one step in four, for half of the longest sleep on average.
         let longest_sleep = seconds * GuestTime::TICKS_PER_SECOND * 8 / steps;
         let contends = matches!(work, Work::Contended | Work::ContendedSweeping);
-        let sweeps = matches!(work, Work::Sweeping | Work::ContendedSweeping);
-        let code = if sweeps { SWEEPING_CODE } else { GUEST_CODE };
+        let code = match work {
+            Work::Mixed | Work::Contended => GUEST_CODE,
+            Work::Sweeping | Work::ContendedSweeping => SWEEPING_CODE,
+            Work::Scattering => SCATTERING_CODE,
+        };
         let plan = [rng.random(), vcpus.into(), shared_pages.into(), steps, longest_sleep, contends.into()];
         let segment = |page, bytes| Segment { address: PageNumber(page).address(), bytes };
         let micros =

@@ -120,6 +120,8 @@ impl World {
             self.coverage.time_slices += counts.get(Count::TimeSlices);
             self.coverage.line_recalls += counts.get(Count::LineRecalls);
             self.coverage.line_write_backs += counts.get(Count::LineWriteBacks);
+            self.coverage.scout_trips += counts.get(Count::ScoutTrips);
+            self.coverage.scout_findings += counts.get(Count::ScoutFindings);
             self.coverage.evictions += counts.get(Count::Evictions);
             self.coverage.credited_writes += counts.get(Count::CreditedWrites);
             self.coverage.temporary_frames += counts.get(Count::TemporaryFrames);

@@ -197,6 +197,12 @@ fn all_of_that_holds_with_the_settings_that_are_shipped() {
 }
 
 #[test]
+fn all_of_that_holds_where_scouts_find_the_lines() {
+    let coverage = by_lines(0..40, LineUse::Eager, Work::Scattering, Cores::Unequal, Frames::Plenty);
+    assert!(coverage.scout_trips > 100 && coverage.scout_findings > 1000, "{coverage:?}");
+}
+
+#[test]
 fn safety_rests_on_no_heuristic() {
     let mut coverage = Coverage::default();
     for (work, cores, frames) in

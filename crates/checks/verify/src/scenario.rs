@@ -191,7 +191,13 @@ pub const SCENARIOS: &[Scenario] = {
             SHORT_OF_PAGES,
             Against("hub", &[Bounce, Silence, Bounce]),
         )
-        .reaching(&["evictions", "line_requests", "line_write_backs", "runahead_instructions"]),
+        .reaching(&[
+            "evictions",
+            "line_requests",
+            "line_write_backs",
+            "runahead_instructions",
+            "scout_findings",
+        ]),
         scenario("spread-line-linux", Linux, spread(by_lines(SMALL_LINUX)), Listed(&[Kill, Silence, Drain]))
             .reaching(LINES_FOUGHT_OVER),
         scenario("line-linux", Linux, by_lines(SMALL_LINUX), MixedThen(3, &[Kill, Isolate, Drain]))

@@ -292,6 +292,7 @@ impl Context<'_> {
             None if self.lines.sets != 0 => (Buffer::default(), self.assist().leaves()),
             buffer => (buffer.unwrap_or_default(), Leaves::default()),
         };
+        self.buffer.frees_locks = self.tlb.frees_locks();
         self.is_user = self.hart.privilege() == Privilege::User;
         if !self.is_user {
             (self.status_extras, self.status_guard) = (self.hart.status_extras(), self.hart.status_guard());

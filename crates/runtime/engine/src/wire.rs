@@ -14,6 +14,8 @@ use spanvm_policy::{Hint, Tally};
 use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId};
 use spanvm_vcpu::{Part, VcpuMessage};
 
+use crate::scouts::{ScoutMessage, Trip};
+
 const PIECE_BYTES: usize = 32 << 10;
 /// What a thread keeps of the memory in which it has encoded a long message.
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
@@ -87,6 +89,8 @@ pub(crate) enum Message<'a> {
     LinesForHome(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
     /// A batch of grants and recalls of lines.
     LinesForHolder(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// About a trip of a scout.
+    Scout(Trip, ScoutMessage),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -174,7 +178,7 @@ impl Message<'_> {
             Self::Hint(Hint::WorkingSet(_)) => Lane::Bulk,
             Self::Hint(_) => Lane::Urgent,
             Self::LinesForHome(..) | Self::LinesForHolder(..) => Lane::Pages,
-            Self::CreditWanted | Self::Credit(_) => Lane::Pages,
+            Self::CreditWanted | Self::Credit(_) | Self::Scout(..) => Lane::Pages,
             Self::Store(_, message) => message.lane(),
             Self::Marker(lane) => *lane,
         }

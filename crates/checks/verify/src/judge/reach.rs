@@ -28,6 +28,7 @@ const COUNTS: &[&str] = &[
     "line_recalls",
     "line_write_backs",
     "runahead_instructions",
+    "scout_findings",
 ];
 
 /// How often each path was taken. Beside the nodes' counts, it has the faults that struck soon after `status` showed

@@ -48,7 +48,7 @@ impl Stretch<'_> {
             let purpose = if atomic.op == AtomicOp::Lr { Purpose::Load } else { Purpose::Store };
             return Err(Exception::Misaligned(purpose, address).into());
         }
-        if self.mmu.tlb.speculation().is_some_and(|speculation| speculation.frees_locks)
+        if self.mmu.tlb.frees_locks()
             && may_take_lock(atomic, atomic.op != AtomicOp::Lr || leads_to_store_conditional(&code, next))
         {
             self.free_lock(address)?;

@@ -21,6 +21,7 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use serde::{Deserialize, Serialize};
 use spanvm_units::{Access, LineNumber, PageNumber, VcpuId};
 
 use crate::assist::{Assist, Core};
@@ -59,7 +60,7 @@ impl Default for RunaheadOptions {
 }
 
 /// Something that the real hart is likely to miss.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Want {
     /// Data, which the line or its whole page would serve.
     Line(LineNumber, Access),

@@ -61,6 +61,7 @@ pub struct Tlb {
     code_generation: u64,
     /// A runahead's, while that runs with this TLB.
     speculation: Option<Box<Speculation>>,
+    frees_locks: bool,
 }
 
 /// Whose pages a hart's loads and stores reach.
@@ -115,6 +116,7 @@ impl Tlb {
             walks: Walks::default(),
             code_generation: 0,
             speculation: None,
+            frees_locks: false,
         }
     }
 
@@ -130,6 +132,17 @@ impl Tlb {
             Some(Access::Read) => self.table.forget_writes(),
             Some(Access::Write) => {}
         }
+    }
+
+    /// Makes every lock read as free, as it does to a runahead. This is only for a hart whose memory is its own copy.
+    pub fn free_locks(&mut self) {
+        self.frees_locks = true;
+    }
+
+    /// Whether locks read as free to whatever runs with this TLB now.
+    #[inline]
+    pub fn frees_locks(&self) -> bool {
+        self.speculation.as_ref().map_or(self.frees_locks, |speculation| speculation.frees_locks)
     }
 
     /// Forgets all translated code, unless it is of this generation.

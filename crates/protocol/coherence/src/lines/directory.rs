@@ -124,6 +124,13 @@ impl LineDirectory {
     pub fn access_of(&self, line: LineNumber, of: HolderId) -> Option<Access> {
         self.pages.get(&line.page())?.access_of(line, of)
     }
+
+    /// The lines of a page that any holder may write.
+    pub fn writable_lines(&self, page: PageNumber) -> impl Iterator<Item = LineNumber> {
+        let holders = self.pages.get(&page).into_iter().flat_map(|entry| &entry.holders);
+        let writable = holders.fold(0, |lines, holder| lines | holder.writable);
+        page.lines().take_while(move |_| writable != 0).filter(move |&line| writable & bit(line) != 0)
+    }
 }
 
 /// Advances an entry, and removes it if no line is out or asked for.

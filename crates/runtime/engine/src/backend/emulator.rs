@@ -112,19 +112,19 @@ impl Backend for Emulator {
             kick: &self.kicks[slot].0,
         };
         let (mut exit, mut ahead) = match lookout.begin_slice(core.hart, run.lines) {
-            Phase::Real => (core.run_slice(advice, run.time_slice, self.kicks.len()), None),
+            Phase::Real | Phase::Following => {
+                (core.run_slice(advice, run.time_slice, self.kicks.len()), None)
+            }
             Phase::Due => match spanvm_cpu::run_to_lock(core.hart, core.tlb, &mut core.bus) {
-                Ok(()) => {
-                    lookout.start(core.hart);
-                    (Exit::Limit, Some(core.run_ahead(lookout)))
-                }
+                Ok(()) => (Exit::Limit, core.begin_deep_pass(lookout).then(|| core.run_ahead(lookout))),
                 Err(exit) => (exit, None),
             },
             Phase::Ahead | Phase::Fetching => (Exit::Limit, Some(core.run_ahead(lookout))),
         };
         if let Exit::Miss { page, access } = &mut exit {
             *access = core.handle_miss(*page, *access, lookout, run.miss_instructions);
-            ahead = (lookout.phase == Phase::Ahead).then(|| core.run_ahead(lookout));
+            ahead =
+                (lookout.phase == Phase::Ahead).then(|| core.run_ahead(lookout)).or(lookout.take_report());
         }
         let full_slice = core.slice_instructions();
         let clues = if run.wants_clues { gather_clues(&vcpu.hart, &tlb, exit) } else { Clues::default() };
@@ -198,8 +198,12 @@ impl<M: GuestMemory> Core<'_, M> {
         let MemoryBus { memory, tlb, has_missed_load, .. } = &mut self.bus;
         let advice = memory.handle_miss(Miss { page, access, is_load: *has_missed_load, line, cpu });
         match advice {
-            Advice::FetchLine(_) => {
-                miss_instructions.inspect(|&cost| lookout.handle_miss(self.hart, &self.bus, cost));
+            Advice::FetchLine(line) => {
+                let lead = memory.follow_scout(self.hart, line);
+                if miss_instructions.is_some_and(|cost| lookout.handle_miss(self.hart, &self.bus, lead, cost))
+                {
+                    self.begin_deep_pass(lookout);
+                }
                 return access;
             }
             Advice::Delegate(_) => {
@@ -213,6 +217,17 @@ impl<M: GuestMemory> Core<'_, M> {
         // The page will be pinned, and the instruction must be the next to run.
         lookout.phase = Phase::Real;
         if let Advice::FetchPage(access) | Advice::Delegate(access) = advice { access } else { Access::Write }
+    }
+
+    /// Says no if a scout does that work instead.
+    fn begin_deep_pass(&mut self, lookout: &mut Lookout) -> bool {
+        let is_local = !self.bus.memory.leave_to_scout(self.hart);
+        if is_local {
+            lookout.start(self.hart)
+        } else {
+            lookout.phase = Phase::Real
+        }
+        is_local
     }
 
     fn run_ahead(&mut self, lookout: &mut Lookout) -> Ahead {

@@ -104,6 +104,19 @@ pub(crate) struct Ahead {
     pub live_passes: RangeInclusive<u64>,
 }
 
+/// What a thread's scout has to do with a miss of a line.
+#[derive(Debug)]
+pub(crate) enum Lead {
+    /// The thread has no scout.
+    None,
+    /// It has come to a report, and will miss all of this.
+    Found(Vec<Want>),
+    /// It is on its scout's trail, though no report has this line.
+    Followed,
+    /// It has caught up with its scout, or has gone another way.
+    Spent,
+}
+
 /// Guest memory, as one running vCPU sees it.
 pub(crate) trait GuestMemory {
     /// A page's frame, which a TLB may keep until it is revoked.
@@ -117,6 +130,12 @@ pub(crate) trait GuestMemory {
 
     /// The run ends with a miss.
     fn handle_miss(&mut self, miss: Miss) -> Advice;
+
+    /// That miss is served by its line.
+    fn follow_scout(&mut self, hart: &Hart, line: LineNumber) -> Lead;
+
+    /// The run ends where a deep pass of runahead is due. Says whether a scout does that work instead.
+    fn leave_to_scout(&mut self, hart: &Hart) -> bool;
 
     /// A sample of the vCPU's accesses has found it using a line that is here. Says whether its page may be here too.
     fn handle_sampled_hit(&mut self, line: LineNumber) -> bool;

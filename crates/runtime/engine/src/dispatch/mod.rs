@@ -5,6 +5,7 @@
 //! | `mod` | Messages from peers, tasks from the scheduler, and time. |
 //! | [`effects`] | What one owner needs of another. |
 //! | [`slice`], [`prefetch`] | A running vCPU's dealings with memory. |
+//! | [`scouts`] | Remote runahead. |
 //! | [`lifecycle`] | Cuts and views, which concern every owner at once. |
 //! | [`inbox`] | Messages that belong to another view or epoch. |
 //! | [`share`] | What every owner keeps from view to view, into a snapshot and out of one. |
@@ -14,6 +15,7 @@ mod inbox;
 mod lifecycle;
 mod planted;
 mod prefetch;
+mod scouts;
 mod share;
 mod slice;
 
@@ -39,6 +41,7 @@ use crate::memory::{Memory, TemporaryFrames};
 use crate::node::{Crossing, LocalNode};
 use crate::probe::Recording;
 use crate::scheduler::{Runner, Task};
+use crate::scouts::Scouts;
 use crate::vcpus::{Request, Vcpus};
 use crate::wire::{Message, Refused, Stamp};
 
@@ -48,6 +51,7 @@ pub(crate) struct Dispatcher {
     memory: Memory,
     vcpus: Vcpus,
     checkpoints: Checkpoints,
+    scouts: Scouts,
     /// On the one node that runs them.
     devices: Option<Devices>,
     restoring: Restoring,
@@ -126,6 +130,9 @@ impl Dispatcher {
             Message::Arrival(vcpu, saved) => self.handle_arrival(vcpu, postcard::from_bytes(saved)?),
             Message::Checkpoint(part, offset, piece) => self.checkpoints.keep_piece(part, offset, piece),
             Message::Hint(hint) => prefetch::handle_hint(self, from, hint),
+            // A move ends every trip.
+            Message::Scout(..) if crossing == Crossing::Move => Ok(()),
+            Message::Scout(trip, message) => scouts::handle_message(self, from, trip, message),
             Message::Restore(..) => Err(Refused::Misplaced("a part that is running already")),
         }
     }
@@ -137,7 +144,7 @@ impl Dispatcher {
             return Worked::Yes;
         }
         let Some(task) = self.node.scheduler.pop(&mut worker.runner, self.guest_may_run()) else {
-            return Worked::No;
+            return scouts::work(self);
         };
         let mut end_piece = |has_more: bool| {
             self.node.scheduler.handle_piece(&mut worker.runner, has_more.then_some(task));
@@ -191,6 +198,7 @@ impl Dispatcher {
         self.memory(|memory| memory.sweep_if_due(now));
         node.policy.grains.renting.on_time(now, node.is_gathered());
         prefetch::keep_working_set(self, now);
+        scouts::handle_time(self, now);
         next.into_iter().chain(due_at).for_each(|time| node.cx.alarm.ring_by(time));
         due_at.is_some_and(|due| due <= now)
     }
@@ -211,7 +219,7 @@ impl Dispatcher {
     }
 
     pub fn has_work(&self) -> bool {
-        self.node.scheduler.has_work(self.guest_may_run())
+        self.node.scheduler.has_work(self.guest_may_run()) || self.scouts.posts.has_work()
     }
 
     pub fn has_staging(&self) -> bool {

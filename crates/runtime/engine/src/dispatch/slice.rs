@@ -1,16 +1,17 @@
 //! A slice: a worker takes a vCPU out of its slot, runs it until it must wait or has had its share, and puts it back.
 
 use spanvm_coherence::TlbId;
-use spanvm_cpu::{Delegation, Exit, Lookup};
+use spanvm_cpu::{Delegation, Exit, Hart, Lookup};
 use spanvm_memory::Frame;
 use spanvm_policy::{Advice, Cpu, Effort, Ending, Grain, History, Miss};
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
 
 use super::{Dispatcher, Worked, Worker, prefetch};
-use crate::backend::{Ahead, Backend, GuestMemory, Run, Stop};
+use crate::backend::{Ahead, Backend, GuestMemory, Lead, Run, Stop};
 use crate::memory::{Requester, TemporaryFrames, WantedLines};
 use crate::scheduler::Rank;
+use crate::scouts::Next;
 use crate::vcpus::{Pins, Request, VcpuState, Wait};
 use crate::wire::{Message, Step};
 
@@ -42,11 +43,15 @@ impl Slice<'_> {
         if self.state.rank() == Rank::Ordinary {
             self.state.history.quantum = guest.node.scheduler.new_quantum(&self.worker.runner);
         }
-        let (mut stop, missed_line) = self.execute(before);
+        let (mut stop, missed_line, awaits_scout) = self.execute(before);
         let (exit, cpu) = (stop.exit, self.state.cpu());
         self.account(&stop, cpu, cpu.retired.wrapping_sub(before.retired));
-        self.update_pins(exit, cpu, missed_line.is_some() || stop.ahead.is_some());
+        self.update_pins(exit, cpu, missed_line.is_some() || stop.ahead.is_some() || awaits_scout);
         let awaited = match (exit, missed_line) {
+            _ if awaits_scout => {
+                self.state.park(Wait::Lines);
+                None
+            }
             (Exit::Miss { page, access }, None) => {
                 self.handle_miss(page, access, cpu).then_some((page, access))
             }
@@ -67,8 +72,9 @@ impl Slice<'_> {
         exit
     }
 
-    /// Also returns the line to request, if the slice ends with a miss that a line should serve.
-    fn execute(&mut self, cpu: Cpu) -> (Stop, Option<LineNumber>) {
+    /// Also returns the line to request, if the slice ends with a miss that a line should serve, and whether the vCPU
+    /// waits for a scout instead.
+    fn execute(&mut self, cpu: Cpu) -> (Stop, Option<LineNumber>, bool) {
         let (guest, slot, node) = (self.guest, self.slot, &self.guest.node);
         let VcpuState { vcpu, context, history, pins, time_slice, .. } = self.state;
         let pinned = pins.instructions_left(cpu.retired);
@@ -94,9 +100,10 @@ impl Slice<'_> {
             time_slice,
             delegated_to: None,
             missed_line: None,
+            awaits_scout: false,
         };
         let stop = node.cpus.run(run, &mut memory);
-        let missed_line = memory.missed_line;
+        let SliceMemory { missed_line, awaits_scout, .. } = memory;
         if let Some(page) = memory.delegated_to {
             self.state.park(Wait::Delegation { page, is_recalled: false });
         }
@@ -104,7 +111,7 @@ impl Slice<'_> {
             lines.inspect(|_| memory.return_lines(id));
             memory.return_temporary_frames(&mut self.worker.temporary_frames);
         });
-        (stop, missed_line)
+        (stop, missed_line, awaits_scout)
     }
 
     /// Tells all who keep accounts.
@@ -197,6 +204,7 @@ struct SliceMemory<'a> {
     time_slice: &'a mut Option<PageNumber>,
     delegated_to: Option<PageNumber>,
     missed_line: Option<LineNumber>,
+    awaits_scout: bool,
 }
 
 impl GuestMemory for SliceMemory<'_> {
@@ -228,6 +236,16 @@ impl GuestMemory for SliceMemory<'_> {
         *self.time_slice = (advice == Advice::TimeSlice).then_some(page);
         self.missed_line = if let Advice::FetchLine(line) = advice { Some(line) } else { None };
         advice
+    }
+
+    fn follow_scout(&mut self, hart: &Hart, line: LineNumber) -> Lead {
+        self.guest.scouts.trails.handle_miss(&self.guest.node, hart, line)
+    }
+
+    fn leave_to_scout(&mut self, hart: &Hart) -> bool {
+        let next = self.guest.scouts.trails.handle_due(&self.guest.node, self.slot, hart);
+        self.awaits_scout = next == Next::Wait;
+        next != Next::Pass
     }
 
     fn handle_sampled_hit(&mut self, line: LineNumber) -> bool {

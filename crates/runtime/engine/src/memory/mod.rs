@@ -15,6 +15,7 @@ mod home;
 mod line_batch;
 mod line_post;
 mod lines;
+mod peek;
 mod shard;
 #[cfg(test)]
 mod tests;
