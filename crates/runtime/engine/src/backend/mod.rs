@@ -109,8 +109,8 @@ pub(crate) struct Ahead {
 pub(crate) enum Lead {
     /// The thread has no scout.
     None,
-    /// It has come to a report, and will miss all of this.
-    Found(Vec<Want>),
+    /// It has come to a report, and will miss all of this. It may be known to be past the report before.
+    Found { wanted: Vec<Want>, is_past: bool },
     /// It is on its scout's trail, though no report has this line.
     Followed,
     /// It has caught up with its scout, or has gone another way.

@@ -87,7 +87,7 @@ impl Lookout {
                 Some(_) => self.start(hart),
                 None => {}
             },
-            (Lead::Found(wanted), _) => self.follow(wanted),
+            (Lead::Found { wanted, is_past }, _) => self.follow(wanted, is_past),
             (Lead::Followed, _) => self.phase = Phase::Real,
             (Lead::Spent, Phase::Due) if self.overdue_misses == MISSES_BEFORE_AWAITING_SCOUT => return true,
             (Lead::Spent, Phase::Due) => self.overdue_misses += 1,
@@ -96,13 +96,13 @@ impl Lookout {
         false
     }
 
-    /// The lines of the report before stay too, since the vCPU may not be done with them.
-    fn follow(&mut self, wanted: Vec<Want>) {
+    fn follow(&mut self, wanted: Vec<Want>, is_past: bool) {
         (self.phase, self.reports) = (Phase::Following, self.reports + 1);
         self.fetched.clear();
         self.fetched.extend(wanted.iter().filter_map(Want::line));
         let number = FIRST_REPORT + self.reports;
-        self.report = Some(Ahead { instructions: 0, wanted, live_passes: number - 1..=number });
+        self.report =
+            Some(Ahead { instructions: 0, wanted, live_passes: number - u64::from(!is_past)..=number });
     }
 
     pub fn take_report(&mut self) -> Option<Ahead> {

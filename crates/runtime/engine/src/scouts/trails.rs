@@ -27,9 +27,11 @@ use crate::wire::{Message, Refused};
 const THREAD_POINTER: usize = 4;
 /// Misses that are further apart than this do not add up.
 const SPARSE_INSTRUCTIONS: u64 = 15_000;
-/// After so many that no report explains, the thread's place is sought in all reports. After so many more it is off the trail.
-const DOUBTFUL_MISSES: u64 = 3;
-const STRAY_MISSES: u64 = 12;
+/// After so many that no report has, the thread is off its trail. After so many that its own has, that is requested again.
+const STRAY_MISSES: u64 = 16;
+const LOST_LINES: u64 = 16;
+/// After so many that the next report lacks too, the thread is sought in the later ones.
+const DOUBTFUL_MISSES: u64 = 8;
 /// A trip has paid if the thread has reached so many of its findings.
 const PAYING_FINDINGS: usize = 2_000;
 /// After trips that have not, the thread runs so many passes of its own at the most.
@@ -56,10 +58,13 @@ struct Trail {
     trip: Trip,
     course: Course,
     /// The report that the thread is in, and its count of instructions when it came to that.
-    current: Option<(Report, u64)>,
-    ahead: VecDeque<Report>,
-    /// Each miss that no report explains adds [`SPARSE_INSTRUCTIONS`], and each instruction takes one away.
-    debt: u64,
+    current: Option<(Stretch, u64)>,
+    ahead: VecDeque<Stretch>,
+    /// Its recent misses of lines that this report lacks, and of those that it has.
+    strays: Burst,
+    losses: Burst,
+    /// The position of the report that had the last stray line.
+    suspected: Option<usize>,
     last_miss: u64,
     /// The slot that waits for the next report.
     waiter: Option<usize>,
@@ -69,6 +74,18 @@ struct Trail {
     penalty: u32,
     local_passes: u32,
 }
+
+/// A report, as it is kept.
+struct Stretch {
+    instructions: u32,
+    used: Vec<Want>,
+    /// The low halves of its lines' numbers, which every miss searches.
+    lines: Box<[u32]>,
+}
+
+/// Misses in quick succession. Each adds [`SPARSE_INSTRUCTIONS`], and each instruction takes one away.
+#[derive(Default)]
+struct Burst(u64);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Course {
@@ -151,7 +168,8 @@ impl Trails {
             return Err(Refused::Misplaced("a report that there is no room for"));
         }
         trail.course = if report.is_last { Course::Ended } else { Course::Followed };
-        trail.ahead.push_back(report);
+        let lines = report.used.iter().filter_map(Want::line).map(|line| line.0 as u32).collect();
+        trail.ahead.push_back(Stretch { instructions: report.instructions, used: report.used, lines });
         Ok(trail.waiter.take())
     }
 
@@ -195,30 +213,36 @@ fn find_or_make<'a>(
 impl Trail {
     fn handle_miss(&mut self, node: &LocalNode, retired: u64, line: LineNumber) -> Lead {
         let since = retired.wrapping_sub(std::mem::replace(&mut self.last_miss, retired));
-        self.debt = self.debt.saturating_sub(since) + SPARSE_INSTRUCTIONS;
-        let misses = self.debt.div_ceil(SPARSE_INSTRUCTIONS);
+        self.strays.fade(since);
+        self.losses.fade(since);
         let is_past = self.current.as_ref().is_none_or(|(report, began)| {
             retired.wrapping_sub(*began) >= u64::from(report.instructions) * 15 / 16
         });
-        let has_line = |report: &Report| {
-            report.used.iter().any(|&want| matches!(want, Want::Line(used, _) if used == line))
-        };
-        let searched = if is_past || misses >= DOUBTFUL_MISSES { MOST_REPORTS_AHEAD } else { 1 };
-        if let Some(position) = self.ahead.iter().take(searched).position(has_line) {
-            return Lead::Found(self.advance(node, position, retired).to_vec());
-        } else if let Some((report, _)) =
-            self.current.as_ref().filter(|(report, _)| misses == DOUBTFUL_MISSES && has_line(report))
-        {
-            // The thread has moved to another vCPU, or its lines have left the cache.
-            return Lead::Found(report.used.clone());
-        } else if self.course == Course::Lost || self.ahead.is_empty() && (is_past || misses >= STRAY_MISSES)
-        {
-            return Lead::Spent;
-        } else if misses >= STRAY_MISSES {
-            self.course = Course::Lost;
-            return Lead::Spent;
+        let has_line = |stretch: &Stretch| stretch.lines.contains(&(line.0 as u32));
+        // Another vCPU has taken the line. If it is many, the thread has moved to a vCPU that never had them.
+        if let Some((report, _)) = self.current.as_ref().filter(|(report, _)| has_line(report)) {
+            return match self.losses.add() {
+                LOST_LINES => Lead::Found { wanted: report.used.clone(), is_past: false },
+                _ => Lead::Followed,
+            };
         }
-        Lead::Followed
+        // A line or two may be in a report by chance.
+        let strays = self.strays.add();
+        let searched = if strays < DOUBTFUL_MISSES { 1 } else { MOST_REPORTS_AHEAD };
+        let position = self.ahead.iter().take(searched).position(has_line);
+        let is_confirmed = std::mem::replace(&mut self.suspected, position) == position;
+        match position {
+            Some(position) if is_confirmed || is_past && position == 0 => {
+                Lead::Found { wanted: self.advance(node, position, retired).to_vec(), is_past }
+            }
+            _ if self.course == Course::Lost => Lead::Spent,
+            _ if self.ahead.is_empty() && (is_past || strays >= STRAY_MISSES) => Lead::Spent,
+            _ if strays >= STRAY_MISSES => {
+                self.course = Course::Lost;
+                Lead::Spent
+            }
+            _ => Lead::Followed,
+        }
     }
 
     /// The thread has come to the report at a position. Returns what that has.
@@ -226,7 +250,8 @@ impl Trail {
         let report = self.ahead.drain(..=position).next_back().expect("it is there");
         self.send(node, ScoutMessage::Reached(position as u8 + 1), Urgency::Unhurried);
         node.count(Count::ScoutFindings, report.used.len() as u64);
-        (self.debt, self.findings) = (0, self.findings + report.used.len());
+        (self.strays, self.losses, self.suspected) = Default::default();
+        self.findings += report.used.len();
         self.active_at = Some(node.host_time());
         &self.current.insert((report, retired)).0.used
     }
@@ -253,7 +278,8 @@ impl Trail {
         let lines =
             (line_cache_lines(node.cx.pool.budget_pages() * PAGE_BYTES) / CACHE_LINES_PER_REPORTED) as u16;
         self.trip.number = self.trip.number.wrapping_add(1);
-        (self.course, self.debt, self.findings) = (Course::Followed, 0, 0);
+        (self.course, self.findings) = (Course::Followed, 0);
+        (self.strays, self.losses, self.suspected) = Default::default();
         node.count(Count::ScoutTrips, 1);
         self.send(node, ScoutMessage::Start(hart.without_interrupts().into(), lines), Urgency::Ordinary);
     }
@@ -267,4 +293,16 @@ impl Trail {
 fn host_of(node: &LocalNode, scout: u16) -> NodeId {
     let position = usize::from(scout) % (node.view.members.len() - 1);
     node.view.peers_of(node.id).nth(position).expect("vCPUs are gathered only where there are other nodes")
+}
+
+impl Burst {
+    fn fade(&mut self, instructions: u64) {
+        self.0 = self.0.saturating_sub(instructions);
+    }
+
+    /// Counts one more, and returns how many there are.
+    fn add(&mut self) -> u64 {
+        self.0 += SPARSE_INSTRUCTIONS;
+        self.0.div_ceil(SPARSE_INSTRUCTIONS)
+    }
 }
