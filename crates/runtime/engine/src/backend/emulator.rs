@@ -18,7 +18,7 @@ use spanvm_vcpu::Vcpu;
 use super::page_runahead::PageRunahead;
 use super::runahead::{Lookout, Phase};
 use super::tlbs::{Fenced, Tlbs};
-use super::{Ahead, Backend, GuestMemory, Run, Serial, Stop, Survey, observe_hart, time_slice};
+use super::{Ahead, Backend, Depth, GuestMemory, Run, Serial, Stop, Survey, observe_hart, time_slice};
 use crate::context::Context;
 use crate::probe::Clues;
 
@@ -116,7 +116,9 @@ impl Backend for Emulator {
                 (core.run_slice(advice, run.time_slice, self.kicks.len()), None)
             }
             Phase::Due => match spanvm_cpu::run_to_lock(core.hart, core.tlb, &mut core.bus) {
-                Ok(()) => (Exit::Limit, core.begin_deep_pass(lookout).then(|| core.run_ahead(lookout))),
+                Ok(()) => {
+                    (Exit::Limit, core.begin_pass(lookout, Depth::Deep).then(|| core.run_ahead(lookout)))
+                }
                 Err(exit) => (exit, None),
             },
             Phase::Ahead | Phase::Fetching => (Exit::Limit, Some(core.run_ahead(lookout))),
@@ -200,9 +202,10 @@ impl<M: GuestMemory> Core<'_, M> {
         match advice {
             Advice::FetchLine(line) => {
                 let lead = memory.follow_scout(self.hart, line);
-                if miss_instructions.is_some_and(|cost| lookout.handle_miss(self.hart, &self.bus, lead, cost))
+                if let Some(depth) =
+                    miss_instructions.and_then(|cost| lookout.handle_miss(self.hart, &self.bus, lead, cost))
                 {
-                    self.begin_deep_pass(lookout);
+                    self.begin_pass(lookout, depth);
                 }
                 return access;
             }
@@ -220,8 +223,8 @@ impl<M: GuestMemory> Core<'_, M> {
     }
 
     /// Says no if a scout does that work instead.
-    fn begin_deep_pass(&mut self, lookout: &mut Lookout) -> bool {
-        let is_local = !self.bus.memory.leave_to_scout(self.hart);
+    fn begin_pass(&mut self, lookout: &mut Lookout, depth: Depth) -> bool {
+        let is_local = !self.bus.memory.leave_to_scout(self.hart, depth);
         if is_local {
             lookout.start(self.hart)
         } else {

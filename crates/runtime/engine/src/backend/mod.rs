@@ -104,6 +104,13 @@ pub(crate) struct Ahead {
     pub live_passes: RangeInclusive<u64>,
 }
 
+/// How far a pass of runahead is to go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Depth {
+    Short,
+    Deep,
+}
+
 /// What a thread's scout has to do with a miss of a line.
 #[derive(Debug)]
 pub(crate) enum Lead {
@@ -134,8 +141,8 @@ pub(crate) trait GuestMemory {
     /// That miss is served by its line.
     fn follow_scout(&mut self, hart: &Hart, line: LineNumber) -> Lead;
 
-    /// The run ends where a deep pass of runahead is due. Says whether a scout does that work instead.
-    fn leave_to_scout(&mut self, hart: &Hart) -> bool;
+    /// The run ends where a pass of runahead is due. Says whether a scout does that work instead.
+    fn leave_to_scout(&mut self, hart: &Hart, depth: Depth) -> bool;
 
     /// A sample of the vCPU's accesses has found it using a line that is here. Says whether its page may be here too.
     fn handle_sampled_hit(&mut self, line: LineNumber) -> bool;

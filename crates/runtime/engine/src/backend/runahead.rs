@@ -17,7 +17,7 @@ use spanvm_cpu::{Bus, Hart, Runahead, RunaheadOptions, Want};
 use spanvm_memory::LineCache;
 use spanvm_units::LineNumber;
 
-use super::{Ahead, Lead};
+use super::{Ahead, Depth, Lead};
 
 /// A wait for a scout is long, so the vCPU tries harder to reach a place where it holds no lock.
 const MISSES_BEFORE_AWAITING_SCOUT: u8 = 3;
@@ -77,23 +77,31 @@ impl Lookout {
         self.phase
     }
 
-    /// The vCPU must wait for a line, which costs as much as so many instructions. Says whether a deep pass can be put off no longer.
-    pub fn handle_miss(&mut self, hart: &Hart, bus: &impl Bus, lead: Lead, miss_instructions: u64) -> bool {
+    /// The vCPU must wait for a line, which costs as much as so many instructions. Returns a pass that is to begin now.
+    pub fn handle_miss(
+        &mut self,
+        hart: &Hart,
+        bus: &impl Bus,
+        lead: Lead,
+        miss_instructions: u64,
+    ) -> Option<Depth> {
         let runahead = self.runahead.get_or_insert_with(|| Runahead::new(RunaheadOptions::default()).into());
         match (lead, self.phase) {
-            (Lead::None, Phase::Due) => return true,
+            (Lead::None, Phase::Due) => return Some(Depth::Deep),
             (Lead::None, _) => match runahead.handle_miss(hart, bus, miss_instructions) {
                 Some(plan) if plan.is_deep() => self.phase = Phase::Due,
-                Some(_) => self.start(hart),
+                Some(_) => return Some(Depth::Short),
                 None => {}
             },
             (Lead::Found { wanted, is_past }, _) => self.follow(wanted, is_past),
             (Lead::Followed, _) => self.phase = Phase::Real,
-            (Lead::Spent, Phase::Due) if self.overdue_misses == MISSES_BEFORE_AWAITING_SCOUT => return true,
+            (Lead::Spent, Phase::Due) if self.overdue_misses == MISSES_BEFORE_AWAITING_SCOUT => {
+                return Some(Depth::Deep);
+            }
             (Lead::Spent, Phase::Due) => self.overdue_misses += 1,
             (Lead::Spent, _) => (self.phase, self.overdue_misses) = (Phase::Due, 0),
         }
-        false
+        None
     }
 
     fn follow(&mut self, wanted: Vec<Want>, is_past: bool) {

@@ -8,7 +8,7 @@ use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
 
 use super::{Dispatcher, Worked, Worker, prefetch};
-use crate::backend::{Ahead, Backend, GuestMemory, Lead, Run, Stop};
+use crate::backend::{Ahead, Backend, Depth, GuestMemory, Lead, Run, Stop};
 use crate::memory::{Requester, TemporaryFrames, WantedLines};
 use crate::scheduler::Rank;
 use crate::scouts::Next;
@@ -242,8 +242,8 @@ impl GuestMemory for SliceMemory<'_> {
         self.guest.scouts.trails.handle_miss(&self.guest.node, hart, line)
     }
 
-    fn leave_to_scout(&mut self, hart: &Hart) -> bool {
-        let next = self.guest.scouts.trails.handle_due(&self.guest.node, self.slot, hart);
+    fn leave_to_scout(&mut self, hart: &Hart, depth: Depth) -> bool {
+        let next = self.guest.scouts.trails.handle_due(&self.guest.node, self.slot, hart, depth);
         self.awaits_scout = next == Next::Wait;
         next != Next::Pass
     }

@@ -13,14 +13,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use spanvm_cpu::{Hart, Want};
-use spanvm_policy::Heuristic;
+use spanvm_policy::{Heuristic, LineUse};
 use spanvm_profile::Count;
 use spanvm_sync::Mutex;
 use spanvm_units::{LineNumber, NodeId, PAGE_BYTES, line_cache_lines};
 
 use super::message::{Report, ScoutMessage, Trip, is_scoutable};
 use super::scout::MOST_REPORTS_AHEAD;
-use crate::backend::Lead;
+use crate::backend::{Depth, Lead};
 use crate::node::{LocalNode, Urgency};
 use crate::wire::{Message, Refused};
 
@@ -125,8 +125,14 @@ impl Trails {
     }
 
     /// A thread is due for runahead.
-    pub fn handle_due(&self, node: &LocalNode, slot: usize, hart: &Hart) -> Next {
-        if !(node.policy.uses(Heuristic::RemoteRunahead) && node.is_gathered_here() && is_scoutable(hart)) {
+    pub fn handle_due(&self, node: &LocalNode, slot: usize, hart: &Hart, depth: Depth) -> Next {
+        // The programs of tests are too brief to learn that a deep pass pays.
+        let is_wanted = depth == Depth::Deep || node.cx.switches.lines == LineUse::Eager;
+        if !(is_wanted
+            && node.policy.uses(Heuristic::RemoteRunahead)
+            && node.is_gathered_here()
+            && is_scoutable(hart))
+        {
             return Next::Pass;
         }
         let mut trails = self.trails.lock();
