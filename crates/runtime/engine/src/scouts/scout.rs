@@ -20,13 +20,16 @@ use crate::node::LocalNode;
 pub(super) const MOST_REPORTS_AHEAD: usize = 6;
 /// Its node is a home too, which must not stay away from the lanes for long.
 const SLICE_INSTRUCTIONS: u64 = 20_000;
+/// A report covers a *stretch* of the trip.
 const LEAST_STRETCH_INSTRUCTIONS: u64 = 16_000;
 const MOST_STRETCH_INSTRUCTIONS: u64 = 1_000_000;
 /// A trip ends if the longest stretch uses fewer lines and pages. The scout may be spinning on a stale word.
 const LEAST_USED: usize = 16;
 /// What a wait for a peek is taken to cost. A scout has cores to spare, and no time.
 const MISS_INSTRUCTIONS: u64 = 200_000;
+/// A page that has paid no more rent than this is taken to be part of a table.
 const SCATTERED_RENT: u8 = 2;
+/// Fewer lines than this are not worth a wait, nor the further rounds that they might lead to.
 const LEAST_AWAITED: usize = 6;
 const MOST_PAGES_PER_PASS: usize = 64;
 const TLB_ENTRIES: usize = 2048;
@@ -127,7 +130,7 @@ impl Scout {
             match sight {
                 Sight::Line(line, bytes) => self.snapshot.add_line(line, &bytes),
                 Sight::Page(page, bytes) => self.snapshot.add_page(page, &bytes, &mut self.tlb),
-                // It is a line of the page that follows, and the scout's own copy is newer still.
+                // The scout's own copy is newer still.
                 Sight::Lent(Want::Line(line, _), _) if self.snapshot.has_written(line) => {}
                 Sight::Lent(want, is_whole) => {
                     camp.hints.set(page_of(want), is_whole);
@@ -211,7 +214,6 @@ impl Scout {
     fn run_pass(&mut self, camp: &mut Camp) {
         if run_ahead(camp.node, &mut self.runahead, &mut self.tlb, &mut self.snapshot) {
             let wanted = self.runahead.take_wanted();
-            // So few are not worth a wait, nor the further rounds that they might lead to.
             self.phase = if wanted.len() < LEAST_AWAITED { Phase::Exact } else { Phase::Fetching };
             self.fetch(camp, wanted);
         }
@@ -246,7 +248,7 @@ impl Scout {
     fn report(&mut self, camp: &mut Camp) {
         let (mut used, instructions) = (self.snapshot.take_used(), self.hart.retired() - self.stretch_began);
         used.truncate(MOST_ITEMS);
-        // The gathered node would have to.
+        // The gathered node then fills one home's batch at a time.
         used.sort_by_cached_key(|&want| camp.node.view.home_of(page_of(want)));
         if instructions >= MOST_STRETCH_INSTRUCTIONS && used.len() < LEAST_USED {
             self.phase = Phase::Over;

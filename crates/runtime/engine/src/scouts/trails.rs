@@ -116,9 +116,12 @@ pub(super) fn most_scouts(node: &LocalNode) -> usize {
 impl Trails {
     /// A thread has missed a line.
     pub fn handle_miss(&self, node: &LocalNode, hart: &Hart, line: LineNumber) -> Lead {
+        if !may_have_scout(node, hart) {
+            return Lead::None;
+        }
         let mut trails = self.trails.lock();
         let is_its = |trail: &&mut Trail| trail.thread == thread_of(hart) && trail.course != Course::NoTrip;
-        match trails.iter_mut().find(is_its).filter(|_| is_scoutable(hart)) {
+        match trails.iter_mut().find(is_its) {
             Some(trail) => trail.handle_miss(node, hart.retired(), line),
             None => Lead::None,
         }
@@ -128,11 +131,7 @@ impl Trails {
     pub fn handle_due(&self, node: &LocalNode, slot: usize, hart: &Hart, depth: Depth) -> Next {
         // The programs of tests are too brief to learn that a deep pass pays.
         let is_wanted = depth == Depth::Deep || node.cx.switches.lines == LineUse::Eager;
-        if !(is_wanted
-            && node.policy.uses(Heuristic::RemoteRunahead)
-            && node.is_gathered_here()
-            && is_scoutable(hart))
-        {
+        if !(is_wanted && may_have_scout(node, hart)) {
             return Next::Pass;
         }
         let mut trails = self.trails.lock();
@@ -194,6 +193,10 @@ impl Trails {
         }
         slots
     }
+}
+
+fn may_have_scout(node: &LocalNode, hart: &Hart) -> bool {
+    node.policy.uses(Heuristic::RemoteRunahead) && node.is_gathered_here() && is_scoutable(hart)
 }
 
 fn thread_of(hart: &Hart) -> (u64, u64) {
