@@ -16,7 +16,7 @@ enum { SBI_IPI = 0x735049, SBI_RFENCE = 0x52464e43, SBI_HSM = 0x48534d, SBI_SRST
 #define ADD(word, n) __atomic_fetch_add(&(word), n, __ATOMIC_SEQ_CST)
 
 struct plan {
-    uint64_t seed, vcpus, shared_pages, steps, longest_sleep, contends;
+    uint64_t seed, vcpus, shared_pages, steps, longest_sleep, contends, most_scattered;
 };
 
 // Every shared page has all of these, though some are used on one page only.
@@ -140,7 +140,7 @@ static void sweep(struct vcpu *me, uint64_t first) {
 #ifdef SCATTERS
 // Counts at random in a table that has a line for each vCPU in every shared page. Returns whether all counts were right.
 static long scatter(struct vcpu *me) {
-    for (uint64_t left = below(me, 400); left; left--) {
+    for (uint64_t left = below(me, plan->most_scattered); left; left--) {
         uint64_t n = below(me, plan->shared_pages);
         volatile uint32_t *count = (void *)((uintptr_t)shared(n) + PAGE / 2 + me->id * 64);
         if (ADD(*count, 1) != me->scattered[n]++) return 0;

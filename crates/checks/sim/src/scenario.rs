@@ -150,12 +150,20 @@ impl Scenario {
         let segment = |page, bytes| Segment { address: PageNumber(page).address(), bytes };
         let micros =
             |choices: &[u64], rng: &mut ChaCha8Rng| Duration::from_micros(*choices.choose(rng).unwrap());
+        let (spec, latency) = (boot_spec(rng, shape, nodes), micros(&[10, 200, 1500, 4000], rng));
+        // On the slowest network the other steps leave little time, and a node fetches few lines and so sends few scouts.
+        let most_scattered: u64 = match work {
+            Work::Scattering if latency < Duration::from_millis(4) => 400,
+            Work::Scattering => 20,
+            _ => 0,
+        };
+        let plan: Vec<u8> = plan.into_iter().chain([most_scattered]).flat_map(u64::to_le_bytes).collect();
         Self {
             setup,
             switches,
-            spec: boot_spec(rng, shape, nodes),
-            segments: vec![segment(0, code.to_vec()), segment(1, plan.map(u64::to_le_bytes).concat())],
-            latency: micros(&[10, 200, 1500, 4000], rng),
+            spec,
+            segments: vec![segment(0, code.to_vec()), segment(1, plan)],
+            latency,
             // Spinning in the shortest turns, while a node is paused, would take millions of them.
             turn: micros(&[if contends { 20 } else { 2 }, 50, 500], rng),
             length: Duration::from_secs(seconds),
