@@ -62,6 +62,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [runahead-plans](runahead-plans.md) | Learning, for each place in a program, how far to run ahead and what to guess. |
 | [spread-lines](spread-lines.md) | Lines with the vCPUs on all nodes. |
 | [deep-runahead](deep-runahead.md) | Hits on single lines, and finding a thousand misses at once. |
+| [remote-runahead](remote-runahead.md) | Finding a gathered thread's lines on the other nodes' cores. |
 | [hot-page](hot-page.md) | A page that 128 vCPUs fight for. |
 | [delegation](delegation.md) | Sending the vCPU to the page. |
 | [split-pages](split-pages.md) | Sharing by the cache line: built, measured, and not kept. |
