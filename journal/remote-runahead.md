@@ -69,13 +69,13 @@ The gathered node's one core, in idba's table phase, by the largest entries of a
 | Runahead's slow path, with its copying | 14 | 0 |
 | Decoding reports, and looking up the pages in them that are here whole | 0 | 7 |
 
-A scout takes up to about 7 MiB. The busiest of the other nodes, with three scouts, was 41 MiB beyond its cap in place of 24. The traffic in pages and lines tripled, to about 205 MB/s, for twice the work.
+A scout takes up to about 7 MiB. The largest of the other nodes, which had two or three scouts each, was 41 MiB beyond its cap in place of 24. The traffic in pages and lines tripled, to about 205 MB/s, for twice the work.
 
 ## What failed, and wrong guesses
 
 - **That a scout could wait for six misses before a pass, as a vCPU then did.** It spent 93% of its time waiting. It now takes a wait to cost 200,000 instructions, and does not wait for a round that finds under six lines.
 - **That 384 pages would do.** The counter's table had 512 page tables, which pushed each other out. A new trip now begins by peeking at all code and page tables that the last one used.
-- **That every miss which the next report lacks is a sign of a lost thread.** Once each vCPU had its own lines, other vCPUs took about five of each report. Trips then ended seven times as often, and a line that was
+- **That every miss which the next report lacks is a sign of a lost thread.** Once each vCPU had its own lines, other vCPUs took about five of each report. Trips then ended about five times as often, and a line that was
   in a far report by chance made the thread skip to it. Now a miss of the present report's lines counts for nothing, and a skip needs two misses.
 - **That deeper passes would spare the scout waits.** At a million instructions, its runahead did a fifth more work and the guest was no faster.
 - **That the simulator's new program suited every network.** With 4 ms of latency it outlasted the simulator's patience, even with no lines. It is now shorter there.
