@@ -45,7 +45,8 @@ Ten protected nodes ran 20 vCPUs on *E. coli*, on ten cores of a machine that ot
 | | 3, 7 | 12.0 | 13.4 | 1.12 |
 | k-mer counter, from start to end, seconds | 3, 7 | 151 | 122 | 1.24 |
 
-The counter's digests were the same. With one core for each node it was spread, and then there are no scouts. IDBA_WHOLE
+The counter's digests were the same. With one core for each node it was spread, and then there are no scouts.
+With scouts, idba ran from its snapshot to the end, and its contigs held 99.12% of the genome's 31-mers and no others.
 
 The same design was first measured on earlier code, in which a node's vCPUs shared one cache of lines and stayed gathered. The rows for one core include spinning.
 
@@ -85,6 +86,6 @@ A scout takes up to about 7 MiB. The largest of the other nodes, which had two o
 - **A stall in the simulator, whose cause is not known.** `spanvm-sim --work scattering --cores unequal --lines eager` does not finish seed 49 with `--faults all`, nor seed 492 with `--faults network`. In both, ten gathered
   vCPUs run about ten instructions or fewer in each epoch. The second fails with no runahead at all. The first passes without scouts, but makes only 21 trips.
 - **Page faults end a trip.** The counter maps its input as it goes, so its trips last 2.5 million instructions.
-- **The later phases,** such as the walks through the graph, were not compared. Scouts are sent only where a deep pass is due.
+- **The later phases,** such as the walks through the graph, were not compared. idba's walk did get scouts, which ran it with a wait for nearly every line.
 - **Scouts are placed in turn,** and not where cores are free. All of a node's threads share one lock for their reports, and find their own by a linear search, which will not do for 384.
 - **Their memory is not in the forecast.**
