@@ -196,6 +196,15 @@ fn all_of_that_holds_with_the_settings_that_are_shipped() {
     assert!(coverage.views > 40 && coverage.rebuilds > 10, "{coverage:?}");
 }
 
+/// In these, a round of the vCPUs takes longer than an epoch.
+#[test]
+fn a_vcpu_writes_the_page_that_it_waited_for_however_many_cuts_come_first() {
+    for (seed, faults) in [(492, Faults::Network), (49, Faults::All)] {
+        let setup = Setup { faults, work: Work::Scattering, cores: Cores::Unequal, frames: Frames::Plenty };
+        run_using(LineUse::Eager, seed, setup);
+    }
+}
+
 #[test]
 fn all_of_that_holds_where_scouts_find_the_lines() {
     let coverage = by_lines(0..40, LineUse::Eager, Work::Scattering, Cores::Unequal, Frames::Plenty);

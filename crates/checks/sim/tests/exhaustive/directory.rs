@@ -447,7 +447,7 @@ impl Node {
 
     /// Only an idle node has write-backs that matter, which a dormant copy's do.
     fn fates(&self) -> impl Iterator<Item = Fate> {
-        [Fate::KeptIfUsed, Fate::Kept].into_iter().chain(self.is_idle.then_some(Fate::Dormant))
+        [Fate::KeptIfUsed, Fate::Kept, Fate::Owed].into_iter().chain(self.is_idle.then_some(Fate::Dormant))
     }
 
     fn compressed(&self) -> Option<Access> {

@@ -13,13 +13,24 @@ impl<F: Copy> PageCache<F> {
         self.writable.len()
     }
 
-    /// Ends an epoch, once no TLB can write and no unmap is under way. The right to write one of the node's own pages
-    /// is given up, pinned or not. So is the right to write a copy, unless its `fate` says otherwise.
+    /// The pages for which a waiter has been woken, and has yet to use them.
+    pub fn pinned_pages(&self) -> impl Iterator<Item = PageNumber> {
+        self.busy.iter().filter(|(_, busy)| busy.pins > 0).map(|(&page, _)| page)
+    }
+
+    /// Ends an epoch, once no TLB can write and no unmap is under way. The right to write a page is given up, pinned or
+    /// not, unless its `fate` says otherwise.
     pub fn end_epoch(&mut self, fate: impl Fn(PageNumber) -> Fate, out: &mut Out<F>) {
         for page in std::mem::take(&mut self.writable) {
             let held = self.held.get_mut(&page).expect("a writable page is held");
             let (fate, is_used) = (fate(page), held.writing == Writing::Used);
             let is_copy = held.frame.is_none() || self.cache.contains(page);
+            if !is_copy && fate == Fate::Owed {
+                out.push(HolderAction::KeepUndo { page });
+                held.writing = Writing::Unused;
+                self.writable.insert(page);
+                continue;
+            }
             if !is_copy || fate == Fate::KeptIfUsed && !is_used {
                 self.start_unmapping(page, Some(Access::Read), Reason::Cut, out);
                 continue;

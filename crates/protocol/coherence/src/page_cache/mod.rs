@@ -54,13 +54,15 @@ pub enum Reason {
     Cut,
 }
 
-/// What the end of an epoch does with the right to write a copy.
+/// What the end of an epoch does with the right to write a page. For one of the node's own, it stays only if it is owed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Fate {
     /// It stays if the epoch has used it, since the next probably will.
     KeptIfUsed,
     /// It stays.
     Kept,
+    /// It stays, since a waiter has yet to use it. One that waits longer than an epoch for a core would otherwise never write.
+    Owed,
     /// The copy becomes dormant.
     Dormant,
 }
@@ -77,6 +79,8 @@ pub enum HolderAction<F> {
     Release { page: PageNumber, is_written: bool, keep: Option<Access>, frame: Option<F>, reason: Reason },
     /// Send the home a copy as the epoch has left it. It stays exclusive, and counts as not yet written.
     WriteBack { page: PageNumber, frame: Option<F>, is_dormant: bool },
+    /// Keep undo for one of the node's own pages, which the new epoch may write too.
+    KeepUndo { page: PageNumber },
     /// Keep a copy's bytes, and free its frame.
     Compress { page: PageNumber, frame: F },
     /// Let a waiter try again. It must call [`PageCache::unpin`] soon.

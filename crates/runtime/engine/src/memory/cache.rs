@@ -3,7 +3,7 @@
 //! The cache has whatever the pool has free, and gives way as home pages, parity and undo need it. A copy that comes up
 //! for eviction is first [compressed](super::compression), and goes home only if that gains little or it stays idle.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use spanvm_coherence::{Fate, HolderAction, PageCache, Place, Reason, TlbSet, Violation};
 use spanvm_memory::{CompressedCache, Frame};
 use spanvm_planted::{planted, strikes, strikes_in_run};
@@ -123,7 +123,12 @@ impl Cache {
         self.recent_writes.age(most);
         let has_credit = node.is_gathered_here() && most == 0 && node.policy.uses(Heuristic::Credit);
         let usual = if has_credit { Fate::Dormant } else { Fate::KeptIfUsed };
-        let fate = |page| if self.recent_writes.contains(page) { Fate::Kept } else { usual };
+        let pinned: FxHashSet<_> = self.pages.pinned_pages().collect();
+        let fate = |page| match page {
+            _ if pinned.contains(&page) => Fate::Owed,
+            _ if self.recent_writes.contains(page) => Fate::Kept,
+            _ => usual,
+        };
         self.pages.end_epoch(fate, &mut self.actions);
         for &action in self.actions.iter().filter(|_| most > 0) {
             match action {

@@ -298,6 +298,7 @@ impl OpenShard<'_> {
                 self.release(page, is_written, keep, frame, reason)
             }
             HolderAction::WriteBack { page, frame, is_dormant } => self.write_back(page, frame, is_dormant),
+            HolderAction::KeepUndo { page } => self.keep_undo(page),
             HolderAction::Compress { page, frame } => {
                 self.cache.compress(self.node, page, frame, self.common.shards)
             }
@@ -374,6 +375,14 @@ impl OpenShard<'_> {
             let message = Coherence::WriteBack { content: Content::of(Some(frame), compressor), is_dormant };
             node.send(node.view.home_of(page), Message::Coherence(page, message));
         }
+    }
+
+    fn keep_undo(&mut self, page: PageNumber) {
+        let (node, undo) = (self.node, &self.common.undo);
+        undo.charge(1);
+        let frame = self.home.frame_for_own_use(node, undo, page, Access::Write);
+        self.record(*self.epoch, page, Some(Access::Read), frame);
+        self.record(node.epoch, page, Some(Access::Write), frame);
     }
 
     fn act_as_home(&mut self, action: HomeAction) {
