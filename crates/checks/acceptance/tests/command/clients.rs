@@ -10,12 +10,17 @@ use crate::{
 };
 use crate::{wait_until, with_role};
 
+/// Counts to three million, and on until there is a file `stop`, so that every client that is killed has more to come, however
+/// fast it is. It leaves its last number in `lines`.
+const COUNT_UNTIL_STOPPED: &str =
+    "n=0; until [ $n -ge 3000000 -a -e stop ]; do seq $((n + 1)) $((n += 100000)); done; echo $n >lines";
+
 #[test]
 fn killed_clients_lose_and_repeat_no_output() {
-    const LINES: u32 = 3_000_000;
     let sandbox = Sandbox::new();
     fs::write(sandbox.path("data"), noise(2 << 20)).unwrap();
-    let job = format!("seq {LINES}; cat >out/stdin; cp data out; exit 9");
+    let job =
+        format!("({COUNT_UNTIL_STOPPED}) & cat >out/stdin; touch stop; wait; cp data lines out; exit 9");
     let mut client = sandbox.start(&mut script(&sandbox, "--in data --out result", &job));
     let mut stdout = String::new();
     for _ in 0..8 {
@@ -27,7 +32,8 @@ fn killed_clients_lose_and_repeat_no_output() {
     client.send(b"from the last client");
     let finished = client.finish(LIMIT);
     assert_eq!(finished.code, Some(9), "{finished}");
-    assert!((stdout + &finished.stdout).lines().map(|line| line.parse::<u32>().unwrap()).eq(1..=LINES));
+    let lines: u32 = fs::read_to_string(sandbox.path("result/lines")).unwrap().trim().parse().unwrap();
+    assert!((stdout + &finished.stdout).lines().map(|line| line.parse::<u32>().unwrap()).eq(1..=lines));
     assert_eq!(fs::read_to_string(sandbox.path("result/stdin")).unwrap(), "from the last client");
     assert!(fs::read(sandbox.path("result/data")).unwrap() == noise(2 << 20));
     assert_eq!(sandbox.processes(), [0; 0]);
@@ -37,14 +43,15 @@ fn killed_clients_lose_and_repeat_no_output() {
 fn killed_clients_lose_and_repeat_nothing_between_a_pipe_and_a_file() {
     let sandbox = Sandbox::new();
     // Every client has the same pipe as its stdin, and appends to the same file.
-    let clients = r#"seq 3000000 | { "$@" <&0 & for _ in 1 2 3 4 5 6 7 8; do
+    let clients = r#"| { "$@" <&0 & for _ in 1 2 3 4 5 6 7 8; do
         size=$(stat -c %s echoed); until [ $(stat -c %s echoed) -gt $size ]; do sleep 0.01; done
-        kill -9 $!; wait $!; "$1" attach --state state <&0 & done; wait $!; } >>echoed
-        seq 3000000 | cmp - echoed"#;
+        kill -9 $!; wait $!; "$1" attach --state state <&0 & done; touch stop; wait $!; } >>echoed
+        seq $(<lines) | cmp - echoed"#;
+    let clients = format!("({COUNT_UNTIL_STOPPED}) {clients}");
     let run = script(&sandbox, "", "cat");
     succeed(
         &sandbox,
-        Command::new("bash").args(["-c", clients, "clients"]).arg(run.get_program()).args(run.get_args()),
+        Command::new("bash").args(["-c", &clients, "clients"]).arg(run.get_program()).args(run.get_args()),
     );
 }
 
