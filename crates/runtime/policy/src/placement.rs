@@ -6,7 +6,7 @@
 use spanvm_sync::Mutex;
 use spanvm_units::{GuestTime, NodeId};
 
-use crate::{Offer, Placement, Steering, Tally};
+use crate::{Offer, Placement, Steering, Tally, WINDOW_TICKS};
 
 /// With more, even a trial of gathering takes seconds to give each vCPU a few slices, which a failover does not have.
 const MOST_GATHERED_PER_CORE: usize = 48;
@@ -25,6 +25,9 @@ pub struct Placer {
 struct Tallies {
     /// This node's, of the running epoch.
     running: Tally,
+    /// The end of that, which is up to a window long, so that a change of phase shows at once.
+    lately: Tally,
+    lately_since: GuestTime,
     /// All nodes', as far as they have come, of the epoch that is being staged.
     staging: Tally,
     /// All nodes', of the last epoch for which all have come.
@@ -52,12 +55,15 @@ impl Placer {
 
     /// One of this node's vCPUs hands in its timesheet.
     pub fn on_timesheet(&self, sheet: Tally) {
-        self.tallies.lock().running.merge(sheet);
+        let Tallies { running, lately, .. } = &mut *self.tallies.lock();
+        running.merge(sheet);
+        lately.merge(sheet);
     }
 
     /// Ends this node's tally of an epoch. A node that has the vCPUs already, or else the devices, is worth more than
     /// its room.
     pub fn on_cut(&mut self, now: GuestTime, pages: CachePages, has_vcpus: bool, has_devices: bool) -> Tally {
+        (self.tallies.get_mut().lately, self.tallies.get_mut().lately_since) = (Tally::default(), now);
         let eighths = if has_vcpus { 10 } else { 8 + u64::from(has_devices) };
         let offer = self.offer.map(|offer| Offer { room_pages: pages.room as u64 * eighths / 8, ..offer });
         Tally {
@@ -97,9 +103,18 @@ impl Placer {
 
     /// Whether the running epoch may lead to a move, and so should end soon.
     pub fn awaits_tally(&self, now: GuestTime) -> bool {
-        let tallies = self.tallies.lock();
-        let elapsed = now.0.saturating_sub(self.since.0);
-        tallies.steering.awaits_tally(&Tally { elapsed, offer: self.offer, ..tallies.running })
+        let tallies = &mut *self.tallies.lock();
+        let so_far = |tally, since: GuestTime| Tally {
+            elapsed: now.0.saturating_sub(since.0),
+            offer: self.offer,
+            ..tally
+        };
+        let lately = so_far(tallies.lately, tallies.lately_since);
+        let awaits = tallies.steering.awaits_tally(&so_far(tallies.running, self.since), &lately);
+        if lately.elapsed >= WINDOW_TICKS && !awaits {
+            (tallies.lately, tallies.lately_since) = (Tally::default(), now);
+        }
+        awaits
     }
 }
 

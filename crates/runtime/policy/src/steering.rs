@@ -4,7 +4,10 @@
 //! but have one node's cores and cache. Which is faster changes as a program goes along, so the other is *tried*
 //! whenever it looks promising, and kept if the guest then gets through more instructions.
 //!
-//! That sum can hide a vCPU that stands still while others run loops of their own. So one that fighting has *stalled*
+//! A trial that fails is not repeated for a long while, unless earlier spreading has saved enough time to pay for it. So a program
+//! whose phases differ is followed closely, and one that never gains is seldom disturbed.
+//!
+//! The sum of instructions can hide a vCPU that stands still while others run loops of their own. So one that fighting has *stalled*
 //! gathers them, however fast the rest are.
 //!
 //! A new view starts spread. If gathering had won in the view before, its first tally says so, and nothing is tried anew.
@@ -26,6 +29,11 @@ const SHORTEST_STAY: u64 = 1000 * MILLISECOND;
 const MOST_GROWTH: u64 = 4;
 const STAY_PER_TRIAL: u64 = 12;
 const LONGEST_STAY: u64 = 60_000 * MILLISECOND;
+/// What spreading has saved may be risked on more trials, which then come this often. A program that has gained from it
+/// once is likely to again, in its next phase.
+const STAY_WITH_SAVINGS: u64 = 400 * MILLISECOND;
+const SAVINGS_PER_TRIAL: u64 = 4;
+const MOST_SAVINGS: u64 = 8000 * MILLISECOND;
 /// A new view has cold caches, so a trial would say little for this long.
 const STAY_IN_NEW_VIEW: u64 = 6000 * MILLISECOND;
 /// Nor does it while parity is being made. The planned view that often follows comes within this time.
@@ -98,11 +106,17 @@ pub struct Steering {
     now: u64,
     window: Tally,
     best_speed: u64,
+    /// The best that one node's cores have ever done, with work for all of them.
+    best_gathered_speed: u64,
+    /// That of the window before.
+    last_speed: u64,
     /// For how long one node has had cores enough.
     lull: u64,
     trial: Option<Trial>,
     /// How long the vCPUs were kept gathered after the last stall.
     stay_after_stall: u64,
+    /// How much longer the guest would have taken gathered, less what has been risked since.
+    savings: u64,
     /// How the last trial ended.
     winner: Option<Winner>,
 }
@@ -184,6 +198,11 @@ impl Tally {
         if self.relies_on_lines { self.speed() < speed / 4 } else { self.is_thrashing() }
     }
 
+    /// Whether one node's cores hardly wait for anything, and so can do no more.
+    fn fills_one_node(&self) -> bool {
+        !self.relies_on_lines && self.running > self.one_node() - self.one_node() / 6
+    }
+
     /// Whether more vCPUs have work than one node has cores.
     fn lacks_cores(&self) -> bool {
         self.active - self.active / 5 > self.one_node()
@@ -191,14 +210,14 @@ impl Tally {
 }
 
 impl Steering {
-    /// Whether the epoch should end soon, to be judged. `so_far` is this node's tally of it.
-    pub fn awaits_tally(&self, so_far: &Tally) -> bool {
+    /// Whether the epoch should end soon, to be judged. `so_far` is this node's tally of it, and `lately` that of its end.
+    pub fn awaits_tally(&self, so_far: &Tally, lately: &Tally) -> bool {
         let may_leave = self.winner.is_none_or(|winner| self.now + so_far.elapsed >= winner.stays_until);
         self.trial.is_some()
             || if self.placement.is_some() {
                 may_leave && so_far.lacks_cores()
             } else {
-                so_far.is_thrashing()
+                lately.elapsed >= WINDOW_TICKS / 2 && lately.is_thrashing()
             }
     }
 
@@ -213,6 +232,9 @@ impl Steering {
         self.window.extend(tally);
         if self.window.elapsed >= WINDOW_TICKS {
             let window = std::mem::take(&mut self.window);
+            if self.placement.is_some() && window.fills_one_node() {
+                self.best_gathered_speed = self.best_gathered_speed.max(window.speed());
+            }
             match self.trial {
                 _ if self.placement.is_none() && window.longest_fight >= LONGEST_FIGHT => {
                     self.end_stall(&window)
@@ -220,6 +242,7 @@ impl Steering {
                 Some(trial) => self.judge(trial, &window),
                 None => self.consider(&window),
             }
+            self.last_speed = window.speed();
         }
         self.placement
     }
@@ -248,6 +271,7 @@ impl Steering {
         let faded = self.best_speed - self.best_speed.saturating_mul(window.elapsed.min(MEMORY)) / MEMORY;
         self.best_speed = if self.placement.is_some() { window.speed().max(faded) } else { window.speed() };
         self.note_lull(window);
+        self.note_savings(window);
         if let Some(winner) = self.winner.as_mut().filter(|winner| winner.is_gathered && window.is_repairing)
         {
             winner.stays_until = winner.stays_until.max(self.now + STAY_AFTER_REPAIR);
@@ -257,6 +281,7 @@ impl Steering {
         let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);
         let is_promising = match self.placement {
             Some(_) => has_stayed && window.lacks_cores(),
+            None if self.best_gathered_speed > 0 && window.speed() > self.best_gathered_speed => false,
             None => (has_stayed || has_collapsed) && (window.is_thrashing() || window.only_waits_for_lines()),
         };
         if is_promising {
@@ -275,9 +300,21 @@ impl Steering {
         }
     }
 
+    fn note_savings(&mut self, window: &Tally) {
+        if let Some(Winner { is_gathered: false, loser_speed, .. }) = self.winner {
+            let gathered_time = window.instructions.saturating_mul(MILLISECOND) / loser_speed.max(1);
+            self.savings =
+                self.savings.saturating_add(gathered_time).saturating_sub(window.elapsed).min(MOST_SAVINGS);
+        }
+    }
+
     fn judge(&mut self, Trial { began, rival_speed }: Trial, window: &Tally) {
         let (took, is_gathered) = (self.now - began, self.placement.is_some());
-        let is_hopeless = !is_gathered && took >= SHORTEST_TRIAL && window.is_hopeless(rival_speed);
+        let is_warming_up =
+            window.speed() > rival_speed / 4 && window.speed() - window.speed() / 8 > self.last_speed;
+        let is_hopeless = took >= SHORTEST_TRIAL
+            && !is_warming_up
+            && if is_gathered { window.fills_one_node() } else { window.is_hopeless(rival_speed) };
         if window.speed() > rival_speed || is_gathered && !window.lacks_cores() {
             self.end_trial(took, window.speed(), rival_speed);
         } else if is_hopeless || took >= LONGEST_TRIAL {
@@ -294,9 +331,14 @@ impl Steering {
         let is_gathered = self.placement.is_some();
         let growth = (speed / loser_speed.max(1)).clamp(2, MOST_GROWTH);
         let before = self.winner.filter(|winner| winner.is_gathered == is_gathered);
-        let stay = LONGEST_STAY.min(before.map_or(SHORTEST_STAY, |winner| growth * winner.stay));
+        let mut stay = LONGEST_STAY.min(before.map_or(SHORTEST_STAY, |winner| growth * winner.stay));
         let cost = if is_gathered && before.is_some() { took.saturating_mul(growth) } else { took };
-        let stays_until = self.now + cost.saturating_mul(STAY_PER_TRIAL).clamp(stay, LONGEST_STAY);
+        let mut stays_until = self.now + cost.saturating_mul(STAY_PER_TRIAL).clamp(stay, LONGEST_STAY);
+        if let Some(left) =
+            self.savings.checked_sub(took.saturating_mul(SAVINGS_PER_TRIAL)).filter(|_| is_gathered)
+        {
+            (self.savings, stay, stays_until) = (left, SHORTEST_STAY, self.now + STAY_WITH_SAVINGS);
+        }
         (self.trial, self.best_speed) = (None, speed);
         self.winner = Some(Winner { is_gathered, loser_speed, stay, stays_until });
     }

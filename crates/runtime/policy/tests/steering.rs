@@ -99,3 +99,16 @@ fn on_a_slow_link_the_vcpus_join_the_devices_unless_there_is_much_more_room_else
     };
     assert_eq!([choice(true, 600), choice(true, 400), choice(false, 600)], [DEVICES, HUB, HUB].map(Some));
 }
+
+#[test]
+fn a_program_whose_phases_differ_is_spread_for_most_of_those_that_gain() {
+    let (steering, gathered) = (&mut Steering::default(), window(20, 3, 0, 300));
+    let (mut placement, mut wasted) = (None, 0);
+    for number in 0..1000 {
+        let shares_much = number % 40 >= 30;
+        let spread = if shares_much { window(20, 1, 18, 10) } else { window(20, 19, 1, 2000) };
+        wasted += usize::from(placement.is_some() && !shares_much);
+        placement = steering.handle_tally(if placement.is_some() { gathered } else { spread });
+    }
+    assert!(wasted < 150, "{wasted} of 750");
+}
