@@ -1,18 +1,18 @@
 //! A vCPU's cache of single lines, from pages that its node does not hold.
 //!
 //! It is set-associative, and small enough to stay in a host core's own cache. Each *way* has 64 bytes and a tag, which
-//! names the line and the vCPU's rights to it.
+//! names the line and the vCPU's rights to it. Those to a *split* line differ from word to word, and are kept apart.
 //!
 //! A hart checks the tag and then makes its access, with no lock. So the cache may be changed only while its hart is not running.
 
 use std::io;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use spanvm_units::{Access, LINE_BYTES, LineNumber, MAX_RAM_BYTES, PAGE_LINES};
+use spanvm_units::{Access, LINE_BYTES, LineNumber, MAX_RAM_BYTES, PAGE_LINES, Rights, Words};
 
 use crate::region::Region;
-use crate::{LineBytes, LineFrame, prefetch};
+use crate::{LineBytes, LineFrame, prefetch, sparse_table};
 
 const WAYS: usize = 8;
 
@@ -26,13 +26,15 @@ pub mod tag {
     pub const READ: u64 = 1 << LINE_BITS;
     /// The line may be written.
     pub const WRITE: u64 = READ << 1;
+    /// The line is split, and has neither of those.
+    pub const SPLIT: u64 = WRITE << 1;
     /// A hart has used the line. The marks have bytes to themselves, so that a plain store can set them.
     pub const USED: u64 = 1 << 48;
     /// A hart has used the right to write.
     pub const WRITTEN: u64 = 1 << 56;
 
     /// The way is taken.
-    pub(super) const TAKEN: u64 = WRITE << 1;
+    pub(super) const TAKEN: u64 = SPLIT << 1;
     pub(super) const REQUESTED: u64 = TAKEN << 1;
     /// A runahead has come to the line.
     pub(super) const FORESEEN: u64 = REQUESTED << 1;
@@ -46,14 +48,6 @@ pub mod tag {
 
     pub(super) fn or_drained(mark: u64) -> u64 {
         mark | mark << DRAINED_SHIFT
-    }
-
-    pub(super) fn rights(access: Access) -> u64 {
-        if access == Access::Write { READ | WRITE } else { READ }
-    }
-
-    pub(super) fn access(tag: u64) -> Option<Access> {
-        (tag & READ != 0).then_some(if tag & WRITE != 0 { Access::Write } else { Access::Read })
     }
 
     pub(super) fn line(tag: u64) -> LineNumber {
@@ -71,6 +65,8 @@ pub struct LineCache {
     sets: Box<[Set]>,
     /// The ways' content, in the order of their tags.
     content: Region,
+    /// In the same order, a split line's readable words, and above them the writable.
+    splits: Box<[AtomicU32]>,
 }
 
 /// Every way that could hold a line is taken.
@@ -90,6 +86,8 @@ pub struct Geometry {
     pub tags: usize,
     /// A way's content is at this plus eight times the address of its tag.
     pub content_bias: usize,
+    /// A split line's rights are at this plus half the address of its tag.
+    pub splits_bias: usize,
 }
 
 impl Geometry {
@@ -99,14 +97,15 @@ impl Geometry {
 
 impl LineCache {
     /// What room for one line costs.
-    pub const WAY_BYTES: usize = LINE_BYTES + size_of::<u64>();
+    pub const WAY_BYTES: usize = LINE_BYTES + size_of::<u64>() + size_of::<u32>();
 
     /// An empty cache, with room for at least so many lines.
     pub fn new(lines: usize) -> io::Result<Self> {
         let sets = lines.div_ceil(WAYS).max(1);
         assert!(u32::try_from(sets).is_ok(), "half of a hash chooses the set");
         let content = Region::in_ram((sets * WAYS).div_ceil(PAGE_LINES))?;
-        Ok(Self { sets: (0..sets).map(|_| Set::default()).collect(), content })
+        let splits = sparse_table(sets * WAYS);
+        Ok(Self { sets: (0..sets).map(|_| Set::default()).collect(), content, splits })
     }
 
     /// Marks a line as requested, in a way of its own.
@@ -119,22 +118,32 @@ impl LineCache {
         Ok(())
     }
 
-    /// Ends a line's request, and lets the hart use it. One that it can read already keeps its content.
+    /// Ends a line's request, and lets the hart use it. The words that it can read already keep their content.
     #[inline]
-    pub fn grant(&self, line: LineNumber, access: Access, bytes: &LineBytes) {
+    pub fn grant(&self, line: LineNumber, rights: impl Into<Rights>, bytes: &LineBytes) {
         let (way, tag) = self.search(line).expect("the line is requested");
-        if tag::access(tag).is_none() {
-            self.frame(way).write(bytes);
-        }
-        self.tag(way).store(tag & !tag::REQUESTED | tag::rights(access), Relaxed);
+        let (frame, new) = (self.frame(way), !self.rights(way, tag).readable);
+        frame.write(&new.blend(|| frame.to_bytes(), bytes));
+        self.set_rights(way, tag & !tag::REQUESTED, rights.into());
     }
 
     /// Takes every right to a line away, and returns its content if that was written. Only a request keeps the way.
     #[inline]
     pub fn revoke(&self, line: LineNumber) -> Option<LineBytes> {
+        self.cut_down(line, Words::NONE)
+    }
+
+    /// The same, but the rights to some words stay, if there are any. The line then counts as unwritten.
+    #[inline]
+    pub fn cut_down(&self, line: LineNumber, keep: Words) -> Option<LineBytes> {
         let (way, tag) = self.search(line).expect("the line is held");
-        let kept = if tag & tag::REQUESTED != 0 { tag::NAME | tag::REQUESTED } else { 0 };
-        self.tag(way).store(tag & kept, Relaxed);
+        let rights = self.rights(way, tag).within(keep);
+        let kept = match rights.most() {
+            Some(_) => !tag::WRITTEN,
+            None if tag & tag::REQUESTED != 0 => tag::NAME | tag::REQUESTED,
+            None => 0,
+        };
+        self.set_rights(way, tag & kept, rights);
         (tag & tag::WRITTEN != 0).then(|| self.frame(way).to_bytes())
     }
 
@@ -171,8 +180,9 @@ impl LineCache {
 
     /// The hart's rights to a line, and whether it is requested.
     #[inline]
-    pub fn standing(&self, line: LineNumber) -> (Option<Access>, bool) {
-        self.search(line).map_or((None, false), |(_, tag)| (tag::access(tag), tag & tag::REQUESTED != 0))
+    pub fn standing(&self, line: LineNumber) -> (Rights, bool) {
+        let standing = |(way, tag)| (self.rights(way, tag), tag & tag::REQUESTED != 0);
+        self.search(line).map(standing).unwrap_or_default()
     }
 
     /// Whether the hart has used a line, if the line has a way.
@@ -201,18 +211,19 @@ impl LineCache {
 impl LineCache {
     /// Finds a line for an access, and marks it.
     #[inline]
-    pub fn hit(&self, line: LineNumber, access: Access) -> Option<LineFrame> {
-        let (way, tag) = self.search(line).filter(|&(_, tag)| tag::access(tag) >= Some(access))?;
+    pub fn hit(&self, line: LineNumber, access: Access, words: Words) -> Option<LineFrame> {
+        let (way, tag) =
+            self.search(line).filter(|&(way, tag)| self.rights(way, tag).allow(access, words))?;
         let marks = if access == Access::Write { tag::USED | tag::WRITTEN } else { tag::USED };
         self.tag(way).store(tag | marks, Relaxed);
         Some(self.frame(way))
     }
 
-    /// A copy of a line that may be read, and the rights to it. It leaves no mark.
+    /// A copy of a line, and the most that may be done with any of it. Words that may not be read are stale. It leaves no mark.
     #[inline]
     pub fn peek(&self, line: LineNumber) -> Option<(LineBytes, Access)> {
         let (way, tag) = self.search(line)?;
-        tag::access(tag).map(|access| (self.frame(way).to_bytes(), access))
+        self.rights(way, tag).most().map(|access| (self.frame(way).to_bytes(), access))
     }
 
     /// The hart is likely to use a line again soon.
@@ -225,7 +236,8 @@ impl LineCache {
     pub fn geometry(&self) -> Geometry {
         let tags = self.sets.as_ptr().expose_provenance();
         let content_bias = self.frame(0).address().wrapping_sub(tags.wrapping_mul(8));
-        Geometry { sets: self.sets.len() as u64, tags, content_bias }
+        let splits_bias = self.splits.as_ptr().expose_provenance().wrapping_sub(tags / 2);
+        Geometry { sets: self.sets.len() as u64, tags, content_bias, splits_bias }
     }
 }
 
@@ -258,6 +270,32 @@ impl LineCache {
         SetFull {
             victim: held.min_by_key(|tag| tag & (tag::USED | tag::FORESEEN) != tag::USED).map(tag::line),
         }
+    }
+
+    #[inline]
+    fn rights(&self, way: usize, tag: u64) -> Rights {
+        if tag & tag::SPLIT != 0 {
+            let both = self.splits[way].load(Relaxed);
+            return Rights { readable: Words(both as u16), writable: Words((both >> u16::BITS) as u16) };
+        }
+        let words = |right| if tag & right != 0 { Words::ALL } else { Words::NONE };
+        Rights { readable: words(tag::READ), writable: words(tag::WRITE) }
+    }
+
+    /// Gives a way a tag, with other rights.
+    #[inline]
+    fn set_rights(&self, way: usize, tag: u64, rights: Rights) {
+        let bits = match rights.most() {
+            Some(_) if !rights.are_uniform() => {
+                self.splits[way]
+                    .store(u32::from(rights.writable.0) << u16::BITS | u32::from(rights.readable.0), Relaxed);
+                tag::SPLIT
+            }
+            Some(Access::Write) => tag::READ | tag::WRITE,
+            Some(Access::Read) => tag::READ,
+            None => 0,
+        };
+        self.tag(way).store(tag & !(tag::READ | tag::WRITE | tag::SPLIT) | bits, Relaxed);
     }
 
     fn tags(&self) -> impl Iterator<Item = (usize, u64)> {

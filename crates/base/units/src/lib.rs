@@ -6,6 +6,7 @@ mod check;
 mod load;
 mod room;
 mod view;
+mod words;
 
 use std::fmt;
 
@@ -17,6 +18,7 @@ pub use load::Load;
 pub use room::Room;
 pub use view::{Inheritance, Member, Replica, Resume, Shape, Stripe, View};
 pub use view::{MAX_STRIPE_WIDTH, MIN_PROTECTED_MEMBERS};
+pub use words::{LINE_WORDS, Rights, WORD_BYTES, Words};
 
 /// The size of a guest page, which is the unit of coherence.
 pub const PAGE_BYTES: usize = 4096;

@@ -47,6 +47,8 @@ pub struct Coverage {
     pub handovers: u64,
     /// The same for a line.
     pub line_handovers: u64,
+    /// The same for words of split lines.
+    pub word_handovers: u64,
     /// Lines that their homes asked to have back.
     pub line_recalls: u64,
     /// Lines that were sent home at a cut, and kept.
@@ -115,6 +117,7 @@ impl std::ops::AddAssign for Coverage {
     fn add_assign(&mut self, other: Self) {
         self.handovers += other.handovers;
         self.line_handovers += other.line_handovers;
+        self.word_handovers += other.word_handovers;
         self.line_recalls += other.line_recalls;
         self.line_write_backs += other.line_write_backs;
         self.scout_trips += other.scout_trips;

@@ -7,10 +7,10 @@ use parking_lot::Mutex;
 use spanvm_board::DiskRequest;
 use spanvm_engine::{Engine, Handover, Host, LineHandover, Switches, Translation, Worker};
 use spanvm_membership::{Member, View};
-use spanvm_memory::Pool;
+use spanvm_memory::{PageBytes, Pool};
 use spanvm_units::{Lane, NodeId, ViewId};
 
-use crate::{Setup, ledger};
+use crate::Setup;
 
 pub(crate) struct Node {
     pub member: Member,
@@ -45,7 +45,7 @@ pub(crate) struct SimulatedHost {
 pub(crate) enum Effect {
     Send(NodeId, Lane, Vec<u8>),
     /// With the hash of the page at that moment.
-    Handover(Handover, ledger::Content),
+    Handover(Handover, Box<PageBytes>),
     LineHandover(LineHandover),
     Enter(View),
     Vcpus(usize),
@@ -134,7 +134,7 @@ impl Host for SimulatedHost {
     }
 
     fn record_handover(&self, handover: Handover) {
-        self.effects.lock().push(Effect::Handover(handover, ledger::hash(&handover.frame.to_bytes())));
+        self.effects.lock().push(Effect::Handover(handover, handover.frame.to_bytes().into()));
     }
 
     fn is_audited(&self) -> bool {

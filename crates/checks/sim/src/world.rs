@@ -211,10 +211,11 @@ impl World {
                 Effect::Send(to, lane, message) => self.network.send((id, to, lane), &message),
                 Effect::Handover(handover, content) => {
                     self.coverage.handovers += 1;
-                    self.ledger.check(id, &handover, &content)?;
+                    self.ledger.check(id, &handover, &*content)?;
                 }
                 Effect::LineHandover(handover) => {
-                    self.coverage.line_handovers += 1;
+                    self.coverage.line_handovers += u64::from(handover.word.is_none());
+                    self.coverage.word_handovers += u64::from(handover.word.is_some());
                     self.ledger.check_line(id, &handover)?;
                 }
                 Effect::Enter(view) => self.enter(view)?,

@@ -175,6 +175,7 @@ fn all_of_that_holds_where_nodes_fight_over_lines() {
     {
         let coverage = by_lines(seeds, LineUse::Eager, work, cores, Frames::Plenty);
         assert!(coverage.line_recalls > 2000 && coverage.line_write_backs > 2000, "{coverage:?}");
+        assert!(coverage.word_handovers > 2000, "{coverage:?}");
     }
 }
 

@@ -34,6 +34,7 @@ pub const PLANTS: &[(&str, &str, &[Check])] = &[
     ("two-line-writers", "spread-line-race", &[OneWriter, Tso]),
     ("usable-recalled-line", "spread-line-memory", &[Guest, OneWriter]),
     ("recall-under-running-vcpu", "spread-line-litmus", &[Guest, OneWriter]),
+    ("unmasked-line", "spread-line-memory", &[Guest, OneWriter]),
     ("accepted-old-view", "spread-zombies", &[Guest, Output, Tso, OneWriter]),
     ("rewound-clock", "crashes", &[Time]),
     ("slow-failover", "crashes", &[Pause]),

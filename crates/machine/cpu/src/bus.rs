@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use spanvm_memory::{Frame, LineCache};
-use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
+use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
 /// Where a hart gets memory and the time.
 pub trait Bus {
@@ -42,8 +42,8 @@ pub trait Bus {
     /// The page that was just called missing is for an ordinary load, and not a fetch or a page walk.
     fn note_missed_load(&mut self) {}
 
-    /// Of the page that was just called missing, the hart has missed only this line.
-    fn note_missed_line(&mut self, _line: LineNumber) {}
+    /// Of the page that was just called missing, the hart has missed only these words of this line.
+    fn note_missed_line(&mut self, _line: LineNumber, _words: Words) {}
 
     /// The hart has hit a line. Translated code reports only a sample, of about one hit in 500.
     ///

@@ -4,7 +4,7 @@
 //! a line asks for the lower physical address first, the order in which a hart may hold them without deadlock.
 
 use spanvm_memory::{Frame, LineFrame};
-use spanvm_units::{Access, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber};
+use spanvm_units::{Access, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber, Words};
 
 use crate::bus::{Bus, Lookup};
 use crate::csr::status;
@@ -105,7 +105,7 @@ impl<'a> Mmu<'a> {
     pub fn locate(&mut self, address: u64, bytes: usize, purpose: Purpose) -> Result<Place, Obstacle> {
         let first = self.translate(address, purpose)?;
         if offset_of(address) + bytes > PAGE_BYTES {
-            return self.locate_across_pages(address, first, purpose);
+            return self.locate_across_pages(address, bytes, first, purpose);
         }
         let place = self.locate_in_page(address, bytes, first, purpose);
         if matches!(place, Err(Obstacle::Miss(..))) && purpose == Purpose::Load {
@@ -121,12 +121,12 @@ impl<'a> Mmu<'a> {
         translation: Translation,
         purpose: Purpose,
     ) -> Result<Place, Obstacle> {
-        Ok(match self.spot(address, translation, purpose.access())? {
+        Ok(match self.spot(address, bytes, translation, purpose.access())? {
             None => Place::Device(translation.base + offset_of(address) as u64),
             Some(spot) if bytes <= spot.room => Place::Ram(spot),
             Some(spot) => {
-                let next =
-                    self.ram_spot(address + spot.room as u64, translation, purpose, purpose.access())?;
+                let (rest, left) = (address + spot.room as u64, bytes - spot.room);
+                let next = self.ram_spot(rest, left, translation, purpose, purpose.access())?;
                 // A runahead may have copied the whole page just now, and moved the first line there.
                 let moved =
                     self.tlb.is_speculating().then(|| self.hit(address, bytes, Purpose::Store)).flatten();
@@ -138,28 +138,34 @@ impl<'a> Mmu<'a> {
     fn locate_across_pages(
         &mut self,
         address: u64,
+        bytes: usize,
         first: Translation,
         purpose: Purpose,
     ) -> Result<Place, Obstacle> {
         let next_page = (address | (PAGE_BYTES as u64 - 1)).wrapping_add(1);
         let second = self.translate(next_page, purpose)?;
-        let mut spot = |address, translation| self.ram_spot(address, translation, purpose, purpose.access());
+        let left = offset_of(address) + bytes - PAGE_BYTES;
+        let mut spot = |address, bytes, translation| {
+            self.ram_spot(address, bytes, translation, purpose, purpose.access())
+        };
         Ok(Place::Split(if first.base <= second.base {
-            [spot(address, first)?, spot(next_page, second)?]
+            [spot(address, bytes, first)?, spot(next_page, left, second)?]
         } else {
-            let lower = spot(next_page, second)?;
-            [spot(address, first)?, lower]
+            let lower = spot(next_page, left, second)?;
+            [spot(address, bytes, first)?, lower]
         }))
     }
 
-    /// Finds the bytes of a store that stays within a line, and that no device can serve.
+    /// Finds the aligned block of so many bytes around an address, for a store that no device can serve.
     #[inline]
-    pub fn writable(&mut self, address: u64) -> Result<Spot, Obstacle> {
+    pub fn writable(&mut self, address: u64, bytes: usize) -> Result<Spot, Obstacle> {
+        let start = address & !(bytes as u64 - 1);
         if let Some(frame) = self.hit(address, 1, Purpose::Store) {
-            return Ok(Spot::in_page(frame, address));
+            return Ok(Spot::in_page(frame, start));
         }
         let translation = self.translate(address, Purpose::Store)?;
-        self.ram_spot(address, translation, Purpose::Store, Access::Write)
+        let block = self.spot(start, bytes, translation, Access::Write)?;
+        block.ok_or(Exception::AccessFault(Purpose::Store, address).into())
     }
 
     /// The frame to fetch an address from, and the physical address of its page.
@@ -207,17 +213,19 @@ impl<'a> Mmu<'a> {
     pub fn ram_spot(
         &mut self,
         address: u64,
+        bytes: usize,
         translation: Translation,
         purpose: Purpose,
         access: Access,
     ) -> Result<Spot, Obstacle> {
-        self.spot(address, translation, access)?.ok_or(Exception::AccessFault(purpose, address).into())
+        self.spot(address, bytes, translation, access)?.ok_or(Exception::AccessFault(purpose, address).into())
     }
 
     /// The same, with `None` outside RAM. Later accesses may then skip the checks that this one has passed.
     fn spot(
         &mut self,
         address: u64,
+        bytes: usize,
         translation: Translation,
         access: Access,
     ) -> Result<Option<Spot>, Obstacle> {
@@ -227,9 +235,9 @@ impl<'a> Mmu<'a> {
         let Some(line) = LineNumber::containing(translation.base + offset_of(address) as u64) else {
             return Ok(None);
         };
-        let kept = self.tlb.frame(self.space, address, access);
+        let (kept, words) = (self.tlb.frame(self.space, address, access), Words::touched(address, bytes));
         if kept.is_none()
-            && let Some(found) = self.bus.lines().and_then(|lines| lines.hit(line, access))
+            && let Some(found) = self.bus.lines().and_then(|lines| lines.hit(line, access, words))
         {
             if self.bus.note_line_hit(line) && self.borrow(self.space, address, translation, access).is_ok() {
                 self.tlb.show_data(address, self.reach);
@@ -240,7 +248,7 @@ impl<'a> Mmu<'a> {
         let frame =
             kept.map_or_else(|| self.borrow(self.space, address, translation, access), |kept| Ok(Some(kept)));
         if frame.is_err() {
-            self.bus.note_missed_line(line);
+            self.bus.note_missed_line(line, words);
         }
         self.tlb.show_data(address, self.reach);
         Ok(frame?.map(|frame| Spot::in_page(frame, address)))

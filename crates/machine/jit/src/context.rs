@@ -96,6 +96,7 @@ pub(crate) mod at {
     pub const OLD_MXCSR: i32 = field(offset_of!(Context, old_mxcsr));
     pub const LINE_SETS: i32 = field(offset_of!(Context, lines.sets));
     pub const LINE_TAGS: i32 = field(offset_of!(Context, lines.tags));
+    pub const LINE_SPLITS_BIAS: i32 = field(offset_of!(Context, lines.splits_bias));
     pub const LINE_CONTENT_BIAS: i32 = field(offset_of!(Context, lines.content_bias));
     pub const LEAVES: i32 = field(offset_of!(Context, leaves.items));
     pub const LEAF_STAMP: i32 = field(offset_of!(Context, leaves.stamp));

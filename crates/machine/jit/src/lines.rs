@@ -7,7 +7,7 @@
 use dynasmrt::{DynasmApi, DynasmLabelApi};
 use spanvm_cpu::assist::layout;
 use spanvm_memory::{Geometry, tag};
-use spanvm_units::{LINE_BYTES, PAGE_LINES};
+use spanvm_units::{LINE_BYTES, PAGE_LINES, WORD_BYTES};
 
 use crate::assembler::Ops;
 use crate::context::{Context, NOT_FOUND, STOPPED, at};
@@ -19,6 +19,10 @@ pub(crate) const SAMPLED_ONE_IN: u32 = 509;
 
 const LINE: i32 = LINE_BYTES as i32;
 const LINE_BITS: i8 = LINE_BYTES.ilog2() as i8;
+const WORD_BITS: i8 = WORD_BYTES.ilog2() as i8;
+/// In the red zone: where in its line the access ends, and a spare place.
+const END: i32 = -8;
+const SPILL: i32 = -16;
 
 /// Is called with a guest address in `rax` and a [`Search`](crate::context::Search) in `ecx`, and keeps `rdx`. If the
 /// bytes are all in one line that the hart may use so, it sets the zero flag, and `rcx` to what turns the address into
@@ -32,6 +36,7 @@ pub(crate) fn find_line(ops: &mut Ops, writes: bool) {
         ; add al, cl
         ; cmp al, LINE as i8
         ; ja >absent
+        ; mov [rsp + END], eax
         ; cmp QWORD [rbp + at::LEAVES], 0
         ; je >no_leaves
         ; dec DWORD [rbp + at::UNTIL_SAMPLE]
@@ -42,6 +47,7 @@ pub(crate) fn find_line(ops: &mut Ops, writes: bool) {
     check_tag(ops, writes);
     x64!(ops; pop rax; and rax, -LINE; sub rcx, rax);
     succeed(ops);
+    check_words(ops, writes);
     x64!(ops; no_leaves: ; cmp QWORD [rbp + at::BUFFER], 0; je >absent; push rcx);
     find_buffered(ops, writes);
     find_ahead(ops, writes);
@@ -184,7 +190,8 @@ fn check_tag(ops: &mut Ops, writes: bool) {
         ; cmp rdx, 1 << (u64::BITS - tag::LINE_BITS)
         ; jae >absent
         ; test edx, (right >> tag::LINE_BITS) as i32
-        ; jz >absent
+        ; jz >split
+        ; allowed:
         ; test edx, (mark >> tag::LINE_BITS) as i32
         ; jnz >marked
     );
@@ -192,4 +199,30 @@ fn check_tag(ops: &mut Ops, writes: bool) {
         x64!(ops; mov BYTE [rcx + mark.ilog2() as i32 / 8], 1);
     }
     x64!(ops; marked: ; shl rcx, 3; add rcx, [rbp + at::LINE_CONTENT_BIAS]);
+}
+
+/// Goes back to [`check_tag`] if the line is split, and each word of the access has the right. It keeps `rcx` and `edx`.
+fn check_words(ops: &mut Ops, writes: bool) {
+    x64!(ops
+        ; split:
+        ; test edx, (tag::SPLIT >> tag::LINE_BITS) as i32
+        ; jz >absent
+        ; mov [rsp + SPILL], rcx
+        ; shr rcx, 1
+        ; add rcx, [rbp + at::LINE_SPLITS_BIAS]
+        ; movzx ecx, WORD [rcx + 2 * i32::from(writes)]
+        ; not ecx
+        ; mov eax, [rsp + END]
+        ; add eax, WORD_BYTES as i32 - 1
+        ; shr eax, WORD_BITS
+        ; bzhi ecx, ecx, eax
+        ; mov eax, [rsp]
+        ; and eax, LINE - 1
+        ; shr eax, WORD_BITS
+        ; shrx eax, ecx, eax
+        ; mov rcx, [rsp + SPILL]
+        ; test eax, eax
+        ; jz <allowed
+        ; jmp >absent
+    );
 }

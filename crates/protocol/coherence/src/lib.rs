@@ -22,7 +22,9 @@ mod page_cache;
 mod page_map;
 
 pub use directory::{Directory, HomeAction};
-pub use lines::{BY_LINES, HolderId, LineAction, LineDirectory, LineHolder, LineHolderAction, Need, Ways};
+pub use lines::{
+    BY_LINES, HolderId, LineAction, LineDirectory, LineHolder, LineHolderAction, LineRequest, Need, Ways,
+};
 pub use page_cache::{Fate, HolderAction, PageCache, Place, Reason, TlbId, TlbSet, Waiter};
 pub use page_map::PageMap;
 

@@ -32,6 +32,8 @@ pub struct LineHandover {
     pub epoch: Epoch,
     pub vcpu: VcpuId,
     pub line: LineNumber,
+    /// The position of the one word that it is about, if the vCPU's part of the line is split.
+    pub word: Option<usize>,
     pub access: Option<Access>,
     pub bytes: LineBytes,
 }

@@ -11,7 +11,7 @@ use std::path::Path;
 
 use rustix::time::{ClockId, clock_gettime};
 use spanvm_engine::{Handover, LineHandover};
-use spanvm_units::{Access, Epoch, LINE_BYTES, NodeId, ViewId};
+use spanvm_units::{Access, Epoch, LINE_BYTES, NodeId, ViewId, WORD_BYTES};
 
 const SWITCH: &str = "SPANVM_AUDIT";
 
@@ -29,14 +29,15 @@ impl Audit {
         self.write(view, epoch, page, access, &frame.to_bytes());
     }
 
-    pub fn record_line(&self, LineHandover { view, epoch, vcpu, line, access, bytes }: LineHandover) {
-        self.write(
-            view,
-            epoch,
-            format_args!("{}.{}.{vcpu}", line.page(), line.offset() / LINE_BYTES),
-            access,
-            &bytes,
-        );
+    pub fn record_line(&self, LineHandover { view, epoch, vcpu, line, word, access, bytes }: LineHandover) {
+        let place = format_args!("{}.{}.{vcpu}", line.page(), line.offset() / LINE_BYTES);
+        match word {
+            None => self.write(view, epoch, place, access, &bytes),
+            Some(word) => {
+                let bytes = &bytes[word * WORD_BYTES..][..WORD_BYTES];
+                self.write(view, epoch, format_args!("{place}.{word}"), access, bytes)
+            }
+        }
     }
 
     fn write(&self, view: ViewId, epoch: Epoch, place: impl Display, access: Option<Access>, bytes: &[u8]) {

@@ -12,9 +12,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64};
 
 use spanvm_memory::sparse_table;
-use spanvm_units::{Access, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber};
+use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber};
 
 use crate::Renting;
+use crate::splitting::Splits;
 
 /// The price of a page, in lines.
 const PRICE: u16 = 12;
@@ -71,6 +72,8 @@ pub struct Grains {
     fetches: Fetches,
     /// Whether any page is rented.
     pub renting: Renting,
+    /// The pages that are served by the line whatever that says, and that no rent buys.
+    pub(crate) splits: Splits,
 }
 
 /// It changes all the time, so it shares no line of the host's cache.
@@ -95,6 +98,7 @@ impl Grains {
             window_fetches: window_fetches as u64,
             fetches: Fetches::default(),
             renting: Renting::new(cache_pages),
+            splits: Splits::default(),
         }
     }
 
@@ -135,7 +139,7 @@ impl Grains {
         if is_rented && self.state(page) == WHOLE {
             self.set(page, UNKNOWN);
         }
-        is_rented || self.is_always_rented(page)
+        is_rented || self.is_split(page) || self.is_always_rented(page)
     }
 
     /// A vCPU has missed a line, and can only wait for it or for its page.
@@ -158,10 +162,10 @@ impl Grains {
         lines.step_by(FINDS_PER_PAYMENT.into()).for_each(|line| _ = self.pay(line.page(), FINDS_PER_PAYMENT));
     }
 
-    /// A vCPU has been found using a line that is here. Says whether that has bought the page.
-    pub fn on_hit(&self, page: PageNumber, reports: &mut u8) -> bool {
+    /// A vCPU has been found using a line that is here. Says whether that has bought the page, or ended its split.
+    pub fn on_hit(&self, page: PageNumber, reports: &mut u8, now: GuestTime) -> bool {
         *reports = (*reports + 1) % REPORTS_PER_RENT;
-        *reports == 0 && self.pay(page, 1)
+        *reports == 0 && if self.is_split(page) { self.splits.lapses(page, now) } else { self.pay(page, 1) }
     }
 
     /// Some lines are requested.
@@ -172,12 +176,24 @@ impl Grains {
 
     /// How a page should be fetched now.
     pub fn of(&self, page: PageNumber) -> Grain {
-        if self.is_rented(page) || self.is_always_rented(page) { Grain::Line } else { Grain::Page }
+        if self.is_rented(page) || self.is_split(page) || self.is_always_rented(page) {
+            Grain::Line
+        } else {
+            Grain::Page
+        }
+    }
+
+    /// Whether a page is served by the line because it seems to be shared falsely.
+    pub fn is_split(&self, page: PageNumber) -> bool {
+        self.splits.has(page)
     }
 
     /// Says whether the page has just been bought.
     fn pay(&self, page: PageNumber, rent: u16) -> bool {
-        let Some(entry) = entry(&self.rents, page).filter(|_| self.is_rented(page)) else { return false };
+        let Some(entry) = entry(&self.rents, page).filter(|_| self.is_rented(page) && !self.is_split(page))
+        else {
+            return false;
+        };
         let (old, fetches) = (entry.load(Relaxed), self.fetches.0.load(Relaxed));
         let window = ((fetches / self.window_fetches) as u16) << RENT_BITS;
         let paid = rent + if (old ^ window) >> RENT_BITS == 0 { old - window } else { 0 };

@@ -21,6 +21,7 @@ mod renting;
 mod retention;
 mod runahead;
 mod slices;
+mod splitting;
 mod steering;
 mod stride_prefetch;
 mod switches;

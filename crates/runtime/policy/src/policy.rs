@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use spanvm_units::{Access, Epoch, GuestTime, LineNumber, PageNumber};
+use spanvm_units::{Access, Epoch, GuestTime, LineNumber, PageNumber, Words};
 
 use crate::boost::Boost;
 use crate::delegation::Scores;
@@ -14,8 +14,8 @@ use crate::time_slicing::{HotPages, WriteStreak};
 use crate::timesheet::{Between, Timesheet};
 use crate::write_predictor::{RecentLoads, WritePredictor};
 use crate::{
-    Account, Cpu, Ending, Grain, Grains, Guess, Heuristic, Offer, PinHold, Placer, Quantum, RecoveryGrace,
-    SliceAdvice, Streams, Switches, TimerHold, WorkingSet,
+    Account, Cpu, Ending, Grain, Grains, Guess, Heuristic, LineUse, Offer, PinHold, Placer, Quantum,
+    RecoveryGrace, SliceAdvice, Streams, Switches, TimerHold, WorkingSet,
 };
 
 /// An instruction may need two lines, and only one is kept for it. So one that has missed so often asks for pages.
@@ -76,6 +76,8 @@ pub struct History {
 pub struct Situation {
     /// The running epoch.
     pub epoch: Epoch,
+    /// The guest's clock.
+    pub now: GuestTime,
     /// How many vCPUs the node runs.
     pub vcpus: usize,
     /// Whether all vCPUs are on one node.
@@ -93,8 +95,8 @@ pub struct Miss {
     pub access: Access,
     /// Whether the instruction is an ordinary load.
     pub is_load: bool,
-    /// The line that would satisfy it, if one would.
-    pub line: Option<LineNumber>,
+    /// The words of a line that would satisfy it, if any would.
+    pub line: Option<(LineNumber, Words)>,
     /// The state of the processor.
     pub cpu: Cpu,
 }
@@ -104,8 +106,8 @@ pub struct Miss {
 pub enum Advice {
     /// Request the page.
     FetchPage(Access),
-    /// Request the line.
-    FetchLine(LineNumber),
+    /// Request the line, for the sake of these words.
+    FetchLine(LineNumber, Words),
     /// Request the page for writing, and then wait for a time slice on it.
     TimeSlice,
     /// Run the next few instructions at the page's home. If they cannot travel, request the page.
@@ -154,7 +156,7 @@ impl Policy {
             Some(_) => self.grains.renting.on_gathering(),
             None => self.grains.renting.on_spreading(self.placer.last_tally().relies_on_lines, now),
         }
-        (self.contested, self.hot_pages) = Default::default();
+        (self.contested, self.hot_pages, self.grains.splits) = Default::default();
     }
 
     /// An epoch ends for a vCPU.
@@ -254,15 +256,18 @@ impl Policy {
             let last = std::mem::replace(&mut history.refetched_at, cpu.retired);
             self.grains.renting.on_refetch(page, cpu.retired.wrapping_sub(last));
         }
+        if miss.line.is_some() && (self.grains.is_split(page) || self.may_split(page, cpu, situation)) {
+            self.grains.splits.handle_miss(page, situation.now, situation.vcpus);
+        }
         // Only pages are pinned, and served in turn. And on a slow link a line takes as long as its page.
         let may_rent = history.misses_at.1 <= MOST_LINE_MISSES
-            && !history.is_boosted(cpu)
+            && (!history.is_boosted(cpu) || self.grains.is_split(page))
             && !history.timesheet.is_stalled()
             && !self.working_set.is_link_slow();
-        if let Some(line) = miss.line.filter(|_| may_rent) {
+        if let Some((line, words)) = miss.line.filter(|_| may_rent) {
             self.grains.on_miss(line);
             if self.grains.of(page) == Grain::Line {
-                return Advice::FetchLine(line);
+                return Advice::FetchLine(line, words);
             }
         }
         let access = match miss.is_load.then_some(cpu.pc).filter(|_| self.uses(Heuristic::WritePredictor)) {
@@ -283,6 +288,15 @@ impl Policy {
             && !situation.is_gathered
             && is_remote;
         if delegates { Advice::Delegate(access) } else { Advice::FetchPage(access) }
+    }
+
+    /// What a kernel shares, it mostly shares truly.
+    fn may_split(&self, page: PageNumber, cpu: Cpu, situation: Situation) -> bool {
+        cpu.is_user
+            && !situation.is_gathered
+            && self.is_contested(page)
+            && self.uses(Heuristic::Splitting)
+            && self.switches.lines != LineUse::Never
     }
 
     /// A time slice has ended. It was useful if the vCPU kept writing the page, and another node wanted it.

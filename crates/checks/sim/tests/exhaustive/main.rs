@@ -7,3 +7,4 @@ mod lines;
 mod printed;
 mod recovery;
 mod search;
+mod words;

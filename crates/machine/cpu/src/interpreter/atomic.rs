@@ -80,7 +80,7 @@ impl Stretch<'_> {
     }
 
     fn free_lock(&mut self, address: u64) -> Result<(), Obstacle> {
-        let Spot { frame, offset, .. } = self.mmu.writable(address)?;
+        let Spot { frame, offset, .. } = self.mmu.writable(address, 4)?;
         if HELD_LOCK.contains(&(frame.load::<4>(offset) as i32)) {
             frame.store::<4>(offset, 0);
         }
@@ -93,7 +93,7 @@ impl Stretch<'_> {
         address: u64,
         new: impl Fn(u64) -> u64,
     ) -> Result<u64, Obstacle> {
-        let Spot { frame, offset, .. } = self.mmu.writable(address)?;
+        let Spot { frame, offset, .. } = self.mmu.writable(address, BYTES)?;
         let mut old = frame.load::<BYTES>(offset);
         loop {
             match frame.compare_and_swap::<BYTES>(offset, old, new(old)) {
@@ -115,7 +115,8 @@ impl Stretch<'_> {
         let will_write = self.mmu.hit(address, BYTES, Purpose::Store).is_some()
             || (translation.flags.allow(Purpose::Store) && sc_follows());
         let access = if will_write { Access::Write } else { Access::Read };
-        let Spot { frame, offset, .. } = self.mmu.ram_spot(address, translation, Purpose::Load, access)?;
+        let Spot { frame, offset, .. } =
+            self.mmu.ram_spot(address, BYTES, translation, Purpose::Load, access)?;
         if release {
             fence(Ordering::SeqCst);
         }
@@ -132,7 +133,7 @@ impl Stretch<'_> {
         let stored = match self.hart.reservation {
             reserved if (reserved.address, reserved.bytes) == word => {
                 let Spot { frame, offset, .. } =
-                    self.mmu.ram_spot(address, translation, Purpose::Store, Access::Write)?;
+                    self.mmu.ram_spot(address, BYTES, translation, Purpose::Store, Access::Write)?;
                 frame.compare_and_swap::<BYTES>(offset, reserved.value, new) == reserved.value
             }
             _ => false,

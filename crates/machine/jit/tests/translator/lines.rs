@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use spanvm_cpu::{Bus, Exit, Hart, Lookup, Tlb};
 use spanvm_jit::{Options, Translator};
 use spanvm_memory::{Frame, LineCache};
-use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PageNumber, RAM_BASE};
+use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PageNumber, RAM_BASE, Words};
 
 use crate::machine::{Machine, Ram, page};
 use crate::race::{self, SHARED};
@@ -49,7 +49,7 @@ impl Bus for Split<'_> {
         Some(self.lines)
     }
 
-    fn note_missed_line(&mut self, line: LineNumber) {
+    fn note_missed_line(&mut self, line: LineNumber, _: Words) {
         self.missed = Some(line);
     }
 
@@ -100,6 +100,16 @@ fn random_programs_agree_while_lines_come_and_go() {
     }
     println!("{instructions} instructions, {line_misses} misses of lines");
     assert!(line_misses > instructions / 1000);
+}
+
+#[test]
+fn random_programs_agree_while_they_are_given_only_the_words_that_they_miss() {
+    for seed in seeds(0).take(60) {
+        trial::run_with(&trial::translator(seed), seed, 200_000, |pair| {
+            pair.serve_by_lines(1000);
+            pair.serve_by_words();
+        });
+    }
 }
 
 #[test]

@@ -144,6 +144,10 @@ impl<'a> Lockstep<'a> {
         }
     }
 
+    pub fn serve_by_words(&mut self) {
+        self.translated.ram.splits_lines = true;
+    }
+
     /// Whether no instruction has been tried and not finished.
     pub fn is_settled(&self) -> bool {
         self.missed_at != Some(self.retired())

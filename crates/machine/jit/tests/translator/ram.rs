@@ -7,8 +7,8 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use spanvm_cpu::{Bus, Lookup, Tlb, Want};
-use spanvm_memory::{Frame, LineCache, PageBytes, SetFull};
-use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber};
+use spanvm_memory::{Frame, LineCache, LineFrame, PageBytes, SetFull};
+use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber, Rights, Words};
 
 thread_local! {
     /// Frames are never freed, so they are used again.
@@ -35,14 +35,25 @@ pub struct Ram {
     pub luck: u64,
     pub lines: Option<LineCache>,
     /// What the last miss was for, unless it needed a whole page.
-    missed_line: Option<LineNumber>,
+    missed_line: Option<(LineNumber, Words)>,
+    /// Whether a miss is given only the words that it has touched.
+    pub splits_lines: bool,
     pub line_misses: u64,
 }
 
 impl Ram {
     pub fn new(end: u64) -> Self {
-        let (pages, to_seal, lines, missed_line, line_misses) = Default::default();
-        Self { pages, end: page_of(end), to_seal, luck: u64::MAX, lines, missed_line, line_misses }
+        let (pages, to_seal, lines, missed_line, splits_lines, line_misses) = Default::default();
+        Self {
+            pages,
+            end: page_of(end),
+            to_seal,
+            luck: u64::MAX,
+            lines,
+            missed_line,
+            splits_lines,
+            line_misses,
+        }
     }
 
     fn page(&mut self, page: PageNumber) -> &mut Page {
@@ -61,7 +72,9 @@ impl Ram {
         let mut bytes = [0; PAGE_BYTES];
         self.page(page).frame.read(0, &mut bytes);
         for line in self.cached_lines(page) {
-            bytes[line.offset()..][..LINE_BYTES].copy_from_slice(&self.cache().peek(line).unwrap().0);
+            let home = bytes[line.offset()..].first_chunk_mut().unwrap();
+            *home =
+                self.cache().standing(line).0.readable.blend(|| *home, &self.cache().peek(line).unwrap().0);
         }
         bytes
     }
@@ -102,9 +115,9 @@ impl Ram {
 
     /// Answers a miss.
     pub fn grant(&mut self, tlb: &mut Tlb, number: PageNumber, access: Access) {
-        if let Some(line) = self.missed_line.take().filter(|_| self.page(number).is_split) {
+        if let Some((line, words)) = self.missed_line.take().filter(|_| self.page(number).is_split) {
             assert_eq!(line.page(), number);
-            return self.grant_line(line, access);
+            return self.grant_words(line, access, if self.splits_lines { words } else { Words::ALL });
         }
         self.merge(number);
         if access == Access::Write && self.page(number).is_sealed {
@@ -120,7 +133,7 @@ impl Ram {
             Want::Line(line, access) => (Some(line), line.page(), access),
             Want::Page(page, access) => (None, page, access),
         };
-        self.missed_line = line;
+        self.missed_line = line.map(|line| (line, Words::ALL));
         self.grant(tlb, page, access);
     }
 
@@ -151,27 +164,40 @@ impl Ram {
     }
 
     pub fn grant_line(&mut self, line: LineNumber, access: Access) {
+        self.grant_words(line, access, Words::ALL);
+    }
+
+    /// The other words are spoiled, unless the hart has them already.
+    fn grant_words(&mut self, line: LineNumber, access: Access, words: Words) {
         self.line_misses += 1;
         while let Err(SetFull { victim }) = self.cache().reserve(line) {
             self.take_line(victim.expect("no other line is requested"), None);
         }
         let mut bytes = [0; LINE_BYTES];
         self.page(line.page()).frame.read(line.offset(), &mut bytes);
-        self.cache().grant(line, access, &bytes);
+        let (old, new) = (self.cache().standing(line).0, Rights::from(access).within(words));
+        let rights = Rights { readable: old.readable | new.readable, writable: old.writable | new.writable };
+        self.cache().grant(line, rights, &words.blend(|| [0xa5; LINE_BYTES], &bytes));
     }
 
     pub fn take_line(&mut self, line: LineNumber, keep: Option<Access>) {
         let (bytes, held) = self.cache().peek(line).expect("the line is held");
-        let way = self.cache().hit(line, Access::Read).expect("the line is held");
+        let (rights, _) = self.cache().standing(line);
+        let way = self.cache().hit(line, Access::Read, rights.readable).expect("the line is held");
         if let Some(written) = self.cache().revoke(line) {
             assert_eq!(held, Access::Write, "line {line} was written");
-            self.page(line.page()).frame.write(line.offset(), &written);
+            let home = LineFrame::containing(self.page(line.page()).frame, line.offset());
+            home.write(&rights.writable.blend(|| home.to_bytes(), &written));
         }
         // The way is spoiled, so that a hart which still used it would be found out.
         way.write(&[0xa5; LINE_BYTES]);
         if let Some(keep) = keep {
             self.cache().reserve(line).unwrap();
-            self.cache().grant(line, keep.min(held), &bytes);
+            self.cache().grant(
+                line,
+                Rights { writable: rights.writable & Rights::from(keep).writable, ..rights },
+                &bytes,
+            );
         }
     }
 
@@ -194,8 +220,8 @@ impl Bus for Ram {
         self.pages[&page].limit == Some(Access::Write)
     }
 
-    fn note_missed_line(&mut self, line: LineNumber) {
-        self.missed_line = Some(line);
+    fn note_missed_line(&mut self, line: LineNumber, words: Words) {
+        self.missed_line = Some((line, words));
     }
 
     fn frame(&mut self, page: PageNumber, access: Access) -> Lookup {

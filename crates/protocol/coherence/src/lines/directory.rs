@@ -1,13 +1,16 @@
 //! The home's side of coherence by the line: one entry for each page of which a line is out or is asked for.
 //!
-//! A page stays with its lines until it is recalled, with or without an entry. The requests for a page's lines are served in arrival order. A release is its own acknowledgment.
+//! - A page stays with its lines until it is recalled, with or without an entry.
+//! - The requests for a page's lines are served in arrival order.
+//! - A release is its own acknowledgment. A holder has one recall of a line at a time, and nobody is granted the line until
+//!   that is answered. So no release crosses a grant.
 
 use std::collections::hash_map::Entry::Occupied;
 use std::collections::hash_map::OccupiedEntry;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use spanvm_units::{Access, LINE_BYTES, LineNumber, PageNumber};
+use spanvm_units::{Access, LINE_BYTES, LineNumber, PageNumber, Rights, Words};
 
 use super::{HolderId, Need};
 use crate::{BY_LINES, Directory, Violation};
@@ -16,14 +19,24 @@ use crate::{BY_LINES, Directory, Violation};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 #[expect(missing_docs, reason = "the fields are those of the protocol's messages")]
 pub enum LineAction {
-    /// Give a holder a line. The home's frame has its current bytes.
-    Grant { line: LineNumber, to: HolderId, access: Access },
-    /// Ask a holder to give a line up.
-    Recall { line: LineNumber, from: HolderId },
+    /// Tell a holder all of its rights to a line. The home's frame has the current bytes of the words that are new to it.
+    Grant { line: LineNumber, to: HolderId, rights: Rights },
+    /// Ask a holder to give a line up, but for some words.
+    Recall { line: LineNumber, from: HolderId, keep: Words },
     /// Ask the page directory for a page in the name of [`BY_LINES`], [as a need says](Directory::access_for).
     RequestPage(PageNumber, Need),
     /// Give up all but so much of that page.
     ReleasePage(PageNumber, Option<Access>),
+}
+
+/// A holder's request for some words of a line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[expect(missing_docs, reason = "the fields are those of the protocol's message")]
+pub struct LineRequest {
+    pub line: LineNumber,
+    pub from: HolderId,
+    pub need: Need,
+    pub words: Words,
 }
 
 /// Who holds the lines of a home's pages, and who waits for them. A new view starts with an empty one.
@@ -39,24 +52,20 @@ struct Entry {
     is_requested: bool,
     /// What the page directory has let it keep, in a recall that waits for lines.
     recalled_to: Option<Option<Access>>,
-    holders: SmallVec<[Holder; 1]>,
-    waiting: SmallVec<[Request; 1]>,
+    holdings: SmallVec<[Holding; 2]>,
+    waiting: SmallVec<[LineRequest; 1]>,
 }
 
-/// One holder's lines of a page, with a bit for each. It holds at least one.
+/// What one holder has of one line, which is at least a word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Holder {
-    id: HolderId,
-    held: u64,
-    writable: u64,
-    recalled: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Request {
-    line: LineNumber,
-    from: HolderId,
-    need: Need,
+struct Holding {
+    holder: HolderId,
+    /// In its page.
+    position: u8,
+    rights: Rights,
+    /// Those of the words that it has asked for by name, and so is known to use.
+    used: Words,
+    is_recalled: bool,
 }
 
 type Out = Vec<LineAction>;
@@ -65,38 +74,48 @@ impl LineDirectory {
     /// A holder asks for more of a line than it has. It asks once, and waits for the grant.
     pub fn handle_request(
         &mut self,
-        line: LineNumber,
-        from: HolderId,
-        need: Need,
+        request: LineRequest,
         pages: &Directory,
         out: &mut Out,
     ) -> Result<(), Violation> {
-        let entry = self
-            .pages
-            .entry(line.page())
-            .or_insert_with(|| Entry { tenure: pages.access_of(line.page(), BY_LINES), ..Entry::default() });
-        let is_waiting = entry.waiting.iter().any(|request| (request.line, request.from) == (line, from));
-        if is_waiting || entry.access_of(line, from) >= Some(need.access()) {
-            return Err(Violation::Needless(line.page()));
+        let (LineRequest { line, from, need, words }, page) = (request, request.line.page());
+        if words.is_empty() {
+            return Err(Violation::Needless(page));
         }
-        entry.waiting.push(Request { line, from, need });
-        entry.advance(line.page(), out);
+        let new = || Entry { tenure: pages.access_of(page, BY_LINES), ..Entry::default() };
+        let entry = self.pages.entry(page).or_insert_with(new);
+        let is_waiting = entry.waiting.iter().any(|request| (request.line, request.from) == (line, from));
+        if is_waiting || entry.rights_of(line, from).allow(need.access(), words) {
+            return Err(Violation::Needless(page));
+        }
+        entry.waiting.push(request);
+        entry.advance(page, out);
         Ok(())
     }
 
-    /// A holder gives a line up, asked or not, and says what it held. Its bytes must reach the frame before `out` is acted on.
+    /// A holder gives up all but some words of a line, asked or not. Returns the rights that it had. Its bytes must reach the
+    /// frame before `out` is acted on.
     pub fn handle_release(
         &mut self,
         line: LineNumber,
         from: HolderId,
+        kept: Words,
         out: &mut Out,
-    ) -> Result<Access, Violation> {
+    ) -> Result<Rights, Violation> {
         let not_held = Violation::NotHeld(line.page());
         let Occupied(mut entry) = self.pages.entry(line.page()) else { return Err(not_held) };
-        let held = entry.get().access_of(line, from).ok_or(not_held)?;
-        entry.get_mut().holders.retain(|holder| holder.id != from || holder.give_up(bit(line)));
+        let index = entry.get().find(line, from).ok_or(not_held)?;
+        let holdings = &mut entry.get_mut().holdings;
+        let Holding { rights, used, .. } = holdings[index];
+        match rights.within(kept) {
+            left if left.most().is_none() => _ = holdings.remove(index),
+            left => {
+                holdings[index] =
+                    Holding { rights: left, used: used & kept, is_recalled: false, ..holdings[index] }
+            }
+        }
         advance(entry, out);
-        Ok(held)
+        Ok(rights)
     }
 
     /// The page directory grants a page that was asked for.
@@ -116,20 +135,20 @@ impl LineDirectory {
             entry.get_mut().recalled_to.replace(keep).is_none(),
             "page {page} is recalled once at a time"
         );
-        entry.get_mut().holders.iter_mut().for_each(|holder| holder.recall(page, holder.beyond(keep), out));
         advance(entry, out);
     }
 
     /// What the home believes that a holder may do with a line.
-    pub fn access_of(&self, line: LineNumber, of: HolderId) -> Option<Access> {
-        self.pages.get(&line.page())?.access_of(line, of)
+    pub fn rights_of(&self, line: LineNumber, of: HolderId) -> Rights {
+        self.pages.get(&line.page()).map(|entry| entry.rights_of(line, of)).unwrap_or_default()
     }
 
-    /// The lines of a page that any holder may write.
+    /// The lines of a page of which any holder may write a word.
     pub fn writable_lines(&self, page: PageNumber) -> impl Iterator<Item = LineNumber> {
-        let holders = self.pages.get(&page).into_iter().flat_map(|entry| &entry.holders);
-        let writable = holders.fold(0, |lines, holder| lines | holder.writable);
-        page.lines().take_while(move |_| writable != 0).filter(move |&line| writable & bit(line) != 0)
+        let holdings = self.pages.get(&page).into_iter().flat_map(|entry| &entry.holdings);
+        let writers = holdings.filter(|holding| !holding.rights.writable.is_empty());
+        let lines = writers.fold(0u64, |lines, holding| lines | 1 << holding.position);
+        page.lines().take_while(move |_| lines != 0).filter(move |&line| lines & 1 << position_of(line) != 0)
     }
 }
 
@@ -137,7 +156,7 @@ impl LineDirectory {
 fn advance(mut entry: OccupiedEntry<PageNumber, Entry>, out: &mut Out) {
     let page = *entry.key();
     entry.get_mut().advance(page, out);
-    if entry.get().holders.is_empty() && entry.get().waiting.is_empty() {
+    if entry.get().holdings.is_empty() && entry.get().waiting.is_empty() {
         entry.remove();
     }
 }
@@ -145,8 +164,10 @@ fn advance(mut entry: OccupiedEntry<PageNumber, Entry>, out: &mut Out) {
 impl Entry {
     fn advance(&mut self, page: PageNumber, out: &mut Out) {
         if let Some(keep) = self.recalled_to {
-            if self.holders.iter().any(|holder| holder.beyond(keep) != 0) {
-                return;
+            let mut in_the_way =
+                self.holdings.iter_mut().filter(|holding| holding.rights.most() > keep).peekable();
+            if in_the_way.peek().is_some() {
+                return in_the_way.for_each(|holding| holding.recall(page, Words::NONE, out));
             }
             (self.tenure, self.recalled_to) = (keep, None);
             out.push(LineAction::ReleasePage(page, keep));
@@ -155,81 +176,87 @@ impl Entry {
             if self.tenure < Some(first.need.access()) {
                 let is_new = !std::mem::replace(&mut self.is_requested, true);
                 return out.extend(is_new.then_some(LineAction::RequestPage(page, first.need)));
-            } else if !self.grant_or_recall(first, out) {
+            }
+            let Some(free) = self.clear_way(first, out) else {
                 // A line that two want at once may well be one that they only read.
                 self.waiting[0].need = if first.need == Need::Write { Need::Write } else { Need::Read };
                 return;
-            }
+            };
+            self.grant(first, free, out);
             self.waiting.remove(0);
         }
     }
 
-    /// Grants a request, or recalls the line from all that stand in its way. Says whether it has granted it.
-    fn grant_or_recall(&mut self, Request { line, from: to, need }: Request, out: &mut Out) -> bool {
-        let (mut is_shared, mut is_blocked) = (false, false);
-        for other in self.holders.iter_mut().filter(|holder| holder.id != to && holder.held & bit(line) != 0)
-        {
-            is_shared = true;
-            if need == Need::Write || other.writable & bit(line) != 0 {
-                is_blocked = true;
-                other.recall(line.page(), bit(line), out);
+    /// Recalls a line from all that stand in the way of a request. If none does, returns the rights that the others leave free.
+    fn clear_way(
+        &mut self,
+        LineRequest { line, from, need, words }: LineRequest,
+        out: &mut Out,
+    ) -> Option<Rights> {
+        let (mut free, mut is_blocked) = (Rights::from(Access::Write), false);
+        for holding in self.holdings.iter_mut().filter(|holding| holding.position == position_of(line)) {
+            if holding.holder != from {
+                let left = Rights { readable: !holding.rights.writable, writable: !holding.rights.readable };
+                if !left.allow(need.access(), words) {
+                    holding.recall(line.page(), holding.used - words, out);
+                }
+                free = Rights {
+                    readable: free.readable & left.readable,
+                    writable: free.writable & left.writable,
+                };
             }
+            is_blocked |= holding.is_recalled;
         }
-        if is_blocked {
-            return false;
-        }
-        let access = if need == Need::Read || is_shared || self.tenure < Some(Access::Write) {
-            Access::Read
-        } else {
-            Access::Write
-        };
-        let position = self.holders.iter().position(|holder| holder.id == to).unwrap_or_else(|| {
-            self.holders.push(Holder { id: to, held: 0, writable: 0, recalled: 0 });
-            self.holders.len() - 1
+        (!is_blocked).then_some(free)
+    }
+
+    fn grant(
+        &mut self,
+        LineRequest { line, from: to, need, words }: LineRequest,
+        free: Rights,
+        out: &mut Out,
+    ) {
+        let index = self.find(line, to).unwrap_or_else(|| {
+            let (rights, used, is_recalled) = Default::default();
+            self.holdings.push(Holding {
+                holder: to,
+                position: position_of(line),
+                rights,
+                used,
+                is_recalled,
+            });
+            self.holdings.len() - 1
         });
-        let holder = &mut self.holders[position];
-        assert!(holder.recalled & bit(line) == 0, "line {line} is granted while it is being recalled");
-        holder.held |= bit(line);
-        holder.writable |= if access == Access::Write { bit(line) } else { 0 };
-        out.push(LineAction::Grant { line, to, access });
-        true
+        let Holding { rights, used, .. } = &mut self.holdings[index];
+        let writes =
+            need != Need::Read && self.tenure == Some(Access::Write) && free.allow(Access::Write, words);
+        *rights = Rights { writable: if writes { free.writable } else { rights.writable }, ..free };
+        // To ask for all of a line is not to know which part will be used.
+        *used = if words == Words::ALL { *used } else { *used | words };
+        out.push(LineAction::Grant { line, to, rights: *rights });
     }
 
-    fn access_of(&self, line: LineNumber, of: HolderId) -> Option<Access> {
-        let holder = self.holders.iter().find(|holder| holder.id == of && holder.held & bit(line) != 0)?;
-        Some(if holder.writable & bit(line) != 0 { Access::Write } else { Access::Read })
+    fn find(&self, line: LineNumber, holder: HolderId) -> Option<usize> {
+        self.holdings
+            .iter()
+            .position(|holding| (holding.position, holding.holder) == (position_of(line), holder))
+    }
+
+    fn rights_of(&self, line: LineNumber, holder: HolderId) -> Rights {
+        self.find(line, holder).map(|index| self.holdings[index].rights).unwrap_or_default()
     }
 }
 
-impl Holder {
-    /// The lines of which it has more than so much.
-    fn beyond(&self, access: Option<Access>) -> u64 {
-        match access {
-            None => self.held,
-            Some(Access::Read) => self.writable,
-            Some(Access::Write) => 0,
+impl Holding {
+    /// Unless it is being recalled already. Whoever needs more than that recall asks again when it has been answered.
+    fn recall(&mut self, page: PageNumber, keep: Words, out: &mut Out) {
+        if !std::mem::replace(&mut self.is_recalled, true) {
+            let line = page.line_at(usize::from(self.position) * LINE_BYTES);
+            out.push(LineAction::Recall { line, from: self.holder, keep });
         }
     }
-
-    /// Recalls those of some lines that have not been recalled yet.
-    fn recall(&mut self, page: PageNumber, lines: u64, out: &mut Out) {
-        let new = lines & !self.recalled;
-        self.recalled |= new;
-        out.extend(
-            page.lines()
-                .filter(|&line| new & bit(line) != 0)
-                .map(|line| LineAction::Recall { line, from: self.id }),
-        );
-    }
-
-    /// Says whether it has any others.
-    fn give_up(&mut self, lines: u64) -> bool {
-        (self.held, self.writable, self.recalled) =
-            (self.held & !lines, self.writable & !lines, self.recalled & !lines);
-        self.held != 0
-    }
 }
 
-fn bit(line: LineNumber) -> u64 {
-    1 << (line.offset() / LINE_BYTES)
+fn position_of(line: LineNumber) -> u8 {
+    (line.offset() / LINE_BYTES) as u8
 }

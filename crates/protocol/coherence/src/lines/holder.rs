@@ -4,7 +4,7 @@
 //! - A vCPU has one request for a line in flight, and a line with one is never evicted.
 //! - The vCPU uses its lines with no lock, so nothing here may be called while it runs.
 
-use spanvm_units::{Access, LineNumber};
+use spanvm_units::{LineNumber, Rights, Words};
 
 use super::Need;
 use crate::Violation;
@@ -15,22 +15,22 @@ pub trait Ways {
     type Bytes;
 
     /// The vCPU's rights to a line, and whether a request for it is in flight.
-    fn standing(&self, line: LineNumber) -> (Option<Access>, bool);
+    fn standing(&self, line: LineNumber) -> (Rights, bool);
     /// Marks a line as requested, in a way of its own. If there is none free, it may name a line to evict.
     fn reserve(&self, line: LineNumber) -> Result<(), Option<LineNumber>>;
-    /// Ends a line's request, and lets the vCPU use it. One that it can read already keeps its bytes, which are the same.
-    fn grant(&self, line: LineNumber, access: Access, bytes: &Self::Bytes);
-    /// Takes every right to a line away, and returns its bytes if they were written. Only a request keeps the way.
-    fn revoke(&self, line: LineNumber) -> Option<Self::Bytes>;
+    /// Ends a line's request, and lets the vCPU use it. The words that it can read already keep their bytes.
+    fn grant(&self, line: LineNumber, rights: Rights, bytes: &Self::Bytes);
+    /// Takes away the rights to all but some words, and returns the line if it was written. Only a right or a request keeps the way.
+    fn cut_down(&self, line: LineNumber, keep: Words) -> Option<Self::Bytes>;
 }
 
 /// What a holder must tell a line's home.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum LineHolderAction<B> {
-    /// It asks for the line.
-    Request(LineNumber, Need),
-    /// It gives the line up, with its bytes if they were written.
-    Release(LineNumber, Option<B>),
+    /// It asks for some of the line's words, and for as many others as are free.
+    Request(LineNumber, Need, Words),
+    /// It gives up all but some of the words, with the line's bytes if they were written.
+    Release(LineNumber, Words, Option<B>),
 }
 
 /// One vCPU, as a holder of lines.
@@ -41,50 +41,57 @@ pub struct LineHolder {
 }
 
 impl LineHolder {
-    /// The vCPU wants a line. If every way that could take it awaits a grant, it must ask again when those have come.
+    /// The vCPU wants some words of a line. If every way that could take it awaits a grant, it must ask again when those have come.
     pub fn handle_miss<W: Ways>(
         &mut self,
         line: LineNumber,
         need: Need,
+        words: Words,
         ways: &W,
         out: &mut impl FnMut(LineHolderAction<W::Bytes>),
     ) {
         let (held, is_requested) = ways.standing(line);
-        if is_requested || held >= Some(need.access()) {
+        if is_requested || held.allow(need.access(), words) {
             return;
         }
         while let Err(victim) = ways.reserve(line) {
             let Some(victim) = victim else { return };
-            self.release(victim, ways, out);
+            self.release(victim, Words::NONE, ways, out);
         }
         self.requested += 1;
-        out(LineHolderAction::Request(line, need));
+        out(LineHolderAction::Request(line, need, words));
     }
 
     /// The home grants a line that was asked for.
     pub fn handle_grant<W: Ways>(
         &mut self,
         line: LineNumber,
-        access: Access,
+        rights: Rights,
         bytes: &W::Bytes,
         ways: &W,
     ) -> Result<(), Violation> {
-        let (held, true) = ways.standing(line) else { return Err(Violation::NotRequested(line.page())) };
-        ways.grant(line, access, bytes);
+        let (held, is_requested) = ways.standing(line);
+        if !is_requested || rights.most().is_none() {
+            return Err(Violation::NotRequested(line.page()));
+        }
+        ways.grant(line, rights, bytes);
         self.requested -= 1;
-        self.held += usize::from(held.is_none());
+        self.held += usize::from(held.most().is_none());
         Ok(())
     }
 
-    /// The home wants a line back. If a release crossed this recall, there is nothing to do.
+    /// The home wants a line back, but for some words. If a release crossed this recall, there is nothing to do.
     pub fn handle_recall<W: Ways>(
         &mut self,
         line: LineNumber,
+        keep: Words,
         ways: &W,
         out: &mut impl FnMut(LineHolderAction<W::Bytes>),
     ) {
-        if let (Some(_), _) = ways.standing(line) {
-            self.release(line, ways, out);
+        if let (held, _) = ways.standing(line)
+            && held.most().is_some()
+        {
+            self.release(line, keep & held.readable, ways, out);
         }
     }
 
@@ -95,8 +102,10 @@ impl LineHolder {
         ways: &W,
         out: &mut impl FnMut(LineHolderAction<W::Bytes>),
     ) {
-        if let (Some(_), false) = ways.standing(line) {
-            self.release(line, ways, out);
+        if let (held, false) = ways.standing(line)
+            && held.most().is_some()
+        {
+            self.release(line, Words::NONE, ways, out);
         }
     }
 
@@ -113,10 +122,11 @@ impl LineHolder {
     fn release<W: Ways>(
         &mut self,
         line: LineNumber,
+        kept: Words,
         ways: &W,
         out: &mut impl FnMut(LineHolderAction<W::Bytes>),
     ) {
-        self.held -= 1;
-        out(LineHolderAction::Release(line, ways.revoke(line)));
+        self.held -= usize::from(kept.is_empty());
+        out(LineHolderAction::Release(line, kept, ways.cut_down(line, kept)));
     }
 }

@@ -12,7 +12,7 @@ use spanvm_membership::View;
 use spanvm_memory::{Frame, LineCache};
 use spanvm_policy::{Advice, Guess, Miss, SliceAdvice};
 use spanvm_profile::CodePage;
-use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
+use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 use spanvm_vcpu::Vcpu;
 
 use super::page_runahead::PageRunahead;
@@ -70,7 +70,7 @@ struct MemoryBus<'a, M> {
     lines: Option<&'a LineCache>,
     is_ahead: bool,
     has_missed_load: bool,
-    missed_line: Option<LineNumber>,
+    missed_line: Option<(LineNumber, Words)>,
 }
 
 impl Emulator {
@@ -196,11 +196,12 @@ impl<M: GuestMemory> Core<'_, M> {
         lookout: &mut Lookout,
         miss_instructions: Option<u64>,
     ) -> Access {
-        let (cpu, line) = (observe_hart(self.hart), self.bus.missed_line.filter(|line| line.page() == page));
+        let (cpu, line) =
+            (observe_hart(self.hart), self.bus.missed_line.filter(|(line, _)| line.page() == page));
         let MemoryBus { memory, tlb, has_missed_load, .. } = &mut self.bus;
         let advice = memory.handle_miss(Miss { page, access, is_load: *has_missed_load, line, cpu });
         match advice {
-            Advice::FetchLine(line) => {
+            Advice::FetchLine(line, _) => {
                 let lead = memory.follow_scout(self.hart, line);
                 if let Some(depth) =
                     miss_instructions.and_then(|cost| lookout.handle_miss(self.hart, &self.bus, lead, cost))
@@ -336,8 +337,8 @@ impl<M: GuestMemory> Bus for MemoryBus<'_, M> {
         self.lines
     }
 
-    fn note_missed_line(&mut self, line: LineNumber) {
-        self.missed_line = Some(line);
+    fn note_missed_line(&mut self, line: LineNumber, words: Words) {
+        self.missed_line = Some((line, words));
     }
 
     fn note_missed_load(&mut self) {

@@ -259,6 +259,7 @@ impl Dispatcher {
     fn situation(&self) -> Situation {
         Situation {
             epoch: self.node.epoch,
+            now: self.node.now(),
             vcpus: self.vcpus.len(),
             is_gathered: self.node.is_gathered(),
             write_limit_pages: self.memory.write_limit_pages(&self.node),

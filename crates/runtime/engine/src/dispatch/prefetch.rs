@@ -29,6 +29,8 @@ pub(super) fn sort_by_grain(guest: &Dispatcher, wanted: &[Want]) -> Vec<(LineNum
     let (mut lines, mut last_page, mut pages) = (Vec::with_capacity(wanted.len()), None, 0);
     for &want in wanted {
         let guess = match want {
+            // A guess would take the words of others.
+            Want::Line(line, _) if grains.is_split(line.page()) => continue,
             Want::Line(line, access) if node.is_ram(line.page()) && grains.of(line.page()) == Grain::Line => {
                 lines.push((line, access));
                 continue;

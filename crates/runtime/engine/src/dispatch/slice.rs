@@ -5,7 +5,7 @@ use spanvm_cpu::{Delegation, Exit, Hart, Lookup};
 use spanvm_memory::Frame;
 use spanvm_policy::{Advice, Cpu, Effort, Ending, Grain, History, Miss};
 use spanvm_profile::Count;
-use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
+use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
 use super::{Dispatcher, Worked, Worker, prefetch};
 use crate::backend::{Ahead, Backend, Depth, GuestMemory, Lead, Run, Stop};
@@ -55,8 +55,8 @@ impl Slice<'_> {
             (Exit::Miss { page, access }, None) => {
                 self.handle_miss(page, access, cpu).then_some((page, access))
             }
-            (Exit::Miss { access, .. }, Some(line)) => {
-                self.fetch_lines(Some((line, access)), stop.ahead.take());
+            (Exit::Miss { access, .. }, Some((line, words))) => {
+                self.fetch_lines(Some((line, access, words)), stop.ahead.take());
                 None
             }
             _ => {
@@ -74,7 +74,7 @@ impl Slice<'_> {
 
     /// Also returns the line to request, if the slice ends with a miss that a line should serve, and whether the vCPU
     /// waits for a scout instead.
-    fn execute(&mut self, cpu: Cpu) -> (Stop, Option<LineNumber>, bool) {
+    fn execute(&mut self, cpu: Cpu) -> (Stop, Option<(LineNumber, Words)>, bool) {
         let (guest, slot, node) = (self.guest, self.slot, &self.guest.node);
         let VcpuState { vcpu, context, history, pins, time_slice, .. } = self.state;
         let pinned = pins.instructions_left(cpu.retired);
@@ -156,7 +156,7 @@ impl Slice<'_> {
     }
 
     /// Requests a line that the vCPU has missed and those that runahead has found, and parks it until they have come.
-    fn fetch_lines(&mut self, missed: Option<(LineNumber, Access)>, ahead: Option<Ahead>) {
+    fn fetch_lines(&mut self, missed: Option<(LineNumber, Access, Words)>, ahead: Option<Ahead>) {
         let (guest, node) = (self.guest, &self.guest.node);
         let found =
             ahead.as_ref().map(|ahead| prefetch::sort_by_grain(guest, &ahead.wanted)).unwrap_or_default();
@@ -166,7 +166,8 @@ impl Slice<'_> {
         assert!(self.state.pins.is_empty(), "a vCPU that waits for lines pins no page");
         node.count(Count::Misses, missed.is_some().into());
         node.count(Count::LineMisses, missed.is_some().into());
-        node.policy.grains.on_fetches(if found.is_empty() { missed.as_slice() } else { &found });
+        let alone = missed.map(|(line, access, _)| (line, access));
+        node.policy.grains.on_fetches(if found.is_empty() { alone.as_slice() } else { &found });
         self.state.park(Wait::Lines);
         let wanted = WantedLines { missed, found: &found, live_passes: ahead.map(|ahead| ahead.live_passes) };
         guest.memory(|memory| memory.request_lines(self.state.vcpu.id(), wanted));
@@ -203,7 +204,7 @@ struct SliceMemory<'a> {
     temporary_frames: &'a mut TemporaryFrames,
     time_slice: &'a mut Option<PageNumber>,
     delegated_to: Option<PageNumber>,
-    missed_line: Option<LineNumber>,
+    missed_line: Option<(LineNumber, Words)>,
     awaits_scout: bool,
 }
 
@@ -234,7 +235,8 @@ impl GuestMemory for SliceMemory<'_> {
         }
         let advice = node.policy.on_miss(self.history, miss, !node.is_home_of(page), self.guest.situation());
         *self.time_slice = (advice == Advice::TimeSlice).then_some(page);
-        self.missed_line = if let Advice::FetchLine(line) = advice { Some(line) } else { None };
+        self.missed_line =
+            if let Advice::FetchLine(line, words) = advice { Some((line, words)) } else { None };
         advice
     }
 
@@ -250,7 +252,7 @@ impl GuestMemory for SliceMemory<'_> {
 
     fn handle_sampled_hit(&mut self, line: LineNumber) -> bool {
         let grains = &self.guest.node.policy.grains;
-        if grains.on_hit(line.page(), &mut self.history.line_hits) {
+        if grains.on_hit(line.page(), &mut self.history.line_hits, self.guest.node.now()) {
             self.guest.memory(|memory| memory.prefetch((line.page(), Access::Read)));
         }
         grains.of(line.page()) == Grain::Page

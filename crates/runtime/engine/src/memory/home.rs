@@ -5,17 +5,18 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use spanvm_coherence::{
-    BY_LINES, Directory, HolderId, HomeAction, LineAction, LineDirectory, Need, Violation,
+    BY_LINES, Directory, HolderId, HomeAction, LineAction, LineDirectory, LineRequest, Need, Violation,
 };
 use spanvm_membership::View;
-use spanvm_memory::Frame;
+use spanvm_memory::{Frame, LineFrame};
+use spanvm_planted::strikes;
 use spanvm_policy::Heuristic;
 use spanvm_profile::Count;
 use spanvm_protection::{self as protection, HomeStore, Piece, StagedShard};
-use spanvm_units::{Access, Epoch, LineNumber, NodeId, PageNumber};
+use spanvm_units::{Access, Epoch, LineNumber, NodeId, PageNumber, Words};
 
 use super::LINES_PER_WRITTEN_PAGE;
-use super::line_batch::Record;
+use super::line_batch::{Record, ZEROS};
 use super::undo_budget::UndoBudget;
 use crate::node::LocalNode;
 use crate::wire::{Claim, Content, Message, Request};
@@ -30,7 +31,7 @@ pub(super) struct Home {
     reserved: FxHashSet<PageNumber>,
     /// Requests to write for which this epoch has no room.
     awaiting_cut: Vec<(PageNumber, NodeId)>,
-    lines_awaiting_cut: Vec<(LineNumber, HolderId)>,
+    lines_awaiting_cut: Vec<LineRequest>,
     /// How many written lines have come back, and have not been counted as a page yet.
     uncharged_lines: usize,
     /// The pages that have got their frames since the last sweep, and in the interval before it.
@@ -195,48 +196,40 @@ impl Home {
         line: LineNumber,
         record: Record,
     ) -> Result<(), Violation> {
-        let (held, bytes) = match record {
-            Record::Request(need) => {
-                return self.request_line(line, from, need, undo.has_room_for_lines(node));
+        let (held, words, bytes) = match record {
+            Record::Request(need, words) => {
+                return self
+                    .request_line(LineRequest { line, from, need, words }, undo.has_room_for_lines(node));
             }
-            Record::Release(bytes) => {
-                (Some(self.lines.handle_release(line, from, &mut self.line_actions)?), bytes)
+            Record::Release(kept, bytes) => {
+                let held = self.lines.handle_release(line, from, kept, &mut self.line_actions)?;
+                (held, held.writable, bytes)
             }
-            Record::WriteBack(bytes) => (self.lines.access_of(line, from), Some(bytes)),
-            Record::Grant(..) | Record::Recall => unreachable!("the caller sorts records"),
+            Record::WriteBack(words, bytes) => (self.lines.rights_of(line, from), words, Some(bytes)),
+            Record::Grant(..) | Record::Recall(_) => unreachable!("the caller sorts records"),
         };
-        match bytes {
-            Some(_) if held != Some(Access::Write) => return Err(Violation::NotHeld(line.page())),
-            Some(bytes) => {
-                undo.meter(&mut self.store, sent_in, |store| store.take_back_line(line, sent_in, bytes));
-                self.uncharged_lines = (self.uncharged_lines + 1) % LINES_PER_WRITTEN_PAGE;
-                if self.uncharged_lines == 0 && node.is_protected() {
-                    undo.reserve(node, 1, Claim::Overdraft);
-                }
-            }
-            None => {}
+        let Some(bytes) = bytes else { return Ok(()) };
+        if words.is_empty() || !held.allow(Access::Write, words) {
+            return Err(Violation::NotHeld(line.page()));
+        }
+        let read = |frame| LineFrame::containing(frame, line.offset()).to_bytes();
+        let words = if strikes("unmasked-line", 1) { Words::ALL } else { words };
+        let content = words.blend(|| self.frame(line.page()).map_or(ZEROS, read), bytes);
+        undo.meter(&mut self.store, sent_in, |store| store.take_back_line(line, sent_in, &content));
+        self.uncharged_lines = (self.uncharged_lines + 1) % LINES_PER_WRITTEN_PAGE;
+        if self.uncharged_lines == 0 && node.is_protected() {
+            undo.reserve(node, 1, Claim::Overdraft);
         }
         Ok(())
     }
 
-    fn request_line(
-        &mut self,
-        line: LineNumber,
-        from: HolderId,
-        need: Need,
-        has_room: bool,
-    ) -> Result<(), Violation> {
-        if need == Need::Write && !has_room {
-            self.lines_awaiting_cut.push((line, from));
+    fn request_line(&mut self, request: LineRequest, has_room: bool) -> Result<(), Violation> {
+        if request.need == Need::Write && !has_room {
+            self.lines_awaiting_cut.push(request);
             return Ok(());
         }
-        self.lines.handle_request(
-            line,
-            from,
-            if has_room { need } else { Need::Read },
-            &self.directory,
-            &mut self.line_actions,
-        )
+        let need = if has_room { request.need } else { Need::Read };
+        self.lines.handle_request(LineRequest { need, ..request }, &self.directory, &mut self.line_actions)
     }
 
     /// A page's lines ask for it.
@@ -280,8 +273,8 @@ impl Home {
     /// Admits the requests that waited for this epoch, whatever its limit.
     pub fn begin_epoch(&mut self, undo: &UndoBudget) {
         self.reserved.clear();
-        for (line, from) in std::mem::take(&mut self.lines_awaiting_cut) {
-            report_if_refused(from.0, self.request_line(line, from, Need::Write, true));
+        for request in std::mem::take(&mut self.lines_awaiting_cut) {
+            report_if_refused(request.from.0, self.request_line(request, true));
         }
         for (page, from) in self.awaiting_cut.drain(..) {
             undo.charge(self.reserved.insert(page).into());

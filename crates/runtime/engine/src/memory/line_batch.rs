@@ -1,27 +1,31 @@
 //! Messages about lines travel in batches, since each is far smaller than a message's own cost.
 //!
-//! A batch is a row of records. Each is a little-endian word, with the line's number in its low bits and the kind in its top
-//! byte, and then the line's 64 bytes if the kind has them and they are not all zero.
+//! A batch is a row of records. Each is a little-endian word, with the line's number in its low bits, a set of words above
+//! that, and the kind in its top byte. A grant's writable words follow, and then the line's 64 bytes if the kind has them and they are not all zero.
 
 use spanvm_coherence::Need;
 use spanvm_memory::LineBytes;
-use spanvm_units::{Access, LINE_BYTES, LineNumber};
+use spanvm_units::{LINE_BYTES, LineNumber, MAX_RAM_BYTES, Rights, Words};
 
 use crate::wire::Refused;
 
 const KIND_SHIFT: u32 = 56;
 const IS_ZERO: u64 = 1 << (KIND_SHIFT - 1);
+const WORDS_SHIFT: u32 = IS_ZERO.ilog2() - u16::BITS;
+const _: () = assert!(MAX_RAM_BYTES / LINE_BYTES as u64 <= 1 << WORDS_SHIFT);
 pub(super) const ZEROS: LineBytes = [0; LINE_BYTES];
 
 /// One of the messages of coherence by the line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Record<'a> {
-    Request(Need),
-    Release(Option<&'a LineBytes>),
-    /// The line as the message's epoch has left it. The sender keeps its rights.
-    WriteBack(&'a LineBytes),
-    Grant(Access, &'a LineBytes),
-    Recall,
+    Request(Need, Words),
+    /// With the words that the sender keeps.
+    Release(Words, Option<&'a LineBytes>),
+    /// The words that the sender may write, as the message's epoch has left them. A grant of more may be on its way to it.
+    WriteBack(Words, &'a LineBytes),
+    Grant(Rights, &'a LineBytes),
+    /// With the words that the holder may keep.
+    Recall(Words),
 }
 
 /// Records that have yet to be sent.
@@ -30,28 +34,29 @@ pub(super) struct Batch(Vec<u8>);
 
 impl Record<'_> {
     pub fn is_for_home(&self) -> bool {
-        !matches!(self, Self::Grant(..) | Self::Recall)
+        !matches!(self, Self::Grant(..) | Self::Recall(_))
     }
 }
 
 impl Batch {
     #[inline]
     pub fn push(&mut self, line: LineNumber, record: Record) {
-        let (kind, bytes) = match record {
-            Record::Request(Need::Read) => (0, None),
-            Record::Request(Need::ReadOrWrite) => (1, None),
-            Record::Request(Need::Write) => (2, None),
-            Record::Recall => (3, None),
-            Record::Release(None) => (4, None),
-            Record::Release(Some(bytes)) => (5, Some(bytes)),
-            Record::WriteBack(bytes) => (6, Some(bytes)),
-            Record::Grant(Access::Read, bytes) => (7, Some(bytes)),
-            Record::Grant(Access::Write, bytes) => (8, Some(bytes)),
+        let (kind, words, bytes) = match record {
+            Record::Request(Need::Read, words) => (0, words, None),
+            Record::Request(Need::ReadOrWrite, words) => (1, words, None),
+            Record::Request(Need::Write, words) => (2, words, None),
+            Record::Recall(keep) => (3, keep, None),
+            Record::Release(kept, None) => (4, kept, None),
+            Record::Release(kept, Some(bytes)) => (5, kept, Some(bytes)),
+            Record::WriteBack(words, bytes) => (6, words, Some(bytes)),
+            Record::Grant(rights, bytes) => (7, rights.readable, Some(bytes)),
         };
         let is_zero = bytes == Some(&ZEROS);
-        self.0.extend_from_slice(
-            &(line.0 | kind << KIND_SHIFT | if is_zero { IS_ZERO } else { 0 }).to_le_bytes(),
-        );
+        let head = line.0 | u64::from(words.0) << WORDS_SHIFT | kind << KIND_SHIFT;
+        self.0.extend_from_slice(&(head | if is_zero { IS_ZERO } else { 0 }).to_le_bytes());
+        if let Record::Grant(rights, _) = record {
+            self.0.extend_from_slice(&rights.writable.0.to_le_bytes());
+        }
         if let Some(bytes) = bytes.filter(|_| !is_zero) {
             self.0.extend_from_slice(bytes);
         }
@@ -86,24 +91,30 @@ pub(super) fn records(
 
 #[inline]
 fn split_record(batch: &[u8]) -> Option<(LineNumber, Record<'_>, &[u8])> {
-    let (word, mut rest) = batch.split_first_chunk()?;
-    let word = u64::from_le_bytes(*word);
-    let mut bytes = || {
-        let (bytes, later) = if word & IS_ZERO == 0 { rest.split_first_chunk()? } else { (&ZEROS, rest) };
-        rest = later;
-        Some(bytes)
-    };
-    let record = match word >> KIND_SHIFT {
-        0 => Record::Request(Need::Read),
-        1 => Record::Request(Need::ReadOrWrite),
-        2 => Record::Request(Need::Write),
-        3 => Record::Recall,
-        4 => Record::Release(None),
-        5 => Record::Release(Some(bytes()?)),
-        6 => Record::WriteBack(bytes()?),
-        7 => Record::Grant(Access::Read, bytes()?),
-        8 => Record::Grant(Access::Write, bytes()?),
+    let (head, mut rest) = batch.split_first_chunk()?;
+    let head = u64::from_le_bytes(*head);
+    let words = Words((head >> WORDS_SHIFT) as u16);
+    let bytes = |rest: &mut _| if head & IS_ZERO == 0 { take(rest) } else { Some(&ZEROS) };
+    let record = match head >> KIND_SHIFT {
+        0 => Record::Request(Need::Read, words),
+        1 => Record::Request(Need::ReadOrWrite, words),
+        2 => Record::Request(Need::Write, words),
+        3 => Record::Recall(words),
+        4 => Record::Release(words, None),
+        5 => Record::Release(words, Some(bytes(&mut rest)?)),
+        6 => Record::WriteBack(words, bytes(&mut rest)?),
+        7 => {
+            let writable = words & Words(u16::from_le_bytes(*take(&mut rest)?));
+            Record::Grant(Rights { readable: words, writable }, bytes(&mut rest)?)
+        }
         _ => return None,
     };
-    Some((LineNumber(word % IS_ZERO), record, rest))
+    Some((LineNumber(head % (1 << WORDS_SHIFT)), record, rest))
+}
+
+#[inline]
+fn take<'a, const BYTES: usize>(rest: &mut &'a [u8]) -> Option<&'a [u8; BYTES]> {
+    let (taken, later) = rest.split_first_chunk()?;
+    *rest = later;
+    Some(taken)
 }

@@ -2,7 +2,7 @@
 //!
 //! A home queues a record under its shard's lock, and sends a batch under its outbox's, so the records about one line stay in
 //! order although a batch has those of many shards. A grant's bytes are read only then, by when the host has fetched them.
-//! They cannot change meanwhile, since that would take a release by the holder that has yet to get them.
+//! The words that it gives cannot change meanwhile, since that would take a release by the holder that has yet to get them.
 //!
 //! Batches between this node and its own home cannot be handled under the sender's lock. They wait in the *loopback*, which
 //! one thread at a time works off before its call ends.
@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use spanvm_coherence::HolderId;
 use spanvm_memory::{Frame, LineFrame, prefetch};
 use spanvm_sync::{Level, Mutex};
-use spanvm_units::{Access, LineNumber, NodeId, VcpuId};
+use spanvm_units::{LineNumber, NodeId, Rights, VcpuId, Words};
 
 use super::Pending;
 use super::line_batch::{Batch, Record, ZEROS};
@@ -32,8 +32,8 @@ pub(super) struct LinePost {
 #[derive(Clone, Copy)]
 pub(super) enum Answer {
     /// With its page's frame, unless that is untouched.
-    Grant(Access, Option<Frame>),
-    Recall,
+    Grant(Rights, Option<Frame>),
+    Recall(Words),
 }
 
 /// A batch from this node to itself.
@@ -85,11 +85,11 @@ impl LinePost {
         {
             for &(_, line, answer) in answers {
                 match answer {
-                    Answer::Grant(access, frame) => {
+                    Answer::Grant(rights, frame) => {
                         let read = |frame| LineFrame::containing(frame, line.offset()).to_bytes();
-                        batch.push(line, Record::Grant(access, &frame.map_or(ZEROS, read)))
+                        batch.push(line, Record::Grant(rights, &frame.map_or(ZEROS, read)))
                     }
-                    Answer::Recall => batch.push(line, Record::Recall),
+                    Answer::Recall(keep) => batch.push(line, Record::Recall(keep)),
                 }
             }
             self.send(

@@ -19,13 +19,13 @@ use spanvm_planted::strikes;
 use spanvm_policy::{Retention, Upgrades};
 use spanvm_profile::Count;
 use spanvm_sync::{Level, Mutex};
-use spanvm_units::{Access, Epoch, LineNumber, NodeId, PAGE_BYTES, VcpuId, line_cache_lines};
+use spanvm_units::{Access, LineNumber, NodeId, PAGE_BYTES, VcpuId, Words, line_cache_lines};
 
+use super::audited_ways::AuditedWays;
 use super::line_batch::{Batch, Record, records};
 use super::line_post::LinePost;
 use super::shard::OWN_MESSAGE;
 use super::{Pending, Wake};
-use crate::LineHandover;
 use crate::node::{LocalNode, Urgency};
 use crate::wire::{Message, Refused};
 
@@ -37,7 +37,7 @@ pub(super) struct Lines(Box<[OnceLock<Box<Holder>>]>);
 
 /// The lines that a vCPU wants.
 pub(crate) struct WantedLines<'a> {
-    pub missed: Option<(LineNumber, Access)>,
+    pub missed: Option<(LineNumber, Access, Words)>,
     pub found: &'a [(LineNumber, Access)],
     /// If runahead has run, the passes whose lines the vCPU may yet use. The last has found these.
     pub live_passes: Option<RangeInclusive<u64>>,
@@ -57,17 +57,10 @@ struct State {
     /// For each home. All are empty whenever the holder is unlocked.
     outboxes: FxHashMap<NodeId, Batch>,
     retention: Retention,
-    /// The line that the vCPU has missed, if it has not run since, and whether a recall of that waits.
-    pinned: Option<(LineNumber, bool)>,
+    /// The line that the vCPU has missed, if it has not run since, and what a recall that waits would leave of it.
+    pinned: Option<(LineNumber, Option<Words>)>,
     last_request: Duration,
     upgrades: Upgrades,
-}
-
-/// A holder's cache, as its state machine sees it. It reports every change of rights to whoever audits them.
-struct AuditedWays<'a> {
-    vcpu: VcpuId,
-    cache: &'a LineCache,
-    node: &'a LocalNode,
 }
 
 /// A locked holder, with all that it needs to act.
@@ -101,7 +94,7 @@ impl Lines {
         let holder = self.0[vcpu.index()].get()?;
         let state = &mut *holder.state.lock();
         state.inbox = state.holder.holds_any().then(Vec::new);
-        state.pinned.take_if(|(_, is_recalled)| !*is_recalled);
+        state.pinned.take_if(|(_, recall)| recall.is_none());
         state.inbox.as_ref().map(|_| &holder.cache)
     }
 }
@@ -168,13 +161,19 @@ impl OpenHolder<'_> {
         let (State { holder, outboxes, upgrades, retention, .. }, ways) = (&mut *self.state, &self.ways);
         let (mut requests, mut out) = (0, queue_in(outboxes, ways.node));
         let mut evict = |line| holder.evict(line, ways, &mut out);
-        missed.and_then(|(line, _)| retention.on_miss(line)).into_iter().for_each(&mut evict);
+        missed.and_then(|(line, ..)| retention.on_miss(line)).into_iter().for_each(&mut evict);
         if let Some(passes) = live_passes {
             let found = found.iter().map(|&(line, _)| line);
             retention.on_finds(found, passes, |line| ways.cache.take_foreseen(line), evict);
         }
-        for &(line, access) in missed.iter().chain(found) {
-            if access == Access::Write && ways.standing(line) == (Some(Access::Read), false) {
+        // Runahead does not say which words it has used, so a part of the line may well do.
+        let is_split = |line| !ways.standing(line).0.are_uniform();
+        let found = found
+            .iter()
+            .filter(|&&(line, _)| !is_split(line))
+            .map(|&(line, access)| (line, access, Words::ALL));
+        for (line, access, words) in missed.into_iter().chain(found) {
+            if access == Access::Write && ways.standing(line) == (Access::Read.into(), false) {
                 upgrades.handle_upgrade();
             }
             let need = match access {
@@ -182,13 +181,13 @@ impl OpenHolder<'_> {
                 Access::Read if upgrades.are_likely() => Need::ReadOrWrite,
                 Access::Read => Need::Read,
             };
-            holder.handle_miss(line, need, ways, &mut |action| {
+            holder.handle_miss(line, need, words, ways, &mut |action| {
                 requests += u64::from(matches!(action, LineHolderAction::Request(..)));
                 out(action)
             });
         }
         drop(out);
-        self.state.pinned = missed.map(|(line, _)| (line, false));
+        self.state.pinned = missed.map(|(line, ..)| (line, None));
         self.state.last_request = ways.node.host_time();
         ways.node.count(Count::LineRequests, requests);
         self.flush(Urgency::Ordinary);
@@ -203,21 +202,21 @@ impl OpenHolder<'_> {
             (line, _) if node.home_of_line(line) != Some(from) => {
                 Err(Refused::Misplaced("a line with another home"))
             }
-            (line, Record::Grant(access, bytes)) => Ok(holder.handle_grant(line, access, bytes, ways)?),
-            (line, Record::Recall)
-                if *pinned == Some((line, false))
+            (line, Record::Grant(rights, bytes)) => Ok(holder.handle_grant(line, rights, bytes, ways)?),
+            (line, Record::Recall(keep))
+                if *pinned == Some((line, None))
                     && !holder.is_waiting()
-                    && ways.standing(line).0.is_some() =>
+                    && ways.standing(line).0.most().is_some() =>
             {
-                *pinned = Some((line, true));
+                *pinned = Some((line, Some(keep)));
                 Ok(())
             }
-            (line, Record::Recall) => {
+            (line, Record::Recall(keep)) => {
                 node.count(Count::LineRecalls, 1);
                 node.policy.on_line_recall(line, node.is_gathered());
-                let is_writable = ways.standing(line).0 == Some(Access::Write);
-                holder.handle_recall(line, ways, &mut |action| {
-                    if is_writable && matches!(action, LineHolderAction::Release(_, None)) {
+                let is_writable = ways.standing(line).0 == Access::Write.into();
+                holder.handle_recall(line, keep, ways, &mut |action| {
+                    if is_writable && matches!(action, LineHolderAction::Release(.., None)) {
                         upgrades.handle_needless_recall();
                     }
                     out(action)
@@ -235,9 +234,9 @@ impl OpenHolder<'_> {
     }
 
     fn unpin(&mut self) {
-        if let Some((line, true)) = self.state.pinned.take() {
+        if let Some((line, Some(keep))) = self.state.pinned.take() {
             let mut recall = Batch::default();
-            recall.push(line, Record::Recall);
+            recall.push(line, Record::Recall(keep));
             self.take_in(self.ways.node.view.home_of(line.page()), recall.bytes()).expect(OWN_MESSAGE);
         }
     }
@@ -252,10 +251,9 @@ impl OpenHolder<'_> {
         }
         if holder.holds_any() && node.is_protected() {
             for (line, bytes) in ways.cache.clean() {
-                ways.record(node.epoch, line, Some(Access::Read));
-                ways.record(node.epoch.next(), line, Some(Access::Write));
+                let words = ways.cross_cut(line);
                 if !strikes("dropped-line-write-back", 10) {
-                    outbox_for(outboxes, node, line).push(line, Record::WriteBack(&bytes));
+                    outbox_for(outboxes, node, line).push(line, Record::WriteBack(words, &bytes));
                 }
                 written += 1;
             }
@@ -285,11 +283,11 @@ fn queue_in<'a>(
     node: &'a LocalNode,
 ) -> impl FnMut(LineHolderAction<LineBytes>) + 'a {
     |action| match action {
-        LineHolderAction::Request(line, need) => {
-            outbox_for(outboxes, node, line).push(line, Record::Request(need))
+        LineHolderAction::Request(line, need, words) => {
+            outbox_for(outboxes, node, line).push(line, Record::Request(need, words))
         }
-        LineHolderAction::Release(line, bytes) => {
-            outbox_for(outboxes, node, line).push(line, Record::Release(bytes.as_ref()))
+        LineHolderAction::Release(line, kept, bytes) => {
+            outbox_for(outboxes, node, line).push(line, Record::Release(kept, bytes.as_ref()))
         }
     }
 }
@@ -300,53 +298,4 @@ fn outbox_for<'a>(
     line: LineNumber,
 ) -> &'a mut Batch {
     outboxes.entry(node.view.home_of(line.page())).or_default()
-}
-
-impl AuditedWays<'_> {
-    /// Only a planted bug does this.
-    fn revoke_but_leave_readable(&self, line: LineNumber) -> Option<LineBytes> {
-        let ((bytes, _), written) = (self.cache.peek(line)?, self.cache.revoke(line));
-        self.cache.reserve(line).ok()?;
-        self.cache.grant(line, Access::Read, &bytes);
-        written
-    }
-
-    /// The line must be readable.
-    #[inline]
-    fn record(&self, epoch: Epoch, line: LineNumber, access: Option<Access>) {
-        if self.node.cx.is_audited {
-            let (view, (bytes, _)) = (self.node.view.id, self.cache.peek(line).expect("the line is held"));
-            let handover = LineHandover { view, epoch, vcpu: self.vcpu, line, access, bytes };
-            self.node.cx.host.record_line_handover(handover);
-        }
-    }
-}
-
-impl Ways for AuditedWays<'_> {
-    type Bytes = LineBytes;
-
-    #[inline]
-    fn standing(&self, line: LineNumber) -> (Option<Access>, bool) {
-        self.cache.standing(line)
-    }
-
-    #[inline]
-    fn reserve(&self, line: LineNumber) -> Result<(), Option<LineNumber>> {
-        self.cache.reserve(line).map_err(|full| full.victim)
-    }
-
-    #[inline]
-    fn grant(&self, line: LineNumber, access: Access, bytes: &LineBytes) {
-        self.cache.grant(line, access, bytes);
-        self.record(self.node.epoch, line, Some(access));
-    }
-
-    #[inline]
-    fn revoke(&self, line: LineNumber) -> Option<LineBytes> {
-        self.record(self.node.epoch, line, None);
-        if strikes("usable-recalled-line", 2000) && !self.standing(line).1 {
-            return self.revoke_but_leave_readable(line);
-        }
-        self.cache.revoke(line)
-    }
 }

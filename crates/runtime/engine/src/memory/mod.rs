@@ -5,6 +5,7 @@
 //!
 //! Memory's only effect on the rest of the engine is to wake those who wait for a page. Any [`Call`] may do that.
 
+mod audited_ways;
 mod cache;
 mod call;
 mod compression;

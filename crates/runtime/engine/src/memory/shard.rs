@@ -221,7 +221,7 @@ impl OpenShard<'_> {
         line: LineNumber,
         record: Record,
     ) -> Result<(), Refused> {
-        let is_written = matches!(record, Record::Release(Some(_)) | Record::WriteBack(_));
+        let is_written = matches!(record, Record::Release(_, Some(_)) | Record::WriteBack(..));
         if is_written {
             self.home.store().check_open(sent_in)?;
         }
@@ -404,14 +404,16 @@ impl OpenShard<'_> {
     fn act_for_lines(&mut self, action: LineAction) {
         let (node, post) = (self.node, &self.common.line_post);
         match action {
-            LineAction::Grant { line, to, access } => {
-                post.answer(to, line, Answer::Grant(access, self.home.frame(line.page())), self.pending)
+            LineAction::Grant { line, to, rights } => {
+                post.answer(to, line, Answer::Grant(rights, self.home.frame(line.page())), self.pending)
             }
-            LineAction::Recall { line, from } if strikes("two-line-writers", 2000) => {
-                let release = Record::Release(None);
+            LineAction::Recall { line, from, keep } if strikes("two-line-writers", 2000) => {
+                let release = Record::Release(keep, None);
                 _ = self.home.handle_line(node, &self.common.undo, from, node.epoch, line, release)
             }
-            LineAction::Recall { line, from } => post.answer(from, line, Answer::Recall, self.pending),
+            LineAction::Recall { line, from, keep } => {
+                post.answer(from, line, Answer::Recall(keep), self.pending)
+            }
             LineAction::RequestPage(page, need) => {
                 self.home.request_for_lines(node, &self.common.undo, page, need).expect(OWN_MESSAGE)
             }

@@ -11,7 +11,7 @@ use spanvm_membership::{Member, Shape, View, first_view};
 use spanvm_memory::Pool;
 use spanvm_sync::Mutex;
 use spanvm_units::{
-    Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, RAM_BASE, VcpuId, ViewId,
+    Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, RAM_BASE, VcpuId, ViewId, Words,
 };
 
 use super::line_batch::{Batch, Record, records};
@@ -78,7 +78,7 @@ impl Home {
 fn any_number_of_requests_for_lines_is_answered_in_batches_that_fit_a_frame() {
     let (home, mut batch) = (Home::boot(), Batch::default());
     let lines = Vec::from_iter(home.pages().flat_map(PageNumber::lines));
-    lines.iter().for_each(|&line| batch.push(line, Record::Request(Need::Read)));
+    lines.iter().for_each(|&line| batch.push(line, Record::Request(Need::Read, Words::ALL)));
     home.hear(RUNNING, Message::LinesForHome(VcpuId(1), batch.bytes())).unwrap();
     let mut granted = Vec::new();
     for bytes in home.sent.0.lock().iter() {
@@ -93,11 +93,11 @@ fn any_number_of_requests_for_lines_is_answered_in_batches_that_fit_a_frame() {
 #[test]
 fn a_line_that_was_written_in_a_committed_epoch_is_refused() {
     let home = Home::boot();
-    home.hear_of_line(RUNNING, Record::Request(Need::Write)).unwrap();
-    for record in [Record::WriteBack(&[2; _]), Record::Release(Some(&[2; _]))] {
+    home.hear_of_line(RUNNING, Record::Request(Need::Write, Words::ALL)).unwrap();
+    for record in [Record::WriteBack(Words::ALL, &[2; _]), Record::Release(Words::NONE, Some(&[2; _]))] {
         assert!(home.hear_of_line(COMMITTED, record).is_err());
     }
-    home.hear_of_line(RUNNING, Record::Release(Some(&[2; _]))).unwrap();
+    home.hear_of_line(RUNNING, Record::Release(Words::NONE, Some(&[2; _]))).unwrap();
 }
 
 #[test]

@@ -10,7 +10,7 @@ use indexmap::IndexSet;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use spanvm_cpu::{Bus, Lookup, Tlb, Want};
 use spanvm_memory::{Frame, LineBytes, LineCache, PageBytes};
-use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
+use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
 const MOST_PAGES: usize = 768;
 const MOST_LINES: usize = 6144;
@@ -205,7 +205,7 @@ impl Bus for SnapshotBus<'_> {
         self.snapshot.pages.get(&page).map(|copy| copy.frame)
     }
 
-    fn note_missed_line(&mut self, line: LineNumber) {
+    fn note_missed_line(&mut self, line: LineNumber, _: Words) {
         self.missed_line = Some(line);
     }
 

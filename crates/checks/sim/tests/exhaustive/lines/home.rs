@@ -1,9 +1,9 @@
 //! The page's home, with its two directories joined as the engine joins them.
 
 use spanvm_coherence::{
-    BY_LINES, Directory, HolderId, HomeAction, LineAction, LineDirectory, Need, Violation,
+    BY_LINES, Directory, HolderId, HomeAction, LineAction, LineDirectory, LineRequest, Need, Violation,
 };
-use spanvm_units::{Access, NodeId};
+use spanvm_units::{Access, NodeId, Words};
 
 use super::{Keep, LINES, Latest, Message, PAGE, Sent, index_of, number_of};
 use crate::printed::Printed;
@@ -38,7 +38,7 @@ impl Home {
 
     /// What it believes that a vCPU holds: of the page, for the node with its number, and of each line.
     pub fn belief(&self, holder: HolderId) -> (Keep, [Keep; LINES]) {
-        let of_line = |line| self.lines.0.access_of(number_of(line), holder);
+        let of_line = |line| super::whole(self.lines.0.rights_of(number_of(line), holder));
         (self.pages.0.access_of(PAGE, id(holder.1.index())), std::array::from_fn(of_line))
     }
 
@@ -66,13 +66,13 @@ impl Home {
         }
         self.change(sent, |Open { pages, lines, page_actions, line_actions }| match message {
             Message::Request(line, need) => lines.handle_request(
-                number_of(line),
-                from,
-                if has_room { need } else { Need::Read },
+                request(line, from, if has_room { need } else { Need::Read }),
                 pages,
                 line_actions,
             ),
-            Message::Release(line, _) => lines.handle_release(number_of(line), from, line_actions).map(drop),
+            Message::Release(line, _) => {
+                lines.handle_release(number_of(line), from, Words::NONE, line_actions).map(drop)
+            }
             Message::PageRequest(access) => pages.handle_request(PAGE, from.0, access, page_actions),
             Message::PageRelease(keep, _) => pages.handle_release(PAGE, from.0, keep, page_actions),
             _ => Ok(()),
@@ -83,7 +83,7 @@ impl Home {
         let waiting = std::mem::take(&mut self.awaiting_cut);
         self.change(sent, |Open { pages, lines, line_actions, .. }| {
             waiting.into_iter().try_for_each(|(line, from)| {
-                lines.handle_request(number_of(line), from, Need::Write, pages, line_actions)
+                lines.handle_request(request(line, from, Need::Write), pages, line_actions)
             })
         })
     }
@@ -128,9 +128,15 @@ impl Open {
             }
             for action in line_actions.drain(..) {
                 match action {
-                    LineAction::Grant { line, to, access } => sent
-                        .push((to.1.index(), Message::Grant(index_of(line), access, frame[index_of(line)]))),
-                    LineAction::Recall { line, from } => {
+                    LineAction::Grant { line, to, rights } => {
+                        let access = super::whole(rights).expect("a grant gives a right");
+                        sent.push((
+                            to.1.index(),
+                            Message::Grant(index_of(line), access, frame[index_of(line)]),
+                        ))
+                    }
+                    LineAction::Recall { line, from, keep } => {
+                        assert!(keep.is_empty(), "no line is split here");
                         sent.push((from.1.index(), Message::Recall(index_of(line))))
                     }
                     LineAction::RequestPage(_, need) => {
@@ -144,6 +150,10 @@ impl Open {
         }
         Ok(())
     }
+}
+
+fn request(line: usize, from: HolderId, need: Need) -> LineRequest {
+    LineRequest { line: number_of(line), from, need, words: Words::ALL }
 }
 
 pub(super) fn id(node: usize) -> NodeId {

@@ -13,7 +13,7 @@ mod node;
 use std::collections::BTreeSet;
 
 use spanvm_coherence::Need;
-use spanvm_units::{Access, LINE_BYTES, LineNumber, PageNumber};
+use spanvm_units::{Access, LINE_BYTES, LineNumber, PageNumber, Rights};
 
 use self::home::Home;
 use self::node::Node;
@@ -235,6 +235,12 @@ impl Message {
             is_for_lines: !matches!(self, PageRequest(_) | PageRelease(..) | PageGrant(..) | PageRecall(_)),
         }
     }
+}
+
+/// Every request here is for a whole line. The search of [words](crate::words) has the others.
+fn whole(rights: Rights) -> Keep {
+    assert!(rights.are_uniform(), "no line is split here");
+    rights.most()
 }
 
 fn number_of(line: usize) -> LineNumber {

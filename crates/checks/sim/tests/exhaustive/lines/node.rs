@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use spanvm_coherence::{HolderId, LineHolder, LineHolderAction, Ways};
-use spanvm_units::{Access, LineNumber, VcpuId};
+use spanvm_units::{Access, LineNumber, Rights, VcpuId, Words};
 
 use super::home::{self, Home};
 use super::{Event, Keep, LINES, Latest, Message, Role, Sent, index_of, number_of};
@@ -90,7 +90,7 @@ impl Node {
             }
             Event::Miss(line, need) => {
                 self.change(sent, |holder, ways, mut out| {
-                    holder.handle_miss(number_of(line), need, ways, &mut out)
+                    holder.handle_miss(number_of(line), need, Words::ALL, ways, &mut out)
                 });
                 let has_line = self.set.access(line) >= Some(need.access());
                 require(has_line || self.holder.is_waiting(), "a miss leads to nothing")?;
@@ -112,14 +112,14 @@ impl Node {
         match message {
             Message::Grant(line, access, latest) => {
                 self.change(sent, |holder, ways, _| {
-                    holder.handle_grant(number_of(line), access, &latest, ways)
+                    holder.handle_grant(number_of(line), access.into(), &latest, ways)
                 })
                 .map_err(|refused| refused.to_string())?;
                 require(self.set.way(line).is_latest, "a line is granted with an old value")
             }
             Message::Recall(line) => {
                 self.change(sent, |holder, ways, mut out| {
-                    holder.handle_recall(number_of(line), ways, &mut out)
+                    holder.handle_recall(number_of(line), Words::NONE, ways, &mut out)
                 });
                 Ok(())
             }
@@ -199,8 +199,8 @@ impl Node {
         let cache = Cache(self.set.into());
         let result = event(&mut self.holder, &cache, &mut |action| {
             let message = match action {
-                LineHolderAction::Request(line, need) => Message::Request(index_of(line), need),
-                LineHolderAction::Release(line, bytes) => Message::Release(index_of(line), bytes),
+                LineHolderAction::Request(line, need, _) => Message::Request(index_of(line), need),
+                LineHolderAction::Release(line, _, bytes) => Message::Release(index_of(line), bytes),
             };
             sent.push((self.number, message));
         });
@@ -222,8 +222,9 @@ impl Set {
 impl Ways for Cache {
     type Bytes = Latest;
 
-    fn standing(&self, line: LineNumber) -> (Keep, bool) {
-        self.0.borrow().by_line[index_of(line)].map_or((None, false), |way| (way.access, way.is_requested))
+    fn standing(&self, line: LineNumber) -> (Rights, bool) {
+        let way = self.0.borrow().by_line[index_of(line)].unwrap_or_default();
+        (way.access.map(Rights::from).unwrap_or_default(), way.is_requested)
     }
 
     fn reserve(&self, line: LineNumber) -> Result<(), Option<LineNumber>> {
@@ -239,16 +240,16 @@ impl Ways for Cache {
         Ok(())
     }
 
-    fn grant(&self, line: LineNumber, access: Access, &latest: &Latest) {
+    fn grant(&self, line: LineNumber, rights: Rights, &latest: &Latest) {
         let set = &mut *self.0.borrow_mut();
         let way = set.way(index_of(line));
         if way.access.is_none() {
             way.is_latest = latest;
         }
-        (way.access, way.is_requested) = (way.access.max(Some(access)), false);
+        (way.access, way.is_requested) = (way.access.max(super::whole(rights)), false);
     }
 
-    fn revoke(&self, line: LineNumber) -> Option<Latest> {
+    fn cut_down(&self, line: LineNumber, _: Words) -> Option<Latest> {
         let place = &mut self.0.borrow_mut().by_line[index_of(line)];
         let way = place.expect("the line has a way");
         *place = way.is_requested.then_some(Way { is_requested: true, ..Way::default() });
