@@ -1,28 +1,26 @@
-//! Holds the nodes' own records of their rights to pages, and to single cache lines, against each other.
+//! Holds the nodes' own records of their rights to pages, cache lines and words against each other.
 //!
 //! With `SPANVM_AUDIT=1` a node logs each gain before it uses the page and each loss after its last use, by a clock
 //! that all processes of a machine share. The end of a view ends its rights. Within a view:
-//! - while a node may write a byte, there is no other right to it, whether by its page or by its cache line;
-//! - whoever gains a page or a cache line finds what its last writers left;
+//! - while a node may write a byte, there is no other right to it, whether by its page, its cache line or its word;
+//! - whoever gains a page, a cache line or a word finds what its last writers left;
 //! - only members gain pages, and no node goes back to an older view. So one that was dropped gains nothing newer.
 //!
 //! A node that is killed loses the end of its log, so its silence after its last line proves nothing. But logs that say
 //! nothing prove nothing either: a member that ran vCPUs must have one, and one that says it missed must have logged a gain.
+//! Nor does a log with a whole line that cannot be read.
 
 use std::path::Path;
 use std::{fs, io};
 
-use crc32fast::Hasher;
 use rustc_hash::FxHashMap;
 
+use super::content::{Content, Part};
 use super::operation::statuses;
 use super::{Evidence, Ruling};
 use crate::history::Event;
 
-const CACHE_LINE_BYTES: u64 = 64;
-const PAGE_CACHE_LINES: u8 = 64;
-
-/// What a node may do with a page or a cache line.
+/// What a node may do with a part of a page.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Right {
     None,
@@ -36,9 +34,8 @@ pub(super) struct Change {
     at_ns: u64,
     view: u64,
     page: u64,
-    /// Which of the page's cache lines, unless it is about all of the page.
-    part: Option<u8>,
-    /// The vCPU that holds that cache line. A page is held by all of a node's.
+    part: Part,
+    /// The vCPU that holds a cache line or a word. A page is held by all of a node's.
     vcpu: Option<u16>,
     right: Right,
     crc: u32,
@@ -46,30 +43,40 @@ pub(super) struct Change {
 
 impl Change {
     fn parse(line: &str) -> Option<Self> {
-        let mut words = line.split(' ');
-        let mut number = || words.next()?.parse::<u64>().ok();
-        let (at_ns, view, _epoch) = (number()?, number()?, number()?);
-        let mut place = words.next()?.splitn(3, '.');
-        let page = place.next()?.parse().ok()?;
-        let part = place
-            .next()
-            .map_or(Some(None), |part| part.parse().ok().filter(|&part| part < PAGE_CACHE_LINES).map(Some))?;
-        let vcpu = place.next().map(str::parse).transpose().ok()?;
-        let right = match words.next()? {
+        let [at_ns, view, epoch, place, right, crc] = line.split(' ').collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        epoch.parse::<u64>().ok()?;
+        let place: Vec<u64> = place.split('.').map(|number| number.parse().ok()).collect::<Option<_>>()?;
+        let part = match place[1..] {
+            [] => Part::Page,
+            [line] | [line, _] => Part::line(line)?,
+            [line, _, word] => Part::word(line, word)?,
+            _ => return None,
+        };
+        let right = match right {
             "none" => Right::None,
             "read" => Right::Read,
             "write" => Right::Write,
             _ => return None,
         };
-        Some(Self { at_ns, view, page, part, vcpu, right, crc: u32::from_str_radix(words.next()?, 16).ok()? })
-    }
-
-    fn overlaps(&self, other: &Self) -> bool {
-        self.part.zip(other.part).is_none_or(|(ours, theirs)| ours == theirs)
+        Some(Self {
+            at_ns: at_ns.parse().ok()?,
+            view: view.parse().ok()?,
+            page: place[0],
+            part,
+            vcpu: place.get(2).map(|&vcpu| vcpu.try_into()).transpose().ok()?,
+            right,
+            crc: u32::from_str_radix(crc, 16).ok()?,
+        })
     }
 
     fn place(&self) -> String {
-        self.part.map_or(format!("page {}", self.page), |part| format!("line {part} of page {}", self.page))
+        match self.part {
+            Part::Page => format!("page {}", self.page),
+            Part::Line(line) => format!("line {line} of page {}", self.page),
+            Part::Word(line, word) => format!("word {word} of line {line} of page {}", self.page),
+        }
     }
 }
 
@@ -78,15 +85,23 @@ impl Change {
 pub struct Log {
     node: u64,
     pub(super) changes: Vec<Change>,
+    /// The first whole line that is no change.
+    garbled: Option<String>,
 }
 
 impl Log {
-    /// Reads up to the first line that is not whole.
+    /// Reads all but a last line that is not whole, which is what a kill leaves.
     pub fn parse(node: u64, text: &str) -> Self {
         let lines = text.split_inclusive('\n').map_while(|line| line.strip_suffix('\n'));
-        let mut changes: Vec<_> = lines.map_while(Change::parse).collect();
+        let (mut changes, mut garbled) = (Vec::new(), None);
+        for line in lines {
+            match Change::parse(line) {
+                Some(change) => changes.push(change),
+                None => garbled = garbled.or_else(|| Some(line.into())),
+            }
+        }
         changes.sort_by_key(|change| change.at_ns);
-        Self { node, changes }
+        Self { node, changes, garbled }
     }
 
     fn end_ns(&self) -> u64 {
@@ -111,6 +126,7 @@ pub fn read_all(run: &Path) -> io::Result<Vec<Log>> {
 }
 
 pub(super) fn pages_have_one_writer(evidence: &Evidence) -> Ruling {
+    logs_can_be_read(evidence)?;
     members_keep_logs(evidence)?;
     only_members_gain_pages(evidence)?;
     let logs = evidence.audits;
@@ -139,7 +155,7 @@ fn check_page(changes: &[(&Change, &Log)], complete_until_ns: u64) -> Ruling {
             format!("in view {view} at {at_ns} ns, node {} logs {right:?} for {}", log.node, change.place())
         };
         let conflicts = |(theirs, holder): &&(&Change, &Log)| {
-            change.overlaps(theirs) && right.max(theirs.right) == Right::Write && holder.end_ns() > at_ns
+            part.overlaps(theirs.part) && right.max(theirs.right) == Right::Write && holder.end_ns() > at_ns
         };
         if right > held
             && let Some((theirs, holder)) = holders.iter().find(conflicts)
@@ -166,32 +182,12 @@ fn check_page(changes: &[(&Change, &Log)], complete_until_ns: u64) -> Ruling {
     Ok(())
 }
 
-/// What the logs have told of a page's latest content: the checksums of all of it, and of some of its cache lines.
-#[derive(Default)]
-struct Content {
-    whole: Option<u32>,
-    parts: FxHashMap<u8, u32>,
-}
-
-impl Content {
-    fn crc_of(&self, part: Option<u8>) -> Option<u32> {
-        part.map_or(self.whole, |part| self.parts.get(&part).copied())
-    }
-
-    /// A CRC is linear, so the change in a cache line's gives the change in its page's. The reverse does not hold.
-    fn learn(&mut self, part: Option<u8>, crc: u32) {
-        let Some(part) = part else {
-            if self.whole.replace(crc) != Some(crc) {
-                self.parts.clear();
-            }
-            return;
-        };
-        if let (Some(old), Some(whole)) = (self.parts.insert(part, crc), &mut self.whole) {
-            let later_bytes = u64::from(PAGE_CACHE_LINES - 1 - part) * CACHE_LINE_BYTES;
-            let mut difference = Hasher::new_with_initial(old ^ crc);
-            difference.combine(&Hasher::new_with_initial_len(0, later_bytes));
-            *whole ^= difference.finalize();
+fn logs_can_be_read(evidence: &Evidence) -> Ruling {
+    match evidence.audits.iter().find_map(|log| Some((log.node, log.garbled.as_ref()?))) {
+        Some((node, line)) => {
+            Err(format!("the audit log of node {node} has a line that cannot be read: {line:?}"))
         }
+        None => Ok(()),
     }
 }
 
@@ -227,7 +223,7 @@ fn only_members_gain_pages(evidence: &Evidence) -> Ruling {
             views.insert(status.view, &status.nodes);
         }
     }
-    for Log { node, changes } in evidence.audits {
+    for Log { node, changes, .. } in evidence.audits {
         let mut newest = 0;
         for &Change { view, page, .. } in changes.iter().filter(|change| change.right != Right::None) {
             if view < newest {

@@ -2,6 +2,7 @@
 
 pub mod audit;
 mod availability;
+mod content;
 mod durability;
 mod operation;
 mod output;
@@ -104,7 +105,7 @@ pub struct Verdict {
     pub lines: usize,
     /// Confirmed records.
     pub records: usize,
-    /// Changes of a right to a page or a cache line.
+    /// Changes of a right to a page, a cache line or a word.
     pub audited: usize,
     /// The paths that were taken.
     pub reach: Reach,
