@@ -23,6 +23,9 @@ pub const WINDOW_TICKS: u64 = 100 * MILLISECOND;
 /// Caches are cold after a move, so a trial is given some time even if it thrashes, and more if it does not.
 const SHORTEST_TRIAL: u64 = 300 * MILLISECOND;
 const LONGEST_TRIAL: u64 = 1200 * MILLISECOND;
+/// vCPUs that rely on lines take seconds to buy their pages and to learn how to run ahead. So their trial may be this many
+/// times as long, once the stays have grown long enough to pay for that.
+const MOST_PATIENCE: u64 = 4;
 /// The stay after a trial grows each time that it ends the same way, the more so the clearer the result. It is always
 /// long beside the trial, and spreading in vain costs more than it takes, since the cache must then be filled again.
 const SHORTEST_STAY: u64 = 1000 * MILLISECOND;
@@ -126,6 +129,8 @@ struct Trial {
     began: u64,
     /// The speed to beat, in instructions a millisecond.
     rival_speed: u64,
+    /// How many times the usual time it is given.
+    patience: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -285,7 +290,9 @@ impl Steering {
             None => (has_stayed || has_collapsed) && (window.is_thrashing() || window.only_waits_for_lines()),
         };
         if is_promising {
-            self.trial = Some(Trial { began: self.now, rival_speed: self.best_speed });
+            let stay = self.winner.filter(|_| window.relies_on_lines).map_or(0, |winner| winner.stay);
+            let patience = (stay / (STAY_PER_TRIAL * SHORTEST_TRIAL)).clamp(1, MOST_PATIENCE);
+            self.trial = Some(Trial { began: self.now, rival_speed: self.best_speed, patience });
             self.switch(window);
         } else if self.placement.is_some() {
             self.placement = window.offer.map(|offer| offer.node);
@@ -308,16 +315,16 @@ impl Steering {
         }
     }
 
-    fn judge(&mut self, Trial { began, rival_speed }: Trial, window: &Tally) {
+    fn judge(&mut self, Trial { began, rival_speed, patience }: Trial, window: &Tally) {
         let (took, is_gathered) = (self.now - began, self.placement.is_some());
         let is_warming_up =
             window.speed() > rival_speed / 4 && window.speed() - window.speed() / 8 > self.last_speed;
-        let is_hopeless = took >= SHORTEST_TRIAL
+        let is_hopeless = took >= patience * SHORTEST_TRIAL
             && !is_warming_up
             && if is_gathered { window.fills_one_node() } else { window.is_hopeless(rival_speed) };
         if window.speed() > rival_speed || is_gathered && !window.lacks_cores() {
             self.end_trial(took, window.speed(), rival_speed);
-        } else if is_hopeless || took >= LONGEST_TRIAL {
+        } else if is_hopeless || took >= patience * LONGEST_TRIAL {
             self.switch(window);
             self.end_trial(took, rival_speed, window.speed());
         }
