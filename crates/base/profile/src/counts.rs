@@ -64,6 +64,7 @@ counts! {
     WriteBacks "write_backs" "Copies that were sent home at a cut, and kept",
     ShedFrames "shed_frames" "Frames of home pages that were freed because they held only zeros",
     Gatherings "gatherings" "Times that every vCPU moved to this node",
+    Groupings "groupings" "Times that the vCPUs moved, so that those of one program were together",
     Delegations "delegations" "Misses for which the vCPU went to the page's home, and the page stayed",
     DelegationWaits "delegation_waits" "Delegations that waited here for a word to change",
     CrossingDelegations "crossing_delegations" "Delegations that came back after a cut, and were added to its checkpoint",

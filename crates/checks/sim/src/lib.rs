@@ -65,6 +65,8 @@ pub struct Coverage {
     pub rebuilds: u64,
     /// Times that all vCPUs moved to one node.
     pub gatherings: u64,
+    /// Times that a node was given some vCPUs, but neither all nor as many as the view says.
+    pub groupings: u64,
     /// Delegations to a page's home, by the nodes that lived to the end.
     pub delegations: u64,
     /// Of those, the ones that waited for a word to change.
@@ -126,6 +128,7 @@ impl std::ops::AddAssign for Coverage {
         self.views += other.views;
         self.rebuilds += other.rebuilds;
         self.gatherings += other.gatherings;
+        self.groupings += other.groupings;
         self.delegations += other.delegations;
         self.delegation_waits += other.delegation_waits;
         self.crossing_delegations += other.crossing_delegations;

@@ -25,14 +25,17 @@ struct Arguments {
     /// When to fetch single lines: never, adaptive or eager.
     #[arg(long, default_value = "")]
     lines: LineUse,
+    /// Keep moving the vCPUs to any nodes, as groups might have them.
+    #[arg(long)]
+    shuffle: bool,
     /// How many to run at once. The default is one for each core.
     #[arg(long)]
     threads: Option<usize>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, setup, mut without, lines, threads } = Arguments::parse();
-    without.lines = lines;
+    let Arguments { seed, seeds, setup, mut without, lines, shuffle, threads } = Arguments::parse();
+    (without.lines, without.shuffles) = (lines, shuffle);
     let (next, failures, coverage) = (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Coverage::default()));
     let run_seeds = || {
         while let Some(number) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&number| number < seeds) {

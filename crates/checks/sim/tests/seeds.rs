@@ -197,6 +197,27 @@ fn all_of_that_holds_with_the_settings_that_are_shipped() {
     assert!(coverage.views > 40 && coverage.rebuilds > 10, "{coverage:?}");
 }
 
+#[test]
+fn all_of_that_holds_wherever_groups_put_the_vcpus() {
+    let mut coverage = Coverage::default();
+    for (without, lines, work) in
+        [("", LineUse::Adaptive, Work::Contended), ("gathering", LineUse::Eager, Work::Sweeping)]
+    {
+        let mut switches: Switches = without.parse().unwrap();
+        (switches.lines, switches.shuffles) = (lines, true);
+        for (seed, faults) in (0..25).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
+            let report = run_with(
+                seed,
+                Setup { faults, work, cores: Cores::Unequal, frames: Frames::Plenty },
+                switches,
+            );
+            assert!(report.violation.is_none(), "{lines:?}, {work:?}, {faults:?}\n{report}");
+            coverage += report.coverage;
+        }
+    }
+    assert!(coverage.groupings > 500 && coverage.views > 20, "{coverage:?}");
+}
+
 /// In these, a round of the vCPUs takes longer than an epoch.
 #[test]
 fn a_vcpu_writes_the_page_that_it_waited_for_however_many_cuts_come_first() {

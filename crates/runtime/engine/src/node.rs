@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use spanvm_membership::View;
-use spanvm_policy::{Placement, Policy};
+use spanvm_policy::{Hosts, Placement, Policy};
 use spanvm_profile::Count;
 use spanvm_units::{Epoch, GuestTime, Lane, LineNumber, NodeId, PAGE_LINES, PageNumber, VcpuId};
 use spanvm_vcpu::Part;
@@ -32,6 +32,8 @@ pub(crate) struct LocalNode {
     pub cpus: Cpus,
     pub policy: Policy,
     placement: Placement,
+    /// Unless the vCPUs are gathered, or are where the view has them.
+    grouped_hosts: Option<Hosts>,
     /// The first epoch in which the vCPUs have been where they are.
     moved_in: Epoch,
     /// Only in a cluster that is too large for every node to mark every other: the peers that are owed a marker.
@@ -73,6 +75,7 @@ impl LocalNode {
             cpus: Cpus::new(&cx, &view, vcpus),
             policy,
             placement: None,
+            grouped_hosts: None,
             moved_in: Epoch(0),
             unmarked: is_large.then(|| view.peers_of(id).map(|peer| (peer, Default::default())).collect()),
             view,
@@ -149,7 +152,8 @@ impl LocalNode {
     }
 
     pub fn host_of(&self, vcpu: VcpuId) -> NodeId {
-        self.placement.unwrap_or_else(|| self.view.host_of(vcpu))
+        let grouped = || Some(self.grouped_hosts.as_ref()?[vcpu.index()]);
+        self.placement.or_else(grouped).unwrap_or_else(|| self.view.host_of(vcpu))
     }
 
     pub fn node_of(&self, part: Part) -> NodeId {
@@ -166,18 +170,21 @@ impl LocalNode {
 
     /// Whether the next cut moves the vCPUs.
     pub fn is_move_due(&self) -> bool {
-        self.policy.placer.next() != self.placement
+        let (placement, hosts) = self.policy.placer.next();
+        placement != self.placement || hosts != self.grouped_hosts
     }
 
     /// Makes that move, at the start of an epoch. It ends every task and every TLB.
     pub fn move_vcpus(&mut self) {
-        (self.placement, self.moved_in) = (self.policy.placer.next(), self.epoch);
+        let was_gathered = self.is_gathered();
+        ((self.placement, self.grouped_hosts), self.moved_in) = (self.policy.placer.next(), self.epoch);
         tracing::debug!(gathered_on = ?self.placement, "the vCPUs move in epoch {}", self.epoch);
+        self.count(Count::Groupings, self.grouped_hosts.is_some().into());
         self.count(Count::Gatherings, self.is_gathered_here().into());
         let vcpus = self.vcpus().count();
         self.cpus = Cpus::new(&self.cx, &self.view, vcpus);
         self.scheduler = Scheduler::new(&self.cx, &self.view, self.epoch, vcpus);
-        self.policy.on_move(self.host_time());
+        self.policy.on_move(self.host_time(), was_gathered);
     }
 
     pub fn crossing(&self, sent_in: Epoch) -> Crossing {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use spanvm_board::sbi::{Fence, HartSet};
 use spanvm_cpu::{Delegation, Progress};
 use spanvm_memory::{Compressed, Compressor, Frame, PageBytes, Pool};
-use spanvm_policy::{Hint, Tally};
+use spanvm_policy::{Hint, Report};
 use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId};
 use spanvm_vcpu::{Part, VcpuMessage};
 
@@ -69,11 +69,11 @@ pub(crate) enum Message<'a> {
     /// The sender has nothing more on this lane for the epoch that is being staged.
     Marker(Lane),
     /// The marker of the urgent lane, with what the sender's vCPUs did in the epoch.
-    Tally(Tally),
+    Report(Report),
     /// For a lane's aggregator: the sender has sent its markers, to these peers.
-    Marked(Lane, Vec<NodeId>, Option<Tally>),
+    Marked(Lane, Vec<NodeId>, Option<Report>),
     /// From the aggregator: how many peers have marked the receiver, and the sum of all tallies.
-    MarkersDue(Lane, u32, Option<Tally>),
+    MarkersDue(Lane, u32, Option<Report>),
     /// Without protection there is no log, so the node with the devices hears that the sender has staged.
     Staged,
     /// And says when all have.
@@ -170,7 +170,7 @@ impl Message<'_> {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Vcpu(_) | Self::Fence(..) | Self::Fenced(_) => Lane::Urgent,
-            Self::Tally(_) | Self::Staged | Self::Committed(_) => Lane::Urgent,
+            Self::Report(_) | Self::Staged | Self::Committed(_) => Lane::Urgent,
             Self::Marked(..) | Self::MarkersDue(..) => Lane::Urgent,
             Self::Delegation(_, _, Step::Return(_) | Step::Recall | Step::RunBoosted(_)) => Lane::Urgent,
             Self::Coherence(..) | Self::Delegation(..) => Lane::Pages,

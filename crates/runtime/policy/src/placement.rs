@@ -1,15 +1,25 @@
 //! One node's part in choosing where the vCPUs run.
 //!
-//! Each node's marker carries its [`Tally`] of the epoch. Every node adds up the same tallies and gives them to the
-//! same [`Steering`], so all decide alike, and all make the change at the following cut.
+//! Each node's marker carries its [`Report`] of the epoch. Every node adds up the same reports and gives them to the
+//! same [`Steering`] and [`Grouping`], so all decide alike, and all make the change at the following cut.
 
+use serde::{Deserialize, Serialize};
 use spanvm_sync::Mutex;
-use spanvm_units::{GuestTime, NodeId};
+use spanvm_units::{GuestTime, NodeId, View};
 
-use crate::{Offer, Placement, Steering, Tally, WINDOW_TICKS};
+use crate::{Activity, Grouping, Hosts, Offer, Placement, Steering, Tally, WINDOW_TICKS};
 
 /// With more, even a trial of gathering takes seconds to give each vCPU a few slices, which a failover does not have.
 const MOST_GATHERED_PER_CORE: usize = 48;
+
+/// What some nodes' vCPUs did in an epoch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// In all.
+    pub tally: Tally,
+    /// One by one, unless they were idle.
+    pub activities: Vec<Activity>,
+}
 
 /// A node's tallies, and what they have led to.
 #[derive(Default)]
@@ -18,6 +28,7 @@ pub struct Placer {
     since: GuestTime,
     /// What this node offers, but for its room, which changes.
     offer: Option<Offer>,
+    shuffles: bool,
     tallies: Mutex<Tallies>,
 }
 
@@ -25,16 +36,26 @@ pub struct Placer {
 struct Tallies {
     /// This node's, of the running epoch.
     running: Tally,
+    activities: Vec<Activity>,
     /// The end of that, which is up to a window long, so that a change of phase shows at once.
     lately: Tally,
     lately_since: GuestTime,
     /// All nodes', as far as they have come, of the epoch that is being staged.
-    staging: Tally,
+    staging: Report,
     /// All nodes', of the last epoch for which all have come.
     last: Tally,
     steering: Steering,
+    grouping: Grouping,
     /// Where the vCPUs are to be after the next cut.
     next: Placement,
+}
+
+impl Report {
+    /// Adds other nodes' report of the same epoch.
+    pub fn merge(&mut self, other: Self) {
+        self.tally.merge(other.tally);
+        self.activities.extend(other.activities);
+    }
 }
 
 impl Offer {
@@ -46,11 +67,17 @@ impl Offer {
 
 impl Placer {
     /// Starts afresh in a new view, with only the lesson of the last.
-    pub(crate) fn enter_view(&mut self, now: GuestTime, offer: Option<Offer>) {
+    pub(crate) fn enter_view(&mut self, now: GuestTime, offer: Option<Offer>, shuffles: bool) {
         let Tallies { running, staging, steering, .. } = self.tallies.get_mut();
-        let lesson = steering.lesson().or(staging.lesson).or(running.lesson);
+        let lesson = steering.lesson().or(staging.tally.lesson).or(running.lesson);
         let tallies = Tallies { running: Tally { lesson, ..Tally::default() }, ..Tallies::default() };
-        *self = Self { since: now, offer, tallies: Mutex::leaf(tallies) };
+        *self = Self { since: now, offer, shuffles, tallies: Mutex::leaf(tallies) };
+    }
+
+    /// Learns the members of the view that has just been entered, and where it has the vCPUs.
+    pub fn learn_hosts(&mut self, view: &View) {
+        let members = view.members.iter().map(|member| member.id).collect();
+        self.tallies.get_mut().grouping = Grouping::new(members, view.hosts[..].into());
     }
 
     /// One of this node's vCPUs hands in its timesheet.
@@ -60,35 +87,54 @@ impl Placer {
         lately.merge(sheet);
     }
 
+    /// The same, for its whole epoch.
+    pub(crate) fn on_activity(&self, activity: Activity) {
+        self.tallies.lock().activities.push(activity);
+    }
+
     /// Ends this node's tally of an epoch. A node that has the vCPUs already, or else the devices, is worth more than
     /// its room.
-    pub fn on_cut(&mut self, now: GuestTime, pages: CachePages, has_vcpus: bool, has_devices: bool) -> Tally {
+    pub fn on_cut(
+        &mut self,
+        now: GuestTime,
+        pages: CachePages,
+        has_vcpus: bool,
+        has_devices: bool,
+    ) -> Report {
         (self.tallies.get_mut().lately, self.tallies.get_mut().lately_since) = (Tally::default(), now);
         let eighths = if has_vcpus { 10 } else { 8 + u64::from(has_devices) };
         let offer = self.offer.map(|offer| Offer { room_pages: pages.room as u64 * eighths / 8, ..offer });
-        Tally {
+        let tally = Tally {
             elapsed: now.0.saturating_sub(std::mem::replace(&mut self.since, now).0),
             written_pages: pages.written as u64,
             offer,
             devices_offer: offer.filter(|_| has_devices),
             ..std::mem::take(&mut self.tallies.get_mut().running)
-        }
+        };
+        Report { tally, activities: std::mem::take(&mut self.tallies.get_mut().activities) }
     }
 
-    /// Some nodes' tally of the epoch that is being staged has come.
-    pub fn on_tally(&self, tally: Tally) {
-        self.tallies.lock().staging.merge(tally);
+    /// Some nodes' report of the epoch that is being staged has come.
+    pub fn on_report(&self, report: Report) {
+        self.tallies.lock().staging.merge(report);
     }
 
     /// Every node's tally has come. Returns their sum. An epoch that `ended_with_move` says nothing about where the
     /// vCPUs are now.
     pub fn decide(&self, ended_with_move: bool) -> Tally {
         let tallies = &mut *self.tallies.lock();
-        let tally = std::mem::take(&mut tallies.staging);
+        let Report { tally, activities } = std::mem::take(&mut tallies.staging);
         tallies.last = tally;
-        if !ended_with_move {
-            tallies.next = tallies.steering.handle_tally(tally);
+        if ended_with_move {
+            return tally;
         }
+        let Tallies { steering, grouping, next, .. } = tallies;
+        if self.shuffles {
+            grouping.shuffle(tally.elapsed);
+        } else if grouping.handle_epoch(tally.elapsed, &activities, tally.offer, next.is_some()) {
+            steering.handle_new_group();
+        }
+        *next = steering.handle_tally(tally);
         tally
     }
 
@@ -96,9 +142,10 @@ impl Placer {
         self.tallies.lock().last
     }
 
-    /// Where the vCPUs are to be after the next cut.
-    pub fn next(&self) -> Placement {
-        self.tallies.lock().next
+    /// Where the vCPUs are to be after the next cut: gathered, or else on these hosts, or else where the view says.
+    pub fn next(&self) -> (Placement, Option<Hosts>) {
+        let tallies = self.tallies.lock();
+        (tallies.next, tallies.next.is_none().then(|| tallies.grouping.hosts()).flatten())
     }
 
     /// Whether the running epoch may lead to a move, and so should end soon.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use spanvm_units::{Access, Epoch, GuestTime, LineNumber, PageNumber, Words};
+use spanvm_units::{Access, Epoch, GuestTime, LineNumber, PageNumber, VcpuId, Words};
 
 use crate::boost::Boost;
 use crate::delegation::Scores;
@@ -137,7 +137,8 @@ impl Policy {
 
     /// A view begins, after a failover at that host time if `failed_over_at` says so.
     pub fn on_view(&mut self, time: GuestTime, offer: Option<Offer>, failed_over_at: Option<Duration>) {
-        self.placer.enter_view(time, offer.filter(|_| self.switches.is_on(Heuristic::Gathering)));
+        let offer = offer.filter(|_| self.uses(Heuristic::Gathering));
+        self.placer.enter_view(time, offer, self.switches.shuffles);
         self.working_set.enter_view();
         let graced_since = failed_over_at.filter(|_| self.uses(Heuristic::RecoveryGrace));
         self.grace = graced_since.map(RecoveryGrace::after_failover).unwrap_or_default();
@@ -151,17 +152,22 @@ impl Policy {
     }
 
     /// The vCPUs have moved between nodes.
-    pub fn on_move(&mut self, now: Duration) {
-        match self.placer.next() {
+    pub fn on_move(&mut self, now: Duration, was_gathered: bool) {
+        match self.placer.next().0 {
             Some(_) => self.grains.renting.on_gathering(),
+            None if !was_gathered => return,
             None => self.grains.renting.on_spreading(self.placer.last_tally().relies_on_lines, now),
         }
         (self.contested, self.hot_pages, self.grains.splits) = Default::default();
     }
 
     /// An epoch ends for a vCPU.
-    pub fn on_cut(&self, history: &mut History, now: GuestTime) {
-        self.placer.on_timesheet(history.timesheet.close(now));
+    pub fn on_cut(&self, vcpu: VcpuId, history: &mut History, now: GuestTime) {
+        let (sheet, activity) = history.timesheet.close(vcpu, now);
+        self.placer.on_timesheet(sheet);
+        if activity.active > 0 && self.uses(Heuristic::Grouping) {
+            self.placer.on_activity(activity);
+        }
     }
 }
 
@@ -176,6 +182,7 @@ impl Policy {
         pinned_instructions: Option<u64>,
         is_gathered: bool,
     ) -> SliceAdvice {
+        history.timesheet.vote(cpu.space);
         let contested_ticks = history.timesheet.begin_slice(now);
         let holds_timer = contested_ticks > 0 && !cpu.is_user && self.uses(Heuristic::TimerHold);
         // No other node waits for the pins of gathered vCPUs.

@@ -2,6 +2,8 @@
 
 use spanvm_units::{GuestTime, PageNumber};
 
+use crate::Space;
+
 /// A vCPU that was spinning is likely to be so still.
 pub(crate) const SPINNERS_SLICE_INSTRUCTIONS: u64 = 200;
 
@@ -15,6 +17,7 @@ const MOST_HELD_INSTRUCTIONS: u64 = 100_000_000;
 pub struct Cpu {
     pub pc: u64,
     pub retired: u64,
+    pub space: Space,
     pub is_user: bool,
     pub is_interrupt_due: bool,
     pub are_interrupts_masked: bool,

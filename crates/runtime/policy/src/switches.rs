@@ -33,6 +33,7 @@ heuristics! {
     SpinDetection "spin-detection" "A vCPU that spins without saying so gets short slices",
     TimerHold "timer-hold" "Ticks come less often while the kernel's pages are fought over",
     Gathering "gathering" "All vCPUs move to one node when that is faster",
+    Grouping "grouping" "The vCPUs of a program whose threads fight move to one node, apart from the rest",
     Credit "credit" "A gathered node writes its copies again after a cut with no round trip",
     Compression "compression" "Cold copies are compressed before they are evicted",
     WorkingSet "working-set" "On a slow link, the working set follows the vCPUs",
@@ -62,6 +63,8 @@ pub struct Switches {
     off: u64,
     /// When to fetch single lines.
     pub lines: LineUse,
+    /// Whether the vCPUs keep moving to any nodes, as groups might have them. This is for tests.
+    pub shuffles: bool,
 }
 
 /// A name that is not in [`Heuristic::ALL`].
@@ -75,7 +78,7 @@ fn names() -> String {
 
 impl Switches {
     /// No heuristic at all.
-    pub const ALL_OFF: Self = Self { off: u64::MAX, lines: LineUse::Never };
+    pub const ALL_OFF: Self = Self { off: u64::MAX, lines: LineUse::Never, shuffles: false };
 
     /// All but those that `SPANVM_WITHOUT` names.
     pub fn from_environment() -> Result<Self, UnknownHeuristic> {

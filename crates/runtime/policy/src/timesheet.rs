@@ -2,9 +2,9 @@
 //!
 //! Each vCPU keeps a sheet of its own, and hands it in now and then, so that a short slice touches nothing shared.
 
-use spanvm_units::GuestTime;
+use spanvm_units::{GuestTime, VcpuId};
 
-use crate::steering::Tally;
+use crate::{Activity, Space, Tally};
 
 /// A sheet is handed in when it covers this long.
 const SHEET_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 1000;
@@ -29,6 +29,9 @@ pub(crate) enum Between {
 #[derive(Default)]
 pub(crate) struct Timesheet {
     tally: Tally,
+    /// Of this epoch, but for what is in the tally. Its space leads a majority vote, by so many slices.
+    activity: Activity,
+    lead: u32,
     wait: Between,
     since: GuestTime,
     /// The time that it has waited for pages and devices, less what it has made up for since, by running or by having
@@ -68,6 +71,14 @@ impl Timesheet {
         self.wait = wait;
     }
 
+    /// Notes the address space of a slice.
+    pub fn vote(&mut self, space: Space) {
+        if self.lead == 0 {
+            self.activity.space = space;
+        }
+        self.lead = if space == self.activity.space { self.lead.saturating_add(1) } else { self.lead - 1 };
+    }
+
     /// What seemed to be a wait for a page was a wait for another vCPU.
     pub fn handle_spinning_elsewhere(&mut self) {
         self.wait = Between::Other;
@@ -75,13 +86,24 @@ impl Timesheet {
 
     /// What has been noted, if it is time to hand it in.
     pub fn poll_full(&mut self) -> Option<Tally> {
-        (self.tally.active >= SHEET_TICKS).then(|| std::mem::take(&mut self.tally))
+        (self.tally.active >= SHEET_TICKS).then(|| self.take_tally())
     }
 
     /// All that has been noted, and the wait so far, for the end of an epoch.
-    pub fn close(&mut self, now: GuestTime) -> Tally {
+    pub fn close(&mut self, vcpu: VcpuId, now: GuestTime) -> (Tally, Activity) {
         self.begin_slice(now);
-        Tally { longest_stall: self.stall, longest_fight: self.fight, ..std::mem::take(&mut self.tally) }
+        let tally = Tally { longest_stall: self.stall, longest_fight: self.fight, ..self.take_tally() };
+        let (activity, space) = (Activity { vcpu, ..self.activity }, self.activity.space);
+        (self.activity, self.lead) = (Activity { space, ..Activity::default() }, 0);
+        (tally, activity)
+    }
+
+    fn take_tally(&mut self) -> Tally {
+        let Tally { running, active, fighting, .. } = self.tally;
+        let [running, active, fighting] =
+            [running, active, fighting].map(|ticks| ticks.try_into().unwrap_or(u32::MAX));
+        self.activity.add(&Activity { running, active, fighting, ..self.activity });
+        std::mem::take(&mut self.tally)
     }
 
     fn make_up(&mut self, ticks: u64) {

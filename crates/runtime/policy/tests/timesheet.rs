@@ -1,7 +1,7 @@
 //! Telling a vCPU that is stalled from one that is idle or merely slow.
 
 use spanvm_policy::{CachePages, Cpu, Ending, History, Policy, Tally};
-use spanvm_units::{GuestTime, PageNumber};
+use spanvm_units::{GuestTime, PageNumber, VcpuId};
 
 const MILLISECOND: u64 = GuestTime::TICKS_PER_SECOND / 1000;
 const CONTESTED: PageNumber = PageNumber(1);
@@ -11,16 +11,23 @@ const COLD: PageNumber = PageNumber(2);
 /// each of `endings` in turn, for a second.
 fn stall_and_fight(instructions: u64, endings: &[Ending]) -> (u64, u64) {
     let (mut policy, mut history) = (Policy::default(), History::default());
-    let cpu = Cpu { pc: 0, retired: 0, is_user: true, is_interrupt_due: false, are_interrupts_masked: false };
+    let cpu = Cpu {
+        space: 0,
+        pc: 0,
+        retired: 0,
+        is_user: true,
+        is_interrupt_due: false,
+        are_interrupts_masked: false,
+    };
     policy.on_recall(CONTESTED, false);
     for (now, &ending) in (0..1000).map(|ms| GuestTime(ms * MILLISECOND)).zip(endings.iter().cycle()) {
         policy.on_slice_start(&mut history, cpu, now, None, false);
         policy.on_slice_end(&mut history, now, instructions, ending);
     }
     let end = GuestTime(1000 * MILLISECOND);
-    policy.on_cut(&mut history, end);
+    policy.on_cut(VcpuId(0), &mut history, end);
     let Tally { longest_stall, longest_fight, .. } =
-        policy.placer.on_cut(end, CachePages { written: 0, room: 0 }, false, false);
+        policy.placer.on_cut(end, CachePages { written: 0, room: 0 }, false, false).tally;
     (longest_stall / MILLISECOND, longest_fight / MILLISECOND)
 }
 

@@ -15,7 +15,7 @@ use std::ops::{Range, RangeInclusive};
 use spanvm_coherence::{TlbId, TlbSet};
 use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Privilege, Want};
 use spanvm_memory::{Frame, LineCache};
-use spanvm_policy::{Advice, Cpu, Guess, Miss, SliceAdvice};
+use spanvm_policy::{Advice, Cpu, Guess, Miss, SliceAdvice, Space};
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
 use spanvm_vcpu::Vcpu;
 
@@ -177,6 +177,7 @@ fn observe_hart(hart: &Hart) -> Cpu {
     Cpu {
         pc: hart.pc,
         retired: hart.retired(),
+        space: hart.satp().0 as Space,
         is_user: hart.privilege() == Privilege::User,
         is_interrupt_due: hart.is_interrupt_due(),
         are_interrupts_masked: hart.are_interrupts_masked(),

@@ -4,10 +4,10 @@
 //! nearly all of the traffic. So a node marks only the peers that it has sent something to, and names them to the
 //! lane's *aggregator*. When that has heard from every member, it tells each how many markers are due.
 //!
-//! The urgent lane's aggregator marks everyone, which is how one node's cut reaches all. It also adds up the tallies.
+//! The urgent lane's aggregator marks everyone, which is how one node's cut reaches all. It also adds up the reports.
 
 use rustc_hash::FxHashMap;
-use spanvm_policy::Tally;
+use spanvm_policy::Report;
 use spanvm_protection::Epochs;
 use spanvm_units::{Lane, NodeId};
 
@@ -22,23 +22,23 @@ pub(super) struct Markers([Census; Lane::ALL.len()]);
 struct Census {
     heard: usize,
     due: FxHashMap<NodeId, u32>,
-    tally: Tally,
+    report: Report,
 }
 
 impl Markers {
-    /// This node has nothing more on a lane for the epoch that is being staged. Only the urgent lane has a tally.
-    pub fn send(&mut self, node: &LocalNode, epochs: &mut Epochs, lane: Lane, tally: Option<Tally>) {
+    /// This node has nothing more on a lane for the epoch that is being staged. Only the urgent lane has a report.
+    pub fn send(&mut self, node: &LocalNode, epochs: &mut Epochs, lane: Lane, report: Option<Report>) {
         if !node.has_sparse_markers() {
-            note_tally(node, tally);
-            let marker = || tally.map_or(Message::Marker(lane), Message::Tally);
+            note_report(node, report.clone());
+            let marker = || report.clone().map_or(Message::Marker(lane), Message::Report);
             return node.view.peers_of(node.id).for_each(|peer| node.send(peer, marker()));
         }
         let aggregator = aggregator_of(node, lane);
         let peers = node.take_unmarked(lane, (lane, aggregator) == (Lane::Urgent, node.id));
         peers.iter().for_each(|&peer| node.send(peer, Message::Marker(lane)));
         match aggregator == node.id {
-            true => self.aggregate(node, epochs, lane, &peers, tally).expect("this node is the aggregator"),
-            false => node.send(aggregator, Message::Marked(lane, peers, tally)),
+            true => self.aggregate(node, epochs, lane, &peers, report).expect("this node is the aggregator"),
+            false => node.send(aggregator, Message::Marked(lane, peers, report)),
         }
     }
 
@@ -49,23 +49,25 @@ impl Markers {
         epochs: &mut Epochs,
         lane: Lane,
         peers: &[NodeId],
-        tally: Option<Tally>,
+        report: Option<Report>,
     ) -> Result<(), Refused> {
         if !node.has_sparse_markers() || aggregator_of(node, lane) != node.id || epochs.staging().is_none() {
             return Err(Refused::Misplaced("a message for an aggregator"));
         }
         let census = &mut self.0[lane as usize];
         peers.iter().for_each(|&peer| *census.due.entry(peer).or_default() += 1);
-        census.tally.merge(tally.unwrap_or_default());
+        let has_reports = report.is_some();
+        census.report.merge(report.unwrap_or_default());
         census.heard += 1;
         if census.heard < node.view.members.len() {
             return Ok(());
         }
         let census = std::mem::take(census);
-        let (due, sum) = (|node| census.due.get(&node).copied().unwrap_or(0), tally.and(Some(census.tally)));
+        let (due, sum) =
+            (|node| census.due.get(&node).copied().unwrap_or(0), has_reports.then_some(census.report));
         node.view
             .peers_of(node.id)
-            .for_each(|peer| node.send(peer, Message::MarkersDue(lane, due(peer), sum)));
+            .for_each(|peer| node.send(peer, Message::MarkersDue(lane, due(peer), sum.clone())));
         expect(node, epochs, lane, due(node.id), sum)
     }
 }
@@ -74,9 +76,9 @@ pub(super) fn receive(
     node: &LocalNode,
     epochs: &mut Epochs,
     lane: Lane,
-    tally: Option<Tally>,
+    report: Option<Report>,
 ) -> Result<(), Refused> {
-    Ok(epochs.handle_marker(lane).map(|()| note_tally(node, tally))?)
+    Ok(epochs.handle_marker(lane).map(|()| note_report(node, report))?)
 }
 
 /// The aggregator says how many markers are due on a lane.
@@ -85,13 +87,13 @@ pub(super) fn expect(
     epochs: &mut Epochs,
     lane: Lane,
     count: u32,
-    tally: Option<Tally>,
+    report: Option<Report>,
 ) -> Result<(), Refused> {
-    Ok(epochs.expect_markers(lane, count as usize).map(|()| note_tally(node, tally))?)
+    Ok(epochs.expect_markers(lane, count as usize).map(|()| note_report(node, report))?)
 }
 
-fn note_tally(node: &LocalNode, tally: Option<Tally>) {
-    tally.into_iter().for_each(|tally| node.policy.placer.on_tally(tally));
+fn note_report(node: &LocalNode, report: Option<Report>) {
+    report.into_iter().for_each(|report| node.policy.placer.on_report(report));
 }
 
 /// Each lane has its own, and none is the oldest member, which usually leads the log and has the devices.

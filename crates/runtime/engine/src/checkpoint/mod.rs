@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use spanvm_membership::Staged;
-use spanvm_policy::{Tally, WINDOW_TICKS};
+use spanvm_policy::{Report, WINDOW_TICKS};
 use spanvm_profile::Count;
 use spanvm_protection::{self as protection, Awaited, Epochs, Pace, Seeding, StagedShard, Step};
 use spanvm_sync::{Level, Mutex};
@@ -35,11 +35,11 @@ pub(crate) struct Kept {
 
 /// Something that has happened to the epoch that is being staged.
 pub(crate) enum Event<'a> {
-    /// This node has nothing more on a lane for it. The urgent lane has this node's tally.
-    LaneDone(Lane, Option<Tally>),
-    Marker(Lane, Option<Tally>),
-    Marked(Lane, &'a [NodeId], Option<Tally>),
-    MarkersDue(Lane, u32, Option<Tally>),
+    /// This node has nothing more on a lane for it. The urgent lane has this node's report.
+    LaneDone(Lane, Option<Report>),
+    Marker(Lane, Option<Report>),
+    Marked(Lane, &'a [NodeId], Option<Report>),
+    MarkersDue(Lane, u32, Option<Report>),
     ShardStaged(StagedShard),
     /// A node has staged an epoch of an unprotected guest.
     PeerStaged,
@@ -242,10 +242,10 @@ impl Checkpoints {
         let state = &mut *self.0.lock();
         let State { markers, epochs, .. } = state;
         match event {
-            Event::LaneDone(lane, tally) => markers.send(node, epochs, lane, tally),
-            Event::Marker(lane, tally) => markers::receive(node, epochs, lane, tally)?,
-            Event::Marked(lane, peers, tally) => markers.aggregate(node, epochs, lane, peers, tally)?,
-            Event::MarkersDue(lane, count, tally) => markers::expect(node, epochs, lane, count, tally)?,
+            Event::LaneDone(lane, report) => markers.send(node, epochs, lane, report),
+            Event::Marker(lane, report) => markers::receive(node, epochs, lane, report)?,
+            Event::Marked(lane, peers, report) => markers.aggregate(node, epochs, lane, peers, report)?,
+            Event::MarkersDue(lane, count, report) => markers::expect(node, epochs, lane, count, report)?,
             Event::ShardStaged(StagedShard { is_whole, seeds }) => {
                 epochs.handle_shard_staged(is_whole);
                 state.sent_seeds += seeds;

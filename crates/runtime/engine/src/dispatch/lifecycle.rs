@@ -18,7 +18,7 @@ use spanvm_board::{Board, Config};
 use spanvm_membership::{Room, View};
 use spanvm_memory::Pool;
 use spanvm_planted::planted;
-use spanvm_policy::{Grains, Offer, Policy, Tally};
+use spanvm_policy::{Grains, Offer, Policy, Report, Tally};
 use spanvm_protection::Pace;
 use spanvm_units::{Epoch, GuestTime, Lane, NodeId, PageNumber, VcpuId};
 use spanvm_vcpu::{Part, VcpuMessage};
@@ -134,6 +134,7 @@ impl Dispatcher {
         let may_gather = cx.host.may_gather() && view.members.len() > 1;
         let offer = Offer::of(cx.me, cx.host.cores(), view.shape.vcpus.into()).filter(|_| may_gather);
         policy.on_view(time, offer, has_rolled_back.then_some(now));
+        policy.placer.learn_hosts(&view);
         let (frames, ram_pages) = (cx.pool.budget_pages(), view.shape.ram_pages as usize);
         let was_renting = policy.grains.renting.is_on();
         policy.grains = Grains::new(cx.switches.lines, ram_pages, frames, room.working_pages as usize);
@@ -279,8 +280,8 @@ impl Dispatcher {
         }
         let written_lines = self.memory(|memory| memory.write_back_lines());
         self.memory.end_delegations(&self.node);
-        let (parts, tally, is_moving) =
-            (self.save_parts(), self.close_tally(written_lines), self.node.is_move_due());
+        let (parts, report, is_moving) =
+            (self.save_parts(), self.close_report(written_lines), self.node.is_move_due());
         if is_moving {
             self.drop_waits_and_pins();
         }
@@ -300,7 +301,7 @@ impl Dispatcher {
             self.node.cpus.revoke_writes();
         }
         self.memory.begin_epoch(&self.node, write_limit_pages);
-        self.stage_own(Event::LaneDone(Lane::Urgent, Some(tally)));
+        self.stage_own(Event::LaneDone(Lane::Urgent, Some(report)));
     }
 
     fn save_parts(&mut self) -> BTreeMap<Part, Saved> {
@@ -317,17 +318,18 @@ impl Dispatcher {
             .collect()
     }
 
-    fn close_tally(&mut self, written_lines: usize) -> Tally {
+    fn close_report(&mut self, written_lines: usize) -> Report {
         let (node, now) = (&self.node, self.node.now());
-        self.vcpus.iter_mut().for_each(|state| node.policy.on_cut(&mut state.history, now));
+        self.vcpus.iter_mut().for_each(|state| node.policy.on_cut(state.vcpu.id(), &mut state.history, now));
         let (pages, has_vcpus) = (self.memory.cache_pages(node, written_lines), node.is_gathered_here());
-        let tally = self.node.policy.placer.on_cut(now, pages, has_vcpus, self.devices.is_some());
-        Tally {
+        let report = self.node.policy.placer.on_cut(now, pages, has_vcpus, self.devices.is_some());
+        let tally = Tally {
             relies_on_lines: self.node.policy.grains.renting.is_on(),
             is_repairing: self.node.is_protected() && !self.checkpoints.is_whole(),
             is_link_slow: self.node.policy.working_set.has_list(),
-            ..tally
-        }
+            ..report.tally
+        };
+        Report { tally, ..report }
     }
 
     /// The vCPUs are saved, and are about to leave this node.

@@ -119,9 +119,9 @@ impl Dispatcher {
             Message::Fence(sender, harts, fence) => self.handle_fence(sender, harts, &fence),
             Message::Fenced(sender) => self.acknowledge_fence(sender),
             Message::Marker(lane) => self.stage(Event::Marker(lane, None)),
-            Message::Tally(tally) => self.stage(Event::Marker(Lane::Urgent, Some(tally))),
-            Message::Marked(lane, peers, tally) => self.stage(Event::Marked(lane, &peers, tally)),
-            Message::MarkersDue(lane, count, tally) => self.stage(Event::MarkersDue(lane, count, tally)),
+            Message::Report(report) => self.stage(Event::Marker(Lane::Urgent, Some(report))),
+            Message::Marked(lane, peers, report) => self.stage(Event::Marked(lane, &peers, report)),
+            Message::MarkersDue(lane, count, report) => self.stage(Event::MarkersDue(lane, count, report)),
             Message::Staged => self.stage(Event::PeerStaged),
             Message::Committed(epoch) if !node.is_protected() && epoch < node.epoch => {
                 self.stage(Event::Committed(epoch))
