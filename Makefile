@@ -13,7 +13,7 @@ all: programs guests qemu
 programs: packages
 	cargo build --release --locked --workspace
 
-guests: toy linux stock-linux sysroot $(GUESTS)/kmers $(GUESTS)/witness $(GUESTS)/ballast $(GUESTS)/pump
+guests: toy linux stock-linux sysroot $(GUESTS)/kmers $(GUESTS)/witness $(GUESTS)/ballast $(GUESTS)/pump $(GUESTS)/contend
 
 packages:
 	@scripts/install-packages
@@ -59,6 +59,10 @@ $(GUESTS)/ballast: guest/ballast/ballast.c | packages
 	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
 
 $(GUESTS)/pump: guest/pump/pump.c | packages
+	@mkdir -p $(@D)
+	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
+
+$(GUESTS)/contend: guest/contend/contend.c | packages
 	@mkdir -p $(@D)
 	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
 

@@ -1,17 +1,18 @@
 //! `spanvm-bench hot-page`: 128 vCPUs on 8 nodes count on one page, beside 32 that have other work.
 //!
 //! Each method runs three ways, turn about: as defined, with a page for each node, and on one node alone, which
-//! has as many cores as one of the eight.
+//! has as many cores as one of the eight. The C library's locks run on Linux, and the rest on the toy guest.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
+use spanvm_job::Request;
 
 use crate::figures::Worse::{Higher, Lower};
 use crate::figures::{Figures, Runs};
 use crate::toy::{Flags, Outcome, Toy};
-use crate::{floor, name_of};
+use crate::{built_guest, floor, name_of};
 
 /// One vCPU in this many is a bystander.
 const BYSTANDER_EVERY: usize = 5;
@@ -20,7 +21,11 @@ const BYSTANDER_EVERY: usize = 5;
 #[derive(Args, Debug)]
 pub struct Options {
     /// Only these ways of counting
-    #[arg(long = "method", value_delimiter = ',', default_value = "atomic,tas,ticket")]
+    #[arg(
+        long = "method",
+        value_delimiter = ',',
+        default_value = "atomic,tas,ticket,tas-called,ticket-called,pthread-spin,pthread-mutex"
+    )]
     pub methods: Vec<Method>,
     /// Only what these figures need. The run as defined gives the transfers and the fairness
     #[arg(
@@ -38,6 +43,9 @@ pub struct Options {
     /// How long each run counts for
     #[arg(long, default_value_t = 10.0)]
     pub seconds: f64,
+    /// The image of the Linux guest
+    #[arg(long, default_value_os_t = built_guest("linux"))]
+    pub image: PathBuf,
     /// The rest.
     #[command(flatten)]
     pub flags: Flags,
@@ -52,6 +60,14 @@ pub enum Method {
     Tas,
     /// Under a ticket lock
     Ticket,
+    /// Under a test-and-set lock whose every step is a call
+    TasCalled,
+    /// Under such a ticket lock
+    TicketCalled,
+    /// Under `pthread_spin_lock`
+    PthreadSpin,
+    /// Under `pthread_mutex_lock`
+    PthreadMutex,
 }
 
 /// One of the benchmark's figures.
@@ -65,6 +81,13 @@ pub enum Figure {
     Fairness,
     /// `throughput_vs_one_node`, or `ticket_vs_one_hop`
     Throughput,
+}
+
+/// Which contenders share a page.
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum Sharing {
+    All,
+    Node,
 }
 
 /// One method with one seed.
@@ -93,8 +116,8 @@ impl Options {
 
 impl Trial<'_> {
     fn measure(&self, runs: &mut Runs) -> Result<()> {
-        let (machine, name) = (self.options.machine(), name_of(self.method));
-        let hot = self.count(&machine, "all")?;
+        let (machine, name) = (self.options.machine(), name_of(self.method).replace('-', "_"));
+        let hot = self.count(&machine, Sharing::All)?;
         let (increments, bystander_steps) = (hot.rate("total")?, hot.rate("bystander_steps")?);
         let per_second = |counter| Ok::<_, anyhow::Error>(hot.counter(counter)? / hot.seconds()?);
         let even_share = hot.verdict.number("total")? / hot.verdict.number("contenders")?;
@@ -105,27 +128,42 @@ impl Trial<'_> {
         runs.record(format!("fairness.{name}"), Lower, hot.verdict.number("fewest")? / even_share);
 
         if self.options.figures.contains(&Figure::Bystanders) {
-            let undisturbed = self.count(&machine, "node")?.rate("bystander_steps")?;
+            let undisturbed = self.count(&machine, Sharing::Node)?.rate("bystander_steps")?;
             runs.record(format!("bystander_speed.{name}"), Lower, bystander_steps / undisturbed);
         }
         match (self.options.figures.contains(&Figure::Throughput), self.method) {
             (false, _) => {}
-            (true, Method::Ticket) => {
+            (true, Method::Ticket | Method::TicketCalled) => {
                 let hop_us =
                     floor::round_trip_us(floor::SMALL_BYTES, machine.nodes, machine.pin_cores)? / 2.0;
-                runs.record("ticket_vs_one_hop", Lower, increments * hop_us / 1e6);
+                runs.record(format!("{name}_vs_one_hop"), Lower, increments * hop_us / 1e6);
             }
             (true, _) => {
-                let alone = self.count(&Toy { nodes: 1, ..machine }, "all")?.rate("total")?;
+                let alone = self.count(&Toy { nodes: 1, ..machine }, Sharing::All)?.rate("total")?;
                 runs.record(format!("throughput_vs_one_node.{name}"), Lower, increments / alone);
             }
         }
         Ok(())
     }
 
-    fn count(&self, machine: &Toy, sharing: &str) -> Result<Outcome> {
-        let (method, ms, seed) = (name_of(self.method), (self.options.seconds * 1e3) as u64, self.seed);
-        let keys = format!("method={method} sharing={sharing} bystander_every={BYSTANDER_EVERY}");
-        machine.start(&format!("test=contend {keys} ms={ms} seed={seed}"), self.folder)?.finish()
+    fn count(&self, machine: &Toy, sharing: Sharing) -> Result<Outcome> {
+        let (ms, seed) = ((self.options.seconds * 1e3) as u64, self.seed);
+        let on_linux = |lock: &str| {
+            let pages = if sharing == Sharing::Node { machine.nodes } else { 1 };
+            let script = format!("./contend {lock} {pages} {BYSTANDER_EVERY} {ms} {seed}");
+            let command = ["sh", "-c", &script].map(Into::into).into();
+            let request = Request { command, inputs: vec![built_guest("contend")], ..Request::default() };
+            machine.start_linux(&self.options.image, &request, self.folder)
+        };
+        let guest = match self.method {
+            Method::PthreadSpin => on_linux("spin"),
+            Method::PthreadMutex => on_linux("mutex"),
+            method => {
+                let (method, sharing) = (name_of(method), name_of(sharing));
+                let keys = format!("method={method} sharing={sharing} bystander_every={BYSTANDER_EVERY}");
+                machine.start(&format!("test=contend {keys} ms={ms} seed={seed}"), self.folder)
+            }
+        };
+        guest?.finish()
     }
 }

@@ -19,3 +19,12 @@ void table_join(void);
 u64 *table_page(u32 node);
 u64 table_total(void);
 u32 first_cpu_of(u32 node);
+
+// locks.c
+struct tickets {
+    u32 next, serving;
+};
+void test_and_set_lock(u32 *held);
+void test_and_set_unlock(u32 *held);
+void ticket_lock(struct tickets *tickets);
+void ticket_unlock(struct tickets *tickets);

@@ -6,8 +6,8 @@
 
 #include "programs/bench/bench.h"
 
-enum method { ATOMIC, TAS, TICKET };
-static const char *const method_names[] = {"atomic", "tas", "ticket"};
+enum method { ATOMIC, TAS, TICKET, TAS_CALLED, TICKET_CALLED };
+static const char *const method_names[] = {"atomic", "tas", "ticket", "tas-called", "ticket-called"};
 enum sharing { BY_ALL, BY_NODE };
 static const char *const sharing_names[] = {"all", "node"};
 
@@ -16,7 +16,7 @@ enum { TABLE_PAGES = 4096, HASHES_PER_STEP = 1000 };
 struct hot {
     u64 count;
     u32 held;
-    u32 next_ticket, serving;
+    struct tickets tickets;
 };
 
 struct tally {
@@ -64,11 +64,19 @@ static u64 add_under_test_and_set(struct hot *hot, bool zawrs)
 
 static u64 add_under_ticket(struct hot *hot, bool zawrs)
 {
-    u32 ticket = atomic_add(&hot->next_ticket, 1);
-    for (u32 serving; (serving = load_acquire(&hot->serving)) != ticket;)
-        spin_on(&hot->serving, serving, zawrs);
+    u32 ticket = atomic_add(&hot->tickets.next, 1);
+    for (u32 serving; (serving = load_acquire(&hot->tickets.serving)) != ticket;)
+        spin_on(&hot->tickets.serving, serving, zawrs);
     u64 old = add_unprotected(hot);
-    store_release(&hot->serving, ticket + 1);
+    store_release(&hot->tickets.serving, ticket + 1);
+    return old;
+}
+
+static u64 add_between_calls(struct hot *hot)
+{
+    method == TAS_CALLED ? test_and_set_lock(&hot->held) : ticket_lock(&hot->tickets);
+    u64 old = add_unprotected(hot);
+    method == TAS_CALLED ? test_and_set_unlock(&hot->held) : ticket_unlock(&hot->tickets);
     return old;
 }
 
@@ -78,9 +86,10 @@ static void contend(struct tally *tally)
     struct hot *hot = hot_pages[sharing == BY_NODE ? self->node : machine.nodes - 1];
     bool zawrs = machine.zawrs;
     for (u64 least = 0; window_is_open(); tally->increments++) {
-        u64 old = method == ATOMIC ? atomic_add(&hot->count, 1)
-                  : method == TAS  ? add_under_test_and_set(hot, zawrs)
-                                   : add_under_ticket(hot, zawrs);
+        u64 old = method == ATOMIC   ? atomic_add(&hot->count, 1)
+                  : method == TAS    ? add_under_test_and_set(hot, zawrs)
+                  : method == TICKET ? add_under_ticket(hot, zawrs)
+                                     : add_between_calls(hot);
         require(old >= least, "cpu=%u got %lu where %lu is the least possible", self->id, old,
                 least);
         least = old + 1;

@@ -18,10 +18,12 @@ const PROGRAMS: [&str; 10] =
     ["hello", "user", "preempt", "timer", "clock", "counter", "memory", "code", "interrupts", "shootdown"];
 
 /// The programs of the benchmarks that need no IMSIC.
-const BENCHMARKS: [&str; 7] = [
+const BENCHMARKS: [&str; 9] = [
     "contend method=atomic",
     "contend method=tas sharing=node",
     "contend method=ticket",
+    "contend method=tas-called",
+    "contend method=ticket-called",
     "chase",
     "alone",
     "unmap method=sbi loaders=2",

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use serde_json::Value;
+use spanvm_job::Request;
 
 use crate::process::Process;
 use crate::state::{Member, State};
@@ -60,17 +61,35 @@ pub struct Guest {
 impl Toy {
     /// Boots the guest with `append` as its command line. Its files replace whatever was in `folder/guest`.
     pub fn start(&self, append: &str, folder: &Path) -> Result<Guest> {
+        self.start_with(folder, |command| {
+            command.arg("--kernel").arg(&self.kernel).arg(format!("--append={append}"))
+        })
+    }
+
+    /// The same for a job on Linux that prints what a toy program would.
+    pub fn start_linux(&self, image: &Path, job: &Request, folder: &Path) -> Result<Guest> {
+        let inputs = job.inputs.iter().flat_map(|input| ["--in".as_ref(), input.as_os_str()]);
+        self.start_with(folder, |command| {
+            command.arg("--image").arg(image).args(inputs).arg("--").args(&job.command)
+        })
+    }
+
+    fn start_with(
+        &self,
+        folder: &Path,
+        name_guest: impl FnOnce(&mut Command) -> &mut Command,
+    ) -> Result<Guest> {
         let folder = folder.join("guest");
         let _ = fs::remove_dir_all(&folder);
         fs::create_dir_all(&folder)?;
         let state = State::within(&folder, &self.program);
         let mut command = state.command("run");
-        command.arg("--kernel").arg(&self.kernel).arg("--summary").arg(folder.join("summary.json"));
+        command.arg("--summary").arg(folder.join("summary.json"));
         command.args([format!("--nodes={}", self.nodes), format!("--cpus={}", self.cpus)]);
-        command.args([format!("--memory={}M", self.memory_mib), format!("--append={append}")]);
+        command.arg(format!("--memory={}M", self.memory_mib));
         command.args((self.pin_cores > 0).then(|| format!("--pin-cores={}", self.pin_cores)));
         command.envs(self.spread.then_some(("SPANVM_NO_GATHER", "1")));
-        Guest::start(command.args(&self.arguments), state, folder, self.timeout)
+        Guest::start(name_guest(command.args(&self.arguments)), state, folder, self.timeout)
     }
 }
 
