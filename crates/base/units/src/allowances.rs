@@ -17,8 +17,24 @@ pub fn compression_table_bytes(budget_bytes: usize) -> usize {
 }
 
 /// How many lines each vCPU's cache has room for. That is enough for a pass of runahead, unless the node is tiny.
-pub fn line_cache_lines(budget_bytes: usize) -> usize {
+///
+/// A home reserves no undo for lines, and must take back all that are out. So the lines of all `vcpus` together are bounded too.
+pub fn line_cache_lines(budget_bytes: usize, vcpus: usize) -> usize {
     const BUDGET_PER_LINE: usize = 4096;
     const MOST_LINES: usize = 6144;
-    MOST_LINES.min(budget_bytes / BUDGET_PER_LINE)
+    const BUDGET_PER_LINE_OF_ANY_VCPU: usize = 512;
+    const LEAST_SHARE_LINES: usize = 64;
+    let share = LEAST_SHARE_LINES.max(budget_bytes / BUDGET_PER_LINE_OF_ANY_VCPU / vcpus.max(1));
+    MOST_LINES.min(budget_bytes / BUDGET_PER_LINE).min(share)
+}
+
+/// How many scouts a guest can use: one for each of its busy threads.
+pub fn useful_scouts(vcpus: usize) -> usize {
+    vcpus * 5 / 4 + 1
+}
+
+/// How many of them one node may run.
+pub fn scouts_per_node(budget_bytes: usize) -> usize {
+    const BUDGET_PER_SCOUT: usize = 32 << 20;
+    (budget_bytes / BUDGET_PER_SCOUT).clamp(4, 64)
 }

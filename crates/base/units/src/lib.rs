@@ -12,7 +12,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use allowances::{compression_table_bytes, line_cache_lines, translated_code_bytes};
+pub use allowances::{
+    compression_table_bytes, line_cache_lines, scouts_per_node, translated_code_bytes, useful_scouts,
+};
 pub use check::Violation;
 pub use load::Load;
 pub use room::Room;

@@ -11,7 +11,9 @@ use rustc_hash::FxHashMap;
 use spanvm_membership::View;
 use spanvm_policy::{Hosts, Placement, Policy};
 use spanvm_profile::Count;
-use spanvm_units::{Epoch, GuestTime, Lane, LineNumber, NodeId, PAGE_LINES, PageNumber, VcpuId};
+use spanvm_units::{
+    Epoch, GuestTime, Lane, LineNumber, NodeId, PAGE_BYTES, PAGE_LINES, PageNumber, VcpuId, line_cache_lines,
+};
 use spanvm_vcpu::Part;
 
 use crate::backend::Cpus;
@@ -185,6 +187,15 @@ impl LocalNode {
         self.cpus = Cpus::new(&self.cx, &self.view, vcpus);
         self.scheduler = Scheduler::new(&self.cx, &self.view, self.epoch, vcpus);
         self.policy.on_move(self.host_time(), was_gathered);
+    }
+
+    /// The smallest of the members' budgets. What any of them may come to hold is sized by this.
+    pub fn least_budget_bytes(&self) -> usize {
+        self.view.members.iter().map(|member| member.budget_pages as usize * PAGE_BYTES).min().unwrap_or(0)
+    }
+
+    pub fn line_cache_lines(&self) -> usize {
+        line_cache_lines(self.cx.pool.budget_pages() * PAGE_BYTES, self.view.shape.vcpus.into())
     }
 
     pub fn crossing(&self, sent_in: Epoch) -> Crossing {

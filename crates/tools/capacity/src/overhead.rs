@@ -2,11 +2,13 @@
 //!
 //! The cache grows until the pool is full, so a pool as large as the server would have the host kill the node. This
 //! is the one formula for the rest: a node's default budget, `spanvm plan` and the checks before a run all go by it.
-//! Code, TLBs, compressed copies and lanes are held to their terms by whatever allocates them. `docs/scale.md` explains each.
+//! Code, TLBs, compressed copies, lines, scouts and lanes are held to their terms by whatever allocates them. `docs/scale.md` explains each.
 
 use serde::Serialize;
-use spanvm_cpu::TlbSizes;
-use spanvm_units::{compression_table_bytes, line_cache_lines, translated_code_bytes};
+use spanvm_cpu::{Tlb, TlbSizes};
+use spanvm_units::{
+    compression_table_bytes, line_cache_lines, scouts_per_node, translated_code_bytes, useful_scouts,
+};
 
 /// The program itself, the devices' checkpoints with their pending disk writes, and what the allocator keeps.
 const PROGRAM_BYTES: u64 = 56 << 20;
@@ -21,6 +23,13 @@ const BUDGET_PER_HISTORY_BYTE: u64 = 32;
 const MOST_HISTORY_BYTES: u64 = 256 << 20;
 /// A line has a way in its vCPU's cache and an entry at its home, and runahead keeps state while it finds it.
 const BYTES_PER_LINE: u64 = 400;
+/// A home takes back a line whatever room it has for undo. That is a delta and its entry, in each of two open epochs.
+const UNDO_BYTES_PER_LINE: u64 = 2 * 112;
+/// A scout's pages, which outlast it, and then its lines, its TLB's table, its runahead and its mail.
+const SCOUT_PAGE_BYTES: u64 = 3 << 20;
+const SCOUT_BYTES: u64 = SCOUT_PAGE_BYTES + (5 << 20);
+/// The reports of one scout that the gathered node keeps.
+const TRAIL_BYTES: u64 = 1 << 20;
 /// What policy remembers of each page, to choose between it and its lines.
 const BUDGET_PER_GRAIN_BYTE: u64 = 400;
 /// A small node's cut sends most of its cache at once.
@@ -42,6 +51,7 @@ pub struct Overhead {
     pub window_bytes: u64,
     pub table_bytes: u64,
     pub line_bytes: u64,
+    pub scout_bytes: u64,
     pub lane_bytes: u64,
     /// This is not part of the node's resident size.
     pub host_bytes: u64,
@@ -54,16 +64,20 @@ impl Overhead {
         let tlbs = tlbs.max_by_key(|tlbs| tlbs.table_bytes() + tlbs.window_bytes()).expect("there is one");
         let history_bytes = MOST_HISTORY_BYTES.min(budget_bytes / BUDGET_PER_HISTORY_BYTE);
         let packing_bytes = compression_table_bytes(budget_bytes as usize) as u64;
+        let lines = (vcpus * line_cache_lines(budget_bytes as usize, vcpus)) as u64;
+        // A node runs scouts only while it has no vCPUs, and follows trails only while it has them all.
+        let trails = useful_scouts(vcpus) as u64;
+        let scouts = trails.min(scouts_per_node(budget_bytes as usize) as u64);
         Self {
             program_bytes: PROGRAM_BYTES
                 + cores.min(vcpus + 1) as u64 * WORKER_BYTES
                 + vcpus as u64 * VCPU_BYTES,
             code_bytes: translated_code_bytes(budget_bytes as usize) as u64,
             tlb_bytes: tlbs.table_bytes() as u64,
-            window_bytes: tlbs.window_bytes() as u64,
+            window_bytes: (tlbs.window_bytes() as u64).max(scouts * Tlb::window_bytes(0) as u64),
             table_bytes: budget_bytes / BUDGET_PER_TABLE_BYTE + history_bytes + packing_bytes,
-            line_bytes: budget_bytes / BUDGET_PER_GRAIN_BYTE
-                + (vcpus * line_cache_lines(budget_bytes as usize)) as u64 * BYTES_PER_LINE,
+            line_bytes: budget_bytes / BUDGET_PER_GRAIN_BYTE + lines * (BYTES_PER_LINE + UNDO_BYTES_PER_LINE),
+            scout_bytes: (scouts * SCOUT_BYTES).max(scouts * SCOUT_PAGE_BYTES + trails * TRAIL_BYTES),
             lane_bytes: lane_bytes(budget_bytes),
             host_bytes: LEAST_HOST_BYTES + budget_bytes / BUDGET_PER_HOST_BYTE,
         }
@@ -77,6 +91,7 @@ impl Overhead {
             + tlb_bytes
             + self.table_bytes
             + self.line_bytes
+            + self.scout_bytes
             + self.lane_bytes
     }
 

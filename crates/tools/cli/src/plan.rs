@@ -24,7 +24,7 @@ pub struct Plan {
     /// The most RAM that a node holds for the guest: frames, parity, copies and undo
     #[arg(long, value_name = "SIZE", required_unless_present = "server_memory")]
     node_memory: Option<Size>,
-    /// The RAM of each server, of which a node that has no --node-memory takes what it safely can
+    /// The RAM that Linux shows on each server, of which a node that has no --node-memory takes what it safely can
     #[arg(long, value_name = "SIZE")]
     server_memory: Option<Size>,
     /// The cores of each server [default: as many as it has vCPUs]
@@ -78,9 +78,9 @@ impl Plan {
             image, disk, input_paths: inputs, inputs: more_inputs, scratch, results, server_disk, ..
         } = self;
         let files = StorageOptions { image, disk, inputs, more_inputs, scratch, results, server_disk };
-        let forecast = spanvm_client::plan(&options, &files, cores, self.link_gbit)?;
+        let forecast = spanvm_client::plan(&options, &files, cores, self.server_memory, self.link_gbit)?;
         crate::print(&forecast, self.json)?;
-        Ok(u8::from(!(forecast.fits_protected_in_ram && forecast.fits_on_disk)))
+        Ok(u8::from(!(forecast.fits_protected_in_ram && forecast.fits_servers && forecast.fits_on_disk)))
     }
 }
 

@@ -16,6 +16,8 @@ use crate::machine::check_size;
 use crate::storage::Storage;
 use crate::{Error, Size, StorageOptions};
 
+const MOST_MORE_NODES: usize = 8;
+
 /// A guest, and servers that are all alike.
 #[derive(Clone, Copy, Debug)]
 pub struct PlanOptions {
@@ -40,6 +42,10 @@ pub struct Forecast {
     pub fits_protected_in_ram: bool,
     /// Whether the job's files fit on the image's disk and, if their room is known, in the nodes' folders.
     pub fits_on_disk: bool,
+    /// Whether a node at its largest fits in a server's RAM, if that is known.
+    pub fits_servers: bool,
+    /// What else would keep the guest in RAM, if it is not there.
+    remedy: Option<Remedy>,
     /// Why `spanvm run` would refuse it, if it would.
     refusal: Option<String>,
     start: Option<Fullest>,
@@ -53,9 +59,20 @@ pub struct Forecast {
 struct Server {
     cores: usize,
     bytes: u64,
+    /// What it has, if that is known.
+    available_bytes: Option<u64>,
     budget_bytes: u64,
     #[serde(flatten)]
     overhead: Overhead,
+}
+
+/// Two ways to keep a guest in RAM, either of which is enough.
+#[derive(Clone, Copy, Debug, Serialize)]
+struct Remedy {
+    /// So many servers, with the same budget.
+    nodes: Option<usize>,
+    /// The same number of servers, with this budget and this much RAM each.
+    server: Option<Server>,
 }
 
 /// The fullest node, at some time.
@@ -84,17 +101,16 @@ struct Loss {
     free_disk_bytes: u64,
 }
 
-/// Does the arithmetic for servers with so many `cores`, and links of `link_gbit_s`. A guest that does not fit is an answer too.
+/// Does the arithmetic for servers with so many `cores` and `server_memory`, and links of `link_gbit_s`. A guest that does not fit is an answer too.
 pub fn plan(
     options: &PlanOptions,
     files: &StorageOptions,
     cores: usize,
+    server_memory: Option<Size>,
     link_gbit_s: f64,
 ) -> Result<Forecast, Error> {
     check_size(options.vcpus, options.memory)?;
-    let budget_bytes = bytes(options.node_memory.pages().into());
-    let overhead = Overhead::of(budget_bytes, cores, options.vcpus);
-    let server = Server { cores, bytes: budget_bytes + overhead.bytes(), budget_bytes, overhead };
+    let server = Server { available_bytes: server_memory.map(|size| size.0), ..Server::of(options, cores) };
     let view = options.first_view();
     let start = view.as_ref().ok().map(|view| Fullest::from(layout_of(view)));
     let aftermath = view.as_ref().ok().and_then(aftermath_of);
@@ -104,6 +120,8 @@ pub fn plan(
     Ok(Forecast {
         fits_protected_in_ram: start.is_some_and(|start| start.protected && start.on_disk_bytes == 0),
         fits_on_disk: storage.fits(),
+        fits_servers: server.fits(),
+        remedy: start.is_none_or(|start| start.on_disk_bytes > 0).then(|| Remedy::find(options, cores)),
         refusal: view.err().map(|refusal| refusal.to_string()),
         start,
         after_loss,
@@ -112,7 +130,36 @@ pub fn plan(
     })
 }
 
+impl Server {
+    fn of(options: &PlanOptions, cores: usize) -> Self {
+        let budget_bytes = bytes(options.node_memory.pages().into());
+        let overhead = Overhead::of(budget_bytes, cores, options.vcpus);
+        Self { cores, bytes: budget_bytes + overhead.bytes(), available_bytes: None, budget_bytes, overhead }
+    }
+
+    fn fits(&self) -> bool {
+        self.available_bytes.is_none_or(|available| self.bytes <= available)
+    }
+}
+
+impl Remedy {
+    /// Looks only at a few more servers, and at budgets that are up to twice as large.
+    fn find(options: &PlanOptions, cores: usize) -> Self {
+        let nodes = (options.nodes + 1..=options.nodes + MOST_MORE_NODES)
+            .find(|&nodes| PlanOptions { nodes, ..*options }.stays_in_ram());
+        let step = if options.node_memory.0 < 16 << 30 { 1 << 20 } else { 1 << 30 };
+        let with_steps = |steps: u64| PlanOptions { node_memory: Size(steps * step), ..*options };
+        let budgets = Vec::from_iter(options.node_memory.0 / step + 1..=2 * options.node_memory.0 / step);
+        let least = budgets.get(budgets.partition_point(|&steps| !with_steps(steps).stays_in_ram()));
+        Self { nodes, server: least.map(|&steps| Server::of(&with_steps(steps), cores)) }
+    }
+}
+
 impl PlanOptions {
+    fn stays_in_ram(self) -> bool {
+        Self { node_disk: Some(Size(0)), ..self }.first_view().is_ok()
+    }
+
     pub(crate) fn first_view(&self) -> Result<View, Error> {
         let (address, budget_pages) = ((Ipv4Addr::UNSPECIFIED, 0).into(), self.node_memory.pages());
         let members =
@@ -198,7 +245,16 @@ impl fmt::Display for Forecast {
         let Some(start) = self.start else {
             return writeln!(f, "The guest cannot run: {}.", self.refusal.as_deref().unwrap_or_default());
         };
-        writeln!(f, "{}\n", start.verdict())?;
+        writeln!(f, "{}", start.verdict())?;
+        self.remedy.iter().try_for_each(|remedy| remedy.fmt(f))?;
+        if let Some(available) = self.server.available_bytes.filter(|_| !self.fits_servers) {
+            let (needed, available) = (Bytes(self.server.bytes), Bytes(available));
+            writeln!(
+                f,
+                "But a node may grow to {needed}, and its server has {available}, so Linux may kill it."
+            )?;
+        }
+        writeln!(f)?;
         let Some(loss) = self.after_loss else {
             start.rows().iter().try_for_each(|(name, cell)| writeln!(f, "{name:<26}{cell:>14}"))?;
             return write!(f, "\nThe loss of any node ends the guest.\n\n{}\n{}", self.server, self.storage);
@@ -211,16 +267,27 @@ impl fmt::Display for Forecast {
     }
 }
 
+impl fmt::Display for Remedy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.nodes.iter().try_for_each(|nodes| writeln!(f, "It would fit on {nodes} such servers."))?;
+        self.server.iter().try_for_each(|server| {
+            let (budget, needed) = (Size(server.budget_bytes), Bytes(server.bytes));
+            writeln!(f, "It would fit with --node-memory {budget}, for which a server needs up to {needed}.")
+        })
+    }
+}
+
 impl fmt::Display for Server {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { cores, bytes, budget_bytes, overhead } = *self;
+        let Self { cores, bytes, budget_bytes, overhead, .. } = *self;
         writeln!(f, "A server with {cores} cores needs up to {} of RAM:", Bytes(bytes))?;
         let parts = [
             ("--node-memory", budget_bytes),
             ("tables of pages", overhead.table_bytes),
             ("TLBs", overhead.tlb_bytes),
             ("their windows", overhead.window_bytes),
-            ("cache lines", overhead.line_bytes),
+            ("lines and their undo", overhead.line_bytes),
+            ("scouts", overhead.scout_bytes),
             ("messages in flight", overhead.lane_bytes),
             ("translated code", overhead.code_bytes),
             ("the program", overhead.program_bytes),

@@ -41,6 +41,20 @@ fn the_full_size_guest_needs_ten_servers_to_stay_in_ram() {
 }
 
 #[test]
+fn plan_tells_the_truth_about_a_server_that_shows_188_gib() {
+    let sandbox = Sandbox::new();
+    let on = |flags: &str| {
+        plan(&sandbox, &format!("--cpus 384 --memory 1536G --server-memory 188G --server-cores 48 {flags}"))
+    };
+    let (code, default) = on("--nodes 10");
+    assert!(code == Some(1) && default["fits_servers"] == true && default["start"]["on_disk_bytes"] != 0);
+    assert!(default["remedy"]["nodes"] == 11 && on("--nodes 11").0 == Some(0), "{default}");
+    let budget_gib = default["remedy"]["server"]["budget_bytes"].as_u64().unwrap() / GIB;
+    let (code, forced) = on(&format!("--nodes 10 --node-memory {budget_gib}G"));
+    assert!(code == Some(1) && forced["fits_protected_in_ram"] == true && forced["fits_servers"] == false);
+}
+
+#[test]
 fn run_refuses_what_plan_refuses_in_the_same_words() {
     let sandbox = Sandbox::new();
     let flags = "--nodes 4 --memory 1G --node-memory 200M";

@@ -38,6 +38,9 @@ use window::Window;
 const REACHES: usize = 3;
 /// How far each window for data may grow: those for each [`Reach`], and then a runahead's. A patch shows 2 MiB.
 const MOST_PATCHES: [usize; 2 * REACHES] = [2048, 2048, 256, 64, 256, 64];
+/// A table that stays small needs fewer: four rows for each of its entries, but no fewer than these.
+const ENTRIES_PER_PATCH: usize = 128;
+const AMPLE_PATCHES: usize = 1024;
 const FIRST_ENTRIES: usize = 128;
 const GROWTH: usize = 4;
 /// A table has so many times as many places as entries, so that few addresses want the same one.
@@ -88,16 +91,20 @@ impl Default for Tlb {
     }
 }
 
+fn most_patches(most_entries: usize) -> [usize; 2 * REACHES] {
+    MOST_PATCHES.map(|patches| patches.min(AMPLE_PATCHES.max(most_entries / ENTRIES_PER_PATCH)))
+}
+
 impl Tlb {
     /// The most that an entry costs, with its rows in the windows.
     pub const ENTRY_BYTES: usize = 180;
-    /// The most that its leaves and its windows for data take besides.
-    pub const WINDOW_BYTES: usize = {
-        let [a, b, c, d, e, f] = MOST_PATCHES;
-        (a + b + c + d + e + f) * window::PATCH_BYTES + leaves::MOST_BYTES
-    };
     /// No table is ever larger.
     pub const MOST_ENTRIES: usize = 1 << 20;
+
+    /// The most that the leaves and the windows for data take besides, in a TLB that can grow to so many entries.
+    pub fn window_bytes(most_entries: usize) -> usize {
+        most_patches(most_entries).iter().sum::<usize>() * window::PATCH_BYTES + leaves::MOST_BYTES
+    }
 
     /// An empty TLB, whose table can grow from 25 KiB to about 3 MiB.
     pub fn new() -> Self {
@@ -106,12 +113,13 @@ impl Tlb {
 
     /// An empty TLB that can grow to so many entries, rounded down to a power of two.
     pub fn with_most_entries(entries: usize) -> Self {
+        let most_entries = 1 << entries.clamp(FIRST_ENTRIES, Self::MOST_ENTRIES).ilog2();
         Self {
-            table: Table::new(FIRST_ENTRIES),
+            table: Table::new(FIRST_ENTRIES, most_patches(most_entries)),
             leaves: None,
             spaces: Spaces::new(),
             shown: Space::NONE,
-            most_entries: 1 << entries.clamp(FIRST_ENTRIES, Self::MOST_ENTRIES).ilog2(),
+            most_entries,
             growth: Growth::default(),
             walks: Walks::default(),
             code_generation: 0,
@@ -330,7 +338,7 @@ impl Tlb {
 
     pub(crate) fn show_copy(&mut self, page: u64, copy: Frame, reach: Reach) {
         let window = REACHES + reach as usize;
-        self.table.data[window].show(page, copy, true, MOST_PATCHES[window]);
+        self.table.data[window].show(page, copy, true, self.table.most_patches[window]);
     }
 
     pub(crate) fn hide_from_runahead(&mut self, address: u64) {

@@ -39,6 +39,6 @@ impl TlbSizes {
 
     /// The most that their windows take.
     pub fn window_bytes(self) -> usize {
-        self.count * Tlb::WINDOW_BYTES
+        self.count * Tlb::window_bytes(self.entries)
     }
 }

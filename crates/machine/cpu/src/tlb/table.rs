@@ -11,7 +11,7 @@ use spanvm_units::{Access, PAGE_BYTES, PageNumber};
 
 use super::code_window::CodeWindow;
 use super::window::Window;
-use super::{MOST_PATCHES, REACHES, Space, Tlb};
+use super::{REACHES, Space, Tlb};
 use crate::assist::Code;
 use crate::trap::Purpose;
 use crate::walk::Translation;
@@ -68,12 +68,13 @@ pub(super) struct Table {
     /// For each [`Reach`](super::Reach), and then the same for runaheads, which never show the guest's frames
     /// for writing.
     pub data: [Window; 2 * REACHES],
+    pub most_patches: [usize; 2 * REACHES],
     /// For the supervisor, and for the user.
     pub code: [CodeWindow; 2],
 }
 
 impl Table {
-    pub fn new(entries: usize) -> Self {
+    pub fn new(entries: usize, most_patches: [usize; 2 * REACHES]) -> Self {
         let (data, code) = Default::default();
         let mut table = Self {
             entries: [].into(),
@@ -82,6 +83,7 @@ impl Table {
             chains: [].into(),
             written: Vec::new(),
             data,
+            most_patches,
             code,
         };
         table.start_again(entries);
@@ -268,7 +270,7 @@ impl Table {
                 key.page,
                 frame,
                 window < REACHES && passes(Purpose::Store),
-                MOST_PATCHES[window],
+                self.most_patches[window],
             );
             entry.shown_in |= 1 << window;
         }

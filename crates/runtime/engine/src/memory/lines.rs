@@ -19,7 +19,7 @@ use spanvm_planted::strikes;
 use spanvm_policy::{Retention, Upgrades};
 use spanvm_profile::Count;
 use spanvm_sync::{Level, Mutex};
-use spanvm_units::{Access, LineNumber, NodeId, PAGE_BYTES, VcpuId, Words, line_cache_lines};
+use spanvm_units::{Access, LineNumber, NodeId, VcpuId, Words};
 
 use super::audited_ways::AuditedWays;
 use super::line_batch::{Batch, Record, records};
@@ -150,7 +150,7 @@ impl LinesCall<'_> {
 
 impl Holder {
     fn new(node: &LocalNode, vcpu: VcpuId) -> Box<Self> {
-        let lines = line_cache_lines(node.cx.pool.budget_pages() * PAGE_BYTES);
+        let lines = node.line_cache_lines();
         let cache = LineCache::new(lines).expect("the host has room for a cache of lines");
         Box::new(Self { vcpu, cache, state: Mutex::new(Level::Lines, State::default()) })
     }

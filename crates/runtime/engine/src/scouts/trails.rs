@@ -16,7 +16,7 @@ use spanvm_cpu::{Hart, Want};
 use spanvm_policy::{Heuristic, LineUse};
 use spanvm_profile::Count;
 use spanvm_sync::Mutex;
-use spanvm_units::{LineNumber, NodeId, PAGE_BYTES, line_cache_lines};
+use spanvm_units::{LineNumber, NodeId, scouts_per_node, useful_scouts};
 
 use super::message::{Report, ScoutMessage, Trip, is_scoutable};
 use super::scout::MOST_REPORTS_AHEAD;
@@ -108,9 +108,10 @@ pub(crate) enum Next {
     Run,
 }
 
-/// How many scouts a guest may have.
+/// How many scouts a guest may have. They are dealt round the other nodes, so that none has more than its share.
 pub(super) fn most_scouts(node: &LocalNode) -> usize {
-    usize::from(node.view.shape.vcpus) * 5 / 4 + 1
+    let peers = node.view.members.len() - 1;
+    useful_scouts(node.view.shape.vcpus.into()).min(peers * scouts_per_node(node.least_budget_bytes()))
 }
 
 impl Trails {
@@ -284,8 +285,7 @@ impl Trail {
     }
 
     fn start_trip(&mut self, node: &LocalNode, hart: &Hart) {
-        let lines =
-            (line_cache_lines(node.cx.pool.budget_pages() * PAGE_BYTES) / CACHE_LINES_PER_REPORTED) as u16;
+        let lines = (node.line_cache_lines() / CACHE_LINES_PER_REPORTED) as u16;
         self.trip.number = self.trip.number.wrapping_add(1);
         (self.course, self.findings) = (Course::Followed, 0);
         (self.strays, self.losses, self.suspected) = Default::default();
