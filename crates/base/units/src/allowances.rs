@@ -38,3 +38,12 @@ pub fn scouts_per_node(budget_bytes: usize) -> usize {
     const BUDGET_PER_SCOUT: usize = 32 << 20;
     (budget_bytes / BUDGET_PER_SCOUT).clamp(4, 64)
 }
+
+/// No window of output is ever larger.
+pub const MOST_OUTPUT_WINDOW_BYTES: usize = 32 << 20;
+
+/// How much may wait in each of the windows that grow: those of the disks, of standard output and of a job's results.
+pub fn output_window_bytes(budget_bytes: usize) -> usize {
+    const BUDGET_PER_WINDOW_BYTE: usize = 128;
+    MOST_OUTPUT_WINDOW_BYTES.min(budget_bytes / BUDGET_PER_WINDOW_BYTE)
+}

@@ -118,6 +118,7 @@ impl Board {
     pub fn advance(&mut self, dma: &mut impl Dma, now: GuestTime) -> Result<Progress, Miss> {
         self.rtc.handle_time(now);
         self.plic.handle_time(now);
+        self.outside.handle_time(now);
         let mut pass = Pass::new(dma, self.ram);
         let console = self.outside.stream_mut(StreamId::Console);
         pass.run(|ram| self.terminal.advance(ram, console, &mut self.events, now));
@@ -194,6 +195,23 @@ impl Board {
     /// How far everything has got.
     pub fn mark(&self) -> Mark {
         self.outside.mark()
+    }
+
+    /// Lets the windows of the disks, of standard output and of a job's results each grow to so many bytes, while
+    /// that much flows through them.
+    pub fn allow_windows(&mut self, most_bytes: usize) {
+        self.outside.allow_windows(most_bytes);
+    }
+
+    /// Whether a stream is full, and a commit would free a good part of it.
+    pub fn is_stream_blocked_on_commit(&self, released: &Mark) -> bool {
+        let mut outputs = self.outside.streams.iter().map(|stream| &stream.output).zip(released.output);
+        outputs.any(|(pipe, released)| pipe.room() == 0 && pipe.len_beyond(released) >= pipe.len() / 4)
+    }
+
+    /// How many more bytes of output a stream would take now.
+    pub fn output_room(&self, stream: StreamId) -> usize {
+        self.outside.stream(stream).output.room()
     }
 
     /// Offers a stream the bytes that begin at `offset`, and returns the offset that it wants next.

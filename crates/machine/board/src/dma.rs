@@ -22,6 +22,8 @@ pub trait Dma {
     fn load_u16(&mut self, page: PageNumber, offset: usize) -> Result<u16, Miss>;
     /// Stores an aligned ring index atomically, with a full fence on each side.
     fn store_u16(&mut self, page: PageNumber, offset: usize, value: u16) -> Result<(), Miss>;
+    /// Says that a page is likely to be used soon. Nothing need come of it.
+    fn expect(&mut self, _page: PageNumber, _access: Access) {}
 }
 
 /// A page that a device needs and this node lacks.
@@ -94,6 +96,12 @@ impl Ram<'_> {
     pub fn store_u16(&mut self, aligned_address: u64, value: u16) -> Result<(), Stop> {
         let (page, offset, _) = self.step(aligned_address, 2)?;
         self.dma.store_u16(page, offset, value).map_err(Stop::Miss)
+    }
+
+    /// Says that so many bytes, which are in RAM, are likely to be used soon.
+    pub fn expect(&mut self, address: u64, len: u64, access: Access) {
+        let starts = (address - address % PAGE_BYTES as u64..address + len).step_by(PAGE_BYTES);
+        starts.filter_map(PageNumber::containing).for_each(|page| self.dma.expect(page, access));
     }
 
     /// Spends a step on an access, and cuts the access at the end of its first page.

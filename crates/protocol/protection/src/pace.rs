@@ -36,6 +36,8 @@ pub enum Awaited {
     InPassing,
     /// A disk request or a network frame does, and the next will follow its answer.
     InExchange,
+    /// Output does, and the guest can do nothing about it but wait.
+    Pressingly,
     /// The guest has stopped for a planned view, so a longer epoch would save nothing.
     AtStandstill,
 }
@@ -89,7 +91,7 @@ impl Pace {
         self.cut_at
             + match awaited {
                 _ if is_nearly_full => Duration::ZERO,
-                Awaited::AtStandstill => SHORTEST_AWAITED_EPOCH,
+                Awaited::Pressingly | Awaited::AtStandstill => SHORTEST_AWAITED_EPOCH,
                 Awaited::InExchange => in_passing.min(LONGEST_EPOCH_IN_EXCHANGE),
                 Awaited::InPassing => in_passing,
                 Awaited::No => LONGEST_EPOCH,

@@ -11,8 +11,9 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use spanvm_board::{Board, DiskOp, DiskRequest, Dma, Mark, Miss, Progress, StreamId};
 use spanvm_planted::{planted, strikes};
+use spanvm_policy::{Heuristic, Pressure};
 use spanvm_sync::{Level, Mutex};
-use spanvm_units::{GuestTime, PageNumber};
+use spanvm_units::{Epoch, GuestTime, PageNumber, output_window_bytes};
 use spanvm_vcpu::VcpuMessage;
 
 use crate::node::LocalNode;
@@ -35,6 +36,8 @@ pub(crate) struct Devices {
     output_waits: AtomicBool,
     /// Whether that is a disk request or a network frame, to which the guest will get an answer.
     exchange_waits: AtomicBool,
+    /// Whether it has filled a stream, or follows [a chain of such waits](Pressure).
+    pressing_output_waits: AtomicBool,
     /// Whether it is the guest's end, so that a longer epoch would gain nothing.
     halt_waits: AtomicBool,
 }
@@ -45,20 +48,25 @@ struct State {
     at_cut: Mark,
     next_disk_request: u64,
     alarm: Option<GuestTime>,
+    pressure: Pressure,
 }
 
 impl Devices {
     /// Devices at power-on or as of a commit, so that all their output so far is safe.
-    pub fn new(board: Board) -> Self {
+    pub fn new(node: &LocalNode, mut board: Board) -> Self {
+        board.allow_windows(output_window_bytes(node.least_budget_bytes()));
+        let (next_disk_request, alarm, pressure) = Default::default();
         let state =
-            State { released: board.mark(), at_cut: board.mark(), board, next_disk_request: 0, alarm: None };
-        let (is_scheduled, pins, output_waits, exchange_waits, halt_waits) = Default::default();
+            State { released: board.mark(), at_cut: board.mark(), board, next_disk_request, alarm, pressure };
+        let (is_scheduled, pins, output_waits, exchange_waits, pressing_output_waits, halt_waits) =
+            Default::default();
         Self {
             state: Mutex::new(Level::Board, state),
             is_scheduled,
             pins,
             output_waits,
             exchange_waits,
+            pressing_output_waits,
             halt_waits,
         }
     }
@@ -69,6 +77,15 @@ impl Devices {
 
     pub fn exchange_waits(&self) -> bool {
         self.exchange_waits.load(SeqCst)
+    }
+
+    pub fn pressing_output_waits(&self) -> bool {
+        self.pressing_output_waits.load(SeqCst)
+    }
+
+    /// Whether output has lately waited for one commit after another.
+    pub fn is_output_pressing(&mut self, node: &LocalNode) -> bool {
+        self.state.get_mut().pressure.is_pressing(node.now())
     }
 
     pub fn halt_waits(&self) -> bool {
@@ -134,15 +151,17 @@ impl Devices {
 
     /// The board as this epoch leaves it.
     pub fn cut(&mut self) -> Board {
-        (self.output_waits, self.exchange_waits, self.halt_waits) = Default::default();
+        (self.output_waits, self.exchange_waits, self.pressing_output_waits, self.halt_waits) =
+            Default::default();
         let state = self.state.get_mut();
         state.at_cut = state.board.mark();
         state.board.clone()
     }
 
     /// The epoch that was cut last has committed, so its output may leave.
-    pub fn commit(&self, node: &LocalNode, wiring: &mut impl Wiring) {
+    pub fn commit(&self, node: &LocalNode, epoch: Epoch, wiring: &mut impl Wiring) {
         let state = &mut *self.state.lock();
+        state.pressure.on_commit(epoch, node.now());
         if node.is_protected() && state.released != state.at_cut {
             state.released = state.at_cut.clone();
             self.follow_board(node, state, wiring);
@@ -161,11 +180,12 @@ impl Devices {
             state.released = mark;
             host.wake_clients();
         } else if node.is_protected() && mark != state.at_cut {
-            let before = &state.at_cut;
+            let (is_pressing, before) = (state.presses(node, &mark), &state.at_cut);
             let is_exchange = mark.frames != before.frames || mark.disk_requests != before.disk_requests;
             let raise = |flag: &AtomicBool, is_so: bool| is_so && !flag.swap(true, SeqCst);
             if raise(&self.output_waits, true)
                 | raise(&self.exchange_waits, is_exchange)
+                | raise(&self.pressing_output_waits, is_pressing)
                 | raise(&self.halt_waits, mark.halted && !before.halted)
             {
                 node.cx.alarm.ring_now();
@@ -180,5 +200,17 @@ impl Devices {
             }
             state.next_disk_request = request.id + 1;
         }
+    }
+}
+
+impl State {
+    /// The running epoch has output, up to `mark`. Says whether it should end as soon as it can.
+    fn presses(&mut self, node: &LocalNode, mark: &Mark) -> bool {
+        let (is_blocked, now) = (self.board.is_stream_blocked_on_commit(&self.released), node.now());
+        if node.policy.uses(Heuristic::DirtyLimit) {
+            let is_waiting = is_blocked || mark.disk_requests != self.at_cut.disk_requests;
+            self.pressure.on_output(node.epoch, is_waiting, mark.output.iter().sum(), now);
+        }
+        is_blocked || self.pressure.is_pressing(now)
     }
 }

@@ -6,7 +6,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use spanvm_board::{Board, Mark, STREAM_BUFFER_BYTES, StreamId};
+use spanvm_board::{Board, Mark, StreamId};
 use spanvm_control::Backlog;
 
 use crate::node::Node;
@@ -44,11 +44,14 @@ impl Watch {
         let mut backlog = Backlog { has_client, bytes: 0, blocked: Duration::ZERO, awaits_files };
         for (stream, full) in JOB_STREAMS.into_iter().zip(&mut self.full) {
             let output = board.output(stream, 0, released);
+            let bytes = released.output[stream.index()].saturating_sub(output.offset);
+            let is_full = board.output_room(stream) == 0
+                && board.mark().output[stream.index()] == output.offset + bytes;
             let since = full
                 .filter(|&(offset, _)| offset == output.offset)
                 .map_or_else(Instant::now, |(_, since)| since);
-            *full = (output.bytes.len() == STREAM_BUFFER_BYTES).then_some((output.offset, since));
-            backlog.bytes += output.bytes.len() as u64;
+            *full = is_full.then_some((output.offset, since));
+            backlog.bytes += bytes;
             backlog.blocked = backlog.blocked.max(full.map_or(Duration::ZERO, |(_, since)| since.elapsed()));
         }
         backlog

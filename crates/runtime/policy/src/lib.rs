@@ -10,6 +10,7 @@ mod background;
 mod boost;
 pub mod compression;
 mod delegation;
+mod dirty_limit;
 mod grace;
 mod grain;
 mod grouping;
@@ -33,6 +34,7 @@ mod working_set;
 mod write_predictor;
 
 pub use background::{Backlog, LastLook, Staffing};
+pub use dirty_limit::Pressure;
 pub use grace::RecoveryGrace;
 pub use grain::{Grain, Grains, LineUse, Upgrades};
 pub use grouping::{Activity, Grouping, Hosts, Space};

@@ -1,12 +1,15 @@
 //! The seam between the engine and its heuristics. Methods that begin with `on_` observe an event, and some answer it
 //! with advice. The others only advise.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use spanvm_units::{Access, Epoch, GuestTime, LineNumber, PageNumber, VcpuId, Words};
 
 use crate::boost::Boost;
 use crate::delegation::Scores;
+use crate::dirty_limit::Dirtying;
 use crate::recent_pages::{RecentPages, RecentRequests};
 use crate::runahead::Accounts;
 use crate::slices::SPINNERS_SLICE_INSTRUCTIONS;
@@ -15,7 +18,7 @@ use crate::timesheet::{Between, Timesheet};
 use crate::write_predictor::{RecentLoads, WritePredictor};
 use crate::{
     Account, Cpu, Ending, Grain, Grains, Guess, Heuristic, LineUse, Offer, PinHold, Placer, Quantum,
-    RecoveryGrace, SliceAdvice, Streams, Switches, TimerHold, WorkingSet,
+    RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, WorkingSet,
 };
 
 /// An instruction may need two lines, and only one is kept for it. So one that has missed so often asks for pages.
@@ -48,6 +51,8 @@ pub struct Policy {
     urgent: RecentPages<251>,
     requested: RecentRequests,
     runahead: Accounts,
+    /// Whether the [dirty limit](crate::dirty_limit) is in force.
+    limits_dirtying: AtomicBool,
 }
 
 /// What one vCPU has done lately. It starts afresh when the vCPU moves.
@@ -59,6 +64,7 @@ pub struct History {
     streams: Streams,
     write_streak: WriteStreak,
     boost: Boost,
+    dirtying: Dirtying,
     timesheet: Timesheet,
     was_spinning: bool,
     /// Counts its hits on lines that have been reported.
@@ -142,13 +148,18 @@ impl Policy {
         self.working_set.enter_view();
         let graced_since = failed_over_at.filter(|_| self.uses(Heuristic::RecoveryGrace));
         self.grace = graced_since.map(RecoveryGrace::after_failover).unwrap_or_default();
-        (self.urgent, self.requested, self.runahead) = Default::default();
+        (self.urgent, self.requested, self.runahead, self.limits_dirtying) = Default::default();
         (self.contested, self.hot_pages) = Default::default();
     }
 
     /// An epoch is about to be cut, at this host time. Says whether a grace begins.
     pub fn renews_grace(&mut self, now: Duration) -> bool {
         self.uses(Heuristic::RecoveryGrace) && self.grace.handle_tally(&self.placer.last_tally(), now)
+    }
+
+    /// All nodes' tally of an epoch is known. Rebuilding and seeding make commits slow whatever the guest writes.
+    pub fn on_tally(&self, tally: &Tally) {
+        self.limits_dirtying.store(tally.is_output_pressing && !tally.is_repairing, Relaxed);
     }
 
     /// The vCPUs have moved between nodes.
@@ -217,6 +228,11 @@ impl Policy {
         if let Some(sheet) = history.timesheet.poll_full() {
             self.placer.on_timesheet(sheet);
         }
+    }
+
+    /// A slice that began and ended in a program has made so many pages writable.
+    pub fn on_program_writes(&self, history: &mut History, epoch: Epoch, pages: u32, now: GuestTime) {
+        history.dirtying.handle_slice(epoch, pages, self.limits_dirtying.load(Relaxed), now);
     }
 
     /// A vCPU is interrupted. Sending an interrupt or a fence counts as being woken from idleness.
@@ -415,6 +431,16 @@ impl History {
     /// Whether others are likely to be waiting for the vCPU.
     pub fn is_boosted(&self, cpu: Cpu) -> bool {
         self.boost.instructions_left(cpu).is_some()
+    }
+
+    /// Until when it should rest for the dirty limit, unless this epoch ends sooner.
+    pub fn rests_until(&self, epoch: Epoch, cpu: Cpu) -> Option<GuestTime> {
+        self.dirtying.rests_until(epoch).filter(|_| cpu.is_user && !cpu.is_interrupt_due)
+    }
+
+    /// Whether it has been told to rest since it last wrote a page.
+    pub fn has_rested(&self) -> bool {
+        self.dirtying.has_rested()
     }
 
     /// Whether its last slice ended in a spin.

@@ -66,6 +66,8 @@ pub struct Tally {
     pub longest_stall: u64,
     /// Whether a node is rebuilding or seeding.
     pub is_repairing: bool,
+    /// Whether the output waits for one commit after another.
+    pub is_output_pressing: bool,
     /// The most pages that one node wrote.
     pub written_pages: u64,
     /// Whether some node was getting through its misses by the line.
@@ -153,6 +155,7 @@ impl Tally {
         self.longest_fight = self.longest_fight.max(other.longest_fight);
         self.longest_stall = self.longest_stall.max(other.longest_stall);
         self.is_repairing |= other.is_repairing;
+        self.is_output_pressing |= other.is_output_pressing;
         self.written_pages = self.written_pages.max(other.written_pages);
         self.relies_on_lines |= other.relies_on_lines;
         self.offer = self.offer.max(other.offer);

@@ -26,6 +26,8 @@ heuristics! {
     DeepRunahead "deep-runahead" "A vCPU that misses lines often runs far ahead, and requests them in batches",
     RemoteRunahead "remote-runahead" "A gathered thread's lines are found by a copy of it on another node",
     Splitting "splitting" "A page that a program keeps fighting for is served by the line and the word",
+    DmaPrefetch "dma-prefetch" "The pages of a device's next requests are requested ahead of need",
+    DirtyLimit "dirty-limit" "While output waits for commit after commit, epochs are short, and programs write little in each",
     Delegation "delegation" "A vCPU that misses a lock's page runs a few instructions at its home",
     TimeSlicing "time-slicing" "A page that several nodes write all the time stays on each for a while",
     PinHold "pin-hold" "A page that was granted for writing stays for a thousand instructions",

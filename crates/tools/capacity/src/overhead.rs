@@ -7,7 +7,8 @@
 use serde::Serialize;
 use spanvm_cpu::{Tlb, TlbSizes};
 use spanvm_units::{
-    compression_table_bytes, line_cache_lines, scouts_per_node, translated_code_bytes, useful_scouts,
+    compression_table_bytes, line_cache_lines, output_window_bytes, scouts_per_node, translated_code_bytes,
+    useful_scouts,
 };
 
 /// The program itself, the devices' checkpoints with their pending disk writes, and what the allocator keeps.
@@ -32,6 +33,8 @@ const SCOUT_BYTES: u64 = SCOUT_PAGE_BYTES + (5 << 20);
 const TRAIL_BYTES: u64 = 1 << 20;
 /// What policy remembers of each page, to choose between it and its lines.
 const BUDGET_PER_GRAIN_BYTE: u64 = 400;
+/// Three windows of output grow. Each is in the devices and in two checkpoints, and the disks' is copied for the replicas.
+const BYTES_PER_OUTPUT_WINDOW_BYTE: u64 = 3 * 3 + 2;
 /// A small node's cut sends most of its cache at once.
 const LEAST_LANE_BYTES: u64 = 64 << 20;
 const BUDGET_PER_LANE_BYTE: u64 = 256;
@@ -52,6 +55,7 @@ pub struct Overhead {
     pub table_bytes: u64,
     pub line_bytes: u64,
     pub scout_bytes: u64,
+    pub output_bytes: u64,
     pub lane_bytes: u64,
     /// This is not part of the node's resident size.
     pub host_bytes: u64,
@@ -78,6 +82,7 @@ impl Overhead {
             table_bytes: budget_bytes / BUDGET_PER_TABLE_BYTE + history_bytes + packing_bytes,
             line_bytes: budget_bytes / BUDGET_PER_GRAIN_BYTE + lines * (BYTES_PER_LINE + UNDO_BYTES_PER_LINE),
             scout_bytes: (scouts * SCOUT_BYTES).max(scouts * SCOUT_PAGE_BYTES + trails * TRAIL_BYTES),
+            output_bytes: output_window_bytes(budget_bytes as usize) as u64 * BYTES_PER_OUTPUT_WINDOW_BYTE,
             lane_bytes: lane_bytes(budget_bytes),
             host_bytes: LEAST_HOST_BYTES + budget_bytes / BUDGET_PER_HOST_BYTE,
         }
@@ -92,6 +97,7 @@ impl Overhead {
             + self.table_bytes
             + self.line_bytes
             + self.scout_bytes
+            + self.output_bytes
             + self.lane_bytes
     }
 

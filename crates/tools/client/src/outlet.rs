@@ -23,7 +23,7 @@ use memmap2::MmapMut;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, fstat, memfd_create, sendfile};
 use rustix::io::Errno;
-use spanvm_board::STREAM_BUFFER_BYTES;
+use spanvm_units::MOST_OUTPUT_WINDOW_BYTES;
 
 use crate::watch::progress;
 
@@ -132,7 +132,7 @@ impl Outlet {
     fn skip_to(&mut self, offset: u64) {
         let record = self.record();
         record.offset = offset;
-        let (position, length) = (offset.wrapping_add(record.displacement), STREAM_BUFFER_BYTES as u64);
+        let (position, length) = (offset.wrapping_add(record.displacement), MOST_OUTPUT_WINDOW_BYTES as u64);
         let unknown = Record { announced_offset: offset, position, length, ..*record };
         self.found = read_back(&self.target, &unknown);
     }

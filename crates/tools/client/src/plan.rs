@@ -288,6 +288,7 @@ impl fmt::Display for Server {
             ("their windows", overhead.window_bytes),
             ("lines and their undo", overhead.line_bytes),
             ("scouts", overhead.scout_bytes),
+            ("output that is held", overhead.output_bytes),
             ("messages in flight", overhead.lane_bytes),
             ("translated code", overhead.code_bytes),
             ("the program", overhead.program_bytes),

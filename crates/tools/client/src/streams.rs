@@ -13,7 +13,7 @@ use std::io::{self, IsTerminal, Read};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant, SystemTime};
@@ -303,7 +303,8 @@ impl Sinks {
         let syncer = file.map(|file| self.syncer(stream, file));
         self.queues[stream.index()] = Some(queue);
         self.threads.push(thread::spawn(move || {
-            for (offset, bytes) in pieces {
+            let mut next = None;
+            while let Some((offset, bytes)) = receive_run(&pieces, &mut next) {
                 match (streams.pass(stream, &mut outlet, offset, &bytes), &syncer) {
                     (Ok(passed), Some(syncer)) => syncer.handle_write(passed),
                     (Ok(passed), None) => streams.settle(stream, passed),
@@ -364,6 +365,19 @@ impl Sinks {
         self.queues = Default::default();
         self.threads.drain(..).for_each(|thread| thread.join().expect("a panic ends the process"));
     }
+}
+
+/// Waits for a piece, and joins to it those that already follow, so that they share one sync. `next` keeps one that does not.
+fn receive_run(pieces: &Receiver<Piece>, next: &mut Option<Piece>) -> Option<Piece> {
+    let (offset, mut bytes) = next.take().or_else(|| pieces.recv().ok())?;
+    for piece in pieces.try_iter() {
+        if piece.0 != offset + bytes.len() as u64 {
+            *next = Some(piece);
+            break;
+        }
+        bytes.extend(piece.1);
+    }
+    Some((offset, bytes))
 }
 
 /// When the job's command started, if it has.

@@ -26,7 +26,7 @@ use crate::{JobError, Phase, Remark, Request, Results, Stream, printable};
 const REQUEST_FILE: &str = "request";
 const PROGRESS_FILE: &str = "progress";
 const STDIN_FILE: &str = "stdin";
-/// Half of what the guest can hold back, so that it goes on sending during a sync.
+/// Half of the least that the guest can hold back, so that it goes on sending during a sync.
 const UNSYNCED_BYTES: u64 = 512 << 10;
 
 /// A job, and the only client of it.
@@ -314,14 +314,17 @@ impl Job {
     fn handle_records(&self, unsettled: &mut Vec<u8>) -> Result<(), JobError> {
         let mut used = 0;
         while let Some(record) = Record::decode(&unsettled[used..])? {
-            self.handle_record(&record)?;
             used += record.encoded_bytes();
+            let is_last =
+                !matches!(Record::decode(&unsettled[used..]), Ok(Some(next)) if next.kind == Kind::Data);
+            self.handle_record(&record, is_last)?;
         }
         unsettled.drain(..used);
         Ok(())
     }
 
-    fn handle_record(&self, record: &Record) -> Result<(), JobError> {
+    /// A record `is_last` unless more data has arrived already.
+    fn handle_record(&self, record: &Record, is_last: bool) -> Result<(), JobError> {
         let Progress { mut announced, mut ends, .. } = self.progress();
         match (announced, record.kind, &self.results) {
             (_, Kind::Failure, _) => return Err(JobError::Runner(printable(record.data))),
@@ -333,7 +336,7 @@ impl Job {
                 Kind::Folder | Kind::File | Kind::Link | Kind::Data | Kind::Close,
                 Some(results),
             ) => {
-                self.sync_if_due(results, record)?;
+                self.sync_if_due(results, record, is_last)?;
                 results.apply(record)?;
             }
             (Phase::Running, Kind::Unsent, None) => {}
@@ -360,11 +363,11 @@ impl Job {
     }
 
     /// A closed file takes no more data, so a replay must begin at its making or at its closing, not in between.
-    fn sync_if_due(&self, results: &Results, next: &Record) -> Result<(), JobError> {
+    fn sync_if_due(&self, results: &Results, next: &Record, is_last: bool) -> Result<(), JobError> {
         let (offset, is_due) = {
             let mut state = self.state.lock();
             let offset = state.progress.settled[Stream::Job.index()];
-            let is_due = offset - state.synced >= UNSYNCED_BYTES
+            let is_due = is_last && offset - state.synced >= UNSYNCED_BYTES
                 || next.kind == Kind::Close && state.replays_within_file;
             state.replays_within_file = next.kind == Kind::Data && (is_due || state.replays_within_file);
             (offset, is_due)

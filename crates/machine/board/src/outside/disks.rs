@@ -9,7 +9,9 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// The disk data, written or to be read, beyond which the devices take no more requests.
+use super::window::Window;
+
+/// The disk data, written or to be read, beyond which the devices take no more requests, unless their window has grown.
 pub const MAX_PENDING_DISK_BYTES: usize = 8 << 20;
 const MAX_PENDING_REQUESTS: usize = 1024;
 
@@ -93,6 +95,7 @@ pub(crate) struct DiskQueue {
     results: VecDeque<DiskResult>,
     /// The data in `pending` and `results`, and what pending reads will add.
     bytes: usize,
+    pub(super) window: Window,
 }
 
 impl DiskQueue {
@@ -102,7 +105,7 @@ impl DiskQueue {
 
     pub fn has_room(&self, bytes: usize) -> bool {
         self.pending.len() + self.results.len() < MAX_PENDING_REQUESTS
-            && self.bytes + bytes <= MAX_PENDING_DISK_BYTES
+            && self.bytes + bytes <= self.window.bytes(MAX_PENDING_DISK_BYTES)
     }
 
     pub fn submit(&mut self, disk: usize, op: DiskOp) -> u64 {
@@ -127,6 +130,7 @@ impl DiskQueue {
         let data = data.ok().filter(|data| data.len() == op.result_bytes());
         let result = DiskResult { id, disk, data: data.map(Bytes::from).ok_or(DiskError) };
         self.bytes = self.bytes + result.bytes() - op.request_bytes() - op.result_bytes();
+        self.window.handle_passed(op.request_bytes());
         self.results.push_back(result);
     }
 

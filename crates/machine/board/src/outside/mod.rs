@@ -8,8 +8,10 @@ mod disks;
 mod frames;
 mod host_files;
 mod streams;
+mod window;
 
 use serde::{Deserialize, Serialize};
+use spanvm_units::GuestTime;
 
 pub(crate) use disks::DiskQueue;
 pub use disks::{DiskError, DiskOp, DiskRequest, MAX_PENDING_DISK_BYTES};
@@ -57,6 +59,19 @@ impl Outside {
             disk_requests: self.disks.mark(),
             halted: self.halt.is_some(),
         }
+    }
+
+    /// Lets the windows of the disks, of standard output and of a job's results each grow to so many bytes.
+    pub fn allow_windows(&mut self, most_bytes: usize) {
+        self.disks.window.allow(most_bytes);
+        for id in [StreamId::Job, StreamId::Stdio] {
+            self.stream_mut(id).output.window.allow(most_bytes);
+        }
+    }
+
+    pub fn handle_time(&mut self, now: GuestTime) {
+        self.disks.window.handle_time(now);
+        self.streams.iter_mut().for_each(|stream| stream.output.window.handle_time(now));
     }
 
     pub fn stream(&self, id: StreamId) -> &Stream {

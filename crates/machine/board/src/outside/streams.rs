@@ -3,10 +3,14 @@
 //! Each byte has an offset, counted from the guest's boot. After a failover both ends repeat
 //! themselves, and the offsets make each byte count once.
 
-use bytes::{Buf, BytesMut};
+use std::collections::VecDeque;
+
+use bytes::{Buf, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
-/// The most that one direction of one stream holds.
+use super::window::Window;
+
+/// The most that one direction of one stream holds, unless its window has grown.
 pub const STREAM_BUFFER_BYTES: usize = 1 << 20;
 
 /// One of the byte pipes. Only those that exist can be named, even by a peer's message.
@@ -39,7 +43,7 @@ impl StreamId {
 pub struct Output<'a> {
     /// The offset of the first byte. It is beyond the one asked for if the bytes between are gone.
     pub offset: u64,
-    /// The bytes.
+    /// The bytes. More may follow them, if the stream holds more than [`STREAM_BUFFER_BYTES`].
     pub bytes: &'a [u8],
 }
 
@@ -53,29 +57,41 @@ pub(crate) struct Stream {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pipe {
     start: u64,
-    bytes: BytesMut,
+    /// The older bytes of a window that has grown. A checkpoint shares these, and copies only `tail`.
+    runs: VecDeque<Bytes>,
+    tail: BytesMut,
+    pub(super) window: Window,
 }
 
 impl Pipe {
     pub fn end(&self) -> u64 {
-        self.start + self.bytes.len() as u64
+        self.start + self.len() as u64
     }
 
+    pub fn len(&self) -> usize {
+        self.runs().map(<[u8]>::len).sum()
+    }
+
+    /// The oldest of the bytes.
     pub fn bytes(&self) -> &[u8] {
-        &self.bytes
+        self.runs.front().map_or(&self.tail, |run| run)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.bytes.is_empty()
+        self.bytes().is_empty()
     }
 
     pub fn room(&self) -> usize {
-        STREAM_BUFFER_BYTES - self.bytes.len()
+        self.window.bytes(STREAM_BUFFER_BYTES).saturating_sub(self.len())
     }
 
     pub fn push(&mut self, bytes: &[u8]) {
         assert!(bytes.len() <= self.room(), "a stream overflowed");
-        self.bytes.extend_from_slice(bytes);
+        if self.tail.len() + bytes.len() > STREAM_BUFFER_BYTES && !self.tail.is_empty() {
+            let full = std::mem::replace(&mut self.tail, BytesMut::with_capacity(STREAM_BUFFER_BYTES));
+            self.runs.push_back(full.freeze());
+        }
+        self.tail.extend_from_slice(bytes);
     }
 
     /// Takes what is new and fits of bytes that begin at `offset`, and nothing that would leave a gap.
@@ -86,25 +102,48 @@ impl Pipe {
     }
 
     pub fn pop(&mut self) -> Option<u8> {
-        let byte = *self.bytes.first()?;
+        let byte = *self.bytes().first()?;
         self.discard(1);
         Some(byte)
     }
 
-    pub fn discard(&mut self, len: usize) {
-        self.bytes.advance(len);
+    pub fn discard(&mut self, mut len: usize) {
         self.start += len as u64;
+        while let Some(run) = self.runs.pop_front_if(|run| run.len() <= len) {
+            len -= run.len();
+        }
+        match self.runs.front_mut() {
+            Some(run) => run.advance(len),
+            None => self.tail.advance(len),
+        }
     }
 
+    /// The bytes before an offset have been taken.
     pub fn discard_before(&mut self, offset: u64) {
+        self.window.handle_passed(self.position(offset));
         self.discard(self.position(offset));
     }
 
-    /// The bytes held between two offsets. What was dropped after `until` stays a secret too.
+    /// The first run of the bytes held between two offsets. What was dropped after `until` stays a secret too.
     pub fn between(&self, from: u64, until: u64) -> Output<'_> {
-        let (first, last) = (self.position(from), self.position(until));
+        let (mut first, mut last) = (self.position(from), self.position(until));
         let offset = from.max(self.start.min(until));
-        Output { offset, bytes: self.bytes.get(first..last).unwrap_or_default() }
+        for run in self.runs() {
+            if first < run.len() {
+                return Output { offset, bytes: run.get(first..last.min(run.len())).unwrap_or_default() };
+            }
+            (first, last) = (first - run.len(), last.saturating_sub(run.len()));
+        }
+        Output { offset, bytes: &[] }
+    }
+
+    /// How many of the bytes lie beyond an offset.
+    pub fn len_beyond(&self, offset: u64) -> usize {
+        self.len() - self.position(offset)
+    }
+
+    fn runs(&self) -> impl Iterator<Item = &[u8]> {
+        self.runs.iter().map(|run| &run[..]).chain([&self.tail[..]])
     }
 
     fn position(&self, offset: u64) -> usize {

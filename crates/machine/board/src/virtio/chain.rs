@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::PAGE_BYTES;
+use spanvm_units::{Access, PAGE_BYTES};
 use virtio_bindings::virtio_ring::{VRING_DESC_F_INDIRECT, VRING_DESC_F_NEXT, VRING_DESC_F_WRITE};
 
 use crate::dma::{Ram, Stop};
@@ -14,6 +14,11 @@ use crate::dma::{Ram, Stop};
 pub(super) const DESCRIPTOR_BYTES: usize = 16;
 /// No chain may be longer than its queue (section 2.7.5.3.1), and no queue is longer than this.
 pub(super) const MAX_QUEUE_SIZE: u16 = 256;
+
+/// Smaller buffers are headers and statuses, whose pages the driver goes on using.
+const LEAST_EXPECTED_BYTES: u32 = 512;
+/// As much as the longest request of a disk.
+const MOST_EXPECTED_BYTES: u64 = 4 << 20;
 
 /// A run of guest RAM, never empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +70,18 @@ impl Chain {
 
     pub fn writable_bytes(&self) -> u64 {
         self.writable.bytes()
+    }
+
+    /// Says that its data will soon be used, so that all of the pages can be fetched at once.
+    pub fn expect(&self, ram: &mut Ram) {
+        let mut left = MOST_EXPECTED_BYTES;
+        for (buffers, access) in [(&self.readable, Access::Read), (&self.writable, Access::Write)] {
+            for buffer in buffers.0.iter().filter(|buffer| buffer.len >= LEAST_EXPECTED_BYTES) {
+                let len = left.min(buffer.len.into());
+                ram.expect(buffer.address, len, access);
+                left -= len;
+            }
+        }
     }
 
     /// Reads some of the next bytes and says how many: none only if the chain or `into` is exhausted.

@@ -18,6 +18,9 @@ const RING_ENTRIES: u64 = 4;
 const AVAILABLE_ENTRY_BYTES: u64 = 2;
 const USED_ENTRY_BYTES: u64 = 8;
 
+/// Chains are read ahead of their use, so that their pages are on the way by then, until they have so many bytes.
+const LOOKAHEAD_BYTES: u64 = 1 << 20;
+
 /// Where the driver has put a queue.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Layout {
@@ -70,6 +73,9 @@ pub(super) struct Queue {
     taken: u16,
     /// The chain of the last entry taken, while its descriptors are being read.
     walk: Option<Walk>,
+    /// The chains before that, which the device has yet to pop, and the bytes of their buffers.
+    ahead: VecDeque<Chain>,
+    ahead_bytes: u64,
     /// The used entries yet to be written, and how much of the first one is.
     finished: VecDeque<[u8; USED_ENTRY_BYTES as usize]>,
     finished_bytes_written: usize,
@@ -109,6 +115,18 @@ impl Queue {
         if !self.is_ready() {
             return Ok(None);
         }
+        while self.ahead_bytes < LOOKAHEAD_BYTES
+            && let Some(chain) = self.walk_next(ram)?
+        {
+            chain.expect(ram);
+            self.ahead_bytes += chain.readable_bytes() + chain.writable_bytes();
+            self.ahead.push_back(chain);
+        }
+        let chain = self.ahead.pop_front();
+        Ok(chain.inspect(|chain| self.ahead_bytes -= chain.readable_bytes() + chain.writable_bytes()))
+    }
+
+    fn walk_next(&mut self, ram: &mut Ram) -> Result<Option<Chain>, Stop> {
         if self.walk.is_none() && self.has_available(ram)? {
             let head = ram.load_u16(self.layout.available_entry(self.taken))?;
             self.taken = self.taken.wrapping_add(1);

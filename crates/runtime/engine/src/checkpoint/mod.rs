@@ -62,6 +62,7 @@ pub(crate) struct Demands {
     pub is_quiescing: bool,
     pub output_waits: bool,
     pub exchange_waits: bool,
+    pub is_output_pressing: bool,
     pub halt_waits: bool,
     pub is_nearly_full: bool,
 }
@@ -183,6 +184,7 @@ impl Checkpoints {
         }
         let awaited = match demands {
             Demands { is_quiescing: true, .. } => Awaited::AtStandstill,
+            Demands { is_output_pressing: true, .. } => Awaited::Pressingly,
             Demands { exchange_waits: true, .. } => Awaited::InExchange,
             _ if demands.output_waits || !state.is_whole => Awaited::InPassing,
             _ => Awaited::No,
@@ -293,7 +295,9 @@ impl State {
             Step::SendCheckpoint => {
                 let have_moved = node.crossing(self.epochs.committed().next()) == Crossing::Move;
                 self.staged_time = node.now();
-                self.pace.handle_busiest_writer(node.policy.placer.decide(have_moved).written_pages);
+                let tally = node.policy.placer.decide(have_moved);
+                node.policy.on_tally(&tally);
+                self.pace.handle_busiest_writer(tally.written_pages);
                 self.send_checkpoints(node, have_moved, out);
             }
             Step::SendBulkMarkers => self.markers.send(node, &mut self.epochs, Lane::Bulk, None),

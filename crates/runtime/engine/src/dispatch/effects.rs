@@ -13,6 +13,7 @@ use spanvm_board::sbi::{Fence, HartSet};
 use spanvm_board::{Dma, Miss};
 use spanvm_memory::Frame;
 use spanvm_planted::planted;
+use spanvm_policy::Heuristic;
 use spanvm_profile::Count;
 use spanvm_units::{Access, NodeId, PageNumber, VcpuId};
 use spanvm_vcpu::{Action, Payload, VcpuMessage};
@@ -82,7 +83,7 @@ impl Dispatcher {
                 Effect::Commit(epoch) => {
                     self.devices
                         .iter()
-                        .for_each(|devices| devices.commit(&self.node, &mut DeviceWiring(self)));
+                        .for_each(|devices| devices.commit(&self.node, epoch, &mut DeviceWiring(self)));
                     self.checkpoints.handle_undo_freed(&self.node, self.memory.commit(&self.node, epoch));
                 }
             }
@@ -318,5 +319,13 @@ impl Dma for DeviceWiring<'_> {
 
     fn store_u16(&mut self, page: PageNumber, offset: usize, value: u16) -> Result<(), Miss> {
         self.touch_fenced(page, Access::Write, |frame| frame.store::<2>(offset, value.into()))
+    }
+
+    fn expect(&mut self, page: PageNumber, access: Access) {
+        if self.0.node.policy.uses(Heuristic::DmaPrefetch) {
+            self.0
+                .node
+                .count(Count::Prefetches, self.0.memory(|memory| memory.prefetch((page, access))).into());
+        }
     }
 }

@@ -98,7 +98,8 @@ impl Dispatcher {
         guest.memory(|memory| segments.iter().for_each(|segment| memory.load(segment)));
         // Only one node has vCPU 0.
         let _ = guest.vcpus.install(VcpuId(0), |vcpu| vcpu.start(spec.entry, spec.device_tree));
-        guest.devices = (spec.view.devices == guest.node.id).then(|| Devices::new(Board::new(&spec.board)));
+        guest.devices =
+            (spec.view.devices == guest.node.id).then(|| Devices::new(&guest.node, Board::new(&spec.board)));
         guest.start();
         guest
     }
@@ -178,7 +179,9 @@ impl Dispatcher {
                 return Err(Refused::Misplaced("a part that is not missing"));
             }
             (Part::Vcpu(id), SavedState::Vcpu(vcpu)) => self.vcpus.install(id, |place| *place = *vcpu)?,
-            (Part::Devices, SavedState::Devices(board)) => self.devices = Some(Devices::new(*board)),
+            (Part::Devices, SavedState::Devices(board)) => {
+                self.devices = Some(Devices::new(&self.node, *board))
+            }
             _ => return Err(Refused::Misplaced("the checkpoint of another part")),
         }
         self.restoring.missing.remove(&part);
@@ -253,6 +256,7 @@ impl Dispatcher {
             is_quiescing: self.is_quiescing(),
             output_waits: self.devices.as_ref().is_some_and(Devices::output_waits),
             exchange_waits: self.devices.as_ref().is_some_and(Devices::exchange_waits),
+            is_output_pressing: self.devices.as_ref().is_some_and(Devices::pressing_output_waits),
             halt_waits: self.devices.as_ref().is_some_and(Devices::halt_waits),
             is_nearly_full: self.memory.is_nearly_full(&self.node),
         };
@@ -301,6 +305,9 @@ impl Dispatcher {
             self.node.cpus.revoke_writes();
         }
         self.memory.begin_epoch(&self.node, write_limit_pages);
+        if !is_moving {
+            self.vcpus.wake_resting(&self.node);
+        }
         self.stage_own(Event::LaneDone(Lane::Urgent, Some(report)));
     }
 
@@ -322,10 +329,13 @@ impl Dispatcher {
         let (node, now) = (&self.node, self.node.now());
         self.vcpus.iter_mut().for_each(|state| node.policy.on_cut(state.vcpu.id(), &mut state.history, now));
         let (pages, has_vcpus) = (self.memory.cache_pages(node, written_lines), node.is_gathered_here());
+        let is_output_pressing =
+            self.devices.as_mut().is_some_and(|devices| devices.is_output_pressing(node));
         let report = self.node.policy.placer.on_cut(now, pages, has_vcpus, self.devices.is_some());
         let tally = Tally {
             relies_on_lines: self.node.policy.grains.renting.is_on(),
             is_repairing: self.node.is_protected() && !self.checkpoints.is_whole(),
+            is_output_pressing,
             is_link_slow: self.node.policy.working_set.has_list(),
             ..report.tally
         };

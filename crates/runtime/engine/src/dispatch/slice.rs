@@ -101,11 +101,15 @@ impl Slice<'_> {
             delegated_to: None,
             missed_line: None,
             awaits_scout: false,
+            written_pages: 0,
         };
         let stop = node.cpus.run(run, &mut memory);
-        let SliceMemory { missed_line, awaits_scout, .. } = memory;
+        let SliceMemory { missed_line, awaits_scout, written_pages, .. } = memory;
         if let Some(page) = memory.delegated_to {
             self.state.park(Wait::Delegation { page, is_recalled: false });
+        }
+        if written_pages > 0 && cpu.is_user && self.state.cpu().is_user {
+            node.policy.on_program_writes(&mut self.state.history, node.epoch, written_pages, node.now());
         }
         guest.memory(|memory| {
             lines.inspect(|_| memory.return_lines(id));
@@ -206,6 +210,7 @@ struct SliceMemory<'a> {
     delegated_to: Option<PageNumber>,
     missed_line: Option<(LineNumber, Words)>,
     awaits_scout: bool,
+    written_pages: u32,
 }
 
 impl GuestMemory for SliceMemory<'_> {
@@ -217,7 +222,9 @@ impl GuestMemory for SliceMemory<'_> {
         if node.policy.on_tlb_fill(self.history, page, access, node.is_gathered()) {
             prefetch::follow_stride(guest, self.history);
         }
-        self.map_now(page, access, tlb)
+        let lookup = self.map_now(page, access, tlb);
+        self.written_pages += u32::from(access == Access::Write && matches!(lookup, Lookup::Writable(_)));
+        lookup
     }
 
     fn seal(&mut self, page: PageNumber, tlb: TlbId) -> Option<Frame> {

@@ -99,6 +99,15 @@ impl Vcpus {
         }
     }
 
+    /// Gives a task to each vCPU that has rested until the cut which has just been made.
+    pub fn wake_resting(&mut self, node: &LocalNode) {
+        for (number, slot) in self.slots.iter_mut().enumerate() {
+            if slot.get_mut().history.has_rested() {
+                slot.schedule_if_runnable(&mut SlotDriver::new(node, number, None));
+            }
+        }
+    }
+
     /// Takes a vCPU out for its task, unless there is nothing for that to do.
     pub fn take(&self, slot: usize) -> Option<Box<VcpuState>> {
         self.slots[slot].take()

@@ -230,11 +230,22 @@ impl VcpuState {
 
     /// Whether it can run. If it is idle, its timer will wake it.
     pub(super) fn poll_runnable(&mut self, node: &LocalNode, slot: usize) -> bool {
+        if let Some(until) = self.rests_until(node).filter(|&until| until > node.now()) {
+            node.set_alarm(Task::Vcpu(slot), &mut self.alarm, Some(until));
+            return false;
+        }
         let is_runnable = self.parked.is_none() && self.vcpu.poll_runnable(|| node.now());
         if let Some(alarm) = self.vcpu.alarm() {
             node.set_alarm(Task::Vcpu(slot), &mut self.alarm, Some(alarm));
         }
         is_runnable
+    }
+
+    /// One that has pinned a page must use it first.
+    fn rests_until(&self, node: &LocalNode) -> Option<GuestTime> {
+        self.history
+            .rests_until(node.epoch, self.cpu())
+            .filter(|_| self.parked.is_none() && self.pins.is_empty())
     }
 
     pub fn rank(&self) -> Rank {
