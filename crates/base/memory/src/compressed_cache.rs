@@ -12,6 +12,7 @@ use crate::{Compressed, Compressor, Frame, Pool};
 /// The slots of one rack are so much larger than those of the one before.
 const STEP_BYTES: usize = 256;
 const LINE_BYTES: usize = 64;
+const FEW_PAGES: usize = 64;
 /// So many pages are looked at for an idle one.
 const LOOKS: usize = 4;
 
@@ -98,6 +99,11 @@ impl CompressedCache {
             self.write(new, Compressor::default().join(self.pieces(old)), Frame::write);
         }
         self.fit(gone.rack(), pool);
+        // The whole cache drains when its node turns to lines.
+        if self.pages.capacity() > 4 * self.pages.len().max(FEW_PAGES) {
+            self.pages.shrink_to_fit();
+            self.racks.iter_mut().for_each(|rack| rack.pages.shrink_to_fit());
+        }
     }
 
     /// Of the next few pages in turn, the one that has cost the most since it was put here, and that cost: the time,

@@ -89,6 +89,10 @@ impl Cache {
         }
         self.evictions = self.evictions.wrapping_add(1);
         let places = (self.ring.len() * HISTORIES_PER_COPY).next_power_of_two().min(MOST_HISTORIES);
+        if self.histories.len() > 4 * places {
+            // The cache had the whole pool before its node's home pages were touched.
+            self.histories = Vec::new();
+        }
         self.histories.resize(self.histories.len().max(places), None);
         *self.history_of(page)? = Some(History { page, absence, evicted_at: self.evictions });
         Some(page)

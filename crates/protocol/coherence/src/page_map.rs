@@ -69,6 +69,9 @@ impl<V> PageMap<V> {
         let (first, place) = locate(*page);
         let in_chunk = self.chunks.get_mut(&first).and_then(|chunk| chunk[place].take());
         self.in_chunks -= usize::from(in_chunk.is_some());
+        if self.scattered.capacity() > 4 * self.scattered.len().max(FEW_PAGES) {
+            self.scattered.shrink_to_fit();
+        }
         in_chunk.or_else(|| self.scattered.remove(page))
     }
 

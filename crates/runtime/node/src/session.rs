@@ -215,6 +215,7 @@ impl WaitingInput {
             self.bytes.drain(..taken as usize);
             self.offset += taken;
         }
+        self.bytes.shrink_to(PIECE_BYTES);
     }
 }
 

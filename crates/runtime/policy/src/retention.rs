@@ -11,6 +11,8 @@ use std::ops::RangeInclusive;
 use spanvm_units::LineNumber;
 
 const MOST_MISSED: usize = 512;
+/// More than a cache holds, so the oldest has gone, or has been found again.
+const MOST_FOUND: usize = 8192;
 /// So many of the lines that have gone are remembered, by a hash.
 const GHOSTS: usize = 8192;
 
@@ -54,6 +56,9 @@ impl Retention {
         }
         for line in lines {
             if !self.has_gone_lately(line) {
+                if self.found.len() == MOST_FOUND {
+                    self.found.pop_front();
+                }
                 self.found.push_back((line, *live_passes.end()));
             }
         }

@@ -114,6 +114,8 @@ impl Pipe {
         }
         match self.runs.front_mut() {
             Some(run) => run.advance(len),
+            // An input of gigabytes comes once, and its room should not stay.
+            None if len == self.tail.len() => self.tail = BytesMut::new(),
             None => self.tail.advance(len),
         }
     }

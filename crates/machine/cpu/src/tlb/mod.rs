@@ -38,9 +38,9 @@ use window::Window;
 const REACHES: usize = 3;
 /// How far each window for data may grow: those for each [`Reach`], and then a runahead's. A patch shows 2 MiB.
 const MOST_PATCHES: [usize; 2 * REACHES] = [2048, 2048, 256, 64, 256, 64];
-/// A table that stays small needs fewer: four rows for each of its entries, but no fewer than these.
-const ENTRIES_PER_PATCH: usize = 128;
-const AMPLE_PATCHES: usize = 1024;
+/// A table that stays small needs fewer: four rows for each of its entries in a program's own window, and two in the others.
+const ENTRIES_PER_PATCH: [usize; 2 * REACHES] = [256, 128, 256, 256, 256, 256];
+const AMPLE_PATCHES: usize = 128;
 const FIRST_ENTRIES: usize = 128;
 const GROWTH: usize = 4;
 /// A table has so many times as many places as entries, so that few addresses want the same one.
@@ -92,7 +92,9 @@ impl Default for Tlb {
 }
 
 fn most_patches(most_entries: usize) -> [usize; 2 * REACHES] {
-    MOST_PATCHES.map(|patches| patches.min(AMPLE_PATCHES.max(most_entries / ENTRIES_PER_PATCH)))
+    std::array::from_fn(|window| {
+        MOST_PATCHES[window].min(AMPLE_PATCHES.max(most_entries / ENTRIES_PER_PATCH[window]))
+    })
 }
 
 impl Tlb {
@@ -140,6 +142,11 @@ impl Tlb {
             Some(Access::Read) => self.table.forget_writes(),
             Some(Access::Write) => {}
         }
+    }
+
+    /// Gives back the windows that have filled little of their memory since the last call. They fill again as they are used.
+    pub fn trim(&mut self) {
+        self.table.data.iter_mut().for_each(Window::end_era);
     }
 
     /// Makes every lock read as free, as it does to a runahead. This is only for a hart whose memory is its own copy.

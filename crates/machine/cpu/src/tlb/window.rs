@@ -82,7 +82,8 @@ impl Window {
         }
     }
 
-    fn end_era(&mut self) {
+    /// An era also ends with time, since a window that serves one program for long is never cleared.
+    pub fn end_era(&mut self) {
         self.clearings = 0;
         let used = self.patches.values_mut().map(std::mem::take).filter(|&is_used| is_used).count();
         if self.patches.len() > MOST_IDLE_PATCHES + 2 * used {

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use spanvm_coherence::{TlbId, TlbSet};
 use spanvm_cpu::{Bus, Delegation, Exit, Hart, Lookup, Privilege, Satp, Tlb};
@@ -152,8 +153,8 @@ impl Backend for Emulator {
         tlbs.below(self.tlbs.len()).filter(|&tlb| !self.tlbs.forget(tlb, page, keep, kick)).count()
     }
 
-    fn revoke_writes(&mut self) {
-        self.tlbs.forget_writes();
+    fn revoke_writes(&mut self, now: Duration) {
+        self.tlbs.forget_writes(now);
     }
 
     fn next_fence(&self) -> Serial {

@@ -11,6 +11,7 @@ mod time_slice;
 mod tlbs;
 
 use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 use spanvm_coherence::{TlbId, TlbSet};
 use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Privilege, Want};
@@ -45,7 +46,7 @@ pub(crate) trait Backend {
     fn revoke(&self, page: PageNumber, keep: Option<Access>, tlbs: TlbSet, is_awaited: bool) -> usize;
 
     /// Takes the right to write out of every mapping, while no vCPU runs.
-    fn revoke_writes(&mut self);
+    fn revoke_writes(&mut self, now: Duration);
 
     /// Names a remote fence, so that what its targets share is fenced only once.
     fn next_fence(&self) -> Serial;

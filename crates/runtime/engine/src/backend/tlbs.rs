@@ -5,8 +5,9 @@
 //!
 //! [`Fenced::prepare`] leaves in a TLB only what its next borrower could have cached itself.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
 
 use spanvm_coherence::TlbId;
 use spanvm_cpu::{Hart, Tlb, TlbSizes};
@@ -19,18 +20,24 @@ pub(crate) use spanvm_vcpu::{Fenced, Serial};
 
 use crate::context::Context;
 
+/// A window that was in use after all takes a few milliseconds to fill again.
+const TRIM_INTERVAL: Duration = Duration::from_secs(1);
+
 pub(crate) struct Tlbs {
     all: Box<[Entry]>,
     are_shared: bool,
-    /// Which is given to the next address space that has none.
-    hand: AtomicUsize,
+    /// How often one has been given to another address space.
+    handovers: AtomicU64,
     clock: FenceClock,
+    trimmed_at: Duration,
 }
 
 #[repr(align(128))]
 struct Entry {
     /// The `satp` that it was last lent for.
     space: AtomicU64,
+    /// The count of handovers when it was last lent.
+    lent_at: AtomicU64,
     /// Only its borrower locks this.
     ledger: Mutex<TlbLedger>,
     state: Mutex<State>,
@@ -49,11 +56,18 @@ impl Tlbs {
         let TlbSizes { count, entries } = TlbSizes::of(vcpus, cores, budget_pages * PAGE_BYTES);
         let entry = |number| Entry {
             space: u64::MAX.into(),
+            lent_at: 0.into(),
             ledger: Mutex::leaf(TlbLedger::new(number)),
             state: Mutex::leaf(State::Free(Box::new(Tlb::with_most_entries(entries)))),
         };
         let all = (0..count).map(entry).collect();
-        Self { all, are_shared: vcpus > cores, hand: 0.into(), clock: FenceClock::default() }
+        Self {
+            all,
+            are_shared: vcpus > cores,
+            handovers: 0.into(),
+            clock: FenceClock::default(),
+            trimmed_at: cx.host.now(),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -70,12 +84,22 @@ impl Tlbs {
         let first = if self.are_shared { usize::from(last.0) } else { slot };
         let suits = |&entry: &usize| !self.are_shared || self.all[entry].space.load(Relaxed) == satp.0;
         let suitable = (first..first + count).map(|entry| entry % count).filter(suits);
-        let any = std::iter::repeat_with(|| self.hand.fetch_add(1, Relaxed) % count);
+        let any = std::iter::repeat_with(|| self.hand_over_idlest());
         let take = |entry: usize| Some((entry, self.all[entry].take(slot)?));
         let (entry, mut tlb) = suitable.chain(any).find_map(take).expect("the search has no end");
         self.all[entry].space.store(satp.0, Relaxed);
+        self.all[entry].lent_at.store(self.handovers.load(Relaxed), Relaxed);
         fenced.prepare(hart, &mut tlb, &mut self.all[entry].ledger.lock(), &self.clock);
         (TlbId(entry as u16), tlb)
+    }
+
+    /// Chooses the one that was lent least recently. Were they taken in turn, a large program would pass through them
+    /// all, and leave each with its table and its windows grown.
+    fn hand_over_idlest(&self) -> usize {
+        let idlest = (0..self.all.len()).min_by_key(|&entry| self.all[entry].lent_at.load(Relaxed));
+        let idlest = idlest.expect("a node with a vCPU has a TLB");
+        self.all[idlest].lent_at.store(self.handovers.fetch_add(1, Relaxed) + 1, Relaxed);
+        idlest
     }
 
     /// Takes a TLB back, and calls `forgotten` for each page that it had to forget.
@@ -116,11 +140,18 @@ impl Tlbs {
         matches!(state, State::Free(_))
     }
 
-    /// Takes every right to write out of every TLB, while the node is stopped.
-    pub fn forget_writes(&mut self) {
+    /// Takes every right to write out of every TLB, while the node is stopped. Now and then it trims them too.
+    pub fn forget_writes(&mut self, now: Duration) {
+        let trims = now >= self.trimmed_at + TRIM_INTERVAL;
+        if trims {
+            self.trimmed_at = now;
+        }
         for entry in &mut self.all {
             let State::Free(tlb) = entry.state.get_mut() else { unreachable!("no vCPU runs") };
             tlb.forget_all(Some(Access::Read));
+            if trims {
+                tlb.trim();
+            }
         }
     }
 }

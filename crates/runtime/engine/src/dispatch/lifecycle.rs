@@ -302,7 +302,7 @@ impl Dispatcher {
             self.devices.iter_mut().for_each(|devices| devices.reschedule(&self.node));
         }
         if self.node.is_protected() {
-            self.node.cpus.revoke_writes();
+            self.node.cpus.revoke_writes(self.node.cx.host.now());
         }
         self.memory.begin_epoch(&self.node, write_limit_pages);
         if !is_moving {

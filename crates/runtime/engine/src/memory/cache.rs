@@ -34,7 +34,8 @@ pub(super) struct Cache {
 /// Coherence.
 impl Cache {
     pub fn new(least_copies: usize) -> Self {
-        let (actions, recent_writes, compressed, revoking, claims) = Default::default();
+        let (actions, recent_writes, revoking, claims) = Default::default();
+        let compressed = CompressedCopies::new(least_copies);
         Self { pages: PageCache::new(least_copies), actions, recent_writes, compressed, revoking, claims }
     }
 

@@ -13,13 +13,16 @@ use crate::node::LocalNode;
 
 /// What a node keeps beside its pool for each compressed copy, however small that has become.
 const TABLE_BYTES_PER_COPY: usize = 128;
+/// More than this fit only until the node's home pages are touched, and so get only half of the room for tables.
+const COPIES_PER_SURE_FRAME: usize = 16;
 
 /// A shard's compressed copies.
-#[derive(Default)]
 pub(super) struct CompressedCopies {
     cache: CompressedCache,
     /// The clock by which idleness is measured. It counts the copies that have come up for eviction.
     now: u32,
+    /// The frames that the shard's copies are sure of, whatever its home pages take.
+    least_copies: usize,
 }
 
 /// The pages that have a frame for one slice only.
@@ -27,6 +30,10 @@ pub(super) struct CompressedCopies {
 pub(crate) struct TemporaryFrames(Vec<PageNumber>);
 
 impl CompressedCopies {
+    pub fn new(least_copies: usize) -> Self {
+        Self { cache: CompressedCache::default(), now: 0, least_copies }
+    }
+
     pub fn frames(&self) -> usize {
         self.cache.frames()
     }
@@ -47,7 +54,9 @@ impl CompressedCopies {
         pool.free(frame);
         self.cache.put(page, compressed, self.now, pool);
         let table_bytes = self.cache.count() * shards * TABLE_BYTES_PER_COPY;
-        table_bytes <= compression_table_bytes(pool.budget_pages() * PAGE_BYTES)
+        let most_bytes = compression_table_bytes(pool.budget_pages() * PAGE_BYTES);
+        let could_stay = self.cache.count() <= COPIES_PER_SURE_FRAME * self.least_copies;
+        table_bytes <= if could_stay { most_bytes } else { most_bytes / 2 }
             && advice::is_worth_keeping(compressed.bytes().len())
     }
 

@@ -28,6 +28,9 @@ pub(super) enum Record<'a> {
     Recall(Words),
 }
 
+/// Room for one home's part of a pass. Each vCPU has a batch for each home, and a cut fills them far beyond this.
+const KEPT_BYTES: usize = 8 << 10;
+
 /// Records that have yet to be sent.
 #[derive(Default)]
 pub(super) struct Batch(Vec<u8>);
@@ -72,6 +75,9 @@ impl Batch {
 
     pub fn clear(&mut self) {
         self.0.clear();
+        if self.0.capacity() > 2 * KEPT_BYTES {
+            self.0.shrink_to(KEPT_BYTES);
+        }
     }
 }
 
