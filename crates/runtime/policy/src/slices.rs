@@ -12,7 +12,7 @@ const HELD_TIME_PER_WAIT: u64 = 8;
 const MOST_HELD_INSTRUCTIONS: u64 = 100_000_000;
 
 /// What policy may know of a processor's state.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 #[expect(missing_docs, reason = "the names are those of the architecture")]
 pub struct Cpu {
     pub pc: u64,

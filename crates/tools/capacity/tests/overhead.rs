@@ -28,3 +28,9 @@ fn the_budget_that_the_documents_recommend_fits_its_server() {
     assert!(174 * GIB + Overhead::of(174 * GIB, 48, 384).bytes() <= 192 * GIB);
     assert_eq!(budget_within(192 * GIB, 48) / GIB, 174);
 }
+
+#[test]
+fn lines_stop_growing_with_the_number_of_vcpus() {
+    let [few, many] = [256, 4096].map(|vcpus| Overhead::of(256 * MIB, 8, vcpus));
+    assert!(many.line_bytes <= few.line_bytes, "{many:?}");
+}

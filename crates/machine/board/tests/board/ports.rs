@@ -1,6 +1,7 @@
 //! The virtio console's ports, which carry a job.
 
-use spanvm_board::{STREAM_BUFFER_BYTES, StreamId};
+use spanvm_board::{Mark, STREAM_BUFFER_BYTES, StreamId};
+use spanvm_units::{GuestTime, PAGE_BYTES};
 
 use crate::rig::*;
 
@@ -92,4 +93,39 @@ fn output_pushes_back_for_as_long_as_it_takes_and_loses_nothing() {
         let output = rig.board.output(StreamId::Stderr, 20_000, &rig.board.mark());
         assert!(output.offset == 20_000 && output.bytes == &text[20_000..]);
     }
+}
+
+#[test]
+fn window_grows_while_output_is_taken_and_shrinks_when_it_is_not() {
+    const MOST_BYTES: usize = 3 * STREAM_BUFFER_BYTES;
+    let mut rig = Rig::new(1);
+    rig.board.allow_windows(MOST_BYTES);
+    let [mut transmit] = start(&mut rig, PORTS, [7]);
+    let (text, mut taken) = (noise(7, 9 * STREAM_BUFFER_BYTES + 10_000), Vec::new());
+    text.chunks(1_000_000).for_each(|chunk| _ = transmit.send(&mut rig, &[chunk], &[]));
+    for window in [STREAM_BUFFER_BYTES, 2 * STREAM_BUFFER_BYTES, MOST_BYTES, MOST_BYTES] {
+        rig.settle();
+        let (mark, before) = (rig.board.mark(), taken.len());
+        assert!(rig.board.is_stream_blocked_on_commit(&Mark::default()));
+        assert!(!rig.board.is_stream_blocked_on_commit(&mark));
+        let checkpoint = restored(&rig.board);
+        while let bytes @ [_, ..] = checkpoint.output(StreamId::Stdio, taken.len() as u64, &mark).bytes {
+            taken.extend_from_slice(bytes);
+        }
+        assert_eq!(taken.len() - before, window);
+        rig.board.acknowledge(StreamId::Stdio, taken.len() as u64);
+    }
+    assert!(taken == text[..taken.len()]);
+    rig.now.0 += GuestTime::TICKS_PER_SECOND;
+    rig.step();
+    assert_eq!(rig.board.output_room(StreamId::Stdio), STREAM_BUFFER_BYTES - 10_000);
+}
+
+#[test]
+fn pages_of_a_request_are_expected_ahead_of_their_use() {
+    let mut rig = Rig::new(1);
+    let [mut transmit] = start(&mut rig, PORTS, [9]);
+    transmit.send(&mut rig, &[&noise(8, 20 * PAGE_BYTES)], &[]);
+    rig.settle();
+    assert!((20..=21).contains(&rig.memory.expected.len()), "{:?}", rig.memory.expected);
 }

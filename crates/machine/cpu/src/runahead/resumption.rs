@@ -17,6 +17,7 @@ use crate::mmu::offset_of;
 
 /// A key that a caller has on its stack must be among them.
 pub(super) const STACK_BYTES: usize = 512;
+const BLOCK_STATES: usize = 32;
 
 /// An access whose line was absent.
 #[derive(Clone, Copy, Default)]
@@ -49,17 +50,14 @@ pub(super) struct Resumptions {
     /// front, and adds the next round's at the back.
     pub queue: VecDeque<Resumption>,
     /// They are too large to move about. A round saves into the one that it has just restored, which is in the cache.
-    states: Vec<State>,
+    states: Vec<Vec<State>>,
     free: Vec<usize>,
 }
 
 impl Resumptions {
     pub fn save(&mut self, hart: &Hart, miss: Miss, reach: Reach, buffer: &StoreBuffer) -> Resumption {
-        let number = self.free.pop().unwrap_or_else(|| {
-            self.states.push(State { x: [0; _], stack: [0; _], stack_bytes: 0 });
-            self.states.len() - 1
-        });
-        let state = &mut self.states[number];
+        let number = self.free.pop().unwrap_or_else(|| self.add_state());
+        let state = &mut self.states[number / BLOCK_STATES][number % BLOCK_STATES];
         (state.x, state.stack_bytes) = (hart.x, 0);
         for (address, part) in stack_parts(hart.get(Register::SP), STACK_BYTES) {
             let Some(copy) = buffer.page(address) else { break };
@@ -69,14 +67,26 @@ impl Resumptions {
         Resumption { pc: hart.pc, miss, reach, state: number }
     }
 
+    fn add_state(&mut self) -> usize {
+        if self.states.last().is_none_or(|block| block.len() == BLOCK_STATES) {
+            self.states.push(Vec::with_capacity(BLOCK_STATES));
+        }
+        let last = self.states.len() - 1;
+        self.states[last].push(State { x: [0; _], stack: [0; _], stack_bytes: 0 });
+        last * BLOCK_STATES + self.states[last].len() - 1
+    }
+
+    /// Its blocks go back to the allocator, or else every vCPU would come to keep what its longest pass had.
     pub fn clear(&mut self) {
-        self.free.extend(self.queue.drain(..).map(|resumption| resumption.state));
+        self.queue.clear();
+        self.free.clear();
+        self.states.clear();
     }
 
     /// Restores the first in the queue. The rest of memory stays as it is, which is only a guess.
     pub fn restore_next(&mut self, hart: &mut Hart, buffer: &StoreBuffer) -> Option<Resumption> {
         let resumption = self.queue.pop_front()?;
-        let state = &self.states[resumption.state];
+        let state = &self.states[resumption.state / BLOCK_STATES][resumption.state % BLOCK_STATES];
         (hart.x, hart.pc, hart.reservation, hart.csrs.sie) = (state.x, resumption.pc, Reservation::NONE, 0);
         for (address, part) in stack_parts(hart.get(Register::SP), state.stack_bytes) {
             let copy = buffer.page(address).expect("a page's copy lasts for all the rounds");

@@ -17,6 +17,8 @@ pub struct Memory {
     fetched: Option<Miss>,
     /// A page whose home does not answer.
     pub unreachable: Option<PageNumber>,
+    /// The pages that the board has said it will use.
+    pub expected: Vec<PageNumber>,
     /// How many accesses the board has tried.
     pub accesses: u64,
 }
@@ -31,6 +33,7 @@ impl Memory {
             random: ChaCha8Rng::seed_from_u64(0),
             fetched: None,
             unreachable: None,
+            expected: Vec::new(),
             accesses: 0,
         }
     }
@@ -94,6 +97,10 @@ impl Memory {
 }
 
 impl Dma for Memory {
+    fn expect(&mut self, page: PageNumber, _: Access) {
+        self.expected.push(page);
+    }
+
     fn read(&mut self, page: PageNumber, offset: usize, into: &mut [u8]) -> Result<(), Miss> {
         self.access(Miss { page, access: Access::Read }, offset, into.len())
             .map(|at| into.copy_from_slice(at))
