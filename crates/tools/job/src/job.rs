@@ -315,16 +315,14 @@ impl Job {
         let mut used = 0;
         while let Some(record) = Record::decode(&unsettled[used..])? {
             used += record.encoded_bytes();
-            let is_last =
-                !matches!(Record::decode(&unsettled[used..]), Ok(Some(next)) if next.kind == Kind::Data);
-            self.handle_record(&record, is_last)?;
+            self.handle_record(&record, unsettled.len() - used)?;
         }
         unsettled.drain(..used);
         Ok(())
     }
 
-    /// A record `is_last` unless more data has arrived already.
-    fn handle_record(&self, record: &Record, is_last: bool) -> Result<(), JobError> {
+    /// So many bytes have arrived after the record already.
+    fn handle_record(&self, record: &Record, following_bytes: usize) -> Result<(), JobError> {
         let Progress { mut announced, mut ends, .. } = self.progress();
         match (announced, record.kind, &self.results) {
             (_, Kind::Failure, _) => return Err(JobError::Runner(printable(record.data))),
@@ -336,7 +334,7 @@ impl Job {
                 Kind::Folder | Kind::File | Kind::Link | Kind::Data | Kind::Close,
                 Some(results),
             ) => {
-                self.sync_if_due(results, record, is_last)?;
+                self.sync_if_due(results, record, following_bytes)?;
                 results.apply(record)?;
             }
             (Phase::Running, Kind::Unsent, None) => {}
@@ -363,11 +361,12 @@ impl Job {
     }
 
     /// A closed file takes no more data, so a replay must begin at its making or at its closing, not in between.
-    fn sync_if_due(&self, results: &Results, next: &Record, is_last: bool) -> Result<(), JobError> {
+    fn sync_if_due(&self, results: &Results, next: &Record, following_bytes: usize) -> Result<(), JobError> {
         let (offset, is_due) = {
             let mut state = self.state.lock();
             let offset = state.progress.settled[Stream::Job.index()];
-            let is_due = is_last && offset - state.synced >= UNSYNCED_BYTES
+            // What has come at once shares one sync.
+            let is_due = offset - state.synced >= UNSYNCED_BYTES && (following_bytes as u64) < UNSYNCED_BYTES
                 || next.kind == Kind::Close && state.replays_within_file;
             state.replays_within_file = next.kind == Kind::Data && (is_due || state.replays_within_file);
             (offset, is_due)
