@@ -215,6 +215,8 @@ pub struct Receiver {
     received: u64,
     /// The start of a frame that goes on in the next segment, its length first.
     partial: Vec<u8>,
+    /// What had been received when it was last trimmed.
+    trimmed_at: u64,
 }
 
 impl Receiver {
@@ -223,9 +225,12 @@ impl Receiver {
         self.received
     }
 
-    /// Gives back the memory that a long frame took, if it is over.
+    /// Gives back the memory that a long frame took, if it is over. A lane that has fallen silent keeps no room at all,
+    /// since that of a peer which has died is never freed.
     pub fn trim(&mut self) {
-        if self.partial.len() < KEPT_CAPACITY_BYTES / 2 {
+        if std::mem::replace(&mut self.trimmed_at, self.received) == self.received {
+            self.partial.shrink_to_fit();
+        } else if self.partial.len() < KEPT_CAPACITY_BYTES / 2 {
             self.partial.shrink_to(KEPT_CAPACITY_BYTES);
         }
     }
@@ -240,7 +245,7 @@ impl Receiver {
             if !segment.after_gap {
                 return Err(StreamError::Gap);
             }
-            *self = Self { received: segment.offset, partial: Vec::new() };
+            *self = Self { received: segment.offset, ..Self::default() };
         }
         let known = (self.received - segment.offset) as usize;
         let mut data = segment.data.get(known..).unwrap_or_default();
@@ -286,5 +291,21 @@ fn deliver_entry(entry: &[u8], deliver: &mut impl FnMut(&[u8])) {
     let (length, frame) = entry.split_at(LENGTH_BYTES);
     if length != PROBE.to_le_bytes() && length != PADDED_PROBE.to_le_bytes() {
         deliver(frame);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silent_lane_keeps_no_room_for_frames() {
+        let frame = [&1000u32.to_le_bytes()[..], &[7; 1000]].concat();
+        let (mut receiver, mut rest) = (Receiver::default(), &frame[..]);
+        while !rest.is_empty() {
+            rest = &rest[receiver.gather(rest, &mut |_| {}).unwrap()..];
+        }
+        (0..2).for_each(|_| receiver.trim());
+        assert_eq!(receiver.partial.capacity(), 0);
     }
 }
