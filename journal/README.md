@@ -63,6 +63,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [spread-lines](spread-lines.md) | Lines with the vCPUs on all nodes. |
 | [deep-runahead](deep-runahead.md) | Hits on single lines, and finding a thousand misses at once. |
 | [remote-runahead](remote-runahead.md) | Finding a gathered thread's lines on the other nodes' cores. |
+| [split-lines](split-lines.md) | A writer for each word of a line that is shared falsely. |
 | [hot-page](hot-page.md) | A page that 128 vCPUs fight for. |
 | [delegation](delegation.md) | Sending the vCPU to the page. |
 | [split-pages](split-pages.md) | Sharing by the cache line: built, measured, and not kept. |
@@ -77,6 +78,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [slow-links](slow-links.md) | Why Linux all but stopped on a 3 ms link. |
 | [gathering](gathering.md) | Moving every vCPU to one node. |
 | [gather-or-spread](gather-or-spread.md) | Deciding when to do so, by trial. |
+| [phases-and-groups](phases-and-groups.md) | Following a job's phases, and gathering each program's vCPUs apart. |
 | [hub](hub.md) | A node whose memory is all cache. |
 | [packing](packing.md) | Fitting twice as much in the hub, by leaving out zeros. |
 | [credit](credit.md) | Writing a copy again without asking its home. |

@@ -20,7 +20,8 @@ It is also much simpler. A line is changed only while its vCPU is not running, s
 slice waits for its end. A cut looks at 48 KiB of tags for each vCPU, where it looked at up to 60 MB. All of the memory is now in the forecast, and eight written lines count as a page in the pacing of epochs.
 
 **What it costs.** A line that one vCPU has fetched is no hit for the next, which made about a tenth more fetches for idba. Conflicts between vCPUs of one node now take a recall, for about 2% of idba's lines. So a line goes home as
-soon as the vCPU is past the pass that found it, unless a later pass has come to it too.
+soon as the vCPU is past the pass that found it, unless a later pass has come to it too. That made a working set of lines go home and come back for ever, so a vCPU also remembers the last few thousand that
+have gone, and keeps any that it wants again.
 
 ## The home's side
 

@@ -4,7 +4,8 @@
 twice on that node, and has a slow path for each miss. Since it only fetches, it needs no coherence and could run anywhere. This entry is about moving it to the other nodes.
 
 **The result.** Where the others have nine cores for each of the gathered node's, as in the benchmark, idba builds its table about twice as fast. Where they have only
-seven for three, the gain is a tenth to a quarter. The benchmark's own shape, of thirty cores, has not been measured.
+seven for three, the gain is a tenth to a quarter. In the benchmark's own shape, of thirty cores, single runs gave about 900 MIPS in place of 550 for idba's table,
+and 450 in place of 540 for its walk through the graph. The whole job took 367 s, and 426 s without scouts on a busier machine.
 
 ## The options
 
@@ -81,10 +82,15 @@ A scout takes up to about 7 MiB. The largest of the other nodes, which had two o
 - **That deeper passes would spare the scout waits.** At a million instructions, its runahead did a fifth more work and the guest was no faster.
 - **That the simulator's new program suited every network.** With 4 ms of latency it outlasted the simulator's patience, even with no lines. It is now shorter there.
 
+## A livelock that the new program found
+
+Two seeds never finished. In both, ten gathered vCPUs shared one slow core, and each epoch was shorter than a round of them. A vCPU waited for a page, was granted it, lost the right to write it at the next cut before it had had the core, and
+missed it again. It needed no scouts: lines only made every write wait. A pin had kept a page from other nodes, but not from a cut.
+
+We first let such a vCPU take the right back in passing, which mended one seed of the two, since that path also refuses a page that was lately contested. Now a pinned page keeps its right across a cut, and its home keeps undo for the new epoch at once.
+
 ## What is left
 
-- **A stall in the simulator, whose cause is not known.** `spanvm-sim --work scattering --cores unequal --lines eager` does not finish seed 49 with `--faults all`, nor seed 492 with `--faults network`. In both, ten gathered
-  vCPUs run about ten instructions or fewer in each epoch. The second fails with no runahead at all. The first passes without scouts, but makes only 21 trips.
 - **Page faults end a trip.** The counter maps its input as it goes, so its trips last 2.5 million instructions.
 - **The later phases,** such as the walks through the graph, were not compared. idba's walk did get scouts, which ran it with a wait for nearly every line.
 - **Scouts are placed in turn,** and not where cores are free. All of a node's threads share one lock for their reports, and find their own by a linear search, which will not do for 384.

@@ -10,10 +10,11 @@
 
 | | The rule | Why |
 |---|---|---|
-| Start | Over some thousands of waits for pages that the node has lost, vCPUs ran under 40,000 instructions between two, and most were for different pages. | On idba, with compression, we saw one wait in about 600,000 instructions where the data fitted, and one in 3,000 to 30,000 where it did not. A few hot pages are better delegated to. |
+| Start | Over some thousands of waits for pages that the node has lost, vCPUs ran under 100,000 instructions between two, or under 40,000 if compressed copies spared as many waits, and most were for different pages. | On idba, with compression, we saw one wait in about 600,000 instructions where the data fitted, and one in 3,000 to 30,000 where it did not. A few hot pages are better delegated to. |
 | Stop | Few lines are fetched. | |
 | Stop | A sample of the pages shows that the lines come from no more pages than the cache can hold. | A table that is used evenly never pays for any one page, even if all of it would fit. |
 | Stop | Runahead finds under three lines for each wait, and the pages might fit compressed. | idba's walk through its graph is one chain. It ran at 390 MIPS on lines and at 590 on compressed pages. |
+| Stop | The vCPUs are gathered, and fetch under 24 lines for each page that they buy. | Pages that are used so densely would all be bought anyway, and the rent is wasted. |
 | Drop written copies | The sample shows the table to be many times the cache. | Each went home whole in every epoch for the sake of one line. In the k-mer counter, write-backs of pages fell to about 9,000 a second. |
 
 If the cache thrashes again soon after a stop, the next stop needs four times the evidence.
