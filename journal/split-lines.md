@@ -32,7 +32,7 @@ Two rules keep it safe, and [the exhaustive search](exhaustive-checks.md) finds 
 
 A node cannot see what its rivals do with a page, so it tries. A page that a program has fought for in one era of 20 ms is split in the next, and stays so while it is missed at most half as often.
 
-These are single runs of six spread vCPUs on three nodes, on a busy machine, in the phase that aligns the reads of the first batch. One machine runs that at about 11,000 MIPS.
+These are single runs of six spread vCPUs on three nodes, on a busy machine, in the phase that aligns the reads of the first batch. One machine ran the whole job at about 14,000 MIPS.
 
 | Policy | MIPS | |
 |---|---|---|
@@ -45,7 +45,7 @@ These are single runs of six spread vCPUs on three nodes, on a busy machine, in 
 **What we got wrong.** We first let each node back off by itself after a failure. But one node that asks for the page whole recalls every word from all the others, whose trials then fail too, so that they were never all split at
 once. Now trials begin only at times that the guest's clock gives, and the nodes begin together with no message.
 
-Runahead does not request lines of a split page. It does not say which words it has used, and so took those of others: with it, such a guest recalled about twice as many lines as it missed.
+Runahead does not request lines of a split page. It does not say which words it has used, and so would take those of others.
 
 ## How it is checked
 
