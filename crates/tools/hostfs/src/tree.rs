@@ -8,9 +8,8 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::{fs, io};
 
-use cap_std::ambient_authority;
 use cap_std::fs::{Dir, File, Metadata, MetadataExt, OpenOptions, OpenOptionsExt};
-use spanvm_job::Place;
+use spanvm_job::{Place, open_resolved};
 
 use crate::error;
 
@@ -95,5 +94,5 @@ impl Tree {
 fn open_anchor(source: &Path) -> io::Result<(Dir, PathBuf)> {
     let in_parent = source.parent().zip(source.file_name()).filter(|_| !source.is_dir());
     let (folder, name) = in_parent.unwrap_or((source, ".".as_ref()));
-    Ok((Dir::open_ambient_dir(folder, ambient_authority())?, name.into()))
+    Ok((open_resolved(folder)?.into(), name.into()))
 }

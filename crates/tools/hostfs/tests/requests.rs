@@ -103,6 +103,27 @@ fn folder_that_becomes_a_link_leads_nowhere() {
 }
 
 #[test]
+fn link_in_the_place_of_a_share_or_of_its_folder_is_not_followed() {
+    for (share, swapped, target, path) in [
+        ("lab/ref", "lab/ref", "../vault", "0/ref"),
+        ("lab/ref", "lab", "vault", "0"),
+        ("lab", "lab", "vault", "0/ref"),
+    ] {
+        let root = tempdir().unwrap();
+        let at = |name: &str| root.path().join(name);
+        for folder in ["lab", "vault"] {
+            fs::create_dir(at(folder)).unwrap();
+            fs::write(at(folder).join("ref"), folder).unwrap();
+        }
+        let places = vec![Place::parse("--share", &at(share)).unwrap()];
+        fs::rename(at(swapped), at("moved")).unwrap();
+        symlink(target, at(swapped)).unwrap();
+        let guest = Guest(HostFiles::new(places, &[], &at("names"), Deaf).unwrap());
+        assert!(guest.walk(path).is_err(), "{swapped} of {share}");
+    }
+}
+
+#[test]
 fn next_server_knows_a_node_however_much_of_the_log_is_left() {
     let root = host();
     let node = Guest::new(&root).walk("0/reads").unwrap();

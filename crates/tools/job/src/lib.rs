@@ -15,6 +15,7 @@ mod error;
 mod inputs;
 mod job;
 mod links;
+mod paths;
 mod place;
 mod progress;
 pub mod record;
@@ -30,6 +31,7 @@ mod stream;
 
 pub use error::JobError;
 pub use job::Job;
+pub use paths::{open_resolved, resolve};
 pub use place::Place;
 pub use progress::Phase;
 pub use request::{Request, encode_command};
