@@ -67,6 +67,7 @@ struct cpu {
     u64 timer_deadline;
     u64 steps;       // Calls of progress().
     u64 last_pulse;  // When a witness last reported progress.
+    u64 shares;      // Calls of finish_share().
     void **recovery; // Where a fault goes during attempt().
     u64 fault;
     u64 shootdowns_done[SHOOTDOWN_SLOTS];
@@ -129,6 +130,8 @@ _Noreturn void program_run(void);
 _Noreturn void ok(const char *format, ...) PRINTF(1);
 _Noreturn void wrong(const char *format, ...) PRINTF(1);
 void progress(void);
+void finish_share(void);
+bool must_work_on(void);
 
 // pages.c: physical memory, by NUMA node.
 void pages_add(u32 node, u64 start, u64 end);

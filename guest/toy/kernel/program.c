@@ -13,6 +13,9 @@ extern const struct program programs_start[], programs_end[];
 static const struct program *program;
 static u64 passes, least_ticks, progress_steps, reporters;
 static bool witness;
+static struct {
+    u64 shares;
+} OWN_PAGE finished;
 
 static const struct program *choose(void)
 {
@@ -71,6 +74,22 @@ void progress(void)
         print_numbered("progress", "cpu=%u step=%lu", self->id, self->steps);
         self->last_pulse = now();
     }
+}
+
+// A witness is judged by the longest silence of each vCPU, so none may wait at a barrier for as
+// long as the slowest takes. Every vCPU calls this after its share of a long task, and then does
+// more of the same while it must_work_on(). A barrier must follow.
+void finish_share(void)
+{
+    if (witness) {
+        self->shares++;
+        atomic_add(&finished.shares, 1);
+    }
+}
+
+bool must_work_on(void)
+{
+    return witness && ONCE(finished.shares) < self->shares * machine.cpus;
 }
 
 static _Noreturn void shut_down(u64 reason)

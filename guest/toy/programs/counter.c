@@ -16,6 +16,10 @@ static struct {
     u32 next_ticket, serving;
 } OWN_PAGE hot;
 
+struct tally {
+    u64 counted[ALL]; // By all vCPUs, in earlier passes.
+};
+
 static u64 rounds;
 static enum method chosen;
 static bool only_spin, switches_spaces;
@@ -91,10 +95,12 @@ static void switch_space(void)
     asm volatile("csrr %0, satp; xor %0, %0, %1; csrw satp, %0" : "=&r"(satp) : "r"(1ul << 44));
 }
 
-static void count_with(enum method method, u64 pass)
+// Returns how often this vCPU has counted.
+static u64 count_with(enum method method)
 {
-    u64 increments = rounds * machine.cpus, first = pass * increments, least = first, sum = 0;
-    for (u64 round = 0; round < rounds; round++) {
+    u64 *counted = &PRIVATE(struct tally)->counted[method];
+    u64 first = *counted, least = first, sum = 0, round = 0;
+    while (round < rounds || must_work_on()) {
         u64 old = add[method](&hot.counts[method]);
         require(old >= least, "method=%s cpu=%u got %lu where %lu is the least possible",
                 method_names[method], self->id, old, least);
@@ -103,25 +109,28 @@ static void count_with(enum method method, u64 pass)
         if (switches_spaces && round % 64 == 0)
             switch_space();
         progress();
+        if (++round == rounds)
+            finish_share();
     }
+    u64 increments = group_sum(EVERYONE, round);
+    *counted += increments;
     sum = group_sum(EVERYONE, sum);
-    if (self->id != 0)
-        return;
-    u64 total = ONCE(hot.counts[method]) - first;
-    require(total == increments && 2 * sum == increments * (increments - 1),
-            "method=%s counted %lu of %lu, with old values that add up to %lu",
-            method_names[method], total, increments, sum);
+    if (self->id == 0) {
+        u64 total = ONCE(hot.counts[method]) - first;
+        require(total == increments && 2 * sum == increments * (increments - 1),
+                "method=%s counted %lu of %lu, with old values that add up to %lu",
+                method_names[method], total, increments, sum);
+    }
+    return round;
 }
 
 static u64 run(u64 pass)
 {
+    (void)pass;
     u64 increments = 0;
-    for (enum method method = 0; method < ALL; method++) {
-        if (chosen == ALL || chosen == method) {
-            count_with(method, pass);
-            increments += rounds;
-        }
-    }
+    for (enum method method = 0; method < ALL; method++)
+        if (chosen == ALL || chosen == method)
+            increments += count_with(method);
     return increments;
 }
 

@@ -9,7 +9,7 @@
 // What a round does to a region: every word, one word of each page, or some whole pages.
 enum change { FILL, SCATTER, CLEAR, CHANGES };
 
-enum { WORDS_PER_PAGE = PAGE_BYTES / 8, OWN_NODE = MAX_NODES };
+enum { WORDS_PER_PAGE = PAGE_BYTES / 8, OWN_NODE = MAX_NODES, NAP_US = 2000 };
 
 struct region {
     u64 *words;
@@ -140,6 +140,17 @@ static void check_edge(u64 round, u32 owner)
             self->id, found, owner, round);
 }
 
+// It naps, so as to take no core from those that it waits for.
+static void check_until_all_are_done(u64 round, const u64 *region)
+{
+    finish_share();
+    for (u64 page = 0; must_work_on(); page++, progress()) {
+        check_page(round, region + page % region_pages * WORDS_PER_PAGE);
+        timer_nap(microseconds(NAP_US));
+    }
+    barrier();
+}
+
 static u64 run(u64 pass)
 {
     for (u64 round = pass * rounds; round < (pass + 1) * rounds; round++) {
@@ -148,13 +159,13 @@ static u64 run(u64 pass)
         for (u64 page = 0; page < region_pages; page++, progress())
             change_page(round, changed + page * WORDS_PER_PAGE);
         store_across_edge(round);
-        barrier();
+        check_until_all_are_done(round, changed);
 
         for (u64 page = 0; page < region_pages; page++, progress())
             for (u32 i = 0; i < COUNT(checked); i++)
                 check_page(round, checked[i] + page * WORDS_PER_PAGE);
         check_edge(round, cpu_after(self->id, mix(round, 3)));
-        barrier();
+        check_until_all_are_done(round, checked[0]);
     }
     return rounds * region_pages * PAGE_BYTES;
 }

@@ -4,7 +4,7 @@
 #include "kernel/kernel.h"
 
 struct state {
-    u64 fired;
+    u64 fired, rounds_done;
 };
 
 static u64 rounds, longest_ticks;
@@ -27,8 +27,10 @@ static void setup(void)
 
 static u64 run(u64 pass)
 {
+    (void)pass;
     volatile u64 *fired = &PRIVATE(struct state)->fired;
-    for (u64 round = pass * rounds; round < (pass + 1) * rounds; round++) {
+    u64 *rounds_done = &PRIVATE(struct state)->rounds_done, first = *rounds_done;
+    for (u64 round = first; round < first + rounds || must_work_on(); round = ++*rounds_done) {
         interrupts_off();
         timer_set(round % 2 ? 0 : NEVER - 1); // Overdue or distant: the next line must replace it.
         timer_set(now() + random() % longest_ticks);
@@ -40,8 +42,10 @@ static u64 run(u64 pass)
         require(*fired == round + 1, "cpu=%u: %lu timers for %lu deadlines", self->id, *fired,
                 round + 1);
         progress();
+        if (round + 1 == first + rounds)
+            finish_share();
     }
-    return rounds;
+    return *rounds_done - first;
 }
 
 static void report(u64 total)

@@ -20,7 +20,6 @@ struct worker {
     u32 *code;      // MAX_CODE_WORDS for each run of a round.
     const u32 *threads[RUNS];
     u64 lead_ticks; // How far ahead a start must be set for the whole team to hear of it in time.
-    u64 shares_finished;
     struct operands operands[RUNS];
 };
 
@@ -237,34 +236,28 @@ static void play(const struct round *round)
     progress();
 }
 
-// With `hot=1` a team that has had its share plays on until all have, so that no vCPU idles for as long
-// as the slowest team takes. Its leader says when that is.
-static bool plays_on(struct group team, u32 teams, bool has_just_finished)
+// A team that has had its share may have to play on until all have. Its leader says for how long.
+static bool plays_on(struct group team, bool has_just_finished)
 {
-    static volatile u64 shares_finished;
-    if (!hot_code)
-        return false;
-    u64 *own_shares = &PRIVATE(struct worker)->shares_finished;
-    bool leader = self->id == team.first;
-    if (leader && has_just_finished) {
-        ++*own_shares;
-        atomic_add(&shares_finished, 1);
-    }
-    return group_sum(team, leader && shares_finished < *own_shares * teams);
+    if (has_just_finished)
+        finish_share();
+    return group_sum(team, self->id == team.first && must_work_on());
 }
 
 // Teams take turns down the list of all tests in all layouts. vCPUs left over sit the pass out.
 static u64 play_all(enum placement placement, u64 pass)
 {
     u32 teams = machine.cpus / team_size;
-    if (self->id >= teams * team_size)
+    if (self->id >= teams * team_size) {
+        finish_share();
         return 0;
+    }
     u32 number = placement == NEAR ? self->id / team_size : self->id % teams;
     struct group team = placement == NEAR ? (struct group){number * team_size, 1, team_size}
                                           : (struct group){number, teams, team_size};
     u32 layouts = chosen_layout == LAYOUTS ? LAYOUTS : 1;
     u64 runs = 0, turns = MAX(rounds * test_count * layouts, teams);
-    for (u64 turn = number; turn < turns || plays_on(team, teams, turn < turns + teams); turn += teams) {
+    for (u64 turn = number; turn < turns || plays_on(team, turn < turns + teams); turn += teams) {
         enum layout layout = layouts == 1 ? chosen_layout : turn / test_count % LAYOUTS;
         struct conditions conditions = {turn % test_count, placement, layout};
         play(&(struct round){conditions, team, mix(mix(seed, pass), 2 * turn + placement)});

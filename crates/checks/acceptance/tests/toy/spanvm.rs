@@ -97,6 +97,18 @@ fn a_time_slice_on_a_hot_page_ends_with_its_address_space() {
     passes(4, 4 * CPUS_PER_NODE, "counter method=atomic switch=1 rounds=20000 seconds=2");
 }
 
+/// Otherwise they would wait in silence, and `Stall` would blame the machine. The total is then no number of whole passes.
+#[test]
+fn vcpus_of_a_witness_that_have_counted_their_share_count_on_until_all_have() {
+    const ROUNDS: u64 = 50_000;
+    let (sandbox, program) = (Sandbox::new(), format!("counter method=atomic rounds={ROUNDS} witness=1"));
+    let mut run = sandbox.start(&mut command(&sandbox, 3, 12, &program));
+    run.send(b"q");
+    let finished = run.finish(LIMIT);
+    let total = passed(&finished, "counter")["total"];
+    assert!(total > 12 * ROUNDS && !total.is_multiple_of(12 * ROUNDS), "{finished}");
+}
+
 /// Besides passing, the races must really happen: between nodes, each of these shapes must end in
 /// more than one way.
 fn litmus_passes(nodes: u64) {
