@@ -162,7 +162,7 @@ impl Ledger {
                 self.applicants.push(Applicant { member, admitted: false });
                 changes.push(Change::Applied(member));
             }
-            Command::Admit(node) if self.applicant(node).is_some() => {
+            Command::Admit(node) if self.can_admit(node) => {
                 self.applicants.iter_mut().filter(|a| a.member.id == node).for_each(|a| a.admitted = true);
                 self.unsettled = true;
                 self.review();
@@ -224,6 +224,13 @@ impl Ledger {
 
     pub fn applicant(&self, node: NodeId) -> Option<&Applicant> {
         self.applicants.iter().find(|applicant| applicant.member.id == node)
+    }
+
+    /// Applicants come in one at a time, and only when a planned view can follow at once. One that was admitted to wait
+    /// might be dead by the time of its view, and two silent members cannot be evicted.
+    pub fn can_admit(&self, node: NodeId) -> bool {
+        let is_free = self.is_memory_whole && self.planner.moving.is_none() && self.admitted().is_empty();
+        is_free && self.applicant(node).is_some()
     }
 
     pub fn knows(&self, node: NodeId) -> bool {
@@ -391,6 +398,7 @@ impl Ledger {
         view.resume = Some(Resume { epoch: self.epoch, vcpu_sources, devices_source, is_held });
         (self.view, self.whole, self.quiescing) = (Arc::new(view), false, false);
         (self.is_memory_whole, self.declining) = (false, None);
+        self.applicants.iter_mut().for_each(|applicant| applicant.admitted = false);
         self.last_snapshot.iter_mut().for_each(|snapshot| snapshot.review(&self.view));
         changes.push(Change::Entered(self.view.clone()));
     }

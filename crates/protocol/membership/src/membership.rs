@@ -211,7 +211,7 @@ impl Membership {
             }
             Body::Apply(member) => self.handle_application(from, member),
             Body::Ready => {
-                if self.ledger().and_then(|ledger| ledger.applicant(from)).is_some_and(|a| !a.admitted) {
+                if self.ledger().is_some_and(|ledger| ledger.can_admit(from)) {
                     self.propose(Command::Admit(from));
                 }
             }

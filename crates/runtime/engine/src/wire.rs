@@ -16,7 +16,8 @@ use spanvm_vcpu::{Part, VcpuMessage};
 
 use crate::scouts::{ScoutMessage, Trip};
 
-const PIECE_BYTES: usize = 32 << 10;
+/// A checkpoint can be larger than any frame, so it travels in pieces of this size.
+pub(crate) const PIECE_BYTES: usize = 32 << 10;
 /// What a thread keeps of the memory in which it has encoded a long message.
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
 
@@ -82,8 +83,8 @@ pub(crate) enum Message<'a> {
     Arrival(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),
     /// For the sender's backup to keep: the piece that starts at this offset.
     Checkpoint(Part, usize, #[serde(with = "serde_bytes")] &'a [u8]),
-    /// For the receiver to run, at the start of a view.
-    Restore(Part, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// For the receiver to run, at the start of a view: the next piece, and whether it is the last.
+    Restore(Part, #[serde(with = "serde_bytes")] &'a [u8], bool),
     Hint(Hint),
     /// A batch of a vCPU's requests, releases and write-backs of lines.
     LinesForHome(VcpuId, #[serde(with = "serde_bytes")] &'a [u8]),

@@ -235,3 +235,31 @@ fn a_joiner_that_one_member_cannot_hear_is_kept_waiting() {
     world.settle();
     assert_eq!(world.members().len(), 5);
 }
+
+#[test]
+fn joiners_that_died_while_they_waited_for_a_rebuild_never_become_members() {
+    let mut world = World::start(Setup { seeding: secs(6)..secs(7), ..Setup::new(4, 6) });
+    world.crash(world.members()[3]);
+    world.run_until(secs(5), |world| world.members().len() == 3);
+    for _ in 0..5 {
+        let joiner = world.add_node();
+        world.run(secs(1));
+        world.crash(joiner);
+    }
+    world.run(secs(10));
+    world.settle();
+    assert_eq!((world.members().len(), world.oracle.evicted.len()), (3, 1));
+}
+
+#[test]
+fn two_joiners_that_die_together_before_either_has_a_slab_are_survived() {
+    for (nodes, step) in (3..6).flat_map(|nodes| (0..40).map(move |step| (nodes, step))) {
+        let mut world = World::start(Setup { seeding: secs(1)..secs(2), ..Setup::new(nodes, step) });
+        let joiners = [world.add_node(), world.add_node()];
+        world.run(ms(step * 25));
+        joiners.into_iter().for_each(|joiner| world.crash(joiner));
+        world.run(secs(8));
+        world.settle();
+        assert_eq!(world.members().len(), nodes);
+    }
+}

@@ -69,8 +69,8 @@ impl Inbox {
             (Some(guest), _) if guest.view().member(from).is_none() => {
                 Err(Refused::Misplaced("not a member"))
             }
-            (Some(guest), Message::Restore(part, saved)) => {
-                guest.restore(part, saved).map(|()| self.start_if_restored())
+            (Some(guest), Message::Restore(part, piece, is_last)) => {
+                guest.restore_piece(part, piece, is_last).map(|()| self.start_if_restored())
             }
             (Some(guest), message) if !guest.is_restoring() => {
                 if !is_in_open_epoch(guest, stamp) {

@@ -33,7 +33,7 @@ use crate::memory::{DeferredFree, LastingMemory, Memory};
 use crate::node::LocalNode;
 use crate::scouts::Scouts;
 use crate::vcpus::Vcpus;
-use crate::wire::{Message, Refused};
+use crate::wire::{Message, PIECE_BYTES, Refused};
 
 /// What every founding node needs to know to switch a guest on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,6 +63,8 @@ pub(super) struct Restoring {
     /// The parts that have yet to be restored, and the messages that were saved with those that have.
     missing: BTreeSet<Part>,
     undelivered: Vec<VcpuMessage>,
+    /// What has come so far of the missing parts' checkpoints.
+    pieces: BTreeMap<Part, Vec<u8>>,
     /// Pages to request at the start.
     busiest_copies: Vec<PageNumber>,
     pub began_at: Duration,
@@ -117,9 +119,13 @@ impl Dispatcher {
             parts.iter().map(|&(part, _)| part).filter(|&part| guest.node.node_of(part) == me).collect();
         for (part, _) in parts.into_iter().filter(|&(_, source)| source == me) {
             let saved = guest.checkpoints.committed(part);
-            match guest.node.node_of(part) {
-                host if host == me => guest.restore(part, &saved).expect("our own checkpoint is sound"),
-                host => guest.node.send(host, Message::Restore(part, &saved)),
+            let (host, mut pieces) = (guest.node.node_of(part), saved.chunks(PIECE_BYTES));
+            if host == me {
+                guest.restore(part, &saved).expect("our own checkpoint is sound");
+                continue;
+            }
+            while let Some(piece) = pieces.next() {
+                guest.node.send(host, Message::Restore(part, piece, pieces.len() == 0));
             }
         }
         guest
@@ -171,13 +177,23 @@ impl Dispatcher {
         !self.restoring.missing.is_empty() || self.node.view.is_held()
     }
 
-    /// Takes the checkpoint of a part that this node is to run.
-    pub(super) fn restore(&mut self, part: Part, saved: &[u8]) -> Result<(), Refused> {
+    /// Takes the next piece of the checkpoint of a part that this node is to run.
+    pub(super) fn restore_piece(&mut self, part: Part, piece: &[u8], is_last: bool) -> Result<(), Refused> {
+        if !self.restoring.missing.contains(&part) {
+            return Err(Refused::Misplaced("a part that is not missing"));
+        }
+        let mut saved = self.restoring.pieces.remove(&part).unwrap_or_default();
+        saved.extend_from_slice(piece);
+        if is_last {
+            return self.restore(part, &saved);
+        }
+        self.restoring.pieces.insert(part, saved);
+        Ok(())
+    }
+
+    fn restore(&mut self, part: Part, saved: &[u8]) -> Result<(), Refused> {
         let Saved { state, time, mut crossing } = postcard::from_bytes(saved)?;
         match (part, state) {
-            _ if !self.restoring.missing.contains(&part) => {
-                return Err(Refused::Misplaced("a part that is not missing"));
-            }
             (Part::Vcpu(id), SavedState::Vcpu(vcpu)) => self.vcpus.install(id, |place| *place = *vcpu)?,
             (Part::Devices, SavedState::Devices(board)) => {
                 self.devices = Some(Devices::new(&self.node, *board))
