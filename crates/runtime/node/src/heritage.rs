@@ -30,6 +30,8 @@ pub struct Heritage {
     pid: u32,
     pub(crate) options: NodeOptions,
     pub(crate) confinement: Confinement,
+    /// Whether the last life ended with its guest, and left a copy of the disks that a client may be about to read.
+    pub(crate) has_left_copy: bool,
     /// The device and inode of the folder that the process is confined to.
     folder: (u64, u64),
     /// Whether the last life ended because its disk failed.
@@ -53,7 +55,14 @@ impl Heritage {
             }
             None => confine(Allowance { folder: &options.state, key_file: &key_file(&options.keys) }),
         };
-        Ok(Self { pid: process::id(), options, confinement, folder, disk_failed: false })
+        Ok(Self {
+            pid: process::id(),
+            options,
+            confinement,
+            has_left_copy: false,
+            folder,
+            disk_failed: false,
+        })
     }
 
     /// Only a new process can use a folder that was removed and made again, or that has had another disk mounted on it.

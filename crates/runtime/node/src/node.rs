@@ -13,6 +13,7 @@ use spanvm_disk::RunId;
 use spanvm_membership::{Departure, Member};
 use spanvm_transport::{Keys, Transport};
 
+use crate::farewell::Farewell;
 use crate::guest::{Guest, Origin, Setup};
 use crate::process::{NodeError, NodeOptions};
 use crate::switch::Switch;
@@ -30,6 +31,7 @@ pub(crate) struct Node {
     /// The guest's output that waits here, while this node runs the devices.
     pub backlog: Mutex<Option<Backlog>>,
     pub switch: Switch,
+    pub farewell: Farewell,
     /// Held while the share in the folder is written or spent.
     pub share: Mutex<()>,
     transport: Arc<Transport>,
@@ -63,6 +65,8 @@ pub(crate) enum Parting {
     Dropped(Departure),
     #[error("the guest that it asked to join is out of reach")]
     NobodyToJoin,
+    #[error("its guest cannot go on, since other processes have taken the places of its members")]
+    Deserted,
     #[error("it was told to stop")]
     Terminated,
     #[error("its disk has failed: {0}")]
@@ -97,6 +101,7 @@ impl Node {
             open_sessions: 0.into(),
             backlog: None.into(),
             switch: Switch::default(),
+            farewell: Farewell::default(),
             share: Mutex::default(),
             transport,
             state,
@@ -108,7 +113,8 @@ impl Node {
     /// Sets an idle node aside for a guest that has not ended, and says whether it could.
     pub fn reserve(&self, run: RunId) -> bool {
         let mut state = self.state.lock();
-        let is_free = matches!(state.phase, Phase::Idle) && state.ended != Some(run);
+        let is_free =
+            matches!(state.phase, Phase::Idle) && state.ended != Some(run) && !self.farewell.is_told();
         if is_free {
             state.phase = Phase::Reserved(run);
         }
@@ -155,6 +161,12 @@ impl Node {
             Phase::Guest(run, guest) => Some((*run, guest.clone())),
             Phase::Idle | Phase::Reserved(_) => None,
         }
+    }
+
+    /// Whether the guest's present view has this node keep a copy of its disks.
+    pub fn is_replica(&self) -> bool {
+        let view = self.guest().and_then(|(_, guest)| guest.view());
+        view.is_some_and(|view| view.replicas.iter().any(|replica| replica.node == self.me.id))
     }
 
     pub fn has_session(&self) -> bool {

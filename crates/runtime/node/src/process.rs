@@ -12,7 +12,6 @@ use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -146,7 +145,7 @@ fn prepare(options: &NodeOptions) -> Result<(Keys, TcpListener, Member), NodeErr
     Ok((keys, listener, me))
 }
 
-fn live(heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -> Result<(), NodeError> {
+fn live(mut heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -> Result<(), NodeError> {
     let options = heritage.options.clone();
     let folder = NodeFolder(options.state.clone());
     let unwritable = |error| NodeError::Folder(options.state.clone(), error);
@@ -166,6 +165,10 @@ fn live(heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -> Re
     let once = options.once;
     let start = || Node::start(me, options, keys, listener.try_clone()?, sender);
     let node = start().map_err(|error| NodeError::Host("start the transport", error))?;
+    if heritage.has_left_copy {
+        node.farewell.handle_copy_wanted();
+    }
+    farewell::heed_sigterm(node.clone()).map_err(|error| NodeError::Host("listen for signals", error))?;
     let lookout = node.clone();
     thread::spawn(move || lookout::run(&lookout));
     let watched = node.clone();
@@ -175,18 +178,19 @@ fn live(heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -> Re
     let watched = node.clone();
     thread::spawn(move || spending::watch(&watched));
 
-    let is_terminated =
-        farewell::heed_sigterm(node.clone()).map_err(|error| NodeError::Host("listen for signals", error))?;
-
     let parting = wait_for_parting(&node, &partings);
     tracing::info!("node {} leaves: {parting}", me.id);
     drop(log);
+    heritage.has_left_copy = matches!(parting, Parting::GuestEnded) && !once && node.is_replica();
+    if heritage.has_left_copy {
+        node.farewell.hand_on().map_err(|error| NodeError::Host("hand a signal on", error))?;
+    }
     match parting {
         Parting::Failed(error) => Err(error),
         Parting::Dropped(Departure::Drained) | Parting::Terminated => Ok(()),
-        _ if is_terminated.load(Ordering::SeqCst) => Ok(()),
+        _ if node.farewell.is_told() && !heritage.has_left_copy => Ok(()),
         Parting::GuestEnded | Parting::Suspended if once => Ok(()),
-        Parting::GuestEnded | Parting::Dropped(_) | Parting::NobodyToJoin => {
+        Parting::GuestEnded | Parting::Dropped(_) | Parting::NobodyToJoin | Parting::Deserted => {
             Err(heritage.start_anew(listener, false))
         }
         Parting::Suspended | Parting::NotResumed => Err(heritage.start_anew(listener, false)),

@@ -54,7 +54,12 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
             Request::Holdings(run) => Holdings::of(&node.folder.0, run).map_or_else(refusal, Reply::Holdings),
             Request::ReadCopy { seal, serial, range } => send_copy(node, &mut client, &seal, &serial, range),
             Request::Discard(run) if guest_of(node, run).is_ok() => refusal("the guest has not ended"),
-            Request::Discard(run) => reply(spanvm_disk::discard(&node.folder.0, run)),
+            Request::Discard(run) => {
+                let sent = wire::send(&mut client, &reply(spanvm_disk::discard(&node.folder.0, run)));
+                node.farewell.handle_copy_discarded();
+                sent?;
+                continue;
+            }
             Request::Profile { run, duration } => guest_of(node, run).map_or_else(Reply::Refused, |guest| {
                 Reply::Profile(Box::new(guest.profile(duration.min(LONGEST_PROFILE))))
             }),
@@ -83,11 +88,11 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
 /// Sends the pieces, and returns the reply that ends them.
 fn send_copy(node: &Node, client: &mut ClientStream, seal: &Seal, serial: &str, range: Range<u64>) -> Reply {
     let gone = |error: WireError| spanvm_disk::Error::Remote(error.to_string());
-    reply(
-        node.folder
-            .0
-            .read(seal, serial, range, &mut |piece| wire::send(client, &Reply::Piece(piece)).map_err(gone)),
-    )
+    node.farewell.handle_copy_wanted();
+    reply(node.folder.0.read(seal, serial, range, &mut |piece| {
+        node.farewell.handle_copy_wanted();
+        wire::send(client, &Reply::Piece(piece)).map_err(gone)
+    }))
 }
 
 fn guest_of(node: &Node, run: RunId) -> Result<Arc<Guest>, String> {
