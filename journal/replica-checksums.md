@@ -1,5 +1,7 @@
 # Checksums and stamps on the replicas
 
+> Windows are gone. Every change is now synced, after an intent: see [recovery-refused-after-power-cut](bug-recovery-refused-after-power-cut.md).
+
 ## The problem
 
 A separate review, made without sight of the code, restored one replica's folder from a snapshot that was four seconds old, and ran

@@ -36,7 +36,7 @@ pub struct Disks {
 
 enum Event {
     View(ViewRecord),
-    Request(ViewId, DiskRequest),
+    Requests(ViewId, Vec<DiskRequest>),
     Message(NodeId, Message),
     ReadOut(String, Sender<Result<Extents, Error>>),
     TieToShare(ViewId, Sender<Result<(), Error>>),
@@ -92,7 +92,7 @@ impl Disks {
     /// Carries out a request, on the node with the devices. Writes and flushes come in the order of their ids,
     /// once in each view, and only after their epoch has committed.
     pub fn submit(&self, view: ViewId, request: DiskRequest) {
-        self.post(Event::Request(view, request));
+        self.post(Event::Requests(view, vec![request]));
     }
 
     /// Takes what another node's `send` was given.
@@ -170,7 +170,7 @@ impl<O: Outside> Driver<O> {
         loop {
             let wait = if self.replication.can_scrub() { IDLE } else { TICK };
             match queue.recv_timeout(wait.min(next_tick.saturating_duration_since(Instant::now()))) {
-                Ok(event) => self.handle(event),
+                Ok(event) => self.handle_in_groups(event, queue),
                 Err(RecvTimeoutError::Timeout) => self.handle(Event::Idle),
                 Err(RecvTimeoutError::Disconnected) => return,
             }
@@ -181,10 +181,23 @@ impl<O: Outside> Driver<O> {
         }
     }
 
+    /// Requests that have queued up go together, so that they share their syncs. The board's bounds hold for a group.
+    fn handle_in_groups(&mut self, mut event: Event, queue: &Receiver<Event>) {
+        while let Event::Requests(view, requests) = &mut event
+            && let Ok(next) = queue.try_recv()
+        {
+            match next {
+                Event::Requests(same, more) if same == *view => requests.extend(more),
+                next => self.handle(std::mem::replace(&mut event, next)),
+            }
+        }
+        self.handle(event);
+    }
+
     fn handle(&mut self, event: Event) {
         match event {
             Event::View(view) => self.enter_view(view),
-            Event::Request(view, request) => self.replication.submit(view, request, &mut self.outside),
+            Event::Requests(view, requests) => self.replication.submit(view, requests, &mut self.outside),
             Event::Message(from, message) => {
                 self.replication.handle_message(from, message, &mut self.outside)
             }

@@ -25,17 +25,11 @@ pub enum Error {
     #[error("{0}")]
     Remote(String),
     /// Some blocks are damaged in every copy that could be read.
-    #[error("{blocks} blocks of the disk are damaged, and no other replica that can be read has them")]
-    Damaged {
-        /// How many.
-        blocks: usize,
-    },
-    /// Some blocks may be damaged in every copy that could be read, or only half written.
     #[error(
-        "{blocks} blocks of the disk cannot be checked: either the power failed while the guest wrote them, or they are \
-         damaged; bring the other replica back, or take them as they are with --unchecked"
+        "{blocks} blocks of the disk are damaged, and no other replica that can be read has them; bring another \
+         replica back, or take them as they are with --unchecked"
     )]
-    Unchecked {
+    Damaged {
         /// How many.
         blocks: usize,
     },

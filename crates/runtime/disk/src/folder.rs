@@ -13,7 +13,7 @@ use crate::layout::{self, at};
 use crate::paced_file::Access;
 use crate::pulse::Pulse;
 use crate::share::spend_share_with_copy;
-use crate::{Catalog, Error, Extents, RunId, Seal, Stamp, Storage, ViewRecord};
+use crate::{Catalog, Edit, Error, Extents, RunId, Seal, Stamp, Storage, ViewRecord};
 
 /// One life of a node's folder.
 #[derive(Debug)]
@@ -33,7 +33,6 @@ struct OpenCopy {
     seal: Seal,
     path: PathBuf,
     images: Vec<Image>,
-    is_sealed: bool,
 }
 
 impl Folder {
@@ -138,17 +137,7 @@ impl OpenCopy {
     fn open(path: PathBuf, seal: Seal, access: Access, pulse: &Pulse) -> io::Result<Self> {
         let disks = seal.catalog.disks.iter().enumerate();
         let images = disks.map(|(disk, spec)| Image::open(&path, disk, spec.bytes, access, pulse));
-        Ok(Self {
-            images: images.collect::<io::Result<_>>()?,
-            seal,
-            path,
-            is_sealed: access != Access::Create,
-        })
-    }
-
-    /// Until it is sealed, nobody will recover from a copy, and one window over each disk saves their syncs.
-    fn close_windows(&mut self) -> io::Result<()> {
-        self.images.iter_mut().filter(|_| self.is_sealed).try_for_each(Image::close_windows)
+        Ok(Self { images: images.collect::<io::Result<_>>()?, seal, path })
     }
 }
 
@@ -175,8 +164,6 @@ impl Storage for Folder {
     fn seal_copy(&mut self) -> io::Result<()> {
         let copy = self.copy();
         let (path, run, born) = (layout::seal_path(&copy.path), copy.seal.catalog.run, copy.seal.born);
-        copy.is_sealed = true;
-        copy.close_windows()?;
         // The images' names must be durable before the seal's can be.
         layout::sync_parent(&path).and_then(|()| layout::store(&path, &copy.seal)).map_err(at(&path))?;
         if let Err(error) = self.remove_copies_before(run, born) {
@@ -196,6 +183,16 @@ impl Storage for Folder {
         self.copy().images[disk].read(offset, buffer)
     }
 
+    fn announce(&mut self, edits: &[Edit]) -> io::Result<()> {
+        for (disk, image) in self.copy().images.iter_mut().enumerate() {
+            let mut edits = edits.iter().filter(|edit| edit.span().disk == disk).peekable();
+            if edits.peek().is_some() {
+                image.announce(edits)?;
+            }
+        }
+        Ok(())
+    }
+
     fn write(&mut self, disk: usize, offset: u64, data: &[u8]) -> io::Result<()> {
         self.copy_to_change()?.images[disk].write(offset, data)
     }
@@ -204,12 +201,11 @@ impl Storage for Folder {
         self.copy_to_change()?.images[disk].zero(offset, bytes)
     }
 
-    /// The stamp goes with the last disk, which is the one that a job flushes, and so costs no sync of its own.
+    /// The stamp goes with the last disk, which is the one that a job writes, and so costs no sync of its own.
     fn sync(&mut self, stamp: Stamp) -> io::Result<()> {
         let Some((last, others)) = self.copy().images.split_last_mut() else { return Ok(()) };
         others.iter_mut().try_for_each(|image| image.sync(None))?;
-        last.sync(Some(stamp))?;
-        self.copy().close_windows()
+        last.sync(Some(stamp))
     }
 
     fn next_data(&mut self, disk: usize, from: u64) -> io::Result<Option<u64>> {

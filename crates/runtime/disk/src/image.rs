@@ -3,35 +3,35 @@
 //! Nothing is read without being checked. A write to a part of a block checks the rest of it first, so that damage
 //! never gets a good checksum.
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::checksums::{Checksums, MAX_CHANGE_BYTES, Sum, sum_of};
+use crate::checksums::{Checksums, Sum, sum_of};
+use crate::intent::Intent;
 use crate::paced_file::{Access, PacedFile};
 use crate::pulse::Pulse;
 use crate::sparse::{BLOCK_BYTES, CHUNK_BYTES, non_zero_extents};
-use crate::{Damage, Extent, Span, Stamp, layout};
+use crate::{Damage, Edit, Extent, Span, Stamp, layout};
 
 const BLOCK: usize = BLOCK_BYTES as usize;
 
 /// A part of a disk, as recovery finds it. Whatever no piece covers is sound, and all zeros.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Piece {
-    /// Blocks that match their checksums, or are whole on either side of the last change.
+    /// Blocks that match their checksums, or the intent of the last change.
     Sound(Extent),
-    /// A block that does not, where a write may have been under way when the power failed. Or it may be damaged.
-    Torn(Extent),
-    /// A block that does not, with no such excuse.
+    /// A block that does not.
     Damaged(Extent),
 }
 
 impl Piece {
     /// What was found.
     pub fn extent(&self) -> &Extent {
-        let (Self::Sound(extent) | Self::Torn(extent) | Self::Damaged(extent)) = self;
+        let (Self::Sound(extent) | Self::Damaged(extent)) = self;
         extent
     }
 }
@@ -83,24 +83,32 @@ impl Image {
                 }
             }
         }
-        let parts = if whole.is_empty() { data } else { &whole }.chunks(MAX_CHANGE_BYTES);
-        let mut parts = (blocks.start..).step_by(MAX_CHANGE_BYTES).zip(parts);
-        parts.try_for_each(|(start, part)| self.write_blocks(&(start..start + part.len() as u64), part))
+        self.write_blocks(&blocks, if whole.is_empty() { data } else { &whole })
     }
 
     pub fn zero(&mut self, offset: u64, bytes: u64) -> io::Result<()> {
-        let end = offset + bytes;
-        let start_of_hole = offset.next_multiple_of(BLOCK_BYTES).min(end);
-        let hole = start_of_hole..(end - end % BLOCK_BYTES).max(start_of_hole);
-        for edge in [offset..hole.start, hole.end..end].into_iter().filter(|edge| !edge.is_empty()) {
-            self.write(edge.start, &[0; BLOCK][..(edge.end - edge.start) as usize])?;
+        let (hole, edges) = hole_and_edges(offset, bytes);
+        for (at, zeros) in edges {
+            self.write(at, zeros)?;
         }
         if hole.is_empty() {
             return Ok(());
         }
-        self.sums.begin_change(&hole, &[])?;
         self.data.zero(hole.clone())?;
         self.sums.zero(&hole)
+    }
+
+    /// Durably says what these edits, and no others, may leave until the next sync.
+    pub fn announce<'a>(&mut self, edits: impl Iterator<Item = &'a Edit>) -> io::Result<()> {
+        let mut draft = Draft { image: self, intent: Intent::default(), blocks: BTreeMap::new() };
+        for edit in edits {
+            match *edit {
+                Edit::Write { ref extent, .. } => draft.write(extent.offset, &extent.data),
+                Edit::Zero(span) => draft.zero(span),
+            }
+        }
+        let intent = draft.intent;
+        self.sums.write_intent(&intent)
     }
 
     pub fn sync(&mut self, stamp: Option<Stamp>) -> io::Result<()> {
@@ -108,9 +116,9 @@ impl Image {
         self.sums.sync(stamp)
     }
 
-    /// From now on any mismatch is damage, until the next write. The image must have just been synced.
-    pub fn close_windows(&mut self) -> io::Result<()> {
-        self.sums.close_windows()
+    /// The intent of the last change.
+    pub fn intent(&self) -> Intent {
+        self.sums.read_intent()
     }
 
     /// Skips holes, but not one where a checksum says that there should be data.
@@ -125,16 +133,14 @@ impl Image {
     }
 
     /// The pieces of the first chunk that has data, from a block on, and where that chunk ends.
-    pub fn next_pieces(&self, from: u64) -> io::Result<Option<(Vec<Piece>, u64)>> {
+    pub fn next_pieces(&self, from: u64, intent: &Intent) -> io::Result<Option<(Vec<Piece>, u64)>> {
         let Some(start) = self.next_data(from)?.filter(|&start| start < self.bytes) else { return Ok(None) };
         let mut chunk = vec![0; CHUNK_BYTES.min(self.bytes - start) as usize];
         let matches = self.read_and_compare(start, &mut chunk)?;
         let mut pieces = Vec::new();
         for ((offset, block), matches) in (start..).step_by(BLOCK).zip(chunk.chunks_mut(BLOCK)).zip(matches) {
-            if !matches && !self.sums.is_alternative(offset, sum_of(block)) {
-                let is_excused = self.sums.is_in_window(&(offset..offset + block.len() as u64));
-                let extent = Extent { offset, data: block.to_vec() };
-                pieces.push(if is_excused { Piece::Torn(extent) } else { Piece::Damaged(extent) });
+            if !matches && !intent.settle(offset, block) {
+                pieces.push(Piece::Damaged(Extent { offset, data: block.to_vec() }));
                 block.fill(0);
             }
         }
@@ -156,7 +162,6 @@ impl Image {
     /// The checksums go first, so that a disk with no room for them fails before any data has changed.
     fn write_blocks(&mut self, range: &Range<u64>, blocks: &[u8]) -> io::Result<()> {
         let (old, new) = (self.sums.read(range)?, Vec::from_iter(blocks.chunks(BLOCK).map(sum_of)));
-        self.sums.begin_change(range, &old)?;
         let outcome = self.sums.write(range.start, &new).and_then(|()| self.data.write(range.start, blocks));
         // If this fails too, the blocks count as damaged, which is safe.
         outcome.inspect_err(|_| drop(self.restore_sums(range, old)))
@@ -170,4 +175,55 @@ impl Image {
         }
         self.sums.write(range.start, &old)
     }
+}
+
+/// Works out the intent of some edits, and changes nothing.
+struct Draft<'a> {
+    image: &'a Image,
+    intent: Intent,
+    /// The blocks that the edits so far have written, as they will be then.
+    blocks: BTreeMap<u64, Vec<u8>>,
+}
+
+impl Draft<'_> {
+    fn write(&mut self, offset: u64, data: &[u8]) {
+        let (range, end) = (self.image.blocks_around(offset, data.len()), offset + data.len() as u64);
+        let mut old = vec![0; (range.end - range.start) as usize];
+        // What cannot be read must not stop the write that would mend it.
+        let matches = self.image.read_and_compare(range.start, &mut old).unwrap_or_default();
+        for (index, (start, old)) in range.step_by(BLOCK).zip(old.chunks(BLOCK)).enumerate() {
+            let (from, to) = (start.max(offset), end.min(start + old.len() as u64));
+            let is_sound = matches.get(index) == Some(&true);
+            let block = match self.blocks.entry(start) {
+                Entry::Occupied(block) => block.into_mut(),
+                Entry::Vacant(block) if self.intent.has_hole_at(start) => block.insert(vec![0; old.len()]),
+                Entry::Vacant(block) if is_sound => {
+                    self.intent.add_version(start, old);
+                    block.insert(old.to_vec())
+                }
+                Entry::Vacant(block) if to - from == old.len() as u64 => block.insert(old.to_vec()),
+                // This write will fail, and the damage that it leaves must get no checksum.
+                Entry::Vacant(_) => continue,
+            };
+            block[(from - start) as usize..(to - start) as usize]
+                .copy_from_slice(&data[(from - offset) as usize..(to - offset) as usize]);
+            self.intent.add_version(start, block);
+        }
+    }
+
+    fn zero(&mut self, span: Span) {
+        let (hole, edges) = hole_and_edges(span.offset, span.bytes);
+        edges.for_each(|(at, zeros)| self.write(at, zeros));
+        self.blocks.range_mut(hole.clone()).for_each(|(_, block)| block.fill(0));
+        self.intent.add_hole(hole);
+    }
+}
+
+/// The whole blocks in a range, and zeros for the parts of blocks before and after them.
+fn hole_and_edges(offset: u64, bytes: u64) -> (Range<u64>, impl Iterator<Item = (u64, &'static [u8])>) {
+    let end = offset + bytes;
+    let start_of_hole = offset.next_multiple_of(BLOCK_BYTES).min(end);
+    let hole = start_of_hole..(end - end % BLOCK_BYTES).max(start_of_hole);
+    let edges = [offset..hole.start, hole.end..end].into_iter().filter(|edge| !edge.is_empty());
+    (hole, edges.map(|edge| (edge.start, &[0; BLOCK][..(edge.end - edge.start) as usize])))
 }

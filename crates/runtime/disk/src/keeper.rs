@@ -12,7 +12,7 @@ use spanvm_units::NodeId;
 use crate::cursor::Cursor;
 use crate::message::{Order, Outcome};
 use crate::sparse::CHUNK_BYTES;
-use crate::{Catalog, Damage, RunId, Seal, Span, Stamp, Storage, ViewRecord};
+use crate::{Catalog, Damage, Edit, RunId, Seal, Span, Stamp, Storage, ViewRecord};
 
 pub(crate) struct Keeper<S> {
     pub me: NodeId,
@@ -159,14 +159,33 @@ impl<S: Storage> Keeper<S> {
                 self.catalog()?.check_range(*disk, extent.offset, extent.data.len() as u64)?;
                 self.storage.write(*disk, extent.offset, &extent.data)
             }),
-            &Order::Zero { disk, offset, bytes } => {
-                self.catalog()?.check_range(disk, offset, bytes)?;
-                self.storage.zero(disk, offset, bytes)
-            }
+            Order::Change { edits, stamp } => self.change(edits, *stamp),
             &Order::Sync(stamp) => self.sync(stamp),
             Order::Begin { catalog, used_bytes } => self.begin(catalog, *used_bytes),
             &Order::Seal(stamp) => self.seal(stamp),
         }
+    }
+
+    /// Nobody recovers from a copy that is being filled, so its seal does the syncing.
+    fn change(&mut self, edits: &[Edit], stamp: Stamp) -> io::Result<()> {
+        for Span { disk, offset, bytes } in edits.iter().map(Edit::span) {
+            self.catalog()?.check_range(disk, offset, bytes)?;
+        }
+        if !self.sealed {
+            return self.edit(edits);
+        }
+        self.check_intact()?;
+        let edited = self.storage.announce(edits).and_then(|()| self.edit(edits));
+        // What a failed change has left is synced too, since the next intent will not excuse it.
+        let synced = self.sync(if edited.is_ok() { stamp } else { self.stamp });
+        edited.and(synced)
+    }
+
+    fn edit(&mut self, edits: &[Edit]) -> io::Result<()> {
+        edits.iter().try_for_each(|edit| match *edit {
+            Edit::Write { disk, ref extent } => self.storage.write(disk, extent.offset, &extent.data),
+            Edit::Zero(Span { disk, offset, bytes }) => self.storage.zero(disk, offset, bytes),
+        })
     }
 
     fn sync(&mut self, stamp: Stamp) -> io::Result<()> {

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use spanvm_units::ViewId;
 
-use crate::{Catalog, Error, Extent, RunId, Span, Stamp};
+use crate::{Catalog, Edit, Error, Extent, RunId, Span, Stamp};
 
 /// One message between two nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,23 +40,28 @@ pub(crate) type Outcome = Result<(), String>;
 /// Something for a replica to do to its copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Order {
-    Write { disk: usize, extents: Vec<Extent> },
-    Zero { disk: usize, offset: u64, bytes: u64 },
+    /// A group of the guest's requests. A sealed copy answers only once they are durable.
+    Change {
+        edits: Vec<Edit>,
+        stamp: Stamp,
+    },
+    /// Blocks that fill a copy, or mend it.
+    Write {
+        disk: usize,
+        extents: Vec<Extent>,
+    },
     Sync(Stamp),
-    Begin { catalog: Catalog, used_bytes: u64 },
+    Begin {
+        catalog: Catalog,
+        used_bytes: u64,
+    },
     Seal(Stamp),
 }
 
 impl Order {
-    /// Whether it changes any byte of a span.
+    /// Whether the guest changes any byte of a span by it.
     pub fn touches(&self, span: Span) -> bool {
-        match *self {
-            Self::Write { disk, ref extents } => extents.iter().any(|extent| {
-                span.overlaps(Span { disk, offset: extent.offset, bytes: extent.data.len() as u64 })
-            }),
-            Self::Zero { disk, offset, bytes } => span.overlaps(Span { disk, offset, bytes }),
-            Self::Sync(_) | Self::Begin { .. } | Self::Seal(_) => false,
-        }
+        matches!(self, Self::Change { edits, .. } if edits.iter().any(|edit| span.overlaps(edit.span())))
     }
 }
 

@@ -46,7 +46,7 @@ pub(crate) enum Access {
 }
 
 impl PacedFile {
-    /// Makes a file of so many zeros, or opens one that must have that size.
+    /// Makes a file of so many zeros, or opens one that must not be shorter.
     pub fn open(path: PathBuf, bytes: u64, access: Access, pulse: Pulse) -> io::Result<Self> {
         let is_new = access == Access::Create;
         let open = || {
@@ -59,7 +59,7 @@ impl PacedFile {
                 .open(&path)?;
             match file.metadata()?.len() {
                 _ if is_new => file.set_len(bytes).map(|()| file),
-                found if found == bytes => Ok(file),
+                found if found >= bytes => Ok(file),
                 found => Err(io::Error::other(format!("it has {found} bytes and should have {bytes}"))),
             }
         };

@@ -1,5 +1,6 @@
 //! The primary's side of replication, for the length of one view.
 //!
+//! A change is a group of the guest's writes and flushes. They share their syncs, and complete only after those.
 //! Every change goes to every replica in one order, and changes are reported in that order. So the changes that
 //! a checkpoint still holds are always the newest ones, and a copy that has had any number of them ends up like
 //! the others once they have all been made again.
@@ -23,14 +24,14 @@ use crate::fetch::{Fetch, Unmended};
 use crate::follower::{Follower, Sent};
 use crate::keeper::Keeper;
 use crate::message::{Body, Message, Order, Outcome};
-use crate::{Damage, Extent, FlushNumber, Health, Outside, Span, Stamp, Storage, ViewRecord};
+use crate::{Damage, Edit, Extent, FlushNumber, Health, Outside, Span, Stamp, Storage, ViewRecord};
 
 #[derive(Default)]
 pub(crate) struct Primary {
     others: Vec<Follower>,
     /// Changes not yet reported, oldest first.
     changes: VecDeque<Change>,
-    /// The last flush that was ordered, and the last that was reported done.
+    /// The last change that was ordered, and the last that was reported done.
     stamp: Stamp,
     /// Reads that this node's copy failed, by their ids. They wait until it is mended, or another node has the devices.
     failed_reads: Vec<(u64, Span)>,
@@ -44,7 +45,9 @@ pub(crate) struct Primary {
 }
 
 struct Change {
+    /// The first of its requests.
     id: u64,
+    requests: Vec<u64>,
     order: Order,
     unanswered: usize,
     /// Whether some sealed copy has it.
@@ -80,19 +83,33 @@ impl Primary {
         }
     }
 
-    pub fn submit(&mut self, request: DiskRequest, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
-        let DiskRequest { id, disk, op } = request;
-        let order = match op {
-            DiskOp::Read { offset, len } => {
-                return self.read(id, Span { disk, offset, bytes: len.into() }, own, out);
+    /// Makes one change of all but the reads.
+    pub fn submit(
+        &mut self,
+        requests: Vec<DiskRequest>,
+        own: &mut Keeper<impl Storage>,
+        out: &mut impl Outside,
+    ) {
+        let (mut ids, mut edits) = (Vec::new(), Vec::new());
+        for DiskRequest { id, disk, op } in requests {
+            match op {
+                DiskOp::Read { offset, len } => {
+                    self.read(id, Span { disk, offset, bytes: len.into() }, own, out);
+                    continue;
+                }
+                DiskOp::Write { offset, data } => {
+                    edits.push(Edit::Write { disk, extent: Extent { offset, data: data.into() } });
+                }
+                DiskOp::Zero { offset, len } => {
+                    edits.push(Edit::Zero(Span { disk, offset, bytes: len.into() }))
+                }
+                DiskOp::Flush => {}
             }
-            DiskOp::Write { offset, data } => {
-                Order::Write { disk, extents: vec![Extent { offset, data: data.into() }] }
-            }
-            DiskOp::Zero { offset, len } => Order::Zero { disk, offset, bytes: len.into() },
-            DiskOp::Flush => Order::Sync(Stamp::default()),
-        };
-        self.distribute(id, order, own, out);
+            ids.push(id);
+        }
+        if !ids.is_empty() {
+            self.distribute(ids, Order::Change { edits, stamp: Stamp::default() }, own, out);
+        }
     }
 
     /// Takes what another replica says.
@@ -137,7 +154,7 @@ impl Primary {
         self.report_changes(own, out);
         if self.changes.iter().all(|change| change.unanswered == 0) {
             for change in std::mem::take(&mut self.changes) {
-                self.distribute(change.id, change.order, own, out);
+                self.distribute(change.requests, change.order, own, out);
             }
         }
         self.retry_reads(own, out);
@@ -258,21 +275,22 @@ impl Primary {
     /// The others are told first, so that all the replicas work at once.
     fn distribute(
         &mut self,
-        id: u64,
+        requests: Vec<u64>,
         mut order: Order,
         own: &mut Keeper<impl Storage>,
         out: &mut impl Outside,
     ) {
+        let id = requests[0];
         assert!(
             self.changes.back().is_none_or(|last| last.id < id),
             "changes come in the order of their ids"
         );
-        if let Order::Sync(stamp) = &mut order {
+        if let Order::Change { stamp, .. } = &mut order {
             self.stamp.synced.count += 1;
             *stamp = self.stamp;
         }
         self.fetch.iter_mut().for_each(|fetch| fetch.handle_change(&order));
-        let mut change = Change { id, order, unanswered: 0, kept: false, failure: None };
+        let mut change = Change { id, requests, order, unanswered: 0, kept: false, failure: None };
         for other in self.others.iter_mut().filter(|other| other.abandoned().is_none()) {
             other.send(own.view.id, change.order.clone(), Sent::Change(id), out);
             change.unanswered += 1;
@@ -287,14 +305,14 @@ impl Primary {
             match change.failure.clone() {
                 None => {
                     self.guest_error = None;
-                    if let Order::Sync(stamp) = change.order {
+                    if let Order::Change { stamp, .. } = change.order {
                         self.stamp.confirmed = stamp.synced;
                     }
-                    out.done(own.view.id, change.id, Ok(Vec::new()));
+                    change.requests.iter().for_each(|&id| out.done(own.view.id, id, Ok(Vec::new())));
                 }
                 Some((node, why)) if !change.kept || !self.can_spare(node, &own.view) => {
                     self.guest_error = Some(why);
-                    out.done(own.view.id, change.id, Err(DiskError));
+                    change.requests.iter().for_each(|&id| out.done(own.view.id, id, Err(DiskError)));
                 }
                 Some((node, why)) => return self.ask_to_leave(node, why, own, out),
             }

@@ -1,6 +1,6 @@
 //! Getting the guest's disk out of its replicas, once no node writes to them.
 //!
-//! It gives every write that a flush confirmed, or refuses, or says what it could not rule out. Unless it is told to, it
+//! It gives every write that the guest saw complete, or refuses, or says what it could not rule out. Unless it is told to, it
 //! gives no block that it has not checked.
 
 use std::collections::BTreeSet;
@@ -96,16 +96,16 @@ fn export(
 ) -> Result<(), Error> {
     let (source, SealedCopy { seal, .. }) = trusted[rank];
     let mut salvage = Salvage::begin(source, seal, serial, target)?;
-    if let blocks @ 1.. = salvage.damaged_blocks() {
-        warnings.push(format!(
-            "{blocks} damaged blocks in the replica of node {} were taken from another",
-            seal.node
-        ));
-    }
+    let damaged = salvage.damaged_blocks();
     for &(source, other) in trusted[..rank].iter().chain(&trusted[rank + 1..]) {
         if let Err(error) = salvage.mend_from(source, &other.seal) {
             warnings.push(format!("the replica of node {} could not be read: {error}", other.seal.node));
         }
+    }
+    if let mended @ 1.. = damaged - salvage.damaged_blocks() {
+        let node = seal.node;
+        warnings
+            .push(format!("{mended} damaged blocks in the replica of node {node} were taken from another"));
     }
     let offsets = salvage.finish(unchecked)?;
     if !offsets.is_empty() {

@@ -39,7 +39,7 @@ pub enum Health {
 }
 
 enum Input {
-    Request(DiskRequest),
+    Requests(Vec<DiskRequest>),
     Message(NodeId, Body),
 }
 
@@ -75,10 +75,10 @@ impl<S: Storage> Replication<S> {
         }
     }
 
-    /// Carries out a request, on the node with the devices. Changes come in the order of their ids, once in each
+    /// Carries out requests together, on the node with the devices. Changes come in the order of their ids, once in each
     /// view, and only after their epoch has committed.
-    pub fn submit(&mut self, view: ViewId, request: DiskRequest, out: &mut impl Outside) {
-        self.handle(view, Input::Request(request), out);
+    pub fn submit(&mut self, view: ViewId, requests: Vec<DiskRequest>, out: &mut impl Outside) {
+        self.handle(view, Input::Requests(requests), out);
     }
 
     /// Takes a message from another node.
@@ -156,8 +156,8 @@ impl<S: Storage> Replication<S> {
             return;
         }
         match (input, &mut self.primary) {
-            (Input::Request(request), Some(primary)) => primary.submit(request, &mut self.keeper, out),
-            (Input::Request(_), None) => panic!("only the node with the devices has disk requests"),
+            (Input::Requests(requests), Some(primary)) => primary.submit(requests, &mut self.keeper, out),
+            (Input::Requests(_), None) => panic!("only the node with the devices has disk requests"),
             (Input::Message(from, body), Some(primary)) => {
                 primary.handle_message(from, body, &mut self.keeper, out)
             }

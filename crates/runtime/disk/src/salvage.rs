@@ -1,9 +1,9 @@
 //! Writing one disk out of the copies that can be trusted, which may each be damaged.
 //!
 //! The best copy is read whole, and the others only for the blocks that do not match their checksums. Any of them
-//! may give a block, since each has every write that a flush confirmed.
+//! may give a block, since each has every write that was confirmed.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -16,8 +16,7 @@ use crate::{Error, Export, Extent, Piece, Seal, layout};
 /// A copy with more bad blocks than this is not worth starting from.
 const MAX_FLAWS: usize = 1 << 20;
 
-/// What becomes of blocks that match their checksums in no copy, where writes that no flush had confirmed were under way.
-/// A loss of power does that, and so does damage, and nothing tells the two apart.
+/// What becomes of blocks that match their checksums in no copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unchecked {
     /// No disk is written.
@@ -40,9 +39,10 @@ impl Source for PathBuf {
         let disk = seal.catalog.position(serial).ok_or_else(|| Error::NoCopy(serial.to_owned()))?;
         let (copy, bytes) = (layout::copy_path(self, seal), seal.catalog.disks[disk].bytes);
         let image = Image::open(&copy, disk, bytes, Access::Read, &Pulse::new()).map_err(Error::Copy)?;
+        let intent = image.intent();
         let mut from = range.start - range.start % BLOCK_BYTES;
         while from < range.end.min(bytes)
-            && let Some((pieces, end)) = image.next_pieces(from).map_err(Error::Copy)?
+            && let Some((pieces, end)) = image.next_pieces(from, &intent).map_err(Error::Copy)?
         {
             pieces.into_iter().try_for_each(&mut *sink)?;
             from = end;
@@ -51,19 +51,13 @@ impl Source for PathBuf {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Flaw {
-    Torn,
-    Damaged,
-}
-
 /// A disk on its way into a file.
 pub(crate) struct Salvage<'a> {
     serial: &'a str,
     bytes: u64,
     export: Export,
     /// The blocks that have matched their checksums in no copy so far, by their offsets.
-    flaws: BTreeMap<u64, Flaw>,
+    flaws: BTreeSet<u64>,
 }
 
 impl<'a> Salvage<'a> {
@@ -71,9 +65,11 @@ impl<'a> Salvage<'a> {
     pub fn begin(source: &impl Source, seal: &Seal, serial: &'a str, target: &Path) -> Result<Self, Error> {
         let disk = seal.catalog.position(serial).ok_or_else(|| Error::NoCopy(serial.to_owned()))?;
         let bytes = seal.catalog.disks[disk].bytes;
-        let (mut export, mut flaws) = (Export::begin(target, bytes)?, BTreeMap::new());
+        let (mut export, mut flaws) = (Export::begin(target, bytes)?, BTreeSet::new());
         source.read(seal, serial, 0..bytes, &mut |piece| {
-            flaws.extend(flaw_of(&piece).map(|flaw| (piece.extent().offset, flaw)));
+            if let Piece::Damaged(block) = &piece {
+                flaws.insert(block.offset);
+            }
             if flaws.len() > MAX_FLAWS {
                 return Err(Error::Damaged { blocks: flaws.len() });
             }
@@ -83,59 +79,40 @@ impl<'a> Salvage<'a> {
     }
 
     pub fn damaged_blocks(&self) -> usize {
-        self.flaws.values().filter(|&&flaw| flaw == Flaw::Damaged).count()
+        self.flaws.len()
     }
 
-    /// Takes from another copy whichever blocks are better there.
+    /// Takes from another copy whichever of the damaged blocks are sound there.
     pub fn mend_from(&mut self, source: &impl Source, seal: &Seal) -> Result<(), Error> {
-        let (Some((&first, _)), Some((&last, _))) =
-            (self.flaws.first_key_value(), self.flaws.last_key_value())
-        else {
-            return Ok(());
-        };
+        let (Some(&first), Some(&last)) = (self.flaws.first(), self.flaws.last()) else { return Ok(()) };
         let mut unmentioned = self.flaws.clone();
         source.read(seal, self.serial, first..last.saturating_add(1), &mut |piece| {
             let Extent { offset, data } = piece.extent();
             for (offset, block) in
                 (*offset..).step_by(BLOCK_BYTES as usize).zip(data.chunks(BLOCK_BYTES as usize))
             {
-                if let (Some(before), found) = (unmentioned.remove(&offset), flaw_of(&piece))
-                    && (found.is_none() || (before, found) == (Flaw::Damaged, Some(Flaw::Torn)))
-                {
-                    self.replace(Extent { offset, data: block.to_vec() }, found)?;
+                if unmentioned.remove(&offset) && matches!(piece, Piece::Sound(_)) {
+                    self.replace(Extent { offset, data: block.to_vec() })?;
                 }
             }
             Ok(())
         })?;
-        unmentioned.into_keys().try_for_each(|offset| {
-            let zeros = vec![0; BLOCK_BYTES.min(self.bytes - offset) as usize];
-            self.replace(Extent { offset, data: zeros }, None)
+        unmentioned.into_iter().try_for_each(|offset| {
+            self.replace(Extent { offset, data: vec![0; BLOCK_BYTES.min(self.bytes - offset) as usize] })
         })
     }
 
-    /// Replaces the target, unless a block is damaged. Returns the offsets of those that could not be checked.
+    /// Replaces the target. Returns the offsets of the blocks that are still damaged, if those are to be taken.
     pub fn finish(self, unchecked: Unchecked) -> Result<Vec<u64>, Error> {
-        match self.damaged_blocks() {
-            0 if unchecked == Unchecked::Refuse && !self.flaws.is_empty() => {
-                Err(Error::Unchecked { blocks: self.flaws.len() })
-            }
-            0 => self.export.finish().map(|()| self.flaws.into_keys().collect()),
-            blocks => Err(Error::Damaged { blocks }),
+        if unchecked == Unchecked::Refuse && !self.flaws.is_empty() {
+            return Err(Error::Damaged { blocks: self.flaws.len() });
         }
+        self.export.finish().map(|()| self.flaws.into_iter().collect())
     }
 
-    fn replace(&mut self, block: Extent, flaw: Option<Flaw>) -> Result<(), Error> {
+    fn replace(&mut self, block: Extent) -> Result<(), Error> {
         self.export.write(&block)?;
         self.flaws.remove(&block.offset);
-        self.flaws.extend(flaw.map(|flaw| (block.offset, flaw)));
         Ok(())
-    }
-}
-
-fn flaw_of(piece: &Piece) -> Option<Flaw> {
-    match piece {
-        Piece::Sound(_) => None,
-        Piece::Torn(_) => Some(Flaw::Torn),
-        Piece::Damaged(_) => Some(Flaw::Damaged),
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use spanvm_units::ViewId;
 
-/// One of the guest's flushes. A later one is greater.
+/// One change, which every replica flushes to its disk. A later one is greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FlushNumber {
     /// The view in which the primary ordered it.

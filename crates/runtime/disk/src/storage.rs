@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use spanvm_units::{NodeId, Replica, View, ViewId};
 
-use crate::{Catalog, RunId, Stamp};
+use crate::{Catalog, Extent, RunId, Stamp};
 
 /// The part of a view that says who keeps the disks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +69,31 @@ impl Span {
     }
 }
 
+/// What one of the guest's requests does to a disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Edit {
+    /// It writes some bytes.
+    Write {
+        /// The disk's position in the catalog.
+        disk: usize,
+        /// The bytes.
+        extent: Extent,
+    },
+    /// It writes zeros.
+    Zero(Span),
+}
+
+impl Edit {
+    pub(crate) fn span(&self) -> Span {
+        match *self {
+            Self::Write { disk, ref extent } => {
+                Span { disk, offset: extent.offset, bytes: extent.data.len() as u64 }
+            }
+            Self::Zero(span) => span,
+        }
+    }
+}
+
 /// What a [`Storage`] puts in an error when blocks do not match their checksums. Writing them whole mends them.
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {} bytes at offset {} do not match their checksums", file.display(), span.bytes, span.offset)]
@@ -108,6 +133,8 @@ pub trait Storage {
 
     /// Reads from the open copy what was written there, or fails.
     fn read(&mut self, disk: usize, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Goes before these edits and a sync, so that a loss of power among them leaves no block that seems damaged.
+    fn announce(&mut self, edits: &[Edit]) -> io::Result<()>;
     /// Writes to the open copy.
     fn write(&mut self, disk: usize, offset: u64, data: &[u8]) -> io::Result<()>;
     /// Writes zeros to the open copy.

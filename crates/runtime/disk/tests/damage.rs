@@ -134,7 +134,9 @@ fn replica_whose_file_is_cut_short_is_asked_to_leave() {
 
 #[test]
 fn recovery_takes_each_block_from_a_copy_that_has_it() {
-    let (cluster, [a, b]) = boot();
+    let (mut cluster, [a, b]) = boot();
+    // The last change's intent would vouch for a block whose checksum is damaged.
+    cluster.write(0, &[1; BLOCK]).unwrap();
     stop(cluster);
     damage(&a, 1);
     damage(&a, 12);
@@ -166,17 +168,17 @@ fn recovery_gets_past_any_one_file_that_is_empty() {
     }
 }
 
-/// A loss of power keeps any mixture of the data and the checksums that were written since the last flush.
+/// The writes that a loss of power can take are those under way, which `power.rs` covers.
 #[test]
-fn write_that_was_under_way_is_not_taken_for_damage() {
+fn block_that_has_lost_a_completed_write_is_damaged() {
     let (mut cluster, [a, _b]) = boot();
-    let flushed = backup(&a);
+    let before = backup(&a);
     cluster.write(0, &[2; 8 * BLOCK]).unwrap();
     stop(cluster);
-    fs::copy(file(&flushed, "0.img"), file(&a, "0.img")).unwrap();
-    assert!(assert_recovers(&[&a], 1).warnings.iter().all(|warning| !warning.contains("blocks")));
+    fs::copy(file(&before, "0.img"), file(&a, "0.img")).unwrap();
+    assert!(matches!(recovered(&[&a]), Err(Error::Damaged { blocks: 8 })));
     damage(&a, 4000);
-    assert!(matches!(recovered(&[&a]), Err(Error::Damaged { blocks: 1 })), "nothing was written there");
+    assert!(matches!(recovered(&[&a]), Err(Error::Damaged { blocks: 9 })), "nothing was written there");
 }
 
 #[test]
@@ -187,7 +189,7 @@ fn damage_near_a_write_that_was_under_way_is_never_given_as_good() {
         stop(cluster);
         damage(&a, block);
         assert_recovers(&[&a, &b], 1);
-        assert!(matches!(recovered(&[&a]), Err(Error::Unchecked { blocks: 1 })));
+        assert!(matches!(recovered(&[&a]), Err(Error::Damaged { blocks: 1 })));
         let (start, how) = recovered_with(&[&a], Unchecked::Take).unwrap();
         assert_eq!(start[block * BLOCK + 99], b'?');
         assert!(how.warnings[0].ends_with(&format!("offsets {}", block * BLOCK)), "{how:?}");

@@ -147,7 +147,7 @@ pub enum Command {
         /// Which run's disk, if those folders hold several
         #[arg(long, value_name = "ID", requires = "from")]
         run: Option<RunId>,
-        /// Read the disk of a guest that has ended even if a loss of power has left blocks that cannot be checked
+        /// Read the disk of a guest that has ended even if some of its blocks are damaged in every replica
         #[arg(long)]
         unchecked: bool,
         /// A file, or a folder whose contents are wanted. A relative path starts at /job
@@ -220,7 +220,7 @@ pub enum Command {
         /// The file to write [default: the run's --disk]
         #[arg(long, value_name = "FILE")]
         to: Option<PathBuf>,
-        /// Take blocks that cannot be checked, as a loss of power leaves them, although they may be damaged
+        /// Take blocks that are damaged in every replica as they are
         #[arg(long, requires = "to")]
         unchecked: bool,
     },

@@ -57,6 +57,8 @@ pub struct Cluster {
     pub whole: bool,
     /// A node that takes no messages.
     pub hung: Option<NodeId>,
+    /// How many requests are submitted together, if there are so many.
+    pub largest_group: usize,
     nodes: BTreeMap<NodeId, Node>,
 }
 
@@ -64,8 +66,17 @@ impl Cluster {
     pub fn boot(seed: u64) -> Self {
         let (rng, guest) = (ChaCha8Rng::seed_from_u64(seed), Guest::new());
         let (drives, view, nodes) = Default::default();
-        let mut cluster =
-            Self { rng, drives, view, committed: guest.clone(), guest, whole: false, hung: None, nodes };
+        let mut cluster = Self {
+            rng,
+            drives,
+            view,
+            committed: guest.clone(),
+            guest,
+            whole: false,
+            hung: None,
+            largest_group: 1,
+            nodes,
+        };
         let members: Vec<_> = (0..MEMBERS).map(|n| cluster.start_node(None, n < 2)).collect();
         let replicas = members[..2].iter().map(|&node| Replica { node, seeded: true }).collect();
         cluster.change_view(members, replicas);
@@ -267,13 +278,11 @@ impl Cluster {
         let is_current = node.entered == self.view.id;
         let reads =
             self.guest.pending.values().filter(|read| is_current && matches!(read.op, DiskOp::Read { .. }));
-        let mut requests = released.pending.values().chain(reads);
-        let Some(request) = requests.find(|request| !node.submitted.contains(&request.id)).cloned() else {
-            return;
-        };
-        node.submitted.insert(request.id);
-        let view = node.entered;
-        self.act(id, |replication, port| replication.submit(view, request, port));
+        let unsubmitted = released.pending.values().chain(reads).filter(|it| node.submitted.insert(it.id));
+        let (view, requests) = (node.entered, Vec::from_iter(unsubmitted.take(self.largest_group).cloned()));
+        if !requests.is_empty() {
+            self.act(id, |replication, port| replication.submit(view, requests, port));
+        }
     }
 
     fn report_next(&mut self) {

@@ -6,7 +6,7 @@ use std::io;
 use std::rc::Rc;
 
 use rand::Rng;
-use spanvm_disk::{Catalog, Damage, RunId, Seal, Span, Stamp, Storage, ViewRecord};
+use spanvm_disk::{Catalog, Damage, Edit, RunId, Seal, Span, Stamp, Storage, ViewRecord};
 use spanvm_units::NodeId;
 
 pub const SECTOR_BYTES: usize = 512;
@@ -145,6 +145,10 @@ impl Storage for Mount {
                 buffer[(at - offset) as usize..][..SECTOR_BYTES].copy_from_slice(&sector_of(value));
             }
         });
+        Ok(())
+    }
+
+    fn announce(&mut self, _: &[Edit]) -> io::Result<()> {
         Ok(())
     }
 

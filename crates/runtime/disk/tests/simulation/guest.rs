@@ -38,8 +38,6 @@ pub struct Guest {
     pub errors: u64,
     /// One value for each sector, except after a write that failed.
     current: Possible,
-    /// The same as of the last flush, and every value written since.
-    flushed: Possible,
     /// What each pending read may return.
     reads: BTreeMap<u64, (Sector, BTreeSet<u64>)>,
 }
@@ -49,7 +47,7 @@ impl Guest {
         let current: Possible =
             initial_content().into_iter().map(|(at, value)| (at, [value].into())).collect();
         let (pending, reads) = Default::default();
-        Self { next_id: 0, pending, errors: 0, flushed: current.clone(), current, reads }
+        Self { next_id: 0, pending, errors: 0, current, reads }
     }
 
     pub fn issue(&mut self, rng: &mut impl Rng) {
@@ -70,7 +68,7 @@ impl Guest {
         };
         let request = DiskRequest { id: self.next_id, disk, op };
         if let DiskOp::Read { .. } = request.op {
-            self.reads.insert(request.id, ((disk, offset), self.with_pending(&self.current, (disk, offset))));
+            self.reads.insert(request.id, ((disk, offset), self.with_pending((disk, offset))));
         }
         for (written, value) in effects(&request) {
             let overlapping = self.reads.values_mut().filter(|(sector, _)| *sector == written);
@@ -92,31 +90,19 @@ impl Guest {
             let current = self.current.get_mut(&sector).unwrap();
             current.retain(|_| result.is_err());
             current.insert(value);
-            self.flushed.get_mut(&sector).unwrap().insert(value);
-        }
-        if request.op == DiskOp::Flush && result.is_ok() {
-            self.flushed = self.current.clone();
         }
     }
 
     pub fn assert_holds_every_write(&self, content: &Content) {
-        self.assert_possible(&self.current, content);
-    }
-
-    pub fn assert_holds_every_flushed_write(&self, content: &Content) {
-        self.assert_possible(&self.flushed, content);
-    }
-
-    fn assert_possible(&self, possible: &Possible, content: &Content) {
-        for &sector in possible.keys() {
+        for &sector in self.current.keys() {
             let value = content.get(&sector).copied().unwrap_or(0);
-            assert!(self.with_pending(possible, sector).contains(&value), "a write to {sector:?} is lost");
+            assert!(self.with_pending(sector).contains(&value), "a write to {sector:?} is lost");
         }
     }
 
-    fn with_pending(&self, possible: &Possible, sector: Sector) -> BTreeSet<u64> {
+    fn with_pending(&self, sector: Sector) -> BTreeSet<u64> {
         let pending = self.pending.values().flat_map(effects).filter(|&(written, _)| written == sector);
-        pending.map(|(_, value)| value).chain(possible[&sector].iter().copied()).collect()
+        pending.map(|(_, value)| value).chain(self.current[&sector].iter().copied()).collect()
     }
 }
 

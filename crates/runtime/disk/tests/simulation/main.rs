@@ -106,11 +106,11 @@ fn every_seeded_replica_has_every_confirmed_write_at_any_moment() {
 }
 
 #[test]
-fn recovery_finds_every_flushed_write_after_all_nodes_lose_power() {
+fn recovery_finds_every_write_after_all_nodes_lose_power() {
     for faults in [&[][..], &FAULTS] {
         for_each_seed(faults, |cluster| {
             lose_all_power(cluster);
-            cluster.committed.assert_holds_every_flushed_write(&cluster.recover().expect("a copy is good"));
+            cluster.committed.assert_holds_every_write(&cluster.recover().expect("a copy is good"));
         });
     }
 }
@@ -121,9 +121,22 @@ fn recovery_without_any_one_folder_is_right_or_refuses() {
         lose_all_power(cluster);
         for _ in 0..cluster.drives.len() {
             let missing = cluster.drives.remove(0);
-            cluster.recover().inspect(|content| cluster.committed.assert_holds_every_flushed_write(content));
+            cluster.recover().inspect(|content| cluster.committed.assert_holds_every_write(content));
             cluster.drives.push(missing);
         }
+    });
+}
+
+#[test]
+fn recovery_finds_every_write_of_every_group() {
+    for_each_seed(&[], |cluster| {
+        cluster.largest_group = 5;
+        for _ in 0..10 {
+            work(cluster, 300);
+            make_trouble(cluster, &FAULTS);
+        }
+        lose_all_power(cluster);
+        cluster.committed.assert_holds_every_write(&cluster.recover().expect("a copy is good"));
     });
 }
 
@@ -146,7 +159,7 @@ fn recovery_is_right_when_any_one_folder_has_been_restored_from_a_backup() {
         lose_all_power(cluster);
         for (drive, backup) in cluster.drives.iter().zip(backups) {
             let current = drive.replace(backup);
-            cluster.committed.assert_holds_every_flushed_write(&cluster.recover().expect("a copy is good"));
+            cluster.committed.assert_holds_every_write(&cluster.recover().expect("a copy is good"));
             drive.replace(current);
         }
     });
