@@ -26,8 +26,9 @@ const LEASE: Duration = Duration::from_millis(3500);
 const MAX_STEP: Duration = Duration::from_millis(250);
 /// A node that is no relay sends one heartbeat to another such node this often, however many there are.
 const FAR_SPACING: Duration = Duration::from_millis(20);
-/// How long the last silent member is waited for after wider trouble, since cuts heal in stages.
-const HEALING_GRACE: Duration = Duration::from_secs(4);
+/// How long the last silent member is waited for after wider trouble, since cuts heal in stages. It covers nodes that come
+/// back 3 s apart and the redialing of their lanes, and leaves the rest of the five seconds for a failover.
+const HEALING_GRACE: Duration = Duration::from_millis(3400);
 /// How long a far suspect has to answer a roll call, since its usual silence says little.
 const FAR_PATIENCE: Duration = Duration::from_millis(250);
 /// The oldest members are relays: the voters, and one to stand in for a voter that is drained.
@@ -47,8 +48,6 @@ struct Link {
     is_relay: bool,
     period: Duration,
     heard_at: Duration,
-    /// When a heartbeat last came behind a probe.
-    proven_at: Duration,
     /// By this node's clock.
     next_beat_at: Duration,
     next_probe_at: Duration,
@@ -175,9 +174,6 @@ impl Detector {
         }
         (link.echo, link.report) = (Some(beat.sent_at), beat.report);
         link.has_answered |= beat.echo.is_some();
-        if beat.follows_probe {
-            link.proven_at = self.awake;
-        }
         self.renewed_at = self.renewed_at.max(beat.echo.unwrap_or_default().min(self.now));
         if let Some(call) = beat.call {
             let is_new = self.join_call(call);
@@ -219,16 +215,12 @@ impl Detector {
         for (&node, link) in self.links.iter_mut().filter(|(_, link)| link.next_beat_at <= self.now) {
             link.next_beat_at = self.now + link.period;
             let is_routine = link.is_close() && link.next_probe_at <= self.now;
-            let follows_probe = is_routine || probes_all || !link.is_member || is_in_doubt(node);
-            if follows_probe {
+            if is_routine || probes_all || !link.is_member || is_in_doubt(node) {
                 link.next_probe_at = self.now + probe_period;
                 out.emit(Event::Probe(node));
             }
             let (sent_at, echo, report) = (self.now, link.echo, self.report.clone());
-            out.send(
-                node,
-                Body::Heartbeat(Heartbeat { sent_at, echo, report, call, confirms, follows_probe }),
-            );
+            out.send(node, Body::Heartbeat(Heartbeat { sent_at, echo, report, call, confirms }));
         }
     }
 
@@ -341,7 +333,8 @@ impl Detector {
         let had_its_chance = if suspect.is_close() {
             suspect.is_silent(self.awake) && suspect.heard_at < called_at
         } else {
-            self.awake >= called_at + FAR_PATIENCE && suspect.proven_at < called_at
+            // The call reaches the suspect behind a probe, and its answer comes behind one. No other word of its proves both.
+            self.awake >= called_at + FAR_PATIENCE && !self.roll.is_present(call.suspect)
         };
         let mut others = self.members().filter(|&(node, _)| node != call.suspect);
         had_its_chance

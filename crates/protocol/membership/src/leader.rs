@@ -32,6 +32,8 @@ pub(crate) struct Leader {
     /// Whether the roles were right when they were last looked at, and nothing has happened since.
     roles_are_right: bool,
     voters_are_right: bool,
+    /// Whether some member is silent. The log is not handed over then, since it takes no eviction meanwhile.
+    has_trouble: bool,
 }
 
 impl Leader {
@@ -76,6 +78,11 @@ impl Leader {
             self.propose(log, Command::Withdraw(node));
         }
 
+        self.has_trouble = detector.freeze_reason().is_some();
+        if self.has_trouble {
+            log.cancel_hand_over();
+        }
+
         let view = ledger(log).view.clone();
         let Some(suspect) = detector.suspect().filter(|&node| ledger(log).can_spare(node)) else {
             self.call = None;
@@ -111,7 +118,9 @@ impl Leader {
         } else if let Some(&node) = wanted.iter().find(|node| !voters.contains(node)) {
             log.propose_role(node, Role::Voter);
         } else if log.leader().is_some_and(|me| !wanted.contains(&me)) {
-            log.hand_over(wanted[0]);
+            if !self.has_trouble {
+                log.hand_over(wanted[0]);
+            }
         } else if let Some(&node) = voters.iter().find(|node| !wanted.contains(node)) {
             log.propose_role(node, Role::Learner);
         } else if let Some(&node) = followers.difference(&listed).next() {

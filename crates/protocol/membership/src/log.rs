@@ -177,6 +177,10 @@ impl Log {
         }
     }
 
+    pub fn cancel_hand_over(&mut self) {
+        self.raft.raft.abort_leader_transfer();
+    }
+
     pub fn has_work(&self) -> bool {
         self.raft.has_ready()
     }

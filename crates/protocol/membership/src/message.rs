@@ -53,8 +53,6 @@ pub(crate) struct Heartbeat {
     pub call: Option<Call>,
     /// Whether it hears everyone but that call's suspect.
     pub confirms: bool,
-    /// Whether it came behind a probe, as all do that a suspect sends once it knows that it is one.
-    pub follows_probe: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

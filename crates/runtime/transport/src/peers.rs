@@ -35,12 +35,6 @@ impl Contact {
     pub fn address(&self) -> Option<SocketAddr> {
         *self.address.lock()
     }
-
-    pub fn set_address(&self, address: Option<SocketAddr>) {
-        let mut current = self.address.lock();
-        *current = address;
-        self.can_dial.store(address.is_some(), Ordering::Relaxed);
-    }
 }
 
 pub struct Peer {
@@ -64,6 +58,7 @@ type Slot = OnceLock<Box<Peer>>;
 pub struct Peers {
     buckets: Box<[Slot]>,
     poller: Arc<Poller>,
+    /// How many have an address: those that were added, and not removed since.
     count: AtomicUsize,
     /// The links that have had traffic since the manager last found them at rest.
     active: Mutex<Vec<LinkId>>,
@@ -94,6 +89,16 @@ impl Peers {
             }
             slot = &peer.next;
         }
+    }
+
+    pub fn set_address(&self, Peer { contact, .. }: &Peer, address: Option<SocketAddr>) {
+        let mut current = contact.address.lock();
+        match (std::mem::replace(&mut *current, address), address) {
+            (None, Some(_)) => _ = self.count.fetch_add(1, Ordering::Relaxed),
+            (Some(_), None) => _ = self.count.fetch_sub(1, Ordering::Relaxed),
+            _ => {}
+        }
+        contact.can_dial.store(address.is_some(), Ordering::Relaxed);
     }
 
     pub fn link(&self, id: LinkId) -> &Link {
@@ -159,7 +164,6 @@ impl Peers {
     }
 
     fn new_peer(&self, id: NodeId) -> Box<Peer> {
-        self.count.fetch_add(1, Ordering::Relaxed);
         let contact = Arc::<Contact>::default();
         let link = |lane| Link::new(LinkId { peer: id, lane }, contact.clone(), self.poller.clone());
         Box::new(Peer {

@@ -96,7 +96,7 @@ impl Transport {
     /// A later call changes the address for later connections. Adding this node itself does nothing.
     pub fn add_peer(&self, peer: NodeId, address: SocketAddr) {
         if peer != self.me() {
-            self.shared.peers.find_or_insert(peer).contact.set_address(Some(address));
+            self.shared.peers.set_address(self.shared.peers.find_or_insert(peer), Some(address));
         }
     }
 
@@ -105,7 +105,7 @@ impl Transport {
     /// If it calls again, it gets the frames that were sent after this, and none of its own is lost or repeated.
     pub fn remove_peer(&self, peer: NodeId) {
         let Some(peer) = self.shared.peers.find(peer) else { return };
-        peer.contact.set_address(None);
+        self.shared.peers.set_address(peer, None);
         for link in &peer.links {
             link.write();
             link.abandon_unless_added();

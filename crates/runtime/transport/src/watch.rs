@@ -33,8 +33,8 @@ const BUSY_BYTES: u64 = 8 << 10;
 const OVERTAKEN_TICKS: u32 = ticks(800);
 /// A peer counts as heard for a little longer than the gap between heartbeats.
 const HEARD_TICKS: u32 = ticks(300);
-/// A lane is stuck after so long without progress in any case. Among many peers this is the only rule, since a lane
-/// may wait for seconds behind thousands of handshakes.
+/// A lane is stuck after so long without progress in any case. Among many peers this is the only rule for a lane that
+/// has never been connected, since it may wait for seconds behind thousands of handshakes.
 const STUCK_TICKS: u32 = ticks(5000);
 
 const fn ticks(millis: u32) -> u32 {
@@ -100,24 +100,27 @@ struct Stall {
     /// Those of them in which the peer was heard.
     overtaken_ticks: u32,
     unheard_ticks: u32,
+    has_been_connected: bool,
 }
 
 impl Stall {
-    fn handle_ticks(&mut self, last: &Sample, now: &Sample, ticks: u32) {
+    fn handle_ticks(&mut self, last: &Sample, now: &Sample, ticks: u32, dialing: Dialing) {
+        self.has_been_connected |= now.connection.is_some();
+        let waits_its_turn = dialing == Dialing::OnDemand && !self.has_been_connected;
         let is_heard = now.peer_heard_ns != last.peer_heard_ns;
         self.unheard_ticks = if is_heard { 0 } else { self.unheard_ticks.saturating_add(ticks) };
         if now.acknowledged != last.acknowledged || now.backlog_bytes == 0 {
             (self.ticks, self.overtaken_ticks) = (0, 0);
         } else if !is_busy(last, now) {
             self.ticks = self.ticks.saturating_add(ticks);
-            if self.unheard_ticks < HEARD_TICKS {
+            if self.unheard_ticks < HEARD_TICKS && !waits_its_turn {
                 self.overtaken_ticks = self.overtaken_ticks.saturating_add(ticks);
             }
         }
     }
 
-    fn is_stuck(&self, dialing: Dialing) -> bool {
-        self.ticks >= STUCK_TICKS || dialing == Dialing::Always && self.overtaken_ticks >= OVERTAKEN_TICKS
+    fn is_stuck(&self) -> bool {
+        self.ticks >= STUCK_TICKS || self.overtaken_ticks >= OVERTAKEN_TICKS
     }
 }
 
@@ -146,7 +149,7 @@ impl Watch {
         count(&mut self.owing_ticks, now.received > now.announced && now.announced == last.announced);
         let quiet = !advanced && !reconnected && now.received == last.received;
         count(&mut self.quiet_ticks, quiet && (connected || waiting));
-        self.stall.handle_ticks(&last, &now, ticks);
+        self.stall.handle_ticks(&last, &now, ticks, dialing);
 
         let courtesy = if dials_first { 0 } else { COURTESY_TICKS };
         let (is_missed, acknowledge_ticks) = match dialing {
@@ -162,7 +165,7 @@ impl Watch {
             probe: now.can_dial && !now.can_dial_back && !waiting && self.quiet_ticks >= PROBE_TICKS,
             trim: self.age_ticks % TRIM_TICKS < ticks,
             abandon: !now.can_dial && self.quiet_ticks >= UNKNOWN_PEER_TICKS,
-            is_stuck: self.stall.is_stuck(dialing),
+            is_stuck: self.stall.is_stuck(),
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use common::proxy::{Harm, Proxy};
 use common::{Node, settle, transport, wait_until};
 use spanvm_transport::{Keys, Transport};
-use spanvm_units::Lane;
+use spanvm_units::{Lane, NodeId};
 
 const HEARTBEAT: Duration = Duration::from_millis(100);
 
@@ -51,10 +51,33 @@ fn gets_stuck_within(span: Duration, node: &Node, peer: &Transport) -> bool {
 
 #[test]
 fn lane_that_stands_still_beside_a_live_one_is_stuck_until_it_moves() {
-    let ((node, peer), may_go_on) = (pair(), AtomicBool::new(false));
+    assert_stuck_until_it_moves(pair(), 4096);
+}
+
+#[test]
+fn lane_that_stands_still_is_stuck_as_soon_among_many_peers() {
+    let (node, peer) = pair();
+    (10..50).for_each(|id| node.transport.add_peer(NodeId(id), ([127, 0, 0, 1], 1).into()));
+    // Too large to be multiplexed.
+    assert_stuck_until_it_moves((node, peer), 1 << 20);
+}
+
+#[test]
+fn peers_that_were_removed_do_not_count_as_many() {
+    let (node, peer) = pair();
+    for id in (10..50).map(NodeId) {
+        node.transport.add_peer(id, ([127, 0, 0, 1], 1).into());
+        node.transport.remove_peer(id);
+    }
+    node.send(peer.me(), Lane::Pages, 4096);
+    assert!(node.transport.backlog_bytes(peer.me(), Lane::Pages) > 0, "the frame was multiplexed");
+}
+
+fn assert_stuck_until_it_moves((node, peer): (Node, Transport), frame_bytes: usize) {
+    let may_go_on = AtomicBool::new(false);
     let hang = || wait_until("the handler may go on", || may_go_on.load(SeqCst));
     while_polling(&peer, hang, || {
-        node.send(peer.me(), Lane::Pages, 4096);
+        node.send(peer.me(), Lane::Pages, frame_bytes);
         // Sooner than the five seconds after which any lane is.
         let was_stuck = gets_stuck_within(Duration::from_secs(4), &node, &peer);
         may_go_on.store(true, SeqCst);

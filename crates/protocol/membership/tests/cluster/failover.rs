@@ -7,7 +7,7 @@ use rand::Rng;
 use spanvm_membership::{Departure, State};
 use spanvm_units::NodeId;
 
-use crate::world::{Setup, World, ms, secs};
+use crate::world::{RAM_PAGES, Setup, World, ms, secs};
 
 /// Runs until every member but the victim runs in a view without it.
 fn await_failover(world: &mut World, victim: NodeId) -> Duration {
@@ -196,5 +196,18 @@ fn replica_is_passed_on_until_a_disk_takes_it() {
         let victim = world.view().devices;
         world.crash(victim);
         await_failover(&mut world, victim);
+    }
+}
+
+#[test]
+fn drain_of_the_leader_does_not_delay_the_failover_of_its_successor() {
+    for (seed, (nodes, gap_ms)) in (0..).zip([(4, 0), (4, 1300), (5, 0), (5, 700), (5, 1300), (8, 1500)]) {
+        let mut world = World::start(Setup { budget_pages: RAM_PAGES, ..Setup::new(nodes, seed) });
+        let (leader, dead) = (world.members()[0], world.members()[1]);
+        world.crash(dead);
+        world.run(ms(gap_ms));
+        world.drain(leader, leader).unwrap();
+        world.run_until(ms(2200 - gap_ms), |world| world.oracle.evicted == [dead]);
+        world.settle();
     }
 }

@@ -83,6 +83,20 @@ fn of_two_silent_members_the_one_that_stays_away_is_replaced() {
 }
 
 #[test]
+fn member_that_stays_away_is_replaced_well_within_five_seconds_of_the_other_ones_return() {
+    for (seed, (dead, paused, gap_ms)) in (0..).zip([(0, 1, 0), (1, 0, 1300), (3, 4, 0), (4, 1, 1300)]) {
+        let mut world = World::start(Setup::new(5, seed));
+        let (dead, paused) = (world.members()[dead], world.members()[paused]);
+        world.crash(dead);
+        world.run(ms(gap_ms));
+        world.pause(paused);
+        world.run(secs(4));
+        world.resume(paused);
+        world.run_until(ms(3900), |world| world.oracle.evicted == [dead]);
+    }
+}
+
+#[test]
 fn a_crash_beside_a_cut_link_waits_for_the_link() {
     let mut world = World::start(Setup::new(40, 3));
     let (dead, a, b) = (world.members()[7], world.members()[30], world.members()[31]);

@@ -1,5 +1,7 @@
 //! Paths that carry heartbeats and lose pages.
 
+use std::collections::BTreeMap;
+
 use spanvm_membership::State;
 use spanvm_units::NodeId;
 
@@ -23,6 +25,29 @@ fn member_that_loses_its_large_packets_is_replaced_within_three_and_a_half_secon
         let victim = world.members()[rank];
         narrow(&mut world, |from, to| from == victim || to == victim);
         world.run_until(ms(3500), |world| world.oracle.evicted == [victim]);
+    }
+}
+
+/// The transport drops a peer's heartbeats once the lane to it has been stuck for 0.8 s.
+#[test]
+fn member_that_gets_no_large_packets_is_replaced_within_four_seconds() {
+    let small = [4, 11, 16].into_iter().flat_map(|nodes| (0..nodes).map(move |rank| (nodes, rank)));
+    for (seed, (nodes, rank)) in (0..).zip(small.chain([(40, 0), (40, 30), (64, 5), (64, 40), (256, 200)])) {
+        let mut world =
+            World::start(if nodes < 40 { Setup::new(nodes, seed) } else { large_setup(nodes, seed) });
+        let (victim, mut stuck_for) = (world.members()[rank], BTreeMap::new());
+        narrow(&mut world, |_, to| to == victim);
+        for _ in 0..200 {
+            world.run(ms(20));
+            for node in world.members() {
+                let stuck = stuck_for.entry(node).or_insert(ms(0));
+                *stuck += ms(20) * world.network.is_cut((node, victim)).into();
+                if *stuck == ms(800) {
+                    world.network.cut((victim, node));
+                }
+            }
+        }
+        assert_eq!(world.oracle.evicted, [victim], "{nodes} nodes, rank {rank}");
     }
 }
 

@@ -57,6 +57,10 @@ impl Network {
         self.cuts.insert(link);
     }
 
+    pub fn is_cut(&self, link: Link) -> bool {
+        self.cuts.contains(&link)
+    }
+
     pub fn heal(&mut self, is_chosen: impl Fn(Link) -> bool, now: Duration) {
         self.narrow.retain(|&link| !is_chosen(link));
         self.cuts.retain(|&link| !is_chosen(link));
