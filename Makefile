@@ -4,6 +4,8 @@
 PREFIX := /usr/local
 GUESTS := build/guest
 TEST := $(if $(shell command -v cargo-nextest),cargo nextest run --no-fail-fast,cargo test --no-fail-fast)
+# The reproducers make namespaces and file systems of their own.
+AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
 # The planted bugs that are caught in seconds. `spanvm-verify --planted` tries them all.
 QUICK_PLANTS := repeated-interrupt misdirected-interrupt rewound-clock slow-failover dropped-disk-write
@@ -84,6 +86,7 @@ test: lint all fuzzers planted
 	$(TEST) --locked --workspace
 	target/release/spanvm-verify
 	target/release/spanvm-verify --planted $(QUICK_PLANTS)
+	$(AS_ROOT) tests/defects/run
 	target/release/spanvm-bench demo
 
 # Apart from the other tests, because installing its image's packages takes minutes.

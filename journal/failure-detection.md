@@ -1,5 +1,7 @@
 # Telling a crash from a cut
 
+> The grace is now 3.4 s: see [slow-thaw](bug-slow-thaw.md).
+
 ## The problem
 
 One silent member must be replaced well within 5 s. Any other silence must freeze every side and evict nobody. The two

@@ -1,5 +1,7 @@
 # Progress decides what is alive
 
+> One-way loss now keeps the 5 s [among eleven nodes](bug-eleven-nodes-fail-over-late.md), and [among more than 32](bug-long-lived-nodes-fail-over-late.md).
+
 ## The problem
 
 A node counted as alive for as long as its heartbeats came. Three faults left them flowing while the guest stood still, and `status` said
