@@ -26,12 +26,18 @@ set -euo pipefail
 
 spanvm=${SPANVM:-spanvm}
 first_port=${SPANVM_PORT:-7100}
-folder=$(realpath -m "${SPANVM_RESUME:-spanvm-$SLURM_JOB_ID}")
+folder=$(realpath -ms "${SPANVM_RESUME:-spanvm-$SLURM_JOB_ID}")
 is_resuming=${SPANVM_RESUME:-}
 [ "${SLURM_RESTART_COUNT:-0}" = 0 ] || [ ! -e "$folder/state/run.json" ] || is_resuming=1
 patience_s=120
 
 say() { echo "spanvm.sbatch: $*" >&2; }
+
+# The folder's name is easy to foresee, and whoever can write in it chooses the key and the folders that are removed below.
+if [ -e "$folder" ] || [ -L "$folder" ]; then
+    open=$(find "$folder" -maxdepth 1 \( ! -uid "$(id -u)" -o -samefile "$folder" -perm /022 \) -print -quit)
+    [ -z "$open" ] || { say "$open is a link, or another user has it or can write in it"; exit 125; }
+fi
 
 # fact SERVER NAME: prints one of the things that Slurm knows of a server.
 fact() { scontrol show node "$1" | grep -oP "\b$2=\K\S+"; }

@@ -93,7 +93,7 @@ static void send_entry(const FTSENT *entry, size_t top_bytes) {
     switch (entry->fts_info) {
     case FTS_D:
         if (!top)
-            send_record((struct header){.kind = FOLDER}, name, "");
+            send_record((struct header){.kind = FOLDER, .mode = entry->fts_statp->st_mode}, name, "");
         break;
     case FTS_DP:
         send_record((struct header){.kind = CLOSE, .mode = entry->fts_statp->st_mode}, name, "");

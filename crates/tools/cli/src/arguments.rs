@@ -21,6 +21,9 @@ pub struct Arguments {
     /// A cluster file, which gives the flags that the command line does not
     #[arg(long, value_name = "FILE", global = true)]
     pub config: Option<PathBuf>,
+    /// The cluster file and the paths in it, which later commands rely on.
+    #[arg(skip)]
+    pub reserved: Vec<PathBuf>,
 }
 
 #[derive(Subcommand)]

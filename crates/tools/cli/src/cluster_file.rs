@@ -63,6 +63,20 @@ pub fn flags(
     Ok(chosen.into_iter().flat_map(|(id, words)| words.into_iter().map(|word| (id.clone(), word))).collect())
 }
 
+/// The paths that a file in `folder` has any command read or replace.
+pub fn paths(text: &str, folder: &Path) -> Vec<PathBuf> {
+    const SETTINGS: [&str; 9] =
+        ["keys", "state", "image", "kernel", "initrd", "disk", "summary", "in", "share"];
+    let file: Table = text.parse().unwrap_or_default();
+    let tables = file.values().filter_map(Value::as_table).chain([&file]);
+    let values = tables.flat_map(|table| SETTINGS.iter().filter_map(|&name| table.get(name)));
+    values.flat_map(items).filter_map(Value::as_str).map(|path| folder.join(path)).collect()
+}
+
+fn items(value: &Value) -> &[Value] {
+    value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
+}
+
 fn flag<'a>(command: &'a Command, name: &str) -> Option<&'a Arg> {
     command
         .get_arguments()
@@ -86,7 +100,7 @@ fn words(flag: &Arg, name: &str, value: &Value, folder: &Path) -> Result<Vec<OsS
         word.push(if is_path { folder.join(text) } else { text.into() });
         Ok(word)
     };
-    value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice).iter().map(word).collect()
+    items(value).iter().map(word).collect()
 }
 
 fn syntax(text: &str, error: &toml::de::Error) -> Mistake {

@@ -15,12 +15,12 @@ use crate::{cluster_file, qemu};
 /// `None` if the words only ask for help or the version, which has then been printed.
 pub fn parse(words: impl Iterator<Item = OsString>) -> Result<Option<Arguments>> {
     let mut words = qemu::translate(words, &Arguments::command());
-    let from_file = flags_from_file(&words)?;
+    let (from_file, reserved) = read_cluster_file(&words)?;
     let hint = if from_file.is_empty() { "see --help" } else { "see --help, and the --config file" };
     let end_of_flags = words.iter().position(|word| word == "--").unwrap_or(words.len());
     words.splice(end_of_flags..end_of_flags, from_file);
     match Arguments::try_parse_from(&words) {
-        Ok(arguments) => Ok(Some(arguments)),
+        Ok(arguments) => Ok(Some(Arguments { reserved, ..arguments })),
         Err(help) if !help.use_stderr() => Ok(help.print().map(|()| None)?),
         Err(misuse) if is_stray_word(&misuse) && words.iter().any(|word| word == "run" || word == "exec") => {
             Err(anyhow!("{}; a COMMAND for the guest goes after `--`", in_one_line(&misuse)))
@@ -29,22 +29,23 @@ pub fn parse(words: impl Iterator<Item = OsString>) -> Result<Option<Arguments>>
     }
 }
 
-/// What the `--config` file says, less the flags that the words give themselves.
-fn flags_from_file(words: &[OsString]) -> Result<Vec<OsString>> {
+/// What the `--config` file says, less the flags that the words give themselves; and its own path, with those in it.
+fn read_cluster_file(words: &[OsString]) -> Result<(Vec<OsString>, Vec<PathBuf>)> {
     // The words may be incomplete without the file. Their mistakes are told when they are parsed again with it.
     let Ok(all) = Arguments::command().ignore_errors(true).try_get_matches_from(words) else {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     };
     let (Some(path), Some((verb, given))) = (all.get_one::<PathBuf>("config"), all.subcommand()) else {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     };
     let text = fs::read_to_string(path)
         .with_context(|| format!("cannot read {}, which `spanvm init` makes", path.display()))?;
-    let flags =
-        cluster_file::flags(&text, path.parent().unwrap_or(Path::new("")), &Arguments::command(), verb)
-            .with_context(|| path.display().to_string())?;
+    let folder = path.parent().unwrap_or(Path::new(""));
+    let flags = cluster_file::flags(&text, folder, &Arguments::command(), verb)
+        .with_context(|| path.display().to_string())?;
     let is_given = |id: &clap::Id| given.value_source(id.as_str()) == Some(ValueSource::CommandLine);
-    Ok(flags.into_iter().filter(|(id, _)| !is_given(id)).map(|(_, word)| word).collect())
+    let flags = flags.into_iter().filter(|(id, _)| !is_given(id)).map(|(_, word)| word);
+    Ok((flags.collect(), [vec![path.clone()], cluster_file::paths(&text, folder)].concat()))
 }
 
 /// Whether the mistake is a word that is neither a flag nor a flag's value.

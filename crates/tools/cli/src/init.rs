@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use spanvm_client::Size;
+use spanvm_control::folder::create_private;
 
 /// Returns the path of the cluster file.
 pub fn init(folder: &Path, addresses: &[SocketAddr], node_memory: Option<Size>) -> Result<PathBuf> {
@@ -15,6 +16,8 @@ pub fn init(folder: &Path, addresses: &[SocketAddr], node_memory: Option<Size>) 
     if let Some((_, twice)) = addresses.iter().enumerate().find(|&(at, it)| addresses[..at].contains(it)) {
         bail!("--cluster names the node at {twice} twice: name each node once");
     }
+    // Whoever can write in the folder can put other keys, or another file, in the place of these.
+    create_private(folder).with_context(|| format!("cannot keep a cluster in {}", folder.display()))?;
     if path.exists() {
         bail!("{} exists already: edit it, or name another folder", path.display());
     }

@@ -20,6 +20,7 @@ use serde::Serialize;
 use spanvm_client::{
     self as client, ExecOptions, OWN_ERROR, RunOptions, StateFolder, Subject, Unchecked, say,
 };
+use spanvm_control::key_file;
 
 use crate::arguments::{Arguments, Cluster, Command, State};
 
@@ -38,11 +39,11 @@ fn run() -> Result<u8> {
     command_line::parse(std::env::args_os())?.map_or(Ok(0), execute)
 }
 
-fn execute(Arguments { command, config }: Arguments) -> Result<u8> {
+fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
     match command {
         Command::Run(run) => {
             let mut options = RunOptions::from(*run);
-            options.request.reserved.extend(config);
+            options.request.reserved = reserved;
             return Ok(client::run(&options)?);
         }
         Command::Attach { state, in_background: true, .. } => {
@@ -78,11 +79,13 @@ fn execute(Arguments { command, config }: Arguments) -> Result<u8> {
             }
         }
         Command::Plan(plan) => return plan.execute(),
-        Command::Cp { from, run, path, folder, unchecked, .. } if !from.is_empty() => {
-            client::copy_from(&from, run, &path, &folder, choice(unchecked))?
-        }
-        Command::Cp { state, cluster, path, folder, unchecked, .. } => {
-            client::copy(&target(state, cluster)?, &path, &folder, choice(unchecked))?
+        Command::Cp { state, cluster, from, run, path, folder, unchecked } => {
+            reserved.extend(cluster.keys.iter().flat_map(|keys| [keys.clone(), key_file(keys)]));
+            if from.is_empty() {
+                client::copy(&target(state, cluster)?, &path, &folder, &reserved, choice(unchecked))?
+            } else {
+                client::copy_from(&from, run, &path, &folder, &reserved, choice(unchecked))?
+            }
         }
         Command::Stop { state, cluster, force } => client::stop(&target(state, cluster)?, force)?,
         Command::Suspend { state, cluster } => client::suspend(&target(state, cluster)?)?,

@@ -8,19 +8,26 @@ use spanvm_job::record::{Kind, Record};
 use spanvm_job::{Destination, Results};
 
 use crate::machine::ROOT_SERIAL;
+use crate::protected::Protected;
 use crate::target::Target;
 use crate::visit::Visit;
-use crate::{Error, Subject, remains, replicas, say};
+use crate::{Error, StateFolder, Subject, remains, replicas, say};
 
 /// Puts the guest's file at `path`, or the contents of its folder there, into `folder`. A guest that has ended is read
-/// from its root disk.
-pub fn copy(subject: &Subject, path: &Path, folder: &Path, unchecked: Unchecked) -> Result<(), Error> {
-    let origin = in_guest(path);
-    let open = |reserved: &[PathBuf]| Results::open(&Destination::new(&origin, folder, reserved)?);
+/// from its root disk. Nothing takes the place of the `reserved` paths.
+pub fn copy(
+    subject: &Subject,
+    path: &Path,
+    folder: &Path,
+    reserved: &[PathBuf],
+    unchecked: Unchecked,
+) -> Result<(), Error> {
+    let (origin, protected) = (in_guest(path), Protected::new(reserved));
+    let open = |protected: Protected| Results::open(&Destination::new(&origin, folder, &protected.reserved)?);
     let state = match subject {
         Subject::State(state) => state,
         Subject::Cluster { keys, .. } => {
-            return copy_live(subject, &origin, &open(std::slice::from_ref(keys))?);
+            return copy_live(subject, &origin, &open(protected.with_keys(keys))?);
         }
     };
     let run = state.run()?;
@@ -29,7 +36,7 @@ pub fn copy(subject: &Subject, path: &Path, folder: &Path, unchecked: Unchecked)
         return Err(Error::NoRemains);
     }
     state.check_apart_from(folder)?;
-    let results = open(&run.reserved_paths(state))?;
+    let results = open(protected.with_run(state, &run))?;
     if has_ended {
         return remains::fetch(&origin, &results, |disk| {
             replicas::export(state, &run, ROOT_SERIAL, disk, unchecked).map(drop)
@@ -66,10 +73,18 @@ pub fn copy_from(
     run: Option<RunId>,
     path: &Path,
     folder: &Path,
+    reserved: &[PathBuf],
     unchecked: Unchecked,
 ) -> Result<(), Error> {
-    let origin = in_guest(path);
-    let results = Results::open(&Destination::new(&origin, folder, nodes)?)?;
+    let (origin, mut protected) = (in_guest(path), Protected::new(&[nodes, reserved].concat()));
+    // A local node's folder lies in the state folder of its run.
+    for parent in nodes.iter().filter_map(|node| StateFolder::find(Some(&node.join(".."))).ok()) {
+        if let Ok(run) = parent.run() {
+            parent.check_apart_from(folder)?;
+            protected = protected.with_run(&parent, &run);
+        }
+    }
+    let results = Results::open(&Destination::new(&origin, folder, &protected.reserved)?)?;
     remains::fetch(&origin, &results, |disk| {
         Ok(recover(nodes, run, ROOT_SERIAL, disk, unchecked).map(replicas::tell).map(drop)?)
     })

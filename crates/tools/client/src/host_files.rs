@@ -17,6 +17,7 @@ use spanvm_hostfs::{HostFiles, Witness};
 use spanvm_job::{Remark, printable};
 
 use crate::notice::{Notice, Notifier};
+use crate::protected::Protected;
 use crate::state::Run;
 use crate::{Error, StateFolder, say};
 
@@ -65,7 +66,12 @@ impl FileServer {
         }
         let has_failed = reporter.has_failed.clone();
         let names = state.streams().join("shared-names");
-        let files = HostFiles::new(run.shares.clone(), &run.secret_paths(state), &names, reporter);
+        let files = HostFiles::new(
+            run.shares.clone(),
+            &Protected::new(&[]).with_run(state, run).secrets,
+            &names,
+            reporter,
+        );
         let files = Arc::new(files.map_err(Error::file("open", &names))?);
         let (tasks, queue) = mpsc::channel::<Task>();
         let queue = Arc::new(Mutex::new(queue));

@@ -38,6 +38,7 @@ mod node_name;
 mod notice;
 pub mod outlet;
 mod plan;
+mod protected;
 mod recover;
 mod remains;
 mod replicas;

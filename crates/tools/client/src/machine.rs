@@ -242,7 +242,7 @@ fn root_disk_of(image: &Path) -> PathBuf {
 }
 
 /// `$SPANVM_IMAGE`, or the image that was installed or built with this program, or else the current folder's.
-fn default_image() -> PathBuf {
+pub(crate) fn default_image() -> PathBuf {
     const IN_TREE: &str = "build/guest/linux";
     let program = std::env::current_exe().unwrap_or_default();
     let installed = program.ancestors().nth(2).map(|prefix| prefix.join("share/spanvm/image"));

@@ -10,13 +10,14 @@ use spanvm_capacity::{Limits, Needs, allow_many_files};
 use spanvm_control::{GuestState, folder};
 use spanvm_disk::{Export, RunId};
 use spanvm_forward::Forward;
-use spanvm_job::{Job, Request, Setup, printable};
+use spanvm_job::{Job, Request, Setup, printable, resolve};
 use spanvm_membership::Shape;
 
 use crate::attend::{Client, catch_up, heed_signals};
 use crate::follower::Follower;
 use crate::launch::Launch;
 use crate::machine::{Machine, claim_disk};
+use crate::protected::Protected;
 use crate::snapshot::Snapshot;
 use crate::state::{LocalSettings, Nodes, Run, Stage};
 use crate::watch::events::{self, Event};
@@ -70,7 +71,7 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     let signals = heed_signals()?;
     let machine = Machine::check(&options.machine, &options.request)?;
     if let Some(summary) = &options.summary {
-        drop(Export::begin(summary, 0)?);
+        drop(Export::begin(&resolve(summary).map_err(Error::file("use", summary))?, 0)?);
     }
     let _disk = options.machine.disk.as_deref().map(claim_disk).transpose()?;
     let id = RunId::random();
@@ -142,11 +143,13 @@ fn set_up(
         folder::create_private(&run.keys).map_err(Error::file("keep the key in", &run.keys))?;
         load_keys(&run.keys).map(drop).or_else(|_| keygen(&run.keys))?;
     }
-    let request = Request { root_disk_bytes: machine.grown_root_bytes, ..options.request.clone() };
+    let Protected { reserved, secrets } = Protected::new(&[]).with_run(&client.state, run);
+    let request =
+        Request { root_disk_bytes: machine.grown_root_bytes, reserved, secrets, ..options.request.clone() };
     if machine.needs_setup {
         Setup::save(&client.state.setup(), &request)?.into_iter().for_each(say);
     }
-    let job = run.has_job.then(|| create_job(&client.state, run, request)).transpose()?;
+    let job = run.has_job.then(|| create_job(&client.state, &request)).transpose()?;
     if run.detached {
         job.iter().try_for_each(Job::close_stdin)?;
     }
@@ -158,10 +161,9 @@ fn set_up(
     Ok((follower, addresses))
 }
 
-fn create_job(state: &StateFolder, run: &Run, mut request: Request) -> Result<Job, Error> {
+fn create_job(state: &StateFolder, request: &Request) -> Result<Job, Error> {
     request.out.iter().try_for_each(|out| state.check_apart_from(out))?;
-    request.reserved.extend(run.reserved_paths(state));
-    Ok(Job::create(&state.streams().join("job"), &request)?)
+    Ok(Job::create(&state.streams().join("job"), request)?)
 }
 
 impl RunOptions {
@@ -192,6 +194,12 @@ impl RunOptions {
 
     fn record(&self, id: RunId, state: &StateFolder, machine: &Machine) -> Result<Run, Error> {
         let absolute = |path: &Path| path::absolute(path).map_err(Error::file("use", path));
+        let resolved = |path: &Path| resolve(path).map_err(Error::file("use", path));
+        let sources = machine.sources(self.request.input_places()?);
+        let files = [&self.machine.disk, &self.machine.initrd, &self.summary, &sources.root_disk];
+        let given = files.into_iter().flatten().chain([&sources.kernel]).chain(&self.request.reserved);
+        let given = given.map(PathBuf::as_path).chain(self.request.given_paths());
+        let given = given.map(absolute).collect::<Result<_, _>>()?;
         let (nodes, keys) = match &self.nodes {
             &NodeOptions::Local { memory, pin_cores, added_round_trip, .. } => {
                 let memory = memory.unwrap_or(generous(self.machine.memory));
@@ -212,10 +220,11 @@ impl RunOptions {
             command: printable(self.request.command.join(" ".as_ref()).as_bytes()),
             detached: self.detach,
             exit_status: None,
-            disk: self.machine.disk.as_deref().map(absolute).transpose()?,
+            disk: self.machine.disk.as_deref().map(resolved).transpose()?,
             forwards: self.forwards.clone(),
-            summary: self.summary.as_deref().map(absolute).transpose()?,
-            sources: machine.sources(self.request.input_places()?),
+            summary: self.summary.as_deref().map(resolved).transpose()?,
+            given,
+            sources,
             shares: self.request.share_places()?,
             temporary: self.state.is_none(),
             is_lost: false,

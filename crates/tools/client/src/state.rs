@@ -11,11 +11,11 @@ use std::time::{Duration, SystemTime};
 use std::{env, io};
 
 use serde::{Deserialize, Serialize};
+use spanvm_control::Roster;
 use spanvm_control::folder::{self, NodeFolder};
-use spanvm_control::{Roster, key_file};
 use spanvm_disk::RunId;
 use spanvm_forward::Forward;
-use spanvm_job::Place;
+use spanvm_job::{Place, resolve};
 use spanvm_symbols::Sources;
 
 use crate::{Error, Size};
@@ -56,7 +56,11 @@ pub(crate) struct Run {
     pub forwards: Vec<Forward>,
     #[serde(default)]
     pub shares: Vec<Place>,
+    /// It is resolved, as `disk` is.
     pub summary: Option<PathBuf>,
+    /// Every file and folder that the run was given to read or to replace, by the path that the user gave.
+    #[serde(default)]
+    pub given: Vec<PathBuf>,
     #[serde(default)]
     pub sources: Sources,
     /// Whether the user did not name the folder, so that it goes when the run ends well.
@@ -109,20 +113,6 @@ impl Run {
     /// Whether the user may still want something of it once it has ended.
     pub fn is_kept(&self) -> bool {
         self.detached || self.holds_results
-    }
-
-    /// What this run or a later one relies on, and a guest's files must therefore not replace.
-    pub fn reserved_paths(&self, state: &StateFolder) -> Vec<PathBuf> {
-        let always =
-            [state.path.clone(), self.keys.clone(), key_file(&self.keys), self.sources.kernel.clone()];
-        let sometimes =
-            [&self.disk, &self.summary, &self.sources.root_disk, &env::current_exe().ok()].map(Clone::clone);
-        always.into_iter().chain(sometimes.into_iter().flatten()).collect()
-    }
-
-    /// What a guest must not read even if it is in a shared folder: this run's keys, and the folders of unnamed runs.
-    pub fn secret_paths(&self, state: &StateFolder) -> Vec<PathBuf> {
-        [state.path.clone(), key_file(&self.keys)].into_iter().chain(temporary_homes()).collect()
     }
 
     /// Whether the replicas may hold writes that the user's file does not.
@@ -234,7 +224,11 @@ impl StateFolder {
             ["streams", "keys"].contains(&name)
                 || name.strip_prefix("node").is_some_and(|n| n.parse::<usize>().is_ok())
         };
-        match resolve(folder).strip_prefix(own).map(|rest| rest.iter().next()) {
+        match resolve(folder)
+            .map_err(Error::file("use", folder))?
+            .strip_prefix(own)
+            .map(|rest| rest.iter().next())
+        {
             Ok(first) if first.is_none_or(|name| is_part(&name.to_string_lossy())) => {
                 Err(Error::InStateFolder(folder.to_owned()))
             }
@@ -327,18 +321,6 @@ impl StateFolder {
         }
         Ok(())
     }
-}
-
-/// Where a path will lead, once those of its folders that are missing have been made.
-fn resolve(path: &Path) -> PathBuf {
-    std::path::absolute(path).unwrap_or_default().iter().fold(PathBuf::new(), |mut place, step| {
-        if step == ".." {
-            _ = place.pop()
-        } else {
-            place.push(step)
-        }
-        fs::canonicalize(&place).unwrap_or(place)
-    })
 }
 
 /// Where folders go that the user did not name. A replica should outlive a reboot, so `/tmp` comes last.

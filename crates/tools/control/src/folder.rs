@@ -9,6 +9,8 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use rustix::fs::getxattr;
+use rustix::io::Errno;
 use rustix::process::{getegid, geteuid};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -96,11 +98,18 @@ pub fn check_private(path: &Path) -> io::Result<()> {
         }
     }
     // Many systems give each user a group of the same number, and let it write to all that they make.
-    let has_own_group = folder.gid() == user && getegid().as_raw() == user;
+    let has_own_group = folder.gid() == user && getegid().as_raw() == user && !has_acl(path);
     if folder.mode() & if has_own_group { 0o002 } else { 0o022 } != 0 {
         return refuse("other users can write in it; `chmod go-w` it, or choose another".into());
     }
     Ok(())
+}
+
+/// With an access control list, the mode's bits for the group are the most that any user or group on the list may do.
+fn has_acl(path: &Path) -> bool {
+    // A confined node cannot ask, and has asked before it was confined.
+    let answer = getxattr(path, "system.posix_acl_access", &mut [0_u8; 0]);
+    !matches!(answer, Err(Errno::NODATA | Errno::NOTSUP | Errno::NOSYS))
 }
 
 /// Locks a file until it is closed. `None` if another process holds it.

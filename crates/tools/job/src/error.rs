@@ -13,6 +13,8 @@ pub enum JobError {
     InputKind(PathBuf),
     #[error("{} needs a place of its own in the guest, which is not inside another's: write SOURCE:NAME", .0.display())]
     InputName(PathBuf),
+    #[error("{} holds spanvm's key or state, which no guest is given", .0.display())]
+    InputSecret(PathBuf),
     #[error("--in {} changed while it was being sent: run the job again", .0.display())]
     InputChanged(PathBuf),
     #[error("the command is empty, or has an argument that Linux cannot take")]

@@ -2,8 +2,11 @@
 //!
 //! A link must lead the guest to what it leads the host to. So it stays a link if the guest has that file too, among the
 //! inputs or the shared folders, and otherwise gives way to a copy of the file. One that can do neither is reported.
+//!
+//! Secrets are left out, by whichever name or link they are reached.
 
 use std::fs::{self, Metadata};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::{JobError, Place, Remark};
@@ -15,6 +18,8 @@ const GUEST_BLOCK_BYTES: u64 = 4096;
 pub(crate) struct Inputs {
     pub entries: Vec<Entry>,
     pub remarks: Vec<Remark>,
+    /// The links that have given way to copies.
+    pub followed: Vec<PathBuf>,
 }
 
 pub(crate) struct Entry {
@@ -27,16 +32,22 @@ pub(crate) struct Entry {
 
 struct Walk<'a> {
     places: &'a [Place],
+    /// Each by its device and inode.
+    secrets: Vec<(u64, u64)>,
     /// The folders that are being listed, outermost first. A link to one of them, or to above one, would never end.
     open_folders: Vec<PathBuf>,
     found: Inputs,
 }
 
 impl Inputs {
-    pub fn list(inputs: &[Place], shares: &[Place]) -> Result<Self, JobError> {
+    pub fn list(inputs: &[Place], shares: &[Place], secrets: &[PathBuf]) -> Result<Self, JobError> {
         let places = [inputs, shares].concat();
         Place::check_apart(&places)?;
-        let mut walk = Walk { places: &places, open_folders: Vec::new(), found: Self::default() };
+        let secrets = secrets.iter().flat_map(fs::metadata).map(|it| (it.dev(), it.ino())).collect();
+        let mut walk = Walk { places: &places, secrets, open_folders: Vec::new(), found: Self::default() };
+        if let Some(place) = places.iter().find(|place| walk.is_secret(&place.source)) {
+            return Err(JobError::InputSecret(place.source.clone()));
+        }
         inputs.iter().try_for_each(|tree| walk.add(tree, &tree.source, &tree.guest_path))?;
         Ok(walk.found)
     }
@@ -51,6 +62,10 @@ impl Inputs {
 impl Walk<'_> {
     fn add(&mut self, tree: &Place, source: &Path, guest_path: &Path) -> Result<(), JobError> {
         let metadata = fs::symlink_metadata(source).map_err(JobError::input(source))?;
+        if self.secrets.contains(&(metadata.dev(), metadata.ino())) {
+            self.found.remarks.push(Remark::SecretLeftOut { path: source.to_owned() });
+            return Ok(());
+        }
         let kind = metadata.file_type();
         let entry = Entry { source: source.into(), guest_path: guest_path.into(), metadata, target: None };
         if kind.is_symlink() {
@@ -60,6 +75,10 @@ impl Walk<'_> {
         }
         self.found.entries.push(entry);
         if kind.is_dir() { self.add_contents(tree, source, guest_path) } else { Ok(()) }
+    }
+
+    fn is_secret(&self, path: &Path) -> bool {
+        fs::metadata(path).is_ok_and(|it| self.secrets.contains(&(it.dev(), it.ino())))
     }
 
     fn add_contents(&mut self, tree: &Place, folder: &Path, guest_path: &Path) -> Result<(), JobError> {
@@ -84,6 +103,13 @@ impl Walk<'_> {
             target
         } else if let Some(source) = end.filter(|end| !self.open_folders.iter().any(|it| it.starts_with(end)))
         {
+            // The input itself may lie in a state folder, among the user's own files.
+            let mut above = source.ancestors().filter(|it| !tree.source.starts_with(it));
+            if above.any(|it| self.is_secret(it)) {
+                self.found.remarks.push(Remark::SecretLeftOut { path: link.source });
+                return Ok(());
+            }
+            self.found.followed.push(link.source);
             let copy = Place { source, guest_path: link.guest_path };
             return self.add(&copy, &copy.source, &copy.guest_path);
         } else {

@@ -21,19 +21,16 @@ pub struct Place {
 }
 
 impl Place {
-    /// Reads the `SOURCE[:NAME]` of a `flag`. A word that names a file is all SOURCE, whatever colons it has.
+    /// Reads the `SOURCE[:NAME]` of a `flag`.
     pub fn parse(flag: &'static str, word: &Path) -> Result<Self, JobError> {
-        let bytes = word.as_os_str().as_bytes();
-        let colon = bytes.iter().rposition(|&byte| byte == b':').filter(|_| word.symlink_metadata().is_err());
-        let path = |bytes| Path::new(OsStr::from_bytes(bytes));
-        let given = colon.map_or(word, |colon| path(&bytes[..colon]));
+        let (given, name) = Self::split(word);
         let unreadable = |source| JobError::Input { flag, path: given.to_owned(), source };
         let source = fs::canonicalize(given).map_err(unreadable)?;
         if !source.is_file() && !source.is_dir() {
             return Err(JobError::InputKind(given.to_owned()));
         }
         let own_name = || given.file_name().or(source.file_name()).map(Path::new);
-        let name = colon.map(|colon| path(&bytes[colon + 1..])).or_else(own_name).unwrap_or(Path::new(""));
+        let name = name.or_else(own_name).unwrap_or(Path::new(""));
         let guest_path: PathBuf = Path::new(JOB_PATH).join(name).components().collect();
         let climbs = guest_path.components().any(|step| step == Component::ParentDir);
         if climbs || Path::new(JOB_PATH).starts_with(&guest_path) {
@@ -42,7 +39,15 @@ impl Place {
         Ok(Self { source, guest_path })
     }
 
-    /// The same, for each time that the flag was given.
+    /// A word that names a file is all SOURCE, whatever colons it has.
+    pub(crate) fn split(word: &Path) -> (&Path, Option<&Path>) {
+        let bytes = word.as_os_str().as_bytes();
+        let colon = bytes.iter().rposition(|&byte| byte == b':').filter(|_| word.symlink_metadata().is_err());
+        let path = |bytes| Path::new(OsStr::from_bytes(bytes));
+        colon.map_or((word, None), |colon| (path(&bytes[..colon]), Some(path(&bytes[colon + 1..]))))
+    }
+
+    /// Like [`Place::parse`], for each time that the flag was given.
     pub fn parse_all(flag: &'static str, words: &[PathBuf]) -> Result<Vec<Self>, JobError> {
         words.iter().map(|word| Self::parse(flag, word)).collect()
     }

@@ -33,7 +33,7 @@ pub enum Kind {
     Ready = 1,
     /// In: `data` is the command's next argument.
     Argument,
-    /// Both: make the folder `name`. In: with `mode`.
+    /// Both: make the folder `name`, with `mode`.
     Folder,
     /// Both: make the file `name` anew. In: with `mode`, and its `number` bytes follow the record.
     File,
@@ -46,7 +46,7 @@ pub enum Kind {
     End,
     /// Out: `data` belongs at offset `number` of the file `name`.
     Data,
-    /// Out: the file or folder `name` is complete, and has `mode`.
+    /// Out: the file or folder `name` is complete. A file has `mode`.
     Close,
     /// Out: the command's status is `mode`, and its results have been sent and its disk synced.
     /// In: all of that has arrived, so power off.

@@ -38,6 +38,8 @@ pub struct Request {
     pub out: Option<PathBuf>,
     /// Paths that no result may take or lead elsewhere, should they lie inside `out`.
     pub reserved: Vec<PathBuf>,
+    /// Files and folders that are not copied, should they lie among the inputs.
+    pub secrets: Vec<PathBuf>,
 }
 
 impl Request {
@@ -51,13 +53,18 @@ impl Request {
         Place::parse_all("--share", &self.shares)
     }
 
+    /// Every input and share, by the path that the user gave.
+    pub fn given_paths(&self) -> impl Iterator<Item = &Path> {
+        self.inputs.iter().chain(&self.shares).map(|word| Place::split(word).0)
+    }
+
     /// The room that the inputs take on the guest's disk.
     pub fn staged_bytes(&self) -> Result<u64, JobError> {
         Ok(self.list_inputs()?.bytes())
     }
 
     fn list_inputs(&self) -> Result<Inputs, JobError> {
-        Inputs::list(&self.input_places()?, &self.share_places()?)
+        Inputs::list(&self.input_places()?, &self.share_places()?, &self.secrets)
     }
 }
 
@@ -103,8 +110,8 @@ impl From<&Metadata> for FileVersion {
 }
 
 impl Script {
-    /// Also returns what the user should know about the inputs.
-    pub(crate) fn new(request: &Request) -> Result<(Self, Vec<Remark>), JobError> {
+    /// Also returns the inputs that it has found.
+    pub(crate) fn new(request: &Request) -> Result<(Self, Inputs), JobError> {
         let mut script = Self::default();
         script.add(Piece::Record(encode_words(&request.command, &request.environment)?));
         if let Some(number) = request.root_disk_bytes {
@@ -121,7 +128,7 @@ impl Script {
             number: request.out.is_some().into(),
             ..Record::new(Kind::Start)
         });
-        Ok((script, inputs.remarks))
+        Ok((script, inputs))
     }
 
     pub(crate) fn len(&self) -> u64 {
@@ -221,9 +228,9 @@ impl SavedRequest {
         if request.command.is_empty() {
             return Err(JobError::Command);
         }
-        let out =
-            request.out.as_deref().map(|out| Destination::new(RESULTS_PATH.as_ref(), out, &request.reserved));
-        let (script, remarks) = Script::new(request)?;
-        Ok((Self { script, out: out.transpose()? }, remarks))
+        let (script, inputs) = Script::new(request)?;
+        let reserved = [&request.reserved[..], &inputs.followed].concat();
+        let out = request.out.as_deref().map(|out| Destination::new(RESULTS_PATH.as_ref(), out, &reserved));
+        Ok((Self { script, out: out.transpose()? }, inputs.remarks))
     }
 }

@@ -4,7 +4,7 @@
 //! the path leads. The folders on the way need no guard, since a result never replaces a folder. But the first
 //! of them that is missing does.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
@@ -14,12 +14,12 @@ use rustix::fs::{AtFlags, Stat, fstat, lstat, stat, statat};
 use crate::paths::trace;
 
 /// A device and an inode, which tell a file by whichever path it is reached.
-pub(crate) type FileId = (u64, u64);
+type FileId = (u64, u64);
 
 #[derive(Default)]
 pub(crate) struct Reserved {
-    /// Each with its folder. The file may be yet to come.
-    names: HashSet<(FileId, OsString)>,
+    /// By their folders. The file may be yet to come.
+    names: HashMap<FileId, HashSet<OsString>>,
     /// For file systems on which one file answers to several spellings.
     files: HashSet<FileId>,
 }
@@ -37,18 +37,32 @@ impl Reserved {
     }
 
     pub fn contains(&self, folder: impl AsFd, name: &OsStr) -> bool {
-        fstat(&folder).is_ok_and(|folder| self.names.contains(&(id(folder), name.to_owned())))
-            || statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW)
-                .is_ok_and(|file| self.files.contains(&id(file)))
+        self.has(fstat(&folder).ok(), name, statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW).ok())
+    }
+
+    /// The same for an absolute path.
+    pub fn contains_path(&self, path: &Path) -> bool {
+        let is_reserved = |(folder, name)| self.has(stat(folder).ok(), name, lstat(path).ok());
+        path.parent().zip(path.file_name()).is_some_and(is_reserved)
+    }
+
+    pub fn has_a_name_in(&self, folder: &Path) -> bool {
+        stat(folder).is_ok_and(|folder| self.names.contains_key(&id(folder)))
+    }
+
+    fn has(&self, folder: Option<Stat>, name: &OsStr, file: Option<Stat>) -> bool {
+        folder.and_then(|folder| self.names.get(&id(folder))).is_some_and(|names| names.contains(name))
+            || file.is_some_and(|file| self.files.contains(&id(file)))
     }
 
     fn add_name(&mut self, path: &Path) {
-        let folder = path.parent().and_then(|folder| stat(folder).ok());
-        self.names.extend(folder.map(id).zip(path.file_name().map(OsStr::to_owned)));
+        if let Some((Ok(folder), name)) = path.parent().map(stat).zip(path.file_name()) {
+            self.names.entry(id(folder)).or_default().insert(name.to_owned());
+        }
         self.files.extend(lstat(path).map(id));
     }
 }
 
-pub(crate) fn id(file: Stat) -> FileId {
+fn id(file: Stat) -> FileId {
     (file.st_dev, file.st_ino)
 }

@@ -6,11 +6,12 @@
 //!
 //! Nor can a result mislead spanvm later: no link is made that leaves the folder, and [`Reserved`] names are kept.
 //!
-//! A file is written under a hidden name, and takes its own only once it is whole and synced. The guest closes a
-//! folder after its contents, and the folder is synced then.
+//! What was there before changes in one way only: a whole file or link is renamed over a file or link. Until then the new
+//! one is a *draft*, under a name that no result can have. A mode is given only to what has just been made. The guest
+//! closes a folder after its contents, and the folder is synced then.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, File, Permissions};
+use std::fs::{File, Permissions};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
@@ -23,14 +24,17 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::links::Exits;
 use crate::record::{Kind, Record};
 use crate::reserved::Reserved;
-use crate::{JobError, links, printable};
+use crate::{JobError, links, open_resolved, printable, resolve};
 
 /// Where a job's command leaves its results.
 pub const RESULTS_PATH: &str = "/job/out";
 /// What is added to the name of a result that cannot have its own.
 const DIVERTED: &str = ".from-guest";
+/// How the name of every draft and scratch file of spanvm's begins.
+const OWN_PREFIX: &str = ".spanvm-";
 
 /// `NONBLOCK`, so that a named pipe in the way is an error and not a hang.
 const CAREFULLY: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
@@ -39,6 +43,9 @@ const CAREFULLY: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags:
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Destination {
     origin: OsString,
+    /// As the user named it.
+    given: OsString,
+    /// Where that led.
     folder: OsString,
     reserved: Vec<OsString>,
 }
@@ -49,6 +56,7 @@ pub struct Results {
     path: PathBuf,
     folder: File,
     reserved: Reserved,
+    exits: Mutex<Exits>,
     remarks: Mutex<Vec<Remark>>,
 }
 
@@ -59,6 +67,7 @@ pub enum Remark {
     Diverted { name: String },
     LinkLeftOut { name: String, target: String },
     LinkDangles { link: PathBuf, target: PathBuf },
+    SecretLeftOut { path: PathBuf },
 }
 
 impl Destination {
@@ -66,7 +75,8 @@ impl Destination {
     pub fn new(origin: &Path, folder: &Path, reserved: &[PathBuf]) -> Result<Self, JobError> {
         let absolute = |path: &Path| path::absolute(path).map(OsString::from).map_err(JobError::output(path));
         let reserved = reserved.iter().map(|path| absolute(path)).collect::<Result<_, _>>()?;
-        Ok(Self { origin: origin.into(), folder: absolute(folder)?, reserved })
+        let resolved = resolve(folder).map_err(JobError::output(folder))?;
+        Ok(Self { origin: origin.into(), given: absolute(folder)?, folder: resolved.into(), reserved })
     }
 }
 
@@ -75,20 +85,20 @@ impl Results {
     pub fn open(destination: &Destination) -> Result<Self, JobError> {
         let path = Path::new(&destination.folder);
         let open = || {
-            create_synced(path)?;
+            let folder = create_synced(path)?;
             // Asking is not enough: root is told yes even where nothing can be made, as in /proc.
-            let probe = path.join(format!(".spanvm-{}", std::process::id()));
-            File::create_new(&probe)?;
-            fs::remove_file(probe)?;
-            File::open(path)
+            let probe = Entry { parent: folder, leaf: format!("{OWN_PREFIX}{}", std::process::id()).into() };
+            probe.make_file()?;
+            probe.remove_draft()?;
+            open_folder(&probe.parent, ".".as_ref())
         };
         let folder = open().map_err(JobError::output(path))?;
         let mut reserved = Reserved::default();
-        // The next client opens the folder by this path again.
-        reserved.add_links_to(path);
+        // The user will look for the results by this path.
+        reserved.add_links_to(destination.given.as_ref());
         destination.reserved.iter().for_each(|path| reserved.add(path.as_ref()));
-        let origin = destination.origin.clone().into();
-        Ok(Self { origin, path: path.to_owned(), folder, reserved, remarks: Mutex::default() })
+        let (origin, exits) = (destination.origin.clone().into(), Exits::new(path.to_owned()).into());
+        Ok(Self { origin, path: path.to_owned(), folder, reserved, exits, remarks: Mutex::default() })
     }
 
     /// Where the folder is.
@@ -119,9 +129,9 @@ impl Results {
         let (parents, leaf) = split(record.name)?;
         let sync = || {
             if matches!(record.kind, Kind::Data | Kind::Close) {
-                self.entry(self.walk(&parents)?, leaf).sync()?;
+                self.entry(self.walk(&parents)?.0, leaf).sync()?;
             }
-            (0..=parents.len()).try_for_each(|depth| File::from(self.walk(&parents[..depth])?).sync_all())
+            (0..=parents.len()).try_for_each(|depth| File::from(self.walk(&parents[..depth])?.0).sync_all())
         };
         sync().map_err(JobError::output(&self.path))
     }
@@ -132,24 +142,25 @@ impl Results {
     }
 
     fn apply_at(&self, parents: &[&OsStr], leaf: &OsStr, record: &Record) -> io::Result<()> {
-        let entry = self.entry(self.walk(parents)?, leaf);
+        let (parent, parent_path) = self.walk(parents)?;
+        let entry = self.entry(parent, leaf);
         if entry.leaf != leaf && !matches!(record.kind, Kind::Data | Kind::Close) {
             self.remarks.lock().push(Remark::Diverted { name: printable(record.name) });
         }
         match record.kind {
-            Kind::Folder => entry.make_folder(),
+            Kind::Folder => entry.make_folder(record.mode),
             Kind::File => entry.make_file(),
-            Kind::Link => self.make_link(&entry, parents.len(), record),
+            Kind::Link => self.make_link(&entry, &parent_path, parents.len(), record),
             Kind::Data => entry.write(record.number, record.data),
             Kind::Close => entry.close(record.mode),
             kind => unreachable!("{kind:?} is not about a result"),
         }
     }
 
-    fn make_link(&self, entry: &Entry, depth: usize, record: &Record) -> io::Result<()> {
-        entry.remove(&entry.leaf)?;
-        match links::confine(OsStr::from_bytes(record.data).as_ref(), depth, &self.origin) {
-            Some(target) => symlinkat(target, &entry.parent, &entry.leaf)?,
+    fn make_link(&self, entry: &Entry, parent: &Path, depth: usize, record: &Record) -> io::Result<()> {
+        let target = links::confine(OsStr::from_bytes(record.data).as_ref(), depth, &self.origin);
+        match target.filter(|it| self.exits.lock().allow(&parent.join(&entry.leaf), it, &self.reserved)) {
+            Some(target) => entry.make_link(&target)?,
             None => {
                 let (name, target) = (printable(record.name), printable(record.data));
                 self.remarks.lock().push(Remark::LinkLeftOut { name, target });
@@ -158,16 +169,20 @@ impl Results {
         Ok(())
     }
 
-    fn walk(&self, parents: &[&OsStr]) -> io::Result<OwnedFd> {
-        parents.iter().try_fold(self.folder.try_clone()?.into(), |folder, &name| {
-            let Entry { parent, leaf } = self.entry(folder, name);
-            Ok(openat(parent, leaf, OFlags::DIRECTORY | CAREFULLY, Mode::empty())?)
-        })
+    /// The folder that the guest knows by these names, and its path on the host.
+    fn walk(&self, parents: &[&OsStr]) -> io::Result<(OwnedFd, PathBuf)> {
+        parents.iter().try_fold(
+            (self.folder.try_clone()?.into(), self.path.clone()),
+            |(folder, path), &name| {
+                let Entry { parent, leaf } = self.entry(folder, name);
+                Ok((open_folder(&parent, &leaf)?.into(), path.join(leaf)))
+            },
+        )
     }
 
     fn entry(&self, parent: OwnedFd, name: &OsStr) -> Entry {
         let mut leaf = name.to_owned();
-        while self.reserved.contains(&parent, &leaf) {
+        while is_own_name(&leaf) || self.reserved.contains(&parent, &leaf) {
             leaf.push(DIVERTED);
         }
         Entry { parent, leaf }
@@ -180,7 +195,7 @@ impl fmt::Display for Remark {
             Self::Diverted { name } => {
                 write!(
                     f,
-                    "the result {name} is saved as {name}{DIVERTED}, since spanvm itself uses that path"
+                    "the result {name} is saved as {name}{DIVERTED}, since that path is an input or spanvm's own"
                 )
             }
             Self::LinkLeftOut { name, target } => {
@@ -189,6 +204,13 @@ impl fmt::Display for Remark {
             Self::LinkDangles { link, target } => {
                 let (link, target) = (link.display(), target.display());
                 write!(f, "the link {link} leads to {target}, which the guest has not been given")
+            }
+            Self::SecretLeftOut { path } => {
+                write!(
+                    f,
+                    "{} is not copied to the guest, since it holds spanvm's key or state",
+                    path.display()
+                )
             }
         }
     }
@@ -204,12 +226,29 @@ fn split(name: &[u8]) -> Result<(Vec<&OsStr>, &OsStr), JobError> {
     Ok((parents, leaf))
 }
 
-/// Like `create_dir_all`, and the new folders survive a loss of power.
-fn create_synced(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_synced(parent)?;
-    fs::create_dir_all(path)?;
-    File::open(parent)?.sync_all()
+/// Some file systems do not tell capitals apart.
+fn is_own_name(name: &OsStr) -> bool {
+    let name = name.as_bytes().to_ascii_lowercase();
+    name.starts_with(OWN_PREFIX.as_bytes()) && !name.ends_with(DIVERTED.as_bytes())
+}
+
+fn open_folder(parent: &OwnedFd, name: &OsStr) -> io::Result<File> {
+    Ok(openat(parent, name, OFlags::DIRECTORY | CAREFULLY, Mode::empty())?.into())
+}
+
+/// Like [`open_resolved`], and it makes the missing folders so that they survive a loss of power.
+fn create_synced(path: &Path) -> io::Result<OwnedFd> {
+    match (open_resolved(path), path.parent().zip(path.file_name())) {
+        (Err(error), Some((parent, name))) if error.kind() == io::ErrorKind::NotFound => {
+            let parent = create_synced(parent)?;
+            match mkdirat(&parent, name, Mode::RWXU | Mode::RWXG | Mode::RWXO) {
+                Ok(()) | Err(Errno::EXIST) => open_folder(&parent, ".".as_ref())?.sync_all()?,
+                Err(errno) => return Err(errno.into()),
+            }
+            open_resolved(path)
+        }
+        (folder, _) => folder,
+    }
 }
 
 /// A name in a folder that is known to be inside the results.
@@ -219,54 +258,90 @@ struct Entry {
 }
 
 impl Entry {
-    fn make_folder(&self) -> io::Result<()> {
-        let present = statat(&self.parent, &self.leaf, AtFlags::SYMLINK_NOFOLLOW);
-        if present.is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_dir()) {
-            return Ok(());
+    /// A folder that is there already is used as it is.
+    fn make_folder(&self, mode: u32) -> io::Result<()> {
+        let mode = usable(mode, 0o700);
+        match mkdirat(&self.parent, &self.leaf, Mode::from_raw_mode(mode.mode())) {
+            // The umask has had its say.
+            Ok(()) => open_folder(&self.parent, &self.leaf)?.set_permissions(mode),
+            Err(Errno::EXIST) if self.is_folder() => Ok(()),
+            Err(Errno::EXIST) => {
+                Err(io::Error::other("the result is a folder, and a file or link is in its way"))
+            }
+            Err(errno) => Err(errno.into()),
         }
-        self.remove(&self.leaf)?;
-        Ok(mkdirat(&self.parent, &self.leaf, Mode::RWXU)?)
     }
 
-    /// An earlier run's file goes now, so that it cannot pass for this one's if the copy is cut short.
     fn make_file(&self) -> io::Result<()> {
-        self.remove(&self.leaf)?;
-        self.remove(&self.draft())?;
+        self.begin_draft()?;
         self.open(&self.draft(), OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL).map(drop)
     }
 
+    fn make_link(&self, target: &Path) -> io::Result<()> {
+        self.begin_draft()?;
+        symlinkat(target, &self.parent, self.draft())?;
+        self.adopt_draft()
+    }
+
     fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        let Some(file) = self.open_draft(OFlags::WRONLY)? else {
-            // The record is a repeat, if the file has been closed already.
-            return self.open(&self.leaf, OFlags::RDONLY).map(drop);
-        };
+        let Some(file) = self.open_draft(OFlags::WRONLY)? else { return self.check_repeat(offset, data) };
         if offset > file.metadata()?.len() {
             return Err(io::Error::other("it is shorter than what was written to it"));
         }
         file.write_all_at(data, offset)
     }
 
+    /// Data with no draft is a repeat if the file has been closed. An earlier run's file must not pass for that.
+    fn check_repeat(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let mut present = vec![0; data.len()];
+        self.open(&self.leaf, OFlags::RDONLY)?.read_exact_at(&mut present, offset)?;
+        if present == data { Ok(()) } else { Err(io::Error::other("what was written to it is gone")) }
+    }
+
+    /// With no draft, this is a folder or a repeat.
     fn close(&self, mode: u32) -> io::Result<()> {
-        let Some(draft) = self.open_draft(OFlags::RDONLY)? else {
-            return finish(&self.open(&self.leaf, OFlags::RDONLY)?, mode);
-        };
-        finish(&draft, mode)?;
-        Ok(renameat(&self.parent, self.draft(), &self.parent, &self.leaf)?)
+        let Some(draft) = self.open_draft(OFlags::RDONLY)? else { return self.sync() };
+        draft.set_permissions(usable(mode, 0o400))?;
+        draft.sync_all()?;
+        self.adopt_draft()
     }
 
     fn sync(&self) -> io::Result<()> {
         self.open_draft(OFlags::RDONLY)?.map_or_else(|| self.open(&self.leaf, OFlags::RDONLY), Ok)?.sync_all()
     }
 
-    /// The name of a file that is still being written. It is a hash, since a name may be as long as any can be.
-    fn draft(&self) -> OsString {
-        format!(".spanvm-partial-{:016x}", xxh3_64(self.leaf.as_bytes())).into()
+    fn is_folder(&self) -> bool {
+        let present = statat(&self.parent, &self.leaf, AtFlags::SYMLINK_NOFOLLOW);
+        present.is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_dir())
     }
 
+    /// It is a hash, since a name may be as long as any can be.
+    fn draft(&self) -> OsString {
+        format!("{OWN_PREFIX}partial-{:016x}", xxh3_64(self.leaf.as_bytes())).into()
+    }
+
+    fn begin_draft(&self) -> io::Result<()> {
+        if self.is_folder() { Err(Errno::ISDIR.into()) } else { self.remove_draft() }
+    }
+
+    /// A folder has no draft, whatever an earlier run has left under that name.
     fn open_draft(&self, flags: OFlags) -> io::Result<Option<File>> {
         match self.open(&self.draft(), flags) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            _ if self.is_folder() => Ok(None),
+            Ok(draft) if draft.metadata()?.is_dir() => Err(Errno::ISDIR.into()),
             draft => draft.map(Some),
+        }
+    }
+
+    fn adopt_draft(&self) -> io::Result<()> {
+        Ok(renameat(&self.parent, self.draft(), &self.parent, &self.leaf)?)
+    }
+
+    fn remove_draft(&self) -> io::Result<()> {
+        match unlinkat(&self.parent, self.draft(), AtFlags::empty()) {
+            Ok(()) | Err(Errno::NOENT) => Ok(()),
+            Err(error) => Err(error.into()),
         }
     }
 
@@ -279,18 +354,9 @@ impl Entry {
             Err(io::Error::other("it is not a plain file with one name"))
         }
     }
-
-    fn remove(&self, name: &OsStr) -> io::Result<()> {
-        match unlinkat(&self.parent, name, AtFlags::empty()) {
-            Ok(()) | Err(Errno::NOENT) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
-    }
 }
 
-/// The guest is root and the user is not: set-id bits go, and the user keeps the use of the result.
-fn finish(file: &File, mode: u32) -> io::Result<()> {
-    let usable = if file.metadata()?.is_dir() { 0o700 } else { 0o400 };
-    file.set_permissions(Permissions::from_mode(mode & 0o777 | usable))?;
-    file.sync_all()
+/// The guest is root and the user is not: set-id bits go, and the user keeps the `least` rights to the result.
+fn usable(mode: u32, least: u32) -> Permissions {
+    Permissions::from_mode(mode & 0o777 | least)
 }

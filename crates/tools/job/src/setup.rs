@@ -13,11 +13,11 @@ pub struct Setup(Script);
 impl Setup {
     /// Keeps it in `file`, for any later client, and returns what the user should know about it.
     pub fn save(file: &Path, request: &Request) -> Result<Vec<Remark>, JobError> {
-        let (script, remarks) = Script::new(request)?;
+        let (script, inputs) = Script::new(request)?;
         let bytes = postcard::to_stdvec(&script).expect("plain data can be serialized");
         let write = |mut file: fs::File| file.write_all(&bytes).and_then(|()| file.sync_all());
         fs::File::create(file).and_then(write).map_err(JobError::state(file))?;
-        Ok(remarks)
+        Ok(inputs.remarks)
     }
 
     /// What was saved in `file`, if anything was.

@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 
 use spanvm_acceptance::Sandbox;
 
-use crate::{blank_disk, refused, script, succeed};
+use crate::{LIMIT, blank_disk, read, refused, script, spanvm, start, succeed};
 
 #[test]
 fn results_take_the_place_of_neither_the_disk_nor_the_summary_nor_the_state() {
@@ -36,4 +36,60 @@ fn results_cannot_go_into_the_state_folders_own_parts() {
     for out in ["state", "state/streams/job", "state/new/../node0"] {
         refused(&sandbox, &mut script(&sandbox, &format!("--out {out}"), "true"), "state folder");
     }
+}
+
+#[test]
+fn results_take_the_place_of_no_input_and_no_share() {
+    let sandbox = Sandbox::new();
+    ["raw", "farm", "index"].iter().for_each(|name| fs::create_dir(sandbox.path(name)).unwrap());
+    let inputs = ["reads.fq", "ref.fa", "raw/named", "raw/farmed", "index/part"];
+    inputs.iter().for_each(|name| fs::write(sandbox.path(name), "precious").unwrap());
+    symlink("raw/named", sandbox.path("alias")).unwrap();
+    symlink("../raw/farmed", sandbox.path("farm/link")).unwrap();
+    let flags = "--out . --in reads.fq:other --in alias --in farm --share ref.fa --share index";
+    let job = format!("cd out; mkdir raw index; echo own | tee alias {}", inputs.join(" "));
+    succeed(&sandbox, &mut script(&sandbox, flags, &job));
+    for name in inputs.into_iter().chain(["alias"]) {
+        assert_eq!(read(&sandbox, name), "precious", "{name}");
+    }
+    assert_eq!(read(&sandbox, "reads.fq.from-guest"), "own\n");
+}
+
+#[test]
+fn no_way_of_running_cp_replaces_the_cluster_file_or_what_it_names() {
+    let sandbox = Sandbox::new();
+    let files = [("lab.toml", "[run]\nsummary = \"figures\"\n"), ("figures", "precious")];
+    files.iter().for_each(|(name, text)| fs::write(sandbox.path(name), text).unwrap());
+    fs::write(sandbox.path("plain.toml"), "").unwrap();
+    let job = "cd out; mkdir state; echo evil | tee lab.toml figures plain.toml state/run.json";
+    succeed(&sandbox, &mut script(&sandbox, "--config plain.toml", job));
+    for way in ["--state state", "--from state/node0"] {
+        succeed(&sandbox, &mut spanvm(&format!("cp --config lab.toml {way} /job/out .")));
+        files.iter().for_each(|(name, text)| assert_eq!(read(&sandbox, name), *text, "{way}"));
+        assert_eq!(read(&sandbox, "plain.toml"), "", "the run's own, with {way}");
+        assert_eq!(read(&sandbox, "state.from-guest/run.json"), "evil\n");
+    }
+}
+
+#[test]
+fn summary_is_not_written_through_a_link_that_came_during_the_run() {
+    let sandbox = Sandbox::new();
+    ["reports", "home"].iter().for_each(|name| fs::create_dir(sandbox.path(name)).unwrap());
+    let mut run = start(&sandbox, "--summary reports/figures", "echo ready; read");
+    fs::remove_dir(sandbox.path("reports")).unwrap();
+    symlink("home", sandbox.path("reports")).unwrap();
+    run.send(b"\n");
+    let finished = run.finish(LIMIT);
+    assert!(finished.code == Some(125) && !sandbox.path("home/figures").exists(), "{finished}");
+}
+
+#[test]
+fn inputs_hold_neither_the_key_nor_the_state() {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.path("reads"), "").unwrap();
+    symlink("state/keys", sandbox.path("keys")).unwrap();
+    let finished = succeed(&sandbox, &mut script(&sandbox, "--in .:all", "find all -type f"));
+    assert!(finished.stdout.contains("all/reads") && finished.stderr.contains("not copied"), "{finished}");
+    assert!(!finished.stdout.contains("cluster.key") && !finished.stdout.contains("run.json"), "{finished}");
+    refused(&sandbox, &mut script(&sandbox, "--in keys/cluster.key", "true"), "no guest is given");
 }

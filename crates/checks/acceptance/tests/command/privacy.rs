@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use spanvm_acceptance::{Sandbox, guest, program};
+use spanvm_acceptance::{Sandbox, guest, program, repository};
 
 use crate::{blank_disk, refused, spanvm, succeed, toy, wait_until};
 
@@ -67,6 +67,7 @@ fn folder_that_others_can_write_in_is_refused() {
     refused(&sandbox, &mut toy(&sandbox, "", "test=hello"), "other users can write");
     refused(&sandbox, &mut sandbox.spanvm("stop"), "other users can write");
     refused(&sandbox, &mut spanvm("keygen state"), "other users can write");
+    refused(&sandbox, &mut spanvm("init state --cluster 127.0.0.1:0"), "other users can write");
     refused(
         &sandbox,
         &mut spanvm("node --listen 127.0.0.1:0 --keys state/keys --state state"),
@@ -87,4 +88,20 @@ fn key_that_another_user_planted_is_refused() {
         let words = format!("{} belongs to another user", planted.display());
         refused(&sandbox, &mut toy(&sandbox, "", "test=hello"), &words);
     }
+}
+
+#[test]
+fn slurm_job_refuses_a_folder_that_is_not_its_own_before_it_touches_anything() {
+    let sandbox = Sandbox::new();
+    let open = open_folder(&sandbox, "spanvm-1");
+    fs::create_dir(open.join("next")).unwrap();
+    fs::write(open.join("scratch"), "").unwrap();
+    fs::set_permissions(&open, Permissions::from_mode(0o777)).unwrap();
+    std::os::unix::fs::symlink(open_folder(&sandbox, "elsewhere"), sandbox.path("spanvm-2")).unwrap();
+    for (job, resumed) in [("1", ""), ("2", ""), ("3", "spanvm-1")] {
+        let mut batch = Command::new(repository().join("deploy/spanvm.sbatch"));
+        batch.env("SLURM_JOB_ID", job).env("SPANVM_RESUME", resumed);
+        refused(&sandbox, &mut batch, "another user has it");
+    }
+    assert!(open.join("next").exists());
 }

@@ -2,11 +2,14 @@
 //!
 //! A job's stderr that goes to a file or a pipe is the job's alone.
 
-use std::fs;
-use std::io::{self, IsTerminal};
+use std::fs::File;
+use std::io::{self, IsTerminal, Write};
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use rustix::fs::{Mode, OFlags, openat};
 use spanvm_control::Connection;
+use spanvm_job::open_resolved;
 use spanvm_watch::Summary;
 
 use crate::fanout::fan_out;
@@ -28,7 +31,15 @@ pub(crate) fn give(state: &StateFolder, run: &Run) -> Result<(), Error> {
     }
     let Some(path) = &run.summary else { return Ok(()) };
     let json = serde_json::to_string(&summary).expect("a summary is plain data");
-    fs::write(path, json + "\n").map_err(Error::file("write", path))
+    write_resolved(path, &(json + "\n")).map_err(Error::file("write", path))
+}
+
+/// The guest has run since the path was resolved, so no link on it is followed.
+fn write_resolved(path: &Path, text: &str) -> io::Result<()> {
+    let (folder, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::IsADirectory)?;
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    File::from(openat(open_resolved(folder)?, name, flags, Mode::from_raw_mode(0o666))?)
+        .write_all(text.as_bytes())
 }
 
 fn gather(state: &StateFolder, run: &Run) -> Result<Summary, Error> {
