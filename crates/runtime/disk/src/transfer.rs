@@ -91,6 +91,11 @@ impl Export {
         Ok(Self { target, draft, bytes })
     }
 
+    /// The file that is to take the target's place. It may itself be the target of another export.
+    pub fn draft(&self) -> &Path {
+        self.draft.path()
+    }
+
     /// Writes a part of the new content.
     pub fn write(&mut self, extent: &Extent) -> Result<(), Error> {
         let written = match extent.offset.checked_add(extent.data.len() as u64) {

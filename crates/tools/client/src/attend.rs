@@ -19,11 +19,11 @@ use spanvm_forward::Forwarder;
 use spanvm_job::Job;
 use spanvm_transport::VERSION;
 
+use crate::data_disk::claim_disk;
 use crate::follower::{Follower, Ports};
 use crate::host_files::{FileServer, pass_read_errors};
 use crate::launch::Launch;
 use crate::local::LocalNodes;
-use crate::machine::claim_disk;
 use crate::notice::{Notice, Notifier};
 use crate::report::Survey;
 use crate::session::Outbound;

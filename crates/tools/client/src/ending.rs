@@ -9,16 +9,15 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use spanvm_control::{CallError, Connection, Request};
-use spanvm_disk::{RunId, Unchecked};
+use spanvm_disk::RunId;
 use spanvm_membership::Member;
 use spanvm_transport::Keys;
 
 use crate::fanout::fan_out;
 use crate::local::LocalNodes;
-use crate::machine::DATA_SERIAL;
 use crate::state::{Run, Stage};
 use crate::watch::events::{self, Event};
-use crate::{Error, StateFolder, list, load_keys, remains, replicas, say};
+use crate::{Error, StateFolder, data_disk, list, load_keys, remains, replicas, say};
 
 /// The exit status for spanvm's own errors.
 pub const OWN_ERROR: u8 = 125;
@@ -74,13 +73,12 @@ pub(crate) fn fail(state: &StateFolder, nodes: &mut LocalNodes, error: Error) ->
 pub(crate) fn conclude(state: &StateFolder, run: &Run) -> Result<(), Error> {
     let mut unread = None;
     if let Some(disk) = run.disk.as_ref().filter(|_| run.has_unsaved_disk()) {
-        let recovered =
-            replicas::export(state, run, DATA_SERIAL, disk, Unchecked::Refuse).inspect_err(|_| {
-                say(format_args!(
-                    "the disk is still in its replicas: see `spanvm recover-disk --state {}`",
-                    state.path().display()
-                ));
-            })?;
+        let recovered = data_disk::write_back(state, run, disk).inspect_err(|_| {
+            say(format_args!(
+                "the disk is still in its replicas: see `spanvm recover-disk --state {}`",
+                state.path().display()
+            ));
+        })?;
         unread = recovered.unread;
     }
     state.enter_stage(Stage::Ended)?;

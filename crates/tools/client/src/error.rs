@@ -30,6 +30,11 @@ pub enum Error {
     #[error("another guest has {} as its --disk: stop that one, or use a copy", .0.display())]
     DiskInUse(PathBuf),
     #[error(
+        "{} has changed since this run began, and is left as it is: `spanvm recover-disk --state {folder} --to FILE` saves the run's disk, and `spanvm rm --state {folder}` discards it",
+        disk.display(), folder = folder.display()
+    )]
+    DiskChanged { disk: PathBuf, folder: PathBuf },
+    #[error(
         "the inputs and --scratch take {}, and the image's disk can grow to hold {}: use --share, or build an image with a larger --size",
         Bytes(*.job_bytes), Bytes(*.most_bytes)
     )]

@@ -16,6 +16,7 @@ mod attend;
 mod canvass;
 mod console;
 mod copy;
+mod data_disk;
 mod detach;
 mod doorbell;
 mod ending;

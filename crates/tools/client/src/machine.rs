@@ -1,6 +1,6 @@
 //! The machine that the user asks for, checked before any node hears of it.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -203,15 +203,6 @@ impl Machine {
         let numa: Vec<_> = ranges.collect();
         boot::prepare(&self.kernel, self.initrd.as_deref(), &self.command_line, &self.board, &numa)
             .map_err(|reason| Error::Boot { kernel: self.kernel_path.clone(), reason })
-    }
-}
-
-/// Keeps other clients from a `--disk` until the file is closed: the second to write it back would undo the first.
-pub(crate) fn claim_disk(path: &Path) -> Result<Option<File>, Error> {
-    let file = File::open(path).ok();
-    match file.as_ref().map(File::try_lock) {
-        Some(Err(TryLockError::WouldBlock)) => Err(Error::DiskInUse(path.to_owned())),
-        _ => Ok(file),
     }
 }
 

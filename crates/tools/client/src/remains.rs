@@ -8,7 +8,7 @@ use std::path::Path;
 
 use spanvm_job::{RESULTS_PATH, Results, salvage};
 
-use crate::state::Stage;
+use crate::state::{Run, Stage};
 use crate::{Error, StateFolder, list, replicas, say};
 
 /// How to get at a root disk that was kept.
@@ -41,11 +41,11 @@ pub(crate) fn fetch(
 /// Frees all that a run which has ended still holds, and removes its state folder unless the user named that.
 pub fn remove(state: &StateFolder) -> Result<(), Error> {
     let run = state.run()?;
-    if run.stage != Stage::Ended {
+    if run.stage != Stage::Ended && !run.disk_has_changed {
         return Err(Error::NotEnded { folder: state.path().to_owned() });
     }
     let _lock = state.lock()?;
-    state.set_holds_results(false)?;
+    state.save_run(&Run { stage: Stage::Ended, holds_results: false, ..state.run()? })?;
     replicas::discard(state, &run);
     list::unregister(&run);
     if run.temporary {

@@ -16,10 +16,10 @@ use spanvm_membership::{Suspension, View, view_after_suspension};
 use spanvm_transport::{Keys, VERSION};
 use spanvm_units::NodeId;
 
+use crate::data_disk::claim_disk;
 use crate::fanout::fan_out;
 use crate::launch::{LOADING_PATIENCE, Recruit};
 use crate::local::LocalNodes;
-use crate::machine::claim_disk;
 use crate::report::Survey;
 use crate::snapshot::{Place, Snapshot};
 use crate::state::{Nodes, Run, Stage};

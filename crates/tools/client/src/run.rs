@@ -14,9 +14,10 @@ use spanvm_job::{Job, Request, Setup, printable, resolve};
 use spanvm_membership::Shape;
 
 use crate::attend::{Client, catch_up, heed_signals};
+use crate::data_disk::{Digest, claim_disk};
 use crate::follower::Follower;
 use crate::launch::Launch;
-use crate::machine::{Machine, claim_disk};
+use crate::machine::Machine;
 use crate::protected::Protected;
 use crate::snapshot::Snapshot;
 use crate::state::{LocalSettings, Nodes, Run, Stage};
@@ -221,6 +222,8 @@ impl RunOptions {
             detached: self.detach,
             exit_status: None,
             disk: self.machine.disk.as_deref().map(resolved).transpose()?,
+            disk_digest: self.machine.disk.as_deref().map(Digest::of).transpose()?,
+            disk_has_changed: false,
             forwards: self.forwards.clone(),
             summary: self.summary.as_deref().map(resolved).transpose()?,
             given,

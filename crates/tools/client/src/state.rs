@@ -18,6 +18,7 @@ use spanvm_forward::Forward;
 use spanvm_job::{Place, resolve};
 use spanvm_symbols::Sources;
 
+use crate::data_disk::Digest;
 use crate::{Error, Size};
 
 /// The folder of one guest.
@@ -53,6 +54,12 @@ pub(crate) struct Run {
     #[serde(default)]
     pub holds_results: bool,
     pub disk: Option<PathBuf>,
+    /// What that file held when the run began.
+    #[serde(default)]
+    pub disk_digest: Option<Digest>,
+    /// Whether the run has ended but for writing it back, which would undo somebody else's writes.
+    #[serde(default)]
+    pub disk_has_changed: bool,
     pub forwards: Vec<Forward>,
     #[serde(default)]
     pub shares: Vec<Place>,

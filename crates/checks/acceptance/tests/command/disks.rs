@@ -220,3 +220,41 @@ fn recovery_gives_blocks_that_it_cannot_check_only_when_told_to() {
     assert!(finished.stderr.contains("offsets 16384"), "{finished}");
     assert!(fs::read(sandbox.path("copy")).unwrap().starts_with(b"y\n"));
 }
+
+#[test]
+fn disk_that_has_changed_is_left_alone_and_the_runs_own_is_kept() {
+    let sandbox = Sandbox::new();
+    let (run, _) = start_writing(&sandbox);
+    let disk = File::options().write(true).open(sandbox.path("data.img")).unwrap();
+    let modified = disk.metadata().unwrap().modified().unwrap();
+    disk.write_all_at(b"newer", 0).and_then(|()| disk.set_modified(modified)).unwrap();
+    signal(run.id(), Signal::INT);
+    let finished = run.finish(LIMIT);
+    assert!(finished.code == Some(125) && finished.stderr.contains("has changed"), "{finished}");
+    for verb in ["attach", "stop", "recover-disk"] {
+        assert_eq!(sandbox.start(&mut sandbox.spanvm(verb)).finish(LIMIT).code, Some(125), "{verb}");
+    }
+    assert!(fs::read(sandbox.path("data.img")).unwrap().starts_with(b"newer"));
+
+    succeed(&sandbox, sandbox.spanvm("recover-disk").args(["--to", "own.img"]));
+    succeed(&sandbox, &mut sandbox.spanvm("rm"));
+    succeed(&sandbox, &mut toy(&sandbox, "", "test=hello"));
+    fs::rename(sandbox.path("own.img"), sandbox.path("data.img")).unwrap();
+    assert_flushed_writes_saved(&sandbox, &finished.stdout);
+}
+
+#[test]
+fn disk_is_not_written_back_under_another_runs_lock_and_can_be_written_back_twice() {
+    let sandbox = Sandbox::new();
+    let (run, _) = start_writing(&sandbox);
+    let console = cut_power(&sandbox, run);
+    let other = File::open(sandbox.path("data.img")).unwrap();
+    other.lock().unwrap();
+    let finished = sandbox.start(&mut sandbox.spanvm("recover-disk")).finish(LIMIT);
+    assert!(finished.code == Some(125) && finished.stderr.contains("another guest"), "{finished}");
+    // As a client leaves it that is killed between replacing the file and saying so.
+    succeed(&sandbox, sandbox.spanvm("recover-disk").args(["--to", "own.img"]));
+    fs::rename(sandbox.path("own.img"), sandbox.path("data.img")).unwrap();
+    succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
+    assert_flushed_writes_saved(&sandbox, &console);
+}

@@ -1,0 +1,89 @@
+//! The user's `--disk` file, which a run reads at its start and replaces at its end.
+//!
+//! A run replaces only the content that it read. Its client keeps other runs away with a lock, but the lock dies with the
+//! client, and other programs do not heed it. So the content is compared too, under the lock. Times and inode numbers would
+//! not do: a copy or another machine changes them, and a write need not.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use spanvm_disk::{Export, Extents, Recovered, Unchecked};
+use spanvm_job::resolve;
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::machine::DATA_SERIAL;
+use crate::state::Run;
+use crate::{Error, StateFolder, replicas};
+
+/// A divisor of the size of every block, so that no hole begins within one.
+const SECTOR_BYTES: usize = 512;
+
+/// The file that this process has locked. A second lock on it would be refused, so all claims share the first.
+static CLAIMED: Mutex<Weak<File>> = Mutex::new(Weak::new());
+
+/// A hash of a file's content, which is the same wherever it has holes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Digest(u64);
+
+impl Digest {
+    pub fn of(path: &Path) -> Result<Self, Error> {
+        let (extents, mut hash) = (Extents::open(path)?, Xxh3::new());
+        hash.update(&extents.bytes().to_le_bytes());
+        for extent in extents {
+            let extent = extent?;
+            let sectors = (extent.offset..).step_by(SECTOR_BYTES).zip(extent.data.chunks(SECTOR_BYTES));
+            for (offset, sector) in sectors.filter(|(_, sector)| **sector != [0; SECTOR_BYTES]) {
+                hash.update(&offset.to_le_bytes());
+                hash.update(sector);
+            }
+        }
+        Ok(Self(hash.digest()))
+    }
+}
+
+/// Keeps other clients from a `--disk` until the last copy of the claim is dropped. `None` if there is no such file.
+pub(crate) fn claim_disk(path: &Path) -> Result<Option<Arc<File>>, Error> {
+    let mut claimed = CLAIMED.lock();
+    if let Some(file) = claimed.upgrade().filter(|file| is_at(file, path)) {
+        return Ok(Some(file));
+    }
+    let file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => Arc::new(file.map_err(Error::file("open", path))?),
+    };
+    // A file system may have no locks. The last holder may have replaced the file since it was opened.
+    if matches!(file.try_lock(), Err(TryLockError::WouldBlock)) || !is_at(&file, path) {
+        return Err(Error::DiskInUse(path.to_owned()));
+    }
+    *claimed = Arc::downgrade(&file);
+    Ok(Some(file))
+}
+
+/// Replaces the run's `disk` by its replicas, unless that would undo what has been written to the file since the run began.
+///
+/// It can be done twice: a file that has the new content already loses nothing.
+pub(crate) fn write_back(state: &StateFolder, run: &Run, disk: &Path) -> Result<Recovered, Error> {
+    let _claim = claim_disk(disk)?;
+    let export = Export::begin(disk, 0)?;
+    let recovered = replicas::export(state, run, DATA_SERIAL, export.draft(), Unchecked::Refuse)?;
+    // It is compared last, to leave the least time for another change.
+    let present = disk.exists().then(|| Digest::of(disk)).transpose()?;
+    let has_changed =
+        present.is_some() && present != run.disk_digest && present != Some(Digest::of(export.draft())?);
+    if has_changed || resolve(disk).map_err(Error::file("use", disk))? != disk {
+        state.save_run(&Run { disk_has_changed: true, ..state.run()? })?;
+        return Err(Error::DiskChanged { disk: disk.to_owned(), folder: state.path().to_owned() });
+    }
+    export.finish()?;
+    Ok(recovered)
+}
+
+fn is_at(file: &File, path: &Path) -> bool {
+    let id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+    file.metadata().is_ok_and(|open| fs::metadata(path).is_ok_and(|named| id(named) == id(open)))
+}
