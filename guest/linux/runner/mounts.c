@@ -20,11 +20,13 @@
 
 // The new inode tables are zeros already, so Linux is told not to clear them in the background. It must be told
 // afterwards: otherwise it clears them during the resize, and waits for a commit for each.
+//
+// The new groups' descriptors are synced now, since no fsync of a file writes them, and a kept disk is read by them.
 void grow_root(uint64_t bytes) {
     struct statvfs root;
     int fd = open("/", O_RDONLY | O_CLOEXEC);
     if (fd < 0 || fstatvfs(fd, &root) != 0 || ioctl(fd, EXT4_IOC_RESIZE_FS, &(uint64_t){bytes / root.f_frsize}) != 0 ||
-        mount(NULL, "/", NULL, MS_REMOUNT, "noinit_itable") != 0)
+        mount(NULL, "/", NULL, MS_REMOUNT, "noinit_itable") != 0 || syncfs(fd) != 0)
         fail("grow", "the root file system");
     close(fd);
 }

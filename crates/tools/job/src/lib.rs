@@ -12,6 +12,7 @@
 //! machine lose power, and another can [`Job::resume`].
 
 mod error;
+mod ext4;
 mod inputs;
 mod job;
 mod links;
@@ -22,7 +23,6 @@ pub mod record;
 mod request;
 mod reserved;
 mod results;
-mod root_disk;
 mod salvage;
 mod setup;
 mod siphon;
@@ -30,13 +30,13 @@ mod stdin;
 mod stream;
 
 pub use error::JobError;
+pub use ext4::{Ext4, Inode, InodeKind, most_root_disk_bytes};
 pub use job::Job;
 pub use paths::{open_resolved, resolve};
 pub use place::Place;
 pub use progress::Phase;
 pub use request::{Request, encode_command};
 pub use results::{Destination, RESULTS_PATH, Remark, Results};
-pub use root_disk::{most_root_disk_bytes, open_root_disk};
 pub use salvage::salvage;
 pub use setup::Setup;
 pub use siphon::siphon;

@@ -11,7 +11,7 @@ use std::path::{self, Component, Path, PathBuf};
 use rustix::fs::{CWD, Mode, OFlags, openat, readlinkat};
 
 /// Linux gives up on a path after so many links.
-const MOST_LINKS: usize = 40;
+pub(crate) const MOST_LINKS: usize = 40;
 
 /// Where a path leads, or will lead once its missing parts have been made. The answer is absolute and has no link in it.
 pub fn resolve(path: &Path) -> io::Result<PathBuf> {

@@ -4,8 +4,7 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::path::Path;
 
-use ext4_view::Ext4;
-use spanvm_job::open_root_disk;
+use spanvm_job::{Ext4, InodeKind};
 use spanvm_units::PAGE_BYTES;
 
 use crate::Sources;
@@ -13,8 +12,6 @@ use crate::elf::MAGIC;
 
 const MOST_FILE_BYTES: u64 = 1 << 30;
 const MOST_DISK_ENTRIES: u64 = 1 << 20;
-/// The library walks each path from the root.
-const MOST_DEPTH: u32 = 32;
 const LEAST_INODE_BYTES: u64 = 128;
 /// A file is read once for each of its names. This many are allowed on average.
 const MOST_LINKS: u64 = 4;
@@ -24,8 +21,8 @@ type Visit<'a> = &'a mut dyn FnMut(&str, &[u8]);
 
 pub(crate) fn for_each_elf(sources: &Sources, visit: Visit) {
     sources.inputs.iter().for_each(|path| _ = on_host(&fs::canonicalize(path).unwrap_or_default(), visit));
-    if let Some((disk, bytes)) = sources.root_disk.as_deref().and_then(open_root_disk) {
-        on_disk(&disk, bytes, visit);
+    if let Some(Ok(disk)) = sources.root_disk.as_deref().map(Ext4::open) {
+        on_disk(&disk, visit);
     }
     // Linux carries the library that it maps into every process.
     let kernel = fs::read(&sources.kernel).unwrap_or_default();
@@ -44,24 +41,25 @@ fn on_host(path: &Path, visit: Visit) -> Option<()> {
 }
 
 /// Folders may contain themselves, and files may claim any size. So the work is held to what the disk has room for.
-fn on_disk(disk: &Ext4, disk_bytes: u64, visit: Visit) {
-    let mut folders = vec![(ext4_view::PathBuf::new("/"), 0)];
-    let mut entries_left = 0..MOST_DISK_ENTRIES.min(disk_bytes / LEAST_INODE_BYTES);
-    let mut bytes_left = disk_bytes.saturating_mul(MOST_LINKS);
-    while let Some((folder, depth)) = folders.pop() {
-        for (entry, _) in
-            disk.read_dir(&folder).into_iter().flatten().map_while(Result::ok).zip(&mut entries_left)
-        {
-            let (name, path) = (entry.file_name().display().to_string(), entry.path());
-            let Ok(metadata) = entry.metadata() else { continue };
-            if metadata.is_dir() && name != "." && name != ".." {
-                folders.extend((depth < MOST_DEPTH).then_some((path, depth + 1)));
-            } else if metadata.file_type().is_regular_file()
-                && metadata.len() <= MOST_FILE_BYTES.min(bytes_left)
-                && disk.open(&path).is_ok_and(is_elf)
+fn on_disk(disk: &Ext4, visit: Visit) {
+    let mut folders = Vec::from_iter(disk.find(b"/"));
+    let mut entries_left = 0..MOST_DISK_ENTRIES.min(disk.bytes() / LEAST_INODE_BYTES);
+    let mut bytes_left = disk.bytes().saturating_mul(MOST_LINKS);
+    while let Some(folder) = folders.pop().filter(|folder| folder.bytes <= bytes_left) {
+        bytes_left -= folder.bytes;
+        for (entry, _) in disk.list(&folder).zip(&mut entries_left) {
+            let Ok((name, Ok(inode))) = entry else { continue };
+            if inode.kind() == InodeKind::Folder {
+                folders.push(inode);
+            } else if inode.kind() == InodeKind::File
+                && inode.bytes <= MOST_FILE_BYTES.min(bytes_left)
+                && disk.read(&inode, 0, MAGIC.len() as u64).is_ok_and(|start| start == MAGIC)
             {
-                bytes_left -= metadata.len();
-                visit(&name, &disk.read(&path).unwrap_or_default());
+                bytes_left -= inode.bytes;
+                visit(
+                    &String::from_utf8_lossy(&name),
+                    &disk.read(&inode, 0, inode.bytes).unwrap_or_default(),
+                );
             }
         }
     }

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use spanvm_acceptance::{Sandbox, guest, program, repository};
 
-use crate::{blank_disk, refused, spanvm, succeed, toy, wait_until};
+use crate::{LIMIT, blank_disk, refused, spanvm, succeed, toy, wait_until};
 
 /// `spanvm`, for a user whose files are open to all unless a program says otherwise.
 fn careless(words: &str) -> Command {
@@ -101,7 +101,8 @@ fn slurm_job_refuses_a_folder_that_is_not_its_own_before_it_touches_anything() {
     for (job, resumed) in [("1", ""), ("2", ""), ("3", "spanvm-1")] {
         let mut batch = Command::new(repository().join("deploy/spanvm.sbatch"));
         batch.env("SLURM_JOB_ID", job).env("SPANVM_RESUME", resumed);
-        refused(&sandbox, &mut batch, "another user has it");
+        let finished = sandbox.start(&mut batch).finish(LIMIT);
+        assert!(finished.code == Some(125) && finished.stderr.contains("another user has it"), "{finished}");
     }
     assert!(open.join("next").exists());
 }
