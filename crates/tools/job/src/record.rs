@@ -16,7 +16,7 @@
 use crate::JobError;
 
 /// The version that the runner must state in [`Kind::Ready`].
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 /// The longest name in a record.
 pub const MAX_NAME_BYTES: usize = 4096;
 /// The most data in a record from the guest.
