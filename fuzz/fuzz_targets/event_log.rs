@@ -47,6 +47,8 @@ fn status() -> GuestStatus {
     let (view, epoch) = (ViewId(2), Epoch(7));
     GuestStatus {
         suspension: Default::default(),
+        spent_through: None,
+        client: None,
         disks: Default::default(),
         run: RunId(1),
         state: GuestState::Running,

@@ -17,8 +17,8 @@ use crate::terminal::{Terminal, Transfer};
 use crate::uart::Uart;
 use crate::virtio::{self, Slot};
 use crate::{
-    AccessFault, Config, DiskError, DiskRequest, Dma, Event, FsRequest, Halt, MAX_FRAME_BYTES, Mark, Miss,
-    Output, Progress, Request, StreamId,
+    AccessFault, ClientId, Config, DiskError, DiskRequest, Dma, Event, FsRequest, Halt, MAX_FRAME_BYTES,
+    Mark, Miss, Output, Progress, Request, StreamId,
 };
 
 /// Every device of one guest, and everything on its way in or out.
@@ -195,6 +195,22 @@ impl Board {
     /// How far everything has got.
     pub fn mark(&self) -> Mark {
         self.outside.mark()
+    }
+
+    /// Gives the streams to another client, once that is released.
+    pub fn handle_claim(&mut self, client: ClientId) {
+        self.outside.client = client;
+    }
+
+    /// Says that this very board is in a snapshot.
+    pub fn handle_snapshot(&mut self) {
+        self.outside.at_snapshot = self.mark();
+    }
+
+    /// Whether a client would learn anything that the snapshot does not hold: output, a frame, the halt, or that input has been taken.
+    pub fn has_outrun_snapshot(&self, released: &Mark) -> bool {
+        let shown = |mark: &Mark| (mark.output, mark.input, mark.frames, mark.halted);
+        shown(released) != shown(&self.outside.at_snapshot)
     }
 
     /// Lets the windows of the disks, of standard output and of a job's results each grow to so many bytes, while

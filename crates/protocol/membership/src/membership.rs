@@ -177,6 +177,11 @@ impl Membership {
         }
     }
 
+    /// The commit in the last snapshot, for as long as that is not spent.
+    pub fn current_snapshot(&self) -> Option<Epoch> {
+        self.ledger()?.last_snapshot.as_ref().filter(|snapshot| !snapshot.is_spent).map(|it| it.epoch)
+    }
+
     /// The next thing for this node to act on.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.out.events.pop_front()

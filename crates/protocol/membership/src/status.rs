@@ -138,6 +138,11 @@ impl Membership {
             (State::Running, _, Some(Ledger { suspension: Suspension::Saving(_), .. })) => {
                 Some("The guest is being suspended, and waits while its nodes save it.".into())
             }
+            (State::Running, _, Some(Ledger { last_snapshot: Some(snapshot), .. }))
+                if snapshot.is_given_up && !snapshot.is_spent =>
+            {
+                Some("The guest's output and writes wait until two nodes have marked its snapshot as spent. If that lasts, check their disks.".into())
+            }
             (State::Frozen, Some(reason), ledger) => {
                 let cause = match ledger {
                     Some(ledger) if ledger.is_protected() => {

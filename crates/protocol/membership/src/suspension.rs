@@ -6,14 +6,14 @@
 //!
 //! To resume is to found a new log on the view that follows the held one. A member whose share is gone is evicted from it.
 //!
-//! A guest that has gone on from a held view may give no client anything until that snapshot is *spent*. It takes the
-//! word of two members, since the snapshot could be resumed without the folder of one.
+//! A guest that has gone on from a held view may give no client anything new, and change no disk, until that snapshot is *spent*.
+//! It takes the word of two members, since the snapshot could be resumed without the folder of one.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{NodeId, View, ViewId};
+use spanvm_units::{Epoch, NodeId, View, ViewId};
 
 use crate::assign::ids;
 use crate::ledger::Ledger;
@@ -45,7 +45,7 @@ pub enum SuspensionStep {
     Saved(NodeId),
     /// A member has given up.
     Failed(NodeId),
-    /// The node with the devices has something for a client, and so needs the last snapshot spent.
+    /// The node with the devices has something for a client or a disk, and so needs the last snapshot spent.
     Spend,
     /// A member's folder has no current share of that snapshot, and never will.
     Spent(NodeId),
@@ -56,6 +56,8 @@ pub enum SuspensionStep {
 pub struct LastSnapshot {
     /// That view.
     pub view: ViewId,
+    /// The commit that it holds.
+    pub epoch: Epoch,
     /// Whether every member is to spend its share.
     pub is_given_up: bool,
     /// Whether enough of them have.
@@ -69,7 +71,15 @@ pub struct LastSnapshot {
 impl LastSnapshot {
     pub(crate) fn of(held: &View) -> Self {
         let holders = ids(&held.members).into_iter().collect();
-        Self { view: held.id, is_given_up: false, is_spent: false, witnesses: BTreeSet::new(), holders }
+        let epoch = held.resume.as_ref().expect("a held view starts from a commit").epoch;
+        Self {
+            view: held.id,
+            epoch,
+            is_given_up: false,
+            is_spent: false,
+            witnesses: BTreeSet::new(),
+            holders,
+        }
     }
 
     /// A member that came later has only a note to show, which a full disk may refuse. So it counts only where too few

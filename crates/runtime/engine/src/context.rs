@@ -27,6 +27,8 @@ pub(crate) struct Context {
     pub is_audited: bool,
     /// Set while membership wants the guest stopped for lack of a node.
     pub frozen: AtomicBool,
+    /// The epoch of a snapshot that could still be resumed, or zero.
+    current_snapshot: AtomicU64,
     /// A staged epoch that membership has not heard of yet. Its lock comes before the stop-the-world lock, so it must wait.
     pub report: Mutex<Option<(ViewId, Epoch, Staged)>>,
     pub epochs: AtomicU64,
@@ -56,12 +58,22 @@ impl Context {
             pool,
             alarm,
             frozen,
+            current_snapshot: AtomicU64::new(0),
             report,
             epochs,
             meter: Meter::default(),
             turnover: Turnover::default(),
             recordings: Recordings::default(),
         }
+    }
+
+    /// The commit in the last snapshot, for as long as that is not spent.
+    pub fn current_snapshot(&self) -> Option<Epoch> {
+        Some(self.current_snapshot.load(SeqCst)).filter(|&epoch| epoch != 0).map(Epoch)
+    }
+
+    pub fn set_current_snapshot(&self, epoch: Option<Epoch>) {
+        self.current_snapshot.store(epoch.map_or(0, |epoch| epoch.0), SeqCst);
     }
 
     pub fn readings(&self) -> Readings {

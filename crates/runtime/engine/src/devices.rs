@@ -1,7 +1,8 @@
 //! Running the board, and holding back what it says to the world.
 //!
 //! The board is scheduled like a vCPU, and waits for pages like one. What it sends out is *released* up to
-//! the mark that it had at the cut of the last committed epoch, or at once if the guest is not protected.
+//! the mark that it had at the cut of the last committed epoch, or at once if the guest is not protected. A change to a
+//! disk also waits until the last snapshot is spent, since the disks are a part of it.
 //!
 //! Its effects must happen in the order in which it made them: a line that is raised and then lowered must not arrive the
 //! other way round. So they are not returned, but handed to the caller's [`Wiring`] while the board is still locked.
@@ -191,7 +192,11 @@ impl Devices {
                 node.cx.alarm.ring_now();
             }
         }
-        for request in state.board.disk_requests(state.next_disk_request, &state.released) {
+        let may_pass =
+            |request: &&DiskRequest| !request.op.is_change() || node.cx.current_snapshot().is_none();
+        for request in
+            state.board.disk_requests(state.next_disk_request, &state.released).take_while(may_pass)
+        {
             match request.op {
                 DiskOp::Write { .. } if strikes("dropped-disk-write", 10) => {
                     host.submit_to_disks(node.view.id, &DiskRequest { op: DiskOp::Flush, ..*request })

@@ -73,6 +73,7 @@ impl Engine {
         let view = view_after_suspension(held.clone(), lost).expect("the guest can go on");
         view.members.iter().filter(|member| member.id != me).for_each(|member| host.connect(member));
         let cx = Arc::new(Context::new(me, host, share.pool.clone()));
+        cx.set_current_snapshot(held.resume.as_ref().map(|resume| resume.epoch));
         let inbox = Inbox::from_share(&cx, view, share, lost.is_some());
         Self::new(Membership::after_suspension(me, held, lost, cx.host.now()), inbox, cx)
     }
@@ -271,6 +272,12 @@ impl Engine {
     }
 
     fn follow(&self, group: &mut Group) {
+        // Before the events, since one may be the view that goes on from the snapshot.
+        let snapshot = group.membership.current_snapshot();
+        if snapshot != self.cx.current_snapshot() {
+            self.cx.set_current_snapshot(snapshot);
+            self.with_guest(|guest| guest.with_board(|_, _| ()));
+        }
         // Events first, since a message may be for a node that one of them connects to.
         while let Some(event) = group.membership.poll_event() {
             if let Event::Dropped(departure) = event {

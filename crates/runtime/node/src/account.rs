@@ -7,14 +7,17 @@ use spanvm_disk::{Health, RunId};
 use spanvm_membership::State;
 
 use crate::guest::Guest;
+use crate::spending;
 
 /// `None` while this node is not a member, or no longer is.
 pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
     let view = guest.view().filter(|_| guest.departure().is_none())?;
     let status = guest.status();
     let mut membership = status.membership;
-    let has_halted =
-        guest.with_board(view.id, |board, released| board.halt(released).is_some()) == Some(true);
+    let spent_through = spending::spent_through(&membership);
+    let board =
+        guest.with_board(view.id, |board, released| (board.halt(released).is_some(), released.client));
+    let has_halted = board.is_some_and(|(has_halted, _)| has_halted);
     let has_hung_worker = guest.has_hung_worker();
     if has_hung_worker {
         membership.protected = false;
@@ -53,6 +56,8 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
         detail: membership.advice,
         disks,
         suspension: membership.suspension,
+        spent_through,
+        client: board.map(|(_, client)| client),
     })
 }
 

@@ -1,15 +1,13 @@
 //! Taking in a guest before it starts.
 //!
-//! The node belongs to the client that loads it for as long as their connection lasts. If that ends before the
-//! start, nothing of the guest is left, and the node is idle again.
-
-use std::time::Duration;
+//! The node belongs to the client that loads it for as long as their connection lasts, and the client renews its lease. If either
+//! ends before the start, nothing of the guest is left, and the node is idle again.
 
 use spanvm_board::boot::Segment;
 use spanvm_board::layout::MAX_DISKS;
 use spanvm_capacity::{Limits, Needs, Shortage, TooSmall};
 use spanvm_control::wire::{self, WireError};
-use spanvm_control::{Plan, Reply, Request};
+use spanvm_control::{LEASE, Plan, Reply, Request};
 use spanvm_disk::{Catalog, DiskSpec, Extent, Import};
 use spanvm_engine::BootSpec;
 use spanvm_transport::ClientStream;
@@ -18,9 +16,6 @@ use spanvm_units::{PAGE_BYTES, PageNumber, View};
 use crate::guest::Origin;
 use crate::node::Node;
 use crate::requests::{refusal, reply};
-
-/// The client may be sending terabytes of disk to other nodes before it starts this one.
-pub(crate) const TIMEOUT: Duration = Duration::from_secs(4 * 3600);
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum LoadError {
@@ -65,12 +60,11 @@ pub(crate) fn serve(node: &Node, client: &mut ClientStream, plan: Plan) -> Resul
 
 /// Returns this node's pages once it is told to start, and `None` if it has refused.
 fn receive(node: &Node, client: &mut ClientStream, plan: &Plan) -> Result<Option<Vec<Segment>>, WireError> {
-    client.socket().set_read_timeout(Some(TIMEOUT))?;
     let mut cargo = Cargo::new(node, plan);
     wire::send(client, &reply(cargo.as_ref().map(drop)))?;
     // After a failure the rest is read and dropped, so that the client gets as far as hearing why.
     loop {
-        cargo = match wire::receive(client)? {
+        cargo = match next_request(client)? {
             Request::Segment { address, bytes } => {
                 cargo.and_then(|cargo| cargo.add(Segment { address, bytes }))
             }
@@ -82,9 +76,24 @@ fn receive(node: &Node, client: &mut ClientStream, plan: &Plan) -> Result<Option
     let segments = cargo.and_then(Cargo::finish);
     wire::send(client, &reply(segments.as_ref().map(drop)))?;
     let Ok(segments) = segments else { return Ok(None) };
-    match wire::receive(client)? {
+    match next_request(client)? {
         Request::Start => Ok(Some(segments)),
         _ => Err(WireError::Malformed),
+    }
+}
+
+/// The next request of the client that has reserved this node. A machine that loses power closes no connection, so silence ends the lease.
+pub(crate) fn next_request(client: &mut ClientStream) -> Result<Request, WireError> {
+    client.socket().set_read_timeout(Some(LEASE))?;
+    loop {
+        match wire::receive(client) {
+            Ok(Request::Renew) => {}
+            request => {
+                return request.inspect_err(|error| {
+                    tracing::info!("the client that reserved this node has gone: {error}")
+                });
+            }
+        }
     }
 }
 

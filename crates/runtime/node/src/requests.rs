@@ -15,6 +15,7 @@ use spanvm_transport::ClientStream;
 
 use crate::guest::Guest;
 use crate::node::{Node, Parting};
+use crate::session::Caller;
 use crate::visit::Visit;
 use crate::{loading, resuming, session};
 
@@ -33,8 +34,10 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
         let reply = match wire::receive(&mut client)? {
             Request::Describe => Reply::Description(Box::new(node.describe())),
             Request::Load(plan) => return loading::serve(node, &mut client, *plan),
-            Request::Attach { run, view, wanted } => match guest_of(node, run) {
-                Ok(guest) => return session::serve(node, run, &guest, view, wanted, client),
+            Request::Attach { run, view, wanted, client: id, claims } => match guest_of(node, run) {
+                Ok(guest) => {
+                    return session::serve(node, run, &guest, Caller { id, claims, view, wanted }, client);
+                }
                 Err(refusal) => Reply::Refused(refusal),
             },
             Request::Visit { run, view, mac } => match guest_of(node, run) {
@@ -75,6 +78,7 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
                 continue;
             }
             Request::Leave(_) => Reply::Done,
+            Request::Renew => continue,
             Request::DiskExtent { .. }
             | Request::Segment { .. }
             | Request::Prepare

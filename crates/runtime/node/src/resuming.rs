@@ -1,6 +1,6 @@
 //! Going on from a share.
 //!
-//! The node belongs to the client for as long as their connection lasts, as when it is loaded. It only reads its share,
+//! The node belongs to the client for as long as their connection and its lease last, as when it is loaded. It only reads its share,
 //! so if the guest does not start, the snapshot is as it was. The node then starts anew, which frees what it has read.
 
 use std::io;
@@ -19,7 +19,7 @@ use spanvm_units::{NodeId, ViewId};
 use crate::guest::{self, Origin};
 use crate::loading::{self, LoadError};
 use crate::node::{Node, Parting};
-use crate::requests::{refusal, reply};
+use crate::requests::refusal;
 
 const WORKING_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -29,6 +29,8 @@ enum ResumeError {
     AnotherShare,
     #[error("its share makes no sense: {0}")]
     Record(#[from] Refused),
+    #[error(transparent)]
+    Share(spanvm_disk::Error),
     #[error("it cannot make room for its share: {0}")]
     Room(#[from] io::Error),
     #[error(transparent)]
@@ -68,11 +70,17 @@ fn receive(
     run: RunId,
     view: ViewId,
 ) -> Result<Option<Origin>, WireError> {
-    client.socket().set_read_timeout(Some(loading::TIMEOUT))?;
     let read = read_share(node, client, run, view);
-    wire::send(client, &reply(read.as_ref().map(drop)))?;
+    let reply = match &read {
+        Ok(_) => Reply::Done,
+        Err(error @ (ResumeError::AnotherShare | ResumeError::Record(_) | ResumeError::Share(_))) => {
+            Reply::Damaged(error.to_string())
+        }
+        Err(error) => refusal(error),
+    };
+    wire::send(client, &reply)?;
     let Ok((share, own)) = read else { return Ok(None) };
-    match wire::receive(client)? {
+    match loading::next_request(client)? {
         Request::Resume { held, lost } if can_go_on(node, &own, &held, lost) => {
             Ok(Some(Origin::Snapshot { share, held, lost }))
         }
@@ -87,7 +95,8 @@ fn read_share(
     run: RunId,
     id: ViewId,
 ) -> Result<(Share, View), ResumeError> {
-    let (Manifest { version, node: writer, view }, mut reader) = ShareReader::open(&node.folder.0, run)?;
+    let (Manifest { version, node: writer, view }, mut reader) =
+        ShareReader::open(&node.folder.0, run).map_err(ResumeError::Share)?;
     if (version, view.id) != (VERSION, id) {
         return Err(ResumeError::AnotherShare);
     }
@@ -96,7 +105,7 @@ fn read_share(
     loading::check_this_server(node, &view, 0)?;
     let mut share = Share::new(node.me.id, guest::pool(&node.me, &node.folder.0)?, &view);
     let mut told_at = Instant::now();
-    while let Some(record) = reader.read()? {
+    while let Some(record) = reader.read().map_err(ResumeError::Share)? {
         share.load(&record)?;
         if told_at.elapsed() > WORKING_INTERVAL {
             wire::send(client, &Reply::Working)?;

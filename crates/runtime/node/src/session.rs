@@ -3,7 +3,10 @@
 //! Nothing leaves beyond the released mark, but for questions about the host's files, which change nothing.
 //! Nothing here needs to survive: input that the board has no room for
 //! yet waits here, but the client still has it. The session ends with its view, since the next may take the
-//! board back to the last commit, and it ends when another client attaches.
+//! board back to the last commit.
+//!
+//! The streams are one client's at a time. A new client's claim goes into the board, and counts once it has been committed, so
+//! no failover gives them back to the last one.
 
 use std::collections::VecDeque;
 use std::net::Shutdown;
@@ -13,7 +16,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use spanvm_board::{Board, Halt, Mark, StreamId};
+use spanvm_board::{Board, ClientId, Halt, Mark, StreamId};
 use spanvm_control::wire::{self, WireError};
 use spanvm_control::{
     Downstream, GuestState, HEARTBEAT, INPUT_WINDOW_BYTES, InputProgress, Offsets, Reply, Upstream,
@@ -34,7 +37,16 @@ const PIECE_BYTES: usize = 128 << 10;
 const TRICKLE_BYTES: usize = 256;
 const BATCHING_TIME: Duration = Duration::from_micros(500);
 
+/// What a client has asked for.
+pub(crate) struct Caller {
+    pub id: ClientId,
+    pub claims: bool,
+    pub view: ViewId,
+    pub wanted: Offsets,
+}
+
 struct Session<'a> {
+    client: ClientId,
     guest: &'a Guest,
     view: ViewId,
     switch: &'a Switch,
@@ -63,18 +75,23 @@ pub(crate) fn serve(
     node: &Node,
     run: RunId,
     guest: &Guest,
-    view: ViewId,
-    wanted: Offsets,
+    Caller { id, claims, view, wanted }: Caller,
     mut client: ClientStream,
 ) -> Result<(), WireError> {
-    if guest.with_board(view, |_, _| ()).is_none() {
+    if guest.with_board(view, |board, _| claims.then(|| board.handle_claim(id))).is_none() {
         return wire::send(&mut client, &refusal("this node does not run the devices in that view"));
     }
-    let number = node.sessions.fetch_add(1, Ordering::Relaxed) + 1;
     wire::send(&mut client, &Reply::Done)?;
     let (switch, port) = (&node.switch, node.switch.plug_in(None));
-    let session =
-        Session { guest, view, switch, port, waiting: Mutex::default(), closed: AtomicBool::new(false) };
+    let session = Session {
+        client: id,
+        guest,
+        view,
+        switch,
+        port,
+        waiting: Mutex::default(),
+        closed: AtomicBool::new(false),
+    };
     let (mut reader, mut writer) = client.split();
     thread::scope(|scope| {
         let listening = scope.spawn(|| {
@@ -83,9 +100,8 @@ pub(crate) fn serve(
             let _ = reader.socket().shutdown(Shutdown::Both);
             outcome
         });
-        let is_superseded = || node.sessions.load(Ordering::Relaxed) != number;
         node.open_sessions.fetch_add(1, Ordering::Relaxed);
-        let told = session.tell(run, wanted, &mut writer, is_superseded);
+        let told = session.tell(node, run, wanted, &mut writer);
         node.open_sessions.fetch_sub(1, Ordering::Relaxed);
         let _ = writer.socket().shutdown(Shutdown::Both);
         listening.join().expect("a panic ends the process").and(told)
@@ -101,40 +117,53 @@ impl Session<'_> {
                     self.guest.wake_clients();
                 }
                 Upstream::Acknowledge(offsets) => {
-                    self.guest.with_board(self.view, |board, _| {
+                    self.with_own_board(|board, _| {
                         StreamId::ALL
                             .into_iter()
                             .for_each(|stream| board.acknowledge(stream, offsets[stream.index()]));
                     });
                 }
-                Upstream::Frame(frame) => {
-                    _ = self.guest.with_board(self.view, |board, _| board.handle_frame(&frame))
-                }
+                Upstream::Frame(frame) => _ = self.with_own_board(|board, _| board.handle_frame(&frame)),
                 Upstream::FsReply { id, bytes } => {
-                    _ = self.guest.with_board(self.view, |board, _| board.handle_fs_reply(id, bytes))
+                    _ = self.with_own_board(|board, _| board.handle_fs_reply(id, bytes))
                 }
             }
         }
     }
 
+    /// `None` once the view has ended, or the streams are another client's.
+    fn with_own_board<R>(&self, use_board: impl FnOnce(&mut Board, &Mark) -> R) -> Option<R> {
+        let if_own = |board: &mut Board, released: &Mark| {
+            (released.client == self.client).then(|| use_board(board, released))
+        };
+        self.guest.with_board(self.view, if_own).flatten()
+    }
+
     fn tell(
         &self,
+        node: &Node,
         run: RunId,
         wanted: Offsets,
         writer: &mut ClientWriter,
-        is_superseded: impl Fn() -> bool,
     ) -> Result<(), WireError> {
+        if !self.await_streams(run, writer)? {
+            return Ok(());
+        }
+        let number = node.sessions.fetch_add(1, Ordering::Relaxed) + 1;
+        let is_superseded = || node.sessions.load(Ordering::Relaxed) != number;
         let mut sent = Sent { output: wanted, progress: None, next_fs_request: 0, halt: false };
         let (mut changes, mut next_heartbeat, mut was_stalled) = (0, Instant::now(), false);
         let is_open = || !self.closed.load(Ordering::Relaxed) && !is_superseded();
         let mut may_release = false;
         while is_open() {
-            let Some(mut news) = self.exchange_with_board(&mut sent) else { break };
-            if !may_release && news.iter().any(is_output) {
+            let Some((mut news, spends)) = self.exchange_with_board(&mut sent) else { break };
+            if !may_release && spends {
                 may_release = self.await_release(run, writer, is_open)?;
                 if !may_release {
                     break;
                 }
+                // The client notes that the snapshot is spent before it passes anything on.
+                next_heartbeat = Instant::now();
             }
             // The client learns that the guest runs again before it sees any new work, and why a disk has failed.
             let needs_reason = matches!(news[..], [Downstream::Halted(Halt::DiskFailed)]);
@@ -156,6 +185,27 @@ impl Session<'_> {
         Ok(())
     }
 
+    /// Waits until the client's claim is committed, and says whether the streams are its own. It goes on hearing how the guest is.
+    fn await_streams(&self, run: RunId, writer: &mut ClientWriter) -> Result<bool, WireError> {
+        let (mut changes, mut next_heartbeat) = (0, Instant::now());
+        while !self.closed.load(Ordering::Relaxed) {
+            match self.guest.with_board(self.view, |board, released| (released.client, board.mark().client)) {
+                Some((owner, _)) if owner == self.client => return Ok(true),
+                Some((_, claimant)) if claimant == self.client => {}
+                Some(_) => return wire::send(writer, &Downstream::Displaced).map(|()| false),
+                None => break,
+            }
+            if Instant::now() >= next_heartbeat {
+                let Some(status) = account::status(run, self.guest) else { break };
+                wire::send(writer, &Downstream::Status(Box::new(status)))?;
+                next_heartbeat = Instant::now() + HEARTBEAT;
+            }
+            changes =
+                self.guest.wait_for_change(changes, next_heartbeat.saturating_duration_since(Instant::now()));
+        }
+        Ok(false)
+    }
+
     /// Waits until the last snapshot is spent, unless the session ends first. The client goes on hearing how the guest is.
     fn await_release(
         &self,
@@ -172,19 +222,18 @@ impl Session<'_> {
         Ok(true)
     }
 
-    /// Gives the board what it has room for, and takes what it has for the client. `None` once the view has ended.
-    fn exchange_with_board(&self, sent: &mut Sent) -> Option<Vec<Downstream>> {
+    /// Gives the board what it has room for, and takes what it has for the client, and whether that spends the last snapshot.
+    fn exchange_with_board(&self, sent: &mut Sent) -> Option<(Vec<Downstream>, bool)> {
         let mut waiting = self.waiting.lock();
-        self.guest.with_board(self.view, |board, released| {
+        self.with_own_board(|board, released| {
             StreamId::ALL.into_iter().for_each(|stream| waiting[stream.index()].offer(board, stream));
             let frames = self.switch.take_frames(board, released, &self.port);
-            sent.take_news(board, released, frames)
+            // Disks that have failed could mark nothing, and that news is not the guest's.
+            let spends =
+                board.has_outrun_snapshot(released) && board.halt(released) != Some(Halt::DiskFailed);
+            (sent.take_news(board, released, frames), spends)
         })
     }
-}
-
-fn is_output(message: &Downstream) -> bool {
-    matches!(message, Downstream::Output { .. } | Downstream::Frame(_))
 }
 
 fn is_trickle(news: &[Downstream]) -> bool {

@@ -1,4 +1,4 @@
-//! Spending the last snapshot, before anything that the guest has done since then goes to a client.
+//! Spending the last snapshot, before anything that the guest has done since then goes to a client or to a disk.
 //!
 //! The node with the devices asks through the log, and holds the output back. Every member then marks its folder, and says
 //! so in the log. This happens once for each snapshot, whatever views follow it.
@@ -6,8 +6,9 @@
 use std::thread;
 use std::time::Duration;
 
+use spanvm_board::{Board, Mark};
 use spanvm_disk::{RunId, note_spent, spend_share};
-use spanvm_membership::SuspensionStep;
+use spanvm_membership::{Status, Suspension, SuspensionStep};
 use spanvm_units::ViewId;
 
 use crate::guest::Guest;
@@ -26,12 +27,34 @@ pub(crate) fn may_release(guest: &Guest, view: ViewId) -> bool {
     snapshot.is_spent
 }
 
+/// The engine holds changes to the disks back by itself, and there may be no client to ask.
+fn ask_for_disks(guest: &Guest) {
+    let status = guest.membership();
+    let has_change = |board: &mut Board, released: &Mark| {
+        board.disk_requests(0, released).any(|request| request.op.is_change())
+    };
+    if status.last_snapshot.is_some_and(|snapshot| !snapshot.is_given_up)
+        && guest.with_board(status.view, has_change) == Some(true)
+    {
+        guest.request_suspension(status.view, SuspensionStep::Spend);
+    }
+}
+
+/// The view of the newest snapshot that must never be resumed, as far as the log knows. A finished one replaces all before it.
+pub(crate) fn spent_through(status: &Status) -> Option<ViewId> {
+    match status.last_snapshot.as_ref()? {
+        snapshot if status.suspension == Suspension::Done => Some(ViewId(snapshot.view.0 - 1)),
+        snapshot => snapshot.is_spent.then_some(snapshot.view),
+    }
+}
+
 /// Runs for as long as the node has its guest, on a thread of its own, since its disk may hang.
 pub(crate) fn watch(node: &Node) {
     let mut spent = None;
     loop {
         thread::sleep(INTERVAL);
         let Some((run, guest)) = node.guest() else { continue };
+        ask_for_disks(&guest);
         // The log is read under this lock, so that the share in the folder is not of a later snapshot than it names.
         let share = node.share.lock();
         let status = guest.membership();

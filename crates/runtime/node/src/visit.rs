@@ -66,12 +66,13 @@ impl Visit<'_> {
         while let Some(frames) =
             guest.with_board(self.view, |board, released| switch.take_frames(board, released, &port))
         {
-            frames.into_iter().try_for_each(|frame| wire::send(writer, &Downstream::Frame(frame)))?;
+            // The status comes first, so that the visitor notes that the snapshot is spent before it sees anything.
             if Instant::now() >= next_heartbeat {
                 let Some(status) = account::status(self.run, guest) else { break };
                 wire::send(writer, &Downstream::Status(Box::new(status)))?;
                 next_heartbeat = Instant::now() + HEARTBEAT;
             }
+            frames.into_iter().try_for_each(|frame| wire::send(writer, &Downstream::Frame(frame)))?;
             changes =
                 guest.wait_for_change(changes, next_heartbeat.saturating_duration_since(Instant::now()));
         }

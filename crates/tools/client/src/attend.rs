@@ -20,6 +20,7 @@ use spanvm_job::Job;
 use spanvm_transport::VERSION;
 
 use crate::data_disk::claim_disk;
+use crate::ending::Grounds;
 use crate::follower::{Follower, Ports};
 use crate::host_files::{FileServer, pass_read_errors};
 use crate::launch::Launch;
@@ -27,11 +28,12 @@ use crate::local::LocalNodes;
 use crate::notice::{Notice, Notifier};
 use crate::report::Survey;
 use crate::session::Outbound;
-use crate::snapshot::{Snapshot, Traffic};
+use crate::snapshot::Snapshot;
 use crate::state::{Run, Stage};
 use crate::stop::StopRequest;
 use crate::stopping::{Stopping, signal_status};
 use crate::streams::Streams;
+use crate::tenure::Tenure;
 use crate::terminal::{Escape, RawTerminal};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::Painter;
@@ -59,6 +61,7 @@ pub(crate) struct Client {
     pub nodes: LocalNodes,
     /// Whether the guest has been switched on, by this client or an earlier one.
     has_started: bool,
+    tenure: Arc<Tenure>,
     ports: Ports,
     takes_stdin: bool,
     notifier: Notifier,
@@ -75,8 +78,12 @@ pub(crate) fn become_client(state: &StateFolder) -> Result<u8, Error> {
     let (mut client, run) = Client::take_over(state)?;
     let run = catch_up(state, run)?;
     match run.stage {
-        Stage::Loading => ending::end(state, &mut client.nodes, 0).and(Err(Error::NeverStarted)),
-        Stage::Ending(status) => ending::end(state, &mut client.nodes, status).map(|()| status),
+        Stage::Loading => {
+            ending::end(state, &mut client.nodes, 0, Grounds::Proof).and(Err(Error::NeverStarted))
+        }
+        Stage::Ending(status) => {
+            ending::end(state, &mut client.nodes, status, Grounds::Wish).map(|()| status)
+        }
         Stage::Ended => Err(Error::Ended),
         Stage::Suspended => Err(Error::Suspended(state.path().to_owned())),
         // It could misread the folder, and then end a guest that is well.
@@ -88,10 +95,22 @@ pub(crate) fn become_client(state: &StateFolder) -> Result<u8, Error> {
 /// Ends a guest that has no client, and writes its disk back.
 pub(crate) fn stop_as_client(state: &StateFolder, request: StopRequest) -> Result<(), Error> {
     let (mut client, run) = Client::take_over(state)?;
-    let run = catch_up(state, run)?;
+    let run = match catch_up(state, run.clone()) {
+        Err(Error::InDoubt(_)) if request.force => run,
+        run => run?,
+    };
     let has_work_to_save = run.has_job || run.has_image() && run.disk.is_some();
     if request.force || !has_work_to_save || run.stage != Stage::Started || run.version != VERSION {
-        return ending::end(state, &mut client.nodes, signal_status(request.signal));
+        return ending::end(
+            state,
+            &mut client.nodes,
+            signal_status(request.signal),
+            Grounds::of(Some(request)),
+        );
+    }
+    // Otherwise the order to stop would be left for the next client.
+    if !run.is_local() && Survey::of(state, &run).map(|it| it.best.is_none() && it.has_silence)? {
+        return Err(Error::InDoubt(state.path().to_owned()));
     }
     // The job cannot end while it waits for a read.
     pass_read_errors(state)?;
@@ -119,7 +138,7 @@ pub(crate) fn catch_up(state: &StateFolder, run: Run) -> Result<Run, Error> {
 
 impl Client {
     /// Takes the folder's lock.
-    pub fn new(state: &StateFolder, mut signals: Signals) -> Result<Self, Error> {
+    pub fn new(state: &StateFolder, mut signals: Signals, tenure: Tenure) -> Result<Self, Error> {
         let lock = state.lock()?;
         let (notifier, inbox) = Notifier::with_inbox();
         let listener = notifier.clone();
@@ -129,6 +148,7 @@ impl Client {
             state: state.clone(),
             nodes,
             has_started: false,
+            tenure: Arc::new(tenure),
             ports,
             takes_stdin: true,
             notifier,
@@ -139,7 +159,7 @@ impl Client {
 
     fn take_over(state: &StateFolder) -> Result<(Self, Run), Error> {
         state.run()?;
-        Ok((Self::new(state, heed_signals()?)?, state.run()?))
+        Ok((Self::new(state, heed_signals()?, Tenure::later())?, state.run()?))
     }
 
     fn resume(self, run: &Run) -> Result<u8, Error> {
@@ -154,17 +174,30 @@ impl Client {
     pub fn prepare(&self, run: &Run, job: Option<Job>) -> Result<Follower, Error> {
         let (streams, sinks) = Streams::open(&self.state, job, run.detached, self.notifier.clone())?;
         let files = FileServer::start(&self.state, run, self.notifier.clone())?;
-        let outbound = Outbound::new(streams, Traffic::of(&self.state), files, self.notifier.clone());
+        let outbound = Outbound::new(streams, files, self.notifier.clone());
         let to_guest = outbound.clone();
         let forwarder = Forwarder::start(&run.forwards, move |frame| to_guest.send_frame(frame.to_vec()))?;
         *self.ports.lock() = Some(forwarder);
-        Follower::new(self.state.clone(), run.clone(), outbound, sinks, self.ports.clone())
+        Follower::new(
+            self.state.clone(),
+            run.clone(),
+            self.tenure.clone(),
+            outbound,
+            sinks,
+            self.ports.clone(),
+        )
     }
 
     /// Launches the guest if it is new, sees it to its end, and returns the run's exit status.
     pub fn attend(mut self, run: &Run, follower: Follower, launch: Option<Launch>) -> Result<u8, Error> {
         let streams = follower.streams();
         let outcome = self.wait_for_outcome(run, follower, launch);
+        let would_end = match &outcome {
+            Ok(outcome) => matches!(outcome, Outcome::Finished(_) | Outcome::Stopped(_)),
+            Err(error) => error.means_guest_is_over(),
+        };
+        let is_displaced = would_end && self.has_started && self.tenure.is_lost(&self.state, run);
+        let outcome = if is_displaced { Err(Error::Displaced) } else { outcome };
         let leaves_nothing = match &outcome {
             Ok(Outcome::Finished(_)) => !streams.has_unsent_results(),
             Ok(Outcome::Stopped(_)) => !streams.has_command(),
@@ -184,9 +217,11 @@ impl Client {
                     say("the command left files in /job/out, and no --out was given to put them in");
                 }
                 let summary = summary::give(state, run);
-                ending::end(state, nodes, status).and(summary).map(|()| status)
+                ending::end(state, nodes, status, Grounds::Proof).and(summary).map(|()| status)
             }
-            Ok(Outcome::Stopped(status)) => ending::end(state, nodes, status).map(|()| status),
+            Ok(Outcome::Stopped(status)) => {
+                ending::end(state, nodes, status, Grounds::of(StopRequest::pending(state))).map(|()| status)
+            }
             Ok(Outcome::Detached(status)) => {
                 events::record(state, &Event::Detached);
                 say(format_args!("the guest runs on: `spanvm attach --state {}`", state.path().display()));
@@ -206,6 +241,10 @@ impl Client {
                 Ok(0)
             }
             Err(error) if error.means_guest_is_over() || !has_started => ending::fail(state, nodes, error),
+            Err(error @ Error::Displaced) => {
+                events::record(state, &Event::Failed { error: error.to_string() });
+                Err(error)
+            }
             // Trouble here, such as a full disk, is no reason to throw away days of the guest's work.
             Err(error) => {
                 events::record(state, &Event::Failed { error: error.to_string() });

@@ -6,28 +6,42 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
 
-use spanvm_control::{CallError, Connection, Request};
-use spanvm_disk::RunId;
-use spanvm_membership::Member;
-use spanvm_transport::Keys;
-
-use crate::fanout::fan_out;
+use crate::dismissal::Dismissal;
 use crate::local::LocalNodes;
 use crate::state::{Run, Stage};
+use crate::stop::StopRequest;
 use crate::watch::events::{self, Event};
 use crate::{Error, StateFolder, data_disk, list, load_keys, remains, replicas, say};
 
 /// The exit status for spanvm's own errors.
 pub const OWN_ERROR: u8 = 125;
-const PATIENCE: Duration = Duration::from_secs(3);
-/// A node gives back all its memory on the way to being idle.
-const LEAVING_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Why a run is ended, which decides whether that needs the nodes to answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Grounds {
+    /// The user wants it, and the guest may be well. If too few nodes answer, the run stays as it was.
+    Wish,
+    /// A node has shown that the guest has done its work, or never will.
+    Proof,
+    /// The user wants it, whatever has become of the nodes.
+    Force,
+}
+
+impl Grounds {
+    pub fn of(request: Option<StopRequest>) -> Self {
+        if request.is_some_and(|request| request.force) { Self::Force } else { Self::Wish }
+    }
+}
 
 /// Ends a run in good order.
-pub(crate) fn end(state: &StateFolder, nodes: &mut LocalNodes, status: u8) -> Result<(), Error> {
-    let run = stop_nodes(state, nodes, status)?;
+pub(crate) fn end(
+    state: &StateFolder,
+    nodes: &mut LocalNodes,
+    status: u8,
+    grounds: Grounds,
+) -> Result<(), Error> {
+    let run = stop_nodes(state, nodes, status, grounds)?;
     conclude(state, &run)?;
     if run.stage != Stage::Ended {
         events::record(state, &Event::Ended { status });
@@ -44,9 +58,15 @@ pub(crate) fn end(state: &StateFolder, nodes: &mut LocalNodes, status: u8) -> Re
 /// user's disk is left as it was until they ask for the replica.
 pub(crate) fn fail(state: &StateFolder, nodes: &mut LocalNodes, error: Error) -> Result<u8, Error> {
     events::record(state, &Event::Failed { error: error.to_string() });
+    if matches!(error, Error::CalledOff(_)) {
+        // If this cannot be saved, the replicas are kept although they hold nothing new.
+        let _ = state
+            .run()
+            .and_then(|run| state.save_run(&Run { stage: Stage::Loading, holds_results: false, ..run }));
+    }
     if state.run().is_ok_and(|run| run.stage == Stage::Loading) {
         // The first error is the one that the user needs.
-        let _ = end(state, nodes, OWN_ERROR);
+        let _ = end(state, nodes, OWN_ERROR, Grounds::Proof);
         return Err(error);
     }
     if matches!(error, Error::AllNodesLost | Error::Unprotected(_)) {
@@ -54,7 +74,7 @@ pub(crate) fn fail(state: &StateFolder, nodes: &mut LocalNodes, error: Error) ->
         let _ = state.run().and_then(|run| state.save_run(&Run { is_lost: true, ..run }));
     }
     let path = state.path().display();
-    match stop_nodes(state, nodes, OWN_ERROR) {
+    match stop_nodes(state, nodes, OWN_ERROR, Grounds::Proof) {
         Ok(run) if run.disk.is_some() => {
             say(format_args!("`spanvm recover-disk --state {path}` saves the disk"))
         }
@@ -96,7 +116,12 @@ pub(crate) fn conclude(state: &StateFolder, run: &Run) -> Result<(), Error> {
 }
 
 /// Local nodes are killed even if the state folder can no longer be written.
-pub(crate) fn stop_nodes(state: &StateFolder, nodes: &mut LocalNodes, status: u8) -> Result<Run, Error> {
+pub(crate) fn stop_nodes(
+    state: &StateFolder,
+    nodes: &mut LocalNodes,
+    status: u8,
+    grounds: Grounds,
+) -> Result<Run, Error> {
     let run = state.run().inspect_err(|_| nodes.kill())?;
     let is_under_way = matches!(run.stage, Stage::Started | Stage::Suspended);
     let noted = if is_under_way { state.enter_stage(Stage::Ending(status)) } else { Ok(()) };
@@ -106,63 +131,32 @@ pub(crate) fn stop_nodes(state: &StateFolder, nodes: &mut LocalNodes, status: u8
     }
     if !elsewhere.is_empty() {
         // Then the guest runs on, and the folder must say so.
-        dismiss_all(state, &run, elsewhere).inspect_err(|_| drop(state.save_run(&run)))?;
+        dismiss_all(state, &run, elsewhere, grounds).inspect_err(|_| drop(state.save_run(&run)))?;
     }
     noted.map(|()| run)
 }
 
-/// One member that has heard of the end is enough, since the others ask it. Without one, none may be in doubt.
-fn dismiss_all(state: &StateFolder, run: &Run, addresses: BTreeSet<SocketAddr>) -> Result<(), Error> {
+fn dismiss_all(
+    state: &StateFolder,
+    run: &Run,
+    addresses: BTreeSet<SocketAddr>,
+    grounds: Grounds,
+) -> Result<(), Error> {
     let (keys, roster) = (load_keys(&run.keys)?, state.roster());
-    let is_member = |address| roster.members().any(|member| member.address == address);
-    let mut is_known =
-        run.is_local() || matches!(run.stage, Stage::Loading | Stage::Suspended | Stage::Ended);
-    let mut doubts = Vec::new();
-    for (address, outcome) in fan_out(addresses, |address| (address, dismiss(address, &keys, run.id))) {
-        match outcome {
-            Ok(Some(node)) if node.address == address => {
-                is_known |= is_member(address) || roster.assignments.is_empty()
-            }
-            // The network has led the call to another node.
-            Ok(Some(_)) if is_member(address) => {
-                doubts.push((address, CallError::Unexpected));
-            }
-            Ok(_) => {}
-            Err(reason) => doubts.push((address, reason)),
-        }
+    let is_certain = grounds != Grounds::Wish
+        || run.is_local()
+        || matches!(run.stage, Stage::Loading | Stage::Suspended | Stage::Ended);
+    let (dismissal, doubt) =
+        (Dismissal::prepare(addresses, &keys, run.id, &roster), Error::InDoubt(state.path().to_owned()));
+    if !is_certain && !dismissal.is_enough() {
+        return Err(dismissal.into_other_build().unwrap_or(doubt));
     }
-    if !is_known && let Some((address, reason)) = doubts.pop() {
-        return Err(match reason.is_another_build() {
-            true => Error::Unreachable { address, reason },
-            false => Error::InDoubt(state.path().to_owned()),
-        });
-    }
-    for (address, _) in doubts.iter().filter(|_| run.stage == Stage::Started) {
-        say(format_args!(
-            "the node at {address} does not answer; it leaves the guest when it hears from its peers"
-        ));
+    match dismissal.carry_out(run.stage == Stage::Started) {
+        false if !is_certain => return Err(doubt),
+        false if grounds == Grounds::Force && !run.is_local() && run.stage == Stage::Started => say(
+            "no member has heard of the end: if the guest still runs, this command stops it once they can be reached",
+        ),
+        _ => {}
     }
     Ok(())
-}
-
-/// Tells a node that the guest is over, and waits until it has left it. Returns the node, if there is one.
-pub(crate) fn dismiss(address: SocketAddr, keys: &Keys, run: RunId) -> Result<Option<Member>, CallError> {
-    let mut deadline = None;
-    loop {
-        let patience = if deadline.is_some() { LEAVING_PATIENCE } else { PATIENCE };
-        let node = Connection::open(address, keys, patience).and_then(|mut connection| {
-            if deadline.is_none() {
-                connection.order(&Request::Stop(run))?;
-                deadline = Some(Instant::now() + LEAVING_PATIENCE);
-            }
-            connection.describe()
-        });
-        match node {
-            Ok(node) if node.activity.run() != Some(run) => return Ok(Some(node.member)),
-            Err(error) if error.is_nobody_there() => return Ok(None),
-            _ if deadline.is_some_and(|deadline| Instant::now() < deadline) => {}
-            node => return node.and(Err(CallError::Unexpected)),
-        }
-        std::thread::sleep(Duration::from_millis(5));
-    }
 }

@@ -73,6 +73,10 @@ pub enum Error {
     WhichRun(Vec<PathBuf>),
     #[error("another client is attached to the guest in {}: end that one first", .0.display())]
     ClientAttached(PathBuf),
+    #[error(
+        "another client has taken the guest over, from a copy of this state folder: that one has the rest of the output, the results and the exit status"
+    )]
+    Displaced,
     #[error("a guest still lives in {0}: use `spanvm attach --state {0}`, `spanvm stop --state {0}`, or another folder", .folder.display())]
     GuestLives { folder: PathBuf },
     #[error("the replicas in {0} hold a --disk that was never written back: run `spanvm recover-disk --state {0}`, or remove the folder", .folder.display())]
@@ -100,9 +104,15 @@ pub enum Error {
     #[error("cannot serve metrics at {address}: {reason}; give another --address")]
     MetricsAddress { address: SocketAddr, reason: io::Error },
     #[error(
-        "cannot tell whether the guest in {} still runs, since its nodes do not answer: try again, or remove the folder if they are gone for good", .0.display()
+        "cannot tell whether the guest in {path} still runs, since its nodes do not answer: try again, or if they are gone for good, `spanvm stop --force --state {path}`", path = .0.display()
     )]
     InDoubt(PathBuf),
+    #[error(
+        "too few of the guest's nodes answer, so it may well run on: check that they run, and the network to them"
+    )]
+    OutOfReach,
+    #[error("the run is called off with nothing done, so run it again: {0}")]
+    CalledOff(String),
     #[error("the guest has already ended")]
     Ended,
     #[error("the guest never started, since its client was killed before that: run it again")]
@@ -170,6 +180,8 @@ pub enum Error {
     StaleSnapshot,
     #[error("the snapshot is damaged beyond repair, and is left as it is: {}", .0.join("; "))]
     BrokenSnapshot(Vec<String>),
+    #[error("too few nodes can take the snapshot up now, so try again when they run and are idle: {}", .0.join("; "))]
+    SnapshotOutOfReach(Vec<String>),
     #[error("another build of spanvm, with another protocol, made the snapshot: resume with that one")]
     SnapshotOfAnotherBuild,
 
@@ -224,6 +236,7 @@ impl Error {
                 | Self::HaltedEarly(_)
                 | Self::Panicked { .. }
                 | Self::DiskFailed
+                | Self::CalledOff(_)
                 | Self::Job(Runner(_) | Version(_) | InputChanged(_))
         )
     }

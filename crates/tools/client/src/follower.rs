@@ -16,20 +16,28 @@ use spanvm_control::{Description, Downstream, GuestState, GuestStatus, Request, 
 use spanvm_forward::Forwarder;
 use spanvm_membership::{Member, Suspension};
 use spanvm_transport::Keys;
+use spanvm_units::Epoch;
 
 use crate::canvass::{Canvass, Sighting};
 use crate::loss::Inquest;
 use crate::narrator::Narrator;
 use crate::session::{Outbound, Session};
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Snapshot, Spending};
 use crate::state::Run;
 use crate::streams::{Sinks, Streams};
+use crate::tenure::Tenure;
+use crate::waiting::{Stopwatch, Wait};
 use crate::watch::events::Chronicle;
 use crate::{Error, StateFolder, load_keys};
 
 const SILENCE: Duration = Duration::from_secs(1);
 /// On a host so busy that no session can even be opened in a second, patience grows as far as this.
 const MAX_SILENCE: Duration = Duration::from_secs(8);
+
+/// How long a new guest may be frozen before its first commit. Nothing has left it yet, so giving up loses nothing.
+const CLUSTER_START_PATIENCE: Duration = Duration::from_secs(30);
+/// A thousand local nodes that start at once are slow to meet.
+const LOCAL_START_PATIENCE: Duration = Duration::from_secs(300);
 
 /// The forwarded ports, if there are any, until the client closes them.
 pub(crate) type Ports = Arc<Mutex<Option<Forwarder>>>;
@@ -38,6 +46,10 @@ pub(crate) struct Follower {
     state: StateFolder,
     run: Run,
     keys: Keys,
+    tenure: Arc<Tenure>,
+    spending: Spending,
+    /// There until the first commit of a guest that this client has switched on. It counts from the last sign of health.
+    start: Option<Stopwatch>,
     /// The newest view.
     roster: Roster,
     patience: Duration,
@@ -57,12 +69,16 @@ impl Follower {
     pub fn new(
         state: StateFolder,
         run: Run,
+        tenure: Arc<Tenure>,
         outbound: Outbound,
         sinks: Sinks,
         ports: Ports,
     ) -> Result<Self, Error> {
         Ok(Self {
             keys: load_keys(&run.keys)?,
+            start: tenure.has_begun().then(Stopwatch::start),
+            tenure,
+            spending: Spending::default(),
             roster: Roster::default(),
             patience: SILENCE,
             canvass: None,
@@ -99,28 +115,35 @@ impl Follower {
 
     fn carry(&mut self) -> Result<Halt, Error> {
         self.roster = self.state.roster();
+        let mut wait = Wait::begin();
         loop {
             let Some(&Member { address: devices, .. }) = self.roster.member(self.roster.devices) else {
                 // The folder has lost its view.
                 self.find_devices()?;
                 continue;
             };
-            let attach =
-                Request::Attach { run: self.run.id, view: self.roster.view, wanted: self.sinks.wanted() };
+            let attach = Request::Attach {
+                run: self.run.id,
+                view: self.roster.view,
+                wanted: self.sinks.wanted(),
+                client: self.tenure.client,
+                claims: !self.tenure.has_begun(),
+            };
             let began = Instant::now();
-            match Session::open(devices, &self.keys, self.patience, &attach, self.roster.view, &self.outbound)
-            {
+            match Session::open(devices, &self.keys, self.patience, &attach, &self.outbound) {
                 Ok(session) => {
                     if let Some(halt) = self.attend(session)? {
                         self.sinks.drain();
                         return Ok(halt);
                     }
-                    self.patience = SILENCE;
+                    (self.patience, wait) = (SILENCE, Wait::begin());
                 }
-                Err(_) if began.elapsed() >= self.patience => {
-                    self.patience = MAX_SILENCE.min(self.patience * 2)
+                Err(error) => {
+                    wait.explain(format_args!("for a session with the node at {devices} ({error}); SIGHUP detaches, and SIGTERM ends the guest"));
+                    if began.elapsed() >= self.patience {
+                        self.patience = MAX_SILENCE.min(self.patience * 2)
+                    }
                 }
-                Err(_) => {}
             }
             self.find_devices()?;
         }
@@ -131,19 +154,23 @@ impl Follower {
         let view = self.roster.view;
         while self.roster.view == view {
             match session.receive() {
-                Ok(Downstream::Progress(progress)) => session.handle_progress(progress),
+                Ok(Downstream::Progress(progress)) => {
+                    self.tenure.begin();
+                    session.handle_progress(progress)
+                }
                 Ok(Downstream::Output { stream, offset, bytes }) => {
-                    self.outbound.traffic.record(view)?;
+                    self.start = None;
                     self.sinks.handle_output(stream, offset, bytes)?
                 }
                 Ok(Downstream::Frame(frame)) => {
-                    self.outbound.traffic.record(view)?;
+                    self.start = None;
                     self.ports.lock().iter().for_each(|to| to.handle_frame(&frame))
                 }
                 Ok(Downstream::FsRequest(request)) => session.handle_fs_request(request),
                 Ok(Downstream::Status(status)) => self.handle_heartbeat(&status)?,
                 Ok(Downstream::Halted(halt)) => return Ok(Some(halt)),
-                Err(_) => break,
+                Ok(Downstream::Displaced) if self.tenure.has_begun() => return Err(Error::Displaced),
+                Ok(Downstream::Displaced) | Err(_) => break,
             }
         }
         Ok(None)
@@ -154,6 +181,7 @@ impl Follower {
         self.tell(status);
         if matches!(status.state, GuestState::Running | GuestState::Booting) {
             self.outbound.streams.handle_guest_running();
+            self.start.iter_mut().for_each(|start| *start = Stopwatch::start());
             self.canvass = None;
             self.inquest = Inquest::default();
             return Ok(());
@@ -162,6 +190,22 @@ impl Follower {
             self.handle_sighting(sighting)?;
         }
         Ok(())
+    }
+
+    /// Before the first commit no member can be evicted, so a guest that has lost one would wait for ever.
+    fn check_start(&mut self, status: &GuestStatus) -> Result<(), Error> {
+        self.start.take_if(|_| status.epoch > Epoch(0) || !status.roster.protect);
+        let patience = if self.run.is_local() { LOCAL_START_PATIENCE } else { CLUSTER_START_PATIENCE };
+        match self
+            .start
+            .as_mut()
+            .is_some_and(|start| start.read() > patience && status.state == GuestState::Frozen)
+        {
+            true => {
+                Err(Error::CalledOff("a node was lost or cut off before the guest's first commit".into()))
+            }
+            false => Ok(()),
+        }
     }
 
     fn tell(&mut self, status: &GuestStatus) {
@@ -208,6 +252,8 @@ impl Follower {
     }
 
     fn learn_view(&mut self, status: &GuestStatus) -> Result<(), Error> {
+        self.spending.handle_status(&self.state, status)?;
+        self.check_start(status)?;
         if status.roster.view > self.roster.view {
             self.roster = status.roster.clone();
             self.patience = SILENCE;

@@ -1,35 +1,26 @@
 //! Making a guest of idle nodes.
 //!
-//! Each step is finished on every node before the next begins on any: meet, load, start. Nothing can be refused
-//! after loading, so the guest starts everywhere or nowhere. A node gets only what the first view gives it: the
+//! Each step is finished on every node before the next begins on any: meet, load, start. A guest cannot do
+//! without any node before its first commit, so one that is lost until then calls the run off, with nothing done. A node gets only what the first view gives it: the
 //! pages that it is home to, and the disks if it is a replica.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use spanvm_board::boot::Boot;
 use spanvm_capacity::Bytes;
-use spanvm_control::{Activity, CallError, Connection, Plan, Request, Roster};
+use spanvm_control::{Plan, Request, Roster};
 use spanvm_disk::{Extents, RunId};
 use spanvm_membership::{Member, Shape, View, layout_of, place};
-use spanvm_transport::{ConnectionError, Keys};
 use spanvm_units::{NodeId, PAGE_BYTES, PageNumber};
 
 use crate::fanout::try_fan_out;
 use crate::machine::Machine;
 use crate::plan::allows_hub;
+use crate::recruit::Recruit;
 use crate::state::{Run, Stage};
 use crate::watch::progress::{self, Step};
 use crate::{Error, Size, StateFolder, load_keys, say};
-
-/// A thousand local nodes that start at once are slow to answer.
-const LOCAL_PATIENCE: Duration = Duration::from_secs(120);
-const CLUSTER_PATIENCE: Duration = Duration::from_secs(10);
-/// How long a node may be out of reach because it is starting, or returning to idle from its last guest.
-const STARTING_TIME: Duration = Duration::from_secs(2);
-/// A replica syncs the whole of the disks before it is prepared.
-pub(crate) const LOADING_PATIENCE: Duration = Duration::from_secs(600);
 
 /// A guest, and the idle nodes that are to run it.
 pub(crate) struct Launch {
@@ -38,12 +29,6 @@ pub(crate) struct Launch {
     pub protect: bool,
     pub interpret: bool,
     pub node_disk: Option<Size>,
-}
-
-/// An idle node.
-pub(crate) struct Recruit {
-    pub member: Member,
-    pub connection: Connection,
 }
 
 /// A guest that every node is ready to start.
@@ -93,55 +78,30 @@ impl Launch {
 }
 
 impl Loaded {
-    /// A node that fails from here on is the guest's affair: it is a member that has gone silent.
-    pub fn start(mut self, state: &StateFolder) -> Result<(), Error> {
+    pub fn start(self, state: &StateFolder) -> Result<(), Error> {
         state.enter_stage(Stage::Started)?;
-        self.0.iter_mut().for_each(|recruit| drop(recruit.connection.send(&Request::Start)));
-        Ok(())
+        let started = try_fan_out(self.0, |recruit| recruit.start(&Request::Start));
+        started.map(drop).map_err(|error| Error::CalledOff(error.to_string()))
     }
 }
 
 impl Recruit {
-    pub fn meet(address: SocketAddr, keys: &Keys, run: &Run) -> Result<Self, Error> {
-        let patience = if run.is_local() { LOCAL_PATIENCE } else { CLUSTER_PATIENCE };
-        let deadline = Instant::now() + STARTING_TIME;
-        loop {
-            let answer = Connection::open(address, keys, patience)
-                .and_then(|mut connection| Ok((connection.describe()?, connection)));
-            let may_pass = Instant::now() < deadline;
-            match answer {
-                Ok((node, connection)) if matches!(node.activity, Activity::Idle) => {
-                    return Ok(Self { member: node.member, connection });
-                }
-                Ok(_) if may_pass => {}
-                Ok(_) => return Err(Error::Busy(address)),
-                Err(
-                    CallError::Connect(ConnectionError::Io(_) | ConnectionError::Closed) | CallError::Wire(_),
-                ) if may_pass => {}
-                Err(reason) => return Err(Error::Unreachable { address, reason }),
-            }
-            std::thread::sleep(Duration::from_millis(20));
-        }
-    }
-
     fn load(&mut self, plan: &Plan, machine: &Machine, boot: &Boot) -> Result<(), Error> {
-        let Self { member, connection } = self;
-        let failed = Error::node(member.address);
-        connection.set_patience(LOADING_PATIENCE).map_err(CallError::from).map_err(&failed)?;
-        connection.order(&Request::Load(Box::new(plan.clone()))).map_err(&failed)?;
+        let member = self.member;
+        self.order(&Request::Load(Box::new(plan.clone())))?;
         for segment in pages_at_home(boot, &plan.view, member.id) {
-            connection.send(&segment).map_err(&failed)?;
+            self.send(&segment)?;
         }
         if plan.view.replicas.iter().any(|replica| replica.node == member.id) {
             for (disk, path) in machine.disk_files.iter().enumerate() {
                 for extent in Extents::open(path)? {
                     let extent = extent?;
                     progress::advance(Step::Loading, |sent| sent + extent.data.len() as u64);
-                    connection.send(&Request::DiskExtent { disk, extent }).map_err(&failed)?;
+                    self.send(&Request::DiskExtent { disk, extent })?;
                 }
             }
         }
-        connection.order(&Request::Prepare).map_err(failed)
+        self.order(&Request::Prepare)
     }
 }
 

@@ -11,6 +11,7 @@ use spanvm_units::NodeId;
 use crate::local::LocalNodes;
 use crate::state::Nodes;
 use crate::target::Target;
+use crate::waiting::Wait;
 use crate::{Error, NodeName, Size, StateFolder, Subject};
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -24,7 +25,12 @@ pub fn add_node(state: &StateFolder, memory: Option<Size>) -> Result<NodeId, Err
     let peers: Vec<_> = status_of(&mut target)?.roster.members().map(|member| member.address).collect();
     let mut nodes = LocalNodes::of(state);
     let (folder, address) = nodes.add(&peers, settings)?;
+    let mut wait = Wait::begin();
     loop {
+        wait.explain(format_args!(
+            "for the new node to be let in: see `spanvm status` and {}; it goes on after a Ctrl-C",
+            folder.log().display()
+        ));
         let status = status_of(&mut target).inspect_err(|_| nodes.kill_children())?;
         if let Some(member) = status.roster.members().find(|member| member.address == address) {
             return Ok(member.id);
@@ -41,8 +47,12 @@ pub fn drain(subject: &Subject, name: NodeName) -> Result<(), Error> {
     let mut target = Target::find(subject)?;
     let mut status = status_of(&mut target)?;
     let node = status.roster.members().find(|member| name.names(member)).ok_or(Error::NotAMember(name))?.id;
+    let mut wait = Wait::begin();
     // A request can be lost with the member that took it, and asking twice does no harm.
     while status.roster.member(node).is_some() {
+        wait.explain(format_args!(
+            "for node {node} to be emptied: see `spanvm status`; the drain goes on after a Ctrl-C"
+        ));
         if let Some(member) = status.roster.member(status.leader.unwrap_or(status.roster.devices)) {
             let request = Request::Drain { run: target.run, node };
             let asked = Connection::open(member.address, &target.keys, PATIENCE)

@@ -15,6 +15,7 @@ use spanvm_membership::MIN_PROTECTED_MEMBERS;
 use spanvm_units::ViewId;
 
 use crate::StateFolder;
+use crate::waiting::Wait;
 use crate::watch::events::{self, Event};
 use crate::watch::progress::{self, Step};
 
@@ -30,6 +31,7 @@ pub(crate) struct Narrator {
     failovers_made_good: u32,
     last_heard: Instant,
     troubled_since: Option<Instant>,
+    first_commit: Option<Wait>,
     /// The guest's state, and what was wrong, when that was last told.
     trouble_told: Option<(GuestState, String)>,
 }
@@ -54,6 +56,7 @@ impl Narrator {
             failovers_made_good: 0,
             last_heard: Instant::now(),
             troubled_since: None,
+            first_commit: None,
             trouble_told: None,
         }
     }
@@ -65,6 +68,10 @@ impl Narrator {
                 say(line);
                 self.told.insert(line.clone());
             }
+        }
+        if status.state == GuestState::Booting {
+            let wait = self.first_commit.get_or_insert_with(Wait::begin);
+            wait.explain(format_args!("for the guest's first commit; {}", self.how_to_give_up));
         }
         let can_be_protected =
             status.roster.protect && status.roster.assignments.len() >= MIN_PROTECTED_MEMBERS;

@@ -5,15 +5,17 @@ use std::path::{Path, PathBuf};
 use spanvm_control::GuestState::{Frozen, Stopped};
 use spanvm_disk::Unchecked;
 
+use crate::ending::Grounds;
 use crate::local::LocalNodes;
 use crate::machine::DATA_SERIAL;
 use crate::replicas::export;
+use crate::snapshot::Snapshot;
 use crate::state::Stage;
 use crate::{Error, OWN_ERROR, StateFolder, Subject, ending, status};
 
 /// Writes a run's disk to `target`, or else back to its `--disk` file, and returns which.
 ///
-/// A guest that still runs is refused. A frozen one is left as it is if there is a `target`, and otherwise ended.
+/// A guest that still runs is refused, and without a `target` so is one that may live in a snapshot. A frozen one is left as it is if there is a `target`, and otherwise ended.
 /// Only a `target` takes unchecked blocks, so that they never cost the user the `--disk` file or the replicas.
 pub fn recover_disk(
     state: &StateFolder,
@@ -31,10 +33,15 @@ pub fn recover_disk(
         (Some(target), _) => {
             return export(state, &run, DATA_SERIAL, target, unchecked).map(|_| target.to_owned());
         }
-        (None, Stage::Suspended) => return Err(Error::Suspended(state.path().to_owned())),
         (None, _) => {
             let _lock = state.lock()?;
-            ending::conclude(state, &ending::stop_nodes(state, &mut LocalNodes::of(state), OWN_ERROR)?)?;
+            if Snapshot::may_hold_guest(state, &state.run()?)? {
+                return Err(Error::Suspended(state.path().to_owned()));
+            }
+            ending::conclude(
+                state,
+                &ending::stop_nodes(state, &mut LocalNodes::of(state), OWN_ERROR, Grounds::Wish)?,
+            )?;
         }
     }
     Ok(disk)

@@ -7,10 +7,11 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use spanvm_board::ClientId;
 use spanvm_control::{Activity, CallError, Description, GuestState, GuestStatus, Rollback, Roster, Usage};
 use spanvm_disk::RunId;
 use spanvm_transport::{ConnectionError, Keys};
-use spanvm_units::NodeId;
+use spanvm_units::{NodeId, ViewId};
 use spanvm_watch::Report;
 
 use crate::canvass::Canvass;
@@ -42,8 +43,16 @@ pub(crate) struct Survey {
     usages: HashMap<NodeId, Usage>,
     /// What each member whose disk has stalled says of that.
     stalls: HashMap<NodeId, String>,
+    /// Whose the streams are, in the newest view whose devices have answered.
+    client: Option<(ViewId, ClientId)>,
     is_loading: bool,
     idle: Vec<SocketAddr>,
+    /// Addresses at which a node answered that gives them as its own.
+    answered: HashSet<SocketAddr>,
+    /// Addresses at which a call was refused, whether by a server with no node or by a firewall.
+    refused: HashSet<SocketAddr>,
+    /// Whether those may hide a guest.
+    pub is_shut_out: bool,
     /// Addresses at which a node answered that gives another as its own.
     redirected: Vec<SocketAddr>,
     /// The guests that some node was told are over.
@@ -89,7 +98,7 @@ impl Subject {
             Stage::Loading if state.has_client() => Report::new(GuestState::Booting, &state.roster(), None),
             Stage::Started => {
                 let survey = survey(&load_keys(&run.keys)?, state.addresses(&run), Some(run.id))
-                    .understood(&state.roster())?;
+                    .understood_in(state, &run)?;
                 // A client notes that a run is ending before it stops the nodes, so the stage is read again.
                 let is_lost = survey.has_lost(run.id)
                     && state.run().is_ok_and(|run| run.stage == Stage::Started || run.is_lost);
@@ -147,13 +156,30 @@ impl Survey {
 
     /// Asks about the guest in a state folder.
     pub fn of(state: &StateFolder, run: &Run) -> Result<Self, Error> {
-        Self::take(&load_keys(&run.keys)?, state.addresses(run), Some(run.id)).understood(&state.roster())
+        Self::take(&load_keys(&run.keys)?, state.addresses(run), Some(run.id)).understood_in(state, run)
+    }
+
+    /// On this machine a dead node can be told from one whose calls are refused.
+    fn understood_in(mut self, state: &StateFolder, run: &Run) -> Result<Self, Error> {
+        if run.is_local()
+            && let Ok(live) = state.census()
+        {
+            self.refused.retain(|&address| live.iter().any(|node| node.address == address));
+        }
+        self.understood(&state.roster())
     }
 
     /// A guest has not stopped just because this program is too old or too new to ask, or because someone other
-    /// than its members answers at their addresses.
+    /// than its members answers at their addresses, or refuses the calls. It takes the word of more members than it can spare.
     pub fn understood(mut self, last_known: &Roster) -> Result<Self, Error> {
-        self.has_silence |= self.wrong_peer.is_some()
+        let count_members = |addresses: &HashSet<SocketAddr>| match last_known.assignments.len() {
+            0 => addresses.len(),
+            _ => last_known.members().filter(|member| addresses.contains(&member.address)).count(),
+        };
+        self.is_shut_out = count_members(&self.refused) > 0
+            && count_members(&self.answered) <= usize::from(last_known.protect);
+        self.has_silence |= self.is_shut_out
+            || self.wrong_peer.is_some()
             || last_known.members().any(|member| self.redirected.contains(&member.address));
         match self.wrong_peer {
             Some((address, reason)) if self.best.is_none() && reason.is_another_build() => {
@@ -176,6 +202,11 @@ impl Survey {
     /// Whether the guest has a client, if the node with the devices has answered.
     pub fn has_client(&self) -> Option<bool> {
         Some(self.usages.get(&self.best.as_ref()?.roster.devices)?.backlog?.has_client)
+    }
+
+    /// Whose the streams are, if the node with the devices has answered, and is not behind `view`.
+    pub fn client_since(&self, view: ViewId) -> Option<ClientId> {
+        self.client.filter(|&(said_in, _)| said_in >= view).map(|(_, client)| client)
     }
 
     /// Whether the guest waits for a shared file, and has no client to answer.
@@ -204,6 +235,8 @@ impl Survey {
     pub fn handle_answer(&mut self, address: SocketAddr, node: Description, run: Option<RunId>) {
         if node.member.address != address {
             self.redirected.push(address);
+        } else {
+            self.answered.insert(address);
         }
         self.ended.extend(node.ended);
         match node.activity {
@@ -213,6 +246,11 @@ impl Survey {
                     Some(stall) => self.stalls.insert(node.member.id, stall),
                     None => self.stalls.remove(&node.member.id),
                 };
+                if let Some(client) =
+                    status.client.filter(|_| self.client_since(status.roster.view).is_none())
+                {
+                    self.client = Some((status.roster.view, client));
+                }
                 let best = self.best.as_ref().map(|best| authority(best, self.witness));
                 if Some(authority(&status, node.member.id)) > best {
                     (self.best, self.witness) = (Some(status), node.member.id);
@@ -227,7 +265,7 @@ impl Survey {
 
     fn handle_failure(&mut self, address: SocketAddr, error: CallError) {
         match &error {
-            _ if error.is_nobody_there() => {}
+            _ if error.is_nobody_there() => _ = self.refused.insert(address),
             CallError::Connect(ConnectionError::WrongKey | ConnectionError::WrongVersion { .. }) => {
                 self.wrong_peer = Some((address, error));
             }
@@ -332,6 +370,8 @@ mod tests {
                 detail: None,
                 disks: Default::default(),
                 suspension: Default::default(),
+                spent_through: None,
+                client: None,
             };
             let (member, activity) = (member(id), Activity::Member(status));
             let node = Description { member, activity, ended: None, usage: Usage::default() };

@@ -11,18 +11,19 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use spanvm_capacity::allow_many_files;
-use spanvm_control::{CallError, GuestState, Request, Roster};
+use spanvm_control::{GuestState, Request, Roster};
 use spanvm_membership::{Suspension, View, view_after_suspension};
 use spanvm_transport::{Keys, VERSION};
 use spanvm_units::NodeId;
 
 use crate::data_disk::claim_disk;
 use crate::fanout::fan_out;
-use crate::launch::{LOADING_PATIENCE, Recruit};
 use crate::local::LocalNodes;
+use crate::recruit::Recruit;
 use crate::report::Survey;
 use crate::snapshot::{Place, Snapshot};
 use crate::state::{Nodes, Run, Stage};
+use crate::waiting::Wait;
 use crate::watch::events::{self, Event};
 use crate::{Error, StateFolder, attach, detach, load_keys, say, suspend};
 
@@ -51,6 +52,8 @@ pub fn resume(state: &StateFolder, cluster: Option<(Vec<SocketAddr>, PathBuf)>) 
         let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
         let mut nodes = LocalNodes::of(state);
         restore(state, &run, &mut nodes, &snapshot).inspect_err(|_| nodes.kill())?;
+    } else if run.stage == Stage::Suspended {
+        state.save_run(&Run { stage: Stage::Started, ..run })?;
     }
     drop(lock);
     attach(state)
@@ -59,11 +62,11 @@ pub fn resume(state: &StateFolder, cluster: Option<(Vec<SocketAddr>, PathBuf)>) 
 /// `None` if there is a guest to attach to, or if `attach` can best say why there is not.
 fn snapshot_to_go_on_from(state: &StateFolder, run: &Run) -> Result<Option<Snapshot>, Error> {
     match run.stage {
-        Stage::Started => {}
-        Stage::Suspended => return Snapshot::find(state, run).map(Some),
+        // A folder that says `Suspended` may be a copy, whose guest has been resumed.
+        Stage::Suspended | Stage::Started => {}
         Stage::Loading | Stage::Ending(_) | Stage::Ended => return Ok(None),
     }
-    let mut first_epoch = None;
+    let (mut first_epoch, mut wait) = (None, Wait::begin());
     loop {
         let survey = Survey::of(state, run)?;
         match survey.best {
@@ -71,13 +74,15 @@ fn snapshot_to_go_on_from(state: &StateFolder, run: &Run) -> Result<Option<Snaps
             None => return Snapshot::find(state, run).map(Some),
             // The last resume may have been killed when it had started only some of the nodes.
             Some(status) if status.state == GuestState::Frozen || status.suspension == Suspension::Done => {
-                return Ok(Snapshot::find(state, run).ok());
+                let snapshot = Snapshot::find(state, run);
+                return if run.stage == Stage::Suspended { snapshot.map(Some) } else { Ok(snapshot.ok()) };
             }
             Some(status) if matches!(status.suspension, Suspension::Asked | Suspension::Saving(_)) => {}
             Some(status) if !status.roster.protect || status.state == GuestState::Stopped => return Ok(None),
             Some(status) if status.epoch > *first_epoch.get_or_insert(status.epoch) => return Ok(None),
             Some(_) => {}
         }
+        wait.explain("for the nodes to finish suspending or resuming the guest: see `spanvm status`; Ctrl-C changes nothing");
         sleep(INTERVAL);
     }
 }
@@ -95,19 +100,20 @@ fn restore(state: &StateFolder, run: &Run, nodes: &mut LocalNodes, snapshot: &Sn
                 held.replace(writer, recruit.member);
                 recruits.push(recruit);
             }
-            Err(error) => useless.push((writer, error.to_string())),
+            Err(error) => useless.push((writer, error)),
         }
     }
     let (held, lost) = (Arc::new(held), snapshot.lost_member(&useless)?);
     lost.iter().for_each(|(_, reason)| say(format_args!("{reason}; the guest goes on without it")));
     let lost = lost.map(|(node, _)| node);
     let view = view_after_suspension(held.clone(), lost).expect("the guest can do without that member");
+    snapshot.note(state)?;
     state.save_roster(&Roster::from(&*view))?;
     state.save_run(&Run { stage: Stage::Started, ..run.clone() })?;
     events::record(state, &Event::Resumed);
     // A node that fails from here on is the guest's affair: it is a member that has gone silent.
     let request = Request::Resume { held, lost };
-    fan_out(&mut recruits, |recruit| drop(recruit.connection.order(&request)));
+    fan_out(recruits, |recruit| drop(recruit.start(&request)));
     // A node whose share was of no use joins by itself. A folder that is gone needs a new one in its place.
     if let (Nodes::Local(settings), true) = (&run.nodes, lost.is_some() && useless.is_empty()) {
         let peers = Vec::from_iter(view.members.iter().map(|member| member.address));
@@ -139,8 +145,7 @@ fn start_nodes(
 }
 
 fn load(run: &Run, keys: &Keys, address: SocketAddr, snapshot: &Snapshot) -> Result<Recruit, Error> {
-    let (mut recruit, failed) = (Recruit::meet(address, keys, run)?, Error::node(address));
-    recruit.connection.set_patience(LOADING_PATIENCE).map_err(CallError::from).map_err(&failed)?;
-    recruit.connection.order(&Request::LoadShare { run: run.id, view: snapshot.held.id }).map_err(failed)?;
+    let mut recruit = Recruit::meet(address, keys, run)?;
+    recruit.order(&Request::LoadShare { run: run.id, view: snapshot.held.id })?;
     Ok(recruit)
 }

@@ -21,6 +21,7 @@ use crate::machine::Machine;
 use crate::protected::Protected;
 use crate::snapshot::Snapshot;
 use crate::state::{LocalSettings, Nodes, Run, Stage};
+use crate::tenure::Tenure;
 use crate::watch::events::{self, Event};
 use crate::{
     Error, MachineOptions, PlanOptions, Size, StateFolder, Subject, ending, keygen, list, load_keys,
@@ -78,7 +79,7 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     let id = RunId::random();
     let state = StateFolder::create(options.state.as_deref(), id)?;
     vacate(&state)?;
-    let mut client = Client::new(&state, signals)?;
+    let mut client = Client::new(&state, signals, Tenure::first())?;
     if let Ok(earlier) = state.run() {
         if earlier.holds_results {
             say("this run takes the place of an earlier one in its folder, whose disk had been kept");
@@ -113,9 +114,7 @@ fn vacate(state: &StateFolder) -> Result<(), Error> {
     };
     if lives {
         Err(Error::GuestLives { folder })
-    } else if earlier.stage == Stage::Suspended
-        || earlier.stage == Stage::Started && Snapshot::find(state, &earlier).is_ok()
-    {
+    } else if Snapshot::may_hold_guest(state, &earlier)? {
         Err(Error::Suspended(folder))
     } else if earlier.has_unsaved_disk() {
         Err(Error::UnsavedDisk { folder })

@@ -15,13 +15,11 @@ use spanvm_control::wire::{self, WireError};
 use spanvm_control::{CallError, Connection, Downstream, INPUT_WINDOW_BYTES, InputProgress, Offsets};
 use spanvm_control::{Request, Upstream};
 use spanvm_transport::{ClientReader, ClientWriter, Keys};
-use spanvm_units::ViewId;
 
 use crate::Error;
 use crate::frames::Frames;
 use crate::host_files::FileServer;
 use crate::notice::{Notice, Notifier};
-use crate::snapshot::Traffic;
 use crate::streams::Streams;
 
 const PIECE_BYTES: usize = 128 << 10;
@@ -30,7 +28,6 @@ const PIECE_BYTES: usize = 128 << 10;
 #[derive(Clone)]
 pub(crate) struct Outbound {
     pub streams: Arc<Streams>,
-    pub traffic: Arc<Traffic>,
     frames: Arc<Mutex<Frames>>,
     files: Option<FileServer>,
     notifier: Notifier,
@@ -53,7 +50,6 @@ struct Shared {
 
 struct Writer {
     writer: ClientWriter,
-    view: ViewId,
     shared: Arc<Shared>,
     outbound: Outbound,
     sent: Offsets,
@@ -63,13 +59,8 @@ struct Writer {
 }
 
 impl Outbound {
-    pub fn new(
-        streams: Arc<Streams>,
-        traffic: Traffic,
-        files: Option<FileServer>,
-        notifier: Notifier,
-    ) -> Self {
-        Self { streams, traffic: Arc::new(traffic), frames: Arc::default(), files, notifier }
+    pub fn new(streams: Arc<Streams>, files: Option<FileServer>, notifier: Notifier) -> Self {
+        Self { streams, frames: Arc::default(), files, notifier }
     }
 
     pub fn send_frame(&self, frame: Vec<u8>) {
@@ -85,7 +76,6 @@ impl Session {
         keys: &Keys,
         patience: Duration,
         attach: &Request,
-        view: ViewId,
         outbound: &Outbound,
     ) -> Result<Self, CallError> {
         let mut connection = Connection::open(address, keys, patience)?;
@@ -96,16 +86,8 @@ impl Session {
         let session = Self { reader, shared: Arc::default(), outbound: outbound.clone() };
         let (shared, outbound) = (session.shared.clone(), outbound.clone());
         let (sent, acknowledged, next_frame) = Default::default();
-        let writer = Writer {
-            writer,
-            view,
-            shared,
-            outbound,
-            sent,
-            acknowledged,
-            next_frame,
-            buffer: vec![0; PIECE_BYTES],
-        };
+        let writer =
+            Writer { writer, shared, outbound, sent, acknowledged, next_frame, buffer: vec![0; PIECE_BYTES] };
         thread::spawn(move || writer.run());
         Ok(session)
     }
@@ -157,6 +139,7 @@ impl Writer {
 
     /// A turn for each kind of traffic, so that a large input starves none of the rest.
     fn next_batch(&mut self) -> Result<Vec<Upstream>, Error> {
+        let Some(accepted) = *self.shared.accepted.lock() else { return Ok(Vec::new()) };
         let frames = self.outbound.frames.lock().take(&mut self.next_frame);
         let mut batch: Vec<_> = frames.into_iter().map(Upstream::Frame).collect();
         batch.append(&mut self.shared.fs_replies.lock());
@@ -164,7 +147,6 @@ impl Writer {
         if std::mem::replace(&mut self.acknowledged, settled) != settled {
             batch.push(Upstream::Acknowledge(settled));
         }
-        let Some(accepted) = *self.shared.accepted.lock() else { return Ok(batch) };
         for stream in StreamId::ALL {
             batch.extend(self.next_input(stream, accepted[stream.index()])?);
         }
@@ -176,9 +158,6 @@ impl Writer {
         let room = (accepted + INPUT_WINDOW_BYTES).saturating_sub(offset).min(PIECE_BYTES as u64) as usize;
         let count = self.outbound.streams.input(stream, offset, &mut self.buffer[..room])?;
         self.sent[stream.index()] = offset + count as u64;
-        if count > 0 {
-            self.outbound.traffic.record(self.view)?;
-        }
         Ok((count > 0).then(|| Upstream::Input { stream, offset, bytes: self.buffer[..count].to_vec() }))
     }
 }

@@ -1,28 +1,30 @@
 //! Finding a guest's snapshot among the nodes' shares, and judging it.
 //!
-//! A snapshot is *whole* if at most one member's share is missing, and the guest can do without that member. It is *stale* once
-//! anything has passed between the guest and the world in a later view, since to go on from it would then repeat output, lose
-//! input, or meet a disk from its future. At least two nodes mark their shares before that happens, and the client keeps its [`Traffic`]
-//! on record, so either can be restored from a backup and the other still knows.
+//! A snapshot is *whole* if at most one member's share is missing, and the guest can do without that member. It is *spent* once
+//! anything of the guest that has gone on from it has left, or has been confirmed: output, a packet, its end, input, or a change to
+//! a disk. To go on from it again would repeat output, lose input, or meet a disk from its future. The nodes alone decide that, and two
+//! mark their folders first. Whoever has the state folder [notes](note_spent) their word before it passes anything on, so either
+//! side can be restored from a backup and the other still knows.
 
+use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use spanvm_control::folder::{self, NodeFolder};
-use spanvm_control::{Connection, Reply, Request};
+use spanvm_control::folder::NodeFolder;
+use spanvm_control::{CallError, Connection, GuestStatus, Reply, Request};
 use spanvm_disk::{RunId, ShareReport};
 use spanvm_membership::{View, view_after_suspension};
 use spanvm_transport::{Keys, VERSION};
 use spanvm_units::{NodeId, ViewId};
 
 use crate::fanout::fan_out;
-use crate::state::Run;
+use crate::state::{Run, Stage};
 use crate::{Error, StateFolder, load_keys, replicas};
 
+/// With a view, the name of an empty file in the state folder. Any number of commands can add one at once.
+const SPENT: &str = "spent-through-";
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Where a share is.
@@ -39,12 +41,8 @@ pub(crate) struct Snapshot {
     pub shares: Vec<(NodeId, Place)>,
     /// The newest view that is on record anywhere. A resume that came to nothing may have used later ones than `held`.
     pub last_view: ViewId,
-}
-
-/// The newest view in which a client has passed anything to or from the guest.
-pub(crate) struct Traffic {
-    path: PathBuf,
-    view: Mutex<ViewId>,
+    /// Whether a node that may have a share did not answer.
+    has_silence: bool,
 }
 
 impl Snapshot {
@@ -53,22 +51,42 @@ impl Snapshot {
         let folders = state.nodes().into_iter().filter(|_| run.is_local());
         let mut reports =
             Vec::from_iter(folders.map(|it| (ShareReport::of(&it.0, run.id), Place::Folder(it))));
-        reports.extend(ask(replicas::remote_nodes(state, run), &load_keys(&run.keys)?, run.id));
-        let snapshot = Self::judge(reports, *Traffic::of(state).view.lock())?;
+        let answers = ask(replicas::remote_nodes(state, run), &load_keys(&run.keys)?, run.id);
+        let has_silence = !run.is_local() && answers.iter().any(Option::is_none);
+        reports.extend(answers.into_iter().flatten());
+        let snapshot = Self::judge(reports, spent_through(state)?, has_silence)?;
         Ok(Self { last_view: snapshot.last_view.max(state.roster().view), ..snapshot })
     }
 
-    /// The same, with only the nodes' word for it.
-    pub fn find_at(addresses: Vec<SocketAddr>, keys: &Keys, run: RunId) -> Result<Self, Error> {
-        Self::judge(ask(addresses, keys, run), ViewId::default())
+    /// Whether ending the run might throw a snapshot away. The folder may not know of it, and nodes that are silent may come back.
+    pub fn may_hold_guest(state: &StateFolder, run: &Run) -> Result<bool, Error> {
+        if run.stage != Stage::Started {
+            return Ok(run.stage == Stage::Suspended);
+        }
+        match Self::find(state, run) {
+            Ok(_) | Err(Error::SnapshotOutOfReach(_) | Error::SnapshotOfAnotherBuild) => Ok(true),
+            Err(Error::NoSnapshot | Error::StaleSnapshot | Error::BrokenSnapshot(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 
-    fn judge(reports: Vec<(ShareReport, Place)>, last_traffic: ViewId) -> Result<Self, Error> {
+    /// Like [`Snapshot::find`], with only the nodes' word for it.
+    pub fn find_at(addresses: Vec<SocketAddr>, keys: &Keys, run: RunId) -> Result<Self, Error> {
+        let answers = ask(addresses, keys, run);
+        let has_silence = answers.iter().any(Option::is_none);
+        Self::judge(answers.into_iter().flatten().collect(), ViewId::default(), has_silence)
+    }
+
+    fn judge(
+        reports: Vec<(ShareReport, Place)>,
+        spent_through: ViewId,
+        has_silence: bool,
+    ) -> Result<Self, Error> {
         let manifests = reports.iter().filter_map(|(report, _)| report.manifest.as_ref());
         let newest = manifests.max_by_key(|manifest| manifest.view.id).ok_or(Error::NoSnapshot)?;
         let last_view = reports.iter().map(|(report, _)| report.last_view).fold(newest.view.id, ViewId::max);
-        let mut snapshot = Self { held: newest.view.clone(), shares: Vec::new(), last_view };
-        let mut is_stale = last_traffic > newest.view.id;
+        let mut snapshot = Self { held: newest.view.clone(), shares: Vec::new(), last_view, has_silence };
+        let mut is_stale = spent_through >= newest.view.id;
         is_stale |= reports.iter().any(|(report, _)| report.spent_through >= newest.view.id);
         for (report, place) in &reports {
             let Some(manifest) = report.manifest.as_ref().filter(|it| it.view == newest.view) else {
@@ -88,18 +106,28 @@ impl Snapshot {
         snapshot.lost_member(&[]).map(|_| snapshot)
     }
 
-    /// The member that the guest must do without and why, if these shares have proved useless, each for a reason.
-    pub fn lost_member(&self, useless: &[(NodeId, String)]) -> Result<Option<(NodeId, String)>, Error> {
+    /// Notes in the state folder that this snapshot has replaced all before it.
+    pub fn note(&self, state: &StateFolder) -> Result<(), Error> {
+        note_spent(state, ViewId(self.held.id.0 - 1))
+    }
+
+    /// The member that the guest must do without and why, if these shares could not be loaded. Only what has been read is called damaged.
+    pub fn lost_member(&self, useless: &[(NodeId, Error)]) -> Result<Option<(NodeId, String)>, Error> {
         let members = self.held.members.iter();
         let missing = members.filter(|member| self.shares.iter().all(|&(node, _)| node != member.id));
         let missing =
             missing.map(|it| (it.id, format!("no share was found of the node that was at {}", it.address)));
-        match &Vec::from_iter(missing.chain(useless.iter().cloned()))[..] {
+        let is_damage = |error: &Error| matches!(error, Error::Node { reason: CallError::Damaged(_), .. });
+        let may_pass = self.has_silence && missing.clone().next().is_some()
+            || !useless.iter().all(|(_, error)| is_damage(error));
+        let failure = if may_pass { Error::SnapshotOutOfReach } else { Error::BrokenSnapshot };
+        match &Vec::from_iter(missing.chain(useless.iter().map(|(node, error)| (*node, error.to_string()))))[..]
+        {
             [] => Ok(None),
             [lost] if view_after_suspension(self.held.clone(), Some(lost.0)).is_some() => {
                 Ok(Some(lost.clone()))
             }
-            lost => Err(Error::BrokenSnapshot(lost.iter().map(|(_, reason)| reason.clone()).collect())),
+            lost => Err(failure(lost.iter().map(|(_, reason)| reason.clone()).collect())),
         }
     }
 }
@@ -108,32 +136,40 @@ fn ask(
     addresses: impl IntoIterator<Item = SocketAddr>,
     keys: &Keys,
     run: RunId,
-) -> Vec<(ShareReport, Place)> {
+) -> Vec<Option<(ShareReport, Place)>> {
     let ask = |address| match Connection::open(address, keys, PATIENCE).ok()?.call(&Request::Share(run)) {
         Ok(Reply::Share(report)) => Some((report, Place::Node(address))),
         _ => None,
     };
-    fan_out(addresses, ask).into_iter().flatten().collect()
+    fan_out(addresses, ask)
 }
 
-impl Traffic {
-    /// A record that cannot be read may have named any view that the client has seen.
-    pub fn of(state: &StateFolder) -> Self {
-        let path = state.streams().join("traffic.json");
-        let view = folder::load_json(&path).unwrap_or_else(|error| match error.kind() {
-            // No snapshot is older than the first view.
-            io::ErrorKind::NotFound => ViewId(1),
-            _ => state.roster().view,
-        });
-        Self { path, view: Mutex::new(view) }
-    }
+/// Durably notes that the snapshots of a view and all before it must never be resumed.
+fn note_spent(state: &StateFolder, view: ViewId) -> Result<(), Error> {
+    let path = state.streams().join(format!("{SPENT}{view}"));
+    // Whoever made the file may not have lived to sync it.
+    let note = || File::create(&path)?.sync_all().and_then(|()| File::open(state.streams())?.sync_all());
+    note().map_err(Error::file("write", &path))
+}
 
-    /// To be called before anything is passed in a view.
-    pub fn record(&self, view: ViewId) -> Result<(), Error> {
-        let mut recorded = self.view.lock();
-        if view > *recorded {
-            folder::save_json_durably(&self.path, &view).map_err(Error::file("write", &self.path))?;
-            *recorded = view;
+fn spent_through(state: &StateFolder) -> Result<ViewId, Error> {
+    let entries = fs::read_dir(state.streams()).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+    let names = entries.map_err(Error::file("read", &state.streams()))?.into_iter().map(|it| it.file_name());
+    let views = names.filter_map(|name| name.to_str()?.strip_prefix(SPENT)?.parse().ok());
+    Ok(views.map(ViewId).max().unwrap_or_default())
+}
+
+/// Passes the nodes' word on spent snapshots to a state folder, once for each.
+#[derive(Clone, Default)]
+pub(crate) struct Spending {
+    noted: Option<ViewId>,
+}
+
+impl Spending {
+    pub fn handle_status(&mut self, state: &StateFolder, status: &GuestStatus) -> Result<(), Error> {
+        if let Some(view) = status.spent_through.filter(|&view| Some(view) > self.noted) {
+            note_spent(state, view)?;
+            self.noted = Some(view);
         }
         Ok(())
     }

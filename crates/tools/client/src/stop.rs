@@ -14,12 +14,13 @@ use signal_hook::consts::SIGTERM;
 use spanvm_control::{GuestState, folder};
 use spanvm_job::record::JobStage;
 
-use crate::fanout::fan_out;
+use crate::dismissal::Dismissal;
 use crate::state::Stage;
 use crate::stopping::FROZEN;
 use crate::target::Target;
 use crate::visit::Visit;
-use crate::{Error, StateFolder, Subject, attend, detach, ending, say};
+use crate::waiting::{Stopwatch, Wait};
+use crate::{Error, StateFolder, Subject, attend, detach, say};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 /// A client is without a session for a moment after each new view.
@@ -64,7 +65,9 @@ fn stop_in_folder(state: &StateFolder, request: StopRequest) -> Result<(), Error
         let mut explain_at = Some(Instant::now() + CLIENT_PATIENCE);
         while is_attended() {
             if explain_at.take_if(|&mut time| Instant::now() > time).is_some() {
-                say("waiting for the guest's client, which has been asked to end it");
+                say(
+                    "waiting for the guest's client, which has been asked to end it; Ctrl-C leaves that to it",
+                );
             }
             sleep(INTERVAL);
         }
@@ -86,16 +89,14 @@ fn stop_on_cluster(target: &mut Target, force: bool) -> Result<(), Error> {
     if survey.best.is_none() && (survey.has_seen_end_of(target.run) || !survey.may_have_members()) {
         return Ok(());
     }
-    let addresses = BTreeSet::from_iter(target.addresses());
-    let outcomes =
-        fan_out(addresses, |address| (address, ending::dismiss(address, &target.keys, target.run)));
-    if !outcomes.iter().any(|(_, outcome)| matches!(outcome, Ok(Some(_)))) {
-        return Err(Error::NotRunning);
-    }
-    for (address, _) in outcomes.iter().filter(|(_, outcome)| outcome.is_err()) {
-        say(format_args!(
-            "the node at {address} does not answer; it leaves the guest when it hears from its peers"
-        ));
+    let dismissal = Dismissal::prepare(
+        BTreeSet::from_iter(target.addresses()),
+        &target.keys,
+        target.run,
+        target.roster(),
+    );
+    if !(dismissal.is_enough() && dismissal.carry_out(true)) {
+        return Err(Error::OutOfReach);
     }
     if survey.has_client() == Some(false) {
         say(
@@ -107,9 +108,9 @@ fn stop_on_cluster(target: &mut Target, force: bool) -> Result<(), Error> {
 
 /// Returns once the guest has synced its disks, and has no client that is still fetching its results.
 fn wind_down(target: &mut Target) -> Result<(), Error> {
-    let began = Instant::now();
+    let mut frozen = Stopwatch::start();
     while target.status()?.state == GuestState::Frozen {
-        if began.elapsed() > FROZEN {
+        if frozen.read() > FROZEN {
             return Ok(());
         }
         sleep(INTERVAL);
@@ -117,8 +118,11 @@ fn wind_down(target: &mut Target) -> Result<(), Error> {
     if !target.has_image()? {
         return Ok(());
     }
-    let mut attended_at = Instant::now();
+    let (mut unattended, mut wait) = (Stopwatch::start(), Wait::begin());
+    let what =
+        "for the guest, which has been told to end; Ctrl-C leaves that to it, and --force cuts its power";
     loop {
+        wait.explain(what);
         let stage = match Visit::open(target, None)?.stop_guest() {
             // The end of a job ends every visit.
             Err(Error::VisitCutShort) => continue,
@@ -126,18 +130,21 @@ fn wind_down(target: &mut Target) -> Result<(), Error> {
         };
         match stage {
             JobStage::Staging => return Ok(()),
-            JobStage::Ended if target.survey()?.has_client() != Some(false) => attended_at = Instant::now(),
-            JobStage::Ended if attended_at.elapsed() > CLIENT_PATIENCE => return Ok(()),
+            JobStage::Ended if target.survey()?.has_client() != Some(false) => {
+                unattended = Stopwatch::start()
+            }
+            JobStage::Ended if unattended.read() > CLIENT_PATIENCE => return Ok(()),
             JobStage::Ended => {}
             // Linux cannot even close a shared file without an answer.
             JobStage::Running if target.survey()?.awaits_files_in_vain() => {
-                if attended_at.elapsed() > CLIENT_PATIENCE {
+                if unattended.read() > CLIENT_PATIENCE {
                     return Err(Error::AwaitsFiles);
                 }
             }
-            JobStage::Running => attended_at = Instant::now(),
+            JobStage::Running => unattended = Stopwatch::start(),
             JobStage::NoJob => loop {
                 target.status()?;
+                wait.explain(what);
                 sleep(INTERVAL);
             },
         }

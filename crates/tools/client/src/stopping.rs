@@ -9,12 +9,15 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use signal_hook::consts::SIGPIPE;
+use spanvm_control::GuestState;
 
+use crate::report::Survey;
 use crate::state::Run;
 use crate::stop::StopRequest;
 use crate::streams::Streams;
 use crate::target::Target;
 use crate::visit::Visit;
+use crate::waiting::Stopwatch;
 use crate::{Error, StateFolder, Subject, say};
 
 /// `timeout` and job scripts deliver one signal twice: to the process, and to its group.
@@ -34,6 +37,8 @@ pub(crate) struct Stopping<'a> {
     insistence: Insistence,
     /// Asks a guest with no job to power off, and ends only if it cannot.
     power_button: Option<JoinHandle<()>>,
+    /// For how long this client has been awake, and has not heard that the guest runs.
+    unheard: Stopwatch,
     has_explained: bool,
     has_dropped_output: bool,
     is_forced: bool,
@@ -63,6 +68,7 @@ impl<'a> Stopping<'a> {
             status,
             insistence,
             power_button,
+            unheard: Stopwatch::start(),
             has_explained,
             has_dropped_output,
             is_forced,
@@ -92,10 +98,14 @@ impl<'a> Stopping<'a> {
 
     /// The status to exit with, once there is no point in waiting for the guest.
     pub fn poll(&mut self) -> Option<u8> {
+        if self.streams.take_sign_of_life() {
+            self.unheard = Stopwatch::start();
+        }
+        let unheard = self.unheard.read();
         let status = self.status?;
         let is_told =
             self.streams.has_command() || self.power_button.as_ref().is_some_and(|it| !it.is_finished());
-        if self.is_forced || !is_told || self.streams.since_guest_ran() > FROZEN {
+        if self.is_forced || !is_told || unheard > FROZEN && self.is_frozen() {
             return Some(status);
         }
         if !self.has_explained && self.insistence.first.is_some_and(|first| first.elapsed() > MOMENT) {
@@ -109,6 +119,13 @@ impl<'a> Stopping<'a> {
             }
         }
         None
+    }
+
+    /// The thread that hears of the guest may itself be held up, so the nodes have the last word.
+    fn is_frozen(&mut self) -> bool {
+        self.unheard = Stopwatch::start();
+        let status = Survey::of(self.state, self.run).ok().and_then(|survey| survey.best);
+        status.is_none_or(|status| status.state != GuestState::Running)
     }
 
     /// The run's status, given the command's or the halted guest's. Output that was dropped is no success.

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use spanvm_board::StreamId;
@@ -50,7 +50,7 @@ pub(crate) struct Streams {
     earlier_input: OnceLock<Offsets>,
     /// How much of the job stream's input the guest has for good, once a node has said.
     job_input_committed: Mutex<Option<u64>>,
-    guest_ran_at: Mutex<Instant>,
+    has_run: AtomicBool,
     is_suspended: AtomicBool,
     notifier: Notifier,
 }
@@ -94,7 +94,6 @@ impl Streams {
         };
         let (bell, state) = (Doorbell::default(), Mutex::new(state.clone()));
         let (settled, earlier_input, job_input_committed) = Default::default();
-        let guest_ran_at = Mutex::new(Instant::now());
         let streams = Arc::new(Self {
             bell,
             console,
@@ -104,7 +103,7 @@ impl Streams {
             settled,
             earlier_input,
             job_input_committed,
-            guest_ran_at,
+            has_run: AtomicBool::new(false),
             is_suspended: AtomicBool::new(false),
             notifier,
         });
@@ -149,7 +148,7 @@ impl Streams {
     }
 
     pub fn handle_guest_running(&self) {
-        *self.guest_ran_at.lock() = Instant::now();
+        self.has_run.store(true, Ordering::Relaxed);
     }
 
     /// The guest is in its snapshot, which still has output that has been passed on since its last acknowledgment.
@@ -161,9 +160,9 @@ impl Streams {
         self.is_suspended.load(Ordering::SeqCst)
     }
 
-    /// How long ago a node last said that the guest runs, or else this client began.
-    pub fn since_guest_ran(&self) -> Duration {
-        self.guest_ran_at.lock().elapsed()
+    /// Whether a node has said that the guest runs, since this was last asked.
+    pub fn take_sign_of_life(&self) -> bool {
+        self.has_run.swap(false, Ordering::Relaxed)
     }
 
     /// Reads stdin, on a thread of its own, until it ends.

@@ -20,6 +20,7 @@ use crate::local::LocalNodes;
 use crate::snapshot::Snapshot;
 use crate::state::{Run, Stage};
 use crate::target::Target;
+use crate::waiting::Wait;
 use crate::watch::events::{self, Event};
 use crate::{Error, StateFolder, Subject, detach, load_keys, replicas};
 
@@ -41,7 +42,7 @@ pub fn suspend(subject: &Subject) -> Result<(), Error> {
     };
     match have_saved(&mut target) {
         // The nodes may have left between two looks.
-        Err(Error::Ended | Error::Suspended(_)) if find_snapshot(&target).is_ok() => {}
+        Err(Error::Ended | Error::Suspended(_) | Error::OutOfReach) if find_snapshot(&target).is_ok() => {}
         outcome => outcome?,
     }
     match subject {
@@ -56,7 +57,9 @@ pub fn suspend(subject: &Subject) -> Result<(), Error> {
 fn have_saved(target: &mut Target) -> Result<(), Error> {
     let first =
         Some(target.status()?).filter(|it| it.roster.protect).ok_or(Error::CannotSuspend)?.roster.view;
+    let mut wait = Wait::begin();
     loop {
+        wait.explain("for the nodes to save the guest, which they do once it is protected: see `spanvm status`; they go on after a Ctrl-C");
         let status = target.status()?;
         match status.suspension {
             Suspension::Done => return Ok(()),
@@ -80,7 +83,9 @@ fn ask(target: &Target, GuestStatus { roster, leader, .. }: &GuestStatus) {
 /// A client settles the run once it has passed on the output that it has. Without one, this does.
 fn wait_for_client(state: &StateFolder) -> Result<(), Error> {
     let is_settled = || state.run().is_ok_and(|run| run.stage != Stage::Started);
+    let mut wait = Wait::begin();
     while (state.has_client() || detach::has_background_client(state)) && !is_settled() {
+        wait.explain("for the client to pass on its output; the guest is saved, so Ctrl-C does no harm");
         sleep(INTERVAL);
     }
     let deadline = Instant::now() + LEAVING_PATIENCE;
@@ -102,6 +107,7 @@ fn wait_for_client(state: &StateFolder) -> Result<(), Error> {
 /// Frees the nodes of a guest that lives in its snapshot, and readies the state folder for a loss of power.
 pub(crate) fn settle(state: &StateFolder, run: &Run, nodes: &mut LocalNodes) -> Result<(), Error> {
     free_nodes(state, run, nodes)?;
+    Snapshot::find(state, run).iter().try_for_each(|snapshot| snapshot.note(state))?;
     events::record(state, &Event::Suspended);
     for path in [state.streams(), state.console_log()] {
         sync_tree(&path).map_err(Error::file("sync", &path))?;

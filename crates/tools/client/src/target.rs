@@ -10,36 +10,48 @@ use spanvm_transport::Keys;
 
 use crate::machine::ROOT_SERIAL;
 use crate::report::Survey;
+use crate::snapshot::Spending;
 use crate::state::Stage;
+use crate::waiting::{Stopwatch, Wait};
 use crate::{Error, Subject, load_keys, replicas, say};
 
 const INTERVAL: Duration = Duration::from_millis(100);
+/// How long calls are tried again that are all refused.
+const REFUSALS: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub(crate) struct Target {
     pub run: RunId,
     pub keys: Keys,
     subject: Subject,
-    /// The newest view that it has seen.
     roster: Roster,
+    spending: Spending,
     has_told_of_freeze: bool,
 }
 
 impl Target {
     pub fn find(subject: &Subject) -> Result<Self, Error> {
-        let (run, keys) = match subject {
+        let (run, keys, roster) = match subject {
             Subject::State(state) => {
                 let run = state.run()?;
                 state.check_private()?;
-                (run.id, load_keys(&run.keys)?)
+                (run.id, load_keys(&run.keys)?, Roster::default())
             }
             Subject::Cluster { addresses, keys } => {
                 let keys = load_keys(keys)?;
                 let survey = Survey::take(&keys, addresses.clone(), None).of_this_cluster()?;
-                (survey.best.ok_or(Error::NotRunning)?.run, keys)
+                let status = survey.best.ok_or(Error::NotRunning)?;
+                (status.run, keys, status.roster)
             }
         };
-        Ok(Self { run, keys, subject: subject.clone(), roster: Roster::default(), has_told_of_freeze: false })
+        Ok(Self {
+            run,
+            keys,
+            subject: subject.clone(),
+            roster,
+            spending: Spending::default(),
+            has_told_of_freeze: false,
+        })
     }
 
     /// Asks the nodes once.
@@ -66,22 +78,41 @@ impl Target {
 
     /// Waits until a member answers. A guest that has halted or is gone is an error.
     pub fn status(&mut self) -> Result<GuestStatus, Error> {
+        let (mut wait, mut shut_out) = (Wait::begin(), Stopwatch::start());
         loop {
             let survey = self.survey()?;
+            if !survey.is_shut_out {
+                shut_out = Stopwatch::start();
+            }
             match survey.best {
                 Some(status) if status.state == GuestState::Stopped => return Err(Error::Ended),
                 Some(status) => {
                     if status.state == GuestState::Frozen
                         && !std::mem::replace(&mut self.has_told_of_freeze, true)
                     {
-                        say("waiting, since the guest is frozen: `spanvm status` says why");
+                        say(
+                            "waiting, since the guest is frozen: `spanvm status` says why, and Ctrl-C gives up",
+                        );
                     }
                     return Ok(status);
                 }
                 None if survey.has_seen_end_of(self.run) => return Err(Error::Ended),
-                None if survey.may_have_members() || self.is_being_loaded() => sleep(INTERVAL),
+                None if self.is_being_loaded() => wait.explain("for the guest to be loaded; Ctrl-C gives up"),
+                None if shut_out.read() > REFUSALS => return Err(Error::OutOfReach),
+                None if survey.may_have_members() => {
+                    wait.explain("for a member of the guest to answer; Ctrl-C gives up")
+                }
                 None => return Err(Error::Ended),
             }
+            sleep(INTERVAL);
+        }
+    }
+
+    /// To be called before anything of the guest's that follows this status is passed on.
+    pub fn note_spending(&mut self, status: &GuestStatus) -> Result<(), Error> {
+        match &self.subject {
+            Subject::State(state) => self.spending.handle_status(state, status),
+            Subject::Cluster { .. } => Ok(()),
         }
     }
 
@@ -90,7 +121,9 @@ impl Target {
         if let Subject::State(state) = &self.subject {
             return Ok(state.run()?.has_image());
         }
+        let mut wait = Wait::begin();
         loop {
+            wait.explain("for a node with a replica of the disks to answer; Ctrl-C gives up");
             let roster = self.status()?.roster;
             let keepers = roster.replicas.iter().filter_map(|replica| roster.member(replica.node));
             let holdings = keepers.flat_map(|member| replicas::ask(member.address, &self.keys, self.run));
@@ -102,6 +135,11 @@ impl Target {
                 None => sleep(INTERVAL),
             }
         }
+    }
+
+    /// The newest view that it has seen.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
     }
 
     /// The members that it has seen, and a cluster's other nodes.

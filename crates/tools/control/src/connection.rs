@@ -1,6 +1,6 @@
 //! The asking end of a connection to a node.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -27,13 +27,16 @@ pub enum CallError {
     /// The node said no.
     #[error("{0}")]
     Refused(String),
+    /// The node has read its share of a snapshot, and cannot use it.
+    #[error("{0}")]
+    Damaged(String),
     /// The node's reply does not go with the request.
     #[error("it answered another question")]
     Unexpected,
 }
 
 impl CallError {
-    /// Whether nothing listens at the address, as opposed to a node's being silent.
+    /// Whether nothing listens at the address, as opposed to a node's being silent. A firewall can fake that.
     pub fn is_nobody_there(&self) -> bool {
         matches!(self, Self::Connect(ConnectionError::Io(error)) if error.kind() == ErrorKind::ConnectionRefused)
     }
@@ -65,13 +68,7 @@ impl Connection {
 
     /// Reads one reply, for as long as the node is working on it. A refusal is an error.
     pub fn receive(&mut self) -> Result<Reply, CallError> {
-        loop {
-            match wire::receive(&mut self.0)? {
-                Reply::Working => {}
-                Reply::Refused(reason) => return Err(CallError::Refused(reason)),
-                reply => return Ok(reply),
-            }
-        }
+        receive_reply(&mut self.0)
     }
 
     /// Sends a request and reads its reply.
@@ -107,6 +104,18 @@ impl Connection {
     /// The two halves of a connection that has become a session.
     pub fn split(self) -> (ClientReader, ClientWriter) {
         self.0.split()
+    }
+}
+
+/// Like [`Connection::receive`], on one half of a connection.
+pub fn receive_reply(stream: &mut impl Read) -> Result<Reply, CallError> {
+    loop {
+        match wire::receive(stream)? {
+            Reply::Working => {}
+            Reply::Refused(reason) => return Err(CallError::Refused(reason)),
+            Reply::Damaged(reason) => return Err(CallError::Damaged(reason)),
+            reply => return Ok(reply),
+        }
     }
 }
 

@@ -10,8 +10,8 @@ mod session;
 mod status;
 pub mod wire;
 
-pub use connection::{CallError, Connection, key_file};
-pub use request::{LONGEST_PROFILE, Plan, Reply, Request};
+pub use connection::{CallError, Connection, key_file, receive_reply};
+pub use request::{LEASE, LONGEST_PROFILE, Plan, Reply, Request};
 pub use session::{Downstream, HEARTBEAT, INPUT_WINDOW_BYTES, InputProgress, Offsets, Upstream};
 pub use status::{
     Activity, Assignment, Backlog, Description, GuestState, GuestStatus, Rollback, Roster, Usage,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spanvm_board::Config;
+use spanvm_board::{ClientId, Config};
 use spanvm_disk::{Extent, Holdings, Piece, RunId, Seal, ShareReport};
 use spanvm_membership::View;
 use spanvm_profile::Profile;
@@ -18,13 +18,16 @@ use crate::{Description, Offsets};
 /// A longer profile is taken in pieces, so a node soon stops working for a client that has gone.
 pub const LONGEST_PROFILE: Duration = Duration::from_secs(5);
 
+/// A node that is reserved is idle again when its client has said nothing for so long.
+pub const LEASE: Duration = Duration::from_secs(30);
+
 /// What a client asks of a node. Unless it says otherwise, the reply is [`Reply::Done`] or [`Reply::Refused`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Request {
     /// Who are you, and what are you doing? The reply is [`Reply::Description`].
     Describe,
-    /// Reserves an idle node for a guest. If the connection ends before `Start`, the node is idle again.
+    /// Reserves an idle node for a guest. If the connection ends before `Start`, or the [`LEASE`] does, the node is idle again.
     Load(Box<Plan>),
     /// A part of a disk, for a replica that is loading. It has no reply: `Prepare` tells of any failure.
     DiskExtent { disk: usize, extent: Extent },
@@ -39,7 +42,8 @@ pub enum Request {
     /// Switches the guest on.
     Start,
     /// Opens the guest's only session, on the node that runs the devices in `view`. Output goes on from `wanted`.
-    Attach { run: RunId, view: ViewId, wanted: Offsets },
+    /// A client `claims` the streams until its first [`Progress`](crate::Downstream::Progress), and never again.
+    Attach { run: RunId, view: ViewId, wanted: Offsets, client: ClientId, claims: bool },
     /// Opens a session that carries only the frames of the station `mac`, and heartbeats. There may be any number.
     Visit { run: RunId, view: ViewId, mac: [u8; 6] },
     /// Begins to take a member out.
@@ -64,6 +68,8 @@ pub enum Request {
     Resume { held: Arc<View>, lost: Option<NodeId> },
     /// The guest lives in its snapshot. The node leaves it, if it is in it, and may take part in it again.
     Leave(RunId),
+    /// Renews the [`LEASE`] on a node that this connection has reserved, as any request does. It has no reply.
+    Renew,
 }
 
 /// What a node answers.
@@ -85,6 +91,8 @@ pub enum Reply {
     Share(ShareReport),
     /// The real reply is still to come.
     Working,
+    /// A refusal of [`Request::LoadShare`] for which the share itself is to blame, so that asking again would not help.
+    Damaged(String),
 }
 
 /// A guest that is about to boot, less the contents of its memory and its disks.

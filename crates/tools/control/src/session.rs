@@ -55,7 +55,7 @@ pub enum Upstream {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Downstream {
-    /// Sent first, and again whenever it changes.
+    /// Sent as soon as the streams are this client's, and again whenever it changes. Until then, the client says nothing.
     Progress(InputProgress),
     /// A stream's next bytes. If they begin beyond the offset that was wanted, the guest has forgotten the rest.
     Output {
@@ -72,4 +72,6 @@ pub enum Downstream {
     Halted(Halt),
     /// A question about the host's files. Each session is asked all that have no reply yet.
     FsRequest(FsRequest),
+    /// The streams are another client's. The session ends.
+    Displaced,
 }

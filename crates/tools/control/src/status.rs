@@ -7,6 +7,7 @@ use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use spanvm_board::ClientId;
 use spanvm_disk::{Health, RunId};
 use spanvm_membership::{Member, Replica, Suspension, View, hub_of};
 use spanvm_profile::Readings;
@@ -94,6 +95,10 @@ pub struct GuestStatus {
     pub disks: Health,
     /// How far a suspension has got.
     pub suspension: Suspension,
+    /// The snapshots of this view and all before it must never be resumed.
+    pub spent_through: Option<ViewId>,
+    /// Whose the streams are, if this member runs the devices.
+    pub client: Option<ClientId>,
 }
 
 /// Work that was undone, and done again.

@@ -25,6 +25,7 @@ mod old_folder;
 mod privacy;
 mod profile;
 mod programs;
+mod proof;
 mod room;
 mod shared;
 mod spared;

@@ -13,7 +13,7 @@ use spanvm_acceptance::{Finished, Process, Sandbox, Signal, program, signal};
 use crate::cluster::Cluster;
 use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
 use crate::{LIMIT, assert_progress_is_whole, blank_disk, pid, protected_on, read, refused, script, start};
-use crate::{PROTECTED, succeed, toy, wait_until, with_role};
+use crate::{PROTECTED, strike_devices, succeed, toy, wait_until, with_role};
 
 /// It rewrites and checks all of its memory for ever, and prints numbered lines.
 const BUSY: &str = "test=memory bytes=2M seconds=100000 progress=200";
@@ -457,6 +457,7 @@ fn filling_a_new_replica_leaves_the_snapshot_current_and_a_write_to_the_disks_do
     let mut guest =
         Guest { sandbox: &sandbox, client: Some(start(&sandbox, PROTECTED, text)), output: String::new() };
     guest.suspend();
+    copy(&sandbox, "state/streams", "then");
     fs::remove_dir_all(sandbox.path("state/node0")).unwrap();
     guest.resume("");
     protected_on(&sandbox, 4);
@@ -466,8 +467,8 @@ fn filling_a_new_replica_leaves_the_snapshot_current_and_a_write_to_the_disks_do
     guest.client().send(b"\n");
     wait_until("the guest writes", || files(&sandbox.path("state"), "share.spent").pop());
     cut_power(&sandbox);
-    // Only the replica is left to tell.
-    fs::remove_file(sandbox.path("state/streams/traffic.json")).unwrap();
+    // Only the nodes are left to tell.
+    copy(&sandbox, "then", "state/streams");
     assert_refused_and_left(&sandbox, "older than output");
 }
 
@@ -509,4 +510,80 @@ fn assembly_that_was_suspended_halfway_gives_the_same_contigs() {
     assert_eq!((finished.code, finished.stdout.as_str()), (Some(0), ""), "{finished}");
     assert!(read(&sandbox, "result/whole/contig.fa") == read(&sandbox, "result/halved/contig.fa"));
     bench("check result/halved/contig.fa --length 20000");
+}
+
+/// No client is there to ask for it, and most of the nodes keep no replica.
+#[test]
+fn write_to_a_disk_spends_the_snapshot_on_every_node() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let mut guest = Guest::start(
+        &sandbox,
+        "--nodes 5 --cpus 1 --disk data.img",
+        "test=disk blocks=2 workers=1 rounds=1000000",
+    );
+    protected_on(&sandbox, 5);
+    guest.suspend();
+    guest.resume("");
+    wait_until("the guest writes", || files(&sandbox.path("state"), "share.spent").pop());
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !shares(&sandbox).is_empty() {
+        assert!(Instant::now() < deadline, "{:?} are still current", shares(&sandbox));
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// The client forgets input that is committed, so the snapshot could never be given it again.
+#[test]
+fn input_spends_the_snapshot_on_the_nodes_once_it_is_committed() {
+    let sandbox = Sandbox::new();
+    let mut guest = Guest::start_quiet(&sandbox);
+    guest.suspend();
+    copy(&sandbox, "state/streams", "then");
+    guest.resume("");
+    strike_devices(&sandbox, Signal::KILL);
+    protected_on(&sandbox, 3);
+    assert_eq!(files(&sandbox.path("state"), "share.spent"), [""; 0].map(PathBuf::from));
+    guest.client().send(b"not a whole line");
+    wait_until("two nodes know", || (files(&sandbox.path("state"), "share.spent").len() >= 2).then_some(()));
+    cut_power(&sandbox);
+    copy(&sandbox, "then", "state/streams");
+    assert_refused_and_left(&sandbox, "older than output");
+}
+
+#[test]
+fn snapshot_whose_nodes_are_mostly_away_is_neither_called_damaged_nor_thrown_away() {
+    let sandbox = Sandbox::new();
+    let mut cluster = Cluster::of_three(&sandbox);
+    blank_disk(&sandbox);
+    let mut guest = Guest::start(&sandbox, &format!("{} --disk data.img", cluster.flags()), BUSY);
+    protected_on(&sandbox, 3);
+    signal(guest.client().id(), Signal::KILL);
+    guest.collect();
+    succeed(&sandbox, &mut crate::spanvm(&format!("suspend {}", cluster.flags())));
+    cluster.nodes.truncate(1);
+    refused(&sandbox, &mut sandbox.spanvm("resume"), "try again");
+    refused(&sandbox, &mut sandbox.spanvm("recover-disk"), "suspended");
+    cluster
+        .addresses
+        .split_off(1)
+        .iter()
+        .for_each(|address| cluster.add(&sandbox, address, "--node-memory 128M"));
+    guest.resume("");
+    guest.end_busy();
+}
+
+#[test]
+fn folder_from_before_a_resume_takes_over_the_guest_that_runs() {
+    let sandbox = Sandbox::new();
+    let cluster = Cluster::of_three(&sandbox);
+    let mut guest = Guest::start(&sandbox, &cluster.flags(), BUSY);
+    guest.suspend();
+    copy(&sandbox, "state", "then");
+    guest.resume("");
+    guest.go_on();
+    guest.go_on();
+    let mut second = sandbox.start(&mut crate::spanvm("resume --state then"));
+    second.wait_for("progress", LIMIT);
+    assert_eq!(guest.collect().code, Some(125));
 }

@@ -55,6 +55,11 @@ pub enum DiskOp {
 }
 
 impl DiskOp {
+    /// Whether the disk is different afterwards.
+    pub fn is_change(&self) -> bool {
+        matches!(self, Self::Write { .. } | Self::Zero { .. })
+    }
+
     fn waits_for_commit(&self) -> bool {
         !matches!(self, Self::Read { .. })
     }

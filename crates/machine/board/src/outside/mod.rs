@@ -24,6 +24,10 @@ pub(crate) use streams::{Pipe, Stream};
 
 use crate::Halt;
 
+/// One life of a client. The one that switches a guest on has the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientId(pub u64);
+
 /// How far the guest's dealings with the world had got at some moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
@@ -38,6 +42,8 @@ pub struct Mark {
     pub disk_requests: u64,
     /// Whether the guest had halted.
     pub halted: bool,
+    /// The last client that had claimed the streams. Once this is committed, they are that one's alone.
+    pub client: ClientId,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +54,9 @@ pub(crate) struct Outside {
     pub disks: DiskQueue,
     pub host_files: FsQueue,
     pub halt: Option<Halt>,
+    pub client: ClientId,
+    /// The mark in the last snapshot that the guest has gone on from.
+    pub at_snapshot: Mark,
 }
 
 impl Outside {
@@ -58,6 +67,7 @@ impl Outside {
             frames: self.frames_out.pushed(),
             disk_requests: self.disks.mark(),
             halted: self.halt.is_some(),
+            client: self.client,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use spanvm_board::layout::{UART, UART_IRQ};
 use spanvm_board::{
-    AccessFault, CONSOLE_PATIENCE_TICKS, Halt, Mark, Output, Request, STREAM_BUFFER_BYTES, StreamId,
+    AccessFault, CONSOLE_PATIENCE_TICKS, ClientId, Halt, Mark, Output, Request, STREAM_BUFFER_BYTES, StreamId,
 };
 use spanvm_units::{GuestTime, RAM_BASE, VcpuId};
 
@@ -147,4 +147,23 @@ fn divisor_and_loopback_print_nothing() {
         rig.store(address, 1, 0);
     }
     assert_eq!(printed(&rig).bytes, b"");
+}
+
+#[test]
+fn output_input_and_the_halt_outrun_a_snapshot_once_released_and_a_new_client_does_not() {
+    let deeds: [fn(&mut Rig); 3] = [
+        |rig| rig.store(DATA, 1, b'b'.into()),
+        |rig| _ = rig.board.handle_input(StreamId::Console, 0, b"c"),
+        |rig| _ = rig.request(0, Request::Halt(Halt::Shutdown { reason: 0 })),
+    ];
+    for deed in deeds {
+        let mut rig = Rig::new(1);
+        rig.store(DATA, 1, b'a'.into());
+        rig.board.handle_snapshot();
+        rig.board.handle_claim(ClientId(7));
+        let committed = rig.board.mark();
+        deed(&mut rig);
+        let board = restored(&rig.board);
+        assert!(!board.has_outrun_snapshot(&committed) && board.has_outrun_snapshot(&board.mark()));
+    }
 }

@@ -195,7 +195,10 @@ impl Dispatcher {
         let Saved { state, time, mut crossing } = postcard::from_bytes(saved)?;
         match (part, state) {
             (Part::Vcpu(id), SavedState::Vcpu(vcpu)) => self.vcpus.install(id, |place| *place = *vcpu)?,
-            (Part::Devices, SavedState::Devices(board)) => {
+            (Part::Devices, SavedState::Devices(mut board)) => {
+                if self.node.cx.current_snapshot().is_some_and(|epoch| epoch.next() == self.node.epoch) {
+                    board.handle_snapshot();
+                }
                 self.devices = Some(Devices::new(&self.node, *board))
             }
             _ => return Err(Refused::Misplaced("the checkpoint of another part")),

@@ -12,6 +12,7 @@ use spanvm_transport::{ClientReader, ClientWriter};
 
 use crate::Error;
 use crate::target::Target;
+use crate::waiting::Wait;
 
 const SILENCE: Duration = Duration::from_secs(2);
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -29,6 +30,7 @@ impl Link {
 
     /// Waits until the guest runs, and plugs in at the node with its devices.
     pub fn connect(&self, target: &mut Target) -> Result<ClientReader, Error> {
+        let mut wait = Wait::begin();
         while !self.is_closed.load(Ordering::Relaxed) {
             let status = target.status()?;
             let roster = &status.roster;
@@ -42,6 +44,9 @@ impl Link {
                 *self.writer.lock() = Some(writer);
                 return Ok(reader);
             }
+            if status.state != GuestState::Frozen {
+                wait.explain("for a way into the guest: see `spanvm status`; Ctrl-C gives up");
+            }
             sleep(INTERVAL);
         }
         Err(Error::VisitCutShort)
@@ -53,7 +58,12 @@ impl Link {
             match wire::receive(&mut reader) {
                 Ok(Downstream::Frame(frame)) => deliver(&frame),
                 Ok(Downstream::Status(status))
-                    if runs(status.state) && !self.is_closed.load(Ordering::Relaxed) => {}
+                    if runs(status.state) && !self.is_closed.load(Ordering::Relaxed) =>
+                {
+                    if let Err(error) = target.note_spending(&status) {
+                        return error;
+                    }
+                }
                 _ => {
                     let _ = reader.socket().shutdown(Shutdown::Both);
                     match self.connect(target) {

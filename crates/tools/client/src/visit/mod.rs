@@ -21,11 +21,13 @@ use spanvm_job::record::{JobStage, Kind, MAX_RECORD_BYTES, Record, VERSION};
 use spanvm_job::{JobError, encode_command, printable};
 
 use self::link::Link;
-use crate::Error;
 use crate::target::Target;
+use crate::{Error, say};
 
 /// The guest's network is up a moment before its runner listens.
 const REFUSALS: Duration = Duration::from_secs(30);
+/// A wait for the runner that is longer than this is explained.
+const LONG: Duration = Duration::from_secs(30);
 const INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Visit {
@@ -45,8 +47,7 @@ impl Visit {
         let mut first_refusal = None;
         loop {
             let mut visit = Self::call(target.clone())?;
-            visit.set_patience(patience)?;
-            match visit.receive().map(|record| (record.kind, record.mode)) {
+            match visit.await_greeting(patience) {
                 Ok((Kind::Ready, VERSION)) => return visit.set_patience(None).map(|()| visit),
                 Ok((_, version)) => return Err(JobError::Version(version).into()),
                 Err(Error::VisitCutShort)
@@ -57,6 +58,22 @@ impl Visit {
                 Err(Error::VisitCutShort) => return Err(Error::NoRunner),
                 Err(error) => return Err(error),
             }
+        }
+    }
+
+    fn await_greeting(&mut self, patience: Option<Duration>) -> Result<(Kind, u32), Error> {
+        let mut receive = |patience| {
+            self.set_patience(patience)?;
+            self.receive().map(|record| (record.kind, record.mode))
+        };
+        match receive(patience.or(Some(LONG))) {
+            Err(Error::NoRunner) if patience.is_none() => {
+                say(
+                    "still waiting for the guest to answer, which needs it booted and its network up; Ctrl-C gives up",
+                );
+                receive(None)
+            }
+            greeting => greeting,
         }
     }
 

@@ -1,0 +1,93 @@
+//! A client ends a run, or takes it over, only on a node's word or the user's force.
+
+use std::net::TcpListener;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use spanvm_acceptance::{Sandbox, Signal, signal};
+
+use crate::cluster::Cluster;
+use crate::{
+    ENDLESS, LIMIT, blank_disk, protected_on, read, refused, spanvm, start, strike_devices, succeed, toy,
+};
+
+/// To the client, servers with no node look the same as a firewall.
+#[test]
+fn run_whose_nodes_refuse_every_call_is_ended_only_by_force() {
+    let sandbox = Sandbox::new();
+    let cluster = Cluster::of_three(&sandbox);
+    let flags = cluster.flags();
+    let mut run = sandbox.start(&mut toy(&sandbox, &flags, ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    drop((run, cluster));
+    let before = read(&sandbox, "state/run.json");
+    assert_eq!(sandbox.status()["state"], "frozen");
+    refused(&sandbox, &mut sandbox.spanvm("stop"), "stop --force");
+    refused(&sandbox, &mut toy(&sandbox, "", "test=hello"), "still lives");
+    assert_eq!(read(&sandbox, "state/run.json"), before);
+    succeed(&sandbox, sandbox.spanvm("stop").arg("--force"));
+    succeed(&sandbox, &mut toy(&sandbox, "", "test=hello"));
+}
+
+/// The first client sleeps through the takeover and a failover, and wakes with an order to end the guest.
+#[test]
+fn client_that_was_displaced_fails_and_ends_nothing() {
+    let sandbox = Sandbox::new();
+    let mut cluster = Cluster::of_three(&sandbox);
+    cluster.add(&sandbox, "127.0.0.1:0", "--node-memory 128M");
+    let mut first = sandbox.start(&mut toy(&sandbox, &cluster.flags(), ENDLESS));
+    first.wait_for("progress 1 ", LIMIT);
+    signal(first.id(), Signal::STOP);
+    succeed(&sandbox, Command::new("cp").args(["-a", "state", "backup"]));
+    let mut second = sandbox.start(&mut spanvm("attach --state backup"));
+    second.wait_for("progress", LIMIT);
+    strike_devices(&sandbox, Signal::KILL);
+    protected_on(&sandbox, 3);
+
+    signal(first.id(), Signal::TERM);
+    signal(first.id(), Signal::CONT);
+    let finished = first.finish(LIMIT);
+    assert!(finished.code == Some(125) && finished.stderr.contains("another client"), "{finished}");
+    let lines = first_line_number(&second.stdout()) + second.stdout().lines().count();
+    second.wait_for(&format!("progress {} ", lines + 20), LIMIT);
+}
+
+fn first_line_number(console: &str) -> usize {
+    console.lines().find_map(|line| line.strip_prefix("progress ")?.split(' ').next()?.parse().ok()).unwrap()
+}
+
+/// The guest is frozen when the client wakes, but has not been for long.
+#[test]
+fn pause_of_the_client_does_not_count_against_the_guest() {
+    let sandbox = Sandbox::new();
+    let job = "trap 'echo told >out/told; exit 3' TERM; echo ready; while :; do sleep 0.1 || :; done";
+    let run = start(&sandbox, "--nodes 4 --cpus 2 --memory 256M --out result", job);
+    let nodes = protected_on(&sandbox, 4);
+    signal(run.id(), Signal::STOP);
+    nodes.iter().for_each(|node| signal(crate::pid(node), Signal::STOP));
+    sleep(Duration::from_secs(16));
+    signal(run.id(), Signal::TERM);
+    signal(run.id(), Signal::CONT);
+    sleep(Duration::from_secs(4));
+    nodes.iter().for_each(|node| signal(crate::pid(node), Signal::CONT));
+    assert_eq!(run.finish(LIMIT).code, Some(3));
+    assert_eq!(read(&sandbox, "result/told"), "told\n");
+}
+
+/// Every node takes its start, and they never hear each other.
+#[test]
+fn run_that_never_commits_is_called_off_and_leaves_its_folder_and_nodes_free() {
+    let sandbox = Sandbox::new();
+    let mut cluster = Cluster::new(&sandbox);
+    let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.4:0").unwrap());
+    let addresses = listeners.map(|listener| listener.local_addr().unwrap());
+    let routes = String::from_iter(addresses.map(|peer| format!(" --route {peer}=127.0.0.4:1")));
+    addresses.iter().for_each(|address| cluster.add(&sandbox, &address.to_string(), &routes));
+    blank_disk(&sandbox);
+    let mut run = toy(&sandbox, &format!("{} --disk data.img", cluster.flags()), "test=disk rounds=3");
+    let finished = sandbox.start(&mut run).finish(Duration::from_secs(120));
+    assert!(finished.code == Some(125) && finished.stderr.contains("called off"), "{finished}");
+    assert!(read(&sandbox, "data.img").bytes().all(|byte| byte == 0));
+    succeed(&sandbox, &mut toy(&sandbox, &format!("--cluster {} --keys keys", addresses[0]), "test=hello"));
+}
