@@ -8,7 +8,8 @@ not reserved.
 
 **Fix.** Nothing of the user's is removed. A file or link is made as a draft and renamed over the old one when it is whole. A folder in the way of a
 file was an error, and now the reverse is too. Since an earlier run's file now stays meanwhile, a repeated record is compared with it. Every `--in`
-and `--share` is reserved, with the links on the way to it and the files that its links brought in. An input that is `--out`, or holds it, is the
+and `--share` is reserved, with the links on the way to it and the files that its links brought in. So is a file that
+is a standard stream. An input that is `--out`, or holds it, is the
 exception: there a whole result replaces a file of its name, or a second run could not replace the first one's results.
 
 **Test.** `tests/defects/job/left-out-link-deletes-input`; `file_stays_until_a_whole_result_takes_its_place` in

@@ -23,6 +23,8 @@ impl Protected {
         let own =
             [env::current_exe().ok(), Some(default_image()).filter(|it| it.exists())].into_iter().flatten();
         let mut paths = Self { reserved: own.chain(given.iter().cloned()).collect(), secrets: Vec::new() };
+        // A standard stream may be a file.
+        paths.reserved.extend((0..3).map(|stream| PathBuf::from(format!("/proc/self/fd/{stream}"))));
         // The folders of unnamed runs are there, and the list of the named ones.
         temporary_homes().for_each(|home| paths.add_secret(home));
         paths

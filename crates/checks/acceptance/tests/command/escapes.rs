@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::process::Command;
 
 use spanvm_acceptance::Sandbox;
 
@@ -92,4 +93,15 @@ fn inputs_hold_neither_the_key_nor_the_state() {
     assert!(finished.stdout.contains("all/reads") && finished.stderr.contains("not copied"), "{finished}");
     assert!(!finished.stdout.contains("cluster.key") && !finished.stdout.contains("run.json"), "{finished}");
     refused(&sandbox, &mut script(&sandbox, "--in keys/cluster.key", "true"), "no guest is given");
+}
+
+#[test]
+fn results_take_the_place_of_no_standard_stream() {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.path("reads"), "precious").unwrap();
+    let run = script(&sandbox, "--out .", "cat; echo own | tee out/reads >out/log");
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"exec "$@" <reads >log"#, "-"]).arg(run.get_program()).args(run.get_args());
+    succeed(&sandbox, &mut shell);
+    assert_eq!([read(&sandbox, "reads"), read(&sandbox, "log")], ["precious"; 2]);
 }
