@@ -1,0 +1,218 @@
+"""Cases of a few commands each: a job's answer, the user's files, clusters that meet a mishap, and a guest that tries to get out.
+
+Each is a promise and a script, which exits with 0 if the promise held. Where spanvm may fail in place of answering, `right_or_failed` says so."""
+import concurrent.futures, os, shutil, subprocess
+from pathlib import Path
+from cluster import sh
+from commands import PRELUDE, SMALL
+
+HELPERS = r"""
+up() { for i; do spanvm node --config lab/cluster.toml --state n$i --listen 127.0.1.$i:7100 ${slow:+--add-round-trip $slow} 2>/dev/null & pid[$i]=$!; done
+       for i; do await bash -c ": </dev/tcp/127.0.1.$i/7100"; done; }
+cluster() { spanvm init lab --cluster $(seq -s, -f 127.0.1.%g:7100 $1) --node-memory ${2:-256M} &>/dev/null; up $(seq $1); }
+no() { echo "$*"; exit 1; }
+right_or_failed() { [ $1 != 0 ] || is "$2" "$3"; }
+begin() { spanvm run --state s "$@" >log & client=$!; await grep -q up log; }
+idle() { begin "$@" -- sh -c 'echo up; sleep 999'; }
+says() { [ "$(field "s['$1']")" = "$2" ]; }
+holder() { field "' '.join(str(n['pid']) for n in s['nodes'] if '$1' in n['roles'])"; }
+small() { mkdir $1 && mount -t tmpfs -o size=$2,mode=700 none $1; }
+toy=$SPANVM_IMAGE/../toy.elf on='--config lab/cluster.toml' three='""" + SMALL + "'\n"
+
+ANSWERS = [
+    ("input-errors", r"""idle $three; mkdir folder
+        spanvm exec --state s -- wc -c <folder && no "exec took a failed read for the end"
+        timeout 30 spanvm run --memory 64M -- wc -c <folder && no "run took a failed read for the end"; true"""),
+    ("input-errors", r"""idle $three
+        stutter() { python3 -c 'import os, subprocess, sys, time
+r, w = os.pipe(); os.set_blocking(r, False); p = subprocess.Popen(sys.argv[1:], stdin=r)
+for _ in range(6): os.write(w, b"x" * 1000); time.sleep(1)
+os.close(w); sys.exit(p.wait())' "$@"; }
+        is "$(stutter spanvm exec --state s -- wc -c) $(stutter spanvm run --memory 64M -- wc -c)" '6000 6000'"""),
+    ("input-errors", r"""cluster 3; small s 8M; mkfifo pipe; exec 3<>pipe 4<pipe; seq 400000 >all
+        spanvm run $on --state s --memory 128M -- sh -c 'echo up; md5sum' <&4 >log 3>&- & client=$!; await grep -q up log
+        cat /dev/zero >s/filler 2>/dev/null; cat all >&3 & exec 3>&-
+        wait $client; status=$?; rm s/filler; [ $status = 0 ] || { spanvm attach --state s <&4 >>log; status=$?; }
+        is "$status $(tail -1 log)" "0 $(md5sum <all)" """),
+    ("whole-output", r"""job='seq 100000 > >(tac | { sleep 4; cat; }); seq 50000 > >(tac | { sleep 6; cat >out/late; })'
+        spanvm run $three --out o -- bash -c "$job" >lines; right_or_failed $? "$(wc -l <lines) $(wc -l <o/late)" '100000 50000'
+        idle $three; spanvm exec --state s -- bash -c "$job" >lines; right_or_failed $? $(wc -l <lines) 100000"""),
+    ("whole-output", r"""timeout 60 spanvm run $three -- sh -c 'setsid sleep 999 </dev/null >/dev/null 2>&1 & echo done' >log; is "$? $(cat log)" '0 done'"""),
+    ("whole-output", r"""begin $three --forward 7001:7001 --in ../errand -- ./errand send 7001 3000000
+        got=$(python3 -c 'import socket, time
+link, count = socket.socket(), 0; link.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32768); link.connect(("127.0.0.1", 7001))
+while data := link.recv(30000): count += len(data); time.sleep(0.05)
+print(count)'); wait $client; right_or_failed $? "$got" 3000000"""),
+    ("whole-output", r"""for how in 'cd /dev; mount vdb /mnt' 'mknod /tmp/n b $(stat -c "0x%t 0x%T" /dev/vdb) || ln -s /dev/vdb /tmp/n; mount /tmp/n /mnt'; do
+            rm -f d; truncate -s 64M d; mkfs.ext4 -q d
+            spanvm run $three --disk d -- sh -ec "$how; seq 500000 >/mnt/f"; status=$?; e2fsck -fy d &>/dev/null
+            right_or_failed $status $(debugfs -R 'cat f' d 2>/dev/null | wc -l) 500000
+        done
+        spanvm run $three --disk d -- sh -c 'exec 3<>/dev/vdb; printf held >&3; setsid sleep 999 </dev/null >/dev/null 2>&1 &'; right_or_failed $? "$(head -c 4 d)" held"""),
+    ("own-files", r"""mkdir d; echo precious | tee reads d/more other >/dev/null
+        spanvm run --memory 64M --in reads --share d --out . -- sh -c 'cd out; ln -s ../reads reads; ln -s /nowhere other; ln -s /job/d d'
+        is "$(cat reads d/more other | xargs)" 'precious precious precious'"""),
+    ("own-files", r"""truncate -s 1M d; write() { echo "echo $1 | dd of=/dev/vdb seek=$2 conv=fsync status=none"; }
+        begin $three --disk d -- sh -c "$(write first 0); echo up; sleep 999"; kill -KILL $client; wait $client
+        spanvm run --memory 64M --disk d -- sh -c "$(write second 1)" || exit 0
+        for verb in stop recover-disk stop attach; do spanvm $verb --state s; grep -q second d || no "$verb undid another run's writes"; done"""),
+    ("result-names", r"""mkdir o; truncate -s 1M o/d; spanvm run --memory 64M --out o --disk o/d -- sh -c 'cd out; echo a >a; ln -s a b; ln -s /etc c; echo guest >d' 2>err
+        is "$? $(readlink o/b) $(cat o/d.from-guest) $(grep -c spanvm: err)" '0 a guest 2'; [ ! -e o/c ]"""),
+    ("share-changes", r"""mkdir d; yes A | head -c 30M >d/f; touch -r d/f stamp; mkfifo go
+        spanvm run --state s --memory 128M --share d -- sh -c '{ head -c 2 >/dev/null; echo up; read go <&3; uniq; } 3<&0 <d/f' <>go >log & await grep -q up log
+        yes C | head -c 30M | dd of=d/f conv=notrunc status=none; touch -r stamp d/f; echo >go
+        wait $!; right_or_failed $? "$(xargs <log)" 'up A'"""),
+    ("share-fresh", r"""mkdir d; echo old | tee d/f one >/dev/null; mkfifo go
+        spanvm run --state s --memory 128M --share d --share one -- sh -c 'cat d/f one; ls d; echo up; read go; cat d/f one; sleep 10; ls d' <>go >log & await grep -q up log
+        echo new >next; mv next one; echo newer >d/f; touch d/g; echo >go; wait $!; is "$? $(xargs <log)" '0 old old f up newer new f g'"""),
+    ("share-fresh", r"""mkdir -p d/e; (cd d/e; seq -f %0100g 4000 | xargs touch); mkfifo go
+        spanvm run --state s --memory 128M --share d --in ../errand -- ./errand list d/e <>go >log & await grep -q up log
+        mv d/e away; echo >go; wait $!; right_or_failed $? $(tail -1 log) 4002"""),
+    ("root-kept", r"""begin $three --scratch 17G --in ../errand -- sh -ec 'cd out; yes junk | head -c 20M >junk; sync; rm junk; sync; ../errand allocate a 12000000; truncate -s 40M b
+            for i in $(seq 0 3 1500); do echo $i | dd of=b bs=4096 seek=$i conv=notrunc status=none; done; echo x | dd of=a bs=1M seek=5 conv=notrunc status=none
+            sync a b .; md5sum a b; echo up; sleep 999'
+        kill -KILL $(nodes); wait $client; spanvm cp --state s /job/out kept; is "$? $(cd kept; md5sum a b)" "0 $(head -2 log)" """),
+    ("client-spares", r"""cluster 3; begin $on --memory 128M --out o -- sh -c 'echo a >out/a; echo up; sleep 999'; kill -KILL $client; wait $client
+        nft 'add table ip t; add chain ip t c { type filter hook input priority 0; }; add rule ip t c tcp dport 7100 tcp flags syn reject'
+        for command in 'stop --state s' 'rm --state s' 'run --state s --memory 64M -- true'; do timeout 40 spanvm $command && no "$command succeeded with no member reached"; done
+        nft flush ruleset; spanvm stop --state s; is "$(cat o/a)" a"""),
+    ("client-spares", r"""begin $three --out o -- bash -c 'trap "echo told >out/a; exit 3" TERM; echo up; sleep 999 & wait'
+        kill -KILL $(holder devices); sleep .2; kill -STOP $client; sleep 17; kill -TERM $client; kill -CONT $client; wait -f $client; is "$? $(cat o/a)" '3 told'"""),
+    ("one-client", r"""cluster 3; begin $on --memory 128M --out o -- sh -c 'echo up; sleep 5; for i in $(seq 100); do echo $i; seq $i 20000 >out/$i; done'
+        cp -a s backup; timeout 70 spanvm attach --state backup >log2 & second=$!; sleep 2; kill -KILL ${pid[1]}
+        wait $second; b=$?; wait $client; a=$?; [ $a != 0 ] || [ $b != 0 ] || no "both clients succeeded"; [ $a = 0 ] || [ $b = 0 ] || no "the clients gave $a and $b"
+        for i in $(seq 100); do seq $i 20000 | cmp - o/$i || exit 1; done; is "$(grep -v up $([ $a = 0 ] && echo log || echo log2) | md5sum)" "$(seq 100 | md5sum)" """),
+    ("cluster-file", r"""cluster 1; sed -i '/^\[run\]/,$d; 1i cpus = 2' lab/cluster.toml; count() { spanvm run $on --memory 128M "$@" -- nproc; }
+        top=$(count); printf '[run]\ncpus = 3\n' >>lab/cluster.toml; sleep 1; table=$(count); sleep 1; is "$top $table $(count --cpus 1)" '2 3 1'
+        echo 'nosuch = 1' >>lab/cluster.toml; count; is $? 125"""),
+    ("flags", r"""is "$(spanvm run -m 64 -smp 3 -nographic -kernel $toy -append test=hello --interpret | tail -1 | tr -d '\r')" 'ok hello cpus=3'"""),
+    ("console", r"""python3 -c 'import os, pty, select, sys, time
+def session(*steps, verb):
+    pid, terminal = pty.fork()
+    if not pid: os.execvp("spanvm", ["spanvm", *verb.split()])
+    for keys, awaited in steps:
+        time.sleep(1); os.write(terminal, keys); seen = b""
+        while awaited not in seen: seen += os.read(terminal, 999)
+    assert os.waitpid(pid, 0)[1] == 0
+session((b"", b"# "), (b"sleep 999\r", b"999"), (b"\3", b"# "), (b"x=$((6 * 7))\r", b"# "), (b"\1d", b""), verb="run --state s --nodes 3 --memory 128M")
+session((b"echo $x\r", b"42"), (b"\1x", b""), verb="attach --state s")' && is "$(nodes)" ''"""),
+    ("contigs", r"""python3 -c 'import random
+random.seed(int(open("seed").read())); genome = "".join(random.choices("ACGT", k=20000)); open("genome", "w").write(genome)
+print("".join(f">{at}\n{genome[at:at + 100]}\n" for at in random.sample(list(range(0, 19901, 5)), 3981)), end="")' >reads.fa
+        begin --nodes 4 --cpus 4 --memory 1G --in reads.fa --out o --summary sum -- sh -c 'echo up; minia -in reads.fa -kmer-size 31 -abundance-min 2 -max-memory 200 -out out/g >/dev/null 2>&1'
+        sleep .5; kill -KILL $(holder devices); wait $client; is $? 0; grep -q '"failovers": *1' sum || no 'no node was lost'
+        contig=$(grep -v '>' o/g.contigs.fa)
+        is $(wc -l <<<"$contig") 1; [ ${#contig} -gt 19900 ] && grep -qF -e "$contig" -e "$(rev <<<"$contig" | tr ACGT TGCA)" genome"""),
+]
+
+MISHAPS = [
+    ("starts", r"""cluster 4; head -c 300M /dev/urandom >d; was=$(md5sum <d)
+        timeout -s KILL 100 spanvm run $on --state s --memory 64M --disk d --kernel $toy --append test=hello & client=$!
+        until [ $(du -sm n1 | cut -f1) -gt 30 ]; do sleep .01; done; kill -KILL ${pid[$(($(cat seed) % 4 + 1))]}
+        wait $client; status=$?; [ $status = 0 ] || is $status 125; is "$(md5sum <d)" "$was" """),
+    ("starts", r"""for shape in '--nodes 7 --memory 112M' '--nodes 16 --cpus 2 --memory 200M'; do
+            timeout -s KILL 70 spanvm run $shape -- echo hello >log; status=$?; [ $status = 125 ] || is "$status $(cat log)" '0 hello'; done"""),
+    ("starts", r"""timeout -s KILL 120 spanvm run $three --append 'mem=4M' -- true; status=$?; [ $status != 137 ] || no "a guest that never booted was waited for"; true"""),
+    ("room", r"""for i in 1 2 3 4 5; do small n$i 24M; done; export SPANVM_NO_GATHER=1; cluster 4 200M
+        spanvm run $on --state s --cpus 4 --memory 512M --kernel $toy --append 'test=fill bytes=120M linger=25' >log & client=$!
+        until grep -q filled log; do kill -0 $client || { wait $client; is $? 125; exit; }; sleep .1; done
+        says protected True || no "not protected"; kill -KILL ${pid[2]}; sleep 10; up 2; wait $client; is "$? $(grep -c '^ok fill' log)" '0 1'"""),
+    ("room", r"""for i in 1 2 3 4 5; do small n$i 24M; done; export SPANVM_NO_GATHER=1; cluster 4 200M
+        spanvm run $on --state s --cpus 4 --memory 512M --node-disk 0 --kernel $toy --append 'test=fill bytes=120M linger=20' >log & client=$!
+        until grep -q filled log; do kill -0 $client || { wait $client; is $? 125; exit; }; sleep .1; done
+        up 5; sleep 10; is $(field 's["failovers"]') 0; wait $client; is "$? $(grep -c '^ok fill' log)" '0 1'"""),
+    ("protected-means", r"""mkfifo pipe; cat pipe >/dev/null & reader=$!
+        spanvm run --state s --nodes 5 --cpus 2 --memory 256M --node-memory 4G -- dd if=/dev/zero bs=1M >pipe & await says protected True
+        for _ in $(seq 10); do kill -CONT $reader; sleep 2; kill -STOP $reader; sleep 1; [ $(field 's["output"]["waiting_bytes"]') -lt $((32 << 20)) ] || break; done
+        spanvm drain --state s $(field "[n['id'] for n in s['nodes'] if 'devices' in n['roles']][0]"); is "$? $(field 's["failovers"]')" '0 0'; await says protected True
+        kill -KILL $(holder devices); await says failovers 1; await says protected True; is $(field 'len(s["nodes"])') 3"""),
+    ("written-back", r"""slow=40000 cluster 5; head -c 300M /dev/urandom >d; mkfifo go
+        was=$(stat -c %i d); spanvm run $on --state s --cpus 1 --memory 64M --disk d --kernel $toy --append 'test=timer witness=1' <>go >log & client=$!; await grep -q progress log
+        set -- $(holder disk); kill -KILL $2; await says failovers 1; kill -TERM $1 $3; sleep .5; printf q >go
+        wait $client; is $? 0; [ $(stat -c %i d) != $was ] || no "the disk was not replaced" """),
+    ("snapshot-kept", r"""cluster 3; truncate -s 1M d; begin $on --memory 128M --disk d -- sh -c 'echo up; sleep 8; echo on'; kill -KILL $client; wait $client; spanvm suspend $on; is $? 0
+        await says suspended True; spanvm recover-disk --state s; spanvm run --state s -- true; is $? 125
+        is "$(spanvm resume --state s; echo $?)" $'on\n0'"""),
+    ("cut-resume", r"""export SPANVM_NO_GATHER=1; cluster 3 512M
+        spanvm run $on --state s --cpus 3 --memory 600M --kernel $toy --append 'test=fill bytes=150M linger=10' >log & await grep -q filled log; spanvm suspend --state s; wait $!; sleep 1
+        spanvm resume --state s >>log & until [ $(cut -d' ' -f2 /proc/${pid[1]}/statm) -gt 10000 ]; do sleep .005; done
+        kill -STOP $!; sleep 2; ip link set lo down; kill -KILL $!; ss -HKta dport = :7100 >/dev/null; ip link set lo up
+        for _ in 1 2 3 4 5 6; do spanvm resume --state s >>log 2>err && exit; cat err; ! grep -qi 'damaged\|stale' err || exit 1; sleep 12; done; exit 1"""),
+    ("stale-snapshot", r"""truncate -s 1M d; begin --nodes 5 --memory 256M --disk d -- sh -c 'echo up; sleep 4; while date +%s%N | dd of=/dev/vdb conv=fsync,notrunc status=none; do sleep .1; done'
+        lost=$(grep -l "\"pid\": *$(holder disk | cut -d' ' -f2)\b" s/node?/node.json); spanvm suspend --state s; wait $client; cp -a --sparse=always s before
+        mv $(dirname $lost) away; spanvm resume --state s & sleep 12; kill -KILL $! $(nodes); sleep 1; rm -rf $(dirname $lost); mv away $(dirname $lost); cp -a --sparse=always s after
+        for gone in 0 1 2 3 4; do
+            rm -r s; cp -a --sparse=always before s; rm -r s/node?; cp -a --sparse=always after/node? s; rm -r s/node$gone
+            timeout -s KILL 10 spanvm resume --state s; is "$? without $gone" "125 without $gone"
+        done"""),
+    ("suspend-errors", r"""idle --nodes 3 --no-protect --memory 128M; spanvm suspend --state s; is "$? $(field 's["state"]')" '125 running'"""),
+    ("status-flags", r"""idle $three; is "$(field 's["lost"], s["suspended"], s["output"]["client_attached"]')" 'False False True'
+        kill -KILL $client $(nodes); sleep 1; is "$(field 's["state"], s["lost"]')" 'stopped True'
+        cluster 2; spanvm status $on 2>&1 | grep -q 'ready for a guest'"""),
+    ("several-runs", r"""for run in a b; do truncate -s 1M $run.img; begin $three --disk $run.img -- sh -c "echo $run | dd of=/dev/vdb conv=fsync status=none; echo up; sleep 999"
+            kill -KILL $client $(nodes); sleep 1; mv s $run; rm log; done
+        from=$(printf -- '--from %s ' ?/node?); spanvm recover-disk $from --to d 2>err; is $? 125; grep -q -- --run err && [ ! -e d ]"""),
+    ("replaced-folder", r"""cluster 4; idle $on --memory 128M; kill -STOP ${pid[4]}; await says failovers 1; mv n4 old; mkdir -m 700 n4; kill -CONT ${pid[4]}
+        for _ in $(seq 300); do kill -0 ${pid[4]} 2>/dev/null || { wait ${pid[4]}; is $? 125; exit; }; [ $(field 'len(s["nodes"])') = 4 ] && [ -e n4/node.json ] && exit; sleep .1; done; no "it neither left nor joined" """),
+    ("damaged-spill", r"""cluster 4 64M; mkfifo go
+        spanvm run $on --state s --memory 224M -- sh -c 'mount -t tmpfs -o size=90% x /mnt; head -c 150M /dev/urandom | tee /mnt/f | md5sum; echo up; read go; md5sum </mnt/f' <>go >log & client=$!
+        await grep -q up log || await grep -q up log; sleep 2; victim=$(field 'max(s["nodes"], key=lambda n: n["dials"]["spilled_bytes"])["pid"]')
+        python3 -c 'import glob, os, sys
+paths = [path for path in glob.glob(f"/proc/{sys.argv[1]}/fd/*") if "/n" in (to := os.readlink(path)) and to.startswith(os.getcwd()) and to.endswith("(deleted)")]
+assert paths, "no spill file"
+for file in [os.open(path, os.O_RDWR) for path in paths]:
+    for at in range(100, os.fstat(file).st_size, 4096): os.pwrite(file, bytes([os.pread(file, 1, at)[0] ^ 1]), at)' $victim || exit 1
+        echo >go; wait $client; is "$? $(tail -1 log)" "0 $(head -1 log)"; kill -0 $victim || { wait $victim; is $? 1; }"""),
+    ("bounded", r"""cluster 3 128M; begin $on --memory 128M -- sh -c 'echo up; sleep 2; yes >/dev/console & yes >&2 & yes'; kill -KILL $client
+        resident() { echo $(($(for i in 1 2 3; do cut -d' ' -f2 /proc/${pid[$i]}/statm; done | paste -sd+) )); }
+        sleep 15; before=$(resident); sleep 20; after=$(resident); [ $((after - before)) -lt 4096 ] || no "the nodes grew from $before pages to $after" """),
+]
+
+ESCAPES = [
+    ("no-escape", r"""cluster 1; cp lab/cluster.toml before; key=$(cat lab/keys/* | md5sum); name=$(cd lab/keys; ls | head -1)
+        begin $on --memory 128M -- sh -c "mkdir -p out/lab/keys out/s; echo evil | tee out/lab/cluster.toml out/lab/keys/$name out/s/run.json; echo up; sleep 999"
+        intact() { cmp before lab/cluster.toml && is "$(cat lab/keys/* | md5sum)" "$key" && ! grep -q '^evil' s/run.json || no "$1 replaced a file of spanvm's"; }
+        spanvm cp $on --state s /job/out .; intact "cp of a running guest"; spanvm stop --force --state s; sleep 1; spanvm cp $on --state s /job/out .; intact "cp of a kept disk" """),
+    ("no-escape", r"""mkdir -p o/deep far; echo safe >far/victim; ln -s ../../far o/deep/way
+        spanvm run --memory 64M --out o --summary o/sum -- sh -c 'cd out; mkdir -p deep; ln -s deep/way/victim through; ln -s deep/way/victim sum; ln -s . self; ln -s self/../far/victim up'
+        is "$(cat far/victim)" safe; for link in through up sum.from-guest; do [ "$(cat o/$link 2>/dev/null)" != safe ] || no "the link $link leads out"; done"""),
+    ("no-escape", r"""mkdir -m 700 o o/private; umask 077; spanvm run --memory 64M --out o -- sh -c 'mkdir -m 777 out/private; chmod 777 out'; is "$(stat -c %a o o/private | xargs)" '700 700'"""),
+    ("share-confined", r"""echo given >f; echo secret >far
+        spanvm run --state s --memory 64M --share f --out . -- sh -c 'echo secret >out/far; ln -s far out/f'; is "$(cat f)" given"""),
+    ("key-kept", r"""cluster 1; mkdir e; ln -s ../lab e/lab
+        for given in '--in lab' '--in e' '--share lab'; do
+            spanvm run $on --memory 64M $given -- sh -c 'find -L . -type f -exec cat {} +' >seen; ! grep -qF "$(sed -n 2p lab/keys/* | head -1)" seen || no "$given gave the key"; sleep 1
+        done"""),
+    ("foreign-folder", r"""mkdir theirs; chown 12345 theirs; mkdir -m 777 open; mkdir -m 700 listed
+        python3 -c 'import os, struct
+os.setxattr("listed", "system.posix_acl_access", struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *row) for row in [(1, 7, -1), (2, 7, 12345), (4, 0, -1), (16, 7, -1), (32, 0, -1)]))' || exit 1
+        for folder in theirs open listed; do for command in "init $folder --cluster 127.0.0.1:7100" "keygen $folder" "run --memory 64M --state $folder -- true" "node --listen 127.0.0.1:0 --keys k --state $folder"; do
+            [ -e k ] || spanvm keygen k; timeout 20 spanvm $command; is "$? $command" "125 $command"; done; done"""),
+    ("confinement", r"""idle $three; sleep 999 & victim=$!; pids=$(nodes); kill -KILL $client; wait $client
+        sed -i "s/\"pid\": *[0-9]*/\"pid\": $victim/" s/node1/node.json; spanvm stop --force --state s; sleep 1; grep -q '^State:.S' /proc/$victim/status || no "a process that a node named was signalled" """),
+    ("metrics-port", r"""idle $three; spanvm metrics --state s & await bash -c ': </dev/tcp/127.0.0.1/9464'; is "$(ss -Hltn | grep -vc ' 127\.0\.0\.1:')" 0"""),
+]
+
+
+def settle(setting, cases):
+    """Runs two at a time. Each has its own processes, mounts and loopback."""
+    path = f"{Path(setting.spanvm).parent}:{os.environ['PATH']}:/usr/sbin"
+    sh(f"riscv64-linux-gnu-gcc -O2 -static -o errand {Path(__file__).parent}/errand.c")
+
+    def one(number, seed):
+        (promise, script), folder, said = cases[number], Path(f"case{number}").resolve(), setting.logs / f"case{number}.log"
+        folder.mkdir(), (folder / "seed").write_text(str(seed))
+        with open(said, "w") as log:
+            status = subprocess.run(["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child", "timeout", "180", "bash", "-c", "ip link set lo up\n" + PRELUDE + HELPERS + script],
+                                    cwd=folder, env={**os.environ, "PATH": path}, stdin=subprocess.DEVNULL, stdout=log, stderr=log).returncode
+        setting.record.fact(promise, status == 0, f"case {number} gave {status}: {said.read_text(errors='replace')[-200:]!r}")
+        if status:
+            subprocess.run(f"tail -n 60 $(find . -name node.log) >{said}.nodes 2>&1 </dev/null", shell=True, cwd=folder)
+        shutil.rmtree(folder, ignore_errors=True)
+
+    seeds = [setting.random.randrange(1 << 30) for _ in cases]
+    with concurrent.futures.ThreadPoolExecutor(2) as pool:
+        list(pool.map(lambda number: one(number, seeds[number]), setting.cases or range(len(cases))))
+
+
+answers, mishaps, escapes = (lambda setting, cases=cases: settle(setting, cases) for cases in (ANSWERS, MISHAPS, ESCAPES))
