@@ -93,6 +93,16 @@ test: lint all fuzzers planted
 test-tools: programs tools
 	cargo test --locked -p spanvm-acceptance --test command -- --ignored programs::
 
+# Real nodes under real power cuts and packet loss, judged against docs/promise-list.md. It needs root and half an hour, so it is
+# apart from the other tests. CHECK takes its arguments, as in `make promises CHECK="--seed 7 power"`.
+promises: programs toy linux
+	tests/promises/check $(CHECK)
+
+# Shows that `make promises` can fail. The first step only makes records to spoil, so its verdict does not count here.
+prove-promises: programs toy linux planted
+	-tests/promises/check --seed 1 --minutes 0 default freezes power two-copies >/dev/null
+	tests/promises/prove build/promises 1
+
 demo: programs linux
 	target/release/spanvm-bench demo
 
@@ -110,5 +120,5 @@ protocol: packages
 clean:
 	rm -rf build target fuzz/target
 
-.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools sysroot stock-linux planted lint audit test test-tools demo install deb protocol clean
+.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools sysroot stock-linux planted lint audit test test-tools promises prove-promises demo install deb protocol clean
 .DELETE_ON_ERROR:

@@ -117,8 +117,8 @@ MISHAPS = [
         spanvm run $on --state s --cpus 4 --memory 512M --kernel $toy --append 'test=fill bytes=120M linger=25' >log & client=$!
         until grep -q filled log; do kill -0 $client || { wait $client; is $? 125; exit; }; sleep .1; done
         says protected True || no "not protected"; kill -KILL ${pid[2]}; sleep 10; up 2; wait $client; is "$? $(grep -c '^ok fill' log)" '0 1'"""),
-    ("room", r"""for i in 1 2 3 4 5; do small n$i 24M; done; export SPANVM_NO_GATHER=1; cluster 4 200M
-        spanvm run $on --state s --cpus 4 --memory 512M --node-disk 0 --kernel $toy --append 'test=fill bytes=120M linger=20' >log & client=$!
+    ("room", r"""for i in 1 2 3 4; do small n$i 12M; done; export SPANVM_NO_GATHER=1; cluster 4 184M
+        spanvm run $on --state s --cpus 4 --memory 512M --node-disk 0 --kernel $toy --append 'test=fill bytes=122M linger=20' >log & client=$!
         until grep -q filled log; do kill -0 $client || { wait $client; is $? 125; exit; }; sleep .1; done
         up 5; sleep 10; is $(field 's["failovers"]') 0; wait $client; is "$? $(grep -c '^ok fill' log)" '0 1'"""),
     ("protected-means", r"""mkfifo pipe; cat pipe >/dev/null & reader=$!
