@@ -12,28 +12,30 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/ioctl.h>
+#include <sys/mount.h>
 #include <sys/wait.h>
-#include <time.h>
 #include <unistd.h>
 
 #include "runner.h"
 
-// How long a process that outlives the command, such as the tee in `command > >(tee log)`, may go on writing.
-enum { LINGER_S = 1, POLL_US = 20000 };
+// OWN_ERROR is the client's status for errors that are not the command's.
+enum { POLL_US = 20000, OWN_ERROR = 125 };
 
 struct pump {
     enum port port;
     int pipe;
     pthread_t thread;
-    bool is_joined;
-    uint64_t sent_bytes;
+    _Atomic uint64_t sent_bytes;
 };
 
 static struct pump input = {.port = PORT_STDIO};
 static struct pump outputs[] = {{.port = PORT_STDIO}, {.port = PORT_STDERR}};
 static pid_t command;
 static unsigned grace_s;
-static atomic_int is_stopping;  // Not a bool, which would need libatomic.
+static struct leftovers leftovers = {.ends_guest = true};
+static atomic_int stop_signal, has_grace_run_out;  // Not a bool, which would need libatomic.
+// Why the job's answer may not be whole. It follows the command's own stderr.
+static char complaint[512];
 
 static pthread_mutex_t input_lock = PTHREAD_MUTEX_INITIALIZER;
 static uint64_t input_bytes, input_end = UINT64_MAX;  // guarded by input_lock
@@ -137,6 +139,9 @@ void start_command(const struct request *request) {
         fail("start", arguments[0]);
     if (command == 0)
         become_command(arguments, standard);
+    leftovers.command = command;
+    leftovers.patience_s = grace_s > 0 ? grace_s : 1;
+    note_streams(&leftovers, standard);
     for (int fd = 0; fd < 3; fd++)
         close(standard[fd]);
     start_thread(pump_input, &input);
@@ -146,12 +151,13 @@ void start_command(const struct request *request) {
 
 static void kill_everything(int signal) {
     (void)signal;
+    has_grace_run_out = true;
     kill(-1, SIGKILL);
 }
 
 // The signal goes to the command's process group, as a terminal's or a scheduler's would.
 void stop_command(int number) {
-    if (atomic_exchange(&is_stopping, true))
+    if (!atomic_compare_exchange_strong(&stop_signal, &(int){0}, number))
         return;
     if (kill(-command, number) != 0)
         kill(command, number);  // It has not made its group yet.
@@ -163,7 +169,7 @@ void stop_command(int number) {
 }
 
 bool was_command_stopped(void) {
-    return is_stopping;
+    return stop_signal != 0;
 }
 
 // A shell dies of a signal at once, while the program that it started may still be saving its work.
@@ -173,32 +179,75 @@ static void wait_for_group(void) {
             usleep(POLL_US);
 }
 
-// Returns the command's status once no process is left.
+// Whether output waits for the host, and none has left since the last call.
+static bool is_held_up(void) {
+    static uint64_t sent_before[2];
+    bool is_held = false;
+    for (int i = 0; i < 2; i++) {
+        int queued;
+        uint64_t sent = outputs[i].sent_bytes;
+        is_held |= sent == sent_before[i] && ioctl(outputs[i].pipe, FIONREAD, &queued) == 0 && queued > 0;
+        sent_before[i] = sent;
+    }
+    return is_held;
+}
+
+static bool has_children(void) {
+    pid_t ended;
+    while ((ended = waitpid(-1, NULL, WNOHANG)) > 0)
+        continue;
+    return ended == 0;
+}
+
+// Waits for what the command has left at work. Returns zero if none of that was cut short, or else a status that says how.
+static int wait_for_leftovers(void) {
+    bool was_stopped = was_command_stopped();
+    if (was_stopped)
+        wait_for_group();
+    enum verdict verdict = UNSETTLED;
+    while (has_children() && (verdict = judge_leftovers(&leftovers, is_held_up())) == UNSETTLED)
+        usleep(LOOK_MS * 1000);
+    if (has_grace_run_out)
+        return 128 + SIGKILL;
+    if (!was_stopped && was_command_stopped())
+        return 128 + stop_signal;
+    if (verdict != OVERDUE)
+        return 0;
+    snprintf(complaint, sizeof complaint,
+             "spanvm: the command left %s at work, which was killed %u s later, so its output may be cut short: "
+             "have the command wait for it or end it, or give a longer --grace\n",
+             leftovers.name, leftovers.patience_s);
+    return OWN_ERROR;
+}
+
+// Returns the job's status once no process is left, and their connections have been delivered. It is the command's,
+// but it is never zero if work was cut short.
 int finish_command(void) {
     int status;
     while (wait(&status) != command)
         continue;  // Process 1 inherits every orphan.
-    if (is_stopping)
-        wait_for_group();
-
-    struct timespec deadline;
-    clock_gettime(CLOCK_MONOTONIC, &deadline);
-    deadline.tv_sec += LINGER_S;
-    for (int i = 0; i < 2; i++)
-        outputs[i].is_joined = pthread_clockjoin_np(outputs[i].thread, NULL, CLOCK_MONOTONIC, &deadline) == 0;
-
+    if (access("/proc/self", F_OK) != 0 && mount("proc", "/proc", "proc", 0, NULL) != 0)
+        fail("mount", "/proc");
+    int cut_status = wait_for_leftovers();
     do
         kill(-1, SIGKILL);
     while (wait(NULL) > 0);
-    return shell_status(status);
+    if (!drain_connections() && cut_status == 0) {
+        snprintf(complaint, sizeof complaint,
+                 "spanvm: a caller of a forwarded port took nothing for %d s, and lacks the end of what it was sent\n", STALL_S);
+        cut_status = OWN_ERROR;
+    }
+    return status != 0 ? shell_status(status) : cut_status;
 }
 
 // Waits until all output is on its way, which takes as long as its reader on the host likes.
 // Its ends are told after the results, since only those records are kept for a client whose folder is old.
 void finish_output(void) {
     for (struct pump *pump = outputs; pump < outputs + 2; pump++) {
-        if (!pump->is_joined)
-            pthread_join(pump->thread, NULL);
-        send_record((struct header){.kind = END, .mode = pump->port, .number = pump->sent_bytes}, "", "");
+        pthread_join(pump->thread, NULL);
+        const char *last = pump->port == PORT_STDERR ? complaint : "";
+        if (!write_all(ports[pump->port], last, strlen(last)))
+            fail("pass on", "the output");
+        send_record((struct header){.kind = END, .mode = pump->port, .number = pump->sent_bytes + strlen(last)}, "", "");
     }
 }

@@ -1,15 +1,12 @@
-// Files on their way in to /job and out of /job/out, and the disks that must be synced before the exit.
+// Files on their way in to /job and out of /job/out.
 
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <fts.h>
-#include <glob.h>
 #include <libgen.h>
-#include <mntent.h>
 #include <stdio.h>
 #include <string.h>
-#include <sys/mount.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -144,32 +141,4 @@ bool has_results(void) {
         entries++;
     closedir(folder);
     return entries > 2;  // "." and ".."
-}
-
-static void sync_path(const char *path, int (*sync_descriptor)(int)) {
-    int fd = open(path, O_RDONLY | O_CLOEXEC);
-    if (fd < 0 || sync_descriptor(fd) != 0)
-        fail("sync", path);
-    close(fd);
-}
-
-// The root disk ends with the guest, so the user is not kept waiting for it. Every other disk is synced,
-// whether the command mounted it or wrote to it directly.
-void sync_data_disks(void) {
-    glob_t disks;
-    if (glob("/dev/vd[b-z]*", 0, NULL, &disks) != 0)
-        return;
-    FILE *mounts = setmntent("/proc/mounts", "re");
-    if (!mounts)
-        fail("read", "/proc/mounts");
-    for (struct mntent *entry; (entry = getmntent(mounts));) {
-        if (strncmp(entry->mnt_fsname, "/dev/vd", strlen("/dev/vd")) != 0)
-            continue;
-        sync_path(entry->mnt_dir, syncfs);
-        mount(NULL, entry->mnt_dir, NULL, MS_REMOUNT | MS_RDONLY, NULL);  // Leaves no journal to replay.
-    }
-    endmntent(mounts);
-    for (size_t i = 0; i < disks.gl_pathc; i++)
-        sync_path(disks.gl_pathv[i], fsync);
-    globfree(&disks);
 }

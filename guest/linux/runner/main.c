@@ -94,6 +94,7 @@ static void run_job(void) {
     if (chdir("/job") != 0)
         fail("enter", "/job");
     struct request request = receive_request();
+    find_data_disks();
     mkdir("out", 0755);  // One of the inputs may have that name already.
 
     send_record((struct header){.kind = START}, "", "");

@@ -23,6 +23,27 @@ struct request {
     unsigned grace_s;
 };
 
+// How often work in flight is looked at, and how long a caller may take nothing of what it has been sent.
+enum { LOOK_MS = 50, STALL_S = 60, NAME_BYTES = 16 };
+
+// The wait for the processes that have outlived one command.
+struct leftovers {
+    pid_t command;
+    ino_t streams[3];
+    bool ends_guest;  // so that files and connections count too
+    unsigned patience_s;
+    char name[NAME_BYTES];  // of one that is still at work
+    uint64_t waited_ms, switches;
+    bool was_calm;
+};
+
+enum verdict { UNSETTLED, SETTLED, OVERDUE };
+
+// What forwarded connections have queued: all bytes, those of sockets that a process still holds, and ends of streams.
+struct unsent {
+    uint64_t bytes, open_bytes, ends;
+};
+
 // port.c
 extern int ports[PORT_STDERR + 1];
 void open_ports(void);
@@ -41,7 +62,18 @@ void receive_entry(struct record record);
 void send_tree(const char *path);
 void send_results(void);
 bool has_results(void);
+
+// disks.c
+void find_data_disks(void);
 void sync_data_disks(void);
+
+// connections.c
+struct unsent count_unsent(void);
+bool drain_connections(void);
+
+// leftovers.c
+void note_streams(struct leftovers *left, const int standard[3]);
+enum verdict judge_leftovers(struct leftovers *left, bool is_held_up);
 
 // mounts.c
 void grow_root(uint64_t bytes);

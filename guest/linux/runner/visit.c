@@ -7,18 +7,22 @@
 #include <poll.h>
 #include <pty.h>
 #include <signal.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 #include "runner.h"
 
-// How long a process that outlives the command may be silent before its output is given up.
-enum { LINGER_MS = 1000 };
+// A terminal closes once it has been silent so long after its command. Pipes wait for the processes that hold them.
+enum { TERMINAL_LINGER_MS = 1000, PATIENCE_S = 30 };
 
 static pid_t command;
+static struct leftovers leftovers = {.patience_s = PATIENCE_S};
 // Our ends of the command's standard streams. A terminal is the first two, and there is no third.
 static int ends[3] = {-1, -1, -1};
 
@@ -80,31 +84,81 @@ static void pass_on(struct pollfd *output, enum port port) {
         output->fd = -1;
 }
 
-// Returns once the command has ended and its output has been sent.
-static void pump_output(void) {
-    enum { OUT, ERR, PROCESS, VISITOR, COUNT };
-    struct pollfd watched[COUNT] = {
+enum { OUT, ERR, PROCESS, VISITOR, WATCHED };
+
+// Passes on what comes within the time, and says whether anything did.
+static bool pump_output(struct pollfd watched[WATCHED], int timeout_ms) {
+    int ready = poll(watched, WATCHED, timeout_ms);
+    if (ready < 0 && errno != EINTR)
+        fail("wait for", "the output");
+    if (ready <= 0)
+        return ready < 0;
+    if (watched[VISITOR].revents)
+        exit(1);
+    if (watched[OUT].revents)
+        pass_on(&watched[OUT], PORT_STDIO);
+    if (watched[ERR].revents)
+        pass_on(&watched[ERR], PORT_STDERR);
+    if (watched[PROCESS].revents)
+        watched[PROCESS].fd = -1;
+    return true;
+}
+
+static bool has_output(const struct pollfd watched[WATCHED]) {
+    return watched[OUT].fd >= 0 || watched[ERR].fd >= 0;
+}
+
+static uint64_t now_ms(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000ull + now.tv_nsec / 1000000;
+}
+
+// Time in which the visitor takes nothing passes between two looks, and so does not count.
+static void wait_for_leftovers(struct pollfd watched[WATCHED]) {
+    enum verdict verdict = UNSETTLED;
+    for (uint64_t looked_ms = now_ms(); has_output(watched) && verdict == UNSETTLED;) {
+        pump_output(watched, LOOK_MS);
+        if (now_ms() - looked_ms >= LOOK_MS) {
+            verdict = judge_leftovers(&leftovers, false);
+            looked_ms = now_ms();
+        }
+    }
+    if (verdict == OVERDUE) {
+        char message[256];
+        snprintf(message, sizeof message,
+                 "the command left %s at work, which still held its output %d s later: wait for it, or redirect its output",
+                 leftovers.name, PATIENCE_S);
+        send_record((struct header){.kind = FAILURE, .data_bytes = strlen(message)}, "", message);
+    }
+    while (verdict == SETTLED && has_output(watched) && pump_output(watched, 0))
+        continue;
+}
+
+// Returns the command's status once it has ended and its output has been sent.
+static int follow_command(bool has_terminal) {
+    int status;
+    struct pollfd watched[WATCHED] = {
         [OUT] = {ends[1], POLLIN, 0},
         [ERR] = {ends[2], POLLIN, 0},
         [PROCESS] = {syscall(SYS_pidfd_open, command, 0), POLLIN, 0},
         [VISITOR] = {ports[PORT_JOB], POLLRDHUP, 0},
     };
-    while (watched[OUT].fd >= 0 || watched[ERR].fd >= 0 || watched[PROCESS].fd >= 0) {
-        if (poll(watched, COUNT, watched[PROCESS].fd >= 0 ? -1 : LINGER_MS) == 0)
-            return;
-        if (watched[VISITOR].revents)
-            exit(1);
-        if (watched[OUT].revents)
-            pass_on(&watched[OUT], PORT_STDIO);
-        if (watched[ERR].revents)
-            pass_on(&watched[ERR], PORT_STDERR);
-        if (watched[PROCESS].revents)
-            watched[PROCESS].fd = -1;
-    }
+    if (watched[PROCESS].fd < 0)
+        fail("watch", "the command");
+    while (watched[PROCESS].fd >= 0)
+        pump_output(watched, -1);
+    if (waitpid(command, &status, 0) < 0)
+        fail("wait for", "the command");
+    if (!has_terminal)
+        wait_for_leftovers(watched);
+    while (has_terminal && has_output(watched) && pump_output(watched, TERMINAL_LINGER_MS))
+        continue;
+    return shell_status(status);
 }
 
 static int run_command(char **arguments, struct header start) {
-    int standard[3], status;
+    int standard[3];
     if (start.mode)
         open_terminal(window(start), standard);
     else
@@ -114,14 +168,15 @@ static int run_command(char **arguments, struct header start) {
     if (command == 0)
         become_command(arguments, standard);
     atexit(hang_up);
+    leftovers.command = command;
+    note_streams(&leftovers, standard);
     for (int fd = 0; fd < 3; fd++)
         close(standard[fd]);
     send_record((struct header){.kind = START, .number = command}, "", "");
     start_thread(pump_input, NULL);
-    pump_output();
-    waitpid(command, &status, 0);
+    int status = follow_command(start.mode);
     command = 0;
-    return shell_status(status);
+    return status;
 }
 
 // Returns what goes into the last record.

@@ -44,6 +44,7 @@ while found=$(dd if=reads iflag=direct bs=1M status=none | md5sum); do
     [ "$found" = "$right" ] || { echo "WRONG reads sums to $found, not $right"; break; }
     sleep .3
 done &
+trap 'kill -TERM -1' EXIT
 "$@"
 "#;
 
@@ -53,6 +54,7 @@ exec 3< <(sleep infinity | ./ballast 1)
 read -r _ <&3
 cat <&3 >/dev/null &
 for _ in $(seq $(nproc)); do while :; do :; done & done
+trap 'kill -TERM -1' EXIT
 "$@"
 "#;
 

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -42,6 +42,8 @@ use crate::{Error, StateFolder, detach, ending, kernel_log, say, suspend, window
 
 /// How often the client looks whether its local nodes still exist.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the callers of forwarded ports have to take their last bytes, once the guest has ended.
+const CALLERS_PATIENCE: Duration = Duration::from_secs(60);
 
 /// How a client's part ends.
 enum Outcome {
@@ -303,7 +305,9 @@ impl Client {
                 (None | Some(Notice::Finished(_)), None) if hands_over && streams.has_job_started() => {
                     return Ok(Outcome::HandedOver);
                 }
-                (Some(Notice::Finished(status)), _) => return Ok(Outcome::Finished(stopping.status(status))),
+                (Some(Notice::Finished(status)), _) => {
+                    return Ok(Outcome::Finished(self.wait_for_callers(stopping.status(status))));
+                }
                 (Some(Notice::Signal(SIGHUP)), _) => return Ok(Outcome::Detached(signal_status(SIGHUP))),
                 (Some(Notice::Signal(signal)), _) => stopping.handle_signal(signal, signal_status(signal))?,
                 (Some(Notice::ReaderGone), _) => stopping.handle_reader_gone()?,
@@ -330,6 +334,19 @@ impl Client {
                 return Ok(Outcome::Stopped(status));
             }
         }
+    }
+
+    /// Returns the run's status, which is no success if a caller of a forwarded port is left without its last bytes.
+    fn wait_for_callers(&self, status: u8) -> u8 {
+        let deadline = Instant::now() + CALLERS_PATIENCE;
+        while self.ports.lock().as_ref().is_some_and(Forwarder::is_owing) {
+            let notice = self.inbox.recv_timeout(WATCH_INTERVAL);
+            if matches!(notice, Ok(Notice::Signal(_))) || Instant::now() > deadline {
+                say("a caller of a forwarded port has not taken the end of what it was sent");
+                return if status == 0 { ending::OWN_ERROR } else { status };
+            }
+        }
+        status
     }
 
     fn follow(&self, follower: Follower) {

@@ -4,6 +4,8 @@ use std::collections::HashMap;
 use std::io;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
@@ -57,6 +59,8 @@ pub struct Gateway {
     asked_for_guest: Instant,
     /// Set once the `Forwarder` has been dropped.
     stopping_since: Option<Instant>,
+    /// Whether it holds anything for a caller.
+    pub is_owing: Arc<AtomicBool>,
 }
 
 impl Gateway {
@@ -89,6 +93,7 @@ impl Gateway {
             last_port: rand::random_range(GATEWAY_PORTS),
             asked_for_guest: Instant::now(),
             stopping_since: None,
+            is_owing: Arc::default(),
         })
     }
 
@@ -97,6 +102,7 @@ impl Gateway {
         loop {
             let more_frames = self.take_frames();
             self.pump();
+            self.is_owing.store(self.owes_host(), Ordering::SeqCst);
             self.accept();
             self.interface.poll(self.clock.now(), &mut self.wire, &mut self.sockets);
             self.forget_closed();

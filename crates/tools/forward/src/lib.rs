@@ -19,6 +19,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::str::FromStr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread::{self, JoinHandle};
 
@@ -83,6 +85,7 @@ pub struct Forwarder {
     /// Closing this stops the thread.
     from_guest: Option<SyncSender<Vec<u8>>>,
     waker: Waker,
+    is_owing: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -123,13 +126,19 @@ impl Forwarder {
         visit
             .into_iter()
             .try_for_each(|host| gateway.open(OwnedFd::from(host).into(), station::VISIT_PORT))?;
+        let is_owing = gateway.is_owing.clone();
         let thread = thread::Builder::new().name("forward".into()).spawn(|| gateway.run())?;
-        Ok(Self { forwards, from_guest: Some(from_guest), waker, thread: Some(thread) })
+        Ok(Self { forwards, from_guest: Some(from_guest), waker, is_owing, thread: Some(thread) })
     }
 
     /// The forwards, with the host ports that were picked for any zeros.
     pub fn forwards(&self) -> &[Forward] {
         &self.forwards
+    }
+
+    /// Whether a caller has yet to take something that the guest has sent.
+    pub fn is_owing(&self) -> bool {
+        self.is_owing.load(Ordering::SeqCst)
     }
 
     /// Takes an Ethernet frame from the guest. It never blocks.

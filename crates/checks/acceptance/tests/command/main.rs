@@ -17,6 +17,7 @@ mod inputs;
 mod install;
 mod jobs;
 mod key_holder;
+mod leftovers;
 mod liveness;
 mod members;
 mod mistakes;

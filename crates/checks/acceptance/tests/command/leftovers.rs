@@ -1,0 +1,103 @@
+//! Work that is in flight when a command ends is finished, or the run fails. Daemons hold nothing up.
+
+use std::io::Read;
+use std::net::{TcpListener, TcpStream};
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use spanvm_acceptance::{Sandbox, Signal, signal};
+
+use crate::{LIMIT, blank_disk, read, script, start, succeed};
+
+const LATE: &str = "(sleep 3; echo late) &";
+
+#[test]
+fn writers_that_outlive_the_command_are_waited_for() {
+    for (job, stdout, result) in [
+        (format!("touch out/file; {LATE}"), "late\n", ""),
+        (format!("exec >out/file 2>&1; {LATE}"), "", "late\n"),
+        ("{ sleep 3; echo late; } 2>/dev/null | cat >out/file 2>&1 &".into(), "", "late\n"),
+    ] {
+        let sandbox = Sandbox::new();
+        assert_eq!(succeed(&sandbox, &mut script(&sandbox, "--out result", &job)).stdout, stdout);
+        assert_eq!(read(&sandbox, "result/file"), result, "{job}");
+    }
+}
+
+#[test]
+fn work_on_an_input_that_has_ended_is_not_bound_by_the_grace() {
+    let sandbox = Sandbox::new();
+    let job =
+        "echo 42 > >(exec &>/dev/null; read n; SECONDS=0; while ((SECONDS < 4)); do :; done; echo $n >out/n)";
+    succeed(&sandbox, &mut script(&sandbox, "--grace 1 --out result", job));
+    assert_eq!(read(&sandbox, "result/n"), "42\n");
+}
+
+#[test]
+fn daemons_do_not_hold_the_job_up() {
+    let sandbox = Sandbox::new();
+    let job = "sleep 9999 & httpd -f >out/log & tail -f out/log &
+        setsid sh -c 'while :; do :; done' &>/dev/null & echo done";
+    let finished = succeed(&sandbox, &mut script(&sandbox, "--grace 9999 --out result", job));
+    assert_eq!((&*finished.stdout, &*finished.stderr), ("done\n", ""));
+}
+
+#[test]
+fn writer_that_never_ends_fails_the_run_and_the_results_arrive() {
+    for writer in ["while sleep 0.2; do echo tick; done", "yes"] {
+        let sandbox = Sandbox::new();
+        let job = format!("echo k31 >out/k31; {writer} &");
+        let finished = sandbox.start(&mut script(&sandbox, "--grace 1 --out result", &job)).finish(LIMIT);
+        assert!(finished.code == Some(125) && finished.stderr.contains("--grace"), "{finished}");
+        assert_eq!(read(&sandbox, "result/k31"), "k31\n");
+    }
+}
+
+#[test]
+fn signal_that_ends_a_lingering_writer_is_no_success() {
+    let sandbox = Sandbox::new();
+    let job = "(while [ -e /proc/$$ ]; do sleep 0.1; done; echo ready; sleep 9999; echo late) &";
+    let run = start(&sandbox, "--grace 9999", job);
+    signal(run.id(), Signal::TERM);
+    assert_eq!(run.finish(LIMIT).code, Some(143));
+}
+
+#[test]
+fn exec_waits_for_writers_and_leaves_daemons_running() {
+    let sandbox = Sandbox::new();
+    let _run = start(&sandbox, "", "echo ready; while :; do sleep 0.1; done");
+    let exec =
+        |text: &str| succeed(&sandbox, sandbox.spanvm("exec").args(["--", "bash", "-ec", text])).stdout;
+    assert_eq!(exec(LATE), "late\n");
+    assert_eq!(exec("httpd -f & sleep 9999 & echo done"), "done\n");
+    exec("ps | grep -q '[h]ttpd -f'");
+}
+
+#[test]
+fn slow_caller_gets_all_that_the_job_has_sent() {
+    // The job fills every buffer on the way, and ends with the last bytes in the guest or in the gateway.
+    let sandbox = Sandbox::new();
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let job = r#"echo 'while timeout 2 head -c 65536 /dev/zero; do echo $((n += 65536)) >sent; done' >serve
+        nc -l -p 81 -e sh serve & until grep -q ':0051 ' /proc/net/tcp; do sleep 0.1; done
+        echo ready; wait; cat sent; echo ended >&2"#;
+    let run = start(&sandbox, &format!("--forward {}:81", address.port()), job);
+    let mut caller = TcpStream::connect(address).unwrap();
+    crate::wait_until("the command has ended", || run.stderr().contains("ended").then_some(()));
+    sleep(Duration::from_secs(4));
+    let received = caller.read_to_end(&mut Vec::new()).unwrap();
+    let finished = run.finish(LIMIT);
+    assert!(finished.code == Some(0) && received >= finished.last_line().parse().unwrap(), "{finished}");
+}
+
+#[test]
+fn data_disk_is_synced_whatever_has_become_of_its_names() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let job = "mke2fs /dev/vdb; mv /dev/vdb /dev/data; cd /dev; mount data /mnt; echo kept >/mnt/note
+        mount -t tmpfs none /mnt; umount -l /proc";
+    succeed(&sandbox, &mut script(&sandbox, "--disk data.img", job));
+    let note = succeed(&sandbox, Command::new("/usr/sbin/debugfs").args(["-R", "cat note", "data.img"]));
+    assert_eq!(note.stdout, "kept\n");
+}

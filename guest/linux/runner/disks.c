@@ -1,0 +1,88 @@
+// The disks that must be synced before the exit: all but the root, which ends with the guest.
+//
+// A disk is known by its number. Its names in /dev and the places where it is mounted are the job's to change.
+
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include "runner.h"
+
+// The runner's own names for a disk and its file system.
+#define DEVICE "/dev/syncing-disk"
+#define PLACE "/dev/syncing"
+
+enum { MOST_DISKS = 25 };
+
+static dev_t disks[MOST_DISKS];
+static size_t disk_count;
+
+// Call it before the command starts.
+void find_data_disks(void) {
+    for (char path[] = "/dev/vdb", *letter = strchr(path, 'b'); *letter <= 'z'; ++*letter) {
+        struct stat disk;
+        if (stat(path, &disk) == 0)
+            disks[disk_count++] = disk.st_rdev;
+    }
+}
+
+static void sync_path(const char *path, int (*sync_descriptor)(int)) {
+    int fd = open(path, O_RDONLY | O_CLOEXEC);
+    if (fd < 0 || sync_descriptor(fd) != 0)
+        fail("sync", "the data disk");
+    close(fd);
+}
+
+// Finds the type of a file system that is mounted straight from the disk, and says whether it takes writes.
+static bool find_file_system(dev_t disk, char type[static 32], bool *is_writable) {
+    FILE *mounts = fopen("/proc/self/mountinfo", "re");
+    if (!mounts)
+        fail("read", "/proc/self/mountinfo");
+    bool is_found = false;
+    char *line = NULL, *rest, access[3] = "";
+    for (size_t capacity = 0; !is_found && getline(&line, &capacity, mounts) > 0;) {
+        unsigned high, low;
+        is_found = sscanf(line, "%*d %*d %u:%u", &high, &low) == 2 && makedev(high, low) == disk &&
+                   (rest = strstr(line, " - ")) && sscanf(rest, " - %31s %*s %2s", type, access) == 2;
+    }
+    free(line);
+    fclose(mounts);
+    *is_writable = strcmp(access, "ro") != 0;
+    return is_found;
+}
+
+// A second mount of a device leads to the same file system, even if the first lies hidden under another.
+static bool sync_file_system(dev_t disk) {
+    char type[32];
+    bool is_writable;
+    mkdir(PLACE, 0700);
+    if (!find_file_system(disk, type, &is_writable) || mount(DEVICE, PLACE, type, is_writable ? 0 : MS_RDONLY, NULL) != 0)
+        return false;
+    sync_path(PLACE, syncfs);
+    mount(NULL, PLACE, NULL, MS_REMOUNT | MS_RDONLY, NULL);  // Leaves no journal to replay.
+    umount(PLACE);
+    return true;
+}
+
+// Whether anything is mounted from the disk or from a part of it, in any namespace.
+static bool is_in_use(void) {
+    int fd = open(DEVICE, O_RDONLY | O_EXCL | O_CLOEXEC);
+    return fd < 0 || close(fd) != 0;
+}
+
+// The user is kept waiting for the root disk only if there is no other way to reach a file system.
+void sync_data_disks(void) {
+    for (dev_t *disk = disks; disk < disks + disk_count; disk++) {
+        unlink(DEVICE);
+        if (mknod(DEVICE, S_IFBLK | 0600, *disk) != 0)
+            fail("create", DEVICE);
+        if (is_in_use() && !sync_file_system(*disk))
+            sync();
+        sync_path(DEVICE, fsync);
+    }
+}
