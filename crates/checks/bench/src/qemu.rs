@@ -155,7 +155,7 @@ impl Carrier {
         let (report, failures) = mpsc::channel();
         let report = |outcome: Result<(), JobError>| outcome.map_err(|error| report.send(error)).is_ok();
         thread::scope(|scope| {
-            scope.spawn(|| report(self.job.forward_stdin(stdin, || ())));
+            scope.spawn(|| report(self.job.give_stdin(stdin)));
             for port in ports {
                 scope.spawn(|| report(self.carry_input(port)));
                 scope.spawn(|| report(self.carry_output(port)));

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::{Condvar, Mutex};
 use rustix::fs::{FallocateFlags, fallocate};
-use spanvm_job::siphon;
+use spanvm_job::{SiphonError, siphon};
 
 use crate::{Error, StateFolder};
 
@@ -62,7 +62,10 @@ impl Console {
     /// Adds to the input straight from a pipe or a file, and says whether that may have more.
     pub fn siphon(&self, source: BorrowedFd) -> Result<bool, Error> {
         let offset = self.offsets.lock().typed;
-        let count = siphon(source, &self.typed, offset).map_err(|error| self.failed(error))?;
+        let count = siphon(source, &self.typed, offset).map_err(|error| match error {
+            SiphonError::Source(error) => error.into(),
+            SiphonError::Spool(error) => self.failed(error),
+        })?;
         self.offsets.lock().typed += count as u64;
         Ok(count > 0)
     }

@@ -9,7 +9,7 @@
 //! forgotten, an earlier client has passed on, so every stream goes on from where the guest is.
 
 use std::fs::File;
-use std::io::{self, IsTerminal, Read};
+use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,7 +21,7 @@ use std::time::SystemTime;
 use parking_lot::Mutex;
 use spanvm_board::StreamId;
 use spanvm_control::{InputProgress, Offsets};
-use spanvm_job::{Job, Phase, Setup, Stream};
+use spanvm_job::{Job, Phase, Setup, Stream, read_input};
 
 use crate::console::Console;
 use crate::doorbell::Doorbell;
@@ -185,7 +185,7 @@ impl Streams {
     /// It does not wait for room, so that an escape is seen even when the guest takes no input.
     fn read_keyboard(&self) -> Result<(), Error> {
         let (mut keyboard, mut buffer) = (Keyboard::default(), [0; 4096]);
-        while let Ok(count @ 1..) = io::stdin().read(&mut buffer) {
+        while let count @ 1.. = read_input(io::stdin().as_fd(), &mut buffer)? {
             let (keys, escape) = keyboard.handle_keys(&buffer[..count]);
             self.console.type_in(&keys)?;
             self.bell.ring();

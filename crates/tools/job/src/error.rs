@@ -27,6 +27,8 @@ pub enum JobError {
     State { path: PathBuf, source: io::Error },
     #[error("another client is attached to this job: detach it first")]
     Busy,
+    #[error("cannot read standard input")]
+    Stdin(#[source] io::Error),
     #[error("cannot pass on the job's output")]
     Sink(#[source] io::Error),
     #[error("the job's output skips from byte {received} to byte {offset}")]

@@ -178,25 +178,18 @@ impl Job {
         self.count_stdin(offset)
     }
 
-    /// Makes `source` the rest of the command's standard input, calling `on_input` whenever there is more to
-    /// send. It blocks until the source or the job ends, so give it a thread. A source that fails has ended.
-    pub fn forward_stdin(&self, mut source: impl Read, on_input: impl Fn()) -> Result<(), JobError> {
-        let mut buffer = vec![0; 64 << 10];
-        while self.wait_for_stdin_room() {
-            match source.read(&mut buffer) {
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    std::thread::sleep(Duration::from_millis(10));
-                }
-                Ok(0) | Err(_) => self.close_stdin()?,
-                Ok(count) => self.append_stdin(&buffer[..count])?,
-            }
-            on_input();
+    /// Makes `bytes` the rest of the command's standard input. It blocks until the guest has room for them all.
+    pub fn give_stdin(&self, bytes: &[u8]) -> Result<(), JobError> {
+        for piece in bytes.chunks(64 << 10).take_while(|_| self.wait_for_stdin_room()) {
+            let offset = self.progress().stdin_bytes;
+            self.spool.write(offset, piece)?;
+            self.count_stdin(offset + piece.len() as u64)?;
         }
-        Ok(())
+        self.close_stdin()
     }
 
-    /// Like [`Job::forward_stdin`], and from a pipe or a file it loses nothing even if this process is killed.
+    /// Makes `source` the rest of the command's standard input, calling `on_input` whenever there is more to
+    /// send. It blocks until the source or the job ends, so give it a thread. After an error the input is still open.
     pub fn siphon_stdin(&self, source: BorrowedFd, on_input: impl Fn()) -> Result<(), JobError> {
         while self.wait_for_stdin_room() {
             let offset = self.progress().stdin_bytes;
@@ -243,12 +236,6 @@ impl Job {
             !progress.stdin_closed && progress.stdin_bytes - *stdin_acknowledged >= stdin::WINDOW_BYTES
         });
         !state.progress.stdin_closed
-    }
-
-    fn append_stdin(&self, bytes: &[u8]) -> Result<(), JobError> {
-        let offset = self.progress().stdin_bytes;
-        self.spool.write(offset, bytes)?;
-        self.count_stdin(offset + bytes.len() as u64)
     }
 
     fn count_stdin(&self, total_bytes: u64) -> Result<(), JobError> {

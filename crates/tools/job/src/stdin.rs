@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::{JobError, siphon};
+use crate::{JobError, SiphonError, siphon};
 
 /// The most input that is read ahead of the guest's acknowledgment.
 pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
@@ -31,7 +31,10 @@ impl Spool {
     }
 
     pub(crate) fn siphon(&self, offset: u64, source: BorrowedFd) -> Result<usize, JobError> {
-        siphon(source, &self.file, offset).map_err(JobError::state(&self.path))
+        siphon(source, &self.file, offset).map_err(|error| match error {
+            SiphonError::Source(error) => error,
+            SiphonError::Spool(error) => JobError::state(&self.path)(error),
+        })
     }
 
     pub(crate) fn sync(&self) -> Result<(), JobError> {

@@ -3,7 +3,7 @@
 mod common;
 
 use std::fs;
-use std::io::{Read, repeat, sink};
+use std::io::sink;
 use std::time::Duration;
 
 use common::{entry, request, started};
@@ -81,7 +81,7 @@ proptest! {
         }
         let job = Job::create(&folder, &Request { inputs: vec![tree], ..request(root.path()) }).unwrap();
         start(&job);
-        job.forward_stdin(&pattern(9000)[..], || ()).unwrap();
+        job.give_stdin(&pattern(9000)).unwrap();
         let whole = input(&job, Stream::Job, 0, 1 << 20).unwrap();
         drop(job);
         let job = Job::resume(&folder).unwrap();
@@ -107,7 +107,7 @@ fn stdin_is_read_only_a_window_ahead_of_the_guest() {
     start(&job);
     let has = |offset| job.input(Stream::Stdio, offset, &mut [0]).unwrap() == 1;
     std::thread::scope(|scope| {
-        scope.spawn(|| job.forward_stdin(repeat(1).take(6 << 20), || ()).unwrap());
+        scope.spawn(|| job.give_stdin(&vec![1; 6 << 20]).unwrap());
         while !has(3 << 20) {
             std::thread::yield_now();
         }

@@ -3,16 +3,17 @@
 //! A signal goes by a visit of its own, since the command's may be held up behind input that it does not read.
 
 use std::ffi::OsString;
-use std::io::{self, IsTerminal, Read, Write};
+use std::io::{self, IsTerminal, Write};
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::{env, thread};
 
 use parking_lot::Mutex;
-use signal_hook::consts::{SIGPIPE, SIGWINCH};
+use signal_hook::consts::{SIGHUP, SIGPIPE, SIGWINCH};
 use spanvm_job::record::{Kind, MAX_DATA_BYTES, Record};
-use spanvm_job::{JobError, Stream, encode_command};
+use spanvm_job::{JobError, Stream, encode_command, read_input};
 
 use super::{Visit, duplicate};
 use crate::attend::heed_signals;
@@ -35,6 +36,7 @@ pub struct ExecOptions {
 enum Event {
     Started { process: u64, input: Input },
     Signal(i32),
+    InputFailed(JobError),
     Ended(Result<u8, Error>),
 }
 
@@ -54,9 +56,11 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
     signals.add_signal(SIGWINCH).map_err(Error::host("listen for signals"))?;
     let (listener, visited) = (events.clone(), target.clone());
     thread::spawn(move || signals.forever().try_for_each(|signal| listener.send(Event::Signal(signal))));
-    thread::spawn(move || events.send(Event::Ended(converse(&visited, &request, &events))));
+    let reporter = events.clone();
+    thread::spawn(move || reporter.send(Event::Ended(converse(&visited, &request, &reporter))));
 
     let (mut command, mut _raw, mut insistence) = (None, None, Insistence::default());
+    let mut input_error = None;
     loop {
         match (inbox.recv().expect("the listener for signals never ends"), &command) {
             (Event::Started { process, input }, _) => {
@@ -64,7 +68,19 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
                     _raw = RawTerminal::enter().map_err(Error::host("set the terminal"))?;
                 }
                 command = Some((process, input.clone()));
-                thread::spawn(move || input.read_stdin());
+                let events = events.clone();
+                thread::spawn(move || {
+                    input.read_stdin().map_err(|error| events.send(Event::InputFailed(error)).is_ok())
+                });
+            }
+            // The command must not see its input end, so it gets the hangup that it would get later.
+            (Event::InputFailed(error), _) => {
+                input_error = Some(error);
+                let (process, _) = *command.as_ref().expect("input is read for a command");
+                let (target, events) = (target.clone(), events.clone());
+                thread::spawn(move || {
+                    events.send(Event::Ended(send_signal(&target, process, SIGHUP).and(Ok(0))))
+                });
             }
             (Event::Signal(SIGWINCH), _) => command.iter().for_each(|(_, input)| input.resize()),
             (Event::Signal(signal), &Some((process, _))) if !insistence.handle_signal() => {
@@ -72,7 +88,7 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
                 thread::spawn(move || send_signal(&target, process, signal));
             }
             (Event::Signal(signal), _) => return Ok(signal_status(signal)),
-            (Event::Ended(outcome), _) => return outcome,
+            (Event::Ended(outcome), _) => return input_error.map_or(outcome, |error| Err(error.into())),
         }
     }
 }
@@ -125,12 +141,16 @@ impl Input {
         self.0.lock().write_all(&record.encode())
     }
 
-    fn read_stdin(&self) -> io::Result<()> {
+    /// If the visit has ended, its reader says why.
+    fn read_stdin(&self) -> Result<(), JobError> {
         let mut buffer = vec![0; MAX_DATA_BYTES];
-        while let Ok(count @ 1..) = io::stdin().read(&mut buffer) {
-            self.send(Record { data: &buffer[..count], ..Record::new(Kind::Data) })?;
+        while let count @ 1.. = read_input(io::stdin().as_fd(), &mut buffer)? {
+            if self.send(Record { data: &buffer[..count], ..Record::new(Kind::Data) }).is_err() {
+                return Ok(());
+            }
         }
-        self.send(Record::new(Kind::End))
+        let _ = self.send(Record::new(Kind::End));
+        Ok(())
     }
 
     fn resize(&self) {
