@@ -174,6 +174,7 @@ impl Client {
 
     /// Opens the streams and the forwarded ports. If this fails, the guest is as it was.
     pub fn prepare(&self, run: &Run, job: Option<Job>) -> Result<Follower, Error> {
+        spanvm_capacity::allow_many_files();
         let (streams, sinks) = Streams::open(&self.state, job, run.detached, self.notifier.clone())?;
         let files = FileServer::start(&self.state, run, self.notifier.clone())?;
         let outbound = Outbound::new(streams, files, self.notifier.clone());
@@ -193,7 +194,9 @@ impl Client {
     /// Launches the guest if it is new, sees it to its end, and returns the run's exit status.
     pub fn attend(mut self, run: &Run, follower: Follower, launch: Option<Launch>) -> Result<u8, Error> {
         let streams = follower.streams();
+        let files = follower.files();
         let outcome = self.wait_for_outcome(run, follower, launch);
+        files.iter().for_each(FileServer::finish);
         let would_end = match &outcome {
             Ok(outcome) => matches!(outcome, Outcome::Finished(_) | Outcome::Stopped(_)),
             Err(error) => error.means_guest_is_over(),

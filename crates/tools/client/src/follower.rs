@@ -19,6 +19,7 @@ use spanvm_transport::Keys;
 use spanvm_units::Epoch;
 
 use crate::canvass::{Canvass, Sighting};
+use crate::host_files::FileServer;
 use crate::loss::Inquest;
 use crate::narrator::Narrator;
 use crate::session::{Outbound, Session};
@@ -92,6 +93,10 @@ impl Follower {
             sinks,
             ports,
         })
+    }
+
+    pub fn files(&self) -> Option<FileServer> {
+        self.outbound.files.clone()
     }
 
     pub fn streams(&self) -> Arc<Streams> {

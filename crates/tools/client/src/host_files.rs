@@ -2,17 +2,20 @@
 //!
 //! Many programs take a failed read for the end of the file, and go on to a wrong answer. So a job is not told of one. The
 //! client ends instead, and the request waits in the guest for the next client, by when the fault may have been mended.
+//!
+//! The board bounds the requests that the guest waits for, but a reset abandons them all, and the client is not told. If the
+//! guest waits for one request, it waits for every later one that has no reply yet. So whatever exceeds the board's bounds
+//! here is the oldest, and has been abandoned, or asked again in a later session. It is dropped.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Sender};
 use std::{io, thread};
 
-use parking_lot::Mutex;
-use spanvm_board::{FsRequest, MAX_FS_REPLY_BYTES};
+use parking_lot::{Condvar, Mutex};
+use spanvm_board::{FsRequest, MAX_FS_PENDING_BYTES, MAX_FS_PENDING_REQUESTS, MAX_FS_REPLY_BYTES};
 use spanvm_hostfs::{HostFiles, Witness};
 use spanvm_job::{Remark, printable};
 
@@ -25,18 +28,28 @@ const THREADS: usize = 8;
 /// Listing a folder may read thousands of links.
 const MOST_REMARKS: usize = 10;
 
-/// A request, and what to do with its reply. The board's bound on requests bounds the queue of these.
+/// A request, and what to do with its reply.
 type Task = (FsRequest, Box<dyn FnOnce(Vec<u8>) + Send>);
 
 #[derive(Clone)]
-pub(crate) struct FileServer {
-    tasks: Sender<Task>,
+pub(crate) struct FileServer(Arc<Shared>);
+
+struct Shared {
+    files: HostFiles,
+    tasks: Mutex<VecDeque<Task>>,
+    has_tasks: Condvar,
+    /// Once this is set, no reply leaves.
+    is_over: Arc<AtomicBool>,
 }
+
+/// Replies that wait to be sent, by their request's id.
+#[derive(Default)]
+pub(crate) struct Replies(BTreeMap<u64, Vec<u8>>);
 
 struct Reporter {
     state: StateFolder,
     has_job: bool,
-    has_failed: Arc<AtomicBool>,
+    is_over: Arc<AtomicBool>,
     remarked_on: Mutex<HashSet<PathBuf>>,
     notifier: Notifier,
 }
@@ -58,40 +71,71 @@ impl FileServer {
         if run.shares.is_empty() {
             return Ok(None);
         }
-        let (has_failed, remarked_on) = Default::default();
+        let (is_over, remarked_on) = Default::default();
         let reporter =
-            Reporter { state: state.clone(), has_job: run.has_job, has_failed, remarked_on, notifier };
+            Reporter { state: state.clone(), has_job: run.has_job, is_over, remarked_on, notifier };
         for share in run.shares.iter().filter(|_| reporter.holds_errors()) {
             fs::metadata(&share.source).map_err(|reason| Error::shared_file(&share.source, &reason))?;
         }
-        let has_failed = reporter.has_failed.clone();
+        let is_over = reporter.is_over.clone();
         let names = state.streams().join("shared-names");
-        let files = HostFiles::new(
-            run.shares.clone(),
-            &Protected::new(&[]).with_run(state, run).secrets,
-            &names,
-            reporter,
-        );
-        let files = Arc::new(files.map_err(Error::file("open", &names))?);
-        let (tasks, queue) = mpsc::channel::<Task>();
-        let queue = Arc::new(Mutex::new(queue));
-        for _ in 0..THREADS {
-            let (files, queue, has_failed) = (files.clone(), queue.clone(), has_failed.clone());
-            thread::spawn(move || {
-                for (request, deliver) in std::iter::from_fn(|| queue.lock().recv().ok()) {
-                    let reply =
-                        files.answer(&request.bytes, MAX_FS_REPLY_BYTES.min(request.reply_room as usize));
-                    if !has_failed.load(Ordering::SeqCst) {
-                        deliver(reply);
-                    }
-                }
-            });
+        let secrets = Protected::new(&[]).with_run(state, run).secrets;
+        let files = HostFiles::new(run.shares.clone(), &secrets, &names, reporter);
+        let (files, tasks, has_tasks) =
+            (files.map_err(Error::file("open", &names))?, Mutex::default(), Condvar::new());
+        let shared = Arc::new(Shared { files, tasks, has_tasks, is_over });
+        for shared in std::iter::repeat_n(shared.clone(), THREADS) {
+            thread::spawn(move || shared.serve());
         }
-        Ok(Some(Self { tasks }))
+        Ok(Some(Self(shared)))
     }
 
     pub fn submit(&self, request: FsRequest, deliver: impl FnOnce(Vec<u8>) + Send + 'static) {
-        self.tasks.send((request, Box::new(deliver))).expect("the threads outlive every sender");
+        let mut tasks = self.0.tasks.lock();
+        if tasks.len() >= MAX_FS_PENDING_REQUESTS {
+            tasks.pop_front();
+        }
+        tasks.push_back((request, Box::new(deliver)));
+        self.0.has_tasks.notify_one();
+    }
+
+    /// Answers no more, and leaves the rest to the next client.
+    pub fn finish(&self) {
+        self.0.is_over.store(true, Ordering::SeqCst);
+        // Without the seal, a client on another machine goes on only with files that have not been touched.
+        let _ = self.0.files.seal();
+    }
+}
+
+impl Shared {
+    fn serve(&self) {
+        while !self.is_over.load(Ordering::SeqCst) {
+            let mut tasks = self.tasks.lock();
+            self.has_tasks.wait_while(&mut tasks, |tasks| tasks.is_empty());
+            let (request, deliver) = tasks.pop_front().expect("it is not empty");
+            drop(tasks);
+            let reply =
+                self.files.answer(&request.bytes, MAX_FS_REPLY_BYTES.min(request.reply_room as usize));
+            if !self.is_over.load(Ordering::SeqCst) {
+                deliver(reply);
+            }
+        }
+    }
+}
+
+impl Replies {
+    pub fn push(&mut self, id: u64, mut reply: Vec<u8>) {
+        reply.shrink_to_fit();
+        self.0.insert(id, reply);
+        while self.0.len() > MAX_FS_PENDING_REQUESTS
+            || self.0.values().map(Vec::len).sum::<usize>() > MAX_FS_PENDING_BYTES
+        {
+            self.0.pop_first();
+        }
+    }
+
+    pub fn take(&mut self) -> BTreeMap<u64, Vec<u8>> {
+        std::mem::take(&mut self.0)
     }
 }
 
@@ -116,10 +160,25 @@ impl Witness for Reporter {
     fn handle_failed_read(&self, path: &Path, reason: &io::Error) {
         let error = Error::shared_file(path, reason);
         if self.holds_errors() {
-            self.has_failed.store(true, Ordering::SeqCst);
-            self.notifier.send(Notice::Failed(error));
+            if !self.is_over.swap(true, Ordering::SeqCst) {
+                self.notifier.send(Notice::Failed(error));
+            }
         } else if let Error::SharedFile { reason, .. } = error {
             self.remark(path, format_args!("the guest could not read {}: {reason}", path.display()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replies_to_abandoned_requests_make_room_for_the_newest() {
+        for (bytes, kept) in [(16, MAX_FS_PENDING_REQUESTS), (1 << 20, MAX_FS_PENDING_BYTES >> 20)] {
+            let mut replies = Replies::default();
+            (0..300).rev().for_each(|id| replies.push(id, vec![0; bytes]));
+            assert!(replies.take().into_keys().eq(300 - kept as u64..300));
         }
     }
 }

@@ -18,7 +18,7 @@ use spanvm_transport::{ClientReader, ClientWriter, Keys};
 
 use crate::Error;
 use crate::frames::Frames;
-use crate::host_files::FileServer;
+use crate::host_files::{FileServer, Replies};
 use crate::notice::{Notice, Notifier};
 use crate::streams::Streams;
 
@@ -29,7 +29,7 @@ const PIECE_BYTES: usize = 128 << 10;
 pub(crate) struct Outbound {
     pub streams: Arc<Streams>,
     frames: Arc<Mutex<Frames>>,
-    files: Option<FileServer>,
+    pub files: Option<FileServer>,
     notifier: Notifier,
 }
 
@@ -44,7 +44,7 @@ pub(crate) struct Session {
 struct Shared {
     accepted: Mutex<Option<Offsets>>,
     /// They end with the session, since a rollback gives their ids to other requests.
-    fs_replies: Mutex<Vec<Upstream>>,
+    fs_replies: Mutex<Replies>,
     closed: AtomicBool,
 }
 
@@ -100,7 +100,7 @@ impl Session {
         let Some(files) = &self.outbound.files else { return };
         let (id, shared, streams) = (request.id, self.shared.clone(), self.outbound.streams.clone());
         files.submit(request, move |bytes| {
-            shared.fs_replies.lock().push(Upstream::FsReply { id, bytes });
+            shared.fs_replies.lock().push(id, bytes);
             streams.bell.ring();
         });
     }
@@ -142,7 +142,8 @@ impl Writer {
         let Some(accepted) = *self.shared.accepted.lock() else { return Ok(Vec::new()) };
         let frames = self.outbound.frames.lock().take(&mut self.next_frame);
         let mut batch: Vec<_> = frames.into_iter().map(Upstream::Frame).collect();
-        batch.append(&mut self.shared.fs_replies.lock());
+        let replies = self.shared.fs_replies.lock().take();
+        batch.extend(replies.into_iter().map(|(id, bytes)| Upstream::FsReply { id, bytes }));
         let settled = self.outbound.streams.settled();
         if std::mem::replace(&mut self.acknowledged, settled) != settled {
             batch.push(Upstream::Acknowledge(settled));

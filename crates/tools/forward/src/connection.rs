@@ -13,7 +13,10 @@ use smoltcp::socket::tcp::{CongestionControl, RecvError, Socket, SocketBuffer, S
 use socket2::Socket as HostSocket;
 
 /// Each way. The guest's frames wait for an epoch to commit, so round trips are long.
-const WINDOW_BYTES: usize = 128 << 10;
+///
+/// Until it has acknowledged something, smoltcp takes as much as the window of its SYN, wrongly scaled, and panics if the
+/// buffer is smaller. One byte less than a power of two is the only size for which the two agree.
+const WINDOW_BYTES: usize = (128 << 10) - 1;
 /// Long enough for a guest to boot. An open connection never times out.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
 

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use mio::net::TcpListener;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
+use rustix::process::{Resource, getrlimit};
 use smoltcp::iface::{Config, Interface, SocketHandle, SocketSet};
 use smoltcp::socket::tcp::{Socket, State};
 use smoltcp::wire::{EthernetAddress, IpCidr};
@@ -53,6 +54,8 @@ pub struct Gateway {
     sockets: SocketSet<'static>,
     /// By their port on the gateway.
     connections: HashMap<u16, Connection>,
+    /// Any local user may call, so callers get no more than half of the files that the client may open.
+    max_connections: usize,
     /// Sockets in TIME-WAIT or with a reset to send, the oldest first.
     closing: Vec<SocketHandle>,
     last_port: u16,
@@ -80,6 +83,7 @@ impl Gateway {
         config.random_seed = rand::random();
         let mut interface = Interface::new(config, &mut wire, clock.now());
         interface.update_ip_addrs(|addresses| addresses.extend([IpCidr::new(station.address.into(), 8)]));
+        let max_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Ok(Self {
             poll,
             ports,
@@ -89,6 +93,7 @@ impl Gateway {
             interface,
             sockets: SocketSet::new(Vec::new()),
             connections: HashMap::new(),
+            max_connections: MAX_CONNECTIONS.min(max_files as usize / 2),
             closing: Vec::new(),
             last_port: rand::random_range(GATEWAY_PORTS),
             asked_for_guest: Instant::now(),
@@ -162,7 +167,7 @@ impl Gateway {
 
     fn accept(&mut self) {
         for index in 0..self.ports.len() {
-            while self.ports[index].may_accept && self.connections.len() < MAX_CONNECTIONS {
+            while self.ports[index].may_accept && self.connections.len() < self.max_connections {
                 let Port { listener, forward: Forward { guest_port, .. }, .. } = &self.ports[index];
                 let guest_port = *guest_port;
                 let host = listener.accept().map(|(host, _)| HostSocket::from(OwnedFd::from(host)));

@@ -1,146 +1,195 @@
-//! What each FUSE request means. Any that names a node first checks that the file is still the one that had that number.
+//! What each FUSE request means, and which of its errors the guest may have.
+//!
+//! Programs take an error for an end or an absence. So the witness is told of every error but three, which are true
+//! answers: a name is not in its folder, the user has no right to it, or the guest has asked for nonsense.
+//!
+//! A node that has gone stale is no fault at first, since Linux then walks the whole path once more. It is one if the same
+//! thread comes back to it, as from its working folder.
 
-use std::ffi::{CStr, OsStr, OsString};
+use std::ffi::{CStr, OsStr};
 use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
 use std::time::Duration;
 
-use cap_std::fs::{File, FileExt, Metadata, MetadataExt};
 use fuse_backend_rs::abi::fuse_abi::{Attr, stat64};
 use fuse_backend_rs::api::filesystem::{
     Context, DirEntry, Entry, FileSystem, FsOptions, OpenOptions, ZeroCopyWriter,
 };
-use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::nodes::{Nodes, TOP, number};
-use crate::tree::Tree;
-use crate::{Witness, error};
+use crate::error;
+use crate::ledger::{self, Refusal};
+use crate::nodes::TOP;
+use crate::shared_files::{SharedFiles, is_single};
+use crate::version::Version;
 
 /// How long the guest may rely on a name or an attribute. Opening a file always asks.
 const VALIDITY: Duration = Duration::from_secs(10);
 /// What `stat` suggests as the size of a read.
 const BLOCK_BYTES: u32 = 128 << 10;
 const SECTOR_BYTES: u64 = 512;
+/// A file's handle is the number of the request that opened it, and below that the generation of its node.
+const GENERATION_BITS: u32 = 16;
 
-/// A folder's names, each after its offset, in order. An offset is a hash of the name, so it means the same to the next
-/// server, and while other names come and go.
-type Listing = Arc<Vec<(u64, OsString)>>;
-
-pub(crate) struct SharedFiles {
-    tree: Tree,
-    nodes: Nodes,
-    /// The last folder that was listed, since a long one is asked for in many pieces.
-    listed: Mutex<(u64, Listing)>,
-    witness: Box<dyn Witness>,
+/// One request that is being answered.
+pub(crate) struct Request<'a> {
+    pub files: &'a SharedFiles,
+    /// The guest's own number for it, which is the same if it is repeated.
+    pub unique: u64,
 }
 
-impl SharedFiles {
-    pub fn new(tree: Tree, nodes: Nodes, witness: Box<dyn Witness>) -> Self {
-        Self { tree, nodes, listed: Mutex::default(), witness }
+impl Request<'_> {
+    fn fault(&self, node: u64, reason: io::Error) -> io::Error {
+        self.files.fault(&self.files.path(node).unwrap_or_default(), reason)
     }
 
-    fn find(&self, node: u64) -> io::Result<(PathBuf, Metadata)> {
-        let path = self.nodes.path(node, &self.tree)?;
-        let metadata = check_version(node, &path, self.tree.metadata(&path))?;
-        Ok((path, metadata))
-    }
-
-    /// A link is never a folder here. The guest follows links itself, in its own tree.
-    fn find_folder(&self, node: u64) -> io::Result<PathBuf> {
-        if node == TOP {
-            return Ok(PathBuf::new());
+    /// The reply for a node that a thread's walk of a path could not get past.
+    fn judge(&self, thread: &Context, node: u64, reason: io::Error) -> io::Error {
+        match reason.raw_os_error() {
+            Some(libc::EACCES | libc::EPERM) => return reason,
+            Some(libc::ESTALE | libc::ENOENT | libc::ENOTDIR | libc::ELOOP) => {}
+            _ => return self.fault(node, reason),
         }
-        let (path, metadata) = self.find(node)?;
-        if metadata.is_dir() { Ok(path) } else { Err(error(libc::ENOTDIR)) }
+        let path_digest = xxh3_64(self.files.path(node).unwrap_or_default().as_os_str().as_bytes());
+        let (thread, mut ledger) = (thread.pid as u32, self.files.ledger.lock());
+        let outcome = match ledger.refusal(thread) {
+            Some(last) if last.path_digest == path_digest && last.request != self.unique => Err(reason),
+            _ => {
+                let refusal = Some(Refusal { request: self.unique, path_digest });
+                ledger.record(ledger::Entry::Refused { thread, refusal })
+            }
+        };
+        drop(ledger);
+        outcome.map_or_else(|reason| self.fault(node, reason), |()| error(libc::ESTALE))
     }
 
-    fn open_file(&self, node: u64) -> io::Result<(PathBuf, File)> {
-        let (path, metadata) = self.find(node)?;
-        let file = if metadata.is_file() { self.tree.open(&path)? } else { return Err(error(libc::EINVAL)) };
-        Ok((path, file))
+    /// The thread's walk has ended in a true answer, so its next one starts afresh.
+    fn conclude(&self, thread: &Context) -> io::Result<()> {
+        let (thread, mut ledger) = (thread.pid as u32, self.files.ledger.lock());
+        ledger
+            .refusal(thread)
+            .map_or(Ok(()), |_| ledger.record(ledger::Entry::Refused { thread, refusal: None }))
     }
 
-    /// Linux takes a short read for the end of the file. The version is checked last, so a change during the read shows.
-    fn read_file(&self, node: u64, offset: u64, size: u32) -> io::Result<Vec<u8>> {
-        let (path, file) = self.open_file(node)?;
-        let mut bytes = vec![0; file.metadata()?.len().saturating_sub(offset).min(size.into()) as usize];
-        let outcome = file.read_exact_at(&mut bytes, offset);
-        check_version(node, &path, file.metadata())?;
-        outcome.map(|()| bytes)
+    /// `None` if it is not shown.
+    fn entry(&self, path: &Path) -> io::Result<Option<Entry>> {
+        let Some(metadata) = self.files.tree.find(path)? else { return Ok(None) };
+        let version = Version::of(path, &metadata);
+        let inode = self.files.nodes.add(path, version.number)?;
+        let (attr, attr_timeout) = attributes(inode, path, version);
+        Ok(Some(Entry { inode, attr, attr_timeout, entry_timeout: VALIDITY, ..Entry::default() }))
     }
 
-    fn report(&self, node: u64, reason: &io::Error) {
-        let path = self.nodes.path(node, &self.tree).unwrap_or_default();
-        self.witness.handle_failed_read(&self.tree.host_path(&path), reason);
+    /// A rollback may bring back a handle that was closed, after its node has moved on.
+    fn check_handle(&self, node: u64, handle: u64) -> io::Result<()> {
+        let is_current =
+            (handle ^ self.files.ledger.lock().generation(node)).trailing_zeros() >= GENERATION_BITS;
+        if is_current { Ok(()) } else { Err(self.fault(node, error(libc::ESTALE))) }
     }
 
-    fn entry(&self, path: &Path) -> io::Result<Entry> {
-        let metadata = self.tree.metadata(path)?;
-        let inode = self.nodes.add(path, &metadata)?;
-        let attr = attributes(inode, &metadata);
-        Ok(Entry { inode, attr, attr_timeout: VALIDITY, entry_timeout: VALIDITY, ..Entry::default() })
-    }
-
-    fn list(&self, node: u64, folder: &Path, is_anew: bool) -> io::Result<Listing> {
-        let (listed, listing) = self.listed.lock().clone();
-        if listed == node && !is_anew {
-            return Ok(listing);
+    /// Returns its generation.
+    fn open_file(&self, node: u64) -> io::Result<u64> {
+        // This lets a share by itself move on. Any failure shows again below.
+        let _ = self.files.find(node);
+        let (path, _, version) = self.files.open_file(node)?;
+        let mut ledger = self.files.ledger.lock();
+        if ledger.number(node) != version.number {
+            return Err(error(libc::ESTALE));
+        } else if is_single(&path, version) {
+            ledger.record(ledger::Entry::Opened { handle: self.unique, node })?;
         }
-        let with_offset = |name: OsString| ((xxh3_64(name.as_bytes()) >> 1).max(3), name);
-        let names = self.tree.names(folder)?.into_iter().map(with_offset);
-        let mut listing = Vec::from_iter([(1, ".".into()), (2, "..".into())].into_iter().chain(names));
-        listing.sort();
-        let listing = Arc::new(listing);
-        *self.listed.lock() = (node, listing.clone());
-        Ok(listing)
+        Ok(ledger.generation(node))
+    }
+
+    /// Its inode, which becomes its handle.
+    fn open_folder(&self, node: u64) -> io::Result<u64> {
+        let (path, inode) = self.files.find_folder(node)?;
+        if node != TOP {
+            let version = Version::of(&path, &self.files.tree.open(&path)?.metadata()?);
+            let mut ledger = self.files.ledger.lock();
+            if ledger.given(node).is_none() && version.number == node {
+                ledger.record(ledger::Entry::StandsFor { node, version })?;
+            }
+        }
+        Ok(inode)
     }
 }
 
-impl FileSystem for SharedFiles {
+impl FileSystem for Request<'_> {
     type Inode = u64;
     type Handle = u64;
 
     fn init(&self, _: FsOptions) -> io::Result<FsOptions> {
+        let recorded = self.files.ledger.lock().record(ledger::Entry::Mounted);
+        recorded.map_err(|reason| self.fault(TOP, reason))?;
         Ok(FsOptions::ASYNC_READ
             | FsOptions::MAX_PAGES
             | FsOptions::DO_READDIRPLUS
             | FsOptions::PARALLEL_DIROPS)
     }
 
-    fn lookup(&self, _: &Context, parent: u64, name: &CStr) -> io::Result<Entry> {
+    fn lookup(&self, thread: &Context, parent: u64, name: &CStr) -> io::Result<Entry> {
         let name = OsStr::from_bytes(name.to_bytes());
         if Path::new(name).file_name() != Some(name) {
             return Err(error(libc::EINVAL));
         }
-        self.entry(&self.find_folder(parent)?.join(name))
+        let find_folder = || match self.files.find_folder(parent) {
+            Err(reason) if self.files.find(parent).is_ok_and(|(_, it)| !it.is_folder()) => Err(reason),
+            found => found.map_err(|reason| self.judge(thread, parent, reason)),
+        };
+        let path = find_folder()?.0.join(name);
+        let reason = match self.entry(&path) {
+            Ok(Some(entry)) => return Ok(entry),
+            Ok(None) => error(libc::ENOENT),
+            Err(reason) => reason,
+        };
+        let Some(libc::ENOENT | libc::EACCES | libc::ENAMETOOLONG) = reason.raw_os_error() else {
+            return Err(self.files.fault(&path, reason));
+        };
+        // It may be the folder that has just gone.
+        find_folder()?;
+        Err(self.conclude(thread).map_or_else(|trouble| self.files.fault(&path, trouble), |()| reason))
     }
 
-    /// With a handle, this is part of a read that reaches the end of the file.
-    fn getattr(&self, _: &Context, node: u64, handle: Option<u64>) -> io::Result<(stat64, Duration)> {
+    /// What has been opened keeps the attributes that it had, as it would on the host. Linux does not always say that it
+    /// asks for an open file, and asks in the middle of a read that reaches the end.
+    fn getattr(&self, thread: &Context, node: u64, handle: Option<u64>) -> io::Result<(stat64, Duration)> {
         if node == TOP {
             return Ok((plain_folder(TOP), VALIDITY));
         }
-        let found =
-            self.find(node).inspect_err(|reason| handle.iter().for_each(|_| self.report(node, reason)));
-        Ok((attributes(node, &found?.1), VALIDITY))
+        let found = self.files.find(node).or_else(|reason| {
+            let ledger = self.files.ledger.lock();
+            let (opened, is_whole) = (ledger.given(node).map(|given| given.version), ledger.is_whole());
+            drop(ledger);
+            let is_gone = matches!(reason.raw_os_error(), Some(libc::ESTALE | libc::ENOENT | libc::EACCES));
+            match self.files.path(node).ok().zip(opened) {
+                Some(opened) if is_gone => Ok(opened),
+                None if handle.is_none() && is_whole => Err(self.judge(thread, node, reason)),
+                _ => Err(self.fault(node, reason)),
+            }
+        });
+        let (path, version) = found?;
+        handle.filter(|_| version.is_file()).map_or(Ok(()), |handle| self.check_handle(node, handle))?;
+        Ok(attributes(node, &path, version))
     }
 
-    fn readlink(&self, _: &Context, node: u64) -> io::Result<Vec<u8>> {
-        let (path, _) = self.find(node)?;
-        let (target, leads_out) = self.tree.link_target(&path)?;
+    fn readlink(&self, thread: &Context, node: u64) -> io::Result<Vec<u8>> {
+        let read = || {
+            let (path, _) = self.files.find(node)?;
+            let target = self.files.tree.link_target(&path)?;
+            self.conclude(thread).map(|()| (path, target))
+        };
+        let (path, (target, leads_out)) = read().map_err(|reason| self.judge(thread, node, reason))?;
         if leads_out {
-            self.witness.handle_link_leading_out(&self.tree.host_path(&path), &target);
+            self.files.witness.handle_link_leading_out(&self.files.tree.host_path(&path), &target);
         }
         Ok(target.into_os_string().into_vec())
     }
 
-    /// A node's content never changes, so the guest may keep what it has cached.
     fn open(
         &self,
-        _: &Context,
+        thread: &Context,
         node: u64,
         flags: u32,
         _: u32,
@@ -148,14 +197,32 @@ impl FileSystem for SharedFiles {
         if flags as i32 & libc::O_ACCMODE != libc::O_RDONLY {
             return Err(error(libc::EROFS));
         }
-        self.open_file(node).map(|_| (None, OpenOptions::KEEP_CACHE, None))
+        let opened = self.open_file(node).and_then(|generation| self.conclude(thread).map(|()| generation));
+        let generation = opened.map_err(|reason| self.judge(thread, node, reason))?;
+        // The guest may keep what it has cached of a node, unless that has stood for other bytes.
+        let options = if generation == 0 { OpenOptions::KEEP_CACHE } else { OpenOptions::empty() };
+        Ok((Some(self.unique << GENERATION_BITS | (generation % (1 << GENERATION_BITS))), options, None))
+    }
+
+    fn release(
+        &self,
+        _: &Context,
+        node: u64,
+        _: u32,
+        handle: u64,
+        _: bool,
+        _: bool,
+        _: Option<u64>,
+    ) -> io::Result<()> {
+        let closed = self.files.ledger.lock().close(handle >> GENERATION_BITS);
+        closed.map_err(|reason| self.fault(node, reason))
     }
 
     fn read(
         &self,
         _: &Context,
         node: u64,
-        _: u64,
+        handle: u64,
         reply: &mut dyn ZeroCopyWriter,
         size: u32,
         offset: u64,
@@ -165,27 +232,42 @@ impl FileSystem for SharedFiles {
         if size as usize > reply.available_bytes() {
             return Err(error(libc::EINVAL));
         }
-        let bytes = self.read_file(node, offset, size).inspect_err(|reason| self.report(node, reason))?;
+        let bytes = self.files.read_file(node, offset, size).map_err(|reason| self.fault(node, reason))?;
+        self.check_handle(node, handle)?;
         reply.write_all(&bytes).map(|()| bytes.len())
     }
 
+    fn opendir(&self, thread: &Context, node: u64, _: u32) -> io::Result<(Option<u64>, OpenOptions)> {
+        let opened = self.open_folder(node).and_then(|inode| self.conclude(thread).map(|()| inode));
+        Ok((Some(opened.map_err(|reason| self.judge(thread, node, reason))?), OpenOptions::empty()))
+    }
+
+    /// A listing does not go on in another folder that has taken the name of this one.
     fn readdirplus(
         &self,
         _: &Context,
         node: u64,
-        _: u64,
+        handle: u64,
         _: u32,
         after: u64,
         add: &mut dyn FnMut(DirEntry, Entry) -> io::Result<usize>,
     ) -> io::Result<()> {
-        let folder = self.find_folder(node)?;
-        let listing = self.list(node, &folder, after == 0)?;
+        let list = || {
+            let (folder, inode) = self.files.find_folder(node)?;
+            if handle != 0 && handle != inode {
+                return Err(error(libc::ESTALE));
+            }
+            self.files.list(&folder, (node, inode), after == 0).map(|listing| (folder, listing))
+        };
+        let (folder, listing) = list().map_err(|reason| self.fault(node, reason))?;
         for (offset, name) in &listing[listing.partition_point(|&(offset, _)| offset <= after)..] {
             let is_dots = name == "." || name == "..";
             let dots = Entry { attr: plain_folder(node), ..Entry::default() };
-            let entry = match if is_dots { Ok(dots) } else { self.entry(&folder.join(name)) } {
-                Err(reason) if reason.kind() == io::ErrorKind::NotFound => continue,
-                entry => entry?,
+            let entry = match if is_dots { Ok(Some(dots)) } else { self.entry(&folder.join(name)) } {
+                Ok(Some(entry)) => entry,
+                Ok(None) => continue,
+                // Only the name is given, with no node. Whoever wants more looks it up, and meets the error then.
+                Err(_) => Entry { attr: Attr { ino: *offset, ..Attr::default() }.into(), ..Entry::default() },
             };
             let (ino, type_) = (entry.attr.st_ino, (entry.attr.st_mode & libc::S_IFMT) >> 12);
             if add(DirEntry { ino, offset: *offset, type_, name: name.as_bytes() }, entry)? == 0 {
@@ -196,17 +278,14 @@ impl FileSystem for SharedFiles {
     }
 }
 
-/// A stale node makes Linux look its name up again.
-fn check_version(node: u64, path: &Path, metadata: io::Result<Metadata>) -> io::Result<Metadata> {
-    metadata.and_then(|it| if number(path, &it) == node { Ok(it) } else { Err(error(libc::ESTALE)) })
-}
-
-/// Everything is root's, as the job is. The host checks the client's own rights when a file is opened.
-fn attributes(node: u64, metadata: &Metadata) -> stat64 {
-    let (size, seconds, nanos) = (metadata.len(), metadata.mtime() as u64, metadata.mtime_nsec() as u32);
-    let times = Attr { atime: seconds, mtime: seconds, ctime: seconds, ..Attr::default() };
-    let (blocks, mode) = (size.div_ceil(SECTOR_BYTES), metadata.mode());
-    Attr { ino: node, size, blocks, mode, mtimensec: nanos, nlink: 1, blksize: BLOCK_BYTES, ..times }.into()
+/// Everything is root's, as the job is. The host checks the client's own rights when a file is opened. A share by itself
+/// may have another size at each opening, so the guest asks for that every time.
+fn attributes(node: u64, path: &Path, version: Version) -> (stat64, Duration) {
+    let Version { bytes: size, modified: (seconds, nanos), mode, .. } = version;
+    let (seconds, mtimensec, blocks) = (seconds as u64, nanos as u32, size.div_ceil(SECTOR_BYTES));
+    let times = Attr { atime: seconds, mtime: seconds, ctime: seconds, mtimensec, ..Attr::default() };
+    let attr = Attr { ino: node, size, blocks, mode, nlink: 1, blksize: BLOCK_BYTES, ..times };
+    (attr.into(), if is_single(path, version) { Duration::ZERO } else { VALIDITY })
 }
 
 fn plain_folder(node: u64) -> stat64 {

@@ -1,19 +1,23 @@
 //! The client's end of `--share`: it answers the FUSE requests of the guest's virtio-fs driver.
 //!
-//! An answer depends only on the request and on the host's files. There are no open handles and no reference counts, and
-//! a file's number follows from its name. So a request may be repeated after a rollback, and another client may answer
-//! the next one, after a suspension or on another machine.
+//! A file's number follows from its name and its version, and the guest's handles need no table. So a request may be
+//! repeated after a rollback, and another client may answer the next one, after a suspension or on another machine. What a
+//! server notes in its two files only helps the next one: without them it searches more, and refuses more.
 //!
 //! The guest is hostile. Nothing here can write to a shared file, and every path is resolved beneath its share.
 
 mod file_system;
+mod ledger;
 mod nodes;
+mod shared_files;
 mod tree;
+mod version;
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use fuse_backend_rs::abi::fuse_abi::Opcode;
 use fuse_backend_rs::api::server::Server;
@@ -21,33 +25,46 @@ use fuse_backend_rs::transport::{FuseBuf, FuseDevWriter, Reader};
 use rustix::fs::{MemfdFlags, memfd_create};
 use spanvm_job::Place;
 
-use crate::file_system::SharedFiles;
+use crate::file_system::Request;
+use crate::ledger::Ledger;
 use crate::nodes::Nodes;
+use crate::shared_files::SharedFiles;
 use crate::tree::Tree;
 
+/// Where a request has its own number, and its node.
+const UNIQUE_AT: usize = 8;
+const NODE_AT: usize = 16;
 const REPLY_HEADER_BYTES: usize = 16;
+/// A thread that has the ledger may be waiting for a file server.
+const SEAL_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Whoever is told of trouble that the user should know about. Paths are the host's.
 pub trait Witness: Send + Sync + 'static {
     /// The guest has read a link that leads to nothing that is shared.
     fn handle_link_leading_out(&self, link: &Path, target: &Path);
-    /// A file that the guest has open cannot be read. The reply, which follows this call, is an error.
+    /// A request has failed for a reason that is no true answer about the file. The reply, which follows this call, is an error.
     fn handle_failed_read(&self, path: &Path, error: &io::Error);
 }
 
 /// The server of all of a guest's shares. Its top folder has an entry for each, named by its position.
-pub struct HostFiles(Server<SharedFiles>);
+pub struct HostFiles(SharedFiles);
 
 impl HostFiles {
-    /// The `hidden` paths are not shown even if they are in a share. The file `names` spares the next server a search.
+    /// The `hidden` paths are not shown even if they are in a share. The file `names` spares the next server a search,
+    /// and the ledger lies beside it.
     pub fn new(
         shares: Vec<Place>,
         hidden: &[PathBuf],
         names: &Path,
         witness: impl Witness,
     ) -> io::Result<Self> {
-        let files = SharedFiles::new(Tree::new(shares, hidden), Nodes::open(names)?, Box::new(witness));
-        Ok(Self(Server::new(files)))
+        let (nodes, ledger) = (Nodes::open(names)?, Ledger::open(&names.with_extension("ledger"))?);
+        Ok(Self(SharedFiles::new(Tree::new(shares, hidden), nodes, ledger, Box::new(witness))))
+    }
+
+    /// Lets a server on another machine, or after a reboot, rely on all that this one knows. Later requests may fail.
+    pub fn seal(&self) -> io::Result<()> {
+        self.0.ledger.try_lock_for(SEAL_PATIENCE).ok_or(io::ErrorKind::TimedOut)?.seal()
     }
 
     /// The reply to a request, in at most `room` bytes. It blocks for as long as the host's file system does.
@@ -55,11 +72,15 @@ impl HostFiles {
         use Opcode::*;
         let opcode = request.get(4..8).map(|bytes| u32::from_le_bytes(bytes.try_into().expect("four bytes")));
         let is_among = |opcodes: &[Opcode]| opcodes.iter().any(|&known| opcode == Some(known as u32));
-        let reads = [Init, Lookup, Getattr, Readlink, Open, Read, Opendir, Readdirplus, Statfs];
-        let closes = [Release, Releasedir, Destroy];
+        let reads = [Init, Lookup, Getattr, Readlink, Open, Read, Release, Opendir, Readdirplus, Statfs];
+        let closes = [Releasedir, Destroy];
         let writes = [Setattr, Symlink, Mknod, Mkdir, Unlink, Rmdir, Rename, Rename2, Link, Write, Create];
         let mut reply = if is_among(&reads) {
-            self.serve(request, room).unwrap_or_else(|| bare_reply(request, libc::EIO))
+            self.serve(request, room).unwrap_or_else(|reason| {
+                let path = self.0.path(word(request, NODE_AT)).unwrap_or_default();
+                self.0.fault(&path, reason);
+                bare_reply(request, libc::EIO)
+            })
         } else if is_among(&closes) {
             bare_reply(request, 0)
         } else {
@@ -70,21 +91,34 @@ impl HostFiles {
     }
 
     /// The library writes a reply to a file descriptor, so it is given a file in memory.
-    fn serve(&self, request: &[u8], room: usize) -> Option<Vec<u8>> {
-        let mut outlet = File::from(memfd_create("reply", MemfdFlags::CLOEXEC).ok()?);
-        let (mut request, mut reply) = (request.to_vec(), vec![0; room]);
-        let reader = Reader::<()>::from_fuse_buffer(FuseBuf::new(&mut request)).ok()?;
-        let writer = FuseDevWriter::new(outlet.as_raw_fd(), &mut reply).ok()?;
-        self.0.handle_message(reader, writer.into(), None, None).ok()?;
+    fn serve(&self, request: &[u8], room: usize) -> io::Result<Vec<u8>> {
+        let unique = word(request, UNIQUE_AT);
+        // A handle is the number of the request that made it. If that comes again, a rollback has undone the handle.
+        self.0.ledger.lock().close(unique)?;
+        let mut outlet = File::from(memfd_create("reply", MemfdFlags::CLOEXEC)?);
+        let (mut copy, mut reply) = (request.to_vec(), vec![0; room]);
+        let reader = Reader::<()>::from_fuse_buffer(FuseBuf::new(&mut copy)).map_err(malformed)?;
+        let writer = FuseDevWriter::new(outlet.as_raw_fd(), &mut reply).map_err(malformed)?;
+        let server = Server::new(Request { files: &self.0, unique });
+        server.handle_message(reader, writer.into(), None, None).map_err(malformed)?;
         reply.clear();
-        outlet.rewind().and_then(|()| outlet.read_to_end(&mut reply)).ok()?;
-        Some(reply)
+        outlet.rewind().and_then(|()| outlet.read_to_end(&mut reply))?;
+        Ok(reply)
     }
+}
+
+fn malformed(reason: impl ToString) -> io::Error {
+    io::Error::other(reason.to_string())
+}
+
+/// Zero if the request is too short.
+fn word(request: &[u8], at: usize) -> u64 {
+    request.get(at..).and_then(<[u8]>::first_chunk).map_or(0, |&bytes| u64::from_le_bytes(bytes))
 }
 
 /// A header with nothing after it: its length, the error, and the request's own number.
 fn bare_reply(request: &[u8], errno: i32) -> Vec<u8> {
-    let unique = request.get(8..16).unwrap_or(&[0; 8]);
+    let unique = &word(request, UNIQUE_AT).to_le_bytes();
     [&(REPLY_HEADER_BYTES as u32).to_le_bytes()[..], &(-errno).to_le_bytes(), unique].concat()
 }
 

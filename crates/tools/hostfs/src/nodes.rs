@@ -1,6 +1,6 @@
 //! The numbers by which the guest knows files, which FUSE calls nodes.
 //!
-//! A number is a hash of the path, and for anything but a folder also of the size and the time of the last change. So every
+//! A number is a hash of the path, and for anything but a folder also of its version. So every
 //! server gives the same one, and a file that has changed is another node: the guest never reads a mixture of two versions.
 //!
 //! The way back, from a number to its path, is only a cache. It is kept in a file that is never synced, and if a number is
@@ -14,12 +14,12 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Once;
 
-use cap_std::fs::{Metadata, MetadataExt};
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::error;
 use crate::tree::Tree;
+use crate::version::Version;
 
 /// The top folder's number, which FUSE fixes. Zero means that there is no such file.
 pub(crate) const TOP: u64 = 1;
@@ -29,13 +29,6 @@ pub(crate) struct Nodes {
     /// For each node: a zero, its number and a checksum in hexadecimal, and its path.
     log: File,
     search: Once,
-}
-
-pub(crate) fn number(path: &Path, metadata: &Metadata) -> u64 {
-    let version =
-        [metadata.len(), metadata.mtime() as u64, metadata.mtime_nsec() as u64, metadata.is_file().into()];
-    let seed = if metadata.is_dir() { 0 } else { xxh3_64(version.map(u64::to_le_bytes).as_flattened()) };
-    xxh3_64_with_seed(path.as_os_str().as_bytes(), seed).max(TOP + 1)
 }
 
 impl Nodes {
@@ -49,8 +42,7 @@ impl Nodes {
     }
 
     /// Numbers a file that the guest is about to hear of. Of two paths with one hash, the second is refused.
-    pub fn add(&self, path: &Path, metadata: &Metadata) -> io::Result<u64> {
-        let node = number(path, metadata);
+    pub fn add(&self, path: &Path, node: u64) -> io::Result<u64> {
         let mut paths = self.paths.lock();
         let known = paths.entry(node).or_insert_with(|| {
             // A log that cannot be written costs the next server a search.
@@ -74,7 +66,7 @@ impl Nodes {
         while let Some(folder) = folders.pop() {
             for path in tree.names(&folder).into_iter().flatten().map(|name| folder.join(name)) {
                 let Ok(metadata) = tree.metadata(&path) else { continue };
-                let _ = self.add(&path, &metadata);
+                let _ = self.add(&path, Version::of(&path, &metadata).number);
                 folders.extend(metadata.is_dir().then_some(path));
             }
         }

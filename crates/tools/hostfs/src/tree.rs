@@ -28,13 +28,18 @@ impl Tree {
         Self { places, anchors, hidden: hidden.map(|it| (it.dev(), it.ino())).collect() }
     }
 
-    /// Pipes, sockets and devices mean nothing to the guest, and are not there. A link is not followed.
+    /// What is not shown is not there.
     pub fn metadata(&self, path: &Path) -> io::Result<Metadata> {
+        self.find(path)?.ok_or(error(libc::ENOENT))
+    }
+
+    /// `None` if it is not shown. Pipes, sockets and devices mean nothing to the guest. A link is not followed.
+    pub fn find(&self, path: &Path) -> io::Result<Option<Metadata>> {
         let (folder, rest) = self.resolve(path)?;
         let metadata = folder.symlink_metadata(rest)?;
         let is_plain = metadata.is_file() || metadata.is_dir() || metadata.is_symlink();
         let is_shown = is_plain && !self.hidden.contains(&(metadata.dev(), metadata.ino()));
-        if is_shown { Ok(metadata) } else { Err(error(libc::ENOENT)) }
+        Ok(is_shown.then_some(metadata))
     }
 
     /// The names in a folder, including any that are not shown. The empty path is the top.

@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 use std::os::unix::fs::symlink;
 use std::path::Path;
-use std::{fs, io};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+use std::{fs, io, thread};
 
 use fuse_backend_rs::abi::fuse_abi::Opcode;
 use spanvm_hostfs::{HostFiles, Witness};
@@ -13,14 +16,19 @@ use tempfile::{TempDir, tempdir};
 const TOP: u64 = 1;
 const ENTRY_BYTES: usize = 128;
 
-struct Deaf;
+/// Counts the errors that a job would not be given.
+#[derive(Clone, Default)]
+struct Faults(Arc<AtomicU32>);
 
-impl Witness for Deaf {
+impl Witness for Faults {
     fn handle_link_leading_out(&self, _: &Path, _: &Path) {}
-    fn handle_failed_read(&self, _: &Path, _: &io::Error) {}
+
+    fn handle_failed_read(&self, _: &Path, _: &io::Error) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
 }
 
-struct Guest(HostFiles);
+struct Guest(HostFiles, Faults);
 
 impl Guest {
     /// Shares the folder `shared` and the file `single`.
@@ -28,11 +36,39 @@ impl Guest {
         let places =
             ["shared", "single"].map(|name| Place::parse("--share", &root.path().join(name)).unwrap());
         let hidden = [root.path().join("shared/state")];
-        Self(HostFiles::new(places.into(), &hidden, &root.path().join("names"), Deaf).unwrap())
+        let faults = Faults::default();
+        Self(
+            HostFiles::new(places.into(), &hidden, &root.path().join("names"), faults.clone()).unwrap(),
+            faults,
+        )
+    }
+
+    fn mount(root: &TempDir) -> Self {
+        let guest = Self::new(root);
+        guest.ask(Opcode::Init, 0, [7, 31, 0, 0].map(u32::to_le_bytes).as_flattened()).unwrap();
+        guest
+    }
+
+    fn faults(&self) -> u32 {
+        self.1.0.load(Ordering::Relaxed)
+    }
+
+    fn open(&self, opcode: Opcode, node: u64) -> Result<u64, i32> {
+        self.ask(opcode, node, &[0; 8]).map(|reply| word(&reply))
+    }
+
+    fn release(&self, node: u64, handle: u64) {
+        self.ask(Opcode::Release, node, [handle, 0, 0].map(u64::to_le_bytes).as_flattened()).unwrap();
+    }
+
+    fn size(&self, node: u64) -> Result<u64, i32> {
+        self.ask(Opcode::Getattr, node, &[0; 16]).map(|reply| word(&reply[24..]))
     }
 
     fn ask(&self, opcode: Opcode, node: u64, body: &[u8]) -> Result<Vec<u8>, i32> {
-        let start = [40 + body.len() as u32, opcode as u32, 7, 0].map(u32::to_le_bytes);
+        static UNIQUE: AtomicU32 = AtomicU32::new(1);
+        let start = [40 + body.len() as u32, opcode as u32, UNIQUE.fetch_add(1, Ordering::Relaxed), 0]
+            .map(u32::to_le_bytes);
         let reply =
             self.0.answer(&[start.as_flattened(), &node.to_le_bytes(), &[0; 16], body].concat(), 8192);
         match -i32::from_le_bytes(reply[4..8].try_into().unwrap()) {
@@ -50,7 +86,11 @@ impl Guest {
     }
 
     fn read(&self, opcode: Opcode, node: u64, offset: u64) -> Result<Vec<u8>, i32> {
-        self.ask(opcode, node, [0, offset, 4096, 0, 0].map(u64::to_le_bytes).as_flattened())
+        self.read_open(opcode, node, 0, offset)
+    }
+
+    fn read_open(&self, opcode: Opcode, node: u64, handle: u64, offset: u64) -> Result<Vec<u8>, i32> {
+        self.ask(opcode, node, [handle, offset, 4096, 0, 0].map(u64::to_le_bytes).as_flattened())
     }
 }
 
@@ -154,4 +194,96 @@ fn listing_has_each_lasting_name_once_although_servers_and_other_names_change() 
     listed.retain(|name| name.starts_with("lasting") || name == "state");
     listed.sort();
     assert_eq!(listed, Vec::from_iter(lasting));
+}
+
+/// Gives a file other bytes and keeps its time of modification, in place or by way of another file.
+fn rewrite(path: &Path, bytes: &[u8], is_in_place: bool) {
+    // A file's times may be as coarse as the kernel's tick.
+    thread::sleep(Duration::from_millis(20));
+    let modified = fs::metadata(path).unwrap().modified().unwrap();
+    let written = if is_in_place { path.to_owned() } else { path.with_extension("next") };
+    fs::write(&written, bytes).unwrap();
+    fs::File::open(&written).unwrap().set_modified(modified).unwrap();
+    fs::rename(written, path).unwrap();
+}
+
+#[test]
+fn open_file_goes_on_only_with_the_bytes_that_it_has_had() {
+    for is_in_place in [false, true] {
+        let root = host();
+        let (path, guest) = (root.path().join("shared/reads"), Guest::mount(&root));
+        let node = guest.walk("0/reads").unwrap();
+        guest.read(Opcode::Read, node, 3).unwrap();
+        rewrite(&path, b"SHAred/reads", is_in_place);
+        assert_eq!((guest.read(Opcode::Read, node, 7), guest.faults()), (Err(libc::ESTALE), 1));
+        assert_eq!(guest.size(node), Ok(12));
+        assert_ne!(guest.walk("0/reads"), Ok(node));
+        rewrite(&path, b"shared/reads", is_in_place);
+        assert_eq!(Guest::new(&root).read(Opcode::Read, node, 7).unwrap(), b"reads");
+    }
+}
+
+#[test]
+fn ledger_from_another_boot_vouches_for_a_copy_only_if_it_was_sealed() {
+    for is_sealed in [false, true] {
+        let root = host();
+        let guest = Guest::mount(&root);
+        let node = guest.walk("0/reads").unwrap();
+        guest.read(Opcode::Read, node, 0).unwrap();
+        is_sealed.then(|| guest.0.seal().unwrap());
+        let mut ledger = fs::read(root.path().join("names.ledger")).unwrap();
+        let within_boot_id = 5;
+        ledger[within_boot_id] = b'x';
+        fs::write(root.path().join("names.ledger"), ledger).unwrap();
+        let guest = Guest::new(&root);
+        assert!(guest.read(Opcode::Read, node, 0).is_ok());
+        rewrite(&root.path().join("shared/reads"), b"shared/reads", false);
+        assert_eq!(guest.read(Opcode::Read, node, 0).is_ok(), is_sealed);
+    }
+}
+
+#[test]
+fn share_by_itself_moves_on_once_nobody_has_it_open() {
+    let root = host();
+    let guest = Guest::mount(&root);
+    let node = guest.walk("1").unwrap();
+    let old = guest.open(Opcode::Open, node).unwrap();
+    fs::write(root.path().join("single"), "a longer one").unwrap();
+    let guest = Guest::new(&root);
+    assert_eq!((guest.size(node), guest.open(Opcode::Open, node)), (Ok(6), Err(libc::ESTALE)));
+    assert_eq!((guest.open(Opcode::Open, node), guest.faults()), (Err(libc::ESTALE), 1));
+    guest.release(node, old);
+    assert_eq!(guest.size(node), Ok(12));
+    let new = guest.open(Opcode::Open, node).unwrap();
+    assert_eq!(guest.read_open(Opcode::Read, node, new, 0).unwrap(), b"a longer one");
+    // As after a rollback to before its release.
+    assert_eq!((guest.read_open(Opcode::Read, node, old, 0), guest.faults()), (Err(libc::ESTALE), 2));
+}
+
+#[test]
+fn absent_name_is_an_answer_and_absent_folder_is_a_fault_for_a_thread_that_comes_back() {
+    let root = host();
+    fs::create_dir(root.path().join("shared/lane")).unwrap();
+    let guest = Guest::mount(&root);
+    let lane = guest.walk("0/lane").unwrap();
+    assert_eq!(guest.look_up(lane, "reads"), Err(libc::ENOENT));
+    fs::rename(root.path().join("shared/lane"), root.path().join("away")).unwrap();
+    assert_eq!(guest.look_up(lane, "reads"), Err(libc::ESTALE));
+    assert_eq!(guest.walk("0/lane"), Err(libc::ENOENT));
+    assert_eq!((guest.look_up(lane, "reads"), guest.faults()), (Err(libc::ESTALE), 0));
+    let guest = Guest::new(&root);
+    assert!(guest.look_up(lane, "reads").is_err() && guest.faults() == 1);
+}
+
+#[test]
+fn listing_does_not_go_on_without_its_folder_or_in_another() {
+    let root = host();
+    fs::create_dir(root.path().join("shared/lane")).unwrap();
+    let guest = Guest::mount(&root);
+    let lane = guest.walk("0/lane").unwrap();
+    let handle = guest.open(Opcode::Opendir, lane).unwrap();
+    fs::rename(root.path().join("shared/lane"), root.path().join("away")).unwrap();
+    assert!(guest.read_open(Opcode::Readdirplus, lane, handle, 2).is_err() && guest.faults() == 1);
+    fs::create_dir(root.path().join("shared/lane")).unwrap();
+    assert!(guest.read_open(Opcode::Readdirplus, lane, handle, 2).is_err() && guest.faults() == 2);
 }

@@ -13,6 +13,7 @@
 
 mod error;
 mod ext4;
+mod file_version;
 mod inputs;
 mod job;
 mod links;

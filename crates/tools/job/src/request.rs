@@ -4,14 +4,14 @@
 //! go. The same offset always yields the same byte: a file that changes on the way is an error.
 
 use std::ffi::OsString;
-use std::fs::{File, Metadata};
 use std::iter::repeat;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use crate::file_version::FileVersion;
 use crate::inputs::{Entry, Inputs};
 use crate::record::{Kind, Record};
 use crate::{Destination, JobError, Place, RESULTS_PATH, Remark};
@@ -97,18 +97,6 @@ enum Piece {
     Contents { path: OsString, version: FileVersion },
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
-struct FileVersion {
-    bytes: u64,
-    modified: (i64, i64),
-}
-
-impl From<&Metadata> for FileVersion {
-    fn from(metadata: &Metadata) -> Self {
-        Self { bytes: metadata.len(), modified: (metadata.mtime(), metadata.mtime_nsec()) }
-    }
-}
-
 impl Script {
     /// Also returns the inputs that it has found.
     pub(crate) fn new(request: &Request) -> Result<(Self, Inputs), JobError> {
@@ -165,9 +153,9 @@ impl Script {
         } else if metadata.is_dir() {
             self.add_record(record(Kind::Folder));
         } else {
-            File::open(source).map_err(JobError::input(source))?;
+            let version = FileVersion::of(source, metadata)?;
             self.add_record(Record { number: metadata.len(), ..record(Kind::File) });
-            self.add(Piece::Contents { path: source.into(), version: FileVersion::from(metadata) });
+            self.add(Piece::Contents { path: source.into(), version });
         }
         Ok(())
     }
@@ -187,33 +175,17 @@ impl Piece {
     fn len(&self) -> u64 {
         match self {
             Self::Record(bytes) => bytes.len() as u64,
-            Self::Contents { version, .. } => version.bytes,
+            Self::Contents { version, .. } => version.bytes(),
         }
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), JobError> {
         match self {
             Self::Record(bytes) => buffer.copy_from_slice(&bytes[offset as usize..][..buffer.len()]),
-            Self::Contents { path, version } => read_unchanged(Path::new(path), version, offset, buffer)?,
+            Self::Contents { path, version } => version.read(Path::new(path), offset, buffer)?,
         }
         Ok(())
     }
-}
-
-fn read_unchanged(
-    path: &Path,
-    version: &FileVersion,
-    offset: u64,
-    buffer: &mut [u8],
-) -> Result<(), JobError> {
-    let unreadable = JobError::input(path);
-    let file = File::open(path).map_err(&unreadable)?;
-    let outcome = file.read_exact_at(buffer, offset);
-    // Looked at after the read, so that a change during it is seen too.
-    if FileVersion::from(&file.metadata().map_err(&unreadable)?) != *version {
-        return Err(JobError::InputChanged(path.to_owned()));
-    }
-    outcome.map_err(unreadable)
 }
 
 /// A request as it is kept in the job's folder. Its paths hold wherever the next client is started.

@@ -199,3 +199,24 @@ fn signal_and_end_of_input_keep_their_order_for_the_next_client() {
         assert!(whole.starts_with(&sent) && whole.len() > sent.len());
     }
 }
+
+#[test]
+fn input_is_known_by_its_bytes_and_not_by_its_size_and_time() {
+    for (bytes, is_in_place) in [("before", false), ("latter", false), ("latter", true)] {
+        let root = tempdir().unwrap();
+        let (file, next) = (root.path().join("reads"), root.path().join("next"));
+        fs::write(&file, "before").unwrap();
+        let modified = fs::metadata(&file).unwrap().modified().unwrap();
+        let request = Request { inputs: vec![file.clone()], ..request(root.path()) };
+        let job = Job::create(&root.path().join("job"), &request).unwrap();
+        start(&job);
+        // A file's times may be as coarse as the kernel's tick.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        let written = if is_in_place { &file } else { &next };
+        fs::write(written, bytes).unwrap();
+        fs::File::open(written).unwrap().set_modified(modified).unwrap();
+        fs::rename(written, &file).unwrap();
+        let outcome = input(&job, Stream::Job, 0, 100);
+        assert_eq!(matches!(outcome, Err(JobError::InputChanged(_))), bytes != "before");
+    }
+}

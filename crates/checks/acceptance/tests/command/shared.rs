@@ -139,3 +139,54 @@ fn impossible_shares_are_refused() {
         refused(&sandbox, &mut script(&sandbox, flags, "true"), words);
     }
 }
+
+#[test]
+fn single_file_shows_each_new_version_whole_when_it_is_opened() {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.path("reads"), noise(100_000)).unwrap();
+    let job = "cat reads >/dev/null; echo ready; for turn in 1 2 3; do read; cp reads out/$turn; echo copied $turn; done";
+    let mut run = start(&sandbox, "--share reads --out result", job);
+    let versions = [vec![1; 300_000], vec![2; 300_000], vec![3; 10]];
+    for (turn, bytes) in (1..).zip(&versions) {
+        fs::write(sandbox.path("next"), bytes).unwrap();
+        fs::rename(sandbox.path("next"), sandbox.path("reads")).unwrap();
+        run.send(b"\n");
+        run.wait_for(&format!("copied {turn}"), LIMIT);
+    }
+    assert_eq!(run.finish(LIMIT).code, Some(0));
+    for (turn, bytes) in (1..).zip(&versions) {
+        assert!(fs::read(sandbox.path(&format!("result/{turn}"))).unwrap() == *bytes);
+    }
+}
+
+#[test]
+fn open_file_outlives_a_new_link_and_a_copy_in_its_place() {
+    let sandbox = Sandbox::new();
+    let data = make_reads(&sandbox, 12 << 20);
+    let run = start(&sandbox, "--share data --out result", READS_LATER);
+    fs::rename(sandbox.path("data"), sandbox.path("old")).unwrap();
+    succeed(&sandbox, std::process::Command::new("cp").args(["-a", "old", "data"]));
+    fs::hard_link(sandbox.path("old/lane/reads"), sandbox.path("linked")).unwrap();
+    signal(run.id(), Signal::KILL);
+    run.finish(LIMIT);
+    finish_reading(&sandbox, sandbox.start(&mut sandbox.spanvm("attach")), &data);
+}
+
+#[test]
+fn file_that_changes_between_openings_is_no_fault_but_a_working_folder_that_goes_is() {
+    let sandbox = Sandbox::new();
+    make_reads(&sandbox, 10);
+    fs::write(sandbox.path("data/note"), "old\n").unwrap();
+    let job = "cat data/note; cd data/lane; echo ready; read; cat /job/data/note; read; cat reads | wc -c";
+    let mut run = start(&sandbox, "--share data", job);
+    fs::write(sandbox.path("data/note"), "newer\n").unwrap();
+    run.send(b"\n");
+    run.wait_for("newer", LIMIT);
+    fs::rename(sandbox.path("data/lane"), sandbox.path("away")).unwrap();
+    run.send(b"\n");
+    let finished = run.finish(LIMIT);
+    assert!(finished.code == Some(125) && finished.stderr.contains("data/lane"), "{finished}");
+    fs::rename(sandbox.path("away"), sandbox.path("data/lane")).unwrap();
+    let finished = succeed(&sandbox, &mut sandbox.spanvm("attach"));
+    assert!(finished.stdout.ends_with("10\n"), "{finished}");
+}

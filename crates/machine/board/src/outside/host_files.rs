@@ -13,8 +13,9 @@ pub const MAX_FS_REQUEST_BYTES: usize = 8 << 10;
 /// The longest reply: a megabyte of a file, and its header.
 pub const MAX_FS_REPLY_BYTES: usize = (1 << 20) + 4096;
 /// The requests and the room for their replies, beyond which the device takes no more.
-const MAX_PENDING_BYTES: usize = 8 << 20;
-const MAX_PENDING_REQUESTS: usize = 256;
+pub const MAX_FS_PENDING_BYTES: usize = 8 << 20;
+/// The most requests that wait for their replies at once.
+pub const MAX_FS_PENDING_REQUESTS: usize = 256;
 
 /// One FUSE request of the guest's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,8 +44,8 @@ impl FsQueue {
     pub fn has_room(&self) -> bool {
         let pending = self.pending.values().map(|request| request.bytes.len() + request.reply_room as usize);
         let bytes: usize = pending.chain(self.replies.iter().map(|(_, reply)| reply.len())).sum();
-        self.pending.len() + self.replies.len() < MAX_PENDING_REQUESTS
-            && bytes + MAX_FS_REQUEST_BYTES + MAX_FS_REPLY_BYTES <= MAX_PENDING_BYTES
+        self.pending.len() + self.replies.len() < MAX_FS_PENDING_REQUESTS
+            && bytes + MAX_FS_REQUEST_BYTES + MAX_FS_REPLY_BYTES <= MAX_FS_PENDING_BYTES
     }
 
     pub fn submit(&mut self, bytes: Vec<u8>, writable_bytes: u64) -> u64 {

@@ -18,7 +18,9 @@ pub use disks::{DiskError, DiskOp, DiskRequest, MAX_PENDING_DISK_BYTES};
 pub(crate) use frames::FrameQueue;
 pub use frames::MAX_FRAME_BYTES;
 pub(crate) use host_files::FsQueue;
-pub use host_files::{FsRequest, MAX_FS_REPLY_BYTES, MAX_FS_REQUEST_BYTES};
+pub use host_files::{
+    FsRequest, MAX_FS_PENDING_BYTES, MAX_FS_PENDING_REQUESTS, MAX_FS_REPLY_BYTES, MAX_FS_REQUEST_BYTES,
+};
 pub use streams::{Output, STREAM_BUFFER_BYTES, StreamId};
 pub(crate) use streams::{Pipe, Stream};
 

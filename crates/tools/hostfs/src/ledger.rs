@@ -1,0 +1,211 @@
+//! What the guest has been given, so that it can go on with a file whose version has changed.
+//!
+//! A node stands for the version that it was numbered after. It may come to stand for another in two ways, and in neither
+//! does an open file see a mixture. The other has the same bytes in every block that the guest was ever given, or the
+//! node is a share by itself, which the guest cannot look up anew, and nobody has it open.
+//!
+//! Both rest on a *whole* ledger: one that has every entry since the guest mounted the shares. An entry is written before
+//! its reply leaves, but is not synced. So the file is believed only if its last writer sealed it, or ran in this boot of
+//! this machine. Without a whole ledger, a node stands for its own version and no other.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::version::Version;
+
+/// The unit of a digest.
+pub(crate) const BLOCK_BYTES: u64 = 1 << 20;
+/// The guest chooses how many handles and refused threads there are.
+const MOST_ENTRIES: usize = 1 << 16;
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Entry {
+    /// A server has started, in this boot of its machine.
+    Began(Option<String>),
+    /// It has ended, and all of the above is on disk.
+    Sealed,
+    /// The guest has mounted the shares, and so has nothing of them.
+    Mounted,
+    /// A node is opened for the first time, or has been found to equal another version.
+    StandsFor {
+        node: u64,
+        version: Version,
+    },
+    /// A node that nobody has open starts afresh with another version.
+    Replaced {
+        node: u64,
+        version: Version,
+    },
+    Served {
+        node: u64,
+        block: u64,
+        digest: u64,
+    },
+    /// Only for a file that is a share by itself.
+    Opened {
+        handle: u64,
+        node: u64,
+    },
+    Closed {
+        handle: u64,
+    },
+    Refused {
+        thread: u32,
+        refusal: Option<Refusal>,
+    },
+}
+
+/// A thread of the guest's has been told that a node is stale, and has not got round that yet.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Refusal {
+    pub request: u64,
+    pub path_digest: u64,
+}
+
+pub(crate) struct Given {
+    pub version: Version,
+    /// By block.
+    pub digests: BTreeMap<u64, u64>,
+    /// How often it has been replaced. The guest may have cached the bytes of an earlier generation.
+    pub generation: u64,
+}
+
+#[derive(Default)]
+struct Contents {
+    is_whole: bool,
+    given: HashMap<u64, Given>,
+    handles: HashMap<u64, u64>,
+    refusals: BTreeMap<u32, Refusal>,
+}
+
+pub(crate) struct Ledger {
+    contents: Contents,
+    path: PathBuf,
+    /// `None` once it has been removed, for want of room.
+    file: Option<File>,
+    is_sealed: bool,
+}
+
+impl Ledger {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let (mut file, mut bytes) =
+            (File::options().read(true).append(true).create(true).open(path)?, Vec::new());
+        file.read_to_end(&mut bytes)?;
+        let boot = fs::read_to_string(BOOT_ID).ok();
+        let contents = Contents::replay(&bytes, boot.as_deref());
+        if contents.is_none() {
+            file.set_len(0)?;
+        }
+        let contents = contents.unwrap_or_default();
+        let mut ledger = Self { contents, path: path.to_owned(), file: Some(file), is_sealed: false };
+        ledger.record(Entry::Began(boot))?;
+        // Otherwise a loss of power could leave the last server's seal at the end.
+        ledger.file.iter().try_for_each(File::sync_data)?;
+        Ok(ledger)
+    }
+
+    pub fn given(&self, node: u64) -> Option<&Given> {
+        self.contents.given.get(&node)
+    }
+
+    /// The number of the version that a node stands for.
+    pub fn number(&self, node: u64) -> u64 {
+        self.given(node).map_or(node, |given| given.version.number)
+    }
+
+    pub fn generation(&self, node: u64) -> u64 {
+        self.given(node).map_or(0, |given| given.generation)
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.contents.is_whole
+    }
+
+    pub fn may_be_open(&self, node: u64) -> bool {
+        !self.is_whole() || self.contents.handles.values().any(|&open| open == node)
+    }
+
+    pub fn refusal(&self, thread: u32) -> Option<Refusal> {
+        self.contents.refusals.get(&thread).copied()
+    }
+
+    pub fn close(&mut self, handle: u64) -> io::Result<()> {
+        if self.contents.handles.contains_key(&handle) {
+            self.record(Entry::Closed { handle })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// After an error, the reply that needed the entry must not leave. A file that lacks an entry is removed.
+    pub fn record(&mut self, entry: Entry) -> io::Result<()> {
+        if self.is_sealed {
+            return Err(io::Error::other("its client is ending"));
+        }
+        let bytes = postcard::to_stdvec(&entry).expect("a vector takes everything");
+        if self.file.as_mut().is_some_and(|file| file.write_all(&bytes).is_err()) {
+            fs::remove_file(&self.path)?;
+            self.file = None;
+        }
+        self.contents.apply(entry);
+        Ok(())
+    }
+
+    pub fn seal(&mut self) -> io::Result<()> {
+        self.file.iter().try_for_each(File::sync_data)?;
+        self.record(Entry::Sealed)?;
+        self.is_sealed = true;
+        self.file.iter().try_for_each(File::sync_data)
+    }
+}
+
+impl Contents {
+    /// `None` if entries may have been lost.
+    fn replay(mut bytes: &[u8], boot: Option<&str>) -> Option<Self> {
+        let (mut contents, mut is_complete) = (Self::default(), false);
+        while !bytes.is_empty() {
+            let entry;
+            (entry, bytes) = postcard::take_from_bytes(bytes).ok()?;
+            match &entry {
+                Entry::Began(then) => is_complete = boot.is_some() && then.as_deref() == boot,
+                Entry::Sealed => is_complete = true,
+                _ => {}
+            }
+            contents.apply(entry);
+        }
+        is_complete.then_some(contents)
+    }
+
+    fn apply(&mut self, entry: Entry) {
+        let afresh = |version, generation| Given { version, digests: BTreeMap::new(), generation };
+        match entry {
+            Entry::Began(_) | Entry::Sealed => {}
+            Entry::Mounted => self.is_whole = true,
+            Entry::StandsFor { node, version } => {
+                self.given.entry(node).or_insert(afresh(version, 0)).version = version;
+            }
+            Entry::Replaced { node, version } => {
+                let generation = self.given.get(&node).map_or(0, |given| given.generation);
+                self.given.insert(node, afresh(version, generation + 1));
+            }
+            Entry::Served { node, block, digest } => {
+                self.given.entry(node).and_modify(|given| _ = given.digests.insert(block, digest));
+            }
+            Entry::Opened { .. } if self.handles.len() >= MOST_ENTRIES => self.is_whole = false,
+            Entry::Opened { handle, node } => _ = self.handles.insert(handle, node),
+            Entry::Closed { handle } => _ = self.handles.remove(&handle),
+            Entry::Refused { thread, refusal: None } => _ = self.refusals.remove(&thread),
+            Entry::Refused { thread, refusal: Some(refusal) } => {
+                if self.refusals.len() >= MOST_ENTRIES {
+                    self.refusals.pop_first();
+                }
+                self.refusals.insert(thread, refusal);
+            }
+        }
+    }
+}
