@@ -16,6 +16,8 @@ pub(crate) const MAGIC: [u8; 4] = *b"\x7fELF";
 /// encodings of a 32-bit pointer, of a 32-bit count, and of pairs of 32-bit offsets from the header.
 const UNWIND_HEADER: [u8; 4] = [1, 0x1b, 0x03, 0x3b];
 const UNWIND_TABLE_AT: usize = 12;
+/// Linkers write about ten. Each may name the whole file.
+const MOST_HEADERS: usize = 64;
 
 pub(crate) struct Elf {
     pub segments: Vec<Segment>,
@@ -34,7 +36,7 @@ impl Elf {
         let file =
             ElfFile64::<Le>::parse(bytes).ok().filter(|file| file.elf_header().e_machine(Le) == EM_RISCV)?;
         let mut elf = Self { segments: Vec::new(), table: Table::default() };
-        for header in file.elf_program_headers() {
+        for header in file.elf_program_headers().iter().take(MOST_HEADERS) {
             let (address, offset) = (header.p_vaddr(Le), header.p_offset(Le));
             match header.p_type(Le) {
                 PT_LOAD => elf.segments.push(Segment {
@@ -48,9 +50,16 @@ impl Elf {
             }
         }
         for symbol in file.symbols().chain(file.dynamic_symbols()).filter(ObjectSymbol::is_definition) {
-            let name = symbol.name().ok().filter(|name| !name.is_empty() && !name.starts_with(['$', '.']));
-            let bytes = Some(symbol.size()).filter(|&bytes| bytes > 0).unwrap_or(UNKNOWN_SIZE);
-            name.inspect(|name| elf.table.insert(symbol.address(), bytes, Some(name)));
+            let size = Some(symbol.size()).filter(|&size| size > 0).unwrap_or(UNKNOWN_SIZE);
+            // Finding a name's end takes time, whether or not it is of use.
+            let Ok(name) = symbol.name_bytes() else { break };
+            match str::from_utf8(name).ok().filter(|name| !name.is_empty() && !name.starts_with(['$', '.'])) {
+                Some(name) => elf.table.insert(symbol.address(), size, Some(name)),
+                None => elf.table.spend(name.len()),
+            }
+            if elf.table.is_full() {
+                break;
+            }
         }
         Some(elf)
     }
@@ -62,6 +71,9 @@ impl Elf {
     fn add_unwound(&mut self, address: u64, header: &[u8]) {
         let pairs = header.get(UNWIND_TABLE_AT..).filter(|_| header.starts_with(&UNWIND_HEADER));
         for &[a, b, c, d, ..] in pairs.unwrap_or_default().as_chunks::<8>().0 {
+            if self.table.is_full() {
+                return;
+            }
             let start = address.wrapping_add_signed(i32::from_le_bytes([a, b, c, d]).into());
             self.table.insert(start, UNKNOWN_SIZE, None);
         }

@@ -9,6 +9,9 @@ use crate::{Place, Sources, files};
 
 const PAGE: u64 = PAGE_BYTES as u64;
 const MOST_SEEN_PAGES: usize = 1 << 16;
+/// What all files together may cost, since one file may have any number of names. Later ones go by their addresses.
+const MOST_BYTES: usize = 1 << 30;
+const PAGE_ENTRY_BYTES: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Programs {
@@ -17,6 +20,7 @@ pub(crate) struct Programs {
     pages: FxHashMap<CodePage, (usize, u64)>,
     /// What was last seen in each virtual page.
     seen: FxHashMap<u64, CodePage>,
+    spent_bytes: usize,
 }
 
 impl Programs {
@@ -27,7 +31,11 @@ impl Programs {
     }
 
     fn add(&mut self, name: &str, bytes: &[u8]) {
+        if self.spent_bytes + self.pages.len() * PAGE_ENTRY_BYTES > MOST_BYTES {
+            return;
+        }
         let Some(elf) = Elf::parse(bytes) else { return };
+        self.spent_bytes += elf.table.spent_bytes() + size_of_val(&elf.segments[..]);
         for Segment { addresses, in_file, .. } in elf.segments.iter().filter(|segment| segment.is_code) {
             let offsets = in_file.start / PAGE * PAGE..in_file.end.min(bytes.len() as u64);
             for offset in offsets.step_by(PAGE_BYTES) {
