@@ -77,10 +77,11 @@ lint: packages
 audit:
 	scripts/cargo-deny --locked check advisories
 
-# Running the fuzzers takes a nightly compiler, but building them does not.
-fuzzers: packages
+# Fuzzing takes a nightly compiler, but building the targets and giving them a few fixed inputs does not.
+fuzzers: toy
 	cp Cargo.lock fuzz/
 	cargo build --manifest-path fuzz/Cargo.toml
+	fuzz/try
 
 test: lint all fuzzers planted
 	$(TEST) --locked --workspace
