@@ -8,4 +8,4 @@
 
 **Test.** `fuzz/try`, which `make test` runs, gives each target eleven fixed inputs.
 
-**Cost.** TRY_COST
+**Cost.** Three seconds of `make test`.

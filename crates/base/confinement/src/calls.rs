@@ -5,10 +5,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
+use std::os::fd::RawFd;
 
 use libc::*;
 use seccompiler::{BackendError, BpfProgram, SeccompAction, SeccompFilter, TargetArch};
 use seccompiler::{SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompRule};
+
+use crate::loader;
 
 /// The kernel remembers that these are allowed whatever their arguments, and does not run the filter for them.
 #[rustfmt::skip]
@@ -24,10 +28,10 @@ const ALWAYS: &[c_long] = &[
     SYS_getgid, SYS_getpid, SYS_getrandom, SYS_getrusage, SYS_gettid, SYS_gettimeofday, SYS_getuid, SYS_nanosleep,
     SYS_sysinfo, SYS_time, SYS_umask, SYS_uname,
     // Descriptors.
-    SYS_close, SYS_dup, SYS_dup2, SYS_dup3, SYS_epoll_create1, SYS_epoll_ctl, SYS_epoll_pwait, SYS_epoll_pwait2,
+    SYS_close, SYS_dup, SYS_epoll_create1, SYS_epoll_ctl, SYS_epoll_pwait, SYS_epoll_pwait2,
     SYS_epoll_wait, SYS_eventfd2, SYS_pipe2, SYS_poll, SYS_ppoll, SYS_read, SYS_readv, SYS_write, SYS_writev,
-    // Connections. A node has bound its one port by now.
-    SYS_accept4, SYS_connect, SYS_getpeername, SYS_getsockname, SYS_getsockopt, SYS_listen, SYS_recvfrom, SYS_recvmsg,
+    // Connections. A node listens on its one port by now. `listen` alone would bind another.
+    SYS_accept4, SYS_connect, SYS_getpeername, SYS_getsockname, SYS_getsockopt, SYS_recvfrom, SYS_recvmsg,
     SYS_sendmsg, SYS_sendto, SYS_setsockopt, SYS_shutdown,
     // Open files.
     SYS_fadvise64, SYS_fallocate, SYS_fdatasync, SYS_flock, SYS_fstat, SYS_fstatfs, SYS_fsync, SYS_ftruncate,
@@ -52,6 +56,8 @@ pub(crate) enum Error {
     Compile(#[from] BackendError),
     #[error("the kernel takes no seccomp filter: {0}")]
     Refused(io::Error),
+    #[error("it cannot set descriptors aside for its loader: {0}")]
+    Descriptors(io::Error),
 }
 
 /// The argument at an index has, under a mask, a value.
@@ -71,12 +77,12 @@ const fn lacks(index: u8, flag: c_int) -> Bits {
 }
 
 /// Calls that are allowed if all the conditions of one of their rows hold.
-fn conditional() -> Vec<(c_long, Vec<Bits>)> {
+fn conditional(loaders: Range<RawFd>) -> Vec<(c_long, Vec<Bits>)> {
     let stream = Bits(1, SOCKET_TYPE, SOCK_STREAM);
     let mut rows = vec![
         // No mapping is writable and executable, and none becomes executable.
         (SYS_mmap, vec![lacks(2, PROT_EXEC)]),
-        (SYS_mmap, vec![lacks(2, PROT_WRITE)]),
+        (SYS_mmap, vec![lacks(2, PROT_WRITE), has(3, MAP_ANONYMOUS)]),
         (SYS_mprotect, vec![lacks(2, PROT_EXEC)]),
         // Threads, and no processes. The flags of `clone3` cannot be seen, so the C library must fall back on this.
         (SYS_clone, vec![has(0, CLONE_THREAD)]),
@@ -87,6 +93,11 @@ fn conditional() -> Vec<(c_long, Vec<Bits>)> {
         (SYS_ioctl, vec![is(1, FIONBIO as c_int)]),
         (SYS_ioctl, vec![Bits(1, DRIVER, USERFAULTFD)]),
     ];
+    // Only the loader maps files as code, and nothing can take the place of its descriptors.
+    rows.extend(loaders.map(|file| (SYS_mmap, vec![lacks(2, PROT_WRITE), is(4, file)])));
+    for call in [SYS_dup2, SYS_dup3] {
+        rows.extend([STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO].map(|stream| (call, vec![is(1, stream)])));
+    }
     // Before Linux 6.2, Landlock lets a file that is opened only for reading be truncated.
     for (call, flags) in [(SYS_open, 1), (SYS_openat, 2)] {
         let ways = [lacks(flags, O_TRUNC), Bits(flags, O_ACCMODE, O_WRONLY), Bits(flags, O_ACCMODE, O_RDWR)];
@@ -100,13 +111,28 @@ fn conditional() -> Vec<(c_long, Vec<Bits>)> {
     rows
 }
 
-fn compile() -> Result<BpfProgram, BackendError> {
+/// Steps that make closing any of these succeed and do nothing. The loader would give up at an error, and the library has
+/// only one action for a refusal.
+fn keep_open(descriptors: Range<RawFd>) -> BpfProgram {
+    let step = |code: u32, k: u32, jt, jf| seccompiler::sock_filter { code: code as u16, jt, jf, k };
+    let load = |offset: usize| step(BPF_LD | BPF_W | BPF_ABS, offset as u32, 0, 0);
+    vec![
+        load(std::mem::offset_of!(seccomp_data, nr)),
+        step(BPF_JMP | BPF_JEQ | BPF_K, SYS_close as u32, 0, 4),
+        load(std::mem::offset_of!(seccomp_data, args)),
+        step(BPF_JMP | BPF_JGE | BPF_K, descriptors.start as u32, 0, 2),
+        step(BPF_JMP | BPF_JGE | BPF_K, descriptors.end as u32, 1, 0),
+        step(BPF_RET | BPF_K, SECCOMP_RET_ERRNO, 0, 0),
+    ]
+}
+
+fn compile(loaders: Range<RawFd>) -> Result<BpfProgram, BackendError> {
     let condition = |Bits(index, mask, value)| {
         let operation = SeccompCmpOp::MaskedEq((mask as u32).into());
         SeccompCondition::new(index, SeccompCmpArgLen::Dword, operation, (value as u32).into())
     };
     let mut rules = BTreeMap::from_iter(ALWAYS.iter().map(|&call| (call, Vec::new())));
-    for (call, row) in conditional() {
+    for (call, row) in conditional(loaders) {
         let rule = SeccompRule::new(row.into_iter().map(condition).collect::<Result<_, _>>()?)?;
         rules.entry(call).or_default().push(rule);
     }
@@ -115,8 +141,9 @@ fn compile() -> Result<BpfProgram, BackendError> {
 }
 
 #[allow(unsafe_code, reason = "the library cannot pass this flag")]
-pub(crate) fn restrict() -> Result<(), Error> {
-    let mut steps = compile()?;
+pub(crate) fn restrict(loaders: Range<RawFd>) -> Result<(), Error> {
+    loader::occupy(loaders.clone()).map_err(Error::Descriptors)?;
+    let mut steps = [keep_open(loaders.clone()), compile(loaders)?].concat();
     let program = sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr().cast() };
     // Before Linux 5.16, a filter would otherwise switch off speculation that translated code depends on for its speed.
     let flags = SECCOMP_FILTER_FLAG_SPEC_ALLOW;

@@ -10,8 +10,6 @@ use std::path::{Path, PathBuf};
 use landlock::{ABI, Access, AccessFs, CompatLevel, Compatible, Ruleset, RulesetAttr, RulesetCreatedAttr};
 use landlock::{PathBeneath, PathFd, PathFdError, RulesetError, make_bitflags, path_beneath_rules};
 
-use crate::Allowance;
-
 /// Its rights are withheld as far as the host's kernel knows them.
 const NEWEST_ABI: ABI = ABI::V5;
 /// What the kernel says of memory, cores and limits.
@@ -28,7 +26,7 @@ pub(crate) enum Error {
     Refused(#[from] RulesetError),
 }
 
-pub(crate) fn restrict(Allowance { folder, key_file }: Allowance) -> Result<(), Error> {
+pub(crate) fn restrict(folder: &Path) -> Result<(), Error> {
     let read = make_bitflags!(AccessFs::{ReadFile | ReadDir});
     let run = make_bitflags!(AccessFs::{ReadFile | Execute});
     let write =
@@ -42,19 +40,18 @@ pub(crate) fn restrict(Allowance { folder, key_file }: Allowance) -> Result<(), 
         .handle_access(AccessFs::from_all(NEWEST_ABI))?
         .create()?
         .add_rule(PathBeneath::new(PathFd::new(folder)?, read | write))?
-        .add_rule(PathBeneath::new(PathFd::new(key_file)?, AccessFs::ReadFile))?
         .add_rule(PathBeneath::new(PathFd::new("/proc/self/exe")?, run))?
-        .add_rules(path_beneath_rules(library_folders(), run))?
+        .add_rules(path_beneath_rules(libraries().iter().filter_map(|file| file.parent()), run))?
         .add_rules(path_beneath_rules(MACHINE.into_iter().chain([LOADER_CACHE]), read))?
         .restrict_self()?;
     Ok(())
 }
 
-/// Where the loader and the libraries of this process came from. A node needs them to execute itself anew.
-fn library_folders() -> BTreeSet<PathBuf> {
+/// The loader and the libraries of this process. A node needs them to execute itself anew.
+pub(crate) fn libraries() -> BTreeSet<PathBuf> {
     let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
     let files = maps.lines().filter_map(|line| Some(Path::new(&line[line.find('/')?..])));
     let is_library =
         |file: &&Path| file.file_name().is_some_and(|name| name.to_string_lossy().contains(".so"));
-    files.filter(is_library).filter_map(|file| Some(file.parent()?.to_owned())).collect()
+    files.filter(is_library).map(Path::to_owned).collect()
 }

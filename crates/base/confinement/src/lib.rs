@@ -5,27 +5,34 @@
 
 mod calls;
 mod files;
+mod loader;
 
 use std::io;
+use std::ops::Range;
+use std::os::fd::RawFd;
 use std::path::Path;
 
 use rustix::thread::{self, CapabilitySet, CapabilitySets};
 use serde::{Deserialize, Serialize};
-
-/// The files that a node needs, beside its own program and what the kernel says of the machine.
-#[derive(Clone, Copy, Debug)]
-pub struct Allowance<'a> {
-    /// The one folder in which it may write.
-    pub folder: &'a Path,
-    /// The cluster's key.
-    pub key_file: &'a Path,
-}
 
 /// How far a process is confined.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Confinement {
     /// A sentence for each layer that is missing.
     pub gaps: Vec<String>,
+    loaders_descriptors: Range<RawFd>,
+}
+
+impl Confinement {
+    /// That of a process which is not confined, for this reason.
+    pub fn none(reason: String) -> Self {
+        Self { gaps: vec![reason], loaders_descriptors: 0..0 }
+    }
+
+    /// A process that has executed itself anew must call this before it opens a file.
+    pub fn renew(&self) -> io::Result<()> {
+        loader::occupy(self.loaders_descriptors.clone())
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -38,15 +45,18 @@ enum Gap {
     Calls(#[from] calls::Error),
 }
 
-/// Confines a process, which must not have started a thread yet.
-pub fn confine(allowance: Allowance) -> Confinement {
+/// Confines a process, which must not have started a thread yet. It keeps `folder`, its own program, and what the kernel says
+/// of the machine. What it has open now may stay open until it executes or exits.
+pub fn confine(folder: &Path) -> Confinement {
+    let loaders_descriptors = loader::descriptors();
     // The filter comes last, because it refuses the calls that make the other layers.
     let layers = [
         drop_capabilities().map_err(Gap::from),
-        files::restrict(allowance).map_err(Gap::from),
-        calls::restrict().map_err(Gap::from),
+        files::restrict(folder).map_err(Gap::from),
+        calls::restrict(loaders_descriptors.clone()).map_err(Gap::from),
     ];
-    Confinement { gaps: layers.into_iter().filter_map(|layer| Some(layer.err()?.to_string())).collect() }
+    let gaps = layers.into_iter().filter_map(|layer| Some(layer.err()?.to_string())).collect();
+    Confinement { gaps, loaders_descriptors }
 }
 
 /// Root keeps what it needs to reach a folder under another user's, and to exceed the host's quotas as it did.

@@ -5,19 +5,22 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use std::{ptr, thread};
 
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap, mmap_anonymous, mprotect};
+use rustix::net::{AddressFamily, SocketType};
 use rustix::thread::{CapabilitySet, capabilities};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
-use spanvm_confinement::{Allowance, confine};
+use spanvm_confinement::confine;
 
-/// Runs `trial` confined to `ROOT/own` and `ROOT/key`, on a kernel that lacks some calls. It is given ROOT and the gaps.
+/// Runs `trial` confined to `ROOT/own`, on a kernel that lacks some calls. It is given ROOT and the gaps.
 fn confined_without(lacking: &[i64], trial: impl FnOnce(&Path, &[String]) + Send) {
     let folder = tempfile::tempdir().unwrap();
     let root = folder.path();
@@ -30,7 +33,7 @@ fn confined_without(lacking: &[i64], trial: impl FnOnce(&Path, &[String]) + Send
     thread::scope(|scope| {
         scope.spawn(|| {
             seccompiler::apply_filter(&old_kernel).unwrap();
-            trial(root, &confine(Allowance { folder: &root.join("own"), key_file: &root.join("key") }).gaps);
+            trial(root, &confine(&root.join("own")).gaps);
         });
     });
     assert_eq!(fs::read_to_string(root.join("secret")).unwrap(), "secret");
@@ -52,7 +55,7 @@ fn own_folder_threads_and_tcp_still_work() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     confined(|root| {
         fs::create_dir(root.join("own/inner")).unwrap();
-        fs::write(root.join("own/file"), fs::read(root.join("key")).unwrap()).unwrap();
+        fs::write(root.join("own/file"), "bytes").unwrap();
         fs::hard_link(root.join("own/file"), root.join("own/inner/file")).unwrap();
         fs::remove_dir_all(root.join("own/inner")).unwrap();
         let address = listener.local_addr().unwrap();
@@ -67,6 +70,7 @@ fn no_other_file_can_be_read_or_changed() {
     confined(|root| {
         let (secret, denied) = (root.join("secret"), Some(ErrorKind::PermissionDenied));
         assert_eq!(refusal(fs::read(&secret)), denied);
+        assert_eq!(refusal(fs::read(root.join("key"))), denied);
         assert_eq!(refusal(fs::read("/etc/passwd")), denied);
         assert_eq!(refusal(fs::read_dir(root)), denied);
         assert_eq!(refusal(fs::remove_file(&secret)), denied);
@@ -87,6 +91,8 @@ fn no_process_can_be_started_or_signalled_and_no_port_opened() {
         assert_eq!(refusal(Command::new("/bin/true").status()), absent);
         assert_eq!(rustix::process::test_kill_process(rustix::process::Pid::INIT), Err(Errno::NOSYS));
         assert_eq!(refusal(TcpListener::bind("127.0.0.1:0")), absent);
+        let unbound = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+        assert_eq!(rustix::net::listen(unbound, 1), Err(Errno::NOSYS));
         assert_eq!(refusal(UdpSocket::bind("127.0.0.1:0")), absent);
         assert_eq!(refusal(UnixStream::connect("/run/any")), absent);
     });
@@ -102,6 +108,22 @@ fn no_memory_is_writable_and_executable_or_becomes_executable() {
         let data = map(ProtFlags::WRITE).unwrap();
         // SAFETY: nothing refers to the page.
         assert_eq!(unsafe { mprotect(data, 4096, MprotectFlags::EXEC) }, Err(Errno::NOSYS));
+    });
+}
+
+#[test]
+fn no_file_of_its_own_can_be_mapped_as_code_under_any_descriptor() {
+    confined(|root| {
+        fs::write(root.join("own/code"), [0xc3]).unwrap();
+        let file = File::open(root.join("own/code")).unwrap();
+        // SAFETY: the kernel chooses the address.
+        let code = unsafe { mmap(ptr::null_mut(), 1, ProtFlags::EXEC, MapFlags::PRIVATE, &file, 0) };
+        assert_eq!(code, Err(Errno::NOSYS));
+        for loaders in 3..8 {
+            // SAFETY: the filter lets neither call touch the descriptor.
+            assert_eq!(unsafe { (libc::dup2(file.as_raw_fd(), loaders), libc::close(loaders)) }, (-1, 0));
+            assert!(fs::read_link(format!("/proc/self/fd/{loaders}")).is_ok());
+        }
     });
 }
 
@@ -122,4 +144,24 @@ fn kernel_without_seccomp_is_reported_and_files_and_capabilities_are_still_withh
         let kept = CapabilitySet::DAC_OVERRIDE | CapabilitySet::SYS_RESOURCE;
         assert!(kept.contains(capabilities(None).unwrap().permitted));
     });
+}
+
+/// Expected to fail: see journal/bug-confinement-gaps.md.
+#[test]
+#[should_panic = "the loader has mapped a file of the node's own"]
+fn next_life_cannot_be_made_to_load_a_file_of_its_own() {
+    let folder = tempfile::tempdir().unwrap();
+    let (own, maps) = (folder.path().to_owned(), fs::read_to_string("/proc/self/maps").unwrap());
+    let library = maps.split_whitespace().find(|word| word.contains("libgcc_s")).unwrap();
+    fs::copy(library, own.join("written.so")).unwrap();
+    let mut next_life = Command::new("/proc/self/exe");
+    next_life.arg("--list").env("LD_PRELOAD", own.join("written.so"));
+    let enter =
+        move || if confine(&own).gaps.is_empty() { Ok(()) } else { Err(ErrorKind::Unsupported.into()) };
+    // SAFETY: confining takes no lock but the allocator's, which the C library hands over at a fork.
+    let output = unsafe { next_life.pre_exec(enter) }.output().unwrap();
+    assert!(
+        !output.status.success() || !output.stderr.is_empty(),
+        "the loader has mapped a file of the node's own"
+    );
 }

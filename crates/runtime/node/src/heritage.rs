@@ -1,21 +1,22 @@
 //! What one life of a node hands to the next.
 //!
 //! Confinement outlasts `exec`, so a later life cannot read the cluster file or look up a name, and must not confine
-//! itself again. It takes all that it needs from its environment.
+//! itself again. It takes all that it needs from its environment, but for the key, which comes through a pipe: an
+//! environment shows in `/proc`, and the key's file may have been replaced.
 
 use std::env;
 use std::fs::{self, File};
 use std::io;
 use std::net::TcpListener;
-use std::os::fd::OwnedFd;
+use std::os::fd::{FromRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{self, Command};
 
 use serde::{Deserialize, Serialize};
-use spanvm_confinement::{Allowance, Confinement, confine};
-use spanvm_control::key_file;
+use spanvm_confinement::{Confinement, confine};
+use spanvm_transport::Keys;
 
 use crate::process::{NodeError, NodeOptions};
 
@@ -36,6 +37,8 @@ pub struct Heritage {
     folder: (u64, u64),
     /// Whether the last life ended because its disk failed.
     pub(crate) disk_failed: bool,
+    /// The pipe that has the key, until it is read.
+    key_pipe: Option<RawFd>,
 }
 
 impl Heritage {
@@ -50,10 +53,8 @@ impl Heritage {
         // Whoever made the folder may not have made its name durable, and this is the last chance to.
         File::open(options.state.join("..")).iter().try_for_each(File::sync_all)?;
         let confinement = match env::var_os(UNCONFINED) {
-            Some(_) => {
-                Confinement { gaps: vec![format!("this node is not confined, since {UNCONFINED} is set")] }
-            }
-            None => confine(Allowance { folder: &options.state, key_file: &key_file(&options.keys) }),
+            Some(_) => Confinement::none(format!("this node is not confined, since {UNCONFINED} is set")),
+            None => confine(&options.state),
         };
         Ok(Self {
             pid: process::id(),
@@ -62,7 +63,16 @@ impl Heritage {
             has_left_copy: false,
             folder,
             disk_failed: false,
+            key_pipe: None,
         })
+    }
+
+    /// The key that the last life had.
+    #[allow(unsafe_code, reason = "an inherited descriptor has no owner yet")]
+    pub(crate) fn take_keys(&mut self) -> io::Result<Keys> {
+        let pipe = self.key_pipe.take().ok_or(io::ErrorKind::NotFound)?;
+        // SAFETY: the last life of this very process left it open, and its number is used only once.
+        Keys::read_from(unsafe { File::from_raw_fd(pipe) })
     }
 
     /// Only a new process can use a folder that was removed and made again, or that has had another disk mounted on it.
@@ -75,15 +85,27 @@ impl Heritage {
     }
 
     /// The socket stays open throughout, so callers wait and are not refused. Returns only if it fails.
-    pub(crate) fn start_anew(self, listener: TcpListener, disk_failed: bool) -> NodeError {
-        let heritage =
-            serde_json::to_string(&Self { disk_failed, ..self }).expect("all of it has a form in JSON");
+    pub(crate) fn start_anew(self, listener: TcpListener, keys: &Keys, disk_failed: bool) -> NodeError {
+        let key_pipe = match pipe_with(keys) {
+            Ok(pipe) => Some(pipe),
+            Err(error) => return NodeError::Host("hand the key to its next life", error),
+        };
+        let heritage = serde_json::to_string(&Self { disk_failed, key_pipe, ..self })
+            .expect("all of it has a form in JSON");
         let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
         let mut arguments = env::args_os();
         let mut command = Command::new(program);
         command.arg0(arguments.next().unwrap_or_default()).args(arguments).stdin(OwnedFd::from(listener));
         NodeError::Host("start anew", command.env(VARIABLE, heritage).exec())
     }
+}
+
+/// It outlasts `exec`. Any pipe has room for a key.
+fn pipe_with(keys: &Keys) -> io::Result<RawFd> {
+    let (reader, writer) = io::pipe()?;
+    keys.write_to(writer)?;
+    rustix::io::fcntl_setfd(&reader, rustix::io::FdFlags::empty())?;
+    Ok(reader.into_raw_fd())
 }
 
 fn identity(folder: &Path) -> io::Result<(u64, u64)> {

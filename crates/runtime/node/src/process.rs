@@ -23,7 +23,7 @@ use spanvm_confinement::Confinement;
 use spanvm_control::folder::{NodeFolder, create_private};
 use spanvm_control::key_file;
 use spanvm_membership::{Departure, Member};
-use spanvm_transport::{KeyError, Keys, VERSION};
+use spanvm_transport::{KeyError, Keys, VERSION, lengthen_queue};
 use spanvm_units::{NodeId, PAGE_BYTES};
 
 use crate::disk_watch::DiskWatch;
@@ -120,29 +120,33 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
         // A client started this node, and its terminal's signals are not for us.
         let _ = rustix::process::setsid();
     }
-    let (keys, listener, me) = prepare(&options)?;
+    let keys = Keys::load(&key_file(&options.keys))?;
+    let (listener, me) = prepare(&options)?;
+    lengthen_queue(&listener).map_err(|error| NodeError::Host("listen", error))?;
     let state = options.state.clone();
     let heritage = create_private(&state).and_then(|()| Heritage::found(options));
     live(heritage.map_err(|error| NodeError::Folder(state, error))?, keys, listener, me)
 }
 
 /// Goes on with a node that has executed itself anew.
-pub fn run_later_life(heritage: Heritage) -> Result<(), NodeError> {
+pub fn run_later_life(mut heritage: Heritage) -> Result<(), NodeError> {
+    heritage.confinement.renew().map_err(|error| NodeError::Host("stay confined", error))?;
     heritage.check_folder()?;
-    let (keys, listener, me) = prepare(&heritage.options)?;
+    let keys =
+        heritage.take_keys().map_err(|error| NodeError::Host("take the key from its last life", error))?;
+    let (listener, me) = prepare(&heritage.options)?;
     live(heritage, keys, listener, me)
 }
 
 /// Starts no thread, since confinement would not bind it.
-fn prepare(options: &NodeOptions) -> Result<(Keys, TcpListener, Member), NodeError> {
+fn prepare(options: &NodeOptions) -> Result<(TcpListener, Member), NodeError> {
     pin(&options.cores)?;
     spanvm_capacity::allow_many_files();
     spanvm_memory::return_large_blocks();
     spanvm_disk::survive_file_size_limit();
-    let keys = Keys::load(&key_file(&options.keys))?;
     let listener = listen(options)?;
     let me = introduce(options, &listener)?;
-    Ok((keys, listener, me))
+    Ok((listener, me))
 }
 
 fn live(mut heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -> Result<(), NodeError> {
@@ -163,7 +167,7 @@ fn live(mut heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -
 
     let (sender, partings) = mpsc::channel();
     let once = options.once;
-    let start = || Node::start(me, options, keys, listener.try_clone()?, sender);
+    let start = || Node::start(me, options, keys.clone(), listener.try_clone()?, sender);
     let node = start().map_err(|error| NodeError::Host("start the transport", error))?;
     if heritage.has_left_copy {
         node.farewell.handle_copy_wanted();
@@ -191,10 +195,10 @@ fn live(mut heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -
         _ if node.farewell.is_told() && !heritage.has_left_copy => Ok(()),
         Parting::GuestEnded | Parting::Suspended if once => Ok(()),
         Parting::GuestEnded | Parting::Dropped(_) | Parting::NobodyToJoin | Parting::Deserted => {
-            Err(heritage.start_anew(listener, false))
+            Err(heritage.start_anew(listener, &keys, false))
         }
-        Parting::Suspended | Parting::NotResumed => Err(heritage.start_anew(listener, false)),
-        Parting::DiskFailed(_) => Err(heritage.start_anew(listener, true)),
+        Parting::Suspended | Parting::NotResumed => Err(heritage.start_anew(listener, &keys, false)),
+        Parting::DiskFailed(_) => Err(heritage.start_anew(listener, &keys, true)),
     }
 }
 

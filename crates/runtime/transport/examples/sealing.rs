@@ -5,10 +5,12 @@
 //!
 //! `cargo run --release -p spanvm-transport --example sealing`
 
-#![allow(dead_code, reason = "two private modules are borrowed whole")]
+#![allow(dead_code, reason = "three private modules are borrowed whole")]
 
 #[path = "../src/keys.rs"]
 mod keys;
+#[path = "../src/knock.rs"]
+mod knock;
 #[path = "../src/record.rs"]
 mod record;
 

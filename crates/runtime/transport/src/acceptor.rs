@@ -1,7 +1,7 @@
 //! Answers the listening port, where anyone may call.
 //!
 //! Until a caller has proved that it holds the key, it gets one socket, a few kibibytes and ten seconds, and
-//! no thread. When too many wait, the oldest silent one makes room, so a flood cannot lock a peer out.
+//! no thread. When too many wait, the oldest one that has not knocked makes room, so a flood cannot lock a peer out.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,6 +13,7 @@ use mio::Token;
 use mio::net::{TcpListener, TcpStream};
 
 use crate::hello::Hello;
+use crate::knock::Nonce;
 use crate::link::Rank;
 use crate::manager::{Context, Tokens};
 use crate::opening::{INTEREST, Opening, Secured};
@@ -33,6 +34,7 @@ struct Caller {
     opening: Opening,
     address: SocketAddr,
     arrived: Instant,
+    knock: Option<Nonce>,
 }
 
 pub struct Acceptor {
@@ -96,14 +98,13 @@ impl Acceptor {
         }
         let mut opening = Opening::accept(socket, &context.keys)?;
         context.registry.register(&mut opening.socket, token, INTEREST)?;
-        self.callers.insert(token, Caller { opening, address, arrived: Instant::now() });
+        self.callers.insert(token, Caller { opening, address, arrived: Instant::now(), knock: None });
         Ok(())
     }
 
-    /// Looks only at the older half, since a newcomer has had no time to speak.
     fn make_room(&mut self) {
-        let older = self.callers.iter().take(self.callers.len().div_ceil(2));
-        let victim = older.min_by_key(|(_, caller)| caller.opening.has_spoken()).map(|(&token, _)| token);
+        let stranger = self.callers.iter().find(|(_, caller)| caller.knock.is_none());
+        let victim = stranger.or(self.callers.first_key_value()).map(|(&token, _)| token);
         if let Some(caller) = victim.and_then(|token| self.callers.remove(&token)) {
             self.refuse(caller.address, &ConnectionError::TimedOut);
         }
@@ -126,7 +127,13 @@ impl Acceptor {
 
     pub fn handle_ready(&mut self, token: Token, context: &Context) {
         let Some(caller) = self.callers.get_mut(&token) else { return };
-        let Some(hello) = caller.opening.advance(|| None).transpose() else { return };
+        let Some(hello) = caller.opening.advance(|| None).transpose() else {
+            let knock = caller.opening.take_knock();
+            if knock.is_some() && self.callers.values().all(|other| other.knock != knock) {
+                self.callers.entry(token).and_modify(|caller| caller.knock = knock);
+            }
+            return;
+        };
         let Caller { mut opening, address, .. } = self.callers.remove(&token).expect("it was just there");
         context.registry.deregister(&mut opening.socket).ok();
         let result = match hello {

@@ -4,7 +4,7 @@
 //! it, presents that, and trusts nothing else. The certificate is valid from 1975 to 4096, so a wrong clock
 //! locks nobody out.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,6 +16,8 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
+use crate::knock::Knocker;
+
 /// The name in every certificate.
 pub(crate) const SERVER_NAME: &str = "spanvm";
 
@@ -23,6 +25,7 @@ pub(crate) const SERVER_NAME: &str = "spanvm";
 #[derive(Clone)]
 pub struct Keys {
     pem: Arc<str>,
+    pub(crate) knocker: Arc<Knocker>,
     pub(crate) client: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
 }
@@ -70,6 +73,16 @@ impl Keys {
         Self::from_pem(&String::from_utf8_lossy(&bytes)).map_err(|_| KeyError::Damaged(path.into()))
     }
 
+    /// Hands the key to another process.
+    pub fn write_to(&self, mut pipe: impl Write) -> io::Result<()> {
+        pipe.write_all(self.pem.as_bytes())
+    }
+
+    /// Takes what [`Keys::write_to`] wrote.
+    pub fn read_from(pipe: impl Read) -> io::Result<Self> {
+        Self::from_pem(&io::read_to_string(pipe)?).map_err(|_| io::ErrorKind::InvalidData.into())
+    }
+
     fn from_pem(pem: &str) -> Result<Self, Box<dyn std::error::Error>> {
         let pair = rcgen::KeyPair::from_pem(pem)?;
         let certificate = rcgen::CertificateParams::new([SERVER_NAME.to_owned()])?.self_signed(&pair)?;
@@ -100,7 +113,8 @@ impl Keys {
         server.send_tls13_tickets = 0;
         server.enable_secret_extraction = true;
 
-        Ok(Self { pem: pem.into(), client: Arc::new(client), server: Arc::new(server) })
+        let knocker = Arc::new(Knocker::new(&pair)?);
+        Ok(Self { pem: pem.into(), knocker, client: Arc::new(client), server: Arc::new(server) })
     }
 }
 

@@ -71,7 +71,11 @@ impl ConnectionManager {
         on_client: OnClient,
     ) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
-        sys::lengthen_queue(&listener)?;
+        match sys::lengthen_queue(&listener) {
+            // A confined node has done it beforehand.
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
+            outcome => outcome?,
+        }
         let mut listener = mio::net::TcpListener::from_std(listener);
         let poll = Poll::new()?;
         let registry = poll.registry().try_clone()?;

@@ -5,6 +5,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use mio::net::TcpStream;
 use rustls::client::UnbufferedClientConnection;
@@ -13,6 +14,7 @@ use rustls::unbuffered::{ConnectionState, UnbufferedStatus};
 
 use crate::hello::Hello;
 use crate::keys::SERVER_NAME;
+use crate::knock::{Knocker, Nonce};
 use crate::record::{self, RecordReader, RecordWriter};
 use crate::{ConnectionError, Keys};
 
@@ -37,6 +39,9 @@ pub struct Opening {
     record_start: usize,
     outgoing: Vec<u8>,
     heard_bytes: usize,
+    /// Until a caller's first record has come.
+    knocker: Option<Arc<Knocker>>,
+    knock: Option<Nonce>,
 }
 
 /// A connection whose other side has proved that it holds the key.
@@ -61,14 +66,20 @@ impl Opening {
     pub fn dial(address: SocketAddr, keys: &Keys) -> Result<Self, ConnectionError> {
         let socket = TcpStream::connect(address)?;
         let name = SERVER_NAME.try_into().expect("the name is a host name");
-        Self::new(socket, Tls::Client(UnbufferedClientConnection::new(keys.client.clone(), name)?))
+        let tls =
+            UnbufferedClientConnection::new_with_alpn(keys.client.clone(), name, vec![keys.knocker.knock()])?;
+        Self::new(socket, Tls::Client(tls), None)
     }
 
     pub fn accept(socket: TcpStream, keys: &Keys) -> Result<Self, ConnectionError> {
-        Self::new(socket, Tls::Server(UnbufferedServerConnection::new(keys.server.clone())?))
+        Self::new(
+            socket,
+            Tls::Server(UnbufferedServerConnection::new(keys.server.clone())?),
+            Some(keys.knocker.clone()),
+        )
     }
 
-    fn new(socket: TcpStream, tls: Tls) -> Result<Self, ConnectionError> {
+    fn new(socket: TcpStream, tls: Tls, knocker: Option<Arc<Knocker>>) -> Result<Self, ConnectionError> {
         socket.set_nodelay(true)?;
         let (incoming, outgoing) = (Vec::new(), Vec::new());
         Ok(Self {
@@ -79,12 +90,14 @@ impl Opening {
             record_start: 0,
             outgoing,
             heard_bytes: 0,
+            knocker,
+            knock: None,
         })
     }
 
-    /// Whether the other side has sent a whole record, which an idle stranger never does.
-    pub fn has_spoken(&self) -> bool {
-        self.heard_bytes > 0
+    /// The caller's knock, once, if it has made a true one.
+    pub fn take_knock(&mut self) -> Option<Nonce> {
+        self.knock.take()
     }
 
     /// Goes as far as the socket allows, and yields the other side's hello once it has come.
@@ -167,6 +180,9 @@ impl Opening {
                 return Err(ConnectionError::Junk("an oversized handshake"));
             }
             if record.len() == wanted {
+                if let Some(knocker) = self.knocker.take() {
+                    self.knock = knocker.find(record);
+                }
                 self.heard_bytes += wanted;
                 self.record_start += wanted;
                 return Ok(());

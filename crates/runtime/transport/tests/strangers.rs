@@ -233,3 +233,29 @@ fn eavesdropper_sees_no_frame() {
     let overheard = proxy.control.overheard.lock();
     assert!(overheard.len() > 7000 && !overheard.windows(7).any(|window| window == b"GATTACA"));
 }
+
+#[test]
+fn far_holder_of_the_key_outlasts_a_flood_that_repeats_its_first_record() {
+    attack(|victim, keys| {
+        let relay = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        thread::scope(|scope| {
+            let caller =
+                scope.spawn(|| connect_client(relay.local_addr().unwrap(), keys, DEADLINE).map(drop));
+            let (near, mut first) = (relay.accept().unwrap().0, vec![0; 8192]);
+            let length = (&near).read(&mut first).unwrap();
+            let call = || {
+                let mut socket = TcpStream::connect(victim.address()).unwrap();
+                socket.write_all(&first[..length]).and_then(|()| socket.peek(&mut [0])).unwrap();
+                socket
+            };
+            let far = call();
+            let _flood: Vec<_> = (0..2100).map(|_| call()).collect();
+            for (mut from, mut to) in
+                [(&near, &far), (&far, &near)].map(|(a, b)| (a.try_clone().unwrap(), b.try_clone().unwrap()))
+            {
+                scope.spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+            }
+            caller.join().unwrap().unwrap();
+        });
+    });
+}

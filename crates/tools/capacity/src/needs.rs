@@ -6,8 +6,8 @@ use spanvm_units::{Lane, PAGE_BYTES, Shape};
 
 use crate::{Bytes, Limit, Limits, Overhead, budget_within, cores};
 
-/// Logs, disks, the listener, and the connections of clients.
-const FILES_BESIDE_LANES: u64 = 32;
+/// Logs, disks, the listener, the connections of clients, and those that confinement sets aside.
+const FILES_BESIDE_LANES: u64 = 42;
 /// Its own five, and those that serve clients and ask peers.
 const THREADS_BESIDE_WORKERS: u64 = 10;
 const CLIENT_THREADS: u64 = 12;

@@ -136,9 +136,9 @@ impl LocalNodes {
         let deadline = Instant::now() + DEATH_PATIENCE;
         let mut dying = Vec::new();
         loop {
-            for member in self.state.live_nodes() {
-                let Some(pid) = Pid::from_raw(member.pid as i32) else { continue };
-                dying.extend(kill_process(pid, Signal::KILL).ok().map(|()| member.pid));
+            for id in self.state.nodes().iter().filter_map(NodeFolder::claimant) {
+                let Some(pid) = Pid::from_raw(id as i32) else { continue };
+                dying.extend(kill_process(pid, Signal::KILL).ok().map(|()| id));
             }
             dying.retain(|&pid| is_alive(pid));
             if !self.reap() && dying.is_empty() || Instant::now() > deadline {

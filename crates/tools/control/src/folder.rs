@@ -18,6 +18,7 @@ use spanvm_membership::Member;
 
 /// How long a lock may seem taken because someone is only looking at it, or is about to let it go.
 const LOCK_PATIENCE: Duration = Duration::from_millis(500);
+const LIST_TRIES: usize = 8;
 
 /// The folder of one node.
 #[derive(Clone, Debug)]
@@ -42,6 +43,12 @@ impl NodeFolder {
     /// Whether a process has claimed the folder.
     pub fn is_claimed(&self) -> bool {
         is_locked(&self.0.join("lock"))
+    }
+
+    /// The process that has claimed the folder, by the kernel's word. A node can write any id in its own files.
+    pub fn claimant(&self) -> Option<u32> {
+        // The kernel's list may skip a lock while others come and go.
+        (0..LIST_TRIES).take_while(|_| self.is_claimed()).find_map(|_| holder(&self.0.join("lock")))
     }
 
     /// The node that runs here now, if one does.
@@ -137,6 +144,24 @@ fn held(path: &Path) -> io::Result<bool> {
         Err(TryLockError::WouldBlock) => Ok(true),
         Err(TryLockError::Error(error)) => Err(error),
     }
+}
+
+/// The process of this machine that holds a file's [`lock`]. See `proc_locks(5)`.
+fn holder(path: &Path) -> Option<u32> {
+    let file = fs::symlink_metadata(path).ok()?;
+    let device = format!("{:02x}:{:02x}", rustix::fs::major(file.dev()), rustix::fs::minor(file.dev()));
+    // Some file systems give `stat` another device than the one that the list has.
+    let has_it_open = |pid: u32| {
+        let open = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+        open.flat_map(|it| fs::metadata(it.path())).any(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
+    };
+    fs::read_to_string("/proc/locks").ok()?.lines().find_map(|line| {
+        let [_, "FLOCK", _, "WRITE", pid, place, ..] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        let (pid, (its_device, inode)) = (pid.parse().ok()?, place.rsplit_once(':')?);
+        (inode.parse() == Ok(file.ino()) && (its_device == device || has_it_open(pid))).then_some(pid)
+    })
 }
 
 /// Replaces a JSON file in one step, so that a reader sees the old one or the new one.

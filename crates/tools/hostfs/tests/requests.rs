@@ -158,7 +158,8 @@ fn link_in_the_place_of_a_share_or_of_its_folder_is_not_followed() {
         let places = vec![Place::parse("--share", &at(share)).unwrap()];
         fs::rename(at(swapped), at("moved")).unwrap();
         symlink(target, at(swapped)).unwrap();
-        let guest = Guest(HostFiles::new(places, &[], &at("names"), Deaf).unwrap());
+        let guest =
+            Guest(HostFiles::new(places, &[], &at("names"), Faults::default()).unwrap(), Faults::default());
         assert!(guest.walk(path).is_err(), "{swapped} of {share}");
     }
 }

@@ -1,0 +1,15 @@
+# A confined node could listen, map its own files as code, and have another process killed
+
+**How it showed.** A library that stood in for an attacker did the first two. A changed `node.json` made `stop` kill a bystander.
+
+**Cause.** The filter allowed `listen`, which binds a port by itself. It allowed any file to be mapped as code, for the loader of the next life, and Landlock does not govern mappings. The client believed the id in `node.json`.
+
+**Fix.** A node lengthens its listener's queue before it confines itself, and `listen` is refused. The client kills the process that `/proc/locks` names as the holder of the folder's lock.
+Files can be mapped as code only from the ten lowest descriptors. A node fills those before it opens anything, and the filter lets none be closed or replaced, so only the loader ever has them.
+
+**Still open.** A node that is wholly in an attacker's hands can execute itself anew with `LD_PRELOAD`, or run the loader on a file of its folder. A filter cannot read those arguments. Two cures were weighed, and not built. Static linking loses the host's name services.
+A `noexec` mount needs a namespace, which many servers refuse to users, and which keeps every file system that was mounted at the time busy. Neither would stop such an attacker, who can write code as the translator does. That code is as confined as the node.
+
+**Test.** `tests/defects/security/confinement-gaps`, and `crates/base/confinement/tests/confined.rs`, where `next_life_cannot_be_made_to_load_a_file_of_its_own` is expected to fail.
+
+**Cost.** Ten more descriptors in each node. `close` now runs the filter, which was not measured. A node that `/proc/locks` does not show, as from another namespace of process ids, is not killed.
