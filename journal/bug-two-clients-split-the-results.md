@@ -8,6 +8,9 @@
 new client hears only heartbeats. A client never claims again once it has had the streams: it is told that it has been displaced, and exits with 125. Before it ends a guest for any reason,
 it asks the nodes whose the streams are. `resume` asks the nodes too, so a copy that was made during a suspension takes the running guest over in the same way.
 
-**Test.** `tests/defects/job/two-clients-split-the-results`, and `client_that_was_displaced_fails_and_ends_nothing`.
+A displaced client may still hold records that it has not applied, so a client locks `--out` from its first result to the job's end.
 
-**Cost.** `attach` waits for one commit, so a new client gets no output from a frozen guest until it runs again. A run's end takes one more survey of the nodes, at most 0.3 s if one is silent. The protocol changed.
+**Test.** `tests/defects/job/two-clients-split-the-results`, `client_that_was_displaced_fails_and_ends_nothing` and
+`results_wait_while_another_client_writes_in_their_folder`.
+
+**Cost.** `attach` waits for one commit, so a new client gets no output from a frozen guest until it runs again. A run's end takes one more survey of the nodes, at most 0.3 s if one is silent. Jobs that share one `--out` folder write their results in turn. The protocol changed.

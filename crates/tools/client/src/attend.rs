@@ -332,6 +332,7 @@ impl Client {
                 (Some(Notice::Loaded(_)), _) => unreachable!("a guest is loaded once"),
                 (None, _) => {}
             }
+            streams.tell_remarks();
             StopRequest::pending(&state).map_or(Ok(()), |request| stopping.handle_request(request))?;
             if let Some(status) = stopping.poll() {
                 return Ok(Outcome::Stopped(status));

@@ -141,6 +141,10 @@ impl Streams {
         self.job.as_ref().is_some_and(Job::has_unsent_results)
     }
 
+    pub fn tell_remarks(&self) {
+        self.job.iter().flat_map(Job::take_remarks).for_each(say);
+    }
+
     pub fn stop_job(&self, signal: i32) -> Result<(), Error> {
         self.job.iter().try_for_each(|job| job.stop(signal as u8))?;
         self.bell.ring();
@@ -266,7 +270,7 @@ impl Streams {
             job.continue_output_from(job_stream, offset)?;
         }
         job.handle_output(job_stream, offset, bytes, &mut io::sink())?;
-        job.take_remarks().into_iter().for_each(say);
+        self.tell_remarks();
         self.follow_job()?;
         self.bell.ring();
         Ok(if job_stream == Stream::Job { job.synced() } else { end })

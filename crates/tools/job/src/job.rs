@@ -321,6 +321,7 @@ impl Job {
                 Kind::Folder | Kind::File | Kind::Link | Kind::Data | Kind::Close,
                 Some(results),
             ) => {
+                results.lock();
                 self.sync_if_due(results, record, following_bytes)?;
                 results.apply(record)?;
             }
@@ -330,7 +331,8 @@ impl Job {
                 ends[stream.ok_or(JobError::Protocol("the end of an unknown stream"))?.index()] =
                     record.number;
             }
-            (Phase::Running, Kind::Exit, _) => {
+            (Phase::Running, Kind::Exit, results) => {
+                results.iter().for_each(Results::unlock);
                 announced = Phase::Exited(record.mode.try_into().unwrap_or(255))
             }
             _ => return Err(JobError::Protocol("a record out of turn")),

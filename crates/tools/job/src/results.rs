@@ -11,12 +11,13 @@
 //! closes a folder after its contents, and the folder is synced then.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{File, Permissions};
+use std::fs::{File, Permissions, TryLockError};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{self, Path, PathBuf};
-use std::{fmt, io};
+use std::time::{Duration, Instant};
+use std::{fmt, io, thread};
 
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, symlinkat, unlinkat};
@@ -35,6 +36,9 @@ pub const RESULTS_PATH: &str = "/job/out";
 const DIVERTED: &str = ".from-guest";
 /// How the name of every draft and scratch file of spanvm's begins.
 const OWN_PREFIX: &str = ".spanvm-";
+
+/// A wait for the folder that is over sooner than this needs no explaining.
+const MOMENT: Duration = Duration::from_secs(3);
 
 /// `NONBLOCK`, so that a named pipe in the way is an error and not a hang.
 const CAREFULLY: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
@@ -60,7 +64,7 @@ pub struct Results {
     remarks: Mutex<Vec<Remark>>,
 }
 
-/// A result that is not as the guest had it, or an input that is not as the host has it.
+/// A result that is not as the guest had it or is held up, or an input that is not as the host has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum Remark {
@@ -68,6 +72,7 @@ pub enum Remark {
     LinkLeftOut { name: String, target: String },
     LinkDangles { link: PathBuf, target: PathBuf },
     SecretLeftOut { path: PathBuf },
+    FolderBusy { path: PathBuf },
 }
 
 impl Destination {
@@ -104,6 +109,23 @@ impl Results {
     /// Where the folder is.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Waits until no other job's client writes here, and keeps them out. One that has been displaced may still have records to
+    /// apply, to the very drafts that its successor is writing. On a file system that has no locks, this does nothing.
+    pub(crate) fn lock(&self) {
+        let mut explain_at = Some(Instant::now() + MOMENT);
+        while let Err(TryLockError::WouldBlock) = self.folder.try_lock() {
+            if explain_at.take_if(|&mut time| Instant::now() > time).is_some() {
+                self.remarks.lock().push(Remark::FolderBusy { path: self.path.clone() });
+            }
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    pub(crate) fn unlock(&self) {
+        // It ends with the process anyway.
+        let _ = self.folder.unlock();
     }
 
     /// Carries out a record about a file, a folder or a link. Any other is an error.
@@ -204,6 +226,13 @@ impl fmt::Display for Remark {
             Self::LinkDangles { link, target } => {
                 let (link, target) = (link.display(), target.display());
                 write!(f, "the link {link} leads to {target}, which the guest has not been given")
+            }
+            Self::FolderBusy { path } => {
+                write!(
+                    f,
+                    "waiting for another process that has locked {}: end it if it is a client that was stopped",
+                    path.display()
+                )
             }
             Self::SecretLeftOut { path } => {
                 write!(

@@ -91,3 +91,18 @@ fn run_that_never_commits_is_called_off_and_leaves_its_folder_and_nodes_free() {
     assert!(read(&sandbox, "data.img").bytes().all(|byte| byte == 0));
     succeed(&sandbox, &mut toy(&sandbox, &format!("--cluster {} --keys keys", addresses[0]), "test=hello"));
 }
+
+/// The test stands for a client that was stopped among the results, and then displaced.
+#[test]
+fn results_wait_while_another_client_writes_in_their_folder() {
+    let sandbox = Sandbox::new();
+    std::fs::create_dir(sandbox.path("result")).unwrap();
+    let other = std::fs::File::open(sandbox.path("result")).unwrap();
+    other.lock().unwrap();
+    let run = start(&sandbox, "--out result", "echo 42 >out/answer; echo ready");
+    let has_come = || sandbox.path("result/answer").exists();
+    crate::wait_until("it waits", || (has_come() || run.stderr().contains("has locked")).then_some(()));
+    assert!(!has_come());
+    drop(other);
+    assert_eq!((run.finish(LIMIT).code, read(&sandbox, "result/answer").as_str()), (Some(0), "42\n"));
+}
