@@ -1,8 +1,8 @@
 //! A node's frames: home pages, copies, undo and parity all come from one pool.
 //!
-//! The pool never uses more RAM than its budget. Its users keep within their shares of that; when they
-//! cannot, as after the loss of a node, the frames beyond the budget live in a file. So allocation does
-//! not fail, and a cut or a commit never waits for memory.
+//! The pool's users keep within their shares of its budget. When they cannot, as after the loss of a node, the
+//! frames beyond the budget live in a file. So allocation does not fail, and a cut or a commit never waits for
+//! memory. The pool uses more RAM than its budget only if that file cannot grow, and then by a bounded overdraft.
 //!
 //! Frames stay where they were put. So a node whose slabs will not fit divides its RAM beforehand. Lasting frames,
 //! of slabs and parity, then go to the file when their part is full, and leave the other to copies and undo, which
@@ -51,7 +51,11 @@ pub struct Usage {
 impl Pool {
     /// A pool with a budget of RAM and an empty file for the rest. Without a file, the rest is RAM too.
     pub fn new(budget_pages: usize, spill: Option<File>) -> io::Result<Self> {
-        Ok(Self { whole: Bank::new(budget_pages)?, division: OnceLock::new(), spill: Spill::new(spill) })
+        Ok(Self {
+            whole: Bank::new(budget_pages)?,
+            division: OnceLock::new(),
+            spill: Spill::new(spill, budget_pages),
+        })
     }
 
     /// Says how to end the process if the file is full, fails or is damaged. By default the pool panics.
@@ -73,7 +77,7 @@ impl Pool {
         Ok(())
     }
 
-    /// A frame with any content. If the budget is used up and the disk is full, the pool [stops](Self::stopping_with).
+    /// A frame with any content. If the budget, the disk and the overdraft are used up, the pool [stops](Self::stopping_with).
     pub fn allocate(&self) -> Frame {
         self.allocate_from(self.working())
     }
@@ -161,6 +165,11 @@ impl Pool {
             spilled_pages,
             peak_spilled_pages,
         }
+    }
+
+    /// How much RAM beyond the budget it has taken, because the file could not grow.
+    pub fn overdrawn_pages(&self) -> usize {
+        self.spill.overdrawn_pages()
     }
 
     fn allocate_from(&self, bank: &Bank) -> Frame {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::view::{Inheritance, MAX_STRIPE_WIDTH, Stripe, View};
-use crate::{NodeId, SlabId, StripeId};
+use crate::{Load, NodeId, Room, SlabId, StripeId};
 
 /// A rule that a view breaks.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,6 +68,14 @@ impl View {
             require!(was_seeded, "the replica on node {} was never seeded", replica.node);
         }
 
+        let (held, wanted) = (before.loads(), self.loads());
+        for (member, load) in self.members.iter().filter_map(|member| Some((member, wanted.get(&member.id)?)))
+        {
+            let had_pages = held.get(&member.id).map_or(0, Load::pages);
+            let fits = load.pages() <= Room::most_load_pages(self.shape, member).max(had_pages);
+            require!(fits, "node {} is given more than it has room for", member.id);
+        }
+
         let has_moved = |slab: &SlabId| self.homes[slab.index()] != before.homes[slab.index()];
         let mut inherited: Vec<SlabId> =
             self.inheritances.iter().map(|inheritance| inheritance.slab).collect();
@@ -111,7 +119,7 @@ impl View {
             require!(stripe.is_spread_over(&self.homes), "one node has two parts of stripe {id}");
             covered.extend(&stripe.slabs);
         }
-        require!(covered.len() == self.homes.len(), "a slab is in no stripe");
+        require!(covered.len() == self.homes.len() || self.resume.is_some(), "a slab starts in no stripe");
         Ok(())
     }
 }

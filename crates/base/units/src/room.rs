@@ -3,12 +3,18 @@
 //! Slabs and parity come first, and what they leave is working room, for copies and undo. After a loss a node keeps
 //! an eighth of its budget as working room all the same, since it is better to spill than to crawl. A guest that does
 //! not fit in RAM has just that eighth from the start. Nodes, `spanvm run` and `spanvm plan` all go by this.
+//!
+//! The file is never planned to be larger than the node's folder has room for. The working room gives way first.
+
+use std::collections::BTreeMap;
 
 use crate::NodeId;
 use crate::load::Load;
 use crate::view::{Member, Shape, View};
 
 const WORKING_SHARE: u64 = 8;
+/// A file may grow by one part in so many beyond what is planned, for bursts of undo and of messages.
+const SLACK_SHARE: u64 = 8;
 /// The part of its budget that a node leaves to the host to cache the file in, if the guest began with one.
 const CACHE_SHARE: u64 = 16;
 /// An epoch's traffic waits in buffers, which are outside the budget and take several times its undo. A node with
@@ -35,14 +41,17 @@ pub struct Room {
 }
 
 impl Room {
-    /// `has_resumed` says that the view is not the first, and so was never checked to fit.
+    /// `has_resumed` says that the view is not the first, and so may spill even if the guest began in RAM.
     pub fn of(shape: Shape, member: &Member, load: Load, has_resumed: bool) -> Self {
         let (budget, spare) = (u64::from(member.budget_pages), load.spare_on(member).max(0) as u64);
         let eighth = budget / WORKING_SHARE;
         let (working_pages, lasting_pages) = match (shape.disk_pages, has_resumed) {
             (0, false) => (spare, None),
-            (0, true) => (spare.max(eighth), None),
-            _ => (eighth, Some(budget - eighth - budget / CACHE_SHARE)),
+            (0, true) => {
+                let affordable = (budget + plannable_file_pages(member)).saturating_sub(load.pages());
+                (spare.max(eighth.min(affordable.max(shape.reserve_pages().into()))), None)
+            }
+            _ => (eighth, Some(divided_lasting_pages(budget))),
         };
         let file_pages = load.pages().saturating_sub(lasting_pages.unwrap_or(budget - working_pages));
         let mut undo_pages = working_pages / 4;
@@ -53,21 +62,45 @@ impl Room {
         Self { home_pages, parity_pages, file_pages, working_pages, undo_pages, lasting_pages }
     }
 
+    /// The most slabs and parity that a member may be given in a view after the first.
+    pub fn most_load_pages(shape: Shape, member: &Member) -> u64 {
+        let (budget, file_pages) = (u64::from(member.budget_pages), plannable_file_pages(member));
+        match shape.disk_pages {
+            0 => budget
+                .saturating_sub(shape.reserve_pages().into())
+                .max(budget - budget / WORKING_SHARE + file_pages),
+            _ => divided_lasting_pages(budget) + file_pages,
+        }
+    }
+
     /// How much of its slabs and parity is in RAM.
     pub fn ram_pages(&self) -> u64 {
         self.home_pages + self.parity_pages - self.file_pages
     }
 
-    /// The most that its file grows to, since it grows by an eighth at a time.
+    /// The most that its file grows to.
     pub fn most_file_pages(&self) -> u64 {
-        self.file_pages + self.file_pages / 8
+        self.file_pages + self.file_pages / SLACK_SHARE
     }
 }
 
+fn plannable_file_pages(member: &Member) -> u64 {
+    u64::from(member.spill_pages) * SLACK_SHARE / (SLACK_SHARE + 1)
+}
+
+fn divided_lasting_pages(budget_pages: u64) -> u64 {
+    budget_pages - budget_pages / WORKING_SHARE - budget_pages / CACHE_SHARE
+}
+
 impl View {
+    /// What each member holds. One that holds nothing is left out.
+    pub fn loads(&self) -> BTreeMap<NodeId, Load> {
+        Load::of_all(self.shape, &self.homes, &self.stripes)
+    }
+
     /// How each member shares out its budget, in order.
     pub fn rooms(&self) -> impl Iterator<Item = (NodeId, Room)> {
-        let (loads, has_resumed) = (Load::of_all(self.shape, &self.homes, &self.stripes), self.id.0 > 1);
+        let (loads, has_resumed) = (self.loads(), self.id.0 > 1);
         self.members.iter().map(move |member| {
             let load = loads.get(&member.id).copied().unwrap_or_default();
             (member.id, Room::of(self.shape, member, load, has_resumed))
@@ -76,7 +109,7 @@ impl View {
 
     /// A member's budget less its homes and its parity: zero if those alone exceed it.
     pub fn spare_pages(&self, node: NodeId) -> u32 {
-        let load = Load::of_all(self.shape, &self.homes, &self.stripes).remove(&node).unwrap_or_default();
+        let load = self.loads().remove(&node).unwrap_or_default();
         self.member(node).map_or(0, |member| load.spare_on(member).max(0) as u32)
     }
 

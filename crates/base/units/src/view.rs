@@ -49,6 +49,8 @@ pub struct Member {
     pub pid: u32,
     /// How many pages of RAM it may hold for the guest: frames, parity, copies and undo.
     pub budget_pages: u32,
+    /// How many more its folder had room for, when it last said so.
+    pub spill_pages: u32,
 }
 
 /// Slabs with different homes, whose XOR is kept by one more node.
@@ -110,7 +112,7 @@ pub struct View {
     pub members: Vec<Member>,
     /// The home of each slab.
     pub homes: Vec<NodeId>,
-    /// Every parity that the members keep up to date.
+    /// Every parity that the members keep up to date. A slab is in none if there was no room for it.
     pub stripes: Vec<Stripe>,
     /// One for each slab whose home differs from the view before.
     pub inheritances: Vec<Inheritance>,
@@ -189,6 +191,11 @@ impl View {
     /// The node that keeps a page's frame and its directory entry.
     pub fn home_of(&self, page: PageNumber) -> NodeId {
         self.homes[self.shape.locate(page).0.index()]
+    }
+
+    /// Whether every slab is in one of some stripes that do not overlap.
+    pub fn covers_all<'a>(&self, stripes: impl IntoIterator<Item = &'a Stripe>) -> bool {
+        stripes.into_iter().map(|stripe| stripe.slabs.len()).sum::<usize>() == self.homes.len()
     }
 
     /// The node that runs a vCPU.

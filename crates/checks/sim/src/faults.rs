@@ -171,6 +171,7 @@ impl World {
     fn join(&mut self, like: Member) {
         self.nemesis.last_id = self.nemesis.last_id.next();
         let me = member(self.nemesis.last_id, like.address.port(), like.budget_pages);
+        let me = Member { spill_pages: self.scenario.setup.frames.spill_pages(me.id), ..me };
         self.note(format!("node {} starts on server {}", me.id, me.address.port()));
         let (clock, contacts) = (self.skewed_clock(), self.nodes.values().map(|node| node.member).collect());
         self.add(Node::new(

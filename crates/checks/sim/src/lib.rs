@@ -63,6 +63,8 @@ pub struct Coverage {
     pub views: u64,
     /// Of those, the ones that rebuilt lost slabs from a stripe of several.
     pub rebuilds: u64,
+    /// And the ones that had no room for some parity.
+    pub views_without_parity: u64,
     /// Times that all vCPUs moved to one node.
     pub gatherings: u64,
     /// Times that a node was given some vCPUs, but neither all nor as many as the view says.
@@ -127,6 +129,7 @@ impl std::ops::AddAssign for Coverage {
         self.faults += other.faults;
         self.views += other.views;
         self.rebuilds += other.rebuilds;
+        self.views_without_parity += other.views_without_parity;
         self.gatherings += other.gatherings;
         self.groupings += other.groupings;
         self.delegations += other.delegations;

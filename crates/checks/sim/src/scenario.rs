@@ -82,6 +82,8 @@ pub enum Frames {
     Plenty,
     /// Too few, so that copies are compressed and evicted all the time.
     Few,
+    /// As `plenty`, but the nodes say that their folders have little or no room, so views must do with less.
+    NoDisk,
 }
 
 impl Frames {
@@ -89,9 +91,13 @@ impl Frames {
 
     pub(crate) fn of(self, node: NodeId) -> usize {
         match self {
-            Self::Plenty => Self::PLENTY,
+            Self::Plenty | Self::NoDisk => Self::PLENTY,
             Self::Few => [8, 24, 48, 80][node.0 as usize % 4],
         }
+    }
+
+    pub(crate) fn spill_pages(self, node: NodeId) -> u32 {
+        if self == Self::NoDisk { node.0 % 3 * SLAB_PAGES } else { u32::MAX }
     }
 }
 
@@ -150,7 +156,8 @@ impl Scenario {
         let segment = |page, bytes| Segment { address: PageNumber(page).address(), bytes };
         let micros =
             |choices: &[u64], rng: &mut ChaCha8Rng| Duration::from_micros(*choices.choose(rng).unwrap());
-        let (spec, latency) = (boot_spec(rng, shape, nodes), micros(&[10, 200, 1500, 4000], rng));
+        let (spec, latency) =
+            (boot_spec(rng, shape, nodes, setup.frames), micros(&[10, 200, 1500, 4000], rng));
         // On the slowest network the other steps leave little time, and a node fetches few lines and so sends few scouts.
         let most_scattered: u64 = match work {
             Work::Scattering if latency < Duration::from_millis(4) => 400,
@@ -173,10 +180,16 @@ impl Scenario {
 
 /// A node on one of the simulated servers.
 pub(crate) fn member(id: NodeId, server: u16, budget_pages: u32) -> Member {
-    Member { id, address: SocketAddr::from(([127, 0, 0, 1], server)), pid: id.0, budget_pages }
+    Member {
+        id,
+        address: SocketAddr::from(([127, 0, 0, 1], server)),
+        pid: id.0,
+        budget_pages,
+        spill_pages: u32::MAX,
+    }
 }
 
-fn boot_spec(rng: &mut ChaCha8Rng, shape: Shape, nodes: u32) -> BootSpec {
+fn boot_spec(rng: &mut ChaCha8Rng, shape: Shape, nodes: u32, frames: Frames) -> BootSpec {
     // The least that placement accepts gives the widest stripes, and plenty gives mirrors.
     let with_budget = |pages| (1..=nodes).map(|id| member(NodeId(id), id as u16, pages)).collect();
     let least = if rng.random_ratio(1, 4) { ROOMY_BUDGET_PAGES } else { rng.random_range(1..60) };
@@ -188,6 +201,7 @@ fn boot_spec(rng: &mut ChaCha8Rng, shape: Shape, nodes: u32) -> BootSpec {
             view.members[index].budget_pages -= spare.saturating_sub(rng.random_range(8..40));
         }
     }
+    view.members.iter_mut().for_each(|member| member.spill_pages = frames.spill_pages(member.id));
     let ram_bytes = u64::from(shape.ram_pages) * PAGE_BYTES as u64;
     let board = Config { vcpus: shape.vcpus.into(), ram_bytes, ..Config::default() };
     BootSpec { view: Arc::new(view), board, entry: PageNumber(0).address(), device_tree: 0 }

@@ -1,6 +1,6 @@
 //! One run: a queue of events in simulated time, and the judges that watch them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -244,6 +244,12 @@ impl World {
             return Ok(());
         };
         view.check().map_err(|flaw| Violation(format!("view {}: {flaw}", view.id)))?;
+        if view.id == self.view.id.next() {
+            view.check_follows(&self.view, true)
+                .map_err(|flaw| Violation(format!("view {}: {flaw}", view.id)))?;
+        }
+        let covered: BTreeSet<_> = view.stripes.iter().flat_map(|stripe| &stripe.slabs).collect();
+        self.coverage.views_without_parity += u64::from(covered.len() < view.homes.len());
         let members: Vec<u32> = view.members.iter().map(|member| member.id.0).collect();
         self.note(format!("view {} of {members:?} starts from epoch {commit}", view.id));
         self.ledger.enter(view.id, commit);

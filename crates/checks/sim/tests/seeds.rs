@@ -74,6 +74,15 @@ fn the_guest_outlives_faults_in_the_rebuild_and_the_seeding() {
 }
 
 #[test]
+fn the_guest_outlives_faults_where_folders_have_no_room_for_parity() {
+    let setup = Setup { faults: Faults::All, work: Work::Mixed, cores: Cores::Many, frames: Frames::NoDisk };
+    let mut coverage = Coverage::default();
+    (0..200).for_each(|seed| coverage += run_one(seed, setup));
+    assert!(coverage.views > 200 && coverage.views_without_parity > 20, "{coverage:?}");
+    assert!(coverage.frozen_for_good < 20, "too many runs were excused from finishing");
+}
+
+#[test]
 fn both_hold_where_vcpus_share_tlbs() {
     on_any_network(Work::Mixed, Cores::One);
     through_all_faults(Work::Mixed, Cores::One);

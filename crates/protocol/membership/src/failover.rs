@@ -1,13 +1,15 @@
 //! The view that follows the loss of a member.
 //!
 //! Only what the lost member held moves. Each of its slabs goes to the holder of its parity, and takes the
-//! parity's place there, so the survivors resume at once. A move that was being prepared is given up.
+//! parity's place there, so the survivors resume at once. A move that was being prepared is given up. New parity is
+//! made only if all of it fits, since a part would protect nothing.
 
 use std::collections::BTreeMap;
 
 use spanvm_units::{Inheritance, Member, NodeId, Replica, Stripe, View};
 
 use crate::assign::ids;
+use crate::fit::has_room_for;
 use crate::hub;
 use crate::planner::{Planner, target_replicas};
 use crate::stripes::Striper;
@@ -15,6 +17,7 @@ use crate::stripes::Striper;
 impl Planner {
     /// Finds a new place for everything that a view still gives to `lost`, which is no longer a member.
     pub(crate) fn fail_over(&mut self, mut view: View, lost: NodeId) -> View {
+        self.update_rooms(&mut view);
         if let Some(abandoned) = self.moving.take() {
             view.stripes.retain(|stripe| stripe.id < abandoned.first_new_stripe);
         }
@@ -49,7 +52,9 @@ impl Planner {
         let storage_nodes = hub::storage_nodes_after_loss(view.shape, members, hub);
         let striper = Striper::new(view.shape, &storage_nodes, &view.homes, &view.homes);
         let fresh: Vec<Stripe> = striper.cover(uncovered, &view.stripes, &mut self.next_stripe);
-        view.stripes.extend(fresh);
+        if has_room_for(view, &fresh) {
+            view.stripes.extend(fresh);
+        }
     }
 }
 

@@ -1,12 +1,12 @@
 //! Whether a layout fits.
 //!
 //! A guest is refused unless every node has room for its homes, its parity and a reserve, in RAM or within what it
-//! may keep on its disk.
+//! may keep on its disk. A later view gives a member more only if its RAM and its folder have room for that.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Load, Member, NodeId, PAGE_BYTES, Room, Shape, Stripe};
+use spanvm_units::{Load, Member, NodeId, PAGE_BYTES, Room, Shape, Stripe, View};
 
 /// Why some nodes cannot hold a guest: the arithmetic for the node that is shortest of room.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +51,16 @@ pub(crate) fn check_fit(
         reserve_pages: reserve_pages.into(),
         budget_pages: member.budget_pages.into(),
         file_pages: (file_pages, shape.disk_pages.into()),
+    })
+}
+
+/// Whether the holders of some more stripes have room for them, beside all that a view gives them.
+pub(crate) fn has_room_for(view: &View, added: &[Stripe]) -> bool {
+    let (held, more) = (view.loads(), Load::of_all(view.shape, &[], added));
+    view.members.iter().all(|member| {
+        let held_pages = held.get(&member.id).map_or(0, Load::pages);
+        let most_pages = Room::most_load_pages(view.shape, member);
+        more.get(&member.id).is_none_or(|more| held_pages + more.pages() <= most_pages)
     })
 }
 

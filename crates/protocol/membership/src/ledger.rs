@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Epoch, MIN_PROTECTED_MEMBERS, Member, NodeId, Resume, View, ViewId};
+use spanvm_units::{Epoch, MIN_PROTECTED_MEMBERS, Member, NodeId, Resume, Stripe, View, ViewId};
 
 use crate::assign::ids;
 use crate::event::{Departure, Staged};
@@ -34,6 +34,8 @@ pub(crate) enum Command {
     Withdraw(NodeId),
     /// The operator wants a member taken out.
     Drain(NodeId),
+    /// A node's spill file could grow to so many pages.
+    SpillRoom(NodeId, u32),
     /// A step towards a snapshot.
     Suspension(ViewId, SuspensionStep),
     /// A member's disk hangs or fails, so its replica will never be filled.
@@ -48,6 +50,7 @@ pub(crate) enum Change {
     Applied(Member),
     Departed(NodeId, Departure),
     DrainAnswered(NodeId),
+    RoomNoted,
     SuspensionAdvanced,
     /// This node has been sent the whole ledger.
     Restored(Box<Ledger>),
@@ -73,6 +76,11 @@ pub enum DrainRefused {
     /// The rest have too little memory.
     #[error("there is no room, so add a node first: {0}")]
     NoRoom(DoesNotFit),
+    /// They could hold the guest, but not the old parity beside the new on the way.
+    #[error(
+        "there is no room for the move in the other nodes' memory and folders: free some disk there, or add a node first"
+    )]
+    NoRoomToMove,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +152,7 @@ impl Ledger {
             Some(_) => return None,
             None => ledger.enter(ledger.view.successor(false), &mut Vec::new()),
         }
+        ledger.unsettled |= ledger.lacks_room();
         ledger.record(format!("the guest was resumed from the commit of epoch {epoch}"));
         Some(ledger)
     }
@@ -180,6 +189,12 @@ impl Ledger {
                 self.review();
             }
             Command::Drain(node) => self.drain(node, changes),
+            Command::SpillRoom(node, pages) if self.followers().any(|member| member.id == node) => {
+                changes.push(Change::RoomNoted);
+                self.planner.spill_pages.insert(node, pages);
+                self.unsettled |= self.planner.is_cramped;
+                self.review();
+            }
             _ => {}
         }
     }
@@ -189,23 +204,44 @@ impl Ledger {
     /// A planned view never drops a node with the last commit's checkpoints, so only a failover exposes them.
     /// Until a commit with three members, the log may have too few voters.
     pub fn is_protected(&self) -> bool {
+        self.can_fail_over() && self.view.covers_all(self.stripes_relied_on())
+    }
+
+    /// Whether some parity is left unmade until there is more room.
+    pub fn lacks_room(&self) -> bool {
+        self.planner.moving.is_none() && !self.view.covers_all(&self.view.stripes)
+    }
+
+    fn can_fail_over(&self) -> bool {
         !self.exposed && self.committed_in.members.len() >= MIN_PROTECTED_MEMBERS && self.is_redundant()
+    }
+
+    /// All but those of a move, which a failover gives up.
+    fn stripes_relied_on(&self) -> impl Iterator<Item = &Stripe> {
+        let first_new = self.planner.moving.as_ref().map(|moving| moving.first_new_stripe);
+        self.view.stripes.iter().filter(move |stripe| first_new.is_none_or(|first| stripe.id < first))
+    }
+
+    /// Whether each of a member's slabs is in one of those.
+    fn covers_slabs_of(&self, node: NodeId) -> bool {
+        let homes = &self.view.homes;
+        let covered = self.stripes_relied_on().flat_map(|stripe| &stripe.slabs);
+        covered.filter(|slab| homes[slab.index()] == node).count()
+            == homes.iter().filter(|&&home| home == node).count()
     }
 
     /// Whether the guest can go on without a member. One that came after the last commit has nothing yet.
     pub fn can_spare(&self, node: NodeId) -> bool {
         let is_newcomer = !self.exposed && self.committed_in.member(node).is_none();
-        self.view.member(node).is_some() && (self.is_protected() || is_newcomer)
+        self.view.member(node).is_some()
+            && (is_newcomer || self.can_fail_over() && self.covers_slabs_of(node))
     }
 
-    /// Whether every slab and the disks have a complete second source, and nothing is being rebuilt.
+    /// Whether every stripe is complete, the disks have a second source, and nothing is being rebuilt.
     fn is_redundant(&self) -> bool {
         let view = &self.view;
-        let first_new = self.planner.moving.as_ref().map(|moving| moving.first_new_stripe);
-        let mut relied_on =
-            view.stripes.iter().filter(|stripe| first_new.is_none_or(|first| stripe.id < first));
         self.whole
-            || (relied_on.all(|stripe| stripe.seeded)
+            || (self.stripes_relied_on().all(|stripe| stripe.seeded)
                 && view.replicas.iter().filter(|replica| replica.seeded).count() >= 2
                 && view.inheritances.iter().all(|inheritance| inheritance.from.slabs.len() == 1))
     }
@@ -245,7 +281,9 @@ impl Ledger {
         if self.view.members.len() <= MIN_PROTECTED_MEMBERS {
             return Err(DrainRefused::TooFew);
         }
-        self.planner.check_room_without(&self.view, node).map_err(DrainRefused::NoRoom)
+        self.planner.check_room_without(&self.view, node).map_err(DrainRefused::NoRoom)?;
+        let can_move = self.planner.leaving == Some(node) || self.planner.can_empty(&self.view, node);
+        can_move.then_some(()).ok_or(DrainRefused::NoRoomToMove)
     }
 
     fn commit(&mut self, epoch: Epoch, staged: Staged, changes: &mut Vec<Change>) {
@@ -322,13 +360,23 @@ impl Ledger {
     /// Decides whether a planned view is due: for a replica that was declined, for a move, or else for a suspension.
     fn review(&mut self) {
         if self.whole && self.unsettled {
-            self.unsettled =
-                self.planner.clone().plan(self.view.successor(self.whole), &self.admitted()).is_some();
+            self.review_plan();
         }
         self.quiescing = match self.whole {
             true => self.unsettled || self.suspension == Suspension::Asked,
             false => self.view_with_another_replica().is_some(),
         };
+    }
+
+    /// Finds out whether anything is left to move, and calls off a drain that can get no further.
+    fn review_plan(&mut self) {
+        let mut trial = self.planner.clone();
+        self.unsettled = trial.plan(self.view.successor(self.whole), &self.admitted()).is_some();
+        self.planner.is_cramped = trial.is_cramped;
+        if let Some(node) = self.planner.leaving.take_if(|_| !self.unsettled) {
+            self.record(format!("the drain of node {node} is called off: {}", DrainRefused::NoRoomToMove));
+            self.review_plan();
+        }
     }
 
     fn view_with_another_replica(&self) -> Option<View> {
@@ -382,6 +430,7 @@ impl Ledger {
         self.review_drain();
         let view = self.planner.fail_over(rest, node);
         self.unsettled |= view.members.iter().any(|member| !self.planner.owners.contains(&member.id));
+        self.unsettled |= !view.covers_all(&view.stripes);
         (self.exposed, self.failovers) = (true, self.failovers + 1);
         if let Suspension::Saving(_) = self.suspension {
             self.suspension = Suspension::Asked;
@@ -405,6 +454,7 @@ impl Ledger {
 
     fn depart(&mut self, node: NodeId, departure: Departure, changes: &mut Vec<Change>) {
         self.departed.insert(node, departure);
+        self.planner.spill_pages.remove(&node);
         changes.push(Change::Departed(node, departure));
     }
 

@@ -6,6 +6,7 @@
 //! on: whether a commit or a view stands is decided by its place in the log.
 
 mod assign;
+mod batch;
 mod connections;
 mod detector;
 mod event;

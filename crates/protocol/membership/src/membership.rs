@@ -18,6 +18,9 @@ use crate::message::{Body, Message, Outbox};
 use crate::stagings::Stagings;
 use crate::suspension::SuspensionStep;
 
+/// No node ever holds more than a few times the guest's RAM, even in a move, so the log need not hear of more room.
+const MOST_USEFUL_ROOM_IN_RAMS: u32 = 4;
+
 /// One node's part in agreeing on commits and views.
 ///
 /// After each call, poll the events and then the messages, so that lanes are open before they are used.
@@ -182,6 +185,11 @@ impl Membership {
         self.ledger()?.last_snapshot.as_ref().filter(|snapshot| !snapshot.is_spent).map(|it| it.epoch)
     }
 
+    /// Says how many pages this node's spill file could grow to, which later views go by.
+    pub fn set_spill_room(&mut self, pages: u32) {
+        self.me.spill_pages = pages;
+    }
+
     /// The next thing for this node to act on.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.out.events.pop_front()
@@ -221,6 +229,7 @@ impl Membership {
                 }
             }
             Body::Drain(node) => self.propose(Command::Drain(node)),
+            Body::SpillRoom(pages) => self.propose(Command::SpillRoom(from, pages)),
             Body::Suspension(view, step) => self.propose(Command::Suspension(view, step)),
             Body::DeclineReplica(view) => self.propose(Command::DeclineReplica { view, node: from }),
             Body::Dropped(departure) => self.leave(departure),
@@ -267,10 +276,22 @@ impl Membership {
         let staged =
             self.stagings.own.iter().map(|(&(view, epoch), &staged)| Body::Staged(view, epoch, staged));
         let mut requests: Vec<Body> = staged.chain(self.drain.map(Body::Drain)).collect();
+        if self.has_news_of_room() {
+            requests.push(Body::SpillRoom(self.me.spill_pages));
+        }
         if self.view.is_none() && self.ledger().is_some() && self.detector.is_answered_by_all() {
             requests.push(Body::Ready);
         }
         requests.into_iter().for_each(|request| self.ask_leader(request));
+    }
+
+    fn has_news_of_room(&self) -> bool {
+        let Some(ledger) = self.ledger() else { return false };
+        let useful =
+            |pages: u32| pages.min(ledger.view.shape.ram_pages.saturating_mul(MOST_USEFUL_ROOM_IN_RAMS));
+        let known = ledger.followers().find(|member| member.id == self.me.id);
+        known
+            .is_some_and(|known| useful(ledger.planner.spill_pages_of(&known)) != useful(self.me.spill_pages))
     }
 
     fn leading(&mut self) -> Option<(&mut Leader, &mut Log, &mut Detector, &Stagings)> {
@@ -328,7 +349,7 @@ impl Membership {
             Change::Applied(member) if member.id != self.me.id => {
                 self.connections.connect(member, &mut self.out)
             }
-            Change::Applied(_) | Change::SuspensionAdvanced => {}
+            Change::Applied(_) | Change::RoomNoted | Change::SuspensionAdvanced => {}
             Change::Departed(node, departure) if node == self.me.id => self.leave(departure),
             Change::Departed(node, departure) => self.connections.dismiss(node, departure, &mut self.out),
             Change::DrainAnswered(node) => _ = self.drain.take_if(|asked| *asked == node),

@@ -40,6 +40,8 @@ pub(crate) enum Body {
     Suspension(ViewId, SuspensionStep),
     /// To the leader, from a member whose disk cannot be filled, until the view ends.
     DeclineReplica(ViewId),
+    /// To the leader, until the log shows it: how many pages the sender's spill file could grow to.
+    SpillRoom(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

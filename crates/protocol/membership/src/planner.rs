@@ -3,18 +3,18 @@
 //! A move takes two views, and no moment of it is unprotected. The first only adds: a mirror of each
 //! moving slab on its next home, and whatever stripes and replica the target needs. Once those are
 //! seeded, the second switches over and drops what is no longer needed. An emptied node leaves in a third.
+//! A move that does not fit is made in [batches](crate::batch), of two views each.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{
-    Inheritance, Load, MIN_PROTECTED_MEMBERS, Member, NodeId, Replica, SlabId, Stripe, StripeId, View,
-};
+use spanvm_units::{Inheritance, MIN_PROTECTED_MEMBERS, Member, NodeId, Replica, Stripe, StripeId, View};
 
 use crate::assign::{ids, ring, spread};
+use crate::batch::{Batch, all_slabs};
 use crate::fit::{DoesNotFit, check_fit};
 use crate::hub;
-use crate::stripes::{Striper, leaves_ample_room};
+use crate::stripes::Striper;
 
 /// What has to be remembered from one view to the next in order to make it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,10 @@ pub(crate) struct Planner {
     pub leaving: Option<NodeId>,
     /// The move that the current view prepares.
     pub moving: Option<Move>,
+    /// Whether the last plan stopped short for lack of room.
+    pub is_cramped: bool,
+    /// The room for spilling that nodes have reported since they came.
+    pub spill_pages: BTreeMap<NodeId, u32>,
 }
 
 /// Where things will be after the switch.
@@ -42,15 +46,25 @@ pub(crate) struct Move {
 impl Planner {
     pub fn new(first: &View) -> Self {
         let next_stripe = first.stripes.iter().map(|stripe| stripe.id.next()).max().unwrap_or_default();
-        Self { owners: ids(&first.members), next_stripe, leaving: None, moving: None }
+        Self {
+            owners: ids(&first.members),
+            next_stripe,
+            leaving: None,
+            moving: None,
+            is_cramped: false,
+            spill_pages: BTreeMap::new(),
+        }
     }
 
     /// Turns a copy of a whole view into the next planned one, unless nothing is left to do.
     pub fn plan(&mut self, mut view: View, joiners: &[Member]) -> Option<View> {
+        if self.moving.is_none() {
+            view.members.extend(joiners);
+        }
+        self.update_rooms(&mut view);
         if let Some(prepared) = self.moving.take() {
             return Some(prepared.switch(view));
         }
-        view.members.extend(joiners);
         let staying = self.staying(&view);
         if staying.len() < MIN_PROTECTED_MEMBERS {
             return None;
@@ -59,7 +73,7 @@ impl Planner {
         if prepared.is_some() {
             return prepared;
         }
-        let emptied = self.leaving.take()?;
+        let emptied = self.leaving.take_if(|leaving| !view.loads().contains_key(leaving))?;
         view.members = staying;
         view.backups.remove(&emptied);
         Some(view)
@@ -90,6 +104,24 @@ impl Planner {
         check_fit(view.shape, &staying, &homes, &stripes)
     }
 
+    /// Whether every view on the way to one without `node` would fit.
+    pub fn can_empty(&self, view: &View, node: NodeId) -> bool {
+        let (mut trial, mut view) = (Self { leaving: Some(node), ..self.clone() }, view.clone());
+        while let Some(next) = trial.leaving.and_then(|_| trial.plan(view.successor(true), &[])) {
+            view = next;
+        }
+        trial.leaving.is_none()
+    }
+
+    /// The room for spilling that the next view takes a node to have.
+    pub fn spill_pages_of(&self, member: &Member) -> u32 {
+        self.spill_pages.get(&member.id).copied().unwrap_or(member.spill_pages)
+    }
+
+    pub(crate) fn update_rooms(&self, view: &mut View) {
+        view.members.iter_mut().for_each(|member| member.spill_pages = self.spill_pages_of(member));
+    }
+
     pub fn staying(&self, view: &View) -> Vec<Member> {
         view.members.iter().filter(|member| Some(member.id) != self.leaving).copied().collect()
     }
@@ -106,19 +138,16 @@ impl Planner {
         let nodes = ids(staying);
         let (homes, hosts) = self.targets(view, staying);
         let first_new_stripe = self.next_stripe;
-        let stripes = self.target_stripes(view, staying, &homes);
+        let Batch { homes, stripes, added, next_stripe, is_partial } =
+            Batch::towards(view, staying, &homes, first_new_stripe);
+        (self.next_stripe, self.is_cramped) = (next_stripe, is_partial);
         let replicas = target_replicas(view, &nodes);
 
         let mut next = View { backups: self.backups(&nodes), ..view.clone() };
-        next.stripes.extend(stripes.iter().filter(|stripe| !stripe.seeded).cloned());
-        for slab in all_slabs(view).filter(|slab| homes[slab.index()] != view.homes[slab.index()]) {
-            let holder = homes[slab.index()];
-            next.stripes.push(Stripe { id: self.next_stripe, slabs: vec![slab], holder, seeded: false });
-            self.next_stripe = self.next_stripe.next();
-        }
+        next.stripes.extend(added);
         let fresh = replicas.iter().filter(|&&node| view.replicas.iter().all(|old| old.node != node));
         next.replicas.extend(fresh.map(|&node| Replica { node, seeded: false }));
-        if next == *view && hosts == view.hosts {
+        if next == *view && hosts == view.hosts && stripes == view.stripes {
             return None;
         }
         let stripes = stripes.iter().map(|stripe| stripe.id).collect();
@@ -136,28 +165,6 @@ impl Planner {
         }
         let storage_nodes = ids(&hub::storage_nodes(view.shape, members, self.owners.iter().copied()));
         (spread(&view.homes, &self.owners, &storage_nodes), spread(&view.hosts, &self.owners, staying))
-    }
-
-    /// Keeps the stripes that still hold after the move, unless starting afresh frees room that is needed.
-    fn target_stripes(&mut self, view: &View, staying: &[Member], homes: &[NodeId]) -> Vec<Stripe> {
-        let striper = Striper::new(view.shape, staying, &view.homes, homes);
-        let (mut patched, broken): (Vec<Stripe>, Vec<Stripe>) = (view.stripes.iter().cloned())
-            .partition(|stripe| striper.may_hold_parity(stripe.holder) && stripe.is_spread_over(homes));
-        let uncovered = broken.into_iter().flat_map(|stripe| stripe.slabs);
-        patched.extend(striper.cover(uncovered, &patched, &mut self.next_stripe));
-        let (member, load) = Load::tightest(view.shape, staying, homes, &patched);
-        if leaves_ample_room(view.shape, &member, load) {
-            return patched;
-        }
-        let afresh = striper.cover(all_slabs(view), &[], &mut self.next_stripe);
-        let (best_member, best_load) = Load::tightest(view.shape, staying, homes, &afresh);
-        let (spare, best_spare) = (load.spare_on(&member), best_load.spare_on(&best_member));
-        // Beside a hub, the others' room is no cache that matters, and new stripes cost the hub its own twice.
-        let has_hub = staying.iter().any(|member| !striper.may_hold_parity(member.id));
-        let much = best_spare.abs() / if has_hub { 5 } else { 8 };
-        let gains_much = best_spare - spare > much.max(view.shape.slab_pages.into());
-        let ends_spilling = (spare + 1..=best_spare).contains(&view.shape.reserve_pages().into());
-        if gains_much || ends_spilling { afresh } else { patched }
     }
 }
 
@@ -184,8 +191,4 @@ pub(crate) fn target_replicas(view: &View, staying: &[NodeId]) -> Vec<NodeId> {
     nodes.sort_by_key(|&node| (node != view.devices, view.replicas.iter().all(|old| old.node != node)));
     nodes.truncate(2);
     nodes
-}
-
-fn all_slabs(view: &View) -> impl Iterator<Item = SlabId> + use<> {
-    (0..view.shape.slabs()).map(SlabId)
 }

@@ -58,6 +58,8 @@ pub struct Status {
     pub draining: Option<NodeId>,
     /// Whether a join or a drain still has things to move.
     pub moving: bool,
+    /// Whether the guest stays unprotected until there is more room for parity.
+    pub lacks_room: bool,
     /// How far a suspension has got.
     pub suspension: Suspension,
     /// The last snapshot that was begun, if any was.
@@ -92,6 +94,7 @@ impl Membership {
             joining: ledger.iter().flat_map(|ledger| &ledger.applicants).map(|a| a.member.id).collect(),
             draining: ledger.and_then(|ledger| ledger.planner.leaving),
             moving: ledger.is_some_and(|ledger| ledger.unsettled),
+            lacks_room: ledger.is_some_and(|ledger| ledger.lacks_room() && !ledger.unsettled),
             suspension: ledger.map(|ledger| ledger.suspension.clone()).unwrap_or_default(),
             last_snapshot: ledger.and_then(|ledger| ledger.last_snapshot.clone()),
             failovers: ledger.map_or(0, |ledger| ledger.failovers),
@@ -164,6 +167,11 @@ impl Membership {
             (_, _, Some(ledger)) if ledger.view.members.len() < MIN_PROTECTED_MEMBERS => {
                 Some("The guest is not protected, since only two nodes are left. Add a node.".into())
             }
+            (_, _, Some(ledger)) if ledger.lacks_room() => Some(
+                "The guest is not protected, since its nodes have no room for its parity, in memory or in their \
+                 folders. Add a node, or free some disk on each."
+                    .into(),
+            ),
             (_, _, Some(ledger)) if !ledger.is_protected() => {
                 Some("The guest is not protected until its parity is made anew. Keep every node up.".into())
             }

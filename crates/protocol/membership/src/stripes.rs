@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-use spanvm_units::{Load, MAX_STRIPE_WIDTH, Member, NodeId, Shape, SlabId, Stripe, StripeId};
+use spanvm_units::{Load, MAX_STRIPE_WIDTH, Member, NodeId, Room, Shape, SlabId, Stripe, StripeId};
 
 use crate::hub;
 
@@ -113,7 +113,9 @@ impl<'a> Striper<'a> {
         let (_, column) = free
             .min_by_key(|(at, column)| {
                 let lacks_pages = (needed_pages - column.load.spare_on(&column.member)).max(0);
-                (lacks_pages, column.load.pages(), scatter(salt.0, *at as u32))
+                let most_pages = Room::most_load_pages(self.shape, &column.member);
+                let overflows = column.load.pages() + u64::from(self.shape.slab_pages) > most_pages;
+                (overflows, lacks_pages, column.load.pages(), scatter(salt.0, *at as u32))
             })
             .expect("a holder was left free");
         column.load.parity_pages += u64::from(self.shape.slab_pages);

@@ -19,8 +19,13 @@ fn place(
 }
 
 fn members(nodes: u32, budget_pages: u32) -> Vec<Member> {
-    let member =
-        |n| Member { id: NodeId(n), address: ([127, 0, 0, 1], n as u16).into(), pid: n, budget_pages };
+    let member = |n| Member {
+        id: NodeId(n),
+        address: ([127, 0, 0, 1], n as u16).into(),
+        pid: n,
+        budget_pages,
+        spill_pages: u32::MAX,
+    };
     (1..=nodes).map(member).collect()
 }
 

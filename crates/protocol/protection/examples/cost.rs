@@ -67,7 +67,13 @@ fn measure(name: &str, write: fn(&mut PageBytes, &mut ChaCha8Rng)) {
 
 /// A home, and its mirror.
 fn home_stores(pool: &Arc<Pool>) -> [HomeStore; 2] {
-    let member = |id| Member { id, address: ([127, 0, 0, 1], 0).into(), pid: 0, budget_pages: 4 * PAGES };
+    let member = |id| Member {
+        id,
+        address: ([127, 0, 0, 1], 0).into(),
+        pid: 0,
+        budget_pages: 4 * PAGES,
+        spill_pages: u32::MAX,
+    };
     let mut view = first_view(SHAPE, NODES.map(member).into()).expect("it fits");
     view.stripes = vec![Stripe { id: StripeId(0), slabs: vec![SlabId(0)], holder: NODES[1], seeded: true }];
     NODES.map(|id| {

@@ -221,13 +221,26 @@ impl HomeStore {
     }
 
     /// Sends the rest of those changes, and up to `seeds` seeds.
-    /// Says whether this shard is *whole*: nothing is lost, and nothing is left to seed.
+    /// Says whether this shard is *whole*: nothing is lost, and nothing is left to seed or to free. The next planned
+    /// view counts on that room.
     pub fn stage(&mut self, seeds: usize, out: &mut Vec<Action>) -> bool {
         self.stage_some(Piece::WHOLE, out);
         self.unstaged = None;
-        self.discarded.pop_if(|column| !column.free_some(FREED_ROWS_PER_EPOCH, &self.pool));
+        self.free_discarded();
         self.seed(seeds, out);
-        self.rebuilds.is_empty() && self.sinks.values().flatten().all(|sink| sink.cursor == SEEDED)
+        let is_seeded = self.sinks.values().flatten().all(|sink| sink.cursor == SEEDED);
+        is_seeded && self.rebuilds.is_empty() && self.discarded.is_empty()
+    }
+
+    fn free_discarded(&mut self) {
+        let mut rows = FREED_ROWS_PER_EPOCH;
+        while let Some(column) = self.discarded.last_mut().filter(|_| rows > 0) {
+            let freed = rows.min(column.rows_from(0));
+            if !column.free_some(freed, &self.pool) {
+                self.discarded.pop();
+            }
+            rows -= freed;
+        }
     }
 
     fn send_changes(&mut self, pages: &mut Vec<PageNumber>, mut piece: Piece, out: &mut Vec<Action>) {

@@ -32,7 +32,13 @@ struct Cluster {
 
 impl Cluster {
     fn new() -> Self {
-        let member = |id| Member { id, address: ([127, 0, 0, 1], 0).into(), pid: 0, budget_pages: 1024 };
+        let member = |id| Member {
+            id,
+            address: ([127, 0, 0, 1], 0).into(),
+            pid: 0,
+            budget_pages: 1024,
+            spill_pages: u32::MAX,
+        };
         let mut view = spanvm_membership::first_view(SHAPE, NODES.map(member).into()).unwrap();
         let slabs = vec![SlabId(0), SlabId(1)];
         view.homes = NODES[..HOLDER].into();

@@ -171,6 +171,11 @@ impl Engine {
         self.consult(|membership, _| membership.decline_replica(view));
     }
 
+    /// Says how many pages this node's spill file could grow to, which later views go by.
+    pub fn set_spill_room(&self, pages: u32) {
+        self.group.lock().membership.set_spill_room(pages);
+    }
+
     /// The present view, unless this node is still joining.
     pub fn view(&self) -> Option<Arc<View>> {
         self.with_guest(|guest| guest.view().clone())

@@ -40,6 +40,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
     }
     Some(GuestStatus {
         run,
+        shape: view.shape,
         state,
         protected: membership.protected,
         epoch: membership.epoch,

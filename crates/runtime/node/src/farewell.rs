@@ -104,7 +104,9 @@ fn ask_until_refused(node: &Node) {
         if status.state == GuestState::Running || has_halted && guest.membership().state != State::Frozen {
             ran_at = Instant::now();
         }
-        let awaits_protection = !status.protected && status.roster.assignments.len() >= MIN_PROTECTED_MEMBERS;
+        let awaits_protection = !status.protected
+            && status.roster.assignments.len() >= MIN_PROTECTED_MEMBERS
+            && !guest.membership().lacks_room;
         let awaits_end = has_halted
             && !status.protected
             && halted_at.get_or_insert_with(Instant::now).elapsed() < CLIENT_PATIENCE;
@@ -114,7 +116,8 @@ fn ask_until_refused(node: &Node) {
                 return tracing::warn!("cannot drain a guest that does not run");
             }
             Ok(()) | Err(DrainRefused::Busy(_)) => {}
-            Err(DrainRefused::TooFew | DrainRefused::NoRoom(_)) if awaits_protection => {}
+            Err(DrainRefused::TooFew | DrainRefused::NoRoom(_) | DrainRefused::NoRoomToMove)
+                if awaits_protection => {}
             Err(refusal) => return tracing::warn!("leaving as if by a crash, since {refusal}"),
         }
         thread::sleep(4 * INTERVAL);

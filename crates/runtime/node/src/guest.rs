@@ -6,7 +6,9 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, OnceLock};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -26,6 +28,7 @@ use spanvm_units::{Lane, NodeId, ViewId};
 
 use crate::audit::Audit;
 use crate::sampler::{self, Timesheet};
+use crate::spill_room::{Claim, SpillRoom};
 use crate::workers::{self, WorkerPool};
 
 /// How much unacknowledged traffic a lane may have before vCPUs must wait to add interrupts to it.
@@ -45,6 +48,7 @@ pub(crate) struct Setup {
     pub routes: HashMap<SocketAddr, SocketAddr>,
     /// Whether it was given cores of its own.
     pub is_pinned: bool,
+    pub spill_room: SpillRoom,
 }
 
 /// How a node comes by its guest.
@@ -54,7 +58,7 @@ pub(crate) enum Origin {
     /// It asks these members to let it in.
     Join(Vec<Member>),
     /// It is one of those that go on from a held view, with or without all of its members.
-    Snapshot { share: Share, held: Arc<View>, lost: Option<NodeId> },
+    Snapshot { share: Share, spill: File, held: Arc<View>, lost: Option<NodeId> },
 }
 
 /// A running guest. Its threads last as long as the process.
@@ -71,6 +75,7 @@ struct NodeHost {
     traffic: Arc<Meter>,
     workers: Arc<WorkerPool>,
     audit: Option<Audit>,
+    claims: Sender<Claim>,
     may_gather: bool,
     switches: Switches,
     most_meshed: usize,
@@ -86,7 +91,9 @@ impl Guest {
         let engine_for_disks = Arc::new(OnceLock::new());
         let traffic = Arc::new(Meter::default());
         let switches = switches()?;
+        let (claims, claimed) = mpsc::channel();
         let host = Arc::new(NodeHost {
+            claims,
             started: Instant::now(),
             disks: start_disks(&setup, engine_for_disks.clone(), traffic.clone()),
             traffic,
@@ -99,16 +106,26 @@ impl Guest {
             changed: Condvar::new(),
             setup,
         });
-        let pool = || pool(&me, &host.setup.folder);
+        let spill = match &origin {
+            Origin::Snapshot { spill, .. } => spill.try_clone()?,
+            Origin::Boot(..) | Origin::Join(_) => spill_file(&host.setup.folder)?,
+        };
+        let pool = || pool(&me, &spill);
         let engine = Arc::new(match origin {
             Origin::Boot(spec, segments) => Engine::boot(me.id, host.clone(), pool()?, &spec, &segments),
             Origin::Join(contacts) => Engine::join(me, host.clone(), pool()?, contacts),
-            Origin::Snapshot { share, held, lost } => Engine::resume(me.id, host.clone(), share, held, lost),
+            Origin::Snapshot { share, held, lost, .. } => {
+                Engine::resume(me.id, host.clone(), share, held, lost)
+            }
         });
         let lane_bytes =
             spanvm_capacity::lane_bytes(u64::from(me.budget_pages) * spanvm_units::PAGE_BYTES as u64);
         spanvm_transport::limit_backlogs(lane_bytes as usize, engine.pool());
         engine_for_disks.get_or_init(|| engine.clone());
+        let (room, watched) = (host.setup.spill_room.clone(), engine.clone());
+        thread::Builder::new()
+            .name("spill room".into())
+            .spawn(move || room.watch(&watched, &spill, &claimed))?;
         workers::start(&host.workers, &engine, host.started);
         Ok(Arc::new(Self { timesheet: Timesheet::start(engine.clone()), engine, host }))
     }
@@ -205,12 +222,12 @@ impl Guest {
 }
 
 /// The frames of a node.
-pub(crate) fn pool(me: &Member, folder: &Path) -> io::Result<Pool> {
-    Ok(Pool::new(me.budget_pages as usize, Some(spill_file(folder)?))?.stopping_with(stop_for_spill))
+pub(crate) fn pool(me: &Member, spill: &File) -> io::Result<Pool> {
+    Ok(Pool::new(me.budget_pages as usize, Some(spill.try_clone()?))?.stopping_with(stop_for_spill))
 }
 
 /// A file for frames beyond the budget. It has no name, so guest memory never outlives the process.
-fn spill_file(folder: &Path) -> io::Result<File> {
+pub(crate) fn spill_file(folder: &Path) -> io::Result<File> {
     let path = folder.join("spill");
     let file = File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(&path)?;
     fs::remove_file(path)?;
@@ -322,6 +339,9 @@ impl Host for NodeHost {
     }
 
     fn enter_view(&self, view: &View) {
+        let pages = view.room(self.setup.me.id).map_or(0, |room| room.most_file_pages());
+        // The receiver lasts as long as the process.
+        let _ = self.claims.send(Claim { pages, members: view.members.len() });
         self.disks.enter_view(view);
         if !self.setup.is_pinned {
             self.workers.share_host(Neighbours::of(view, &self.setup.me));

@@ -22,6 +22,7 @@ mod resuming;
 mod sampler;
 mod session;
 mod spending;
+mod spill_room;
 mod suspending;
 mod switch;
 mod visit;

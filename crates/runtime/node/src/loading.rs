@@ -5,13 +5,13 @@
 
 use spanvm_board::boot::Segment;
 use spanvm_board::layout::MAX_DISKS;
-use spanvm_capacity::{Limits, Needs, Shortage, TooSmall};
+use spanvm_capacity::{Bytes, Limits, Needs, Shortage, TooSmall};
 use spanvm_control::wire::{self, WireError};
-use spanvm_control::{LEASE, Plan, Reply, Request};
+use spanvm_control::{GuestStatus, LEASE, Plan, Reply, Request};
 use spanvm_disk::{Catalog, DiskSpec, Extent, Import};
 use spanvm_engine::BootSpec;
 use spanvm_transport::ClientStream;
-use spanvm_units::{PAGE_BYTES, PageNumber, View};
+use spanvm_units::{Load, MAX_STRIPE_WIDTH, PAGE_BYTES, PageNumber, Room, View};
 
 use crate::guest::Origin;
 use crate::node::Node;
@@ -23,6 +23,8 @@ pub(crate) enum LoadError {
     Plan,
     #[error("it was sent memory or disks that are not its own")]
     NotOurs,
+    #[error("its share would be {0}, which is too much for its --node-memory and its folder")]
+    NoRoom(Bytes),
     #[error("it has {0}")]
     Shortage(Shortage),
     #[error("it has {0}")]
@@ -117,6 +119,37 @@ pub(crate) fn check_this_server(node: &Node, view: &View, replica_bytes: u64) ->
     }
     let Some(server_bytes) = node.options.own_server_bytes() else { return Ok(()) };
     needs.check_server(server_bytes, room.ram_pages()).map_err(LoadError::TooSmall)
+}
+
+/// Checks a joiner as a founder is checked, for an even share of the guest. One that is short of room is taken all the same
+/// if it is no smaller than a member, since it then relieves the others.
+pub(crate) fn check_joiner(
+    node: &Node,
+    GuestStatus { shape, roster, .. }: &GuestStatus,
+) -> Result<(), LoadError> {
+    let (me, members) = (node.as_joiner(), roster.assignments.len());
+    let home_pages = u64::from(shape.ram_pages) / (members as u64 + 1);
+    let share = Load { home_pages, parity_pages: home_pages / members.clamp(1, MAX_STRIPE_WIDTH) as u64 };
+    let is_smallest = roster.members().all(|member| member.budget_pages > me.budget_pages);
+    let allowed_pages = u64::from(me.budget_pages) + u64::from(shape.disk_pages.max(me.budget_pages / 2));
+    if is_smallest && share.pages() > Room::most_load_pages(*shape, &me).min(allowed_pages) {
+        return Err(LoadError::NoRoom(Bytes(share.pages() * PAGE_BYTES as u64)));
+    }
+    let needs = Needs {
+        shape: *shape,
+        boots_linux: false,
+        nodes: members + 1,
+        nodes_here: 1,
+        has_client: false,
+        budget_pages: me.budget_pages,
+        file_pages: 0,
+        replica_bytes: 0,
+    };
+    needs.check(&Limits::of_this_process(&node.folder.0)).map_err(LoadError::Shortage)?;
+    let Some(server_bytes) = node.options.own_server_bytes() else { return Ok(()) };
+    needs
+        .check_server(server_bytes, Room::of(*shape, &me, share, true).ram_pages())
+        .map_err(LoadError::TooSmall)
 }
 
 impl<'a> Cargo<'a> {

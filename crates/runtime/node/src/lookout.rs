@@ -18,9 +18,10 @@ use spanvm_disk::{RunId, ViewRecord};
 use spanvm_membership::{Departure, Suspension};
 use spanvm_units::{NodeId, ViewId};
 
-use crate::account;
 use crate::guest::{Guest, Origin};
 use crate::node::{Node, Parting};
+use crate::process::NodeError;
+use crate::{account, loading};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -45,14 +46,17 @@ struct Lookout<'a> {
     contacts: Vec<NodeId>,
     /// The members whose addresses other processes have now.
     replaced: BTreeSet<NodeId>,
+    /// The last guest that this node has said it is unfit for.
+    unfit_for: Option<RunId>,
     troubled_rounds: u32,
     hopeless_rounds: u32,
 }
 
 pub(crate) fn run(node: &Node) {
     let remembered: Vec<SocketAddr> = load_json(&node.folder.peers()).unwrap_or_default();
-    let (peers, view, contacts, replaced, troubled_rounds, hopeless_rounds) = Default::default();
-    let mut lookout = Lookout { node, peers, view, contacts, replaced, troubled_rounds, hopeless_rounds };
+    let (peers, view, contacts, replaced, unfit_for, troubled_rounds, hopeless_rounds) = Default::default();
+    let mut lookout =
+        Lookout { node, peers, view, contacts, replaced, unfit_for, troubled_rounds, hopeless_rounds };
     lookout.set_peers(node.options.peers.iter().copied().chain(remembered));
     loop {
         match node.guest() {
@@ -78,9 +82,11 @@ impl Lookout<'_> {
             Activity::Member(status) if takes_joiners(&status) => Some(status),
             _ => None,
         });
-        let Some(GuestStatus { run, roster, .. }) = guests.max_by_key(|status| status.roster.view) else {
-            return;
-        };
+        let Some(status) = guests.max_by_key(|status| status.roster.view) else { return };
+        if let Err(error) = loading::check_joiner(self.node, &status) {
+            return self.stay_out(status.run, NodeError::Unfit(error.to_string()));
+        }
+        let GuestStatus { run, roster, .. } = status;
         if self.node.reserve(run) {
             tracing::info!("asking to join run {run}, which is in view {}", roster.view);
             // A member at this very address is an earlier life of this node.
@@ -89,6 +95,15 @@ impl Lookout<'_> {
             self.set_peers(contacts.iter().map(|contact| contact.address));
             self.contacts = contacts.iter().map(|contact| contact.id).collect();
             self.node.start_guest(run, Origin::Join(contacts));
+        }
+    }
+
+    /// A node that waits for other guests goes on looking, since room may be made.
+    fn stay_out(&mut self, run: RunId, why: NodeError) {
+        if self.node.options.once {
+            self.node.part(Parting::Failed(why));
+        } else if self.unfit_for.replace(run) != Some(run) {
+            tracing::warn!("{why}");
         }
     }
 

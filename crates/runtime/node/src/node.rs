@@ -130,10 +130,16 @@ impl Node {
     pub fn start_guest(&self, run: RunId, origin: Origin) {
         let (transport, routes) = (self.transport.clone(), self.options.routes.clone());
         let (folder, is_pinned) = (self.folder.0.clone(), !self.options.cores.is_empty());
-        match Guest::start(Setup { me: self.me, transport, folder, routes, is_pinned }, origin) {
+        let (me, spill_room) = (self.as_joiner(), self.options.spill_room(self.me.budget_pages));
+        match Guest::start(Setup { me, transport, folder, routes, is_pinned, spill_room }, origin) {
             Ok(guest) => self.state.lock().phase = Phase::Guest(run, guest),
             Err(error) => self.part(Parting::Failed(NodeError::Host("make room for the guest", error))),
         }
+    }
+
+    /// This node, with the room that its folder has now.
+    pub fn as_joiner(&self) -> Member {
+        Member { spill_pages: self.options.spill_pages(self.me.budget_pages), ..self.me }
     }
 
     /// Notes that a guest is over, and says whether this node has a part in it.

@@ -30,6 +30,7 @@ use crate::disk_watch::DiskWatch;
 use crate::heritage::{Heritage, any_path};
 use crate::log::Log;
 use crate::node::{Node, Parting};
+use crate::spill_room::SpillRoom;
 use crate::{backlog, farewell, lookout, spending, suspending};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -76,6 +77,18 @@ impl NodeOptions {
         self.memory_bytes().filter(|_| !self.once)
     }
 
+    pub(crate) fn spill_room(&self, budget_pages: u32) -> SpillRoom {
+        let budget_bytes = u64::from(budget_pages.max(1)) * PAGE_BYTES as u64;
+        let budgets_in_ram =
+            self.once.then(|| spanvm_capacity::memory_bytes().unwrap_or(u64::MAX) / budget_bytes);
+        SpillRoom { folder: self.state.clone(), budgets_in_ram }
+    }
+
+    /// How large a new spill file could grow.
+    pub(crate) fn spill_pages(&self, budget_pages: u32) -> u32 {
+        self.spill_room(budget_pages).pages(0, self.peers.len() + 1)
+    }
+
     fn memory_bytes(&self) -> Option<u64> {
         self.server_bytes.into_iter().chain(spanvm_capacity::memory_bytes()).min()
     }
@@ -104,6 +117,8 @@ pub enum NodeError {
     FolderTaken(PathBuf),
     #[error("{} is no longer the folder that this node is confined to: start the node again", .0.display())]
     FolderReplaced(PathBuf),
+    #[error("this node cannot join the guest, since {0}")]
+    Unfit(String),
     #[error("cannot run on these --cores: give some that this server has")]
     Cores,
     #[error(transparent)]
@@ -158,6 +173,8 @@ fn live(mut heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -
         wait_for_disk(&heritage)?;
     }
     let log = Log::start(&folder.log()).map_err(unwritable)?;
+    // Only now is the folder there.
+    let me = Member { spill_pages: options.spill_pages(me.budget_pages), ..me };
     folder.announce(&me).map_err(unwritable)?;
     tracing::info!("node {} listens at {}", me.id, me.address);
     tracing::info!("it is build {}, and speaks version {VERSION} of the protocol", options.build);
@@ -276,6 +293,7 @@ fn introduce(options: &NodeOptions, listener: &TcpListener) -> Result<Member, No
         address,
         pid: std::process::id(),
         budget_pages: options.budget_pages.unwrap_or_else(|| options.safe_budget_pages()),
+        spill_pages: 0,
     })
 }
 

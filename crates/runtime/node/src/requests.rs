@@ -4,9 +4,12 @@
 //! request that cannot be granted is refused with a reason, and one that cannot be read ends the connection.
 
 use std::fmt::Display;
+use std::net::TcpStream;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use rustix::net::sockopt;
 use spanvm_control::wire::{self, WireError};
 use spanvm_control::{LONGEST_PROFILE, Reply, Request};
 use spanvm_disk::{Holdings, RunId, Seal, ShareReport, Source};
@@ -19,14 +22,28 @@ use crate::session::Caller;
 use crate::visit::Visit;
 use crate::{loading, resuming, session};
 
+const PROBE_INTERVAL: Duration = Duration::from_secs(15);
+const MOST_UNANSWERED_PROBES: u32 = 8;
+
 pub(crate) fn serve(node: &Node, client: ClientStream) {
     let from = client.socket().peer_addr();
+    if let Err(error) = keep_alive(client.socket()) {
+        return tracing::trace!("a client has gone: {error}");
+    }
     match (answer_all(node, client), from) {
         (Err(error @ (WireError::Malformed | WireError::TooLong(_))), Ok(from)) => {
             tracing::warn!("refused the client at {from}: {error}");
         }
         (outcome, _) => tracing::trace!("a client has gone: {outcome:?}"),
     }
+}
+
+/// A client may rightly be silent for any time. One whose machine has gone must not keep a thread and a socket for ever.
+fn keep_alive(socket: &TcpStream) -> rustix::io::Result<()> {
+    sockopt::set_tcp_keepidle(socket, PROBE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(socket, PROBE_INTERVAL)?;
+    sockopt::set_tcp_keepcnt(socket, MOST_UNANSWERED_PROBES)?;
+    sockopt::set_socket_keepalive(socket, true)
 }
 
 fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {

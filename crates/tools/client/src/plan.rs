@@ -162,8 +162,13 @@ impl PlanOptions {
 
     pub(crate) fn first_view(&self) -> Result<View, Error> {
         let (address, budget_pages) = ((Ipv4Addr::UNSPECIFIED, 0).into(), self.node_memory.pages());
-        let members =
-            (1..=self.nodes as u32).map(|id| Member { id: NodeId(id), address, pid: 0, budget_pages });
+        let members = (1..=self.nodes as u32).map(|id| Member {
+            id: NodeId(id),
+            address,
+            pid: 0,
+            budget_pages,
+            spill_pages: u32::MAX,
+        });
         let shape = Shape::new(self.vcpus as u16, self.memory.pages(), self.nodes, self.protect);
         let shape = Shape { allows_hub: allows_hub()?, ..shape };
         place(shape, members.collect(), self.node_disk.map(Size::pages)).map_err(Error::DoesNotFit)

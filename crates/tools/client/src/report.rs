@@ -343,7 +343,13 @@ mod tests {
     use super::*;
 
     fn member(id: u32) -> Member {
-        Member { id: NodeId(id), address: ([127, 0, 0, 1], id as u16).into(), pid: id, budget_pages: 1 }
+        Member {
+            id: NodeId(id),
+            address: ([127, 0, 0, 1], id as u16).into(),
+            pid: id,
+            budget_pages: 1,
+            spill_pages: u32::MAX,
+        }
     }
 
     fn roster(view: u32, members: &[u32]) -> Roster {
@@ -359,6 +365,7 @@ mod tests {
             let status = GuestStatus {
                 awaited: Vec::new(),
                 run: RunId(1),
+                shape: spanvm_membership::Shape::new(1, 1, 3, true),
                 state,
                 protected: false,
                 epoch: Epoch(1),

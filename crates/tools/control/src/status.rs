@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spanvm_board::ClientId;
 use spanvm_disk::{Health, RunId};
-use spanvm_membership::{Member, Replica, Suspension, View, hub_of};
+use spanvm_membership::{Member, Replica, Shape, Suspension, View, hub_of};
 use spanvm_profile::Readings;
 use spanvm_units::{Epoch, NodeId, ViewId};
 
@@ -71,6 +71,8 @@ pub struct Backlog {
 pub struct GuestStatus {
     /// Which guest.
     pub run: RunId,
+    /// Its size.
+    pub shape: Shape,
     /// What it is doing.
     pub state: GuestState,
     /// Whether it would survive the loss of any one node.

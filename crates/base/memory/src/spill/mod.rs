@@ -1,6 +1,9 @@
 //! The frames that a pool has beyond its budget.
 //!
 //! With a file, they are [paged](pager) to it, and checked each time that they come back. Without one they are RAM.
+//!
+//! Views plan for slabs and parity, but not for a burst of undo or of messages. A burst comes to all nodes at once, so to
+//! stop for one would lose the guest. If the disk is full, a bounded *overdraft* of RAM takes it.
 
 mod pager;
 mod signal;
@@ -18,6 +21,10 @@ use pager::Pager;
 
 /// It grows by an eighth at a time, and by at least this much.
 const STEP_PAGES: usize = 4096;
+/// Unless the disk has no room for so much.
+const LEAST_STEP_PAGES: usize = 256;
+/// The overdraft may be this part of the budget, or a step if that is more.
+const BUDGET_PER_OVERDRAWN_PAGE: usize = 16;
 
 /// Why a pool cannot go on. Some of what it held is lost.
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +53,7 @@ pub(crate) struct Spill {
     pub stop: Stop,
     /// There is one from the first frame on, if there is a file.
     pager: OnceLock<&'static Pager>,
+    most_overdrawn_pages: usize,
     state: Mutex<State>,
 }
 
@@ -54,12 +62,14 @@ struct State {
     file: Option<File>,
     regions: Vec<Region>,
     free: Vec<Frame>,
+    overdrawn_pages: usize,
 }
 
 impl Spill {
-    pub fn new(file: Option<File>) -> Self {
-        let state = Mutex::new(State { file, regions: Vec::new(), free: Vec::new() });
-        Self { stop: |error| panic!("{error}"), pager: OnceLock::new(), state }
+    pub fn new(file: Option<File>, budget_pages: usize) -> Self {
+        let state = Mutex::new(State { file, regions: Vec::new(), free: Vec::new(), overdrawn_pages: 0 });
+        let most_overdrawn_pages = STEP_PAGES.max(budget_pages / BUDGET_PER_OVERDRAWN_PAGE);
+        Self { stop: |error| panic!("{error}"), pager: OnceLock::new(), most_overdrawn_pages, state }
     }
 
     /// A frame with any content. About `cache_pages` of those in a file are in RAM at a time.
@@ -79,11 +89,30 @@ impl Spill {
             if let Some(frame) = state.free.pop().or_else(|| state.regions.last()?.take()) {
                 return Ok(frame);
             }
-            let pages = STEP_PAGES.max(state.taken() / 8);
-            state
-                .regions
-                .push(self.pager.get().map_or_else(|| Region::in_ram(pages), |pager| pager.grow(pages))?);
+            let region = self.grow(state)?;
+            state.regions.push(region);
         }
+    }
+
+    fn grow(&self, state: &mut State) -> io::Result<Region> {
+        let mut pages = STEP_PAGES.max(state.taken() / 8);
+        let Some(pager) = self.pager.get() else { return Region::in_ram(pages) };
+        loop {
+            match pager.grow(pages) {
+                Err(error) if !is_out_of_room(&error) => return Err(error),
+                Err(_) if pages > LEAST_STEP_PAGES => pages /= 2,
+                Err(_) if state.overdrawn_pages + pages <= self.most_overdrawn_pages => {
+                    state.overdrawn_pages += pages;
+                    return Region::in_ram(pages);
+                }
+                grown => return grown,
+            }
+        }
+    }
+
+    /// How much RAM it has taken because the file could not grow.
+    pub fn overdrawn_pages(&self) -> usize {
+        self.state.lock().overdrawn_pages
     }
 
     pub fn free(&self, frame: Frame) {
@@ -100,6 +129,11 @@ impl Spill {
         let state = self.state.lock();
         (state.taken() - state.free.len(), state.taken())
     }
+}
+
+fn is_out_of_room(error: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
 }
 
 impl State {

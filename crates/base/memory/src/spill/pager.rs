@@ -115,7 +115,7 @@ impl Pager {
 
     /// The frame's content is no longer needed, and so need not be read back.
     pub fn discard(&self, frame: Frame) {
-        let slot = self.slot_at(frame.as_ptr().addr()).expect("the frame is from this pool");
+        let Some(slot) = self.slot_at(frame.as_ptr().addr()) else { return };
         let shard = &mut *self.shards[slot.page % SHARDS].lock();
         if let state @ State::Stored { .. } = shard.state_of(slot) {
             *state = State::Unused;

@@ -3,13 +3,15 @@
 use std::process::Command;
 
 use spanvm_acceptance::{Sandbox, Signal, signal};
+use spanvm_transport::{Keys, connect_client};
 
 use crate::cluster::Cluster;
+use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
 use crate::{
     ENDLESS, LIMIT, assert_progress_is_whole, pid, protected_on, read, refused, spanvm, start,
     strike_devices, succeed,
 };
-use crate::{toy, wait_until, with_role};
+use crate::{blank_disk, toy, wait_until, with_role};
 
 const JOB: &str = "trap 'echo told >out/told; exit 3' TERM; echo ready; while :; do sleep 0.1 || :; done";
 
@@ -114,4 +116,77 @@ fn client_ends_when_a_node_that_the_guest_cannot_spare_has_been_restarted() {
     cluster.add(&sandbox, &cluster.addresses[1].clone(), "");
     let finished = run.finish(LIMIT);
     assert!(finished.code == Some(125) && finished.stderr.contains("lost for good"), "{finished}");
+}
+
+#[test]
+fn node_that_is_told_to_stop_stays_until_the_only_copy_has_been_read() {
+    let sandbox = Sandbox::new();
+    let mut cluster = cluster_of(&sandbox, 3);
+    blank_disk(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--config cluster.toml --disk data.img", ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    signal(run.id(), Signal::KILL);
+    let console = run.finish(LIMIT).stdout;
+    succeed(&sandbox, &mut by_file("stop", ""));
+    let holder = cluster.nodes.remove(0);
+    cluster.nodes.iter().for_each(|node| signal(node.id(), Signal::KILL));
+    signal(holder.id(), Signal::TERM);
+    wait_until("it says why it stays", || holder.stderr().contains("waiting for a client").then_some(()));
+
+    succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
+    assert_flushed_writes_saved(&sandbox, &console);
+    assert_eq!(holder.finish(LIMIT).code, Some(0));
+}
+
+#[test]
+fn node_that_was_told_to_stop_before_its_guest_ended_stays_for_the_only_copy_too() {
+    let sandbox = Sandbox::new();
+    let mut cluster = cluster_of(&sandbox, 3);
+    blank_disk(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--config cluster.toml --disk data.img", ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    let holder = cluster.nodes.remove(0);
+    cluster.nodes.iter().for_each(|node| signal(node.id(), Signal::KILL));
+    wait_until("the user was told", || run.stderr().contains("frozen").then_some(()));
+    signal(holder.id(), Signal::TERM);
+    wait_until("it has heard", || holder.stderr().contains("told to stop").then_some(()));
+    signal(run.id(), Signal::INT);
+    assert_flushed_writes_saved(&sandbox, &run.finish(LIMIT).stdout);
+    assert_eq!(holder.finish(LIMIT).code, Some(0));
+}
+
+#[test]
+fn node_that_wakes_after_its_guest_is_forgotten_becomes_idle_and_captures_nobody() {
+    let sandbox = Sandbox::new();
+    let cluster = cluster_of(&sandbox, 4);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--config cluster.toml", ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    protected_on(&sandbox, 4);
+    let sleeper = &cluster.nodes[3];
+    signal(sleeper.id(), Signal::STOP);
+    protected_on(&sandbox, 3);
+    signal(run.id(), Signal::TERM);
+    run.finish(LIMIT);
+    // A node remembers only the last guest that ended.
+    let others = format!("--cluster {} --keys keys", cluster.addresses[..3].join(","));
+    succeed(&sandbox, &mut toy(&sandbox, &others, "test=hello"));
+
+    signal(sleeper.id(), Signal::CONT);
+    wait_until("it has started over", || (sleeper.stderr().matches("listens at").count() > 1).then_some(()));
+    succeed(&sandbox, &mut toy(&sandbox, "--config cluster.toml", "test=hello"));
+}
+
+#[test]
+fn node_probes_a_silent_client_to_see_whether_its_machine_has_gone() {
+    const KEEPALIVE_TIMER: &str = "02:";
+    let sandbox = Sandbox::new();
+    let cluster = cluster_of(&sandbox, 1);
+    let keys = Keys::load(&sandbox.path("keys/cluster.key")).unwrap();
+    let client = connect_client(cluster.addresses[0].parse().unwrap(), &keys, LIMIT).unwrap();
+    let port = format!(":{:04X}", client.socket().local_addr().unwrap().port());
+    wait_until("the node's socket has the timer", || {
+        let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let mut rows = sockets.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+        rows.any(|row| row[2].ends_with(&port) && row[5].starts_with(KEEPALIVE_TIMER)).then_some(())
+    });
 }

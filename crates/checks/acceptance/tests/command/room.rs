@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -104,6 +105,30 @@ fn node_whose_spill_file_is_damaged_stops_and_the_guest_reads_none_of_it() {
     run.wait_for(&format!("progress {} ", run.stdout().lines().count() + 224), LIMIT);
     let log = |node| fs::read_to_string(sandbox.path(&format!("state/node{node}/node.log"))).unwrap();
     assert_eq!((0..8).map(log).filter(|log| log.contains("of the spill file is damaged")).count(), 1);
+}
+
+#[test]
+fn joiner_that_could_not_have_been_a_founder_is_refused() {
+    let sandbox = Sandbox::new();
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 3 --memory 256M", crate::ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    refused(&sandbox, sandbox.spanvm("add-node").args(["--node-memory", "8M"]), "node.log");
+    assert!(fs::read_to_string(sandbox.path("state/node3/node.log")).unwrap().contains("its share would be"));
+    protected_on(&sandbox, 3);
+}
+
+#[test]
+fn room_for_spilling_is_taken_when_a_view_begins_and_not_when_the_guest_comes_to_need_it() {
+    let sandbox = Sandbox::new();
+    let mut run =
+        sandbox.start(&mut toy(&sandbox, "--nodes 4 --memory 256M --node-memory 100M", crate::ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    signal(pid(&protected_on(&sandbox, 4)[3]), Signal::KILL);
+    for node in protected_on(&sandbox, 3) {
+        // Its slabs and parity come to 128 MiB, of which the guest has touched next to nothing.
+        let held_bytes = || fs::metadata(spill_file(&node)).unwrap().blocks() * 512;
+        crate::wait_until("the file has its blocks", || (held_bytes() >= 28 << 20).then_some(()));
+    }
 }
 
 /// A command that is run under a shell's `ulimit`.

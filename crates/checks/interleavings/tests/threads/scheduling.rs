@@ -52,8 +52,13 @@ struct Node {
 
 impl Node {
     fn new() -> Self {
-        let me =
-            Member { id: NodeId(1), address: (Ipv4Addr::LOCALHOST, 1).into(), pid: 0, budget_pages: 4096 };
+        let me = Member {
+            id: NodeId(1),
+            address: (Ipv4Addr::LOCALHOST, 1).into(),
+            pid: 0,
+            budget_pages: 4096,
+            spill_pages: u32::MAX,
+        };
         let view = first_view(Shape::new(VCPUS as u16, 64, 1, false), vec![me]).expect("the guest fits");
         let cx = context::Context { me: me.id, host: context::Host, switches: Switches::default() };
         let (slices, tasks, other_tasks_done) = Default::default();

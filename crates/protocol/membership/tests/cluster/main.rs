@@ -7,4 +7,5 @@ mod freeze;
 mod large_packets;
 mod moves;
 mod random;
+mod room;
 mod world;

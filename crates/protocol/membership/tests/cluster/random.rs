@@ -58,6 +58,12 @@ fn disturb(world: &mut World) {
     }
 }
 
+fn change_room(world: &mut World) {
+    let node = *live_nodes(world).choose(&mut world.rng).unwrap();
+    let pages = *[0, 0, RAM_PAGES / 100, RAM_PAGES / 10].choose(&mut world.rng).unwrap();
+    world.set_spill_room(node, pages);
+}
+
 fn setup(seed: u64) -> Setup {
     let mut setup = Setup { seeding: ms(10)..ms(1500), ..Setup::new(3 + seed as usize % 10, seed) };
     if seed.is_multiple_of(3) {
@@ -75,6 +81,9 @@ fn survive(setups: impl Iterator<Item = Setup>) {
         world.network.is_lossy = world.setup.seed / 40 % 2 == 1;
         for _ in 0..40 {
             disturb(&mut world);
+            if world.setup.spill_pages < u32::MAX {
+                change_room(&mut world);
+            }
             let longest = *[ms(100), ms(1000), ms(2500), ms(7000)].choose(&mut world.rng).unwrap();
             let span = world.rng.random_range(ms(0)..longest);
             world.run(span);
@@ -122,4 +131,12 @@ fn a_guest_of_a_few_slabs_goes_on_once_random_faults_end() {
         };
         Setup { shape, budget_pages: ram_pages + 8, ..setup }
     }));
+}
+
+#[test]
+fn nodes_whose_folders_fill_and_empty_go_on_once_random_faults_end() {
+    let cramped = |setup: Setup| Setup { spill_pages: 0, ..setup };
+    survive(
+        seeds().map(setup).filter(|setup| setup.nodes < 8 && setup.budget_pages < RAM_PAGES).map(cramped),
+    );
 }

@@ -47,8 +47,13 @@ impl Home {
     /// None of its bytes is zero.
     fn boot() -> Self {
         let address = |id| SocketAddr::from(([127, 0, 0, 1], id as u16));
-        let member =
-            |id| Member { id: NodeId(id), address: address(id), pid: id, budget_pages: BUDGET_PAGES };
+        let member = |id| Member {
+            id: NodeId(id),
+            address: address(id),
+            pid: id,
+            budget_pages: BUDGET_PAGES,
+            spill_pages: u32::MAX,
+        };
         let view = Arc::new(first_view(SHAPE, (1..=3).map(member).collect()).unwrap());
         let ram = Segment { address: RAM_BASE, bytes: vec![1; SHAPE.ram_pages as usize * PAGE_BYTES] };
         let board =

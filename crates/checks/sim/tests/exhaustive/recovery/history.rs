@@ -50,7 +50,13 @@ impl History {
 }
 
 fn first_view() -> View {
-    let member = |id| Member { id, address: ([127, 0, 0, 1], 0).into(), pid: 0, budget_pages: 0 };
+    let member = |id| Member {
+        id,
+        address: ([127, 0, 0, 1], 0).into(),
+        pid: 0,
+        budget_pages: 0,
+        spill_pages: u32::MAX,
+    };
     let (inheritances, hosts, replicas, backups, resume) = Default::default();
     View {
         id: ViewId(1),

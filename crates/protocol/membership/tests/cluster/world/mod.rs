@@ -35,6 +35,7 @@ pub struct Setup {
     pub seed: u64,
     pub nodes: usize,
     pub budget_pages: u32,
+    pub spill_pages: u32,
     pub shape: Shape,
     /// One way.
     pub delay: Range<Duration>,
@@ -50,6 +51,7 @@ impl Setup {
             seed,
             nodes,
             budget_pages: RAM_PAGES / (nodes as u32 - 1) * 5 / 4 + 1024,
+            spill_pages: u32::MAX,
             shape: Shape::new(2 * nodes as u16, RAM_PAGES, nodes, true),
             delay: ms(1)..ms(3),
             epoch_length: ms(100),
@@ -179,6 +181,10 @@ impl World {
         self.nodes.get_mut(&node).unwrap().engine.has_hung_disk = true;
     }
 
+    pub fn set_spill_room(&mut self, node: NodeId, pages: u32) {
+        self.nodes.get_mut(&node).unwrap().membership.set_spill_room(pages);
+    }
+
     pub fn run(&mut self, span: Duration) {
         let end = self.now + span;
         while self.now < end {
@@ -210,10 +216,13 @@ impl World {
         self.run_until(secs(60), |world| {
             let (view, epoch) = (world.view(), world.oracle.commits.len());
             let can_be_protected = view.shape.protect && view.members.len() >= 3;
+            let has_ample_room = view.members.iter().all(|member| member.spill_pages == u32::MAX);
             let is_settled = |&id: &NodeId| {
                 let (status, engine) = (world.status(id), world.engine(id));
                 let is_steady = status.state == State::Running && status.view == view.id && !status.moving;
-                let is_current = status.epoch.index() == epoch && status.protected == can_be_protected;
+                let is_excused = status.lacks_room && !has_ample_room;
+                let is_current =
+                    status.epoch.index() == epoch && status.protected == (can_be_protected && !is_excused);
                 engine.departure.is_some() || (is_steady && is_current && !engine.is_frozen)
             };
             world.members().iter().all(|id| world.nodes.contains_key(id))
@@ -332,5 +341,6 @@ fn new_member(rng: &mut ChaCha8Rng, setup: &Setup) -> Member {
         address: (id.to_be_bytes(), 7100).into(),
         pid: id,
         budget_pages: setup.budget_pages,
+        spill_pages: setup.spill_pages,
     }
 }

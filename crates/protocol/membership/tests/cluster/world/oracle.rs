@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use spanvm_membership::{Staged, View};
-use spanvm_units::{Epoch, NodeId, ViewId};
+use spanvm_units::{Epoch, NodeId, SlabId, ViewId};
 
 pub struct Oracle {
     /// Every view, in order.
@@ -66,12 +66,16 @@ impl Oracle {
         let (was_protected, was_whole, then) = (self.is_protected(), self.is_whole(), then.clone());
         let &(last_view, last) = self.commits.last().unwrap();
         let may_be_planned = was_whole && last_view == before.id && last.quiesced;
+        let could_spare = self.survives_loss_of(|home| gone.contains(&home));
         self.views.push(view.clone());
         match gone[..] {
             [] => assert!(may_be_planned && (!was_protected || self.is_protected())),
-            [node] if may_be_planned && self.draining.contains(&node) && self.is_protected() => {}
+            [node]
+                if may_be_planned
+                    && self.draining.contains(&node)
+                    && self.survives_loss_of(|home| was_protected || home == node) => {}
             [node] => {
-                assert!(was_protected || then.member(node).is_none(), "a failover without protection");
+                assert!(could_spare || then.member(node).is_none(), "a failover without protection");
                 self.evicted.push(node);
             }
             _ => panic!("{gone:?} left at once"),
@@ -92,13 +96,18 @@ impl Oracle {
     }
 
     pub fn is_protected(&self) -> bool {
+        self.survives_loss_of(|_| true)
+    }
+
+    /// Whether the guest is protected, but for the slabs of homes that a rule does not pick.
+    fn survives_loss_of(&self, is_chosen: impl Fn(NodeId) -> bool) -> bool {
         let (view, whole) = (self.view(), self.is_whole());
         let Some(then) = self.last_committed_in() else { return false };
         let covered: BTreeSet<_> =
             view.stripes.iter().filter(|s| s.seeded || whole).flat_map(|s| &s.slabs).collect();
         let mut sources =
             then.hosts.iter().chain([&then.devices]).flat_map(|host| [*host, then.backups[host]]);
-        covered.len() == view.homes.len()
+        (0..).zip(&view.homes).all(|(slab, &home)| !is_chosen(home) || covered.contains(&SlabId(slab)))
             && view.replicas.iter().filter(|replica| replica.seeded || whole).count() >= 2
             && sources.all(|node| view.member(node).is_some())
             && view.members.len() >= 3

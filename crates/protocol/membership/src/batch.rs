@@ -1,0 +1,137 @@
+//! How much of a move is made at once.
+//!
+//! While a move is prepared, a member holds what it had and what it will have together. If that does not fit somewhere,
+//! half as many slabs are tried, and so on down to none. What is left waits for the next batch, or for more room.
+
+use std::collections::BTreeSet;
+use std::iter::successors;
+
+use spanvm_units::{Load, Member, NodeId, Room, SlabId, Stripe, StripeId, View};
+
+use crate::fit::has_room_for;
+use crate::stripes::{Striper, leaves_ample_room};
+
+/// One step towards a layout. If every slab has a stripe before it, so it has after.
+pub(crate) struct Batch {
+    /// The homes and the stripes after the switch.
+    pub homes: Vec<NodeId>,
+    pub stripes: Vec<Stripe>,
+    /// The stripes that are seeded before it: the new ones, and a mirror of each slab that moves.
+    pub added: Vec<Stripe>,
+    pub next_stripe: StripeId,
+    /// Whether it stops short of the layout, for lack of room.
+    pub is_partial: bool,
+}
+
+impl Batch {
+    /// The largest batch that fits, on the way from a whole view to one in which the `staying` members have `homes`.
+    pub fn towards(view: &View, staying: &[Member], homes: &[NodeId], next_stripe: StripeId) -> Self {
+        let fits = |batch: &Self| has_room_for(view, &batch.added);
+        let all = |may_restripe| Self::new(view, staying, homes.to_vec(), next_stripe, may_restripe);
+        if let Some(batch) = [true, false].into_iter().map(all).find(fits) {
+            return batch;
+        }
+        let moving = Vec::from_iter((0..homes.len()).filter(|&slab| homes[slab] != view.homes[slab]));
+        let counts = successors(Some(moving.len()), |&count| (count > 0).then_some(count / 2));
+        let steps = counts.map(|count| {
+            let mut next = view.homes.clone();
+            moving[..count].iter().for_each(|&slab| next[slab] = homes[slab]);
+            next
+        });
+        // Small batches make narrow stripes, and so more parity. Evening the load is not worth that.
+        let is_needed = staying.len() < view.members.len() || !view.covers_all(&view.stripes);
+        let spare_before = least_spare(view, &view.homes, &view.stripes);
+        let helps =
+            |batch: &Self| is_needed || least_spare(view, &batch.homes, &batch.stripes) >= spare_before;
+        let covered = steps.clone().map(|next| Self::new(view, &view.members, next, next_stripe, false));
+        // Parity that leaves a slab out protects nothing, so it may make way for a layout in which all of it fits.
+        let may_strip = !view.covers_all(&view.stripes) && fits_afresh(view, staying, homes);
+        let bare = steps.filter(|_| may_strip).map(|next| Self::of(view, next, Vec::new(), next_stripe));
+        let batch = covered.filter(helps).chain(bare).find(fits);
+        let nothing = || Self::of(view, view.homes.clone(), view.stripes.clone(), next_stripe);
+        Self { is_partial: true, ..batch.unwrap_or_else(nothing) }
+    }
+
+    /// The move to `homes`, after which only `holders` have parity.
+    fn new(
+        view: &View,
+        holders: &[Member],
+        homes: Vec<NodeId>,
+        mut next_stripe: StripeId,
+        may_restripe: bool,
+    ) -> Self {
+        let striper = Striper::new(view.shape, holders, &view.homes, &homes);
+        let mut stripes = patch(view, &striper, &homes, &mut next_stripe);
+        if may_restripe {
+            stripes = restripe(view, &striper, holders, &homes, stripes, &mut next_stripe);
+        }
+        Self::of(view, homes, stripes, next_stripe)
+    }
+
+    fn of(view: &View, homes: Vec<NodeId>, stripes: Vec<Stripe>, mut next_stripe: StripeId) -> Self {
+        let mut added = Vec::from_iter(stripes.iter().filter(|stripe| !stripe.seeded).cloned());
+        for slab in all_slabs(view).filter(|slab| homes[slab.index()] != view.homes[slab.index()]) {
+            added.push(Stripe {
+                id: next_stripe,
+                slabs: vec![slab],
+                holder: homes[slab.index()],
+                seeded: false,
+            });
+            next_stripe = next_stripe.next();
+        }
+        Self { homes, stripes, added, next_stripe, is_partial: false }
+    }
+}
+
+/// Keeps the stripes that still hold after the move, and makes new ones for all other slabs.
+fn patch(view: &View, striper: &Striper, homes: &[NodeId], next_stripe: &mut StripeId) -> Vec<Stripe> {
+    let covered: BTreeSet<SlabId> = view.stripes.iter().flat_map(|stripe| &stripe.slabs).copied().collect();
+    let (mut kept, broken): (Vec<Stripe>, Vec<Stripe>) = (view.stripes.iter().cloned())
+        .partition(|stripe| striper.may_hold_parity(stripe.holder) && stripe.is_spread_over(homes));
+    let bare = all_slabs(view).filter(|slab| !covered.contains(slab));
+    let uncovered = broken.into_iter().flat_map(|stripe| stripe.slabs).chain(bare);
+    kept.extend(striper.cover(uncovered, &kept, next_stripe));
+    kept
+}
+
+/// Starts afresh in the place of the `patched` stripes, if that frees room that is needed.
+fn restripe(
+    view: &View,
+    striper: &Striper,
+    staying: &[Member],
+    homes: &[NodeId],
+    patched: Vec<Stripe>,
+    next_stripe: &mut StripeId,
+) -> Vec<Stripe> {
+    let (member, load) = Load::tightest(view.shape, staying, homes, &patched);
+    if leaves_ample_room(view.shape, &member, load) {
+        return patched;
+    }
+    let afresh = striper.cover(all_slabs(view), &[], next_stripe);
+    let (best_member, best_load) = Load::tightest(view.shape, staying, homes, &afresh);
+    let (spare, best_spare) = (load.spare_on(&member), best_load.spare_on(&best_member));
+    // Beside a hub, the others' room is no cache that matters, and new stripes cost the hub its own twice.
+    let has_hub = staying.iter().any(|member| !striper.may_hold_parity(member.id));
+    let much = best_spare.abs() / if has_hub { 5 } else { 8 };
+    let gains_much = best_spare - spare > much.max(view.shape.slab_pages.into());
+    let ends_spilling = (spare + 1..=best_spare).contains(&view.shape.reserve_pages().into());
+    if gains_much || ends_spilling { afresh } else { patched }
+}
+
+/// Whether the members would have room for their `homes` and for new stripes, if they held nothing else.
+fn fits_afresh(view: &View, members: &[Member], homes: &[NodeId]) -> bool {
+    let stripes =
+        Striper::new(view.shape, members, homes, homes).cover(all_slabs(view), &[], &mut StripeId(0));
+    let loads = Load::of_all(view.shape, homes, &stripes);
+    let pages = |member: &Member| loads.get(&member.id).map_or(0, Load::pages);
+    members.iter().all(|member| pages(member) <= Room::most_load_pages(view.shape, member))
+}
+
+fn least_spare(view: &View, homes: &[NodeId], stripes: &[Stripe]) -> i64 {
+    let (member, load) = Load::tightest(view.shape, &view.members, homes, stripes);
+    load.spare_on(&member)
+}
+
+pub(crate) fn all_slabs(view: &View) -> impl Iterator<Item = SlabId> + use<> {
+    (0..view.shape.slabs()).map(SlabId)
+}
