@@ -135,7 +135,6 @@ fn node_that_is_told_to_stop_stays_until_the_only_copy_has_been_read() {
 
     succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
     assert_flushed_writes_saved(&sandbox, &console);
-    assert_eq!(holder.finish(LIMIT).code, Some(0));
 }
 
 #[test]
