@@ -49,6 +49,10 @@ print(count)'); wait $client; right_or_failed $? "$got" 3000000"""),
             right_or_failed $status $(debugfs -R 'cat f' d 2>/dev/null | wc -l) 500000
         done
         spanvm run $three --disk d -- sh -c 'exec 3<>/dev/vdb; printf held >&3; setsid sleep 999 </dev/null >/dev/null 2>&1 &'; right_or_failed $? "$(head -c 4 d)" held"""),
+    ("whole-output", r"""for job in 'seq 200000 > >(exec 2>/dev/null >out/f; tac | { sleep 3; cat; })' 'seq 200000 | tee >(sleep 2; sort -R >tmp; mv tmp out/f) >/dev/null' \
+                '(sleep 3; seq 200000 >out/f) &' 'mkfifo p; (sleep 2; cat p >out/f) & seq 200000 >p &' '(read -t 3 <> <(:); seq 200000 >out/f) &'; do
+            rm -rf o; spanvm run $three --out o -- bash -c "$job"; right_or_failed $? "$(wc -l <o/f) from $job" "200000 from $job"
+        done"""),
     ("own-files", r"""mkdir d; echo precious | tee reads d/more other >/dev/null
         spanvm run --memory 64M --in reads --share d --out . -- sh -c 'cd out; ln -s ../reads reads; ln -s /nowhere other; ln -s /job/d d'
         is "$(cat reads d/more other | xargs)" 'precious precious precious'"""),
@@ -96,6 +100,8 @@ def session(*steps, verb):
     assert os.waitpid(pid, 0)[1] == 0
 session((b"", b"# "), (b"sleep 999\r", b"999"), (b"\3", b"# "), (b"x=$((6 * 7))\r", b"# "), (b"\1d", b""), verb="run --state s --nodes 3 --memory 128M")
 session((b"echo $x\r", b"42"), (b"\1x", b""), verb="attach --state s")' && is "$(nodes)" ''"""),
+    ("architecture", r"""for cc in gcc riscv64-linux-gnu-gcc; do $cc -O2 -static -frounding-math -ffp-contract=off -o $cc $tree/tests/promises/arithmetic.c -lm || exit; done
+        for how in '' --interpret; do is "$(spanvm run --memory 64M $how --in riscv64-linux-gnu-gcc:sums -- ./sums)" "$(./gcc)"; done"""),
     ("contigs", r"""python3 -c 'import random
 random.seed(int(open("seed").read())); genome = "".join(random.choices("ACGT", k=20000)); open("genome", "w").write(genome)
 print("".join(f">{at}\n{genome[at:at + 100]}\n" for at in random.sample(list(range(0, 19901, 5)), 3981)), end="")' >reads.fa
@@ -163,6 +169,12 @@ assert paths, "no spill file"
 for file in [os.open(path, os.O_RDWR) for path in paths]:
     for at in range(100, os.fstat(file).st_size, 4096): os.pwrite(file, bytes([os.pread(file, 1, at)[0] ^ 1]), at)' $victim || exit 1
         echo >go; wait $client; is "$? $(tail -1 log)" "0 $(head -1 log)"; kill -0 $victim || { wait $victim; is $? 1; }"""),
+    ("slurm", r"""mkdir bin scratch; PATH=$PWD/bin:$PATH; export SLURM_JOB_ID=1 SLURM_JOB_NODELIST=all SLURM_MEM_PER_NODE=1024 SPANVM_SCRATCH=$PWD/scratch
+        echo 'case $2 in hostnames) seq 4;; node) echo NodeAddr=127.0.1.$3;; *) exit 1;; esac' >bin/scontrol
+        echo 'until [ $1 = --nodelist ]; do shift; done; shift 2; case $1 in --*) shift;; esac; exec "$@"' >bin/srun; sed -i '1i #!/bin/sh' bin/*; chmod +x bin/*
+        $tree/deploy/spanvm.sbatch --memory 256M --out o -- sh -c 'echo up; for i in $(seq 100); do echo $i; sleep .1; done; echo a >out/a; exit 7' >log & job=$!
+        await grep -q up log; ln -s spanvm-1/state s; kill -KILL $(holder devices); await says failovers 1; kill -USR1 $job; wait $job; is $? 75
+        SLURM_JOB_ID=2 SPANVM_RESUME=spanvm-1 $tree/deploy/spanvm.sbatch >>log; is "$? $(cat o/a) $(xargs <log)" "7 a up $(seq 100 | xargs)" """),
     ("bounded", r"""cluster 3 128M; begin $on --memory 128M -- sh -c 'echo up; sleep 2; yes >/dev/console & yes >&2 & yes'; kill -KILL $client
         resident() { echo $(($(for i in 1 2 3; do cut -d' ' -f2 /proc/${pid[$i]}/statm; done | paste -sd+) )); }
         sleep 15; before=$(resident); sleep 20; after=$(resident); [ $((after - before)) -lt 4096 ] || no "the nodes grew from $before pages to $after" """),
@@ -204,7 +216,7 @@ def settle(setting, cases):
         folder.mkdir(), (folder / "seed").write_text(str(seed))
         with open(said, "w") as log:
             status = subprocess.run(["unshare", "--net", "--mount", "--pid", "--mount-proc", "--kill-child", "timeout", "180", "bash", "-c", "ip link set lo up\n" + PRELUDE + HELPERS + script],
-                                    cwd=folder, env={**os.environ, "PATH": path}, stdin=subprocess.DEVNULL, stdout=log, stderr=log).returncode
+                                    cwd=folder, env={**os.environ, "PATH": path, "tree": str(Path(__file__).resolve().parents[2])}, stdin=subprocess.DEVNULL, stdout=log, stderr=log).returncode
         setting.record.fact(promise, status == 0, f"case {number} gave {status}: {said.read_text(errors='replace')[-200:]!r}")
         if status:
             subprocess.run(f"tail -n 60 $(find . -name node.log) >{said}.nodes 2>&1 </dev/null", shell=True, cwd=folder)
