@@ -29,7 +29,7 @@ libfuzzer_sys::fuzz_target!(|input: ([bool; 3], Vec<Edit>, Vec<&[u8]>)| {
     let replica = |node| Replica { node, seeded: node == primary || are_both_seeded };
     let members = vec![ME, NodeId(2), NodeId(3)];
     let view =
-        ViewRecord { id: ViewId(1), primary, replicas: vec![replica(ME), replica(NodeId(2))], members };
+        ViewRecord { id: ViewId(1), primary, replicas: vec![replica(ME), replica(NodeId(2))], members, protect: true };
 
     let mut replication = Replication::new(ME, imported(root.path()));
     replication.enter_view(view, &mut Nowhere);

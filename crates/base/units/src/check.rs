@@ -35,7 +35,6 @@ impl View {
         let has_disk = self.replicas.iter().any(|replica| replica.node == self.devices && replica.seeded);
         require!(has_disk, "the devices have no seeded replica");
         if self.shape.protect && members.len() > 1 {
-            require!(replicas.len() >= 2, "the disks have one replica");
             let has_backup = |node| self.backups.get(node).is_some_and(|backup| backup != node);
             require!(members.iter().all(has_backup), "a member has no backup");
             self.check_stripes()?;
@@ -63,9 +62,7 @@ impl View {
             require!(is_sound, "stripe {} is neither complete nor new", stripe.id);
         }
         for replica in self.replicas.iter().filter(|replica| replica.seeded) {
-            let was_seeded =
-                before.replicas.iter().any(|old| old.node == replica.node && (old.seeded || whole));
-            require!(was_seeded, "the replica on node {} was never seeded", replica.node);
+            require!(before.replica(replica.node).is_some(), "node {} was never filled", replica.node);
         }
 
         let (held, wanted) = (before.loads(), self.loads());

@@ -19,8 +19,8 @@ pub use allowances::{
 pub use check::Violation;
 pub use load::Load;
 pub use room::Room;
-pub use view::{Inheritance, Member, Replica, Resume, Shape, Stripe, View};
-pub use view::{MAX_STRIPE_WIDTH, MIN_PROTECTED_MEMBERS};
+pub use view::{DiskNews, Inheritance, Member, Replica, Resume, Shape, Stripe, View};
+pub use view::{MAX_STRIPE_WIDTH, MIN_COPIES, MIN_PROTECTED_MEMBERS, REPLICAS};
 pub use words::{LINE_WORDS, Rights, WORD_BYTES, Words};
 
 /// The size of a guest page, which is the unit of coherence.

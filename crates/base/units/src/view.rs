@@ -14,6 +14,10 @@ use crate::{Epoch, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId, VcpuId, Vie
 pub const MAX_STRIPE_WIDTH: usize = 9;
 /// The fewest members that can survive the loss of one: a majority must be left.
 pub const MIN_PROTECTED_MEMBERS: usize = 3;
+/// How many members keep the disks, where so many have room.
+pub const REPLICAS: usize = 3;
+/// On how many sealed copies a protected guest's write must be before it completes.
+pub const MIN_COPIES: usize = 2;
 const MIN_SLAB_PAGES: u32 = 64;
 /// Enough that one slab more or less is about 2% of a node's share.
 const MIN_SLABS_PER_NODE: u32 = 48;
@@ -88,6 +92,17 @@ pub struct Replica {
     pub seeded: bool,
 }
 
+/// What the log is told of a member's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DiskNews {
+    /// Its replica has been filled, and its copy is sealed.
+    Sealed,
+    /// It is full, failing or hung.
+    Failed,
+    /// It takes writes again, and has room for a copy.
+    Mended,
+}
+
 /// The commit that a view starts from, and who has its checkpoints.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Resume {
@@ -120,7 +135,7 @@ pub struct View {
     pub hosts: Vec<NodeId>,
     /// The node that runs the devices. It always has a seeded replica.
     pub devices: NodeId,
-    /// The nodes that keep the disks.
+    /// The nodes that keep the disks as the view starts. Within it the log may seal them, or give them up.
     pub replicas: Vec<Replica>,
     /// For each member, the node that keeps a copy of its checkpoints. Empty without protection.
     pub backups: BTreeMap<NodeId, NodeId>,
@@ -213,12 +228,16 @@ impl View {
         self.members.iter().find(|member| member.id == node)
     }
 
-    /// This view, renumbered, as the next one finds it. If it became `whole`, all that it was seeding is seeded.
+    /// A node's place among the replicas.
+    pub fn replica(&self, node: NodeId) -> Option<Replica> {
+        self.replicas.iter().copied().find(|replica| replica.node == node)
+    }
+
+    /// This view, renumbered, as the next one finds it. If it became `whole`, every stripe is seeded.
     #[must_use]
     pub fn successor(&self, whole: bool) -> Self {
         let mut view = Self { id: self.id.next(), inheritances: Vec::new(), ..self.clone() };
         view.stripes.iter_mut().for_each(|stripe| stripe.seeded |= whole);
-        view.replicas.iter_mut().for_each(|replica| replica.seeded |= whole);
         view
     }
 

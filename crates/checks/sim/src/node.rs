@@ -8,7 +8,7 @@ use spanvm_board::DiskRequest;
 use spanvm_engine::{Engine, Handover, Host, LineHandover, Switches, Translation, Worker};
 use spanvm_membership::{Member, View};
 use spanvm_memory::{PageBytes, Pool};
-use spanvm_units::{Lane, NodeId, ViewId};
+use spanvm_units::{DiskNews, Lane, NodeId, ViewId};
 
 use crate::Setup;
 
@@ -75,6 +75,17 @@ impl Node {
             Pool::new(setup.frames.of(member.id), None).expect("the host has a few megabytes"),
         );
         Self { member, engine, host, workers: Default::default(), clock, paused: false, turn_at: None }
+    }
+
+    /// The guest has no disk, so a new replica is sealed at once.
+    pub fn seal_replicas(&self) {
+        let is_filling = |view: &Arc<View>| view.replicas.iter().any(|replica| !replica.seeded);
+        if self.engine.view().filter(is_filling).is_some_and(|view| view.devices == self.member.id) {
+            let status = self.engine.membership();
+            for replica in status.replicas.iter().filter(|replica| !replica.seeded) {
+                self.engine.report_disk(status.view, replica.node, DiskNews::Sealed);
+            }
+        }
     }
 }
 
@@ -154,8 +165,4 @@ impl Host for SimulatedHost {
     }
 
     fn handle_disk_message(&self, _: NodeId, _: &[u8]) {}
-
-    fn are_disks_whole(&self, _: ViewId) -> bool {
-        true
-    }
 }

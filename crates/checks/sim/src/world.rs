@@ -172,6 +172,7 @@ impl World {
         let [first, second] = &mut node.workers;
         let first = if has_poller { node.engine.work_for_boosted(first) } else { node.engine.work(first) };
         let worked = [first, node.engine.work(second)] != [Worked::No; 2];
+        node.seal_replicas();
         let alarm = node.clock.world_time(node.engine.handle_time());
         let next = if worked || node.engine.has_work() { self.now } else { alarm.max(self.now) };
         let departure = node.engine.departure();

@@ -71,7 +71,7 @@ pub enum Kind {
     LossBesideHungFolder,
     /// The same, where only the other node's log hangs.
     LossBesideHungLog,
-    /// A byte changes in every block of its replica. It may stop.
+    /// A byte changes in every block of its replica.
     DamagedReplica,
     /// A byte changes in every page of its spill file. It may stop, and is killed in the end.
     DamagedSpill,
@@ -101,7 +101,7 @@ pub enum Kind {
     ForceInCopyOut,
     /// Every node's disk fills while the job writes its results. It ends a job.
     FullDisks,
-    /// A result is damaged in its replica, and the node with the other replica is killed. It ends a job.
+    /// A result is damaged in all replicas but one, and the node with that one is killed. It ends a job.
     DamagedLastReplica,
     /// It is killed, and then all lose power, and come back with old, empty or damaged files. It ends a run.
     PowerLossAndMishaps,
@@ -252,7 +252,7 @@ impl Kind {
 pub enum Target {
     /// A node that `status` gives this role.
     Role(&'static str),
-    /// The node with the replica that is not beside the devices.
+    /// A node with a replica that is not beside the devices.
     SecondReplica,
     /// The node that has most of the guest's memory on its disk.
     MostSpilled,
@@ -280,7 +280,7 @@ impl fmt::Display for Fault {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self.target {
             Target::Role(role) => write!(out, "{:?} of the {role} node", self.kind),
-            Target::SecondReplica => write!(out, "{:?} of the node with the second replica", self.kind),
+            Target::SecondReplica => write!(out, "{:?} of a node with a further replica", self.kind),
             Target::MostSpilled => write!(out, "{:?} of the node that has spilled most", self.kind),
             Target::Any => write!(out, "{:?} of any node", self.kind),
             Target::Node(node) => write!(out, "{:?} of node{node}", self.kind),

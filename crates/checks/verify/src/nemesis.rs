@@ -167,13 +167,10 @@ impl Nemesis {
                 cluster.hang_disk(other, if kind == LossBesideHungLog { "node.log" } else { "" })?;
                 cluster.kill(&[victim])?
             }
-            DamagedReplica | DamagedSpill => {
+            DamagedReplica => cluster.damage_replica(victim, |_| true)?,
+            DamagedSpill => {
                 self.may_stop = Some(victim);
-                if kind == DamagedSpill {
-                    cluster.damage_spill_file(victim)?
-                } else {
-                    cluster.damage_replica(victim, |_| true)?
-                }
+                cluster.damage_spill_file(victim)?
             }
             Redirect => cluster.divert_clients_to_idle_node()?,
             Drain | OldClient | PowerLoss => {}

@@ -9,10 +9,8 @@ use spanvm_units::{Epoch, Member, NodeId, View};
 /// What a member says of an epoch that it has staged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Staged {
-    /// Its part of the view's seeding and rebuilding is done.
+    /// Its part of the view's seeding and rebuilding of memory is done.
     pub whole: bool,
-    /// That is so for memory, if not for the disks.
-    pub is_memory_whole: bool,
     /// It was told to quiesce, and has done no work since this epoch's cut.
     pub quiesced: bool,
 }

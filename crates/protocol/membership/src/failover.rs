@@ -6,12 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use spanvm_units::{Inheritance, Member, NodeId, Replica, Stripe, View};
+use spanvm_units::{Inheritance, Member, NodeId, Stripe, View};
 
 use crate::assign::ids;
 use crate::fit::has_room_for;
 use crate::hub;
-use crate::planner::{Planner, target_replicas};
+use crate::planner::Planner;
 use crate::stripes::Striper;
 
 impl Planner {
@@ -25,7 +25,8 @@ impl Planner {
         let nodes = ids(&staying);
         self.inherit_slabs(&mut view, lost, &staying);
         spread_vcpus(&mut view.hosts, lost, &nodes);
-        replace_replica(&mut view, lost, &nodes);
+        view.replicas.retain(|replica| replica.node != lost);
+        self.arrange_replicas(&mut view);
         view.backups = self.backups(&nodes);
         view
     }
@@ -65,17 +66,5 @@ fn spread_vcpus(hosts: &mut [NodeId], lost: NodeId, nodes: &[NodeId]) {
     for host in hosts.iter_mut().filter(|host| **host == lost) {
         *host = *nodes.iter().min_by_key(|node| counts.get(node)).expect("a member survives");
         *counts.entry(*host).or_default() += 1;
-    }
-}
-
-/// Keeps two seeded replicas if there are two, and otherwise names a new one.
-fn replace_replica(view: &mut View, lost: NodeId, staying: &[NodeId]) {
-    view.replicas.retain(|replica| replica.seeded && replica.node != lost);
-    view.replicas.sort_by_key(|replica| (replica.node != view.devices, !staying.contains(&replica.node)));
-    view.replicas.truncate(2);
-    view.devices = view.replicas[0].node;
-    if view.replicas.len() < 2 {
-        let fresh = target_replicas(view, staying).into_iter().find(|&node| node != view.devices);
-        view.replicas.extend(fresh.map(|node| Replica { node, seeded: false }));
     }
 }

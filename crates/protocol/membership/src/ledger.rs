@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Epoch, MIN_PROTECTED_MEMBERS, Member, NodeId, Resume, Stripe, View, ViewId};
+use spanvm_units::{
+    DiskNews, Epoch, MIN_COPIES, MIN_PROTECTED_MEMBERS, Member, NodeId, Replica, Resume, Stripe, View, ViewId,
+};
 
 use crate::assign::ids;
 use crate::event::{Departure, Staged};
@@ -38,8 +40,8 @@ pub(crate) enum Command {
     SpillRoom(NodeId, u32),
     /// A step towards a snapshot.
     Suspension(ViewId, SuspensionStep),
-    /// A member's disk hangs or fails, so its replica will never be filled.
-    DeclineReplica { view: ViewId, node: NodeId },
+    /// Something has happened to a member's disk.
+    Disk { view: ViewId, node: NodeId, news: DiskNews },
 }
 
 /// What a command did.
@@ -52,6 +54,7 @@ pub(crate) enum Change {
     DrainAnswered(NodeId),
     RoomNoted,
     SuspensionAdvanced,
+    DiskNoted,
     /// This node has been sent the whole ledger.
     Restored(Box<Ledger>),
 }
@@ -81,6 +84,11 @@ pub enum DrainRefused {
         "there is no room for the move in the other nodes' memory and folders: free some disk there, or add a node first"
     )]
     NoRoomToMove,
+    /// The rest cannot take over its replica.
+    #[error(
+        "fewer than {MIN_COPIES} other nodes have a good disk with room for a replica: make room, or add a node"
+    )]
+    NoDisk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,10 +107,10 @@ pub(crate) struct Ledger {
     committed_in: Arc<View>,
     /// Whether the current view has had a whole commit.
     pub whole: bool,
-    /// Whether it has had one that was whole but for the disks.
-    is_memory_whole: bool,
-    /// The member that has declined its replica in this view.
-    declining: Option<NodeId>,
+    /// The view's replicas as they are now. Each that is seeded has every confirmed write.
+    pub replicas: Vec<Replica>,
+    /// Whether the replicas have yet to be made up, as far as they can be, since the last failover.
+    pub is_refilling: bool,
     /// Whether there has been no commit since power-on or the last failover.
     pub exposed: bool,
     /// Whether a join or a drain may have left something to move.
@@ -125,11 +133,11 @@ impl Ledger {
         Self {
             planner: Planner::new(&first),
             committed_in: first.clone(),
+            replicas: first.replicas.clone(),
             view: first,
             epoch: Epoch(0),
             whole: false,
-            is_memory_whole: false,
-            declining: None,
+            is_refilling: false,
             exposed: true,
             unsettled: false,
             quiescing: false,
@@ -150,7 +158,7 @@ impl Ledger {
         match lost {
             Some(node) if ledger.can_spare(node) => ledger.evict(node, &mut Vec::new()),
             Some(_) => return None,
-            None => ledger.enter(ledger.view.successor(false), &mut Vec::new()),
+            None => ledger.enter(ledger.successor(), &mut Vec::new()),
         }
         ledger.unsettled |= ledger.lacks_room();
         ledger.record(format!("the guest was resumed from the commit of epoch {epoch}"));
@@ -181,12 +189,9 @@ impl Ledger {
                 self.depart(node, Departure::Evicted, changes);
                 self.review();
             }
-            // A move is prepared under protection, so there the member can simply leave.
-            Command::DeclineReplica { view, node }
-                if view == self.view.id && self.planner.moving.is_none() =>
-            {
-                self.declining = Some(node);
-                self.review();
+            // A held view is saved as it began.
+            Command::Disk { view, node, news } if view == self.view.id && !self.view.is_held() => {
+                self.note_disk(node, news, changes);
             }
             Command::Drain(node) => self.drain(node, changes),
             Command::SpillRoom(node, pages) if self.followers().any(|member| member.id == node) => {
@@ -200,10 +205,15 @@ impl Ledger {
     }
 
     /// Whether the guest would survive the loss of any one member.
+    pub fn is_protected(&self) -> bool {
+        self.is_memory_protected() && self.planner.good_copies(&self.replicas) >= MIN_COPIES
+    }
+
+    /// Whether all but its disks would.
     ///
     /// A planned view never drops a node with the last commit's checkpoints, so only a failover exposes them.
     /// Until a commit with three members, the log may have too few voters.
-    pub fn is_protected(&self) -> bool {
+    pub fn is_memory_protected(&self) -> bool {
         self.can_fail_over() && self.view.covers_all(self.stripes_relied_on())
     }
 
@@ -230,19 +240,20 @@ impl Ledger {
             == homes.iter().filter(|&&home| home == node).count()
     }
 
-    /// Whether the guest can go on without a member. One that came after the last commit has nothing yet.
+    /// Whether the guest can go on without a member. One that came after the last commit has no memory yet.
     pub fn can_spare(&self, node: NodeId) -> bool {
+        let leaves_a_copy = self.replicas.iter().any(|replica| replica.seeded && replica.node != node);
         let is_newcomer = !self.exposed && self.committed_in.member(node).is_none();
         self.view.member(node).is_some()
+            && leaves_a_copy
             && (is_newcomer || self.can_fail_over() && self.covers_slabs_of(node))
     }
 
-    /// Whether every stripe is complete, the disks have a second source, and nothing is being rebuilt.
+    /// Whether every stripe is complete, and nothing is being rebuilt.
     fn is_redundant(&self) -> bool {
         let view = &self.view;
         self.whole
             || (self.stripes_relied_on().all(|stripe| stripe.seeded)
-                && view.replicas.iter().filter(|replica| replica.seeded).count() >= 2
                 && view.inheritances.iter().all(|inheritance| inheritance.from.slabs.len() == 1))
     }
 
@@ -265,7 +276,7 @@ impl Ledger {
     /// Applicants come in one at a time, and only when a planned view can follow at once. One that was admitted to wait
     /// might be dead by the time of its view, and two silent members cannot be evicted.
     pub fn can_admit(&self, node: NodeId) -> bool {
-        let is_free = self.is_memory_whole && self.planner.moving.is_none() && self.admitted().is_empty();
+        let is_free = self.is_repaired() && self.planner.moving.is_none() && self.admitted().is_empty();
         is_free && self.applicant(node).is_some()
     }
 
@@ -281,24 +292,69 @@ impl Ledger {
         if self.view.members.len() <= MIN_PROTECTED_MEMBERS {
             return Err(DrainRefused::TooFew);
         }
+        if self.relies_on_disk_of(node) {
+            return Err(DrainRefused::NoDisk);
+        }
         self.planner.check_room_without(&self.view, node).map_err(DrainRefused::NoRoom)?;
         let can_move = self.planner.leaving == Some(node) || self.planner.can_empty(&self.view, node);
         can_move.then_some(()).ok_or(DrainRefused::NoRoomToMove)
     }
 
+    /// Whether a member has a replica that the others have too few good disks to take over.
+    fn relies_on_disk_of(&self, node: NodeId) -> bool {
+        let good_disks = self.view.peers_of(node).filter(|peer| !self.planner.bad_disks.contains(peer));
+        self.replicas.iter().any(|replica| replica.node == node) && good_disks.count() < MIN_COPIES
+    }
+
+    /// Whether memory is whole, and no replica is being filled. A view would begin a fill anew, so most wait for this.
+    fn is_repaired(&self) -> bool {
+        self.whole && self.replicas.iter().all(|replica| replica.seeded)
+    }
+
+    /// The current view, as the next one finds it.
+    fn successor(&self) -> View {
+        View { replicas: self.replicas.clone(), ..self.view.successor(self.whole) }
+    }
+
+    fn note_disk(&mut self, node: NodeId, news: DiskNews, changes: &mut Vec<Change>) {
+        changes.push(Change::DiskNoted);
+        match news {
+            DiskNews::Sealed => {
+                self.replicas.iter_mut().filter(|it| it.node == node).for_each(|it| it.seeded = true)
+            }
+            DiskNews::Failed if self.view.member(node).is_some() && self.planner.bad_disks.insert(node) => {
+                self.record(format!(
+                    "the disk of node {node} is full, failing or hung, so its replica is given up"
+                ))
+            }
+            DiskNews::Mended if self.planner.bad_disks.remove(&node) => {
+                self.record(format!("the disk of node {node} works again"))
+            }
+            DiskNews::Failed | DiskNews::Mended => return,
+        }
+        self.planner.give_up_bad_replicas(&mut self.replicas, self.view.devices);
+        self.review();
+    }
+
     fn commit(&mut self, epoch: Epoch, staged: Staged, changes: &mut Vec<Change>) {
         (self.epoch, self.committed_in, self.exposed) = (epoch, self.view.clone(), false);
         changes.push(Change::Committed(epoch));
-        if (staged.whole && !self.whole) || (staged.is_memory_whole && !self.is_memory_whole) {
-            (self.whole, self.is_memory_whole) = (staged.whole, true);
+        if staged.whole && !self.whole {
+            self.whole = true;
             self.review();
-        } else if staged.quiesced && self.quiescing && !self.whole {
-            self.pass_replica_on(changes);
-        } else if staged.quiesced && self.quiescing && self.unsettled {
-            self.enter_planned_view(changes);
         } else if staged.quiesced && self.quiescing {
+            self.enter_due_view(changes);
+        }
+    }
+
+    fn enter_due_view(&mut self, changes: &mut Vec<Change>) {
+        if self.is_repaired() && self.unsettled {
+            self.enter_planned_view(changes);
+        } else if let Some(view) = self.view_with_other_replicas() {
+            self.enter(view, changes);
+        } else {
             self.suspension = Suspension::Saving(ids(&self.view.members).into_iter().collect());
-            self.enter(self.view.successor(self.whole), changes);
+            self.enter(self.successor(), changes);
             self.last_snapshot = Some(LastSnapshot::of(&self.view));
         }
     }
@@ -318,7 +374,7 @@ impl Ledger {
             }
             (SuspensionStep::Failed(node), Suspension::Saving(_)) => {
                 self.suspension = Suspension::Failed(self.view.id, node);
-                self.enter(self.view.successor(self.whole), changes);
+                self.enter(self.successor(), changes);
                 self.record(format!("node {node} could not save its share, so the guest is not suspended"));
             }
             (_, Suspension::Saving(_)) => {}
@@ -348,7 +404,7 @@ impl Ledger {
         }
     }
 
-    /// Calls a drain off if a failover has taken away its room.
+    /// Calls a drain off if a failover or a bad disk has taken away its room.
     fn review_drain(&mut self) {
         let Some(node) = self.planner.leaving else { return };
         if let Err(refusal) = self.check_drain(node) {
@@ -357,21 +413,25 @@ impl Ledger {
         }
     }
 
-    /// Decides whether a planned view is due: for a replica that was declined, for a move, or else for a suspension.
+    /// Decides whether a planned view is due: for a move, for the replicas, or else for a suspension.
     fn review(&mut self) {
-        if self.whole && self.unsettled {
+        if self.planner.moving.is_none() && self.planner.leaving.is_some_and(|it| self.relies_on_disk_of(it))
+        {
+            self.review_drain();
+        }
+        if self.is_repaired() && self.unsettled {
             self.review_plan();
         }
-        self.quiescing = match self.whole {
-            true => self.unsettled || self.suspension == Suspension::Asked,
-            false => self.view_with_another_replica().is_some(),
-        };
+        let (is_repaired, replicas_move) = (self.is_repaired(), self.view_with_other_replicas().is_some());
+        self.is_refilling &= !is_repaired || replicas_move || self.view.members.len() < MIN_PROTECTED_MEMBERS;
+        self.quiescing =
+            replicas_move || (is_repaired && (self.unsettled || self.suspension == Suspension::Asked));
     }
 
     /// Finds out whether anything is left to move, and calls off a drain that can get no further.
     fn review_plan(&mut self) {
         let mut trial = self.planner.clone();
-        self.unsettled = trial.plan(self.view.successor(self.whole), &self.admitted()).is_some();
+        self.unsettled = trial.plan(self.successor(), &self.admitted()).is_some();
         self.planner.is_cramped = trial.is_cramped;
         if let Some(node) = self.planner.leaving.take_if(|_| !self.unsettled) {
             self.record(format!("the drain of node {node} is called off: {}", DrainRefused::NoRoomToMove));
@@ -379,16 +439,13 @@ impl Ledger {
         }
     }
 
-    fn view_with_another_replica(&self) -> Option<View> {
-        let declining = self.declining.filter(|_| self.is_memory_whole)?;
-        self.planner.pass_replica_on(&self.view, declining, &self.admitted())
-    }
-
-    fn pass_replica_on(&mut self, changes: &mut Vec<Change>) {
-        let next = self.view_with_another_replica().zip(self.declining);
-        let (view, declining) = next.expect("every change to the plan is reviewed");
-        self.enter_with_joiners(view, changes);
-        self.record(format!("the disk of node {declining} takes no replica, so another node is given it"));
+    /// The view that changes only the replicas, if one is due. Only devices beside a bad disk do not wait for a fill.
+    fn view_with_other_replicas(&self) -> Option<View> {
+        let mut view = (self.whole && !self.view.is_held()).then(|| self.successor())?;
+        self.planner.arrange_replicas(&mut view);
+        let is_urgent =
+            view.devices != self.view.devices && self.planner.bad_disks.contains(&self.view.devices);
+        (is_urgent || (self.is_repaired() && view.replicas != self.replicas)).then_some(view)
     }
 
     fn admitted(&self) -> Vec<Member> {
@@ -396,8 +453,7 @@ impl Ledger {
     }
 
     fn enter_planned_view(&mut self, changes: &mut Vec<Change>) {
-        let (successor, joiners, leaving) =
-            (self.view.successor(self.whole), self.admitted(), self.planner.leaving);
+        let (successor, joiners, leaving) = (self.successor(), self.admitted(), self.planner.leaving);
         let view = self.planner.plan(successor, &joiners).expect("every change to the plan is reviewed");
         self.enter_with_joiners(view, changes);
         if let Some(node) = leaving.filter(|&node| self.view.member(node).is_none()) {
@@ -418,7 +474,7 @@ impl Ledger {
     }
 
     fn evict(&mut self, node: NodeId, changes: &mut Vec<Change>) {
-        let (mut rest, epoch) = (self.view.successor(self.whole), self.epoch);
+        let (mut rest, epoch) = (self.successor(), self.epoch);
         let address = self.view.member(node).expect("only a member is evicted").address;
         rest.members.retain(|member| member.id != node);
         // From here on the ledger speaks of the new view, so that a drain is judged by who is left.
@@ -431,7 +487,7 @@ impl Ledger {
         let view = self.planner.fail_over(rest, node);
         self.unsettled |= view.members.iter().any(|member| !self.planner.owners.contains(&member.id));
         self.unsettled |= !view.covers_all(&view.stripes);
-        (self.exposed, self.failovers) = (true, self.failovers + 1);
+        (self.exposed, self.is_refilling, self.failovers) = (true, true, self.failovers + 1);
         if let Suspension::Saving(_) = self.suspension {
             self.suspension = Suspension::Asked;
         }
@@ -446,8 +502,8 @@ impl Ledger {
         let is_held = matches!(self.suspension, Suspension::Saving(_));
         view.resume = Some(Resume { epoch: self.epoch, vcpu_sources, devices_source, is_held });
         (self.view, self.whole, self.quiescing) = (Arc::new(view), false, false);
-        (self.is_memory_whole, self.declining) = (false, None);
         self.applicants.iter_mut().for_each(|applicant| applicant.admitted = false);
+        self.replicas = self.view.replicas.clone();
         self.last_snapshot.iter_mut().for_each(|snapshot| snapshot.review(&self.view));
         changes.push(Change::Entered(self.view.clone()));
     }
@@ -455,6 +511,7 @@ impl Ledger {
     fn depart(&mut self, node: NodeId, departure: Departure, changes: &mut Vec<Change>) {
         self.departed.insert(node, departure);
         self.planner.spill_pages.remove(&node);
+        self.planner.bad_disks.remove(&node);
         changes.push(Change::Departed(node, departure));
     }
 

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use spanvm_units::{Epoch, Member, NodeId, View, ViewId};
+use spanvm_units::{DiskNews, Epoch, Member, NodeId, View, ViewId};
 
 use crate::connections::Connections;
 use crate::detector::{Detector, HEARTBEAT};
@@ -172,10 +172,10 @@ impl Membership {
         }
     }
 
-    /// Asks once that another node take the replica which this one is to be filled with. Repeat it until the view ends.
-    pub fn decline_replica(&mut self, view: ViewId) {
+    /// Tells the log once of a member's disk. Repeat it until [`Membership::status`] shows it.
+    pub fn report_disk(&mut self, view: ViewId, node: NodeId, news: DiskNews) {
         if self.departure.is_none() {
-            self.ask_leader(Body::DeclineReplica(view));
+            self.ask_leader(Body::Disk(view, node, news));
             self.settle(false);
         }
     }
@@ -231,7 +231,7 @@ impl Membership {
             Body::Drain(node) => self.propose(Command::Drain(node)),
             Body::SpillRoom(pages) => self.propose(Command::SpillRoom(from, pages)),
             Body::Suspension(view, step) => self.propose(Command::Suspension(view, step)),
-            Body::DeclineReplica(view) => self.propose(Command::DeclineReplica { view, node: from }),
+            Body::Disk(view, node, news) => self.propose(Command::Disk { view, node, news }),
             Body::Dropped(departure) => self.leave(departure),
             Body::Farewell => {}
         }
@@ -349,7 +349,7 @@ impl Membership {
             Change::Applied(member) if member.id != self.me.id => {
                 self.connections.connect(member, &mut self.out)
             }
-            Change::Applied(_) | Change::RoomNoted | Change::SuspensionAdvanced => {}
+            Change::Applied(_) | Change::RoomNoted | Change::DiskNoted | Change::SuspensionAdvanced => {}
             Change::Departed(node, departure) if node == self.me.id => self.leave(departure),
             Change::Departed(node, departure) => self.connections.dismiss(node, departure, &mut self.out),
             Change::DrainAnswered(node) => _ = self.drain.take_if(|asked| *asked == node),

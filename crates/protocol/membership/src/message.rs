@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use raft::eraftpb::{self, ConfState, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Epoch, Member, NodeId, ViewId};
+use spanvm_units::{DiskNews, Epoch, Member, NodeId, ViewId};
 
 use crate::event::{Departure, Event, Staged};
 use crate::ledger::Ledger;
@@ -38,10 +38,10 @@ pub(crate) enum Body {
     Farewell,
     /// To the leader. Whoever wants it repeats it until the log shows it.
     Suspension(ViewId, SuspensionStep),
-    /// To the leader, from a member whose disk cannot be filled, until the view ends.
-    DeclineReplica(ViewId),
     /// To the leader, until the log shows it: how many pages the sender's spill file could grow to.
     SpillRoom(u32),
+    /// To the leader, of a member's disk. It too is repeated until the log shows it.
+    Disk(ViewId, NodeId, DiskNews),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

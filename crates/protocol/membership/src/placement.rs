@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Load, Member, NodeId, Replica, Shape, SlabId, StripeId, View, ViewId};
+use spanvm_units::{Load, Member, NodeId, REPLICAS, Replica, Shape, SlabId, StripeId, View, ViewId};
 
 use crate::assign::{self, deal, ring, spread};
 use crate::fit::{DoesNotFit, check_fit};
@@ -49,7 +49,7 @@ pub fn first_view(shape: Shape, members: Vec<Member>) -> Result<View, DoesNotFit
         stripes.iter_mut().for_each(|stripe| stripe.seeded = true);
     }
     check_fit(shape, &members, &homes, &stripes)?;
-    let replicas = ids.iter().take(if protect { 2 } else { 1 });
+    let replicas = ids.iter().take(if protect { REPLICAS } else { 1 });
     Ok(View {
         id: ViewId(1),
         shape,

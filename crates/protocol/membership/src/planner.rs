@@ -8,12 +8,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Inheritance, MIN_PROTECTED_MEMBERS, Member, NodeId, Replica, Stripe, StripeId, View};
+use spanvm_units::{Inheritance, MIN_PROTECTED_MEMBERS, Member, NodeId, Stripe, StripeId, View};
 
 use crate::assign::{ids, ring, spread};
 use crate::batch::{Batch, all_slabs};
 use crate::fit::{DoesNotFit, check_fit};
 use crate::hub;
+use crate::replicas::passed_over;
 use crate::stripes::Striper;
 
 /// What has to be remembered from one view to the next in order to make it.
@@ -30,6 +31,8 @@ pub(crate) struct Planner {
     pub is_cramped: bool,
     /// The room for spilling that nodes have reported since they came.
     pub spill_pages: BTreeMap<NodeId, u32>,
+    /// The members whose disks are full, failing or hung, and so are given no replica.
+    pub bad_disks: BTreeSet<NodeId>,
 }
 
 /// Where things will be after the switch.
@@ -40,7 +43,6 @@ pub(crate) struct Move {
     homes: Vec<NodeId>,
     hosts: Vec<NodeId>,
     stripes: BTreeSet<StripeId>,
-    replicas: Vec<NodeId>,
 }
 
 impl Planner {
@@ -53,6 +55,7 @@ impl Planner {
             moving: None,
             is_cramped: false,
             spill_pages: BTreeMap::new(),
+            bad_disks: passed_over(first),
         }
     }
 
@@ -63,7 +66,9 @@ impl Planner {
         }
         self.update_rooms(&mut view);
         if let Some(prepared) = self.moving.take() {
-            return Some(prepared.switch(view));
+            let mut view = prepared.switch(view);
+            self.arrange_replicas(&mut view);
+            return Some(view);
         }
         let staying = self.staying(&view);
         if staying.len() < MIN_PROTECTED_MEMBERS {
@@ -77,21 +82,6 @@ impl Planner {
         view.members = staying;
         view.backups.remove(&emptied);
         Some(view)
-    }
-
-    /// The view in which the next node in turn is filled in the place of `declining`, unless there is no such node.
-    ///
-    /// Memory must be whole in `view`. Joiners come in with nothing, since one of them may be the only choice.
-    pub fn pass_replica_on(&self, view: &View, declining: NodeId, joiners: &[Member]) -> Option<View> {
-        let mut next = View { replicas: view.replicas.clone(), ..view.successor(true) };
-        next.members.extend(joiners);
-        let (members, staying) = (ids(&next.members), ids(&self.staying(&next)));
-        let in_turn = members.iter().skip_while(|&&node| node != declining).chain(&members);
-        let mut free = in_turn.filter(|&&node| view.replicas.iter().all(|replica| replica.node != node));
-        let taker = *free.find(|node| staying.contains(node))?;
-        next.replicas.iter_mut().find(|replica| replica.node == declining && !replica.seeded)?.node = taker;
-        next.backups = self.backups(&staying);
-        Some(next)
     }
 
     /// Checks that the others could hold the guest without `node`.
@@ -141,17 +131,15 @@ impl Planner {
         let Batch { homes, stripes, added, next_stripe, is_partial } =
             Batch::towards(view, staying, &homes, first_new_stripe);
         (self.next_stripe, self.is_cramped) = (next_stripe, is_partial);
-        let replicas = target_replicas(view, &nodes);
 
         let mut next = View { backups: self.backups(&nodes), ..view.clone() };
         next.stripes.extend(added);
-        let fresh = replicas.iter().filter(|&&node| view.replicas.iter().all(|old| old.node != node));
-        next.replicas.extend(fresh.map(|&node| Replica { node, seeded: false }));
+        self.arrange_replicas(&mut next);
         if next == *view && hosts == view.hosts && stripes == view.stripes {
             return None;
         }
         let stripes = stripes.iter().map(|stripe| stripe.id).collect();
-        self.moving = Some(Move { first_new_stripe, homes, hosts, stripes, replicas });
+        self.moving = Some(Move { first_new_stripe, homes, hosts, stripes });
         Some(next)
     }
 
@@ -178,17 +166,7 @@ impl Move {
             stripes: kept,
             homes: self.homes,
             hosts: self.hosts,
-            devices: if self.replicas.contains(&view.devices) { view.devices } else { self.replicas[0] },
-            replicas: self.replicas.iter().map(|&node| Replica { node, seeded: true }).collect(),
             ..view
         }
     }
-}
-
-/// The two nodes that should keep the disks: those that do, as far as they stay.
-pub(crate) fn target_replicas(view: &View, staying: &[NodeId]) -> Vec<NodeId> {
-    let mut nodes = staying.to_vec();
-    nodes.sort_by_key(|&node| (node != view.devices, view.replicas.iter().all(|old| old.node != node)));
-    nodes.truncate(2);
-    nodes
 }

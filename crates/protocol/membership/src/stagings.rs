@@ -29,14 +29,10 @@ impl Stagings {
     pub fn unanimous(&self, view: &View, epoch: Epoch) -> Option<Staged> {
         let reports =
             self.all.get(&(view.id, epoch)).filter(|reports| reports.len() >= view.members.len())?;
-        let anything = Staged { whole: true, is_memory_whole: true, quiesced: true };
+        let anything = Staged { whole: true, quiesced: true };
         view.members.iter().try_fold(anything, |all, member| {
             let one = reports.get(&member.id)?;
-            Some(Staged {
-                whole: all.whole && one.whole,
-                is_memory_whole: all.is_memory_whole && one.is_memory_whole,
-                quiesced: all.quiesced && one.quiesced,
-            })
+            Some(Staged { whole: all.whole && one.whole, quiesced: all.quiesced && one.quiesced })
         })
     }
 

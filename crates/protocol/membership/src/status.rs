@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Epoch, MIN_PROTECTED_MEMBERS, NodeId, ViewId};
+use spanvm_units::{Epoch, MIN_COPIES, MIN_PROTECTED_MEMBERS, NodeId, Replica, ViewId};
 
 use crate::event::{Departure, FreezeReason};
 use crate::ledger::Ledger;
@@ -13,7 +13,7 @@ use crate::suspension::{LastSnapshot, Suspension};
 
 /// A failover that has not come by now is not coming: somebody still hears the suspect.
 const FAILOVER_EXPECTED_WITHIN: Duration = Duration::from_secs(2);
-const MOST_LINKS_NAMED: usize = 3;
+const MOST_NAMED: usize = 3;
 
 /// What the guest is doing, as one node sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -36,7 +36,7 @@ pub enum State {
 pub struct Status {
     /// What the guest is doing.
     pub state: State,
-    /// Whether it would survive the loss of any one member now.
+    /// Whether it would survive the loss of any one member now, and has made up the replicas that the last one cost.
     pub protected: bool,
     /// The current view, or zero on a joiner that has heard nothing yet.
     pub view: ViewId,
@@ -60,6 +60,10 @@ pub struct Status {
     pub moving: bool,
     /// Whether the guest stays unprotected until there is more room for parity.
     pub lacks_room: bool,
+    /// The view's replicas as they are now.
+    pub replicas: Vec<Replica>,
+    /// The members whose disks are full, failing or hung.
+    pub bad_disks: Vec<NodeId>,
     /// How far a suspension has got.
     pub suspension: Suspension,
     /// The last snapshot that was begun, if any was.
@@ -83,7 +87,8 @@ impl Membership {
         voters.sort_unstable();
         Status {
             state,
-            protected: state == State::Running && ledger.is_some_and(Ledger::is_protected),
+            protected: state == State::Running
+                && ledger.is_some_and(|it| it.is_protected() && !it.is_refilling),
             view: ledger.map(|ledger| &ledger.view).or(self.view.as_ref()).map_or(ViewId(0), |view| view.id),
             epoch: ledger.map_or(Epoch(0), |ledger| ledger.epoch),
             leader: log.and_then(Log::leader),
@@ -95,6 +100,10 @@ impl Membership {
             draining: ledger.and_then(|ledger| ledger.planner.leaving),
             moving: ledger.is_some_and(|ledger| ledger.unsettled),
             lacks_room: ledger.is_some_and(|ledger| ledger.lacks_room() && !ledger.unsettled),
+            replicas: (ledger.map(|it| &it.replicas).or(self.view.as_ref().map(|it| &it.replicas)))
+                .cloned()
+                .unwrap_or_default(),
+            bad_disks: ledger.iter().flat_map(|ledger| &ledger.planner.bad_disks).copied().collect(),
             suspension: ledger.map(|ledger| ledger.suspension.clone()).unwrap_or_default(),
             last_snapshot: ledger.and_then(|ledger| ledger.last_snapshot.clone()),
             failovers: ledger.map_or(0, |ledger| ledger.failovers),
@@ -127,7 +136,7 @@ impl Membership {
         let describe = |(a, b)| {
             format!("The link between nodes {a} and {b} is cut or stuck, perhaps only for large packets. ")
         };
-        self.detector.broken_links().into_iter().take(MOST_LINKS_NAMED).map(describe).collect()
+        self.detector.broken_links().into_iter().take(MOST_NAMED).map(describe).collect()
     }
 
     fn advice(&self, state: State, freeze: Option<FreezeReason>) -> Option<String> {
@@ -165,19 +174,35 @@ impl Membership {
             }
             (State::Booting, ..) | (_, _, None) => None,
             (_, _, Some(ledger)) if ledger.view.members.len() < MIN_PROTECTED_MEMBERS => {
-                Some("The guest is not protected, since only two nodes are left. Add a node.".into())
+                let disks = describe_disks(ledger).map(|disks| format!(" {disks}")).unwrap_or_default();
+                Some(format!("The guest is not protected, since only two nodes are left. Add a node.{disks}"))
             }
             (_, _, Some(ledger)) if ledger.lacks_room() => Some(
                 "The guest is not protected, since its nodes have no room for its parity, in memory or in their \
                  folders. Add a node, or free some disk on each."
                     .into(),
             ),
-            (_, _, Some(ledger)) if !ledger.is_protected() => {
+            (_, _, Some(ledger)) if !ledger.is_memory_protected() => {
                 Some("The guest is not protected until its parity is made anew. Keep every node up.".into())
             }
-            (_, _, Some(ledger)) => (ledger.view.members.len() < ledger.planner.owners.len()).then(|| {
-                "The guest has fewer nodes than it started on. Add a node to give it the room back.".into()
+            (_, _, Some(ledger)) => describe_disks(ledger).or_else(|| {
+                let advice =
+                    "The guest has fewer nodes than it started on. Add a node to give it the room back.";
+                (ledger.view.members.len() < ledger.planner.owners.len()).then(|| advice.into())
             }),
         }
     }
+}
+
+fn describe_disks(ledger: &Ledger) -> Option<String> {
+    let is_short = ledger.planner.good_copies(&ledger.replicas) < MIN_COPIES;
+    let replicas = match (is_short, ledger.replicas.iter().any(|replica| !replica.seeded)) {
+        (true, true) => Some("Disk writes wait until a second replica has been filled."),
+        (true, false) => Some("Disk writes wait for a second replica: make room, or add a node."),
+        (false, true) if ledger.is_refilling => Some("A third replica of the disks is being filled."),
+        (false, _) => None,
+    };
+    let describe = |node| format!("The disk of node {node} is full, failing or hung.");
+    let bad_disks = ledger.planner.bad_disks.iter().take(MOST_NAMED).map(describe);
+    Some(Vec::from_iter(bad_disks.chain(replicas.map(String::from))).join(" ")).filter(|it| !it.is_empty())
 }

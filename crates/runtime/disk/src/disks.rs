@@ -10,13 +10,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use spanvm_board::{DiskError, DiskRequest};
-use spanvm_units::{NodeId, View, ViewId};
+use spanvm_units::{DiskNews, NodeId, View, ViewId};
 
 use crate::pulse::Pulse;
-use crate::{Catalog, Error, Extents, Folder, Health, Import, Message, Outside, Replication, ViewRecord};
+use crate::{
+    Catalog, Error, Extents, Folder, Health, Import, Message, Outside, Replication, Ruling, ViewRecord,
+};
 
 /// How often what has failed is tried again.
-const TICK: Duration = Duration::from_secs(2);
+const TICK: Duration = Duration::from_millis(500);
 /// How long the thread must have had nothing to do before it scrubs another chunk.
 const IDLE: Duration = Duration::from_millis(100);
 /// How long the host may take over one step of work before its disk counts as stalled.
@@ -27,8 +29,8 @@ const STALLED: Duration = Duration::from_secs(10);
 /// The thread ends, after the work it has been given, when this is dropped.
 pub struct Disks {
     me: NodeId,
-    /// The last view that was given, which a thread that is stuck has not seen.
-    view: Mutex<ViewRecord>,
+    /// The last word on the replicas, which a thread that is stuck has not seen.
+    ruling: Mutex<Ruling>,
     events: Sender<Event>,
     status: Arc<Mutex<Status>>,
     pulse: Pulse,
@@ -36,6 +38,7 @@ pub struct Disks {
 
 enum Event {
     View(ViewRecord),
+    Ruling(Ruling),
     Requests(ViewId, Vec<DiskRequest>),
     Message(NodeId, Message),
     ReadOut(String, Sender<Result<Extents, Error>>),
@@ -47,9 +50,9 @@ enum Event {
 /// What the thread shows of itself. The lock is never held across a file operation or a callback.
 #[derive(Default)]
 struct Status {
-    whole_view: Option<ViewId>,
+    news: (ViewId, Vec<(NodeId, DiskNews)>),
     health: Health,
-    failed_fills: u32,
+    copy_bytes: u64,
 }
 
 impl Disks {
@@ -78,15 +81,25 @@ impl Disks {
         };
         let thread = std::thread::Builder::new().name("disks".into());
         thread.spawn(move || driver.run(&queue)).expect("the host can start a thread");
-        Self { me, view: Mutex::default(), events, status, pulse }
+        Self { me, ruling: Mutex::default(), events, status, pulse }
     }
 
     /// Forgets every request of the view before. The caller submits again those that its checkpoint holds.
     ///
     /// A replica of the first view must have finished its [`Import`] by now, unless the guest has no disks.
     pub fn enter_view(&self, view: &View) {
-        *self.view.lock() = view.into();
+        let mut last = self.ruling.lock();
+        *last = Ruling { view: view.id, replicas: view.replicas.clone(), bad_disks: Vec::new() };
         self.post(Event::View(view.into()));
+    }
+
+    /// Takes what the log has made of the current view's replicas. It may be repeated.
+    pub fn handle_ruling(&self, ruling: Ruling) {
+        let mut last = self.ruling.lock();
+        if ruling.view == last.view && ruling != *last {
+            last.clone_from(&ruling);
+            self.post(Event::Ruling(ruling));
+        }
     }
 
     /// Carries out a request, on the node with the devices. Writes and flushes come in the order of their ids,
@@ -101,23 +114,25 @@ impl Disks {
         Ok(())
     }
 
-    /// Whether every copy that this node keeps or fills in a view is complete and synced. When that holds on all
-    /// the members, the next view may call every replica seeded.
-    pub fn is_whole(&self, view: ViewId) -> bool {
-        let given = self.view.lock();
-        (given.id == view && !given.has_fill_for(self.me)) || self.status.lock().whole_view == Some(view)
+    /// What the log is to be told, and in which view, until a ruling shows it.
+    pub fn news(&self) -> (ViewId, Vec<(NodeId, DiskNews)>) {
+        self.status.lock().news.clone()
     }
 
     /// How the disks are. It never waits for them.
     pub fn health(&self) -> Health {
-        let (health, silence) = (self.status.lock().health.clone(), self.pulse.silence());
-        let is_stalled = silence > STALLED && self.view.lock().replica(self.me).is_some();
-        if is_stalled && !matches!(health, Health::MustLeave(_)) { Health::Stalled(silence) } else { health }
+        let is_replica = self.ruling.lock().replicas.iter().any(|replica| replica.node == self.me);
+        self.stall().filter(|_| is_replica).map_or_else(|| self.status.lock().health.clone(), Health::Stalled)
     }
 
-    /// How many times this node's own disk has failed while its copy was being filled, in the last view that its thread saw.
-    pub fn failed_fills(&self) -> u32 {
-        self.status.lock().failed_fills
+    /// For how long this node's disk has finished nothing, if that is too long.
+    pub fn stall(&self) -> Option<Duration> {
+        Some(self.pulse.silence()).filter(|&silence| silence > STALLED)
+    }
+
+    /// How much room a copy took, when the primary last said.
+    pub fn copy_bytes(&self) -> u64 {
+        self.status.lock().copy_bytes
     }
 
     /// The content of a disk, on a seeded replica, after the guest has stopped. Unlike the other methods this one
@@ -197,6 +212,7 @@ impl<O: Outside> Driver<O> {
     fn handle(&mut self, event: Event) {
         match event {
             Event::View(view) => self.enter_view(view),
+            Event::Ruling(ruling) => self.replication.handle_ruling(&ruling, &mut self.outside),
             Event::Requests(view, requests) => self.replication.submit(view, requests, &mut self.outside),
             Event::Message(from, message) => {
                 self.replication.handle_message(from, message, &mut self.outside)
@@ -230,15 +246,17 @@ impl<O: Outside> Driver<O> {
     }
 
     fn publish(&mut self) {
-        let (whole_view, health) = (self.replication.whole_view(), self.replication.health());
-        let now =
-            Status { whole_view, health: health.clone(), failed_fills: self.replication.failed_fills() };
+        let health = self.replication.health();
+        let now = Status {
+            news: self.replication.news(),
+            health: health.clone(),
+            copy_bytes: self.replication.copy_bytes(),
+        };
         let before = std::mem::replace(&mut *self.status.lock(), now);
-        match health {
-            _ if health == before.health => {}
-            Health::Good | Health::Stalled(_) => {}
-            Health::Degraded(why) => tracing::error!("{why}"),
-            Health::MustLeave(why) => tracing::error!("this node's disk has failed, so it must leave: {why}"),
+        if let Health::Degraded(why) = &health
+            && health != before.health
+        {
+            tracing::error!("{why}");
         }
     }
 }

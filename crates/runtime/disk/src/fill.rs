@@ -24,13 +24,19 @@ pub(crate) struct Fill {
 }
 
 impl Fill {
+    /// Whether the replica has been told to begin a copy, before which it can take no change.
+    pub fn has_begun(&self) -> bool {
+        self.begun
+    }
+
     /// The next order, of which the last is the seal, as often as it is asked for. A chunk of zeros is still an order,
     /// so that the answers pace the reading as well as the sending.
     pub fn next_order(&mut self, source: &mut Keeper<impl Storage>, stamp: Stamp) -> io::Result<Order> {
         source.check_intact()?;
-        if !std::mem::replace(&mut self.begun, true) {
-            let catalog = source.catalog()?.clone();
-            return Ok(Order::Begin { catalog, used_bytes: source.storage.used_bytes()? });
+        if !self.begun {
+            let (catalog, used_bytes) = (source.catalog()?.clone(), source.storage.used_bytes()?);
+            self.begun = true;
+            return Ok(Order::Begin { catalog, used_bytes });
         }
         if self.unsynced_chunks == CHUNKS_PER_SYNC {
             self.unsynced_chunks = 0;

@@ -1,7 +1,7 @@
 //! A node's own folder as its storage: an image for each disk.
 //!
-//! A new copy is made beside the old ones, which go only once it is sealed, because until then one of them may
-//! be the last good copy anywhere.
+//! A new copy takes the place of the old ones, so its room is needed once. Its view is on record by then, and shows
+//! them to be stale.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -13,7 +13,7 @@ use crate::layout::{self, at};
 use crate::paced_file::Access;
 use crate::pulse::Pulse;
 use crate::share::spend_share_with_copy;
-use crate::{Catalog, Edit, Error, Extents, RunId, Seal, Stamp, Storage, ViewRecord};
+use crate::{Catalog, Edit, Error, Extents, RunId, Seal, ShareReader, Stamp, Storage, ViewRecord};
 
 /// One life of a node's folder.
 #[derive(Debug)]
@@ -101,26 +101,13 @@ impl Folder {
         self.copy.as_mut().expect("a copy is open")
     }
 
-    fn remove_copies_before(&self, run: RunId, view: ViewId) -> Result<(), Error> {
-        let older = layout::copies_before(&self.path, run, view)?;
-        older
-            .iter()
-            .try_for_each(|copy| layout::remove_copy(copy, &self.pulse).map_err(Error::on("remove", copy)))
-    }
-
-    /// Frees the room of the fills that earlier lives of the node left unfinished.
-    fn remove_unsealed_before(&self, run: RunId, view: ViewId) -> io::Result<()> {
-        for copy in layout::copies_before(&self.path, run, view).map_err(io::Error::other)? {
-            if !layout::seal_path(&copy).try_exists()? {
-                layout::remove_copy(&copy, &self.pulse)?;
-            }
-        }
-        Ok(())
+    fn remove_copies(&self, run: RunId) -> io::Result<()> {
+        let copies = layout::copies(&self.path, run).map_err(io::Error::other)?;
+        copies.iter().try_for_each(|copy| layout::remove_copy(copy, &self.pulse))
     }
 
     fn create_copy(&self, path: &Path, seal: Seal, used_bytes: u64) -> io::Result<OpenCopy> {
-        self.remove_unsealed_before(seal.catalog.run, seal.born)?;
-        layout::remove_copy(path, &self.pulse)?;
+        self.remove_copies(seal.catalog.run)?;
         layout::create_directory(path)?;
         // Better not to start than to fill a file system that a good copy may share.
         let room = rustix::fs::statvfs(path)?;
@@ -163,13 +150,18 @@ impl Storage for Folder {
 
     fn seal_copy(&mut self) -> io::Result<()> {
         let copy = self.copy();
-        let (path, run, born) = (layout::seal_path(&copy.path), copy.seal.catalog.run, copy.seal.born);
+        let path = layout::seal_path(&copy.path);
         // The images' names must be durable before the seal's can be.
-        layout::sync_parent(&path).and_then(|()| layout::store(&path, &copy.seal)).map_err(at(&path))?;
-        if let Err(error) = self.remove_copies_before(run, born) {
-            tracing::warn!("an old copy of the disks stays: {error}");
+        layout::sync_parent(&path).and_then(|()| layout::store(&path, &copy.seal)).map_err(at(&path))
+    }
+
+    fn free_copies(&mut self, run: RunId) {
+        self.copy = None;
+        if ShareReader::open(&self.path, run).is_err()
+            && let Err(error) = self.remove_copies(run)
+        {
+            tracing::warn!("a stale copy of the disks stays: {error}");
         }
-        Ok(())
     }
 
     fn abandon_copy(&mut self) {

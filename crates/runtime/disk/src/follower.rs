@@ -11,20 +11,22 @@ use crate::{Outside, Stamp, Storage};
 
 /// How many of a fill's orders may be unanswered. It bounds what checkpoints can queue behind on the lane.
 const FILL_WINDOW: usize = 8;
-/// For how many ticks a copy that is not sealed may hold changes up without giving any answer.
-const PATIENCE_TICKS: u32 = 12;
 
 pub(crate) struct Follower {
     pub node: NodeId,
     copy: CopyState,
     unanswered: VecDeque<Sent>,
-    silent_ticks: u32,
+    /// For how many ticks it has held a change up, until its first answer.
+    unheard_ticks: Option<u32>,
+    /// Why the primary's copy cannot be read for the fill, and for how many ticks that has been so.
+    source_failure: Option<(String, u32)>,
 }
 
 enum CopyState {
     Sealed,
     Filling(Fill),
-    Abandoned(String),
+    /// Its fill has failed. It gets no more orders, and the log is to give it up.
+    Abandoned,
 }
 
 /// What an order was sent for.
@@ -41,16 +43,37 @@ pub(crate) enum Sent {
 impl Follower {
     pub fn new(replica: &Replica) -> Self {
         let copy = if replica.seeded { CopyState::Sealed } else { CopyState::Filling(Fill::default()) };
-        Self { node: replica.node, copy, unanswered: VecDeque::new(), silent_ticks: 0 }
+        Self {
+            node: replica.node,
+            copy,
+            unanswered: VecDeque::new(),
+            unheard_ticks: Some(0),
+            source_failure: None,
+        }
     }
 
     pub fn is_sealed(&self) -> bool {
         matches!(self.copy, CopyState::Sealed)
     }
 
-    /// Why it gets no orders for now, if it does not.
-    pub fn abandoned(&self) -> Option<&str> {
-        if let CopyState::Abandoned(why) = &self.copy { Some(why) } else { None }
+    pub fn is_abandoned(&self) -> bool {
+        matches!(self.copy, CopyState::Abandoned)
+    }
+
+    pub fn takes_changes(&self) -> bool {
+        self.is_sealed() || matches!(&self.copy, CopyState::Filling(fill) if fill.has_begun())
+    }
+
+    pub fn has_answered(&self) -> bool {
+        self.unheard_ticks.is_none()
+    }
+
+    pub fn unheard_ticks(&self) -> u32 {
+        self.unheard_ticks.unwrap_or(0)
+    }
+
+    pub fn source_failure(&self) -> Option<(&str, u32)> {
+        self.source_failure.as_ref().map(|(why, ticks)| (why.as_str(), *ticks))
     }
 
     pub fn send(&mut self, view: ViewId, order: Order, purpose: Sent, out: &mut impl Outside) {
@@ -61,32 +84,25 @@ impl Follower {
     /// Returns what has been answered.
     pub fn handle_answer(&mut self, outcome: &Outcome) -> Option<Sent> {
         let sent = self.unanswered.pop_front()?;
-        self.silent_ticks = 0;
+        self.unheard_ticks = None;
         match (&self.copy, outcome) {
-            (CopyState::Filling(_), Err(why)) => self.copy = CopyState::Abandoned(why.clone()),
+            (CopyState::Filling(_), Err(_)) => self.copy = CopyState::Abandoned,
             (CopyState::Filling(_), Ok(())) if sent == Sent::Seal => self.copy = CopyState::Sealed,
             _ => {}
         }
         Some(sent)
     }
 
-    /// Gives up on a copy whose disk has hung while it was being filled, and returns the changes that waited for it.
-    /// Once a seal is on its way it is too late, since recovery would trust that copy.
-    pub fn release_if_silent(&mut self) -> Vec<u64> {
+    pub fn handle_tick(&mut self) {
         let holds_up = self.unanswered.iter().any(|sent| matches!(sent, Sent::Change(_)));
-        self.silent_ticks = if holds_up { self.silent_ticks.saturating_add(1) } else { 0 };
-        if self.silent_ticks < PATIENCE_TICKS || self.is_sealed() || self.unanswered.contains(&Sent::Seal) {
-            return Vec::new();
-        }
-        self.copy = CopyState::Abandoned("its disk does not answer".into());
-        let waiting = self.unanswered.iter_mut().map(|sent| std::mem::replace(sent, Sent::Released));
-        waiting.filter_map(|sent| if let Sent::Change(id) = sent { Some(id) } else { None }).collect()
+        self.unheard_ticks.iter_mut().for_each(|ticks| *ticks += u32::from(holds_up));
+        self.source_failure.iter_mut().for_each(|(_, ticks)| *ticks += 1);
     }
 
-    pub fn restart_abandoned_fill(&mut self) {
-        if self.abandoned().is_some() && self.unanswered.is_empty() {
-            self.copy = CopyState::Filling(Fill::default());
-        }
+    /// The changes are about to be made again, so the answers that are on their way count for nothing.
+    pub fn release_changes(&mut self) {
+        let changes = self.unanswered.iter_mut().filter(|sent| matches!(sent, Sent::Change(_)));
+        changes.for_each(|sent| *sent = Sent::Released);
     }
 
     pub fn continue_fill(&mut self, own: &mut Keeper<impl Storage>, stamp: Stamp, out: &mut impl Outside) {
@@ -96,12 +112,19 @@ impl Follower {
             && let in_flight @ 0..FILL_WINDOW =
                 self.unanswered.iter().filter(|&&sent| sent == Sent::Fill).count()
         {
-            match fill.next_order(own, stamp) {
+            let order = match fill.next_order(own, stamp) {
+                Ok(order) => order,
+                Err(error) => {
+                    self.source_failure.get_or_insert((format!("its replica cannot be filled: {error}"), 0));
+                    return;
+                }
+            };
+            self.source_failure = None;
+            match order {
                 // Only a disk that has shown that it works is sent a seal.
-                Ok(Order::Seal(_)) if in_flight > 0 => return,
-                Ok(seal @ Order::Seal(_)) => self.send(own.view.id, seal, Sent::Seal, out),
-                Ok(order) => self.send(own.view.id, order, Sent::Fill, out),
-                Err(error) => self.copy = CopyState::Abandoned(format!("the source failed: {error}")),
+                Order::Seal(_) if in_flight > 0 => return,
+                Order::Seal(_) => self.send(own.view.id, order, Sent::Seal, out),
+                _ => self.send(own.view.id, order, Sent::Fill, out),
             }
         }
     }

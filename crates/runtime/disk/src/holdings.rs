@@ -1,6 +1,7 @@
 //! What a folder holds of a run, and which of the copies in all the folders can be trusted.
 //!
-//! No change is confirmed in a view before its replicas have that view on record. So the newest record says
+//! No change is confirmed in a view before its replicas have that view on record, less any replica that
+//! has been given up in it. So the newest record says
 //! which copies can have missed nothing: those that it calls seeded, and those that were sealed in that very
 //! view. But a folder may have been restored from a backup, so the copies' stamps have the last word. Nothing
 //! rests on a file's date.
@@ -62,7 +63,7 @@ impl Holdings {
 
     /// Takes in another folder's. Its copies go last.
     pub fn add(&mut self, other: Self) {
-        self.newest = self.newest.take().into_iter().chain(other.newest).max_by_key(|record| record.id);
+        self.newest = self.newest.take().into_iter().chain(other.newest).max_by_key(ViewRecord::recency);
         self.witnesses.extend(other.witnesses);
         self.lost_record = self.lost_record.take().or(other.lost_record);
         self.copies.extend(other.copies);

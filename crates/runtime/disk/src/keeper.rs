@@ -1,13 +1,13 @@
 //! A replica's side of replication: it carries out orders on its own copy.
 //!
 //! A copy changes in a view only after that view is on record, so no write is ever confirmed without a durable
-//! trace of which copies missed it. A copy that fails while it is being filled is abandoned, since the primary
-//! goes on without it. A copy that has failed to sync is never synced or read again: the host may have
+//! trace of which copies missed it. A copy that fails while it is being filled is abandoned, since the log
+//! will give it up. A copy that has failed to sync is never synced or read again: the host may have
 //! dropped the pages that it could not write, and would report success with the old content.
 
 use std::io;
 
-use spanvm_units::NodeId;
+use spanvm_units::{NodeId, Replica};
 
 use crate::cursor::Cursor;
 use crate::message::{Order, Outcome};
@@ -22,8 +22,6 @@ pub(crate) struct Keeper<S> {
     sealed: bool,
     /// Whether a copy has been begun, and neither sealed nor abandoned.
     filling: bool,
-    /// How many fills this node's own disk has failed in this view.
-    pub failed_fills: u32,
     view_recorded: bool,
     sync_failure: Option<String>,
     /// The latest that the primaries have sent.
@@ -37,26 +35,32 @@ impl<S: Storage> Keeper<S> {
     pub fn new(me: NodeId, storage: S) -> Self {
         let (view, sealed, filling, view_recorded, sync_failure, stamp, damage, scrubbed) =
             Default::default();
-        Self {
-            me,
-            view,
-            storage,
-            sealed,
-            filling,
-            failed_fills: 0,
-            view_recorded,
-            sync_failure,
-            stamp,
-            damage,
-            scrubbed,
-        }
+        Self { me, view, storage, sealed, filling, view_recorded, sync_failure, stamp, damage, scrubbed }
     }
 
     pub fn enter_view(&mut self, view: ViewRecord) {
         self.abandon_fill();
         self.sealed = view.replica(self.me).is_some_and(|replica| replica.seeded);
         self.view = view;
-        (self.view_recorded, self.failed_fills) = (false, 0);
+        self.view_recorded = false;
+    }
+
+    /// Takes the replicas that the log has left in this view. If they are fewer, the view must be recorded again.
+    pub fn keep_replicas(&mut self, replicas: &[Replica]) {
+        self.view_recorded &= replicas.len() == self.view.replicas.len();
+        self.view.replicas = replicas.to_vec();
+        if self.view.replica(self.me).is_none() {
+            self.abandon_fill();
+            self.sealed = false;
+        }
+    }
+
+    /// Frees the room of stale copies, which a full disk needs even to record the view. They stay while another
+    /// node's copy is the only one, until a fill needs their room.
+    pub fn free_stale_copies(&mut self, run: RunId) {
+        if !self.sealed && !self.filling && self.view.has_enough_copies() {
+            self.storage.free_copies(run);
+        }
     }
 
     /// Whether this node has all that the view asks of it.
@@ -75,7 +79,6 @@ impl<S: Storage> Keeper<S> {
     pub fn carry_out(&mut self, order: &Order) -> Outcome {
         self.try_order(order).map_err(|error| {
             self.note_damage(&error);
-            self.failed_fills += u32::from(self.filling || matches!(order, Order::Begin { .. }));
             self.abandon_fill();
             error.to_string()
         })

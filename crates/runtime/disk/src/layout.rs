@@ -19,7 +19,7 @@ use std::sync::{Arc, Once};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use spanvm_units::{NodeId, ViewId};
+use spanvm_units::NodeId;
 
 use crate::pulse::Pulse;
 use crate::{Error, RunId, Seal};
@@ -71,14 +71,7 @@ pub(crate) fn load_seal(folder: &Path, copy: &Path) -> Result<Option<Seal>, Erro
 
 /// A run's copies in a folder, sealed or not.
 pub(crate) fn copies(folder: &Path, run: RunId) -> Result<Vec<PathBuf>, Error> {
-    copies_before(folder, run, ViewId(u32::MAX))
-}
-
-/// A run's copies in a folder, sealed or not, that were begun before a view.
-pub(crate) fn copies_before(folder: &Path, run: RunId, view: ViewId) -> Result<Vec<PathBuf>, Error> {
-    let born = |name: &str| name.split_once('-')?.0.parse().ok().map(ViewId);
-    let copies = entries(&run_path(folder, run), "copy-")?.into_iter();
-    Ok(copies.filter(|(_, name)| born(name).is_some_and(|born| born < view)).map(|(path, _)| path).collect())
+    Ok(entries(&run_path(folder, run), "copy-")?.into_iter().map(|(path, _)| path).collect())
 }
 
 /// The files of a run's records in a folder, each with the life of the node that wrote it.

@@ -3,7 +3,7 @@
 //! The lane is ordered and reliable, and a replica answers each order in turn, so nothing needs a number.
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::ViewId;
+use spanvm_units::{Replica, ViewId};
 
 use crate::{Catalog, Edit, Error, Extent, RunId, Span, Stamp};
 
@@ -20,10 +20,8 @@ pub(crate) enum Body {
     Order(Order),
     /// To the primary: how the oldest unanswered order went.
     Answer(Outcome),
-    /// To every member: record this view as one of this run's.
-    Witness(RunId),
-    /// To a replica: it failed where another did not, and holds the guest up.
-    Leave(String),
+    /// To every member: record this view as one of this run's, with the replicas that it has now. A copy takes so much room.
+    Witness { run: RunId, replicas: Vec<Replica>, used_bytes: u64 },
     /// To the primary: these blocks of my copy are damaged.
     Damaged(Span),
     /// To the primary: my copy cannot be read, and not for damage that a write would mend.

@@ -5,26 +5,29 @@
 //! a checkpoint still holds are always the newest ones, and a copy that has had any number of them ends up like
 //! the others once they have all been made again.
 //!
-//! A change is done when every sealed copy has it, and an I/O error when none has. If they disagree it is
-//! neither, because either copy could be the one that survives: the change waits and is tried again at each
-//! tick, and the replica that failed is asked to leave. At most one is asked in a view, so a disk that fills up
-//! under all of them cannot stop them all. A replica that the cluster cannot do without is never asked, and its
-//! failure is the guest's error. A copy that fails while it is being filled holds nothing up.
+//! A change is done when every replica has it, of which the log knows at least two to be sealed. It is an I/O error when
+//! no sealed copy has it. Otherwise it waits, since any copy could be the one that survives, and what has failed is tried
+//! again at each tick. The primary never goes on without a replica by itself: it tells the log, which gives the replica up.
+//! The rest then record that, and make every waiting change again.
 //!
-//! Damaged blocks in any copy are written again from another. A replica whose copy cannot be mended is asked to
-//! leave in the same way.
+//! Damaged blocks in any copy are written again from another. A copy that cannot be mended has failed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind;
 
 use spanvm_board::{DiskError, DiskOp, DiskRequest};
-use spanvm_units::NodeId;
+use spanvm_units::{DiskNews, MIN_COPIES, NodeId};
 
 use crate::fetch::{Fetch, Unmended};
 use crate::follower::{Follower, Sent};
 use crate::keeper::Keeper;
 use crate::message::{Body, Message, Order, Outcome};
-use crate::{Damage, Edit, Extent, FlushNumber, Health, Outside, Span, Stamp, Storage, ViewRecord};
+use crate::{Damage, Edit, Extent, FlushNumber, Health, Outside, Ruling, Span, Stamp, Storage, ViewRecord};
+
+/// For how many ticks a replica may hold a change up before the log is told. A disk that is full for a moment keeps its copy.
+const PATIENCE_TICKS: u32 = 3;
+/// For how many ticks a change waits for room, when no member's disk can take its second copy.
+const HOPELESS_TICKS: u32 = 60;
 
 #[derive(Default)]
 pub(crate) struct Primary {
@@ -36,8 +39,14 @@ pub(crate) struct Primary {
     /// Reads that this node's copy failed, by their ids. They wait until it is mended, or another node has the devices.
     failed_reads: Vec<(u64, Span)>,
     fetch: Option<Fetch>,
-    /// The replica that has been asked to leave, and why.
-    leaving: Option<(NodeId, String)>,
+    /// The members whose disks the log knows to be bad, and the replicas that it has yet to be told of.
+    bad_disks: Vec<NodeId>,
+    failed: BTreeSet<NodeId>,
+    /// Whether this view follows a loss, which has taken up most of the time that the guest may wait.
+    follows_loss: bool,
+    /// For how many ticks, since a change last succeeded, one has been failing, and one has had no hope of two copies.
+    failing_ticks: u32,
+    hopeless_ticks: u32,
     /// Why the guest was given an error, unless a change has succeeded since.
     guest_error: Option<String>,
     /// The last flaw in a copy that nothing could be done about.
@@ -50,36 +59,47 @@ struct Change {
     requests: Vec<u64>,
     order: Order,
     unanswered: usize,
-    /// Whether some sealed copy has it.
-    kept: bool,
-    /// A sealed copy that failed, and why.
-    failure: Option<(NodeId, String)>,
+    /// How many sealed copies have it.
+    kept: usize,
+    /// The sealed copies that failed, and why.
+    failures: Vec<(NodeId, String)>,
 }
 
 impl Primary {
-    pub fn new(view: &ViewRecord) -> Self {
+    pub fn new(view: &ViewRecord, follows_loss: bool) -> Self {
         let others = view.replicas.iter().filter(|replica| replica.node != view.primary).map(Follower::new);
         let stamp = Stamp { synced: FlushNumber { view: view.id, count: 0 }, ..Stamp::default() };
-        Self { others: others.collect(), stamp, ..Self::default() }
+        Self { others: others.collect(), stamp, follows_loss, ..Self::default() }
     }
 
-    pub fn is_whole(&self) -> bool {
-        self.others.iter().all(Follower::is_sealed)
+    /// What the log has yet to be told.
+    pub fn news(&self, view: &ViewRecord) -> Vec<(NodeId, DiskNews)> {
+        let is_news =
+            |other: &&Follower| other.is_sealed() && view.replica(other.node).is_some_and(|it| !it.seeded);
+        let sealed = self.others.iter().filter(is_news).map(|other| (other.node, DiskNews::Sealed));
+        self.failed.iter().map(|&node| (node, DiskNews::Failed)).chain(sealed).collect()
     }
 
-    pub fn health(&self, me: NodeId) -> Health {
-        let abandoned = self.others.iter().find_map(|other| {
-            Some(format!("node {} cannot take a copy of the disks: {}", other.node, other.abandoned()?))
-        });
-        let disputed =
-            self.changes.front().and_then(|change| change.failure.as_ref().filter(|_| change.kept));
-        match (&self.leaving, &self.guest_error, disputed) {
-            (Some((node, why)), ..) if *node == me => Health::MustLeave(why.clone()),
-            (_, Some(why), _) => Health::Degraded(format!("the guest is getting disk errors: {why}")),
-            (.., Some((node, why))) => {
+    pub fn health(&self) -> Health {
+        let unfilled = || {
+            self.others.iter().find_map(|it| Some(format!("node {}: {}", it.node, it.source_failure()?.0)))
+        };
+        match (&self.guest_error, self.changes.front().and_then(|change| change.failures.first())) {
+            (Some(why), _) => Health::Degraded(format!("the guest is getting disk errors: {why}")),
+            (_, Some((node, why))) => {
                 Health::Degraded(format!("disk writes are waiting for node {node}: {why}"))
             }
-            _ => abandoned.or_else(|| self.flaw.clone()).map_or(Health::Good, Health::Degraded),
+            _ => unfilled().or_else(|| self.flaw.clone()).map_or(Health::Good, Health::Degraded),
+        }
+    }
+
+    /// Takes the log's word. If it has given a replica up, the others must have been sent the new record by now.
+    pub fn handle_ruling(&mut self, ruling: &Ruling, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
+        self.bad_disks.clone_from(&ruling.bad_disks);
+        self.failed.retain(|node| own.view.replica(*node).is_some() && !ruling.bad_disks.contains(node));
+        if self.others.extract_if(.., |other| own.view.replica(other.node).is_none()).count() > 0 {
+            self.fetch.take_if(|fetch| own.view.replica(fetch.from).is_none());
+            self.repeat_changes(own, out);
         }
     }
 
@@ -121,45 +141,76 @@ impl Primary {
         out: &mut impl Outside,
     ) {
         match body {
-            Body::Answer(outcome) => self.handle_answer(from, outcome, own, out),
+            Body::Answer(outcome) => self.handle_answer(from, outcome),
             Body::Damaged(span) => self.mend_other(from, span, own, out),
             Body::Unreadable(why) if self.others.iter().any(|other| other.node == from) => {
-                self.handle_bad_disk(from, why, own, out)
+                self.handle_bad_disk(from, &why)
             }
             Body::Fetched(reply) => self.handle_fetched(from, reply.map(|data| data.into_vec()), own, out),
-            Body::Unreadable(_) | Body::Order(_) | Body::Witness(_) | Body::Leave(_) | Body::Fetch(_) => {}
+            Body::Unreadable(_) | Body::Order(_) | Body::Witness { .. } | Body::Fetch(_) => {}
         }
     }
 
-    /// A replica's disk has failed outside any request.
-    pub fn handle_bad_disk(
-        &mut self,
-        node: NodeId,
-        why: String,
-        own: &Keeper<impl Storage>,
-        out: &mut impl Outside,
-    ) {
+    /// A replica's disk has failed.
+    pub fn handle_bad_disk(&mut self, node: NodeId, why: &str) {
         self.flaw = Some(format!("the disk of node {node} is failing: {why}"));
-        if self.can_spare(node, &own.view) {
-            self.ask_to_leave(node, why, own, out);
-        }
+        self.failed.extend(Some(node).filter(|node| !self.bad_disks.contains(node)));
     }
 
-    /// Tries again whatever has failed, since room may have been made.
+    /// Tries again whatever has failed, since room may have been made, and tells of what has failed for too long.
     pub fn handle_tick(&mut self, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
-        for id in Vec::from_iter(self.others.iter_mut().flat_map(Follower::release_if_silent)) {
-            self.change(id).unanswered -= 1;
+        let failures = self.changes.front().map(|change| change.failures.clone()).unwrap_or_default();
+        self.failing_ticks += u32::from(!failures.is_empty());
+        self.hopeless_ticks += u32::from(self.why_hopeless(&own.view).is_some());
+        if self.failing_ticks >= PATIENCE_TICKS {
+            failures.iter().for_each(|(node, why)| self.handle_bad_disk(*node, why));
         }
-        // A change that has just been released is done, and must not be made again.
+        if let Err(error) = own.check_intact() {
+            self.handle_bad_disk(own.me, &error.to_string());
+        }
+        self.watch_others(&own.view);
         self.report_changes(own, out);
-        if self.changes.iter().all(|change| change.unanswered == 0) {
-            for change in std::mem::take(&mut self.changes) {
-                self.distribute(change.requests, change.order, own, out);
-            }
+        if !failures.is_empty() && self.changes.iter().all(|change| change.unanswered == 0) {
+            self.repeat_changes(own, out);
         }
         self.retry_reads(own, out);
-        // Last, because a fill's first order must reach the replica before any change does.
-        self.others.iter_mut().for_each(Follower::restart_abandoned_fill);
+    }
+
+    /// Finds the fills that get nowhere, and after a loss the replicas that may have hung before it. At other times a
+    /// node speaks for its own disk, since only it can tell a hung one from a slow one.
+    fn watch_others(&mut self, view: &ViewRecord) {
+        let answering =
+            1 + self.others.iter().filter(|other| other.is_sealed() && other.has_answered()).count();
+        let is_impatient = self.follows_loss && answering >= MIN_COPIES;
+        for at in 0..self.others.len() {
+            let other = &mut self.others[at];
+            other.handle_tick();
+            let why = match other.source_failure() {
+                Some((why, HOPELESS_TICKS..)) if view.has_enough_copies() => why,
+                _ if is_impatient && other.unheard_ticks() >= PATIENCE_TICKS => "it does not answer",
+                _ => continue,
+            };
+            let (node, why) = (other.node, why.to_owned());
+            self.handle_bad_disk(node, &why);
+        }
+    }
+
+    /// Why the oldest change has one copy, if only room or repair by the operator could give it a second.
+    fn why_hopeless(&self, view: &ViewRecord) -> Option<String> {
+        let change = self.changes.front().filter(|change| change.kept < MIN_COPIES)?;
+        let mut filling = self.others.iter().filter(|other| !other.is_sealed()).peekable();
+        if filling.peek().is_some() {
+            return filling.find_map(|other| Some(other.source_failure()?.0.to_owned()));
+        }
+        let is_tried = |node: &NodeId| view.replica(*node).is_some() || self.bad_disks.contains(node);
+        change.failures.first().filter(|_| view.members.iter().all(is_tried)).map(|(_, why)| why.clone())
+    }
+
+    fn repeat_changes(&mut self, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
+        self.others.iter_mut().for_each(Follower::release_changes);
+        for change in std::mem::take(&mut self.changes) {
+            self.distribute(change.requests, change.order, own, out);
+        }
     }
 
     /// Does all that the last event has made possible.
@@ -170,28 +221,25 @@ impl Primary {
         }
         // Damage that is passed over here is found again, by the read that waits or by the scrub.
         if let Some(span) = own.take_damage().filter(|_| self.fetch.is_none()) {
-            self.mend_own(span, own, out);
+            self.mend_own(span, None, own, out);
         }
     }
 
-    fn handle_answer(
-        &mut self,
-        from: NodeId,
-        outcome: Outcome,
-        own: &Keeper<impl Storage>,
-        out: &mut impl Outside,
-    ) {
+    fn handle_answer(&mut self, from: NodeId, outcome: Outcome) {
         let Some(other) = self.others.iter_mut().find(|other| other.node == from) else { return };
-        match (other.handle_answer(&outcome), other.is_sealed(), outcome) {
-            (Some(Sent::Change(id)), is_sealed, outcome) => {
-                let change = self.change(id);
-                change.unanswered -= 1;
-                if is_sealed {
-                    change.count(from, outcome);
-                }
+        let was_abandoned = other.is_abandoned();
+        let (sent, is_sealed) = (other.handle_answer(&outcome), other.is_sealed());
+        if let Err(why) = &outcome
+            && (sent == Some(Sent::Mend) || !(is_sealed || was_abandoned))
+        {
+            self.handle_bad_disk(from, why);
+        }
+        if let Some(Sent::Change(id)) = sent {
+            let change = self.change(id);
+            change.unanswered -= 1;
+            if is_sealed {
+                change.count(from, outcome);
             }
-            (Some(Sent::Mend), _, Err(why)) => self.handle_bad_disk(from, why, own, out),
-            _ => {}
         }
     }
 
@@ -206,8 +254,8 @@ impl Primary {
             Err(error) => error,
         };
         let can_mend = Damage::span_of(&error).is_some() && self.others.iter().any(Follower::is_sealed);
-        let another_can = error.kind() != ErrorKind::InvalidInput && self.can_spare(own.me, &own.view);
-        if can_mend || (another_can && self.leaving.get_or_insert((own.me, error.to_string())).0 == own.me) {
+        let is_disks_fault = !can_mend && error.kind() != ErrorKind::InvalidInput;
+        if can_mend || (is_disks_fault && self.hand_over(&error.to_string(), own)) {
             self.failed_reads.push((id, span));
         } else {
             self.guest_error = Some(error.to_string());
@@ -238,12 +286,22 @@ impl Primary {
         }
     }
 
-    fn mend_own(&mut self, span: Span, own: &Keeper<impl Storage>, out: &mut impl Outside) {
-        let Some(source) = self.others.iter().find(|other| other.is_sealed()) else {
-            return self.flaw = Some(format!("the only copy of the disks, on node {}, is damaged", own.me));
+    /// Asks the first sealed replica, or the one after the one that was `tried`. Says whether there is one.
+    fn mend_own(
+        &mut self,
+        span: Span,
+        tried: Option<NodeId>,
+        own: &Keeper<impl Storage>,
+        out: &mut impl Outside,
+    ) -> bool {
+        let first = self.others.iter().position(|other| Some(other.node) == tried).map_or(0, |at| at + 1);
+        let Some(source) = self.others[first..].iter().find(|other| other.is_sealed()) else {
+            self.flaw = Some(format!("the only copy of the disks, on node {}, is damaged", own.me));
+            return false;
         };
         self.fetch = Some(Fetch::new(source.node, span));
         out.send(source.node, Message { view: own.view.id, body: Body::Fetch(span) });
+        true
     }
 
     fn handle_fetched(
@@ -257,14 +315,10 @@ impl Primary {
         let damaged = fetch.span;
         let why = match fetch.finish(reply, own) {
             Ok(()) => return self.retry_reads(own, out),
+            Err(Unmended::Lost(_)) if self.mend_own(damaged, Some(from), own, out) => return,
             Err(Unmended::Lost(why)) => self.flaw.insert(why).clone(),
-            Err(Unmended::OwnDisk(why)) => {
-                self.handle_bad_disk(own.me, why.clone(), own, out);
-                if self.leaving.as_ref().is_some_and(|(node, _)| *node == own.me) {
-                    return;
-                }
-                why
-            }
+            Err(Unmended::OwnDisk(why)) if self.hand_over(&why, own) => return,
+            Err(Unmended::OwnDisk(why)) => why,
         };
         for (id, _) in self.failed_reads.extract_if(.., |(_, span)| span.overlaps(damaged)) {
             self.guest_error = Some(why.clone());
@@ -290,8 +344,8 @@ impl Primary {
             *stamp = self.stamp;
         }
         self.fetch.iter_mut().for_each(|fetch| fetch.handle_change(&order));
-        let mut change = Change { id, requests, order, unanswered: 0, kept: false, failure: None };
-        for other in self.others.iter_mut().filter(|other| other.abandoned().is_none()) {
+        let mut change = Change { id, requests, order, unanswered: 0, kept: 0, failures: Vec::new() };
+        for other in self.others.iter_mut().filter(|other| other.takes_changes()) {
             other.send(own.view.id, change.order.clone(), Sent::Change(id), out);
             change.unanswered += 1;
         }
@@ -301,52 +355,47 @@ impl Primary {
     }
 
     fn report_changes(&mut self, own: &Keeper<impl Storage>, out: &mut impl Outside) {
+        // A copy that was sealed after a change was made has that change too. One that was abandoned may have a seal.
+        let has_copies = own.view.has_enough_copies() && !self.others.iter().any(Follower::is_abandoned);
         while let Some(change) = self.changes.front().filter(|change| change.unanswered == 0) {
-            match change.failure.clone() {
-                None => {
-                    self.guest_error = None;
-                    if let Order::Change { stamp, .. } = change.order {
-                        self.stamp.confirmed = stamp.synced;
-                    }
-                    change.requests.iter().for_each(|&id| out.done(own.view.id, id, Ok(Vec::new())));
+            let result = match change.failures.first() {
+                None if has_copies => Ok(Vec::new()),
+                Some((_, why)) if change.kept == 0 => Err(why.clone()),
+                _ => match self.why_hopeless(&own.view).filter(|_| self.hopeless_ticks >= HOPELESS_TICKS) {
+                    Some(why) => Err(why),
+                    None => return,
+                },
+            };
+            if result.is_ok() {
+                (self.failing_ticks, self.hopeless_ticks) = (0, 0);
+                if let Order::Change { stamp, .. } = change.order {
+                    self.stamp.confirmed = stamp.synced;
                 }
-                Some((node, why)) if !change.kept || !self.can_spare(node, &own.view) => {
-                    self.guest_error = Some(why);
-                    change.requests.iter().for_each(|&id| out.done(own.view.id, id, Err(DiskError)));
-                }
-                Some((node, why)) => return self.ask_to_leave(node, why, own, out),
             }
+            self.guest_error = result.clone().err();
+            change
+                .requests
+                .iter()
+                .for_each(|&id| out.done(own.view.id, id, result.clone().map_err(|_| DiskError)));
             self.changes.pop_front();
         }
     }
 
-    /// Whether a view without a replica would have a seeded one. A copy that was sealed in this view counts only
-    /// once all are, because that is all that membership is told.
-    fn can_spare(&self, node: NodeId, view: &ViewRecord) -> bool {
-        view.replicas.iter().any(|replica| replica.node != node && (replica.seeded || self.is_whole()))
-    }
-
-    fn ask_to_leave(
-        &mut self,
-        node: NodeId,
-        why: String,
-        own: &Keeper<impl Storage>,
-        out: &mut impl Outside,
-    ) {
-        if self.leaving.is_none() {
-            self.leaving = Some((node, why.clone()));
-            if node != own.me {
-                out.send(node, Message { view: own.view.id, body: Body::Leave(why) });
-            }
-        }
+    /// This node's copy cannot be read. Says whether another replica will be given the devices, and so the reads.
+    fn hand_over(&mut self, why: &str, own: &Keeper<impl Storage>) -> bool {
+        self.handle_bad_disk(own.me, why);
+        own.view
+            .replicas
+            .iter()
+            .any(|it| it.seeded && it.node != own.me && !self.bad_disks.contains(&it.node))
     }
 }
 
 impl Change {
     fn count(&mut self, sealed_copy: NodeId, outcome: Outcome) {
         match outcome {
-            Ok(()) => self.kept = true,
-            Err(why) => self.failure = Some((sealed_copy, why)),
+            Ok(()) => self.kept += 1,
+            Err(why) => self.failures.push((sealed_copy, why)),
         }
     }
 }

@@ -8,7 +8,7 @@ use std::io;
 use std::time::Duration;
 
 use spanvm_board::{DiskError, DiskRequest};
-use spanvm_units::{NodeId, ViewId};
+use spanvm_units::{DiskNews, NodeId, Replica, ViewId};
 
 use crate::keeper::Keeper;
 use crate::message::{Body, Message};
@@ -29,13 +29,21 @@ pub enum Health {
     /// Nothing has failed.
     #[default]
     Good,
-    /// Something has failed that the operator should hear of. Stopping this node would not help.
+    /// Something has failed that the operator should hear of.
     Degraded(String),
-    /// This node's disk has failed and another replica's has not. The guest's writes wait until it works again
-    /// or a view leaves this node out, so the node should stop as soon as the guest can survive that.
-    MustLeave(String),
     /// This node is a replica, and its disk has finished nothing for so long. The guest's writes wait for it.
     Stalled(Duration),
+}
+
+/// What the log has made of a view's replicas so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ruling {
+    /// The view.
+    pub view: ViewId,
+    /// The replicas that it has not given up. Those that it knows to be sealed are seeded.
+    pub replicas: Vec<Replica>,
+    /// The members whose disks are full, failing or hung.
+    pub bad_disks: Vec<NodeId>,
 }
 
 enum Input {
@@ -50,14 +58,14 @@ pub struct Replication<S> {
     primary: Option<Primary>,
     /// Inputs from later views. No sender goes far without an answer, which bounds them.
     early: Vec<(ViewId, Input)>,
-    /// This node's health, unless it is the primary.
-    health: Health,
+    /// How much room a copy took, when the primary last said.
+    copy_bytes: u64,
 }
 
 impl<S: Storage> Replication<S> {
     /// A node that is in no view yet. If its first view calls it seeded, `storage` must have that copy open.
     pub fn new(me: NodeId, storage: S) -> Self {
-        Self { keeper: Keeper::new(me, storage), primary: None, early: Vec::new(), health: Health::Good }
+        Self { keeper: Keeper::new(me, storage), primary: None, early: Vec::new(), copy_bytes: 0 }
     }
 
     /// Forgets every request of the view before. The caller submits again those that its checkpoint holds.
@@ -65,8 +73,8 @@ impl<S: Storage> Replication<S> {
         if view.id <= self.keeper.view.id {
             return;
         }
-        self.primary = (view.primary == self.keeper.me).then(|| Primary::new(&view));
-        self.health = Health::Good;
+        let follows_loss = self.keeper.view.members.iter().any(|member| !view.members.contains(member));
+        self.primary = (view.primary == self.keeper.me).then(|| Primary::new(&view, follows_loss));
         self.keeper.enter_view(view);
         self.spread_record(out);
         self.advance(out);
@@ -86,7 +94,27 @@ impl<S: Storage> Replication<S> {
         self.handle(message.view, Input::Message(from, message.body), out);
     }
 
-    /// Tries again whatever has failed. Call it every few seconds.
+    /// Takes the log's word, in the order in which it was given. Only the primary acts on it.
+    pub fn handle_ruling(&mut self, ruling: &Ruling, out: &mut impl Outside) {
+        if ruling.view != self.keeper.view.id || self.primary.is_none() {
+            return;
+        }
+        let has_given_up = ruling.replicas.len() < self.keeper.view.replicas.len();
+        self.keeper.keep_replicas(&ruling.replicas);
+        if has_given_up {
+            self.spread_record(out);
+        }
+        self.primary.iter_mut().for_each(|primary| primary.handle_ruling(ruling, &mut self.keeper, out));
+        self.advance(out);
+    }
+
+    /// What the log is to be told, and in which view.
+    pub fn news(&self) -> (ViewId, Vec<(NodeId, DiskNews)>) {
+        let view = &self.keeper.view;
+        (view.id, self.primary.iter().flat_map(|primary| primary.news(view)).collect())
+    }
+
+    /// Tries again whatever has failed. Call it twice a second.
     pub fn handle_tick(&mut self, out: &mut impl Outside) {
         if let Some(primary) = &mut self.primary {
             primary.handle_tick(&mut self.keeper, out);
@@ -98,9 +126,7 @@ impl<S: Storage> Replication<S> {
     pub fn scrub(&mut self, out: &mut impl Outside) {
         match (self.keeper.scrub(), &mut self.primary) {
             (Ok(()), _) => {}
-            (Err(error), Some(primary)) => {
-                primary.handle_bad_disk(self.keeper.me, error.to_string(), &self.keeper, out)
-            }
+            (Err(error), Some(primary)) => primary.handle_bad_disk(self.keeper.me, &error.to_string()),
             (Err(error), None) => self.tell_primary(Body::Unreadable(error.to_string()), out),
         }
         self.advance(out);
@@ -111,20 +137,14 @@ impl<S: Storage> Replication<S> {
         self.keeper.can_scrub()
     }
 
-    /// The current view, if every copy that this node keeps or fills in it is sealed.
-    pub fn whole_view(&self) -> Option<ViewId> {
-        let whole = self.keeper.is_whole() && self.primary.as_ref().is_none_or(Primary::is_whole);
-        whole.then_some(self.keeper.view.id)
-    }
-
-    /// How many times in this view this node's own disk has failed while its copy was being filled.
-    pub fn failed_fills(&self) -> u32 {
-        self.keeper.failed_fills
+    /// How much room a copy took, when the primary last said.
+    pub fn copy_bytes(&self) -> u64 {
+        self.copy_bytes
     }
 
     /// How the disks are.
     pub fn health(&self) -> Health {
-        self.primary.as_ref().map_or_else(|| self.health.clone(), |primary| primary.health(self.keeper.me))
+        self.primary.as_ref().map_or(Health::Good, Primary::health)
     }
 
     /// The storage, if its open copy has every change that has been reported in the current view.
@@ -177,8 +197,11 @@ impl<S: Storage> Replication<S> {
                 let reply = self.keeper.read_for_peer(span);
                 self.tell_primary(Body::Fetched(reply.map(Into::into)), out);
             }
-            Body::Witness(run) => self.witness(run),
-            Body::Leave(why) => self.health = Health::MustLeave(why),
+            Body::Witness { run, replicas, used_bytes } => {
+                self.keeper.keep_replicas(&replicas);
+                self.keeper.free_stale_copies(run);
+                self.witness(run, used_bytes);
+            }
             Body::Answer(_) | Body::Damaged(_) | Body::Unreadable(_) | Body::Fetched(_) => {}
         }
     }
@@ -190,15 +213,18 @@ impl<S: Storage> Replication<S> {
     /// Has every member record the view, so that recovery can tell a stale copy even without the current ones.
     fn spread_record(&mut self, out: &mut impl Outside) {
         let (Some(_), Ok(catalog)) = (&self.primary, self.keeper.catalog()) else { return };
-        let (run, view) = (catalog.run, &self.keeper.view);
+        let run = catalog.run;
+        let (used_bytes, view) = (self.keeper.storage.used_bytes().unwrap_or(0), &self.keeper.view);
         for &member in view.members.iter().filter(|&&member| member != view.primary) {
-            out.send(member, Message { view: view.id, body: Body::Witness(run) });
+            let body = Body::Witness { run, replicas: view.replicas.clone(), used_bytes };
+            out.send(member, Message { view: view.id, body });
         }
-        self.witness(run);
+        self.witness(run, used_bytes);
     }
 
     /// A failure costs nothing yet: a replica tries again before its first change, and fails that.
-    fn witness(&mut self, run: RunId) {
+    fn witness(&mut self, run: RunId, copy_bytes: u64) {
+        self.copy_bytes = copy_bytes;
         if let Err(error) = self.keeper.witness(run) {
             tracing::warn!("cannot record view {}: {error}", self.keeper.view.id);
         }

@@ -1,10 +1,11 @@
 //! What replication needs from a node's own disk, and the facts that it keeps there for recovery.
 
+use std::cmp::Reverse;
 use std::io;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{NodeId, Replica, View, ViewId};
+use spanvm_units::{MIN_COPIES, NodeId, Replica, View, ViewId};
 
 use crate::{Catalog, Extent, RunId, Stamp};
 
@@ -15,10 +16,13 @@ pub struct ViewRecord {
     pub id: ViewId,
     /// The node with the devices.
     pub primary: NodeId,
-    /// The nodes that keep the disks, the primary among them.
+    /// The nodes that keep the disks, the primary among them. Within a view they only grow fewer.
     pub replicas: Vec<Replica>,
     /// Every member. Each keeps this record, so that it can expose a stale copy.
     pub members: Vec<NodeId>,
+    /// Whether the guest runs with protection, and so needs two copies of each write.
+    #[serde(default)]
+    pub protect: bool,
 }
 
 impl ViewRecord {
@@ -27,16 +31,27 @@ impl ViewRecord {
         self.replicas.iter().copied().find(|replica| replica.node == node)
     }
 
-    /// Whether a node has to fill a copy in this view, or have its own filled.
-    pub(crate) fn has_fill_for(&self, node: NodeId) -> bool {
-        self.replicas.iter().any(|replica| !replica.seeded && [replica.node, self.primary].contains(&node))
+    /// Of two records, the later is the greater by this.
+    pub fn recency(&self) -> impl Ord + use<> {
+        (self.id, Reverse(self.replicas.len()))
+    }
+
+    /// Whether enough copies are sealed for a write to complete.
+    pub(crate) fn has_enough_copies(&self) -> bool {
+        !self.protect || self.replicas.iter().filter(|replica| replica.seeded).count() >= MIN_COPIES
     }
 }
 
 impl From<&View> for ViewRecord {
     fn from(view: &View) -> Self {
         let members = view.members.iter().map(|member| member.id).collect();
-        Self { id: view.id, primary: view.devices, replicas: view.replicas.clone(), members }
+        Self {
+            id: view.id,
+            primary: view.devices,
+            replicas: view.replicas.clone(),
+            members,
+            protect: view.shape.protect,
+        }
     }
 }
 
@@ -124,12 +139,14 @@ pub trait Storage {
 
     /// What the open copy holds.
     fn catalog(&self) -> Option<&Catalog>;
-    /// Opens a new copy, all zeros, if there is room for `used_bytes` in it. Sealed copies stay as they are.
+    /// Opens a new copy, all zeros, if there is room for `used_bytes` in it. The run's other copies go first.
     fn begin_copy(&mut self, seal: Seal, used_bytes: u64) -> io::Result<()>;
-    /// Durably seals the open copy, which has been synced. Only then may the run's older copies go.
+    /// Durably seals the open copy, which has been synced.
     fn seal_copy(&mut self) -> io::Result<()>;
     /// Removes the open copy, which is incomplete.
     fn abandon_copy(&mut self);
+    /// Removes the run's copies, which no view counts on any more, unless a snapshot does.
+    fn free_copies(&mut self, run: RunId);
 
     /// Reads from the open copy what was written there, or fails.
     fn read(&mut self, disk: usize, offset: u64, buffer: &mut [u8]) -> io::Result<()>;

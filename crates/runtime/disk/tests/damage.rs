@@ -113,6 +113,17 @@ fn block_that_is_damaged_everywhere_is_an_error_and_never_data() {
 }
 
 #[test]
+fn block_that_two_of_three_copies_have_lost_is_read_from_the_third() {
+    let ((mut cluster, [a, b]), c) = (boot(), tempdir().unwrap());
+    cluster.start(3, c.path());
+    cluster.enter_view(&[(1, SEEDED), (2, SEEDED), (3, UNSEEDED)]);
+    cluster.run_until(Cluster::is_whole);
+    damage(&a, 3);
+    damage(&b, 3);
+    assert!(cluster.read(0, 8 * BLOCK) == [1; 8 * BLOCK]);
+}
+
+#[test]
 fn damage_is_never_copied_to_a_new_replica() {
     let ((mut cluster, [a, _b]), c) = (boot(), tempdir().unwrap());
     cluster.kill(2);
@@ -126,10 +137,10 @@ fn damage_is_never_copied_to_a_new_replica() {
 }
 
 #[test]
-fn replica_whose_file_is_cut_short_is_asked_to_leave() {
+fn replica_whose_file_is_cut_short_is_reported_as_failed() {
     let (mut cluster, [_a, b]) = boot();
     File::create(file(&b, "0.img")).unwrap();
-    cluster.run_until(|cluster| matches!(cluster.nodes[&2].health(), Health::MustLeave(_)));
+    cluster.run_until(|cluster| cluster.has_failed(2));
 }
 
 #[test]

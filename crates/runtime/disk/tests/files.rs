@@ -92,23 +92,42 @@ fn fill_sends_no_zeros_and_keeps_up_with_writes() {
 }
 
 #[test]
-fn restarted_node_keeps_its_old_copy_until_the_new_one_is_sealed() {
+fn restarted_node_drops_its_stale_copy_for_the_new_one_and_no_write_completes_before_that_is_sealed() {
     let [a, b] = folders();
     let mut cluster = Cluster::boot(a.path(), b.path());
     cluster.write(1 << 20, &vec![1; 32 << 20]).unwrap();
     cluster.kill(1);
     cluster.start(3, a.path());
     cluster.enter_view(&[(2, SEEDED), (3, UNSEEDED)]);
-    cluster.write(0, b"new view").unwrap();
-    assert!(!cluster.is_whole());
+    cluster.submit(DiskOp::Write { offset: 0, data: b"new view".to_vec().into() });
+    cluster.run_until(|cluster| cluster.bytes_sent > 40 << 20);
+    assert!(!cluster.is_whole() && !cluster.pending.is_empty());
     assert!(matches!(cluster.nodes[&3].read_out("data"), Err(Error::NoCopy(_))));
-    assert_eq!(sealed_copies(&a), 1);
-    assert!(matches!(recovered(&[&a], None), Err(Error::OnlyStale { .. })), "one is stale, one half filled");
-    assert!(recovered(&[&a, &b], None).unwrap().starts_with(b"new view"));
+    assert_eq!(sealed_copies(&a), 0);
+    assert!(recovered(&[&a], None).is_err(), "its only copy is half filled");
+    assert!(recovered(&[&a, &b], None).unwrap()[1 << 20..].starts_with(&[1; 4096]));
 
-    cluster.run_until(Cluster::is_whole);
-    assert_eq!(sealed_copies(&a), 1);
+    cluster.run_until(|cluster| cluster.pending.is_empty());
+    assert!(cluster.is_whole() && sealed_copies(&a) == 1);
     assert!(recovered(&[&a], None).unwrap().starts_with(b"new view"));
+}
+
+#[test]
+fn replica_that_is_given_up_within_a_view_is_shown_to_be_stale_by_any_other_folder() {
+    let [a, b, c] = folders();
+    let mut cluster = Cluster::boot(a.path(), b.path());
+    cluster.start(3, c.path());
+    cluster.enter_view(&[(1, SEEDED), (2, SEEDED), (3, UNSEEDED)]);
+    cluster.run_until(Cluster::is_whole);
+    cluster.kill(2);
+    cluster.submit(DiskOp::Write { offset: 0, data: b"without 2".to_vec().into() });
+    cluster.give_up(2);
+    cluster.run_until(|cluster| cluster.pending.is_empty());
+    for witness in [&a, &c] {
+        assert!(recovered(&[&b, witness], None).unwrap().starts_with(b"without 2"));
+        spanvm_disk::discard(witness.path(), RUN).unwrap();
+        assert!(matches!(recovered(&[&b, witness], None), Err(Error::OnlyStale { .. })));
+    }
 }
 
 #[test]
@@ -211,8 +230,9 @@ fn fill_restarts_cleanly_while_a_change_is_tried_again() {
     cluster.start(3, c.path());
     cluster.enter_view(&[(1, SEEDED), (2, SEEDED), (3, UNSEEDED)]);
     cluster.submit(DiskOp::Write { offset: 0, data: b"disputed".to_vec().into() });
-    cluster.run_until(|cluster| matches!(cluster.nodes[&2].health(), Health::MustLeave(_)));
+    cluster.run_until(|cluster| cluster.has_failed(2) && cluster.has_failed(3));
     obstacles.iter().for_each(|obstacle| fs::remove_dir(obstacle).unwrap());
+    cluster.enter_view(&[(1, SEEDED), (2, SEEDED), (3, UNSEEDED)]);
     cluster.run_until(|cluster| cluster.is_whole() && cluster.pending.is_empty());
     cluster.write(8, b" and more").unwrap();
     assert!(recovered(&[&c], None).unwrap().starts_with(b"disputed and more"));

@@ -51,15 +51,15 @@ fn block(n: usize) -> DiskOp {
     DiskOp::Write { offset: (n * BLOCK_BYTES) as u64, data: vec![n as u8 + 1; BLOCK_BYTES].into() }
 }
 
-/// Submits 6 MiB and a flush, of which the node must confirm only a part before it says why it has to go.
+/// Submits 6 MiB and a flush, of which the node must confirm only a part before its disk is reported, with the reason.
 fn overfill(cluster: &mut Cluster, full: u32) {
     (0..96).for_each(|n| _ = cluster.submit(block(n)));
     cluster.submit(DiskOp::Flush);
-    cluster.run_until(|cluster| {
-        matches!(cluster.nodes[&full].health(), Health::MustLeave(why) if why.contains("No space left on device"))
-    });
-    assert!(cluster.outcomes.len() < 64);
-    assert!(!matches!(cluster.nodes[&(3 - full)].health(), Health::MustLeave(_)));
+    cluster.run_until(|cluster| cluster.has_failed(full));
+    assert!(
+        matches!(cluster.nodes[&1].health(), Health::Degraded(why) if why.contains("No space left on device"))
+    );
+    assert!(cluster.outcomes.len() < 64 && !cluster.has_failed(3 - full));
 }
 
 fn assert_nothing_lost(cluster: &mut Cluster) {
@@ -71,22 +71,26 @@ fn assert_nothing_lost(cluster: &mut Cluster) {
 }
 
 #[test]
-fn full_second_replica_leaves_and_the_guest_sees_no_error() {
-    let (Some(small), roomy) = (small_file_system(), tempdir().unwrap()) else { return };
-    let mut cluster = Cluster::boot(roomy.path(), &small);
+fn full_replica_is_replaced_and_freed_and_the_guest_sees_no_error() {
+    let (Some(small), a, c) = (small_file_system(), tempdir().unwrap(), tempdir().unwrap()) else { return };
+    let mut cluster = Cluster::boot(a.path(), &small);
     overfill(&mut cluster, 2);
-    cluster.kill(2);
-    cluster.enter_view(&[(1, SEEDED)]);
+    cluster.start(3, c.path());
+    cluster.enter_view(&[(1, SEEDED), (2, SEEDED), (3, UNSEEDED)]);
+    cluster.run_until(Cluster::is_whole);
+    assert!(!cluster.pending.is_empty(), "the log has not given the full one up");
+    cluster.give_up(2);
     assert_nothing_lost(&mut cluster);
+    cluster.run_until(|_| fs::write(small.join("room"), vec![1; 3 << 20]).is_ok());
 }
 
 #[test]
-fn full_primary_leaves_and_the_guest_sees_no_error() {
-    let (Some(small), roomy) = (small_file_system(), tempdir().unwrap()) else { return };
-    let mut cluster = Cluster::boot(&small, roomy.path());
+fn full_primary_is_replaced_and_the_guest_sees_no_error() {
+    let (Some(small), b, c) = (small_file_system(), tempdir().unwrap(), tempdir().unwrap()) else { return };
+    let mut cluster = Cluster::boot(&small, b.path());
     overfill(&mut cluster, 1);
-    cluster.kill(1);
-    cluster.enter_view(&[(2, SEEDED)]);
+    cluster.start(3, c.path());
+    cluster.enter_view(&[(2, SEEDED), (3, UNSEEDED)]);
     assert_nothing_lost(&mut cluster);
 }
 
@@ -114,16 +118,19 @@ fn new_replica_without_room_holds_nothing_up_and_is_filled_later() {
     fs::write(small.join("clutter"), vec![1; 3 << 20]).unwrap();
     let mut cluster = Cluster::boot(a.path(), b.path());
     (0..32).for_each(|n| assert!(cluster.run(block(n)).is_ok()));
-    cluster.kill(2);
     cluster.start(3, &small);
-    cluster.enter_view(&[(1, SEEDED), (3, UNSEEDED)]);
+    let replicas = [(1, SEEDED), (2, SEEDED), (3, UNSEEDED)];
+    cluster.enter_view(&replicas);
     cluster.run_until(
         |cluster| matches!(cluster.nodes[&1].health(), Health::Degraded(why) if why.contains("no space")),
     );
-    cluster.write(0, b"meanwhile").unwrap();
+    cluster.run_until(|cluster| cluster.has_failed(3));
     assert!(!cluster.is_whole());
+    cluster.give_up(3);
+    cluster.write(0, b"meanwhile").unwrap();
 
     fs::remove_file(small.join("clutter")).unwrap();
+    cluster.enter_view(&replicas);
     cluster.run_until(Cluster::is_whole);
     cluster.enter_view(&[(3, SEEDED)]);
     assert_eq!(cluster.read(0, 10), b"meanwhile\x01");

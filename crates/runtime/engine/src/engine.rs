@@ -15,7 +15,7 @@ use spanvm_membership::{
 use spanvm_memory::Pool;
 use spanvm_profile::{Profile, Readings};
 use spanvm_sync::{Level, Mutex, Stopped, WorldLock};
-use spanvm_units::{Lane, NodeId, ViewId};
+use spanvm_units::{DiskNews, Lane, NodeId, ViewId};
 
 use crate::context::Context;
 use crate::dispatch::{BootSpec, Dispatcher, Inbox, Share, ShareCursor};
@@ -166,9 +166,9 @@ impl Engine {
         self.consult(|membership, _| membership.request_drain(node))
     }
 
-    /// Asks once that another node take the replica which this one is to be filled with. Repeat it until the view ends.
-    pub fn decline_replica(&self, view: ViewId) {
-        self.consult(|membership, _| membership.decline_replica(view));
+    /// Tells the log once of a member's disk. Repeat it until [`Engine::status`] shows it.
+    pub fn report_disk(&self, view: ViewId, node: NodeId, news: DiskNews) {
+        self.consult(|membership, _| membership.report_disk(view, node, news));
     }
 
     /// Says how many pages this node's spill file could grow to, which later views go by.

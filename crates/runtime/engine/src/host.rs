@@ -109,6 +109,4 @@ pub trait Host: Send + Sync {
     fn submit_to_disks(&self, view: ViewId, request: &DiskRequest);
     /// Another node's disks sent this with [`wire::for_disks`](crate::wire::for_disks).
     fn handle_disk_message(&self, from: NodeId, message: &[u8]);
-    /// Whether this node has done its part in filling the view's new disk replicas.
-    fn are_disks_whole(&self, view: ViewId) -> bool;
 }

@@ -35,8 +35,12 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
         State::Stopped => return None,
     };
     let disks = guest.disks().health();
-    if let Health::Degraded(why) | Health::MustLeave(why) = &disks {
+    if let Health::Degraded(why) = &disks {
         membership.history.push(format!("disk trouble: {why}"));
+    }
+    let mut roster = Roster::from(&*view);
+    if membership.view == view.id {
+        roster.replicas = membership.replicas;
     }
     Some(GuestStatus {
         run,
@@ -45,7 +49,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
         protected: membership.protected,
         epoch: membership.epoch,
         leader: membership.leader,
-        roster: Roster::from(&*view),
+        roster,
         awaited: if membership.can_spare_silent { Vec::new() } else { membership.silent },
         failovers: membership.failovers,
         history: membership.history,

@@ -1,6 +1,7 @@
 //! A node's own record of the pages and lines that it was granted and gave up, for checks from outside.
 //!
-//! Each entry is written before the node acts on it, so the record is complete however the node ends.
+//! Each entry is written before the node acts on it, so the record is complete however the node ends. While the disk is
+//! full the node runs on, and the entries wait in memory, so that the record never has a gap.
 //! `docs/usage.md` gives the format.
 
 use std::fmt::Display;
@@ -9,20 +10,28 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use spanvm_engine::{Handover, LineHandover};
 use spanvm_units::{Access, Epoch, LINE_BYTES, NodeId, ViewId, WORD_BYTES};
 
 const SWITCH: &str = "SPANVM_AUDIT";
+const MOST_UNWRITTEN_BYTES: usize = 256 << 20;
 
-pub(crate) struct Audit(File);
+pub(crate) struct Audit {
+    file: File,
+    /// What the disk has not taken yet. Once that is too much, the record has ended.
+    unwritten: Mutex<Option<Vec<u8>>>,
+}
 
 impl Audit {
     pub fn if_asked_for(folder: &Path, me: NodeId) -> io::Result<Option<Self>> {
         let open = || {
             File::options().append(true).create(true).mode(0o600).open(folder.join(format!("audit-{me}.log")))
         };
-        std::env::var_os(SWITCH).map(|_| open().map(Self)).transpose()
+        std::env::var_os(SWITCH)
+            .map(|_| open().map(|file| Self { file, unwritten: Some(Vec::new()).into() }))
+            .transpose()
     }
 
     pub fn record(&self, Handover { view, epoch, page, access, frame }: Handover) {
@@ -49,7 +58,15 @@ impl Audit {
             Some(Access::Write) => "write",
         };
         let entry = format!("{nanos} {view} {epoch} {place} {right} {:08x}\n", crc32fast::hash(bytes));
-        // A full disk must not stop the node. The record then ends early.
-        let _ = (&self.0).write_all(entry.as_bytes());
+        let mut unwritten = self.unwritten.lock();
+        let Some(bytes) = unwritten.as_mut() else { return };
+        bytes.extend(entry.as_bytes());
+        while let Ok(written @ 1..) = (&self.file).write(bytes) {
+            bytes.drain(..written);
+            if bytes.is_empty() {
+                return;
+            }
+        }
+        unwritten.take_if(|bytes| bytes.len() > MOST_UNWRITTEN_BYTES);
     }
 }

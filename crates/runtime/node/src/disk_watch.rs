@@ -1,98 +1,87 @@
-//! When a node leaves its guest, or declines its replica, because of its own disk.
+//! What a node tells the log of the disks, and the disks of the log.
 //!
-//! Leaving is a loss like any other, so the guest must be able to survive one, and no two nodes may leave at once.
-//! For a disk that fails, the primary has chosen the one. A disk that hangs cannot be told so, and may hang under
-//! every replica together, so its node first asks the other replicas, and leaves only if all is well with them.
-//!
-//! A node whose replica has yet to be filled cannot leave, since the guest is not protected until then. It stays, and asks
-//! that another node be filled in its place.
+//! A bad disk costs a replica, and never its node, whose memory is sound. The primary tells of replicas that are sealed or
+//! have failed. A node tells of its own disk when that hangs, and when it is fit for a replica again.
 
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use spanvm_control::Connection;
-use spanvm_disk::{Health, RunId};
-use spanvm_membership::View;
-use spanvm_units::{NodeId, ViewId};
+use spanvm_capacity::free_disk_bytes;
+use spanvm_disk::{Health, Ruling};
+use spanvm_units::DiskNews;
 
 use crate::guest::Guest;
 use crate::node::Node;
 
-/// Long enough for a client to hear of the trouble, and for a disk's thread to show that it was only paused.
+const INTERVAL: Duration = Duration::from_millis(50);
+/// Long enough for a disk's thread to show that it was only paused, with the whole process.
 const NOTICE: Duration = Duration::from_secs(1);
-/// A disk that has finished nothing for so long has hung. Any other replica that is to pass this mark at about the
-/// same time has long called its own disk stalled.
-const HUNG: Duration = Duration::from_secs(20);
-const TIMEOUT: Duration = Duration::from_secs(2);
-/// A fill is tried again every two seconds, in case room has been made.
-const HOPELESS_FILLS: u32 = 5;
-const MOST_DOUBLINGS: u32 = 10;
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_BYTES: usize = 1 << 20;
+/// How long a bad disk is left alone. It doubles, since each try of a disk that only seems mended costs a view.
+const FIRST_REST: Duration = Duration::from_secs(5);
+const LONGEST_REST: Duration = Duration::from_secs(600);
 
-#[derive(Default)]
-pub(crate) struct DiskWatch {
-    troubled_since: Option<Instant>,
-    /// The last view in which this node could not be filled, and when it is to say so.
-    declines_at: Option<(ViewId, Instant)>,
-    /// In how many views that has been so.
-    unfilled_views: u32,
+/// Carries news both ways. It touches no file.
+pub(crate) fn relay(node: &Node) {
+    let mut stalled_since = None;
+    loop {
+        sleep(INTERVAL);
+        let Some((_, guest)) = node.guest() else { continue };
+        let (status, disks) = (guest.membership(), guest.disks());
+        let is_stalled = matches!(disks.health(), Health::Stalled(_));
+        stalled_since = stalled_since.or(Some(Instant::now())).filter(|_| is_stalled);
+        if stalled_since.is_some_and(|since| since.elapsed() > NOTICE)
+            && !status.bad_disks.contains(&node.me.id)
+        {
+            guest.report_disk(status.view, node.me.id, DiskNews::Failed);
+        }
+        disks.handle_ruling(Ruling {
+            view: status.view,
+            replicas: status.replicas,
+            bad_disks: status.bad_disks,
+        });
+        let (view, news) = disks.news();
+        news.into_iter().for_each(|(about, news)| guest.report_disk(view, about, news));
+    }
 }
 
-impl DiskWatch {
-    /// Declines a replica that cannot be filled. Each time it waits twice as long, so that a replica which no disk
-    /// can take does not go round and round, at the cost of a view each time. It touches no file.
-    pub fn review_fill(&mut self, node: &Node, guest: &Guest) {
-        let is_hopeless = has_hung(&guest.disks().health()) || guest.disks().failed_fills() >= HOPELESS_FILLS;
-        let is_unfilled = |view: &View| view.replicas.iter().any(|it| it.node == node.me.id && !it.seeded);
-        let Some(view) = is_hopeless.then(|| guest.view()).flatten() else { return };
-        if !is_unfilled(&view) || guest.disks().is_whole(view.id) {
-            return;
+/// Tells the log when this node's bad disk works again. It may hang with that disk.
+pub(crate) fn watch_for_mending(node: &Node) {
+    let is_bad = || node.guest().filter(|(_, guest)| guest.membership().bad_disks.contains(&node.me.id));
+    let mut rest = FIRST_REST;
+    loop {
+        while is_bad().is_none() {
+            sleep(PROBE_INTERVAL);
         }
-        match self.declines_at.filter(|&(id, _)| id == view.id) {
-            Some((_, at)) if Instant::now() >= at => guest.decline_replica(view.id),
-            Some(_) => {}
-            None => {
-                let patience = NOTICE * (1 << self.unfilled_views.min(MOST_DOUBLINGS));
-                self.declines_at = Some((view.id, Instant::now() + patience));
-                self.unfilled_views += 1;
+        sleep(rest);
+        rest = LONGEST_REST.min(2 * rest);
+        while let Some((_, guest)) = is_bad() {
+            if is_fit(node, &guest) {
+                guest.report_disk(guest.membership().view, node.me.id, DiskNews::Mended);
+                sleep(PROBE_INTERVAL);
+                break;
             }
-        }
-    }
-
-    /// Why this node should leave now, if it should. It touches no file.
-    pub fn reason_to_leave(&mut self, node: &Node, run: RunId, guest: &Guest) -> Option<String> {
-        let health = guest.disks().health();
-        if !has_hung(&health) && !matches!(health, Health::MustLeave(_)) {
-            self.troubled_since = None;
-            return None;
-        }
-        let is_protected = || guest.status().membership.protected;
-        if self.troubled_since.get_or_insert_with(Instant::now).elapsed() < NOTICE || !is_protected() {
-            return None;
-        }
-        match health {
-            Health::MustLeave(why) => Some(why),
-            _ if are_other_replicas_well(node, run, &*guest.view()?) && is_protected() => {
-                Some(format!("it has not answered for {} s", HUNG.as_secs()))
-            }
-            _ => {
-                self.troubled_since = None;
-                None
-            }
+            sleep(PROBE_INTERVAL);
         }
     }
 }
 
-fn has_hung(health: &Health) -> bool {
-    matches!(*health, Health::Stalled(silence) if silence > HUNG)
+fn is_fit(node: &Node, guest: &Guest) -> bool {
+    let has_copy = guest.membership().replicas.iter().any(|replica| replica.node == node.me.id);
+    let copy_bytes = guest.disks().copy_bytes();
+    let needed = (copy_bytes + copy_bytes / 8).max(node.room_for_replica.load(Relaxed));
+    let has_room = || has_copy || free_disk_bytes(&node.folder.0).is_none_or(|free| free >= needed);
+    guest.disks().stall().is_none() && has_room() && probe(&node.folder.0.join("probe")).is_ok()
 }
 
-fn are_other_replicas_well(node: &Node, run: RunId, view: &View) -> bool {
-    let is_well = |peer: NodeId| {
-        let address = node.route_to(view.member(peer)?.address);
-        let description = Connection::open(address, &node.keys, TIMEOUT).ok()?.describe().ok()?;
-        let status = description.guest(run).filter(|_| description.member.id == peer)?;
-        let has_trouble = matches!(status.disks, Health::MustLeave(_) | Health::Stalled(_));
-        Some(status.roster.view == view.id && status.protected && !has_trouble)
-    };
-    let mut others = view.replicas.iter().filter(|replica| replica.node != node.me.id);
-    others.all(|replica| is_well(replica.node) == Some(true))
+fn probe(path: &Path) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    fs::remove_file(path)?;
+    file.write_all(&vec![1; PROBE_BYTES])?;
+    file.sync_all()
 }

@@ -116,8 +116,12 @@ fn ask_until_refused(node: &Node) {
                 return tracing::warn!("cannot drain a guest that does not run");
             }
             Ok(()) | Err(DrainRefused::Busy(_)) => {}
-            Err(DrainRefused::TooFew | DrainRefused::NoRoom(_) | DrainRefused::NoRoomToMove)
-                if awaits_protection => {}
+            Err(
+                DrainRefused::TooFew
+                | DrainRefused::NoRoom(_)
+                | DrainRefused::NoRoomToMove
+                | DrainRefused::NoDisk,
+            ) if awaits_protection => {}
             Err(refusal) => return tracing::warn!("leaving as if by a crash, since {refusal}"),
         }
         thread::sleep(4 * INTERVAL);

@@ -24,7 +24,7 @@ use spanvm_memory::{Pool, SpillError};
 use spanvm_policy::workers::Neighbours;
 use spanvm_profile::{Count, Meter, Profile, Readings};
 use spanvm_transport::Transport;
-use spanvm_units::{Lane, NodeId, ViewId};
+use spanvm_units::{DiskNews, Lane, NodeId, ViewId};
 
 use crate::audit::Audit;
 use crate::sampler::{self, Timesheet};
@@ -185,9 +185,9 @@ impl Guest {
         self.engine.drain(node)
     }
 
-    /// Asks once that another node take the replica which this one is to be filled with.
-    pub fn decline_replica(&self, view: ViewId) {
-        self.engine.decline_replica(view);
+    /// Tells the log once of a member's disk.
+    pub fn report_disk(&self, view: ViewId, node: NodeId, news: DiskNews) {
+        self.engine.report_disk(view, node, news);
     }
 
     /// Asks once for a step of a suspension.
@@ -376,9 +376,5 @@ impl Host for NodeHost {
         if let Err(error) = self.disks.handle_message(from, message) {
             tracing::error!("refused from node {from}: {error}");
         }
-    }
-
-    fn are_disks_whole(&self, view: ViewId) -> bool {
-        self.disks.is_whole(view)
     }
 }

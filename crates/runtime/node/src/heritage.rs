@@ -35,8 +35,6 @@ pub struct Heritage {
     pub(crate) has_left_copy: bool,
     /// The device and inode of the folder that the process is confined to.
     folder: (u64, u64),
-    /// Whether the last life ended because its disk failed.
-    pub(crate) disk_failed: bool,
     /// The pipe that has the key, until it is read.
     key_pipe: Option<RawFd>,
 }
@@ -56,15 +54,7 @@ impl Heritage {
             Some(_) => Confinement::none(format!("this node is not confined, since {UNCONFINED} is set")),
             None => confine(&options.state),
         };
-        Ok(Self {
-            pid: process::id(),
-            options,
-            confinement,
-            has_left_copy: false,
-            folder,
-            disk_failed: false,
-            key_pipe: None,
-        })
+        Ok(Self { pid: process::id(), options, confinement, has_left_copy: false, folder, key_pipe: None })
     }
 
     /// The key that the last life had.
@@ -85,13 +75,13 @@ impl Heritage {
     }
 
     /// The socket stays open throughout, so callers wait and are not refused. Returns only if it fails.
-    pub(crate) fn start_anew(self, listener: TcpListener, keys: &Keys, disk_failed: bool) -> NodeError {
+    pub(crate) fn start_anew(self, listener: TcpListener, keys: &Keys) -> NodeError {
         let key_pipe = match pipe_with(keys) {
             Ok(pipe) => Some(pipe),
             Err(error) => return NodeError::Host("hand the key to its next life", error),
         };
-        let heritage = serde_json::to_string(&Self { disk_failed, key_pipe, ..self })
-            .expect("all of it has a form in JSON");
+        let heritage =
+            serde_json::to_string(&Self { key_pipe, ..self }).expect("all of it has a form in JSON");
         let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
         let mut arguments = env::args_os();
         let mut command = Command::new(program);

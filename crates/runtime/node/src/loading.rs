@@ -3,15 +3,17 @@
 //! The node belongs to the client that loads it for as long as their connection lasts, and the client renews its lease. If either
 //! ends before the start, nothing of the guest is left, and the node is idle again.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use spanvm_board::boot::Segment;
 use spanvm_board::layout::MAX_DISKS;
-use spanvm_capacity::{Bytes, Limits, Needs, Shortage, TooSmall};
+use spanvm_capacity::{Bytes, Limits, Needs, Shortage, TooSmall, free_disk_bytes};
 use spanvm_control::wire::{self, WireError};
 use spanvm_control::{GuestStatus, LEASE, Plan, Reply, Request};
 use spanvm_disk::{Catalog, DiskSpec, Extent, Import};
 use spanvm_engine::BootSpec;
 use spanvm_transport::ClientStream;
-use spanvm_units::{Load, MAX_STRIPE_WIDTH, PAGE_BYTES, PageNumber, Room, View};
+use spanvm_units::{Load, MAX_STRIPE_WIDTH, PAGE_BYTES, PageNumber, REPLICAS, Room, View};
 
 use crate::guest::Origin;
 use crate::node::Node;
@@ -168,6 +170,8 @@ impl<'a> Cargo<'a> {
             board.disks.iter().map(|disk| DiskSpec { serial: disk.serial.clone(), bytes: disk.bytes });
         let catalog = Catalog { run: plan.run, disks: disks.collect() };
         let is_replica = view.replicas.iter().any(|replica| replica.node == node.me.id);
+        let room = free_disk_bytes(&node.folder.0).filter(|_| !is_replica && view.replicas.len() < REPLICAS);
+        node.room_for_replica.store(plan.replica_bytes.max(room.unwrap_or(0)), Relaxed);
         let import = is_replica.then(|| Import::begin(&node.folder.0, node.me.id, catalog)).transpose()?;
         Ok(Self { node, plan, segments: Vec::new(), import })
     }

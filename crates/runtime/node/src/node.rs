@@ -32,6 +32,8 @@ pub(crate) struct Node {
     pub backlog: Mutex<Option<Backlog>>,
     pub switch: Switch,
     pub farewell: Farewell,
+    /// The least room with which it asks for a replica: what the job's inputs need, and more than it was passed over with.
+    pub room_for_replica: AtomicU64,
     /// Held while the share in the folder is written or spent.
     pub share: Mutex<()>,
     transport: Arc<Transport>,
@@ -69,8 +71,6 @@ pub(crate) enum Parting {
     Deserted,
     #[error("it was told to stop")]
     Terminated,
-    #[error("its disk has failed: {0}")]
-    DiskFailed(String),
     #[error("{0}")]
     Failed(NodeError),
 }
@@ -102,6 +102,7 @@ impl Node {
             backlog: None.into(),
             switch: Switch::default(),
             farewell: Farewell::default(),
+            room_for_replica: 0.into(),
             share: Mutex::default(),
             transport,
             state,

@@ -5,8 +5,8 @@
 //! next, and a restart by hand, by a service manager or by the node itself are all the same thing.
 
 use std::collections::HashMap;
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
+use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
@@ -26,19 +26,15 @@ use spanvm_membership::{Departure, Member};
 use spanvm_transport::{KeyError, Keys, VERSION, lengthen_queue};
 use spanvm_units::{NodeId, PAGE_BYTES};
 
-use crate::disk_watch::DiskWatch;
 use crate::heritage::{Heritage, any_path};
 use crate::log::Log;
 use crate::node::{Node, Parting};
 use crate::spill_room::SpillRoom;
-use crate::{backlog, farewell, lookout, spending, suspending};
+use crate::{backlog, disk_watch, farewell, lookout, spending, suspending};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the last process on this node's address may take to let go of it.
 const DYING_TIME: Duration = Duration::from_secs(10);
-
-const PROBE_BYTES: usize = 1 << 20;
 
 /// All that `spanvm node` is given.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -169,9 +165,6 @@ fn live(mut heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -
     let folder = NodeFolder(options.state.clone());
     let unwritable = |error| NodeError::Folder(options.state.clone(), error);
     let _claim = folder.claim().map_err(unwritable)?.ok_or(NodeError::FolderTaken(options.state.clone()))?;
-    if heritage.disk_failed {
-        wait_for_disk(&heritage)?;
-    }
     let log = Log::start(&folder.log()).map_err(unwritable)?;
     // Only now is the folder there.
     let me = Member { spill_pages: options.spill_pages(me.budget_pages), ..me };
@@ -198,6 +191,10 @@ fn live(mut heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -
     thread::spawn(move || suspending::watch(&watched));
     let watched = node.clone();
     thread::spawn(move || spending::watch(&watched));
+    let watched = node.clone();
+    thread::spawn(move || disk_watch::relay(&watched));
+    let watched = node.clone();
+    thread::spawn(move || disk_watch::watch_for_mending(&watched));
 
     let parting = wait_for_parting(&node, &partings);
     tracing::info!("node {} leaves: {parting}", me.id);
@@ -212,10 +209,9 @@ fn live(mut heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -
         _ if node.farewell.is_told() && !heritage.has_left_copy => Ok(()),
         Parting::GuestEnded | Parting::Suspended if once => Ok(()),
         Parting::GuestEnded | Parting::Dropped(_) | Parting::NobodyToJoin | Parting::Deserted => {
-            Err(heritage.start_anew(listener, &keys, false))
+            Err(heritage.start_anew(listener, &keys))
         }
-        Parting::Suspended | Parting::NotResumed => Err(heritage.start_anew(listener, &keys, false)),
-        Parting::DiskFailed(_) => Err(heritage.start_anew(listener, &keys, true)),
+        Parting::Suspended | Parting::NotResumed => Err(heritage.start_anew(listener, &keys)),
     }
 }
 
@@ -298,34 +294,12 @@ fn introduce(options: &NodeOptions, listener: &TcpListener) -> Result<Member, No
 }
 
 fn wait_for_parting(node: &Arc<Node>, partings: &Receiver<Parting>) -> Parting {
-    let mut disk_watch = DiskWatch::default();
     loop {
         if let Ok(parting) = partings.recv_timeout(WATCH_INTERVAL) {
             return parting;
         }
-        let Some((run, guest)) = node.guest() else { continue };
-        if let Some(departure) = guest.departure() {
+        if let Some(departure) = node.guest().and_then(|(_, guest)| guest.departure()) {
             return Parting::Dropped(departure);
         }
-        disk_watch.review_fill(node, &guest);
-        if let Some(why) = disk_watch.reason_to_leave(node, run, &guest) {
-            return Parting::DiskFailed(why);
-        }
     }
-}
-
-/// Stays away, and silent, until the folder takes a write again.
-fn wait_for_disk(heritage: &Heritage) -> Result<(), NodeError> {
-    let probe = heritage.options.state.join("probe");
-    let write = || {
-        File::create(&probe)
-            .and_then(|mut file| file.write_all(&[1; PROBE_BYTES]).and_then(|()| file.sync_all()))
-    };
-    while write().is_err() {
-        let _ = fs::remove_file(&probe);
-        thread::sleep(PROBE_INTERVAL);
-        heritage.check_folder()?;
-    }
-    let _ = fs::remove_file(&probe);
-    Ok(())
 }

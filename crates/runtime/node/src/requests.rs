@@ -50,6 +50,7 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
     loop {
         let reply = match wire::receive(&mut client)? {
             Request::Describe => Reply::Description(Box::new(node.describe())),
+            Request::Room => Reply::Room(spanvm_capacity::free_disk_bytes(&node.folder.0)),
             Request::Load(plan) => return loading::serve(node, &mut client, *plan),
             Request::Attach { run, view, wanted, client: id, claims } => match guest_of(node, run) {
                 Ok(guest) => {

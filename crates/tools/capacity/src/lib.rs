@@ -10,7 +10,7 @@ mod overhead;
 
 use std::fmt;
 
-pub use limits::{Limit, Limits, allow_many_files, cores, memory_bytes};
+pub use limits::{Limit, Limits, allow_many_files, cores, free_disk_bytes, memory_bytes};
 pub use needs::{Needs, Resource, Shortage, TooSmall};
 pub use overhead::{Overhead, budget_within, lane_bytes};
 

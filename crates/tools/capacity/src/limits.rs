@@ -29,7 +29,6 @@ pub struct Limits(pub Vec<Limit>);
 impl Limits {
     /// The bounds on nodes that this process starts or is, whose folders are in `folder`.
     pub fn of_this_process(folder: &Path) -> Self {
-        let disk = rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize));
         let bounds = [
             (Resource::Memory, meminfo_bytes("MemAvailable:"), "the machine's free memory"),
             (Resource::Memory, group_memory_bytes(), "the control group's memory limit"),
@@ -45,11 +44,16 @@ impl Limits {
                 "the sysctl kernel.threads-max",
             ),
             (Resource::Threads, threads_left("/proc/sys/kernel/pid_max"), "the sysctl kernel.pid_max"),
-            (Resource::Disk, disk, "the free space under --state"),
+            (Resource::Disk, free_disk_bytes(folder), "the free space under --state"),
         ];
         let known = |(resource, available, source)| Some(Limit { resource, available: available?, source });
         Self(bounds.into_iter().filter_map(known).collect())
     }
+}
+
+/// The free space under a folder, if its file system says.
+pub fn free_disk_bytes(folder: &Path) -> Option<u64> {
+    rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 /// All the RAM that this process could ever have.

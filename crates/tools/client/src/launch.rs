@@ -4,6 +4,7 @@
 //! without any node before its first commit, so one that is lost until then calls the run off, with nothing done. A node gets only what the first view gives it: the
 //! pages that it is home to, and the disks if it is a replica.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -11,8 +12,8 @@ use spanvm_board::boot::Boot;
 use spanvm_capacity::Bytes;
 use spanvm_control::{Plan, Request, Roster};
 use spanvm_disk::{Extents, RunId};
-use spanvm_membership::{Member, Shape, View, layout_of, place};
-use spanvm_units::{NodeId, PAGE_BYTES, PageNumber};
+use spanvm_membership::{Member, Shape, View, layout_of, place, place_replicas};
+use spanvm_units::{NodeId, PAGE_BYTES, PageNumber, REPLICAS};
 
 use crate::fanout::try_fan_out;
 use crate::machine::Machine;
@@ -41,7 +42,9 @@ impl Launch {
         let mut recruits = try_fan_out(&self.addresses, |&address| {
             Recruit::meet(address, &keys, run).inspect(|_| progress::advance(Step::Meeting, |met| met + 1))
         })?;
-        let view = self.place(recruits.iter().map(|recruit| recruit.member).collect())?;
+        let mut view = self.place(recruits.iter().map(|recruit| recruit.member).collect())?;
+        let roomy = self.find_room(&view, &mut recruits, run.is_local())?;
+        place_replicas(&mut view, |node| roomy.contains(&node));
         let boot = self.machine.boot(&view)?;
         state.save_roster(&Roster::from(&view))?;
         progress::begin(Step::Loading, self.machine.stored_disk_bytes() * view.replicas.len() as u64);
@@ -68,6 +71,27 @@ impl Launch {
             Shape::new(board.vcpus as u16, Size(board.ram_bytes).pages(), members.len(), self.protect);
         let shape = Shape { interpret: self.interpret, allows_hub: allows_hub()?, ..shape };
         place(shape, members, self.node_disk.map(Size::pages)).map_err(Error::DoesNotFit)
+    }
+
+    /// The first few nodes whose folders have room for a replica, beside their files of memory. Local nodes share theirs.
+    fn find_room(&self, view: &View, recruits: &mut [Recruit], is_local: bool) -> Result<Vec<NodeId>, Error> {
+        let file_pages = BTreeMap::from_iter(view.rooms().map(|(node, room)| (node, room.most_file_pages())));
+        let mut roomy = Vec::new();
+        for recruit in recruits {
+            let (pages, copies) = match is_local {
+                true => (file_pages.values().sum(), roomy.len() as u64 + 1),
+                false => (file_pages[&recruit.member.id], 1),
+            };
+            let needed =
+                self.machine.replica_bytes.saturating_mul(copies).saturating_add(pages * PAGE_BYTES as u64);
+            if recruit.free_bytes()?.is_none_or(|free| free >= needed) {
+                roomy.push(recruit.member.id);
+            }
+            if roomy.len() == REPLICAS {
+                break;
+            }
+        }
+        Ok(roomy)
     }
 
     fn plan(&self, run: RunId, view: View, boot: &Boot) -> Plan {

@@ -98,6 +98,16 @@ impl Recruit {
         }
     }
 
+    /// The free space under its folder, if its file system says.
+    pub fn free_bytes(&mut self) -> Result<Option<u64>, Error> {
+        self.send(&Request::Room)?;
+        match receive_reply(&mut self.reader) {
+            Ok(Reply::Room(bytes)) => Ok(bytes),
+            Ok(_) => Err(self.failed(CallError::Unexpected)),
+            Err(error) => Err(self.failed(error)),
+        }
+    }
+
     /// Sends the request that starts the guest, which takes a node no time.
     pub fn start(mut self, request: &Request) -> Result<(), Error> {
         let limited = self.reader.socket().set_read_timeout(Some(self.patience));

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use spanvm_control::{CallError, Connection, Reply, Request};
+use spanvm_control::{CallError, Connection, Reply, Request, Roster};
 use spanvm_disk::{
     Error as DiskError, Holdings, Recovered, RunId, Seal, Sink, Source, Unchecked, ViewRecord, recover,
     recover_from,
@@ -132,6 +132,7 @@ fn last_seen(state: &StateFolder) -> Holdings {
         let lost = format!("cannot read {}", state.path().join("view.json").display());
         return Holdings { lost_record: Some(lost), ..Holdings::default() };
     }
-    let record = ViewRecord { id: roster.view, primary: roster.devices, replicas: roster.replicas, members };
+    let Roster { view: id, devices: primary, replicas, protect, .. } = roster;
+    let record = ViewRecord { id, primary, replicas, members, protect };
     Holdings { newest: Some(record), ..Holdings::default() }
 }

@@ -295,7 +295,7 @@ impl Survey {
 
     fn report_of(&self, status: GuestStatus) -> Report {
         let readings = &self.usages[&self.witness].readings;
-        // Only a replica knows of its own stall. While it lasts, the guest cannot do without the other one.
+        // Only a replica knows of its own stall. While it lasts, the guest cannot do without the others.
         let stall = status.roster.replicas.iter().find_map(|replica| self.stalls.get(&replica.node));
         let mut report = Report {
             protected: status.protected && stall.is_none(),

@@ -12,6 +12,7 @@ use spanvm_disk::{Export, RunId};
 use spanvm_forward::Forward;
 use spanvm_job::{Job, Request, Setup, printable, resolve};
 use spanvm_membership::Shape;
+use spanvm_units::MIN_COPIES;
 
 use crate::attend::{Client, catch_up, heed_signals};
 use crate::data_disk::{Digest, claim_disk};
@@ -187,7 +188,8 @@ impl RunOptions {
                 .flat_map(|view| view.rooms())
                 .map(|(_, room)| room.most_file_pages())
                 .sum(),
-            replica_bytes: machine.replica_bytes * if shape.protect { 2 } else { 1 },
+            // A third replica is kept only if it fits.
+            replica_bytes: machine.replica_bytes * if shape.protect { MIN_COPIES as u64 } else { 1 },
         };
         needs.check(&Limits::of_this_process(folder)).map_err(Error::Shortage)
     }

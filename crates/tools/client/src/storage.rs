@@ -1,6 +1,6 @@
 //! The disk space that a job needs, for `spanvm plan`.
 //!
-//! A job's inputs, scratch files and results are all on the guest's root disk, of which two nodes keep a replica.
+//! A job's inputs, scratch files and results are all on the guest's root disk, of which three nodes keep a replica.
 //! Any node may be asked to, so each needs the room.
 
 use std::fmt;

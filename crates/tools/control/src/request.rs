@@ -70,6 +70,8 @@ pub enum Request {
     Leave(RunId),
     /// Renews the [`LEASE`] on a node that this connection has reserved, as any request does. It has no reply.
     Renew,
+    /// How much free space has your folder? The reply is [`Reply::Room`].
+    Room,
 }
 
 /// What a node answers.
@@ -93,6 +95,8 @@ pub enum Reply {
     Working,
     /// A refusal of [`Request::LoadShare`] for which the share itself is to blame, so that asking again would not help.
     Damaged(String),
+    /// See [`Request::Room`]. Not every file system says.
+    Room(Option<u64>),
 }
 
 /// A guest that is about to boot, less the contents of its memory and its disks.

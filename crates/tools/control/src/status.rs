@@ -171,8 +171,8 @@ impl GuestStatus {
     pub fn disk_stall(&self, member: NodeId) -> Option<String> {
         matches!(self.disks, Health::Stalled(_)).then(|| {
             format!(
-                "The disk of node {member} does not answer, and the guest's writes wait for it. If the guest can \
-                 do without that node, the node soon leaves, and its replica moves."
+                "The disk of node {member} does not answer, and the guest's writes wait for it. Its replica is \
+                 given up as soon as two others are whole."
             )
         })
     }

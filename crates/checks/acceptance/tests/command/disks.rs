@@ -12,7 +12,9 @@ use serde_json::Value;
 use spanvm_acceptance::{Process, Sandbox, Signal, guest, signal};
 
 use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
-use crate::{LIMIT, blank_disk, pid, protected_on, refused, script, spanvm, succeed, toy, wait_until};
+use crate::{
+    LIMIT, blank_disk, has_role, pid, protected_on, refused, script, spanvm, succeed, toy, wait_until,
+};
 
 fn sparse_file(sandbox: &Sandbox, name: &str, bytes: u64) {
     File::create(sandbox.path(name)).unwrap().set_len(bytes).unwrap();
@@ -34,6 +36,21 @@ fn job_whose_write_no_replica_can_take_never_succeeds() {
     let finished = run.finish(LIMIT);
     assert_eq!((finished.code, finished.stdout.as_str()), (Some(125), "ready\n"), "{finished}");
     assert!(finished.stderr.contains("no replica could"), "{finished}");
+}
+
+#[test]
+fn job_whose_write_only_one_disk_can_take_ends_with_an_error() {
+    let sandbox = Sandbox::new();
+    let job = "echo ready; read; yes | head -c 1M >scratch; sync; echo confirmed";
+    let mut run = sandbox.start(&mut script(&sandbox, "--nodes 3 --memory 256M", job));
+    run.wait_for("ready\n", LIMIT);
+    for node in &protected_on(&sandbox, 3)[1..] {
+        let limit = Rlimit { current: Some(1 << 20), maximum: Some(1 << 20) };
+        prlimit(Pid::from_raw(pid(node) as i32), Resource::Fsize, limit).unwrap();
+    }
+    run.send(b"\n");
+    let finished = run.finish(LIMIT);
+    assert_eq!((finished.code, finished.stdout.as_str()), (Some(125), "ready\n"), "{finished}");
 }
 
 #[test]
@@ -74,7 +91,7 @@ fn plan_counts_inputs_scratch_and_results() {
     assert_eq!(plan("--scratch 9T").0, Some(1), "it grows to 8 TiB");
 }
 
-/// A guest on three nodes that writes to its disk for ever. The replicas are in `node0` and `node1`.
+/// A guest on three nodes that writes to its disk for ever. Each has a replica.
 fn start_writing(sandbox: &Sandbox) -> (Process, Vec<Value>) {
     blank_disk(sandbox);
     let mut run = sandbox.start(&mut toy(sandbox, "--nodes 3 --disk data.img", ENDLESS_WRITES));
@@ -137,30 +154,34 @@ fn recovery_refuses_a_replica_that_only_a_lost_view_could_show_to_be_stale() {
 }
 
 #[test]
-fn replica_whose_disk_hangs_is_reported_and_leaves_unless_the_other_hangs_too() {
+fn replicas_whose_disks_hang_are_reported_and_given_up_once_two_others_are_whole() {
     let sandbox = Sandbox::new();
     let (mut run, nodes) = start_writing(&sandbox);
     // A replica records each view through this name, and opening a pipe that nobody reads blocks for ever.
-    let pipes = [0, 1].map(|node| run_folder(&sandbox, node).join(format!("view-{}.new", nodes[node]["id"])));
+    let pipes =
+        [0, 1, 2].map(|node| run_folder(&sandbox, node).join(format!("view-{}.new", nodes[node]["id"])));
     succeed(&sandbox, Command::new("mkfifo").args(&pipes));
     succeed(&sandbox, &mut sandbox.spanvm("add-node"));
-    let is_member =
-        |node: &Value| sandbox.status()["nodes"].as_array().unwrap().iter().any(|it| it["id"] == node["id"]);
+    let keepers = || {
+        let members = sandbox.status()["nodes"].as_array().unwrap().clone();
+        assert!(members.len() == 4 && members.iter().zip(&nodes).all(|(now, then)| now["id"] == then["id"]));
+        Vec::from_iter((0..3).filter(|&node| has_role(&members[node], "disk")))
+    };
     sleep(Duration::from_secs(24));
-    let status = sandbox.status();
+    let (status, hung) = (sandbox.status(), keepers());
     assert!(status["detail"].as_str().is_some_and(|detail| detail.contains("does not answer")), "{status}");
-    assert!(status["protected"] == false && nodes.iter().all(is_member), "{status}");
+    assert!(status["protected"] == false && hung.len() >= 2, "{status}");
 
-    fs::rename(&pipes[0], sandbox.path("pipe")).unwrap();
+    fs::rename(&pipes[hung[0]], sandbox.path("pipe")).unwrap();
     fs::read(sandbox.path("pipe")).unwrap();
     let mended = Instant::now();
     see_more_flushes(&mut run);
-    assert!(mended.elapsed() < Duration::from_secs(30) && is_member(&nodes[0]) && !is_member(&nodes[1]));
+    assert!(mended.elapsed() < Duration::from_secs(30) && keepers() == [hung[0]]);
     signal(run.id(), Signal::INT);
     assert_flushed_writes_saved(&sandbox, &run.finish(LIMIT).stdout);
 }
 
-/// The node in `node1` is lost, and the one in `node2`, which is to take its replica, has a disk that `spoil` has harmed.
+/// The node in `node1` is lost, and the one in `node3`, which is to take its replica, has a disk that `spoil` has harmed.
 fn fill_on_a_bad_disk(nodes: usize, spoil: impl Fn(&Sandbox, &Value)) {
     let sandbox = Sandbox::new();
     blank_disk(&sandbox);
@@ -168,34 +189,40 @@ fn fill_on_a_bad_disk(nodes: usize, spoil: impl Fn(&Sandbox, &Value)) {
         sandbox.start(&mut toy(&sandbox, &format!("--nodes {nodes} --disk data.img"), ENDLESS_WRITES));
     run.wait_for("flushed version=3\n", LIMIT);
     let before = protected_on(&sandbox, nodes);
-    spoil(&sandbox, &before[2]);
+    spoil(&sandbox, &before[3]);
     signal(pid(&before[1]), Signal::KILL);
     wait_until("the guest has failed over", || (sandbox.status()["failovers"] == 1).then_some(()));
     let failed_over = Instant::now();
-    let _spare = (nodes == 3).then(|| sandbox.start(&mut sandbox.spanvm("add-node")));
-    while sandbox.status()["protected"] == false {
+    let _spare = (nodes == 4).then(|| sandbox.start(&mut sandbox.spanvm("add-node")));
+    let is_sealed = || {
+        let children = |path: PathBuf| fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path());
+        children(sandbox.path("state/node4/disks"))
+            .flat_map(children)
+            .any(|copy| copy.join("seal.json").exists())
+    };
+    while sandbox.status()["protected"] == false || !is_sealed() {
         assert!(failed_over.elapsed() < Duration::from_secs(60), "{}", sandbox.status());
         sleep(Duration::from_millis(200));
     }
     // The new replica must be good enough to be the only one.
     see_more_flushes(&mut run);
     let console = cut_power(&sandbox, run);
-    (0..3).for_each(|node| fs::remove_dir_all(run_folder(&sandbox, node)).unwrap());
+    (0..4).for_each(|node| fs::remove_dir_all(run_folder(&sandbox, node)).unwrap());
     succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
     assert_flushed_writes_saved(&sandbox, &console);
 }
 
 #[test]
 fn new_replica_whose_disk_hangs_moves_to_a_node_that_joins() {
-    fill_on_a_bad_disk(3, |sandbox, node| {
-        let pipe = run_folder(sandbox, 2).join(format!("view-{}.new", node["id"]));
+    fill_on_a_bad_disk(4, |sandbox, node| {
+        let pipe = run_folder(sandbox, 3).join(format!("view-{}.new", node["id"]));
         succeed(sandbox, Command::new("mkfifo").arg(pipe));
     });
 }
 
 #[test]
 fn new_replica_whose_disk_is_full_moves_to_another_member() {
-    fill_on_a_bad_disk(4, |_, node| {
+    fill_on_a_bad_disk(5, |_, node| {
         let limit = Rlimit { current: Some(1 << 20), maximum: None };
         prlimit(Pid::from_raw(pid(node) as i32), Resource::Fsize, limit).unwrap();
     });
@@ -209,7 +236,7 @@ fn recovery_gives_blocks_that_it_cannot_check_only_when_told_to() {
     let run = crate::start(&sandbox, "--nodes 3 --memory 256M --disk data.img", job);
     let nodes = protected_on(&sandbox, 3);
     cut_power(&sandbox, run);
-    fs::remove_dir_all(sandbox.path("state/node1")).unwrap();
+    (1..3).for_each(|node| fs::remove_dir_all(sandbox.path(&format!("state/node{node}"))).unwrap());
     let image = run_folder(&sandbox, 0).join(format!("copy-0-{}/1.img", nodes[0]["id"]));
     File::options().write(true).open(image).unwrap().write_all_at(b"?", 20_000).unwrap();
 

@@ -146,8 +146,12 @@ fn protected_on(sandbox: &Sandbox, count: usize) -> Vec<Value> {
 }
 
 #[track_caller]
+fn has_role(node: &Value, role: &str) -> bool {
+    node["roles"].as_array().unwrap().contains(&role.into())
+}
+
 fn with_role<'a>(nodes: &'a [Value], role: &str) -> &'a Value {
-    nodes.iter().find(|node| node["roles"].as_array().unwrap().contains(&role.into())).unwrap()
+    nodes.iter().find(|node| has_role(node, role)).unwrap()
 }
 
 fn pid(node: &Value) -> u32 {

@@ -171,7 +171,11 @@ fn full_disk_under_one_replica_is_explained_and_loses_nothing() {
     let limit = Rlimit { current: Some(64 << 10), maximum: Some(64 << 10) };
     prlimit(Pid::from_raw(pid(&full) as i32), Resource::Fsize, limit).unwrap();
 
-    protected_without(&sandbox, &full, 3);
+    wait_until("the three others keep the disks", || {
+        let nodes = protected_on(&sandbox, 4);
+        nodes.iter().all(|node| crate::has_role(node, "disk") == (node["id"] != full["id"])).then_some(())
+    });
+    assert_eq!(sandbox.status()["failovers"], 0);
     run.wait_for(&format!("flushed version={}\n", run.stdout().lines().count() + 3), LIMIT);
     signal(run.id(), Signal::INT);
     let finished = run.finish(LIMIT);

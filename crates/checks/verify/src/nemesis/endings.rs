@@ -79,23 +79,22 @@ fn signal_in_copy_out(nemesis: &mut Nemesis, victim: usize) -> Result<()> {
     nemesis.client.signal(Signal::TERM)
 }
 
-/// A new replica is then seeded from the damaged one, and must not make its bytes look sound.
+/// A new replica is then seeded from the damaged ones, and must not make their bytes look sound.
 fn damage_last_replica(nemesis: &mut Nemesis, victim: usize) -> Result<()> {
     let cluster = &mut nemesis.cluster;
     let reads = fs::read(cluster.path(READS_FILE))?;
     let blocks: FxHashSet<_> = reads.chunks(BLOCK_BYTES).collect();
     let holders = cluster.status()?.nodes.into_iter().filter(|member| member.has_role("disk"));
-    let other = holders.filter_map(|member| cluster.node_of(&member)).find(|&node| node != victim);
-    cluster.damage_replica(victim, |block| blocks.contains(block))?;
-    cluster.kill(&[other.context("there is no other replica")?])?;
+    let mut holders = Vec::from_iter(holders.filter_map(|member| cluster.node_of(&member)));
+    let other = holders.iter().position(|&node| node != victim).context("there is no other replica")?;
+    let sound = holders.remove(other);
+    holders.iter().try_for_each(|&node| cluster.damage_replica(node, |block| blocks.contains(block)))?;
+    cluster.kill(&[sound])?;
     if nemesis.client.ends_within(SEEDING) {
         return Ok(());
     }
     nemesis.client.tell_guest_to_stop()?;
-    // The damaged node may have stopped itself, which is a second loss.
-    if !nemesis.client.ends_within(PATIENCE) && nemesis.cluster.status()?.state == "frozen" {
-        nemesis.client.signal(Signal::TERM)?;
-    }
+    nemesis.client.ends_within(PATIENCE);
     Ok(())
 }
 

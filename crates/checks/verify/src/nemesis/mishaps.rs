@@ -34,7 +34,7 @@ const MISHAPS: &[Mishap] = {
 
 pub(super) fn cut_power_and_meddle(nemesis: &mut Nemesis, victim: usize) -> Result<()> {
     nemesis.cluster.kill(&[victim])?;
-    let holders = await_two_replicas(nemesis)?;
+    let holders = await_three_replicas(nemesis)?;
     holders.iter().try_for_each(|&node| nemesis.cluster.back_up(node, EARLY))?;
     for _ in 0..2 {
         nemesis.linger(1000..1500)?;
@@ -57,14 +57,14 @@ pub(super) fn cut_power_and_meddle(nemesis: &mut Nemesis, victim: usize) -> Resu
     recover_in_both_ways(nemesis, "the client's view.json emptied", false)
 }
 
-fn await_two_replicas(nemesis: &mut Nemesis) -> Result<Vec<usize>> {
+fn await_three_replicas(nemesis: &mut Nemesis) -> Result<Vec<usize>> {
     let mut holders = Vec::new();
     nemesis.wait("the lost replica to be made good", PATIENCE, |it| {
         std::thread::sleep(STATUS_POLL);
         let status = it.cluster.status()?;
         let members = status.nodes.iter().filter(|member| member.has_role("disk"));
         holders = members.filter_map(|member| it.cluster.node_of(member)).collect();
-        Ok(status.protected && holders.len() == 2)
+        Ok(status.protected && holders.len() == 3)
     })?;
     Ok(holders)
 }

@@ -185,7 +185,7 @@ fn replica_is_passed_on_until_a_disk_takes_it() {
         let mut world = World::start(Setup::new(nodes, seed));
         let members = world.members();
         // Only the last member's disk is left to take it, or with three members none.
-        members[2..3.max(nodes - 1)].iter().for_each(|&node| world.hang_disk(node));
+        members[2..3.max(nodes - 1)].iter().for_each(|&node| world.set_disk(node, true));
         let victim = members[seed as usize / 4 % 2];
         world.crash(victim);
         await_failover(&mut world, victim);

@@ -7,5 +7,6 @@ mod freeze;
 mod large_packets;
 mod moves;
 mod random;
+mod replicas;
 mod room;
 mod world;

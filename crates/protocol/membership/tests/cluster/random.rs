@@ -74,6 +74,10 @@ fn setup(seed: u64) -> Setup {
 }
 
 fn survive(setups: impl Iterator<Item = Setup>) {
+    survive_with(setups, disturb);
+}
+
+fn survive_with(setups: impl Iterator<Item = Setup>, disturb: fn(&mut World)) {
     let (mut views, mut evictions) = (0, 0);
     for setup in setups {
         println!("seed {}", setup.seed);
@@ -89,6 +93,7 @@ fn survive(setups: impl Iterator<Item = Setup>) {
             world.run(span);
         }
         end_faults(&mut world);
+        live_nodes(&world).into_iter().for_each(|node| world.set_disk(node, false));
         world.run(secs(5));
         world.settle();
         let commits = world.oracle.commits.len();
@@ -103,6 +108,17 @@ fn survive(setups: impl Iterator<Item = Setup>) {
 #[test]
 fn a_few_nodes_go_on_once_random_faults_end() {
     survive(seeds().map(setup).filter(|setup| setup.nodes < 10));
+}
+
+#[test]
+fn nodes_whose_disks_fail_and_mend_too_go_on_once_random_faults_end() {
+    survive_with(seeds().map(setup).filter(|setup| setup.nodes < 7), |world| {
+        let node = *live_nodes(world).choose(&mut world.rng).unwrap();
+        let (is_bad, lag) = (world.rng.random_bool(0.4), world.rng.random_range(ms(0)..secs(3)));
+        world.set_disk(node, is_bad);
+        world.slow_fills_down(lag);
+        disturb(world);
+    });
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Real `Disks` on real folders, in one process, with the test carrying their messages.
+//! Real `Disks` on real folders, in one process, with the test carrying their messages and standing in for the log.
 
 #![allow(dead_code, reason = "each test file uses a part")]
 
@@ -8,8 +8,8 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use spanvm_board::{DiskError, DiskOp, DiskRequest};
-use spanvm_disk::{Catalog, DiskSpec, Disks, Extent, Import, RunId};
-use spanvm_units::{Member, NodeId, Replica, Shape, View, ViewId};
+use spanvm_disk::{Catalog, DiskSpec, Disks, Extent, Import, Ruling, RunId};
+use spanvm_units::{DiskNews, Member, NodeId, Replica, Shape, View, ViewId};
 
 pub const RUN: RunId = RunId(7);
 pub const DISK_BYTES: u64 = 64 << 20;
@@ -37,6 +37,8 @@ pub struct Cluster {
     pub outcomes: BTreeMap<u64, Outcome>,
     pub pending: BTreeMap<u64, DiskRequest>,
     pub bytes_sent: usize,
+    /// What the log would know. It gives no replica up by itself.
+    pub ruling: Ruling,
     view: ViewId,
     primary: u32,
     next_id: u64,
@@ -51,6 +53,7 @@ impl Cluster {
             outcomes,
             pending,
             bytes_sent: 0,
+            ruling: Ruling::default(),
             view,
             primary: 0,
             next_id: 0,
@@ -82,7 +85,7 @@ impl Cluster {
         let _ = self.nodes.remove(&node).unwrap().read_out("data");
     }
 
-    /// Every running node is a member, and the first replica has the devices.
+    /// Every running node is a member, and the first replica has the devices. One replica alone is a guest without protection.
     pub fn enter_view(&mut self, replicas: &[(u32, bool)]) {
         (self.view, self.primary) = (self.view.next(), replicas[0].0);
         let address = ([127, 0, 0, 1], 1).into();
@@ -93,7 +96,7 @@ impl Cluster {
                 vcpus: 0,
                 ram_pages: 0,
                 slab_pages: 1,
-                protect: true,
+                protect: replicas.len() > 1,
                 interpret: false,
                 disk_pages: 0,
                 allows_hub: true,
@@ -108,6 +111,7 @@ impl Cluster {
             backups: BTreeMap::new(),
             resume: None,
         };
+        self.ruling = Ruling { view: view.id, replicas: view.replicas.clone(), bad_disks: Vec::new() };
         self.nodes.values().for_each(|disks| disks.enter_view(&view));
         self.pending
             .values()
@@ -136,7 +140,27 @@ impl Cluster {
     }
 
     pub fn is_whole(&self) -> bool {
-        self.nodes.values().all(|disks| disks.is_whole(self.view))
+        self.ruling.replicas.iter().all(|replica| replica.seeded)
+    }
+
+    pub fn has_failed(&self, node: u32) -> bool {
+        self.ruling.bad_disks.contains(&NodeId(node))
+    }
+
+    pub fn give_up(&mut self, node: u32) {
+        self.ruling.replicas.retain(|replica| replica.node != NodeId(node));
+    }
+
+    fn relay_news(&mut self) {
+        let Some(primary) = self.nodes.get(&self.primary) else { return };
+        let (view, news) = primary.news();
+        for (node, news) in news.into_iter().filter(|_| view == self.view) {
+            match news {
+                DiskNews::Failed => self.ruling.bad_disks.push(node),
+                _ => self.ruling.replicas.iter_mut().for_each(|it| it.seeded |= it.node == node),
+            }
+        }
+        primary.handle_ruling(self.ruling.clone());
     }
 
     pub fn run_until(&mut self, condition: impl Fn(&Self) -> bool) {
@@ -147,6 +171,7 @@ impl Cluster {
                 "stuck, with {:?} pending",
                 BTreeSet::from_iter(self.pending.keys())
             );
+            self.relay_news();
             match self.traffic.1.recv_timeout(Duration::from_millis(2)) {
                 Ok(Traffic::Message { from, to, bytes }) if self.nodes.contains_key(&to.0) => {
                     self.bytes_sent += bytes.len();

@@ -1,4 +1,4 @@
-//! The rest of the hypervisor, as the disks see it: commits, views, lanes, and nodes that die or only seem to.
+//! The rest of the hypervisor, as the disks see it: commits, views, the log, lanes, and nodes that die or only seem to.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -9,9 +9,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use spanvm_board::{DiskError, DiskOp};
 use spanvm_disk::{
-    Health, Holdings, Message, Outside, Replication, Seal, SealedCopy, Stamp, Storage, ViewRecord,
+    Holdings, Message, Outside, Replication, Ruling, Seal, SealedCopy, Stamp, Storage, ViewRecord,
 };
-use spanvm_units::{NodeId, Replica, ViewId};
+use spanvm_units::{DiskNews, NodeId, Replica, ViewId};
 
 use crate::drive::{Content, Drive, Fault, Mount, Sector, sector_of};
 use crate::guest::{self, Guest};
@@ -53,10 +53,13 @@ pub struct Cluster {
     pub view: ViewRecord,
     pub guest: Guest,
     pub committed: Guest,
-    /// Whether a commit of this view found every member whole.
-    pub whole: bool,
+    /// What the log has made of the view's replicas.
+    pub log: Ruling,
+    /// How many replicas it would like. Two stand for a cluster with no room for a third.
+    pub wanted: usize,
     /// A node that takes no messages.
     pub hung: Option<NodeId>,
+    pub tells_of_hang: bool,
     /// How many requests are submitted together, if there are so many.
     pub largest_group: usize,
     nodes: BTreeMap<NodeId, Node>,
@@ -72,13 +75,15 @@ impl Cluster {
             view,
             committed: guest.clone(),
             guest,
-            whole: false,
+            log: Ruling::default(),
+            wanted: 2 + seed as usize % 2,
             hung: None,
+            tells_of_hang: true,
             largest_group: 1,
             nodes,
         };
-        let members: Vec<_> = (0..MEMBERS).map(|n| cluster.start_node(None, n < 2)).collect();
-        let replicas = members[..2].iter().map(|&node| Replica { node, seeded: true }).collect();
+        let members: Vec<_> = (0..MEMBERS).map(|n| cluster.start_node(None, n < cluster.wanted)).collect();
+        let replicas = members[..cluster.wanted].iter().map(|&node| Replica { node, seeded: true }).collect();
         cluster.change_view(members, replicas);
         cluster
     }
@@ -105,7 +110,7 @@ impl Cluster {
 
     /// Drops a member, unless that would be a second loss. A zombie runs on, unaware.
     pub fn lose(&mut self, victim: NodeId, zombie: bool) {
-        let mut replicas = self.inherited_replicas();
+        let mut replicas = self.log.replicas.clone();
         replicas.retain(|replica| replica.node != victim);
         if !replicas.iter().any(|replica| replica.seeded) {
             return;
@@ -122,21 +127,23 @@ impl Cluster {
         let mut members: Vec<_> =
             self.view.members.iter().copied().filter(|&member| member != victim).collect();
         members.push(self.start_node(drive, false));
-        if replicas.len() < 2 {
-            replicas.push(self.new_replica(&members, &replicas));
+        self.add_replicas(&members, &mut replicas, self.wanted);
+        self.change_view(members, replicas);
+    }
+
+    /// A planned view: one more replica comes, or a spare one goes, or only the devices move.
+    pub fn rearrange(&mut self) {
+        let (members, mut replicas) = (self.view.members.clone(), self.log.replicas.clone());
+        if replicas.len() > self.wanted && self.is_whole() && self.log.bad_disks.is_empty() {
+            replicas.remove(0);
+        } else if self.rng.random() {
+            self.add_replicas(&members, &mut replicas, self.wanted + 1);
         }
         self.change_view(members, replicas);
     }
 
-    /// A planned view: a third replica comes, or one of three goes, or only the devices move.
-    pub fn rearrange(&mut self) {
-        let (members, mut replicas) = (self.view.members.clone(), self.inherited_replicas());
-        if replicas.len() == 3 && replicas.iter().all(|replica| replica.seeded) {
-            replicas.remove(0);
-        } else if replicas.len() == 2 && self.rng.random() {
-            replicas.push(self.new_replica(&members, &replicas));
-        }
-        self.change_view(members, replicas);
+    pub fn is_whole(&self) -> bool {
+        self.log.replicas.iter().all(|replica| replica.seeded)
     }
 
     /// Members and zombies.
@@ -152,19 +159,26 @@ impl Cluster {
         self.nodes[&node].drive.borrow_mut().fault = fault;
     }
 
-    /// Stops a member that says it must leave.
+    /// Lets a disk that has been mended say so, and enters any view that bad disks call for.
     pub fn heed_health(&mut self) {
-        let must_leave = |id: &&NodeId| {
-            matches!(self.nodes[id].replication.as_ref().unwrap().health(), Health::MustLeave(_))
-        };
-        if let Some(&node) = self.view.members.iter().find(must_leave) {
-            self.lose(node, false);
+        let mut mended = self.log.bad_disks.clone();
+        mended
+            .retain(|node| self.nodes[node].drive.borrow().fault == Fault::None && self.hung != Some(*node));
+        mended.retain(|&node| {
+            self.log.replicas.iter().all(|it| it.node != node) || self.rng.random_ratio(1, 2000)
+        });
+        self.log.bad_disks.retain(|node| !mended.contains(node));
+        let (members, mut replicas) = (self.view.members.clone(), self.log.replicas.clone());
+        self.add_replicas(&members, &mut replicas, self.wanted);
+        let primary_moves = self.log.bad_disks.contains(&self.view.primary) && self.good_copies().count() > 0;
+        if primary_moves || (self.is_whole() && replicas != self.log.replicas) {
+            self.change_view(members, replicas);
         }
     }
 
     /// The content of each seeded replica whose drive has never thrown writes away.
     pub fn intact_replicas(&self) -> Vec<Content> {
-        let seeded = self.inherited_replicas().into_iter().filter(|replica| replica.seeded);
+        let seeded = self.log.replicas.iter().filter(|replica| replica.seeded);
         let drives = seeded.map(|replica| (replica.node, self.nodes[&replica.node].drive.borrow_mut()));
         let intact = drives.filter(|(_, drive)| !drive.has_lost_writes);
         intact.map(|(node, mut drive)| drive.copy_of(node).cached.clone()).collect()
@@ -177,7 +191,7 @@ impl Cluster {
     /// What recovery makes of the drives.
     pub fn recover(&self) -> Option<Content> {
         let drives: Vec<_> = self.drives.iter().map(|drive| drive.borrow()).collect();
-        let newest = drives.iter().flat_map(|drive| &drive.records).max_by_key(|record| record.id);
+        let newest = drives.iter().flat_map(|drive| &drive.records).max_by_key(|record| record.recency());
         let sealed: Vec<_> =
             drives.iter().flat_map(|drive| &drive.copies).filter(|copy| copy.sealed).collect();
         let copies =
@@ -228,19 +242,42 @@ impl Cluster {
         id
     }
 
-    fn inherited_replicas(&self) -> Vec<Replica> {
-        self.view.replicas.iter().map(|&old| Replica { seeded: old.seeded || self.whole, ..old }).collect()
+    fn good_copies(&self) -> impl Iterator<Item = &Replica> {
+        self.log.replicas.iter().filter(|it| it.seeded && !self.log.bad_disks.contains(&it.node))
     }
 
-    fn new_replica(&mut self, members: &[NodeId], replicas: &[Replica]) -> Replica {
-        let free = members.iter().filter(|&&member| replicas.iter().all(|replica| replica.node != member));
-        Replica { node: *free.choose(&mut self.rng).unwrap(), seeded: false }
+    fn add_replicas(&mut self, members: &[NodeId], replicas: &mut Vec<Replica>, wanted: usize) {
+        let is_good = |node: &NodeId| !self.log.bad_disks.contains(node);
+        let missing = wanted.saturating_sub(replicas.iter().filter(|it| is_good(&it.node)).count());
+        let free = members.iter().filter(|&node| is_good(node) && replicas.iter().all(|it| it.node != *node));
+        let fresh = free.choose_multiple(&mut self.rng, missing);
+        replicas.extend(fresh.into_iter().map(|&node| Replica { node, seeded: false }));
+    }
+
+    /// The log's rule, as in membership.
+    fn note(&mut self, node: NodeId, news: DiskNews) {
+        match news {
+            DiskNews::Sealed => self.log.replicas.iter_mut().for_each(|it| it.seeded |= it.node == node),
+            _ if self.log.bad_disks.contains(&node) => {}
+            _ => self.log.bad_disks.push(node),
+        }
+        self.give_up_bad_replicas();
+    }
+
+    fn give_up_bad_replicas(&mut self) {
+        let (has_enough, bad_disks) = (self.good_copies().count() >= 2, &self.log.bad_disks);
+        let is_needed = |it: &Replica| it.node == self.view.primary || (it.seeded && !has_enough);
+        self.log.replicas.retain(|it| !bad_disks.contains(&it.node) || is_needed(it));
     }
 
     fn change_view(&mut self, members: Vec<NodeId>, replicas: Vec<Replica>) {
-        let primary = replicas.iter().filter(|replica| replica.seeded).choose(&mut self.rng).unwrap().node;
-        self.view = ViewRecord { id: self.view.id.next(), primary, replicas, members };
-        self.whole = false;
+        (self.log.view, self.log.replicas) = (self.view.id.next(), replicas);
+        let good = Vec::from_iter(self.good_copies().copied());
+        let any = self.log.replicas.iter().find(|replica| replica.seeded);
+        self.view.primary = good.choose(&mut self.rng).or(any).unwrap().node;
+        self.give_up_bad_replicas();
+        let (id, primary, replicas) = (self.log.view, self.view.primary, self.log.replicas.clone());
+        self.view = ViewRecord { id, primary, replicas, members, protect: true };
         self.guest = self.committed.clone();
         for member in &self.view.members {
             self.nodes.get_mut(member).unwrap().views.push_back(self.view.clone());
@@ -250,8 +287,12 @@ impl Cluster {
     fn commit(&mut self) {
         let members = || self.view.members.iter().map(|member| &self.nodes[member]);
         if members().all(|node| node.entered == self.view.id) {
-            self.whole |=
-                members().all(|node| node.replication.as_ref().unwrap().whole_view() == Some(self.view.id));
+            let (_, news) = self.nodes[&self.view.primary].replication.as_ref().unwrap().news();
+            news.into_iter().for_each(|(node, news)| self.note(node, news));
+            // A disk that hangs speaks for itself, in the end.
+            if let Some(node) = self.hung.filter(|_| self.tells_of_hang && self.rng.random_ratio(1, 8)) {
+                self.note(node, DiskNews::Failed);
+            }
             self.committed = self.guest.clone();
             self.nodes.get_mut(&self.view.primary).unwrap().released = Some(self.committed.clone());
         }
@@ -264,7 +305,10 @@ impl Cluster {
 
     fn enter_next_view(&mut self, id: NodeId) {
         let node = self.nodes.get_mut(&id).unwrap();
-        let Some(view) = node.views.pop_front() else { return };
+        let Some(view) = node.views.pop_front() else {
+            let ruling = self.log.clone();
+            return self.act(id, |replication, port| replication.handle_ruling(&ruling, port));
+        };
         node.entered = view.id;
         node.submitted.clear();
         node.released = (view.primary == id && view.id == self.view.id).then(|| self.committed.clone());
@@ -288,6 +332,9 @@ impl Cluster {
     fn report_next(&mut self) {
         let done = self.nodes.get_mut(&self.view.primary).unwrap().port.done.pop_front();
         if let Some((_, id, result)) = done.filter(|&(view, ..)| view == self.view.id) {
+            let is_change = !matches!(self.guest.pending[&id].op, DiskOp::Read { .. });
+            let copies = self.log.replicas.iter().filter(|replica| replica.seeded).count();
+            assert!(copies >= 2 || !is_change || result.is_err(), "a write has completed on one copy");
             self.guest.handle_done(id, result);
         }
     }

@@ -98,6 +98,7 @@ impl Storage for Mount {
 
     fn begin_copy(&mut self, seal: Seal, _: u64) -> io::Result<()> {
         self.open = None;
+        self.drive.borrow_mut().copies.clear();
         self.check(Fault::Full)?;
         self.open = Some(seal.clone());
         let (stamp, damaged, cached, durable, unsynced) = Default::default();
@@ -115,12 +116,13 @@ impl Storage for Mount {
 
     fn seal_copy(&mut self) -> io::Result<()> {
         self.check(Fault::Full)?;
-        let born = self.with_copy(|copy| {
-            copy.sealed = true;
-            copy.seal.born
-        });
-        self.drive.borrow_mut().copies.retain(|copy| copy.seal.born >= born);
+        self.with_copy(|copy| copy.sealed = true);
         Ok(())
+    }
+
+    fn free_copies(&mut self, _: RunId) {
+        self.open = None;
+        self.drive.borrow_mut().copies.clear();
     }
 
     fn abandon_copy(&mut self) {

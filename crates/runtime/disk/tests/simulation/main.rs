@@ -14,9 +14,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 const FAULTS: [Fault; 4] = [Fault::Full, Fault::Full, Fault::Unreadable, Fault::LosesWrites];
-/// These reach a rare state: the only seeded replica fails when one of two fills has been sealed. Any new message moves
-/// it to other seeds. They are those that get stuck if `can_spare` counts each copy as soon as it is sealed.
-/// The first did so once.
+/// These once reached rare states.
 const RARE_SEEDS: [u64; 3] = [4104, 5593, 10_774];
 const STEPS_TO_SETTLE: u32 = 200_000;
 
@@ -62,7 +60,7 @@ fn make_trouble(cluster: &mut Cluster, faults: &[Fault]) {
 fn settle(cluster: &mut Cluster) {
     cluster.drives.iter().for_each(|drive| drive.borrow_mut().fault = Fault::None);
     for _ in 0..STEPS_TO_SETTLE {
-        if cluster.committed.pending.is_empty() && (cluster.whole || cluster.source_has_lost_writes()) {
+        if cluster.committed.pending.is_empty() && (cluster.is_whole() || cluster.source_has_lost_writes()) {
             let replicas = cluster.intact_replicas();
             return replicas.iter().for_each(|content| cluster.committed.assert_holds_every_write(content));
         }
@@ -179,6 +177,38 @@ fn damage_is_mended_while_the_guest_writes_over_it() {
         });
         settle(&mut cluster);
         assert!(is_mended && cluster.guest.errors == 0 && cluster.view.id.0 == 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn recovery_without_any_one_folder_is_right_while_full_drives_are_given_up() {
+    for_each_seed(&[Fault::Full], |cluster| {
+        let has_two = cluster.log.replicas.iter().filter(|replica| replica.seeded).count() >= 2;
+        lose_all_power(cluster);
+        for _ in 0..cluster.drives.len() {
+            let missing = cluster.drives.remove(0);
+            let content = cluster.recover();
+            assert!(content.is_some() || !has_two, "no copy is left");
+            content.inspect(|content| cluster.committed.assert_holds_every_write(content));
+            cluster.drives.push(missing);
+        }
+    });
+}
+
+#[test]
+fn replica_that_hung_before_a_loss_is_given_up_without_its_own_word() {
+    for seed in (1..200).step_by(2) {
+        let mut cluster = Cluster::boot(seed);
+        work(&mut cluster, 1000);
+        let victim = cluster.any_member();
+        cluster.lose(victim, false);
+        let second = cluster.view.replicas.iter().find(|it| it.seeded && it.node != cluster.view.primary);
+        (cluster.hung, cluster.tells_of_hang) = (second.map(|replica| replica.node), false);
+        let first = cluster.guest.next_id;
+        work(&mut cluster, 10_000);
+        assert!(cluster.guest.next_id > first + 50, "seed {seed}: the guest waits");
+        lose_all_power(&mut cluster);
+        cluster.committed.assert_holds_every_write(&cluster.recover().expect("a copy is good"));
     }
 }
 

@@ -302,9 +302,8 @@ impl State {
             }
             Step::SendBulkMarkers => self.markers.send(node, &mut self.epochs, Lane::Bulk, None),
             Step::Report { epoch, whole } if node.is_protected() => {
-                self.is_whole = whole && node.cx.host.are_disks_whole(node.view.id);
-                let staged =
-                    Staged { whole: self.is_whole, is_memory_whole: whole, quiesced: self.is_quiesced };
+                self.is_whole = whole;
+                let staged = Staged { whole, quiesced: self.is_quiesced };
                 *node.cx.report.lock() = Some((node.view.id, epoch, staged));
                 node.cx.alarm.ring_now();
             }

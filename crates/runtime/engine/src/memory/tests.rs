@@ -145,10 +145,6 @@ impl Host for Sent {
         None
     }
 
-    fn are_disks_whole(&self, _: ViewId) -> bool {
-        true
-    }
-
     fn enter_view(&self, _: &View) {}
     fn connect(&self, _: &Member) {}
     fn disconnect(&self, _: NodeId) {}

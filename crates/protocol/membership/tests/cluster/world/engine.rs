@@ -21,10 +21,10 @@ pub struct Engine {
     /// When this node's seeding and rebuilding will be done.
     pub whole_at: Duration,
     pub next_cut_at: Duration,
-    /// Whether its disk hangs, so that a replica is never filled there.
-    pub has_hung_disk: bool,
-    /// Whether it has such a replica in this view.
-    pub is_unfilled: bool,
+    /// Whether its disk is full or hangs.
+    pub has_bad_disk: bool,
+    /// How much longer than memory a replica takes to be filled from this node.
+    pub fill_lag: Duration,
     last_cut: Epoch,
     said_whole: bool,
     unstaged: VecDeque<(Epoch, Staged)>,
@@ -82,14 +82,7 @@ impl Engine {
         let is_due = (now >= self.next_cut_at || has_become_whole) && has_room && !self.is_frozen;
         (is_due || self.markers.contains_key(&next)).then(|| {
             (self.last_cut, self.said_whole) = (next.1, now >= self.whole_at);
-            self.unstaged.push_back((
-                next.1,
-                Staged {
-                    whole: self.said_whole && !self.is_unfilled,
-                    is_memory_whole: self.said_whole,
-                    quiesced: self.is_quiescing,
-                },
-            ));
+            self.unstaged.push_back((next.1, Staged { whole: self.said_whole, quiesced: self.is_quiescing }));
             next
         })
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use spanvm_membership::{DrainRefused, Event, Member, Membership, Shape, State, Status, View, first_view};
-use spanvm_units::NodeId;
+use spanvm_units::{DiskNews, NodeId};
 
 use self::engine::Engine;
 use self::network::{Link, Network, Packet};
@@ -177,8 +177,12 @@ impl World {
         answer
     }
 
-    pub fn hang_disk(&mut self, node: NodeId) {
-        self.nodes.get_mut(&node).unwrap().engine.has_hung_disk = true;
+    pub fn set_disk(&mut self, node: NodeId, is_bad: bool) {
+        self.nodes.get_mut(&node).unwrap().engine.has_bad_disk = is_bad;
+    }
+
+    pub fn slow_fills_down(&mut self, lag: Duration) {
+        self.nodes.values_mut().for_each(|node| node.engine.fill_lag = lag);
     }
 
     pub fn set_spill_room(&mut self, node: NodeId, pages: u32) {
@@ -237,6 +241,30 @@ impl World {
         self.pump(id);
     }
 
+    /// A replica tells of its own bad disk, and the node with the devices of the fills that are done.
+    fn report_disks(&mut self, id: NodeId) {
+        let (status, engine) = (self.status(id), self.engine(id));
+        let Some(view) = engine.view.as_ref().filter(|view| view.id == status.view) else { return };
+        let mut news = Vec::new();
+        match (engine.has_bad_disk, status.bad_disks.contains(&id)) {
+            (true, false) if status.replicas.iter().any(|it| it.node == id) => {
+                news.push((id, DiskNews::Failed))
+            }
+            (false, true) => news.push((id, DiskNews::Mended)),
+            _ => {}
+        }
+        if view.devices == id && self.now >= engine.whole_at + engine.fill_lag {
+            let can_seal = |node| self.nodes.get(&node).is_some_and(|it| !it.engine.has_bad_disk);
+            let filled = status.replicas.iter().filter(|it| !it.seeded && can_seal(it.node));
+            news.extend(filled.map(|it| (it.node, DiskNews::Sealed)));
+        }
+        self.oracle.observe_replicas(status.view, &status.replicas);
+        for (node, news) in news {
+            self.oracle.sealed.extend((news == DiskNews::Sealed).then_some((status.view, node)));
+            self.nodes.get_mut(&id).unwrap().membership.report_disk(status.view, node, news);
+        }
+    }
+
     fn tick(&mut self) {
         let end = self.now + TICK;
         while let Some((at, link, packet)) = self.network.receive(end) {
@@ -248,10 +276,7 @@ impl World {
             if !self.network.is_paused(id) {
                 let node = self.nodes.get_mut(&id).unwrap();
                 node.membership.handle_tick(node.offset + end.mul_f64(node.rate));
-                if let Some(view) = node.engine.view.as_ref().filter(|_| node.engine.is_unfilled) {
-                    self.oracle.declined.insert(view.id);
-                    node.membership.decline_replica(view.id);
-                }
+                self.report_disks(id);
                 self.pump(id);
             }
         }
@@ -277,7 +302,7 @@ impl World {
                 if let Event::Probe(to) = event {
                     self.probe((id, to));
                 }
-                self.observe(id, &mut node.engine, &event);
+                self.observe(&mut node.engine, &event);
                 node.engine.handle_event(event);
             } else if let Some((to, message)) = node.membership.poll_message() {
                 if node.engine.lanes.contains(&to) {
@@ -304,7 +329,7 @@ impl World {
         self.nodes.insert(id, node);
     }
 
-    fn observe(&mut self, id: NodeId, engine: &mut Engine, event: &Event) {
+    fn observe(&mut self, engine: &mut Engine, event: &Event) {
         match event {
             Event::Committed(epoch) => self.oracle.observe_commit(engine.view.as_ref().unwrap(), *epoch),
             Event::Enter(view) => {
@@ -314,8 +339,6 @@ impl World {
                     view.stripes.iter().all(|s| s.seeded) && view.replicas.iter().all(|r| r.seeded);
                 engine.whole_at = if is_seeded { self.now } else { self.now + seeding };
                 engine.next_cut_at = self.now;
-                engine.is_unfilled =
-                    engine.has_hung_disk && view.replicas.iter().any(|r| r.node == id && !r.seeded);
             }
             _ => {}
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use spanvm_membership::{Staged, View};
+use spanvm_membership::{Replica, Staged, View};
 use spanvm_units::{Epoch, NodeId, SlabId, ViewId};
 
 pub struct Oracle {
@@ -14,15 +14,15 @@ pub struct Oracle {
     pub evicted: Vec<NodeId>,
     staged: BTreeMap<(ViewId, Epoch), BTreeMap<NodeId, Staged>>,
     pub draining: BTreeSet<NodeId>,
-    /// The views in which a member has declined its replica.
-    pub declined: BTreeSet<ViewId>,
+    /// The replicas that were filled in each view.
+    pub sealed: BTreeSet<(ViewId, NodeId)>,
 }
 
 impl Oracle {
     pub fn new(first: Arc<View>) -> Self {
         first.check().unwrap();
         let (commits, evicted, staged, draining) = Default::default();
-        Self { views: vec![first], commits, evicted, staged, draining, declined: BTreeSet::new() }
+        Self { views: vec![first], commits, evicted, staged, draining, sealed: BTreeSet::new() }
     }
 
     pub fn view(&self) -> &Arc<View> {
@@ -41,8 +41,7 @@ impl Oracle {
         let reports = self.staged.remove(&(view.id, epoch)).unwrap();
         assert_eq!(reports.len(), view.members.len(), "epoch {epoch} was committed before all had staged it");
         let (whole, quiesced) = (reports.values().all(|s| s.whole), reports.values().all(|s| s.quiesced));
-        let is_memory_whole = reports.values().all(|s| s.is_memory_whole);
-        self.commits.push((view.id, Staged { whole, is_memory_whole, quiesced }));
+        self.commits.push((view.id, Staged { whole, quiesced }));
     }
 
     pub fn observe_view(&mut self, view: &Arc<View>) {
@@ -51,9 +50,8 @@ impl Oracle {
         }
         let before = self.view().clone();
         view.check().unwrap();
-        if self.declined.contains(&before.id) && before.members.iter().all(|m| view.member(m.id).is_some()) {
-            return self.observe_passed_replica(view);
-        }
+        let copies = Vec::from_iter(view.replicas.iter().filter(|it| it.seeded).map(|it| it.node));
+        assert!(copies.iter().all(|&node| self.has_copy(&before, node)), "a replica was never filled");
         view.check_follows(&before, self.is_whole()).unwrap();
         let (resume, then) = (view.resume.as_ref().unwrap(), self.last_committed_in().unwrap());
         assert_eq!(resume.epoch.index(), self.commits.len());
@@ -63,17 +61,22 @@ impl Oracle {
 
         let gone: Vec<NodeId> =
             before.members.iter().map(|m| m.id).filter(|&id| view.member(id).is_none()).collect();
-        let (was_protected, was_whole, then) = (self.is_protected(), self.is_whole(), then.clone());
+        let (was_protected, was_whole, then) = (self.is_memory_protected(), self.is_whole(), then.clone());
         let &(last_view, last) = self.commits.last().unwrap();
         let may_be_planned = was_whole && last_view == before.id && last.quiesced;
         let could_spare = self.survives_loss_of(|home| gone.contains(&home));
+        let keeps_copies = copies.len() >= before.replicas.iter().filter(|it| it.seeded).count().min(2);
+        assert!(keeps_copies || !gone.is_empty(), "a copy was given up that the guest needs");
         self.views.push(view.clone());
         match gone[..] {
-            [] => assert!(may_be_planned && (!was_protected || self.is_protected())),
+            [] => assert!(may_be_planned && (!was_protected || self.is_memory_protected())),
             [node]
                 if may_be_planned
                     && self.draining.contains(&node)
-                    && self.survives_loss_of(|home| was_protected || home == node) => {}
+                    && self.survives_loss_of(|home| was_protected || home == node) =>
+            {
+                assert!(keeps_copies)
+            }
             [node] => {
                 assert!(could_spare || then.member(node).is_none(), "a failover without protection");
                 self.evicted.push(node);
@@ -82,24 +85,31 @@ impl Oracle {
         }
     }
 
-    /// Memory stays where it is, and no replica counts as seeded that was not.
-    fn observe_passed_replica(&mut self, view: &Arc<View>) {
-        let (before, &(last_view, last)) = (self.view(), self.commits.last().unwrap());
-        assert!(last_view == before.id && last.is_memory_whole && last.quiesced);
-        view.check_follows(before, true).unwrap();
-        assert_eq!(
-            (&view.homes, view.resume.as_ref().unwrap().epoch.index()),
-            (&before.homes, self.commits.len())
+    /// Within a view no copy counts that was not filled, and two are never made fewer.
+    pub fn observe_replicas(&self, view: ViewId, replicas: &[Replica]) {
+        let view = &self.views[view.index() - 1];
+        let copies = || replicas.iter().filter(|it| it.seeded);
+        assert!(
+            copies().all(|it| self.has_copy(view, it.node)) && copies().any(|it| it.node == view.devices)
         );
-        assert!(view.replicas.iter().all(|replica| replica.seeded == before.replicas.contains(replica)));
-        self.views.push(view.clone());
+        assert!(copies().count() >= view.replicas.iter().filter(|it| it.seeded).count().min(2));
+    }
+
+    fn has_copy(&self, view: &View, node: NodeId) -> bool {
+        view.replica(node).is_some_and(|it| it.seeded || self.sealed.contains(&(view.id, node)))
     }
 
     pub fn is_protected(&self) -> bool {
+        let view = self.view();
+        self.is_memory_protected()
+            && view.replicas.iter().filter(|it| self.has_copy(view, it.node)).count() >= 2
+    }
+
+    fn is_memory_protected(&self) -> bool {
         self.survives_loss_of(|_| true)
     }
 
-    /// Whether the guest is protected, but for the slabs of homes that a rule does not pick.
+    /// Whether memory is protected, but for the slabs of homes that a rule does not pick.
     fn survives_loss_of(&self, is_chosen: impl Fn(NodeId) -> bool) -> bool {
         let (view, whole) = (self.view(), self.is_whole());
         let Some(then) = self.last_committed_in() else { return false };
@@ -108,7 +118,6 @@ impl Oracle {
         let mut sources =
             then.hosts.iter().chain([&then.devices]).flat_map(|host| [*host, then.backups[host]]);
         (0..).zip(&view.homes).all(|(slab, &home)| !is_chosen(home) || covered.contains(&SlabId(slab)))
-            && view.replicas.iter().filter(|replica| replica.seeded || whole).count() >= 2
             && sources.all(|node| view.member(node).is_some())
             && view.members.len() >= 3
     }

@@ -1,0 +1,114 @@
+//! Who keeps the disks, when disks are full or hang.
+
+use spanvm_membership::{DrainRefused, Shape, Suspension, SuspensionStep, first_view, place_replicas};
+use spanvm_units::{NodeId, Replica};
+
+use crate::world::{RAM_PAGES, Setup, World, secs};
+
+fn settled(nodes: usize, seed: u64) -> (World, Vec<NodeId>) {
+    let mut world = World::start(Setup { budget_pages: RAM_PAGES, ..Setup::new(nodes, seed) });
+    world.settle();
+    let members = world.members();
+    (world, members)
+}
+
+/// The members that have sealed copies, oldest first.
+fn copies(world: &World) -> Vec<NodeId> {
+    let mut members = world.members();
+    let replicas = world.status(members[0]).replicas;
+    members.retain(|&node| replicas.contains(&Replica { node, seeded: true }));
+    members
+}
+
+#[test]
+fn bad_disk_costs_its_replica_and_neither_a_member_nor_protection() {
+    for seed in 0..12 {
+        let (mut world, mut members) = settled(4, seed);
+        assert_eq!(copies(&world), members[..3]);
+        let bad = members.remove(seed as usize % 3);
+        world.set_disk(bad, true);
+        world.run_until(secs(10), |world| {
+            assert!(world.status(bad).protected);
+            copies(world) == members
+        });
+        assert!(world.members().len() == 4 && world.view().devices != bad);
+    }
+}
+
+#[test]
+fn copy_on_a_bad_disk_stays_until_two_others_are_whole() {
+    let (mut world, members) = settled(3, 0);
+    members[1..].iter().for_each(|&node| world.set_disk(node, true));
+    world.run(secs(10));
+    assert!(copies(&world).len() == 2 && !world.status(members[0]).protected);
+    let joiner = world.add_node();
+    world.run_until(secs(20), |world| copies(world) == [members[0], joiner]);
+    world.set_disk(members[1], false);
+    world.run_until(secs(10), |world| copies(world).len() == 3);
+}
+
+#[test]
+fn member_is_evicted_while_a_replica_is_still_being_filled() {
+    for seed in 0..6 {
+        let (mut world, members) = settled(5, seed);
+        world.slow_fills_down(secs(3600));
+        for victim in [members[seed as usize % 3], members[(seed as usize + 1) % 3]] {
+            world.crash(victim);
+            world.run_until(secs(5), |world| world.view().member(victim).is_none());
+            world.run(secs(10));
+        }
+        let advice = world.status(members[4]).advice.unwrap();
+        assert!(copies(&world).len() == 1 && advice.contains("Disk writes wait"), "{advice}");
+    }
+}
+
+#[test]
+fn drain_passes_a_replica_on_past_a_full_disk() {
+    for seed in 0..6 {
+        let (mut world, members) = settled(5, seed);
+        let leaver = members[seed as usize % 3];
+        world.set_disk(members[3], true);
+        world.drain(members[4], leaver).unwrap();
+        world.run_until(secs(30), |world| world.view().member(leaver).is_none());
+        assert!(copies(&world).len() == 3 && !copies(&world).contains(&members[3]));
+    }
+}
+
+#[test]
+fn drain_is_called_off_when_too_few_disks_can_take_a_replica() {
+    let (mut world, members) = settled(4, 0);
+    members[2..].iter().for_each(|&node| world.set_disk(node, true));
+    world.drain(members[0], members[1]).unwrap();
+    let is_called_off = |line: &String| line.contains("called off") && line.contains("good disk");
+    world.run_until(secs(30), |world| world.status(members[0]).history.iter().any(is_called_off));
+    world.settle();
+    assert_eq!(world.drain(members[0], members[1]), Err(DrainRefused::NoDisk));
+    assert_eq!(copies(&world), members[..2]);
+}
+
+#[test]
+fn third_copy_that_nobody_can_take_holds_up_no_join_drain_or_suspension() {
+    let (mut world, members) = settled(4, 0);
+    members[2..].iter().for_each(|&node| world.set_disk(node, true));
+    let joiner = world.add_node();
+    world.set_disk(joiner, true);
+    world.run_until(secs(30), |world| world.view().member(joiner).is_some());
+    world.settle();
+    world.drain(members[0], members[2]).unwrap();
+    world.run_until(secs(30), |world| world.view().member(members[2]).is_none());
+    world.settle();
+    let view = world.view().id;
+    world.nodes.get_mut(&members[0]).unwrap().membership.request_suspension(view, SuspensionStep::Ask);
+    world.run_until(secs(10), |world| matches!(world.status(members[0]).suspension, Suspension::Saving(_)));
+}
+
+#[test]
+fn first_replicas_go_to_founders_with_room() {
+    let founders = settled(5, 0).0.view().members.clone();
+    let mut view = first_view(Shape::new(4, 4096, 5, true), founders.clone()).unwrap();
+    for (roomy, expected) in [(&[1, 3, 4][..], &[1, 3, 4][..]), (&[2, 4], &[2, 4]), (&[3], &[3, 0])] {
+        place_replicas(&mut view, |node| roomy.iter().any(|&rank| founders[rank].id == node));
+        assert!(view.replicas.iter().map(|it| it.node).eq(expected.iter().map(|&rank| founders[rank].id)));
+        view.check().unwrap();
+    }
+}
