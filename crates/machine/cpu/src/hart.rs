@@ -11,6 +11,7 @@ use crate::bus::{AccessFault, DeviceAccess, Exit};
 use crate::csr::{Csrs, status};
 use crate::instruction::Register;
 use crate::interrupts::InterruptController;
+use crate::tick::Tick;
 use crate::trap::{Exception, Line, Purpose};
 use crate::walk::Satp;
 
@@ -19,8 +20,8 @@ const A1: usize = 11;
 
 /// How late a timer may ever be.
 const LATEST_TIMER: u64 = GuestTime::TICKS_PER_SECOND;
-/// How late any hold may make it. A kernel gives a task that has woken its turn at a tick, so whoever awaits an answer
-/// from a busy guest waits this long, and perhaps twice.
+/// How late any hold may make it, if the last [tick](Tick) was slow enough. A kernel gives a task that has woken its turn
+/// at a tick, so whoever awaits an answer from a busy guest waits this long, and perhaps twice.
 const SHORTEST_HOLD: u64 = GuestTime::TICKS_PER_SECOND / 5;
 /// A timer that is set this far ahead is no tick, and cannot crowd out other work. So it is never held back.
 const DISTANT_TIMER: u64 = GuestTime::TICKS_PER_SECOND / 5;
@@ -50,6 +51,7 @@ pub struct Hart {
     timer_held_ticks: u64,
     /// The last deadline that was seen from [afar](DISTANT_TIMER).
     distant_deadline: GuestTime,
+    pub(crate) tick: Tick,
     id: VcpuId,
 }
 
@@ -110,6 +112,7 @@ impl Hart {
             timer_held_until: 0,
             timer_held_ticks: 0,
             distant_deadline: Csrs::NEVER,
+            tick: Tick::default(),
             id,
         }
     }
@@ -214,7 +217,7 @@ impl Hart {
     }
 
     /// Holds each timer interrupt back until so many instructions have run since the last, or the hart waits
-    /// for it, or it is a second late. A hart that misses a lot would otherwise do nothing but handle ticks.
+    /// for it, or it is [late](Tick). A hart that misses a lot would otherwise do nothing but handle ticks.
     pub fn space_timer_interrupts(&mut self, instructions: u64) {
         self.timer_spacing = instructions;
     }
@@ -272,7 +275,9 @@ impl Hart {
             }
             _ => 0,
         };
+        let delay = delay.min(self.tick.longest_hold_ticks());
         self.csrs.timer_pending = self.csrs.stimecmp.0.saturating_add(delay) <= now.0;
+        self.tick.handle_time(now, self.csrs.timer_pending);
     }
 
     #[inline(always)]

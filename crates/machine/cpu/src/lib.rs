@@ -20,6 +20,7 @@ mod mmu;
 mod runahead;
 mod softfloat;
 mod spin;
+mod tick;
 mod tlb;
 mod trap;
 mod walk;

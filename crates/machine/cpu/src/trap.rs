@@ -104,6 +104,7 @@ impl Hart {
             self.enter_handler(INTERRUPT | line as u64, 0);
             if matches!(line, Line::Timer) {
                 self.reset_timer_holds(self.timer_spacing);
+                self.tick.begin(self.csrs.sepc);
             }
             let is_vectored = self.csrs.stvec & 1 != 0;
             if is_vectored {
@@ -138,5 +139,6 @@ impl Hart {
         csrs.set_status(status::SIE, csrs.sstatus & status::SPIE != 0);
         csrs.set_status(status::SPIE, true);
         csrs.set_status(status::SPP, false);
+        self.tick.handle_return(self.pc, self.privilege == Privilege::User);
     }
 }

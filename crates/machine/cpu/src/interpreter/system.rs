@@ -34,6 +34,7 @@ pub(super) fn execute(
         }
         System::Wfi => {
             hart.reset_timer_holds(0);
+            hart.tick.handle_idle();
             hart.observe_time(bus.now());
             hart.top_line().is_none().then_some(Exit::Idle)
         }

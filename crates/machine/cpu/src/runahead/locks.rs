@@ -21,8 +21,11 @@ pub fn may_take_lock(atomic: &Atomic, writes: bool) -> bool {
 
 /// Runs a hart until it is about to take a lock, or for a few thousand instructions. It then most likely holds none,
 /// so no other waits for it while it waits for a runahead's lines. Fails with any exit that comes sooner.
+///
+/// Like any run, it reads the clock on entry and takes interrupts.
 pub fn run_to_lock(hart: &mut Hart, tlb: &mut Tlb, bus: &mut impl Bus) -> Result<(), Exit> {
     static AT_ONCE: AtomicBool = AtomicBool::new(true);
+    hart.observe_time(bus.now());
     for _ in 0..MOST_INSTRUCTIONS_TO_LOCK {
         if let Some(Instruction::Atomic(atomic)) = tlb.next_instruction(hart)
             && may_take_lock(&atomic, true)

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicBool;
 
-use spanvm_cpu::{AccessFault, DeviceAccess, Exit, run};
+use spanvm_cpu::{AccessFault, DeviceAccess, Exit, run, run_to_lock};
 use spanvm_units::{Access, GuestTime, RAM_BASE};
 
 use crate::machine::{Machine, page};
@@ -54,6 +54,41 @@ fn a_spaced_timer_soon_reaches_a_hart_whose_waits_are_counted() {
         machine.hart.x[10]
     });
     assert!(ticks[0] == 1 && (8..12).contains(&ticks[1]), "{ticks:?}");
+}
+
+#[test]
+fn a_hart_that_pauses_on_its_way_to_a_lock_gets_its_timer() {
+    let mut machine = Machine::with_program(
+        "li t0, 32; csrw sie, t0; li t0, 1000; csrw 0x14d, t0; csrsi sstatus, 2; 1: .4byte 0x0100000f; j 1b",
+    );
+    let Machine { hart, tlb, ram } = &mut machine;
+    assert_eq!(run_to_lock(hart, tlb, ram), Err(Exit::Spin));
+    ram.now = GuestTime(1000);
+    assert_eq!(run_to_lock(hart, tlb, ram), Err(Exit::Sbi), "it has not entered its handler");
+}
+
+/// Each slice is ten instructions and a millisecond, as for a hart that misses all the time. The handler takes about
+/// so many slices, counts in `a0`, and asks for another tick in 10 ms.
+fn ticks_in_ten_seconds(handler_slices: u64) -> u64 {
+    let mut machine = Machine::with_program(&format!(
+        "la t0, 2f; csrw stvec, t0; li t0, 32; csrw sie, t0; csrw 0x14d, zero; csrsi sstatus, 2
+         1: j 1b
+         .balign 4; 2: addi a0, a0, 1; rdtime t0; li t1, 100000; add t0, t0, t1; csrw 0x14d, t0
+         li t0, 5 * {handler_slices}; 3: addi t0, t0, -1; bnez t0, 3b; sret"
+    ));
+    machine.hart.space_timer_interrupts(50_000);
+    for _ in 0..10_000 {
+        machine.ram.now.0 += GuestTime::TICKS_PER_SECOND / 1000;
+        assert_eq!(machine.run_for(10), Exit::Limit);
+    }
+    machine.hart.x[10]
+}
+
+#[test]
+fn a_tick_is_held_back_for_only_a_few_times_as_long_as_the_last_took() {
+    let [quick, slow] = [1, 100].map(ticks_in_ten_seconds);
+    assert!(quick >= 450, "{quick} ticks came, and a kernel that counts them takes 200 for a lockup");
+    assert!((25..40).contains(&slow), "{slow} ticks of 100 ms came");
 }
 
 #[test]

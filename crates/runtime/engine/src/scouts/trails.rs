@@ -66,8 +66,8 @@ struct Trail {
     /// The position of the report that had the last stray line.
     suspected: Option<usize>,
     last_miss: u64,
-    /// The slot that waits for the next report.
-    waiter: Option<usize>,
+    /// The slot that waits for the next report, and until when. Other vCPUs may look like the same thread, and keep the trail active.
+    waiter: Option<(usize, Duration)>,
     active_at: Option<Duration>,
     findings: usize,
     /// How many passes of its own the thread runs after a trip that has not paid, and how many of those are left.
@@ -141,7 +141,7 @@ impl Trails {
         let (course, is_slack) = (trail.course, node.scheduler.is_slack());
         match course {
             Course::Followed | Course::Ended if !trail.ahead.is_empty() => return Next::Run,
-            _ if trail.waiter.is_some_and(|waiter| waiter != slot) => return Next::Pass,
+            _ if trail.waiter.is_some_and(|(waiter, _)| waiter != slot) => return Next::Pass,
             Course::Followed if self.is_too_slack(is_slack) => {
                 trail.end_trip();
                 trail.local_passes = MOST_LOCAL_PASSES;
@@ -151,7 +151,7 @@ impl Trails {
             _ if trail.end_trip() && !is_slack => trail.start_trip(node, hart),
             _ => return Next::Pass,
         }
-        trail.waiter = Some(slot);
+        trail.waiter = Some((slot, node.host_time() + LONGEST_WAIT));
         Next::Wait
     }
 
@@ -176,7 +176,7 @@ impl Trails {
         trail.course = if report.is_last { Course::Ended } else { Course::Followed };
         let lines = report.used.iter().filter_map(Want::line).map(|line| line.0 as u32).collect();
         trail.ahead.push_back(Stretch { instructions: report.instructions, used: report.used, lines });
-        Ok(trail.waiter.take())
+        Ok(trail.waiter.take().map(|(slot, _)| slot))
     }
 
     /// Gives up on scouts that are slow, and stops those that are not needed. Returns the slots to wake.
@@ -184,8 +184,7 @@ impl Trails {
         let mut slots = Vec::new();
         for trail in self.trails.lock().iter_mut() {
             let idle = trail.active_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
-            if let Some(slot) = trail.waiter.take_if(|_| idle > LONGEST_WAIT) {
-                (trail.course, trail.findings) = (Course::Lost, 0);
+            if let Some(slot) = trail.poll_overdue_waiter(now) {
                 slots.push(slot);
             } else if idle > LONGEST_IDLE {
                 trail.send(node, ScoutMessage::Stop, Urgency::Unhurried);
@@ -255,6 +254,13 @@ impl Trail {
         }
     }
 
+    /// Gives up on a scout that a slot has waited for too long, and returns that slot.
+    fn poll_overdue_waiter(&mut self, now: Duration) -> Option<usize> {
+        let (slot, _) = self.waiter.take_if(|&mut (_, until)| until < now)?;
+        (self.course, self.findings) = (Course::Lost, 0);
+        Some(slot)
+    }
+
     /// The thread has come to the report at a position. Returns what that has.
     fn advance(&mut self, node: &LocalNode, position: usize, retired: u64) -> &[Want] {
         let report = self.ahead.drain(..=position).next_back().expect("it is there");
@@ -313,5 +319,18 @@ impl Burst {
     fn add(&mut self) -> u64 {
         self.0 += SPARSE_INSTRUCTIONS;
         self.0.div_ceil(SPARSE_INSTRUCTIONS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Threads that leave their thread pointer alone, as Go's do, share one trail.
+    #[test]
+    fn a_wait_for_a_scout_ends_although_another_vcpu_keeps_its_trail_active() {
+        let now = 2 * LONGEST_WAIT;
+        let mut trail = Trail { waiter: Some((7, LONGEST_WAIT)), active_at: Some(now), ..Trail::default() };
+        assert_eq!([LONGEST_WAIT, now].map(|now| trail.poll_overdue_waiter(now)), [None, Some(7)]);
     }
 }
