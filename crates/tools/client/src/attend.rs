@@ -301,9 +301,13 @@ impl Client {
     fn wait_for_end(&mut self, run: &Run, streams: Arc<Streams>, hands_over: bool) -> Result<Outcome, Error> {
         let state = self.state.clone();
         let mut stopping = Stopping::new(&state, run, streams.clone());
+        let mut boot = kernel_log::BootWatch::new(state.console_log());
         loop {
             let notice = self.inbox.recv_timeout(WATCH_INTERVAL).ok();
-            let lost = || self.check_local_nodes(run, &streams).err().map(Notice::Failed);
+            let lost = || {
+                let checks = self.check_local_nodes(run, &streams).and_then(|()| boot.check());
+                checks.err().map(Notice::Failed)
+            };
             match (notice.or_else(lost), stopping.status_if_cut_short()) {
                 (None | Some(Notice::Finished(_)), None) if hands_over && streams.has_job_started() => {
                     return Ok(Outcome::HandedOver);

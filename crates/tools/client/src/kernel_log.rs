@@ -2,13 +2,18 @@
 
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use spanvm_job::printable;
+
+use crate::Error;
 
 const MOST_LINE_BYTES: usize = 1024;
 /// A panic is followed by a call trace, and little else.
 const TAIL_BYTES: u64 = 256 << 10;
+
+/// How Linux begins a line before its clock has started.
+const EARLY: &[u8] = b"[    0.000000] ";
 
 /// What guest/linux/overlay/usr/lib/spanvm/emulate-x86-64 logs.
 const EMULATING: &str = "x86-64 programs are emulated from now on";
@@ -44,6 +49,38 @@ fn kill_in(line: &str) -> Option<String> {
 fn emulation_in(line: &str) -> Option<String> {
     let advice = "the guest emulates x86-64 programs, without AVX, and several times more slowly than it runs riscv64 ones";
     line.contains(EMULATING).then(|| advice.into())
+}
+
+/// Finds a panic that comes before the kernel's clock has started. Linux has not read `panic=-1` by then, and spins for ever.
+pub(crate) struct BootWatch {
+    /// The console's log, until it shows that the kernel has got further. So no program can have written what is looked at.
+    log: Option<PathBuf>,
+}
+
+impl BootWatch {
+    pub fn new(log: PathBuf) -> Self {
+        Self { log: Some(log) }
+    }
+
+    pub fn check(&mut self) -> Result<(), Error> {
+        let Some(log) = self.log.clone() else { return Ok(()) };
+        let mut head = Vec::new();
+        // A log that cannot be read now is tried again.
+        let _ = File::open(&log).and_then(|file| file.take(TAIL_BYTES).read_to_end(&mut head));
+        for line in head.split_inclusive(|&byte| byte == b'\n').filter(|line| line.ends_with(b"\n")) {
+            match line.strip_prefix(EARLY) {
+                Some(text) if text.starts_with(b"---[ end Kernel panic") => {
+                    return Err(Error::Panicked { quote: panic_in(&log).unwrap_or_default(), log });
+                }
+                Some(_) => {}
+                None => {
+                    self.log = None;
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The reason that the kernel gave, if the log ends with a panic.

@@ -8,8 +8,8 @@ use std::time::Duration;
 use spanvm_acceptance::{Sandbox, Signal, signal};
 
 use crate::{
-    LIMIT, PROTECTED, blank_disk, noise, pid, protected_on, read, refused, script, spanvm, start, succeed,
-    wait_until, with_role,
+    LIMIT, PROTECTED, blank_disk, linux, noise, pid, protected_on, read, refused, script, spanvm, start,
+    succeed, wait_until, with_role,
 };
 
 fn fetch(sandbox: &Sandbox, path: &str) {
@@ -132,6 +132,19 @@ fn kernel_panic_is_quoted_and_what_was_synced_can_be_fetched() {
     }
     fetch(&sandbox, "out");
     assert_eq!(read(&sandbox, "saved/k31"), "k31\n");
+}
+
+/// `mem=` leaves Linux too little for what it allocates first.
+#[test]
+fn kernel_panic_before_the_console_is_quoted_and_ends_the_run() {
+    for job in ["-- true", ""] {
+        let sandbox = Sandbox::new();
+        let mut run = linux(&sandbox, &format!("--memory 64M --append mem=16M {job}"));
+        let finished = sandbox.start(&mut run).finish(LIMIT);
+        assert_eq!(finished.code, Some(125), "{finished}");
+        assert!(finished.stderr.contains("Kernel panic - not syncing"), "{finished}");
+        assert!(sandbox.processes().is_empty());
+    }
 }
 
 #[test]

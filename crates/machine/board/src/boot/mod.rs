@@ -24,6 +24,9 @@ const LOW_RAM_BYTES: u64 = 1 << 30;
 /// Linux cuts a longer command line short without a word.
 const MAX_LINUX_CMDLINE_BYTES: usize = 1023;
 
+/// Before it has a console, Linux allocates 16 MiB that must lie in one NUMA node. It boots with 17 in each, and panics with 16.
+const LEAST_LINUX_NUMA_BYTES: u64 = 32 << 20;
+
 /// The vCPUs and the RAM that are near each other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NumaNode {
@@ -55,7 +58,7 @@ pub struct Boot {
 }
 
 /// Lays out a guest's boot. The kernel is an ELF executable or a Linux `Image`, and may be gzipped.
-/// `numa` shares out all vCPUs and RAM in order, or is empty for one node.
+/// `numa` shares out all vCPUs and RAM in order, or is empty for one node. Linux is shown fewer, if they are too small for it.
 pub fn prepare(
     kernel: &[u8],
     initrd: Option<&[u8]>,
@@ -72,6 +75,8 @@ pub fn prepare(
 
     let initrd = initrd.filter(|initrd| !initrd.is_empty());
     let initrd_bytes = initrd.map_or(0, |initrd| initrd.len() as u64);
+    let least_bytes = if kernel.format == Format::Elf { 0 } else { LEAST_LINUX_NUMA_BYTES + initrd_bytes };
+    let numa = &merge_if_small(numa, least_bytes);
     let describe = |initrd_address: u64| {
         let initrd = initrd.map(|_| initrd_address..initrd_address + initrd_bytes);
         Machine { config, numa, cmdline, initrd, imsic: kernel.format == Format::Elf }.describe()
@@ -108,6 +113,27 @@ fn check_numa(numa: &[NumaNode], whole: &NumaNode) -> Result<(), BootError> {
     let shared_out = tiles(numa.iter().map(|node| node.vcpus.clone()), &whole.vcpus)
         && tiles(numa.iter().map(|node| node.ram.clone()), &whole.ram);
     if shared_out { Ok(()) } else { Err(BootError::Numa) }
+}
+
+/// Unless some node has `least_bytes`, joins neighbours until all have, or one is left.
+fn merge_if_small(numa: &[NumaNode], least_bytes: u64) -> Vec<NumaNode> {
+    let is_small = |node: &NumaNode| node.ram.end - node.ram.start < least_bytes;
+    if !numa.iter().all(is_small) {
+        return numa.to_vec();
+    }
+    let ram_end = numa.iter().map(|node| node.ram.end).max().unwrap_or(RAM_BASE);
+    let mut merged = vec![NumaNode { vcpus: 0..0, ram: RAM_BASE..RAM_BASE }];
+    for node in numa {
+        let last = merged.last_mut().expect("there is one from the start");
+        let (vcpu, address) = (last.vcpus.end, last.ram.end);
+        let (vcpus, ram) = (vcpu..vcpu + node.vcpus.len() as u16, address..address.max(node.ram.end));
+        if is_small(last) || ram_end - address < least_bytes {
+            (last.vcpus.end, last.ram.end) = (vcpus.end, ram.end);
+        } else {
+            merged.push(NumaNode { vcpus, ram });
+        }
+    }
+    merged
 }
 
 /// Whether the parts that are not empty follow one another and make up the whole.

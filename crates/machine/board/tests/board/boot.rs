@@ -127,10 +127,11 @@ fn each_refusal_is_one_line_that_says_what_to_do() {
 
 #[test]
 fn tree_describes_the_machine_and_shows_the_imsic_only_to_an_elf_kernel() {
-    let middle = RAM_BASE + RAM_BYTES / 2;
+    let (middle, config) =
+        (RAM_BASE + RAM_BYTES, |vcpus| Config { ram_bytes: 2 * RAM_BYTES, ..config(vcpus) });
     let numa = [
         NumaNode { vcpus: 0..1, ram: RAM_BASE..middle },
-        NumaNode { vcpus: 1..3, ram: middle..RAM_BASE + RAM_BYTES },
+        NumaNode { vcpus: 1..3, ram: middle..middle + RAM_BYTES },
     ];
     let [linux, toy] = [image(0), elf(KERNEL)]
         .map(|kernel| source(&prepare(&kernel, None, "a=b", &config(3), &numa).unwrap()));
@@ -139,7 +140,7 @@ fn tree_describes_the_machine_and_shows_the_imsic_only_to_an_elf_kernel() {
         ("rng-seed", 1),
         ("numa-node-id = <0x00>", 2),
         ("numa-node-id = <0x01>", 3),
-        ("reg = <0x00 0x81000000 0x00 0x1000000>", 1),
+        ("reg = <0x00 0x82000000 0x00 0x2000000>", 1),
         ("\"rv64imafdc_zicboz_zicntr_zicsr_zifencei_zihintpause_zawrs_ztso_sstc\"", 3),
         ("\"virtio,mmio\"", 4),
         ("imsic", 0),
@@ -149,6 +150,21 @@ fn tree_describes_the_machine_and_shows_the_imsic_only_to_an_elf_kernel() {
     }
     assert!(toy.contains("riscv,imsics") && toy.contains("_ssaia_"));
     assert_eq!(prepare(&image(0), None, "", &config(4), &numa), Err(BootError::Numa));
+}
+
+#[test]
+fn linux_is_shown_no_numa_nodes_that_are_too_small_for_it() {
+    const BYTES: u64 = 16 << 20;
+    let node = |n: u16| {
+        let start = RAM_BASE + u64::from(n) * BYTES;
+        NumaNode { vcpus: n.min(3)..(n + 1).min(3), ram: start..start + BYTES }
+    };
+    let (numa, config) = (Vec::from_iter((0..7).map(node)), Config { ram_bytes: 7 * BYTES, ..config(3) });
+    let [linux, toy] =
+        [image(0), elf(KERNEL)].map(|kernel| source(&prepare(&kernel, None, "", &config, &numa).unwrap()));
+    assert_eq!([&linux, &toy].map(|tree| tree.matches("memory@").count()), [3, 7]);
+    assert!(linux.contains("reg = <0x00 0x84000000 0x00 0x3000000>"), "{linux}");
+    assert_eq!([0, 1, 2].map(|id| linux.matches(&format!("numa-node-id = <0x0{id}>")).count()), [3, 2, 1]);
 }
 
 #[test]
