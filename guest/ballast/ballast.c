@@ -9,6 +9,7 @@
 #include <poll.h>
 #include <pthread.h>
 #include <stdatomic.h>
+#include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -117,12 +118,16 @@ static void pulse(const struct worker *workers) {
     while (least_heard(workers) == 0)
         usleep(REST_MS * 1000);
     printf("filled bytes=%lu\n", cpus * pages_each * sizeof *pages);
-    for (char byte = 0; byte != 'q'; printf("pulse heard=%lu\n", least_heard(workers) - 1)) {
+    for (bool is_over = false; !is_over; printf("pulse heard=%lu\n", least_heard(workers) - 1)) {
         if (poll(&(struct pollfd){.events = POLLIN}, 1, REST_MS) <= 0)
             continue;
-        if (read(0, &byte, 1) != 1)
+        // All that wait, or a turn that is slower than the typing would add its lag to every later byte's.
+        char bytes[4096];
+        ssize_t count = read(0, bytes, sizeof bytes);
+        if (count <= 0)
             errx(2, "stdin has ended");
-        heard++;
+        heard += count;
+        is_over = memchr(bytes, 'q', count);
     }
 }
 

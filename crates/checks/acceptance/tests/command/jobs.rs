@@ -110,3 +110,14 @@ fn run_needs_no_root_and_leaves_no_folder_that_it_was_not_asked_for() {
     assert_eq!(succeed(&sandbox, &mut run).last_line(), "ok hello cpus=3");
     assert_eq!(fs::read_dir(sandbox.path("home/spanvm")).unwrap().count(), 0);
 }
+
+/// It is the probe of the full-size benchmark, which would otherwise count its own backlog as a pause.
+#[test]
+fn ballast_hears_all_the_bytes_that_wait_in_one_turn() {
+    let sandbox = Sandbox::new();
+    let flags =
+        format!("--nodes 1 --cpus 2 --memory 1280M --in {}", spanvm_acceptance::guest("ballast").display());
+    let job = "printf %0999dq 0 >typed; ./ballast 1 <typed | grep -c pulse";
+    let finished = sandbox.start(&mut script(&sandbox, &flags, job)).finish(LIMIT);
+    assert_eq!(finished.stdout, "1\n", "{finished}");
+}
