@@ -42,7 +42,7 @@ fn through_all_faults(work: Work, cores: Cores) -> Coverage {
 
 fn until_delegations_are_many(work: Work, cores: Cores) {
     let mut coverage = Coverage::default();
-    for (seed, faults) in (0..400).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
+    for (seed, faults) in (0..1000).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
         // A few seeds make most of the delegations, so how many are needed changes with the engine.
         if seed >= 100 && coverage.delegations > 10_000 {
             break;

@@ -2,6 +2,9 @@
 //!
 //! An epoch must fit in its share of the node's memory, and must be staged in about half a second, or a
 //! failover would wait behind it. The link's speed is not known, so the limit follows how long staging took.
+//!
+//! Half a second is too long while somebody waits for one commit after another, or for one miss after another on the links
+//! that staging fills. Commits are then *hurried*: what their load adds to them counts several times.
 
 use std::time::Duration;
 
@@ -23,6 +26,9 @@ const SLOW_STAGING: Duration = Duration::from_millis(500);
 /// Up to this, a limit that is used still creeps up. Or else a few commits that were slow for another reason, as in
 /// a rebuild, would hold it down for good.
 pub(crate) const EASY_STAGING: Duration = Duration::from_millis(350);
+const HURRY: u32 = 4;
+/// Longer than the gaps in most exchanges.
+const HURRIED_FOR: Duration = Duration::from_secs(3);
 /// A failover's pause lasts until a view's second commit, and the deltas of a whole stripe may then meet on one slow link.
 const FIRST_LIMIT_PAGES: usize = 512;
 const LEAST_LIMIT_PAGES: usize = 128;
@@ -53,6 +59,9 @@ pub struct Pace {
     busy_epoch: Duration,
     /// How many pages the epoch that is being staged was allowed to change.
     staged_pages: usize,
+    hurried_until: Duration,
+    /// What a commit takes here with no load, as far as is known.
+    quickest_commit: Duration,
 }
 
 impl Pace {
@@ -66,6 +75,8 @@ impl Pace {
             awaited_epoch: SHORTEST_AWAITED_EPOCH,
             busy_epoch: Duration::ZERO,
             staged_pages: 0,
+            hurried_until: Duration::ZERO,
+            quickest_commit: Duration::MAX,
         }
     }
 
@@ -109,15 +120,32 @@ impl Pace {
         self.busy_epoch = LONGEST_EPOCH.min(EPOCH_PER_WRITTEN_PAGE * pages.try_into().unwrap_or(u32::MAX));
     }
 
+    /// In that epoch, an exchange waited for the commit, or a vCPU was stalled.
+    pub fn hurry(&mut self) {
+        self.hurried_until = self.cut_at + HURRIED_FOR;
+    }
+
+    /// How long that epoch's commit counts as having taken, if it comes now.
+    pub fn weighted_commit(&self, now: Duration) -> Duration {
+        let took = now.saturating_sub(self.cut_at);
+        let weight = if self.cut_at < self.hurried_until { HURRY } else { 1 };
+        took + took.saturating_sub(self.quickest_commit) * (weight - 1)
+    }
+
     /// That epoch has committed, and has needed so much undo.
     pub fn handle_commit(&mut self, undo_bytes: usize, now: Duration) {
         let took = now.saturating_sub(self.cut_at);
         self.awaited_epoch =
             (took * AWAITED_EPOCH_COMMITS).clamp(SHORTEST_AWAITED_EPOCH, LONGEST_AWAITED_EPOCH);
-        if took > SLOW_STAGING {
-            self.limit_pages = (self.limit_pages / 2).max(LEAST_LIMIT_PAGES);
-        } else if took < EASY_STAGING && self.staged_pages * 2 >= self.limit_pages {
-            self.limit_pages += if took < SLOW_STAGING / 3 { self.limit_pages } else { self.limit_pages / 8 };
+        self.quickest_commit = self.quickest_commit.min(took);
+        let weighted = self.weighted_commit(now);
+        if weighted > SLOW_STAGING {
+            let least =
+                if took > SLOW_STAGING { LEAST_LIMIT_PAGES } else { FIRST_LIMIT_PAGES.min(self.limit_pages) };
+            self.limit_pages = (self.limit_pages / 2).max(least);
+        } else if weighted < EASY_STAGING && self.staged_pages * 2 >= self.limit_pages {
+            self.limit_pages +=
+                if weighted < SLOW_STAGING / 3 { self.limit_pages } else { self.limit_pages / 8 };
         }
         self.room.learn(self.staged_pages, undo_bytes);
         self.limit_pages = self.limit_pages.min(self.room.limit_pages());

@@ -80,3 +80,27 @@ fn limit_recovers_from_slow_commits_on_a_link_that_is_never_quick() {
     assert!(limit_after(5, 600) < ROOM_PAGES / 4);
     assert_eq!(limit_after(30, 250), ROOM_PAGES);
 }
+
+/// The longest of the last commits, where one takes `idle_ms` and a millisecond for every twenty pages.
+fn settled_commit_ms(idle_ms: u64, is_hurried: bool) -> u64 {
+    let (mut pace, mut now) = (Pace::new(100 * ROOM_PAGES, Duration::ZERO), Duration::ZERO);
+    let commits = (0..100).map(|_| {
+        let pages = pace.limit_pages();
+        pace.handle_cut(pages, now);
+        if is_hurried {
+            pace.hurry();
+        }
+        let took_ms = idle_ms + pages as u64 / 20;
+        now += Duration::from_millis(took_ms);
+        pace.handle_commit(pages * PAGE_BYTES, now);
+        took_ms
+    });
+    Vec::from_iter(commits)[50..].iter().copied().max().unwrap()
+}
+
+#[test]
+fn heavy_writers_add_little_to_commits_that_are_hurried() {
+    assert!(settled_commit_ms(10, false) >= 350);
+    assert!((80..150).contains(&settled_commit_ms(10, true)));
+    assert!(settled_commit_ms(200, true) >= 250, "a cluster that is always slow must still get to write");
+}

@@ -106,6 +106,8 @@ pub(crate) enum Coherence<'a> {
         content: Content<'a>,
         is_dormant: bool,
     },
+    /// The sender's request to write has this claim now, if it still waits for room.
+    Raise(Claim),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -119,7 +121,9 @@ pub(crate) struct Request {
 pub(crate) enum Claim {
     #[default]
     Ordinary,
-    /// Others wait for the writer, so it may use the room that is kept back from ordinary ones.
+    /// The page is one of the few that its writer may have in any epoch, out of the home's reserve.
+    Share,
+    /// Others wait for the writer, so it may use the room that is kept back from ordinary ones, and then the reserve.
     Boosted,
     /// The page completes a store across two, and the cut would take the other away. It needs no room.
     Overdraft,
@@ -154,7 +158,7 @@ pub(crate) struct Outcome {
 
 impl Coherence<'_> {
     pub fn is_for_home(&self) -> bool {
-        matches!(self, Self::Request(..) | Self::Release(..) | Self::WriteBack { .. })
+        matches!(self, Self::Request(..) | Self::Raise(_) | Self::Release(..) | Self::WriteBack { .. })
     }
 }
 

@@ -32,6 +32,7 @@ mod timesheet;
 pub mod workers;
 mod working_set;
 mod write_predictor;
+mod write_share;
 
 pub use background::{Backlog, LastLook, Staffing};
 pub use dirty_limit::Pressure;
@@ -50,6 +51,7 @@ pub use steering::{Lesson, Offer, Placement, Steering, Tally, WINDOW_TICKS};
 pub use stride_prefetch::Streams;
 pub use switches::{Heuristic, Switches, UnknownHeuristic};
 pub use working_set::{Hint, RecentWrites, WORKING_SET_PAGES_PER_SHARD, WorkingSet, WorkingSetAdvice};
+pub use write_share::WriteShare;
 
 /// A page that is expected to be missed. It may lie outside RAM.
 pub type Guess = (spanvm_units::PageNumber, spanvm_units::Access);

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use spanvm_sync::Mutex;
 use spanvm_units::{Access, Epoch, GuestTime, LineNumber, PageNumber, VcpuId, Words};
 
 use crate::boost::Boost;
@@ -18,7 +19,7 @@ use crate::timesheet::{Between, Timesheet};
 use crate::write_predictor::{RecentLoads, WritePredictor};
 use crate::{
     Account, Cpu, Ending, Grain, Grains, Guess, Heuristic, LineUse, Offer, PinHold, Placer, Quantum,
-    RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, WorkingSet,
+    RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, WorkingSet, WriteShare,
 };
 
 /// An instruction may need two lines, and only one is kept for it. So one that has missed so often asks for pages.
@@ -53,6 +54,7 @@ pub struct Policy {
     runahead: Accounts,
     /// Whether the [dirty limit](crate::dirty_limit) is in force.
     limits_dirtying: AtomicBool,
+    devices_share: Mutex<WriteShare>,
 }
 
 /// What one vCPU has done lately. It starts afresh when the vCPU moves.
@@ -65,6 +67,8 @@ pub struct History {
     write_streak: WriteStreak,
     boost: Boost,
     dirtying: Dirtying,
+    /// Its kernel's, and its programs'.
+    shares: [WriteShare; 2],
     timesheet: Timesheet,
     was_spinning: bool,
     /// Counts its hits on lines that have been reported.
@@ -313,6 +317,11 @@ impl Policy {
         if delegates { Advice::Delegate(access) } else { Advice::FetchPage(access) }
     }
 
+    /// The devices have missed a page that they would write. Says whether it is within their [share](WriteShare).
+    pub fn devices_take_share(&self, epoch: Epoch) -> bool {
+        self.devices_share.lock().take(epoch)
+    }
+
     /// What a kernel shares, it mostly shares truly.
     fn may_split(&self, page: PageNumber, cpu: Cpu, situation: Situation) -> bool {
         cpu.is_user
@@ -431,6 +440,11 @@ impl History {
     /// Whether others are likely to be waiting for the vCPU.
     pub fn is_boosted(&self, cpu: Cpu) -> bool {
         self.boost.instructions_left(cpu).is_some()
+    }
+
+    /// It has missed a page that it would write. Says whether that is within its [share](WriteShare).
+    pub fn takes_share(&mut self, epoch: Epoch, is_user: bool) -> bool {
+        self.shares[usize::from(is_user)].take(epoch)
     }
 
     /// Until when it should rest for the dirty limit, unless this epoch ends sooner.

@@ -68,6 +68,8 @@ pub struct Tally {
     pub is_repairing: bool,
     /// Whether the output waits for one commit after another.
     pub is_output_pressing: bool,
+    /// Whether a disk request or a network frame waited for the commit.
+    pub has_exchange: bool,
     /// The most pages that one node wrote.
     pub written_pages: u64,
     /// Whether some node was getting through its misses by the line.
@@ -156,12 +158,18 @@ impl Tally {
         self.longest_stall = self.longest_stall.max(other.longest_stall);
         self.is_repairing |= other.is_repairing;
         self.is_output_pressing |= other.is_output_pressing;
+        self.has_exchange |= other.has_exchange;
         self.written_pages = self.written_pages.max(other.written_pages);
         self.relies_on_lines |= other.relies_on_lines;
         self.offer = self.offer.max(other.offer);
         self.devices_offer = self.devices_offer.max(other.devices_offer);
         self.is_link_slow |= other.is_link_slow;
         self.lesson = self.lesson.max(other.lesson);
+    }
+
+    /// Whether misses have all but stopped some vCPU.
+    pub fn has_stall(&self) -> bool {
+        self.longest_stall >= crate::timesheet::LONGEST_STALL_TICKS
     }
 
     /// Adds the next epoch.

@@ -244,6 +244,11 @@ impl<F: Copy> PageCache<F> {
         self.advance(page, out);
     }
 
+    /// Whether a request for a page is in flight.
+    pub fn is_requested(&self, page: PageNumber) -> bool {
+        self.busy.get(&page).is_some_and(|busy| busy.requested)
+    }
+
     /// A waiter no longer waits, unless it has been woken already. What was requested for it still comes.
     pub fn withdraw(&mut self, page: PageNumber, waiter: Waiter) -> bool {
         let Some(busy) = self.busy.get_mut(&page) else { return false };

@@ -267,7 +267,7 @@ impl Checkpoints {
         let (took, seeds) = (now - state.cut_at, std::mem::take(&mut state.sent_seeds));
         state.pace.handle_commit(undo_bytes, now);
         if state.seeding.is_tried_by(seeds) {
-            state.seeding.handle_commit(took, state.pace.limit_pages());
+            state.seeding.handle_commit(state.pace.weighted_commit(now), state.pace.limit_pages());
         }
         node.count(Count::CommitMicros, took.as_micros() as u64);
         tracing::debug!(
@@ -298,6 +298,9 @@ impl State {
                 let tally = node.policy.placer.decide(have_moved);
                 node.policy.on_tally(&tally);
                 self.pace.handle_busiest_writer(tally.written_pages);
+                if tally.has_exchange || tally.has_stall() {
+                    self.pace.hurry();
+                }
                 self.send_checkpoints(node, have_moved, out);
             }
             Step::SendBulkMarkers => self.markers.send(node, &mut self.epochs, Lane::Bulk, None),

@@ -296,7 +296,9 @@ impl Wiring for DeviceWiring<'_> {
     }
 
     fn request(&mut self, Miss { page, access }: Miss) {
-        self.0.memory(|memory| memory.request(page, access, Claim::Ordinary, Requester::Devices));
+        let has_share = access == Access::Write && self.0.node.policy.devices_take_share(self.0.node.epoch);
+        let claim = if has_share { Claim::Share } else { Claim::Ordinary };
+        self.0.memory(|memory| memory.request(page, access, claim, Requester::Devices));
     }
 
     fn unpin(&mut self, page: PageNumber) {

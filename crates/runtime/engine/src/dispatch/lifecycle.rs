@@ -303,8 +303,9 @@ impl Dispatcher {
         }
         let written_lines = self.memory(|memory| memory.write_back_lines());
         self.memory.end_delegations(&self.node);
+        let has_exchange = self.devices.as_ref().is_some_and(Devices::exchange_waits);
         let (parts, report, is_moving) =
-            (self.save_parts(), self.close_report(written_lines), self.node.is_move_due());
+            (self.save_parts(), self.close_report(written_lines, has_exchange), self.node.is_move_due());
         if is_moving {
             self.drop_waits_and_pins();
         }
@@ -344,7 +345,7 @@ impl Dispatcher {
             .collect()
     }
 
-    fn close_report(&mut self, written_lines: usize) -> Report {
+    fn close_report(&mut self, written_lines: usize, has_exchange: bool) -> Report {
         let (node, now) = (&self.node, self.node.now());
         self.vcpus.iter_mut().for_each(|state| node.policy.on_cut(state.vcpu.id(), &mut state.history, now));
         let (pages, has_vcpus) = (self.memory.cache_pages(node, written_lines), node.is_gathered_here());
@@ -355,6 +356,7 @@ impl Dispatcher {
             relies_on_lines: self.node.policy.grains.renting.is_on(),
             is_repairing: self.node.is_protected() && !self.checkpoints.is_whole(),
             is_output_pressing,
+            has_exchange,
             is_link_slow: self.node.policy.working_set.has_list(),
             ..report.tally
         };

@@ -183,7 +183,7 @@ impl Slice<'_> {
         if self.state.is_boosted() && policy.is_contested(page) {
             policy.on_urgent_miss(page);
         }
-        let claim = self.state.claim_for(access);
+        let claim = self.state.claim_for(access, guest.node.epoch);
         let must_wait = if self.state.is_delegated() {
             guest.memory(|memory| memory.raise_claim(page, claim));
             false

@@ -43,11 +43,22 @@ impl Cache {
         (self.pages, self.compressed.into_inner())
     }
 
-    /// The page is about to be missed for writing.
-    pub fn raise_claim(&mut self, page: PageNumber, claim: Claim) {
-        if claim != Claim::Ordinary {
-            self.claims.entry(page).and_modify(|earlier| *earlier = claim.max(*earlier)).or_insert(claim);
+    /// The page is about to be missed for writing. Says whether its claim is higher than it was.
+    pub fn raise_claim(&mut self, page: PageNumber, claim: Claim) -> bool {
+        let is_higher = claim > self.claims.get(&page).copied().unwrap_or_default();
+        if is_higher {
+            self.claims.insert(page, claim);
         }
+        is_higher
+    }
+
+    /// Whether a miss must wait. If not, no grant will come to end its claim.
+    pub fn must_wait(&mut self, page: PageNumber, access: Access) -> bool {
+        let is_here = self.pages.lookup(page, access).is_some();
+        if is_here && access == Access::Write {
+            self.claims.remove(&page);
+        }
+        !is_here
     }
 
     pub fn request_for(&self, node: &LocalNode, page: PageNumber, access: Access) -> Request {

@@ -114,19 +114,19 @@ impl Call<'_> {
     /// Requests a page. The requester is woken when it is here, which may be at once. Says whether it has to wait.
     pub fn request(&mut self, page: PageNumber, access: Access, claim: Claim, requester: Requester) -> bool {
         let must_wait = self.at(page, |shard| {
-            shard.cache.raise_claim(page, claim);
+            shard.raise_claim(page, claim);
             shard.wait_for(page, access, requester.into());
             shard.settle();
-            shard.cache.pages.lookup(page, access).is_none()
+            shard.cache.must_wait(page, access)
         });
         self.node.count(Count::Misses, must_wait.into());
         must_wait
     }
 
-    /// The page's next request for writing has this claim, at least.
+    /// The page's request for writing has this claim, at least.
     pub fn raise_claim(&mut self, page: PageNumber, claim: Claim) {
         if claim != Claim::Ordinary {
-            self.at(page, |shard| shard.cache.raise_claim(page, claim));
+            self.change(page, |shard| shard.raise_claim(page, claim));
         }
     }
 

@@ -89,6 +89,22 @@ impl Home {
         Ok(())
     }
 
+    /// A request that waits for room may have been a guess, which a vCPU has come to need.
+    pub fn handle_raise(
+        &mut self,
+        node: &LocalNode,
+        undo: &UndoBudget,
+        page: PageNumber,
+        from: NodeId,
+        claim: Claim,
+    ) -> Result<(), Violation> {
+        let Some(position) = self.awaiting_cut.iter().position(|&waiting| waiting == (page, from)) else {
+            return Ok(());
+        };
+        self.awaiting_cut.remove(position);
+        self.handle_request(node, undo, page, from, Request { access: Access::Write, claim })
+    }
+
     pub fn handle_release(
         &mut self,
         page: PageNumber,

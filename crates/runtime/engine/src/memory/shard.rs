@@ -168,6 +168,23 @@ impl OpenShard<'_> {
         self.cache.pages.handle_miss(page, access, waiter, &mut self.cache.actions);
     }
 
+    /// The page's request for writing has this claim at least, even if it has left already.
+    pub fn raise_claim(&mut self, page: PageNumber, claim: Claim) {
+        let node = self.node;
+        if !(self.cache.raise_claim(page, claim)
+            && node.is_protected()
+            && self.cache.pages.is_requested(page))
+        {
+            return;
+        }
+        match node.view.home_of(page) {
+            home if home == node.id => {
+                self.home.handle_raise(node, &self.common.undo, page, home, claim).expect(OWN_MESSAGE)
+            }
+            home => self.tell(home, page, Coherence::Raise(claim), true),
+        }
+    }
+
     /// Lets a page be written, if it is dormant and there is credit for it. Says whether it has.
     fn wake_if_dormant(&mut self, page: PageNumber) -> bool {
         let is_woken = self.cache.pages.is_dormant(page) && self.common.credits.spend(self.node, page);
@@ -188,6 +205,7 @@ impl OpenShard<'_> {
         let (node, undo) = (self.node, &self.common.undo);
         match message {
             Coherence::Request(request) => self.home.handle_request(node, undo, page, from, request)?,
+            Coherence::Raise(claim) => self.home.handle_raise(node, undo, page, from, claim)?,
             Coherence::Recall(keep) => self.cache.handle_recall(node, page, keep),
             Coherence::Release(keep, content) => {
                 if !matches!(content, Content::Unchanged) {
@@ -242,7 +260,7 @@ impl OpenShard<'_> {
         let held = hold(Access::Write).or_else(|| hold(Access::Read));
         if let Some(needed) = self.common.wait_queues.serve(self.node, page, held, change) {
             if needed == Access::Write {
-                self.cache.raise_claim(page, Claim::Boosted);
+                self.raise_claim(page, Claim::Boosted);
             }
             self.wait_for(page, needed, DELEGATIONS);
         }

@@ -9,6 +9,7 @@ use spanvm_board::{Config, DiskRequest};
 use spanvm_coherence::Need;
 use spanvm_membership::{Member, Shape, View, first_view};
 use spanvm_memory::Pool;
+use spanvm_policy::WriteShare;
 use spanvm_sync::Mutex;
 use spanvm_units::{
     Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, RAM_BASE, VcpuId, ViewId, Words,
@@ -114,6 +115,32 @@ fn a_page_that_was_written_in_a_committed_epoch_is_refused() {
     assert!(hear(COMMITTED, Coherence::Release(None, Content::Zero)).is_err());
     assert!(hear(RUNNING, Coherence::WriteBack { content: Content::Zero, is_dormant: false }).is_err());
     hear(RUNNING, Coherence::Release(None, Content::Zero)).unwrap();
+}
+
+#[test]
+fn a_full_epoch_grants_every_writers_share_and_no_more() {
+    let home = Home::boot();
+    let hear = |page, message| home.hear(RUNNING, Message::Coherence(page, message)).unwrap();
+    let request = |page, claim| hear(page, Coherence::Request(Request { access: Access::Write, claim }));
+    let take_grants = || {
+        let is_grant = |bytes: &Vec<u8>| {
+            matches!(
+                Envelope::decode(bytes),
+                Ok(Envelope::Guest(_, Message::Coherence(_, Coherence::Grant(..))))
+            )
+        };
+        home.sent.0.lock().drain(..).filter(is_grant).count()
+    };
+    let pages = Vec::from_iter(home.pages());
+    let (guessed, missed) = pages.split_at(600);
+    guessed.iter().for_each(|&page| request(page, Claim::Ordinary));
+    let refused = &guessed[take_grants()..];
+    // A vCPU misses a page whose prefetch waits for room.
+    hear(refused[0], Coherence::Raise(Claim::Share));
+    hear(refused[0], Coherence::Raise(Claim::Boosted));
+    assert_eq!(take_grants(), 1);
+    missed.iter().for_each(|&page| request(page, Claim::Share));
+    assert_eq!(1 + take_grants(), WriteShare::pages_of_all(SHAPE.vcpus.into()));
 }
 
 impl Host for Sent {

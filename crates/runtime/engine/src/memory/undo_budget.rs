@@ -2,12 +2,16 @@
 //!
 //! A home counts the pages that it lets an epoch change, against the limit that [`Pace`] guesses will fit, and the
 //! bytes of undo that they have really taken so far. When either is at its end, first writes wait for the next epoch.
+//!
+//! A few heavy writers can use all of that up at once. So beside it there is a *reserve*, for the [share](WriteShare) of
+//! each vCPU and of the devices. It is never more than the room.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
+use spanvm_policy::WriteShare;
 use spanvm_protection::{HomeStore, Pace, Piece};
-use spanvm_units::Epoch;
+use spanvm_units::{Epoch, PAGE_BYTES};
 
 use crate::node::LocalNode;
 use crate::wire::Claim;
@@ -23,6 +27,8 @@ pub(super) struct UndoBudget {
     /// How many of this home's pages the running epoch has been allowed to change, and the most that it may.
     written_pages: AtomicUsize,
     limit_pages: usize,
+    /// How many of those came from the reserve.
+    reserve_used: AtomicUsize,
     /// The bytes of undo that each of the two open epochs has taken, and the room for one.
     bytes: [AtomicUsize; 2],
     room_bytes: usize,
@@ -32,9 +38,10 @@ pub(super) struct UndoBudget {
 
 impl UndoBudget {
     pub fn new(pace: &Pace) -> Self {
-        let (written_pages, bytes, is_out_of_room) = Default::default();
+        let (written_pages, reserve_used, bytes, is_out_of_room) = Default::default();
         Self {
             written_pages,
+            reserve_used,
             limit_pages: pace.limit_pages(),
             bytes,
             is_out_of_room,
@@ -50,7 +57,7 @@ impl UndoBudget {
     pub fn reserve(&self, node: &LocalNode, pages: usize, claim: Claim) -> bool {
         let (limit, spent) = (self.limit_pages, self.spent_pages(node.epoch));
         let allowed = match claim {
-            Claim::Ordinary => limit - limit / BOOSTED_SHARE,
+            Claim::Ordinary | Claim::Share => limit - limit / BOOSTED_SHARE,
             Claim::Boosted => limit,
             Claim::Overdraft => usize::MAX,
         };
@@ -60,7 +67,13 @@ impl UndoBudget {
         if written.is_ok_and(|written| is_due(written + pages) && !is_due(written)) || written.is_err() {
             node.cx.alarm.ring_now();
         }
-        written.is_ok()
+        written.is_ok() || claim != Claim::Ordinary && self.take_from_reserve(node, pages)
+    }
+
+    fn take_from_reserve(&self, node: &LocalNode, pages: usize) -> bool {
+        let most = WriteShare::pages_of_all(node.view.shape.vcpus.into()).min(self.room_bytes / PAGE_BYTES);
+        let take = |used: usize| (used + pages <= most).then_some(used + pages);
+        self.reserve_used.fetch_update(Relaxed, Relaxed, take).inspect(|_| self.charge(pages)).is_ok()
     }
 
     /// Whether the running epoch may still grant lines for writing.
@@ -105,7 +118,7 @@ impl UndoBudget {
 
     /// Returns how many pages the epoch was allowed to change.
     pub fn end_epoch(&mut self) -> usize {
-        *self.is_out_of_room.get_mut() = false;
+        (self.is_out_of_room, self.reserve_used) = Default::default();
         std::mem::take(self.written_pages.get_mut())
     }
 

@@ -8,7 +8,7 @@ use spanvm_cpu::Exit;
 use spanvm_planted::strikes;
 use spanvm_policy::{Cpu, History};
 use spanvm_profile::Doing;
-use spanvm_units::{Access, GuestTime, Lane, PageNumber, VcpuId};
+use spanvm_units::{Access, Epoch, GuestTime, Lane, PageNumber, VcpuId};
 use spanvm_vcpu::{Action, Payload, Vcpu, VcpuMessage};
 
 use super::pins::Pins;
@@ -127,11 +127,12 @@ impl VcpuState {
     }
 
     /// How full an epoch may be, and still serve the miss that has just ended a slice.
-    pub fn claim_for(&mut self, access: Access) -> Claim {
-        let retired = self.cpu().retired;
+    pub fn claim_for(&mut self, access: Access, epoch: Epoch) -> Claim {
+        let Cpu { retired, is_user, .. } = self.cpu();
         match access {
             Access::Write if self.write_missed_at.replace(retired) == Some(retired) => Claim::Overdraft,
             Access::Write if self.is_boosted() => Claim::Boosted,
+            Access::Write if self.history.takes_share(epoch, is_user) => Claim::Share,
             _ => Claim::Ordinary,
         }
     }

@@ -1,0 +1,27 @@
+# Threads that wrote much stopped everything else, with no fault at all
+
+**How it showed.** Twelve threads filled memory faster than the links could take it. Other vCPUs, and a synced record, stood still for 5 to 17 s.
+
+**Cause.** There were two.
+
+- The writers used up each epoch's limit at once. Every other first write then waited for the next epoch, and a tick or a system call has dozens in a row.
+- The limit grew until a commit took 350 to 500 ms. A synced record waits for five or six commits in a row, and every miss queued behind the staging.
+
+**Fix.**
+
+- In each epoch, every vCPU's kernel, its programs and the devices each have a *share* of 64 missed pages, which a full epoch still grants. A home's *reserve* for that is never more than its
+  room for undo. If the page had been prefetched, and that request waits for room, a new message raises its claim.
+- For 3 s after an epoch in which a disk request or a network frame waited, or a vCPU was stalled, commits are *hurried*. What their load adds to the view's quickest commit counts four times,
+  for the limit and for the quota of seeds. That never takes the limit below its first value, so a cluster whose commits are always slow still gets to write.
+
+| Longest stall in the script, s | A thread | Output | Input | A synced record |
+|---|---|---|---|---|
+| With the shares alone | 3.4 | 1.6 | 3.1 | **5.3** |
+| With both | 2.8 | 1.8 | 2.4 | 2.5 |
+
+**Test.** `tests/defects/stalls/writers-stall-the-guest`, `a_full_epoch_grants_every_writers_share_and_no_more`,
+`a_program_that_has_used_its_share_leaves_its_kernels_and_has_another_in_the_next_epoch` and `heavy_writers_add_little_to_commits_that_are_hurried`.
+The simulator's vCPUs now wait less and so delegate less, and its tests of delegation need more seeds to reach the same counts.
+
+**Cost.** The protocol has a new message and a new field. An epoch's undo may be twice its room. The script's writers had 20% fewer pages written back each second, in one profile of each.
+A hurried repair seeds less in each epoch.
