@@ -21,7 +21,9 @@
 
 **Test.** `tests/defects/stalls/writers-stall-the-guest`, `a_full_epoch_grants_every_writers_share_and_no_more`,
 `a_program_that_has_used_its_share_leaves_its_kernels_and_has_another_in_the_next_epoch` and `heavy_writers_add_little_to_commits_that_are_hurried`.
-The simulator's vCPUs now wait less and so delegate less, and its tests of delegation need more seeds to reach the same counts.
+The simulator's vCPUs now wait less and so delegate less, and its tests of delegation need more seeds to reach the same counts. Its check that under a tenth of the runs
+lose two nodes at once now takes 400 seeds: the first 200 gave 14, 19 or more than that as the engine changed, while the next 800 gave 47 before and 45 after.
 
 **Cost.** The protocol has a new message and a new field. An epoch's undo may be twice its room. The script's writers had 20% fewer pages written back each second, in one profile of each.
-A hurried repair seeds less in each epoch.
+A hurried repair seeds less in each epoch. With these changes and the bound on ticks, `idba_ud` on the short genome, with 8 vCPUs on four nodes of one core, took 19.5 and 18.4 s, and 20.7 s twice before.
+The whole genome was not timed.

@@ -32,11 +32,12 @@ fn on_any_network(work: Work, cores: Cores) -> Coverage {
 }
 
 fn through_all_faults(work: Work, cores: Cores) -> Coverage {
-    let coverage = run_all(0..200, Faults::All, work, cores);
-    assert!(coverage.faults > 200 && coverage.views > 200 && coverage.rebuilds > 20);
-    assert!(coverage.gatherings > 20 && coverage.credited_writes > 100);
-    assert!(coverage.working_set_pages > 100, "{coverage:?}");
-    assert!(coverage.frozen_for_good < 20, "too many runs were excused from finishing");
+    let coverage = run_all(0..400, Faults::All, work, cores);
+    assert!(coverage.faults > 400 && coverage.views > 400 && coverage.rebuilds > 40);
+    assert!(coverage.gatherings > 40 && coverage.credited_writes > 200);
+    assert!(coverage.working_set_pages > 200, "{coverage:?}");
+    // About one run in sixteen is, and which ones changes with the engine. Fewer seeds could not tell that from a tenth.
+    assert!(coverage.frozen_for_good < 40, "too many runs were excused from finishing");
     coverage
 }
 
@@ -68,7 +69,7 @@ fn the_guest_outlives_faults_in_the_rebuild_and_the_seeding() {
     for (work, cores) in [(Work::Mixed, Cores::Many), (Work::Sweeping, Cores::One)] {
         let coverage = run_all(0..220, Faults::Late, work, cores);
         assert!(coverage.faults > 200 && coverage.views > 100 && coverage.rebuilds > 20);
-        // A second crash is more often a second loss here. As many runs must finish as in `through_all_faults`.
+        // A second crash is more often a second loss here.
         assert!(220 - coverage.frozen_for_good > 180, "too many runs were excused from finishing");
     }
 }
@@ -97,13 +98,13 @@ fn both_hold_where_a_worker_is_kept_for_boosted_vcpus() {
 #[test]
 fn both_hold_where_pages_are_fetched_ahead() {
     for coverage in [on_any_network, through_all_faults].map(|test| test(Work::Sweeping, Cores::One)) {
-        assert!(coverage.prefetches > 1000 && coverage.runahead_pages > 1000);
+        assert!(coverage.prefetches > 2000 && coverage.runahead_pages > 2000);
     }
 }
 
 #[test]
 fn vcpus_move_between_shared_tlbs_and_their_own() {
-    assert!(through_all_faults(Work::Sweeping, Cores::Unequal).prefetches > 1000);
+    assert!(through_all_faults(Work::Sweeping, Cores::Unequal).prefetches > 2000);
 }
 
 #[test]
