@@ -5,7 +5,7 @@ files could not grow, and lost the guest. [A join](bug-join-without-spill-room.m
 
 **Cause.** Only the first view was checked against the room that nodes had.
 
-**Fix.** Each member tells the log how large its spill file could grow, four times a second if that changes, and a view records it. No view gives a member more than fits.
+**Fix.** Each member tells the log how large its spill file could grow, four times a second if that changes, and a view records it. Members on one file system divide its room. No view gives a member more than fits.
 
 - A failover needs no room but for new parity. If that does not all fit, none is made. The guest is then reported as unprotected, with the reason, and a member is evicted only
   if each of its slabs has a stripe. The parity is made when a node joins or when folders have room. What is left of the old parity makes way, if that helps.
@@ -15,7 +15,7 @@ files could not grow, and lost the guest. [A join](bug-join-without-spill-room.m
 - Views cannot plan for a burst of undo or of messages. With folders of 1 MiB and a guest that wrote all of its memory, one of 3.4 MiB still stopped a node. So
   a file that cannot grow by a whole step takes what there is, and then the pool takes a bounded overdraft of RAM, and says so.
 
-**Test.** `tests/defects/cluster/one-loss-without-spill-room`. `room` in the `membership` crate's `cluster`, whose oracle checks that every view fits, also while
+**Test.** `tests/defects/cluster/one-loss-without-spill-room`, and `spill-room-counted-twice` for folders on one disk. `room` in the `membership` crate's `cluster`, whose oracle checks that every view fits, also while
 folders fill and empty at random. `the_guest_outlives_faults_where_folders_have_no_room_for_parity` in the simulator, `overdraft` in `memory`, and `room` in the acceptance tests.
 
 **Cost.** A new version of the protocol. The blocks are taken for all of the guest's memory, touched or not, and kept until the node starts over. A guest that has touched little can

@@ -11,7 +11,7 @@ const SHAPE: Shape =
 
 pub fn view(vcpus: u16) -> View {
     let address = |id| SocketAddr::from(([127, 0, 0, 1], id as u16));
-    let member = |id| Member { id: NodeId(id), address: address(id), pid: id, budget_pages: 256, spill_pages: u32::MAX };
+    let member = |id| Member { id: NodeId(id), address: address(id), pid: id, budget_pages: 256, spill_pages: u32::MAX, file_system: 0 };
     first_view(Shape { vcpus, ..SHAPE }, (1..=3).map(member).collect()).expect("it fits")
 }
 

@@ -54,7 +54,11 @@ pub struct Member {
     /// How many pages of RAM it may hold for the guest: frames, parity, copies and undo.
     pub budget_pages: u32,
     /// How many more its folder had room for, when it last said so.
+    #[serde(default)]
     pub spill_pages: u32,
+    /// The same for members whose folders are on one file system of one machine, and so share its room.
+    #[serde(default)]
+    pub file_system: u32,
 }
 
 /// Slabs with different homes, whose XOR is kept by one more node.

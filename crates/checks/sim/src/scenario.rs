@@ -186,6 +186,7 @@ pub(crate) fn member(id: NodeId, server: u16, budget_pages: u32) -> Member {
         pid: id.0,
         budget_pages,
         spill_pages: u32::MAX,
+        file_system: 0,
     }
 }
 

@@ -25,6 +25,7 @@ fn members(nodes: u32, budget_pages: u32) -> Vec<Member> {
         pid: n,
         budget_pages,
         spill_pages: u32::MAX,
+        file_system: 0,
     };
     (1..=nodes).map(member).collect()
 }

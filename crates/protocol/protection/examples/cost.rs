@@ -73,6 +73,7 @@ fn home_stores(pool: &Arc<Pool>) -> [HomeStore; 2] {
         pid: 0,
         budget_pages: 4 * PAGES,
         spill_pages: u32::MAX,
+        file_system: 0,
     };
     let mut view = first_view(SHAPE, NODES.map(member).into()).expect("it fits");
     view.stripes = vec![Stripe { id: StripeId(0), slabs: vec![SlabId(0)], holder: NODES[1], seeded: true }];

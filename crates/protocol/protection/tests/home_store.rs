@@ -38,6 +38,7 @@ impl Cluster {
             pid: 0,
             budget_pages: 1024,
             spill_pages: u32::MAX,
+            file_system: 0,
         };
         let mut view = spanvm_membership::first_view(SHAPE, NODES.map(member).into()).unwrap();
         let slabs = vec![SlabId(0), SlabId(1)];

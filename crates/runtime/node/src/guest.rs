@@ -28,7 +28,7 @@ use spanvm_units::{DiskNews, Lane, NodeId, ViewId};
 
 use crate::audit::Audit;
 use crate::sampler::{self, Timesheet};
-use crate::spill_room::{Claim, SpillRoom};
+use crate::spill_room::{Claim, SpillRoom, sharers};
 use crate::workers::{self, WorkerPool};
 
 /// How much unacknowledged traffic a lane may have before vCPUs must wait to add interrupts to it.
@@ -341,7 +341,7 @@ impl Host for NodeHost {
     fn enter_view(&self, view: &View) {
         let pages = view.room(self.setup.me.id).map_or(0, |room| room.most_file_pages());
         // The receiver lasts as long as the process.
-        let _ = self.claims.send(Claim { pages, members: view.members.len() });
+        let _ = self.claims.send(Claim { pages, sharers: sharers(&self.setup.me, &view.members) });
         self.disks.enter_view(view);
         if !self.setup.is_pinned {
             self.workers.share_host(Neighbours::of(view, &self.setup.me));

@@ -129,7 +129,7 @@ pub(crate) fn check_joiner(
     node: &Node,
     GuestStatus { shape, roster, .. }: &GuestStatus,
 ) -> Result<(), LoadError> {
-    let (me, members) = (node.as_joiner(), roster.assignments.len());
+    let (me, members) = (node.among(roster.members()), roster.assignments.len());
     let home_pages = u64::from(shape.ram_pages) / (members as u64 + 1);
     let share = Load { home_pages, parity_pages: home_pages / members.clamp(1, MAX_STRIPE_WIDTH) as u64 };
     let is_smallest = roster.members().all(|member| member.budget_pages > me.budget_pages);

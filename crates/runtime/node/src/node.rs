@@ -16,6 +16,7 @@ use spanvm_transport::{Keys, Transport};
 use crate::farewell::Farewell;
 use crate::guest::{Guest, Origin, Setup};
 use crate::process::{NodeError, NodeOptions};
+use crate::spill_room::sharers;
 use crate::switch::Switch;
 use crate::{account, requests};
 
@@ -131,16 +132,18 @@ impl Node {
     pub fn start_guest(&self, run: RunId, origin: Origin) {
         let (transport, routes) = (self.transport.clone(), self.options.routes.clone());
         let (folder, is_pinned) = (self.folder.0.clone(), !self.options.cores.is_empty());
-        let (me, spill_room) = (self.as_joiner(), self.options.spill_room(self.me.budget_pages));
+        let me = if let Origin::Join(contacts) = &origin { self.among(contacts) } else { self.me };
+        let spill_room = self.options.spill_room(me.budget_pages);
         match Guest::start(Setup { me, transport, folder, routes, is_pinned, spill_room }, origin) {
             Ok(guest) => self.state.lock().phase = Phase::Guest(run, guest),
             Err(error) => self.part(Parting::Failed(NodeError::Host("make room for the guest", error))),
         }
     }
 
-    /// This node, with the room that its folder has now.
-    pub fn as_joiner(&self) -> Member {
-        Member { spill_pages: self.options.spill_pages(self.me.budget_pages), ..self.me }
+    /// This node, with the room that its folder would have now beside those of some members.
+    pub fn among<'a>(&self, members: impl IntoIterator<Item = &'a Member>) -> Member {
+        let room = self.options.spill_room(self.me.budget_pages);
+        Member { spill_pages: room.pages(0, sharers(&self.me, members)), ..self.me }
     }
 
     /// Notes that a guest is over, and says whether this node has a part in it.

@@ -80,11 +80,6 @@ impl NodeOptions {
         SpillRoom { folder: self.state.clone(), budgets_in_ram }
     }
 
-    /// How large a new spill file could grow.
-    pub(crate) fn spill_pages(&self, budget_pages: u32) -> u32 {
-        self.spill_room(budget_pages).pages(0, self.peers.len() + 1)
-    }
-
     fn memory_bytes(&self) -> Option<u64> {
         self.server_bytes.into_iter().chain(spanvm_capacity::memory_bytes()).min()
     }
@@ -167,7 +162,8 @@ fn live(mut heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -
     let _claim = folder.claim().map_err(unwritable)?.ok_or(NodeError::FolderTaken(options.state.clone()))?;
     let log = Log::start(&folder.log()).map_err(unwritable)?;
     // Only now is the folder there.
-    let me = Member { spill_pages: options.spill_pages(me.budget_pages), ..me };
+    let room = options.spill_room(me.budget_pages);
+    let me = Member { spill_pages: room.pages(0, 1), file_system: room.file_system(), ..me };
     folder.announce(&me).map_err(unwritable)?;
     tracing::info!("node {} listens at {}", me.id, me.address);
     tracing::info!("it is build {}, and speaks version {VERSION} of the protocol", options.build);
@@ -290,6 +286,7 @@ fn introduce(options: &NodeOptions, listener: &TcpListener) -> Result<Member, No
         pid: std::process::id(),
         budget_pages: options.budget_pages.unwrap_or_else(|| options.safe_budget_pages()),
         spill_pages: 0,
+        file_system: 0,
     })
 }
 

@@ -4,7 +4,7 @@
 //! view begins, so that neither a replica nor anything else on that disk can take it. This has a thread of its own,
 //! since the disk may hang.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::mpsc::Receiver;
@@ -14,7 +14,7 @@ use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use spanvm_engine::Engine;
-use spanvm_units::PAGE_BYTES;
+use spanvm_units::{Member, PAGE_BYTES};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// One part in so many of the free space is left for records, the log, and what changes between two looks.
@@ -26,28 +26,41 @@ const SIGNIFICANT_BITS: u32 = 5;
 #[derive(Clone)]
 pub(crate) struct SpillRoom {
     pub folder: PathBuf,
-    /// If all of the guest's nodes are on this machine, and so on this disk: how many such budgets its RAM would hold.
+    /// If a client has started the node on its own machine: how many such budgets that machine's RAM would hold.
     pub budgets_in_ram: Option<u64>,
 }
 
 /// What a view asks of the file.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct Claim {
     pub pages: u64,
-    pub members: usize,
+    /// How many members have their files on this file system.
+    pub sharers: usize,
+}
+
+/// How many nodes would have their files on `me`'s file system, if it were among some members.
+pub(crate) fn sharers<'a>(me: &Member, members: impl IntoIterator<Item = &'a Member>) -> usize {
+    let is_another = |member: &&Member| member.address != me.address && member.file_system == me.file_system;
+    1 + members.into_iter().filter(is_another).count()
 }
 
 impl SpillRoom {
-    /// How large the file of one of so many members could grow, if it has `held_bytes` now.
-    pub fn pages(&self, held_bytes: u64, members: usize) -> u32 {
-        if self.outlasts_ram(members) {
+    /// A number for the folder's file system, which no other machine is likely to have.
+    pub fn file_system(&self) -> u32 {
+        let machine =
+            fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_else(|_| rand::random::<[u8; 16]>().into());
+        let device = fs::metadata(&self.folder).map_or(0, |folder| folder.dev());
+        crc32fast::hash(&[&machine[..], &device.to_le_bytes()].concat())
+    }
+
+    /// How large the file of one of so many `sharers` could grow, if it has `held_bytes` now.
+    pub fn pages(&self, held_bytes: u64, sharers: usize) -> u32 {
+        if self.outlasts_ram(sharers) {
             return u32::MAX;
         }
-        let sharers = if self.budgets_in_ram.is_some() { members.max(1) as u64 } else { 1 };
-        let free =
-            statvfs(&self.folder).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize)) / sharers;
+        let free = statvfs(&self.folder).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
         let most_bytes = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
-        rounded_pages(most_bytes.min(held_bytes + (free - free / MARGIN_SHARE)))
+        rounded_pages(most_bytes.min(held_bytes + (free - free / MARGIN_SHARE) / sharers as u64))
     }
 
     /// Runs for as long as the process, and takes a claim for each view.
@@ -56,7 +69,7 @@ impl SpillRoom {
         let (mut was_refused, mut was_overdrawn) = (false, false);
         loop {
             let held_bytes = || file.metadata().map_or(0, |metadata| metadata.blocks() * 512);
-            let bytes = if self.outlasts_ram(claim.members) { 0 } else { claim.pages * PAGE_BYTES as u64 };
+            let bytes = if self.outlasts_ram(claim.sharers) { 0 } else { claim.pages * PAGE_BYTES as u64 };
             // The free space does not show a quota, so a refusal has the last word.
             let is_refused = held_bytes() < bytes
                 && matches!(
@@ -80,15 +93,15 @@ impl SpillRoom {
             engine.set_spill_room(if is_refused {
                 rounded_pages(held)
             } else {
-                self.pages(held, claim.members)
+                self.pages(held, claim.sharers)
             });
             claim = claims.recv_timeout(INTERVAL).unwrap_or(claim);
         }
     }
 
     /// A guest may be larger than the machine that all its nodes are on. It cannot then fill their budgets.
-    fn outlasts_ram(&self, members: usize) -> bool {
-        self.budgets_in_ram.is_some_and(|budgets| budgets < members as u64)
+    fn outlasts_ram(&self, sharers: usize) -> bool {
+        self.budgets_in_ram.is_some_and(|budgets| budgets < sharers as u64)
     }
 }
 

@@ -168,6 +168,7 @@ impl PlanOptions {
             pid: 0,
             budget_pages,
             spill_pages: u32::MAX,
+            file_system: 0,
         });
         let shape = Shape::new(self.vcpus as u16, self.memory.pages(), self.nodes, self.protect);
         let shape = Shape { allows_hub: allows_hub()?, ..shape };

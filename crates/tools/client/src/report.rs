@@ -349,6 +349,7 @@ mod tests {
             pid: id,
             budget_pages: 1,
             spill_pages: u32::MAX,
+            file_system: 0,
         }
     }
 

@@ -58,6 +58,7 @@ impl Node {
             pid: 0,
             budget_pages: 4096,
             spill_pages: u32::MAX,
+            file_system: 0,
         };
         let view = first_view(Shape::new(VCPUS as u16, 64, 1, false), vec![me]).expect("the guest fits");
         let cx = context::Context { me: me.id, host: context::Host, switches: Switches::default() };

@@ -89,7 +89,14 @@ impl Cluster {
     pub fn enter_view(&mut self, replicas: &[(u32, bool)]) {
         (self.view, self.primary) = (self.view.next(), replicas[0].0);
         let address = ([127, 0, 0, 1], 1).into();
-        let member = |&id| Member { id: NodeId(id), address, pid: 0, budget_pages: 0, spill_pages: u32::MAX };
+        let member = |&id| Member {
+            id: NodeId(id),
+            address,
+            pid: 0,
+            budget_pages: 0,
+            spill_pages: u32::MAX,
+            file_system: 0,
+        };
         let view = View {
             id: self.view,
             shape: Shape {

@@ -54,6 +54,7 @@ impl Home {
             pid: id,
             budget_pages: BUDGET_PAGES,
             spill_pages: u32::MAX,
+            file_system: 0,
         };
         let view = Arc::new(first_view(SHAPE, (1..=3).map(member).collect()).unwrap());
         let ram = Segment { address: RAM_BASE, bytes: vec![1; SHAPE.ram_pages as usize * PAGE_BYTES] };

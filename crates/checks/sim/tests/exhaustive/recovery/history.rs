@@ -56,6 +56,7 @@ fn first_view() -> View {
         pid: 0,
         budget_pages: 0,
         spill_pages: u32::MAX,
+        file_system: 0,
     };
     let (inheritances, hosts, replicas, backups, resume) = Default::default();
     View {

@@ -365,5 +365,6 @@ fn new_member(rng: &mut ChaCha8Rng, setup: &Setup) -> Member {
         pid: id,
         budget_pages: setup.budget_pages,
         spill_pages: setup.spill_pages,
+        file_system: 0,
     }
 }
