@@ -156,3 +156,14 @@ fn nodes_whose_folders_fill_and_empty_go_on_once_random_faults_end() {
         seeds().map(setup).filter(|setup| setup.nodes < 8 && setup.budget_pages < RAM_PAGES).map(cramped),
     );
 }
+
+#[test]
+fn a_guest_of_a_few_slabs_with_little_room_goes_on_once_random_faults_end() {
+    survive(seeds().map(setup).filter(|setup| setup.nodes < 8).map(|setup| {
+        let ram_pages = 2 + setup.seed as u32 * 7 % 253;
+        let shape = Shape { ram_pages, slab_pages: 4, disk_pages: setup.seed as u32 % 3 * 8, ..setup.shape };
+        let fits = |&budget_pages: &u32| Setup { shape, budget_pages, ..setup.clone() }.fits();
+        let budget_pages = (8..).filter(fits).nth(setup.seed as usize % 11).unwrap();
+        Setup { shape, budget_pages, spill_pages: 0, ..setup }
+    }));
+}

@@ -58,6 +58,11 @@ impl Setup {
             seeding: ms(300)..ms(900),
         }
     }
+
+    pub fn fits(&self) -> bool {
+        let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
+        first_view(self.shape, (0..self.nodes).map(|_| new_member(&mut rng, self)).collect()).is_ok()
+    }
 }
 
 pub struct Node {
