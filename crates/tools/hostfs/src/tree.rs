@@ -13,6 +13,9 @@ use spanvm_job::{Place, open_resolved};
 
 use crate::error;
 
+/// The true reasons why a link leads nowhere.
+const DEAD_ENDS: [i32; 5] = [libc::ENOENT, libc::ENOTDIR, libc::EACCES, libc::ELOOP, libc::ENAMETOOLONG];
+
 pub(crate) struct Tree {
     places: Vec<Place>,
     /// For each place, once it has been opened: a folder, and the place's name in it.
@@ -63,6 +66,12 @@ impl Tree {
         let own_target = folder.read_link_contents(rest)?;
         if place.is_a_system() {
             return Ok((own_target, false));
+        }
+        // A fault on the way to its end must not pass for a link that leads nowhere.
+        if let Err(reason) = fs::canonicalize(self.host_path(path))
+            && !DEAD_ENDS.contains(&reason.raw_os_error().unwrap_or(0))
+        {
+            return Err(reason);
         }
         Ok(place.retarget(&self.host_path(path), &self.places).map_or((own_target, true), |it| (it, false)))
     }
