@@ -5,7 +5,7 @@
 // something that only a caller could bring. Any other process is a daemon, and is not waited for.
 //
 // The wait has a bound, and to reach it is an error. Two kinds of time do not count: that in which the host's reader
-// is behind, and that in which a process works on an input that has ended, as the sort in `command > >(sort)` does.
+// is behind, and that in which a writer works on an input that has ended, as the sort in `command > >(sort)` does.
 
 #include <dirent.h>
 #include <fcntl.h>
@@ -221,7 +221,7 @@ static struct look look_at_processes(struct leftovers *left) {
             strcpy(left->name, process.name);
         look.has_writer |= writes || is_finishing;
         look.is_awake |= activity != AT_REST;
-        look.is_finishing |= is_finishing;
+        look.is_finishing |= writes && is_finishing;
     }
     return look;
 }

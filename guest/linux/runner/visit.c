@@ -197,8 +197,11 @@ static int serve(enum stage stage) {
         case FETCH:
             send_tree(record.name);
             return 0;
-        case SIGNAL:
-            return kill(-header.number, header.mode) != 0;
+        case SIGNAL: {
+            bool has_ended = kill(header.number, 0) != 0;
+            kill(-header.number, header.mode);
+            return has_ended;
+        }
         case STOP:
             kill(1, SIGUSR2);
             if (stage == ENDED)

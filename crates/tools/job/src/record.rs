@@ -9,7 +9,8 @@
 //! A *visit* is a TCP connection to the runner that carries the same records. The runner says `Ready`, takes one request,
 //! and ends with `Exit` or `Failure`. There, `Start` asks for a terminal if `mode` is 1, of the size that `Resize` would give,
 //! and the runner's `Start` has the process's id in `number`. `Data` is then input, or output for the port `mode`, and `End`
-//! ends the input. `Signal` is a request of its own, for the process group `number`.
+//! ends the input. `Signal` is a request of its own, for the process group `number`, and its `Exit` has `mode` 1 if the
+//! group's leader had ended.
 //!
 //! This file is part of the wire format: see `make protocol`.
 

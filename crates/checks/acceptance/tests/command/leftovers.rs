@@ -11,6 +11,8 @@ use spanvm_acceptance::{Sandbox, Signal, signal};
 use crate::{LIMIT, blank_disk, read, script, start, succeed};
 
 const LATE: &str = "(sleep 3; echo late) &";
+const ENDLESS_WRITER: &str =
+    "(while [ -e /proc/$$ ]; do sleep 0.1; done; echo ready; sleep 9999; echo late) &";
 
 #[test]
 fn writers_that_outlive_the_command_are_waited_for() {
@@ -28,8 +30,7 @@ fn writers_that_outlive_the_command_are_waited_for() {
 #[test]
 fn work_on_an_input_that_has_ended_is_not_bound_by_the_grace() {
     let sandbox = Sandbox::new();
-    let job =
-        "echo 42 > >(exec &>/dev/null; read n; SECONDS=0; while ((SECONDS < 4)); do :; done; echo $n >out/n)";
+    let job = "echo 42 > >(read n; SECONDS=0; while ((SECONDS < 4)); do :; done; echo $n >out/n)";
     succeed(&sandbox, &mut script(&sandbox, "--grace 1 --out result", job));
     assert_eq!(read(&sandbox, "result/n"), "42\n");
 }
@@ -37,7 +38,7 @@ fn work_on_an_input_that_has_ended_is_not_bound_by_the_grace() {
 #[test]
 fn daemons_do_not_hold_the_job_up() {
     let sandbox = Sandbox::new();
-    let job = "sleep 9999 & httpd -f >out/log & tail -f out/log &
+    let job = "touch out/log; sleep 9999 & httpd -f >out/log & tail -f out/log &
         setsid sh -c 'while :; do :; done' &>/dev/null & echo done";
     let finished = succeed(&sandbox, &mut script(&sandbox, "--grace 9999 --out result", job));
     assert_eq!((&*finished.stdout, &*finished.stderr), ("done\n", ""));
@@ -57,8 +58,7 @@ fn writer_that_never_ends_fails_the_run_and_the_results_arrive() {
 #[test]
 fn signal_that_ends_a_lingering_writer_is_no_success() {
     let sandbox = Sandbox::new();
-    let job = "(while [ -e /proc/$$ ]; do sleep 0.1; done; echo ready; sleep 9999; echo late) &";
-    let run = start(&sandbox, "--grace 9999", job);
+    let run = start(&sandbox, "--grace 9999", ENDLESS_WRITER);
     signal(run.id(), Signal::TERM);
     assert_eq!(run.finish(LIMIT).code, Some(143));
 }
@@ -72,6 +72,11 @@ fn exec_waits_for_writers_and_leaves_daemons_running() {
     assert_eq!(exec(LATE), "late\n");
     assert_eq!(exec("httpd -f & sleep 9999 & echo done"), "done\n");
     exec("ps | grep -q '[h]ttpd -f'");
+
+    let mut visit = sandbox.start(sandbox.spanvm("exec").args(["--", "bash", "-ec", ENDLESS_WRITER]));
+    visit.wait_for("ready\n", LIMIT);
+    signal(visit.id(), Signal::TERM);
+    assert_eq!(visit.finish(LIMIT).code, Some(143));
 }
 
 #[test]

@@ -60,7 +60,7 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
     thread::spawn(move || reporter.send(Event::Ended(converse(&visited, &request, &reporter))));
 
     let (mut command, mut _raw, mut insistence) = (None, None, Insistence::default());
-    let mut input_error = None;
+    let (mut input_error, mut signalling) = (None, Vec::new());
     loop {
         match (inbox.recv().expect("the listener for signals never ends"), &command) {
             (Event::Started { process, input }, _) => {
@@ -78,16 +78,18 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
                 input_error = Some(error);
                 let (process, _) = *command.as_ref().expect("input is read for a command");
                 let (target, events) = (target.clone(), events.clone());
-                thread::spawn(move || {
-                    events.send(Event::Ended(send_signal(&target, process, SIGHUP).and(Ok(0))))
-                });
+                thread::spawn(move || events.send(Event::Ended(send_signal(&target, process, SIGHUP))));
             }
             (Event::Signal(SIGWINCH), _) => command.iter().for_each(|(_, input)| input.resize()),
             (Event::Signal(signal), &Some((process, _))) if !insistence.handle_signal() => {
                 let target = target.clone();
-                thread::spawn(move || send_signal(&target, process, signal));
+                signalling.push(thread::spawn(move || send_signal(&target, process, signal)));
             }
             (Event::Signal(signal), _) => return Ok(signal_status(signal)),
+            (Event::Ended(Ok(0)), _) if input_error.is_none() => {
+                let statuses = signalling.into_iter().map(|it| it.join().expect("a panic ends the process"));
+                return Ok(statuses.flatten().max().unwrap_or(0));
+            }
             (Event::Ended(outcome), _) => return input_error.map_or(outcome, |error| Err(error.into())),
         }
     }
@@ -131,9 +133,11 @@ fn converse(target: &Target, request: &[u8], events: &Sender<Event>) -> Result<u
     }
 }
 
-fn send_signal(target: &Target, process: u64, signal: i32) -> Result<u32, Error> {
+/// Returns the status that takes the place of 0: if the command had ended, the signal has cut short what it left at work.
+fn send_signal(target: &Target, process: u64, signal: i32) -> Result<u8, Error> {
     let request = Record { mode: signal as u32, number: process, ..Record::new(Kind::Signal) };
-    Visit::open(target, None)?.ask(&request.encode())
+    let had_ended = Visit::open(target, None)?.ask(&request.encode())? != 0;
+    Ok(if had_ended { signal_status(signal) } else { 0 })
 }
 
 impl Input {
