@@ -102,20 +102,23 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         match (has_news, is_last_look) {
             (true, _) => {}
             (false, false) => sleep(INTERVAL),
-            (false, true) => return exit_status(state),
+            (false, true) => {
+                let synced = outputs.iter().try_for_each(|(_, outlet)| outlet.sync());
+                return synced.map_err(Error::host("sync the output")).and_then(|()| exit_status(state));
+            }
         }
     }
 }
 
 fn open_output(
     state: &StateFolder,
-    stream: &str,
+    stream: &'static str,
     target: impl std::os::fd::AsFd,
 ) -> Result<(Tail, Outlet), Error> {
     let record = state.streams().join(format!("{stream}.shown"));
     let open = || Outlet::open(target.as_fd().try_clone_to_owned()?, &record);
     let outlet = open().map_err(Error::file("open", &record))?;
-    Ok((Tail::open(log_path(state, stream), outlet.offset())?, outlet))
+    Ok((Tail::follow(state, stream, outlet.offset())?, outlet))
 }
 
 /// The background client has said what went wrong, if anything did.

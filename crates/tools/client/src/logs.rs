@@ -8,27 +8,44 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use crate::detach::{STREAMS, has_background_client, log_path};
+use crate::outlet::sound_bytes;
 use crate::state::Stage;
+use crate::streams::outlet_record;
 use crate::{Error, StateFolder};
 
 const INTERVAL: Duration = Duration::from_millis(100);
-const PIECE_BYTES: usize = 128 << 10;
+const PIECE_BYTES: u64 = 128 << 10;
 
 /// The reader of a file that grows.
 pub(crate) struct Tail {
     path: PathBuf,
     file: File,
     offset: u64,
+    /// The folder and the stream whose log this is, if only what is synced may be read.
+    log_of: Option<(StateFolder, &'static str)>,
 }
 
 impl Tail {
     pub fn open(path: PathBuf, offset: u64) -> Result<Self, Error> {
-        Ok(Self { file: File::open(&path).map_err(Error::file("read", &path))?, path, offset })
+        Ok(Self { file: File::open(&path).map_err(Error::file("read", &path))?, path, offset, log_of: None })
+    }
+
+    /// Follows a detached job's log. While the guest lives, it stops short of what a client may yet have to repair.
+    pub fn follow(state: &StateFolder, stream: &'static str, offset: u64) -> Result<Self, Error> {
+        Ok(Self { log_of: Some((state.clone(), stream)), ..Self::open(log_path(state, stream), offset)? })
+    }
+
+    /// The size is taken first, since a write is in the ledger before it is in the file.
+    fn end(&self) -> Result<u64, Error> {
+        let Some((state, stream)) = &self.log_of else { return Ok(u64::MAX) };
+        let size = self.file.metadata().map_err(Error::file("read", &self.path))?.len();
+        let is_final = size <= self.offset || state.run()?.has_ended();
+        Ok(if is_final { size } else { size.min(sound_bytes(&outlet_record(state, stream))) })
     }
 
     /// Gives `sink` the next piece with its offset, and says whether there was one.
     pub fn pass_on(&mut self, sink: impl FnOnce(u64, &[u8]) -> io::Result<()>) -> Result<bool, Error> {
-        let mut buffer = vec![0; PIECE_BYTES];
+        let mut buffer = vec![0; self.end()?.saturating_sub(self.offset).min(PIECE_BYTES) as usize];
         let count = self.file.read_at(&mut buffer, self.offset).map_err(Error::file("read", &self.path))?;
         sink(self.offset, &buffer[..count]).map_err(Error::host("pass on the output"))?;
         self.offset += count as u64;
@@ -39,12 +56,13 @@ impl Tail {
 /// Prints the logs from their start. With `follow`, it goes on for as long as a client adds to them.
 pub fn logs(state: &StateFolder, console: bool, follow: bool) -> Result<(), Error> {
     let run = state.run()?;
-    let paths = match run.detached {
-        _ if console || !run.has_job => vec![state.console_log()],
-        true => STREAMS.map(|stream| log_path(state, stream)).into(),
+    let tails = match run.detached {
+        _ if console || !run.has_job => vec![Tail::open(state.console_log(), 0)],
+        true if follow => STREAMS.map(|stream| Tail::follow(state, stream, 0)).into(),
+        true => STREAMS.map(|stream| Tail::open(log_path(state, stream), 0)).into(),
         false => return Err(Error::NoLogs),
     };
-    let mut tails = paths.into_iter().map(|path| Tail::open(path, 0)).collect::<Result<Vec<_>, _>>()?;
+    let mut tails = tails.into_iter().collect::<Result<Vec<_>, _>>()?;
     loop {
         let is_last_look = !follow || !state.has_client() && !has_background_client(state);
         match print_news(&mut tails) {

@@ -2,8 +2,9 @@
 //!
 //! With a job, stdin, stdout and stderr are the job's, and the console is only logged. Without one, stdin and
 //! stdout are the console's. Each stream's output is passed on by a thread of its own, so a slow reader holds up
-//! only that stream, and it is acknowledged only once it has been passed on and, if to a file, synced. The board
-//! holds a bounded amount that is not acknowledged, which bounds the queues here.
+//! only that stream, and it is acknowledged only once it has been passed on and, if to a file, synced. Only then
+//! does it count towards the end of a job. The board holds a bounded amount that is not acknowledged, which bounds the
+//! queues here.
 //!
 //! The state folder may be older than the guest, after a loss of power or from a backup. Whatever the guest has
 //! forgotten, an earlier client has passed on, so every stream goes on from where the guest is.
@@ -27,7 +28,7 @@ use crate::console::Console;
 use crate::doorbell::Doorbell;
 use crate::kernel_log::KernelWatch;
 use crate::notice::{Notice, Notifier};
-use crate::outlet::Outlet;
+use crate::outlet::{Outlet, OutputFile};
 use crate::syncer::Syncer;
 use crate::terminal::{Escape, Keyboard};
 use crate::watch::events::{self, Event};
@@ -46,6 +47,7 @@ pub(crate) struct Streams {
     /// Held while a job's phase is acted on, so that an earlier phase never follows a later one.
     state: Mutex<StateFolder>,
     settled: Mutex<Offsets>,
+    syncers: [Syncer; StreamId::COUNT],
     /// How much input the guest has had from earlier clients, once it has said.
     earlier_input: OnceLock<Offsets>,
     /// How much of the job stream's input the guest has for good, once a node has said.
@@ -76,7 +78,7 @@ impl Streams {
         let outlet = |name, own: &dyn AsFd| {
             let log = is_detached.then(|| detach::open_log(state, name)).transpose()?;
             let target = log.as_ref().map_or(own.as_fd(), File::as_fd);
-            let record = state.streams().join(format!("{name}.offset"));
+            let record = outlet_record(state, name);
             let open = || Outlet::open(target.try_clone_to_owned()?, &record);
             open().map_err(Error::file("open", &record))
         };
@@ -101,6 +103,7 @@ impl Streams {
             setup,
             state,
             settled,
+            syncers: Default::default(),
             earlier_input,
             job_input_committed,
             has_run: AtomicBool::new(false),
@@ -109,7 +112,7 @@ impl Streams {
         });
         let (kernel, queues, threads) = Default::default();
         let mut sinks = Sinks { streams: streams.clone(), wanted, kernel, queues, threads };
-        outlets.into_iter().try_for_each(|(stream, outlet)| sinks.add(stream, outlet))?;
+        outlets.into_iter().for_each(|(stream, outlet)| sinks.add(stream, outlet));
         // The last client may have passed on all that the guest can hold, and acknowledged none of it.
         StreamId::ALL
             .into_iter()
@@ -249,14 +252,38 @@ impl Streams {
         self.bell.ring();
     }
 
-    /// Returns the offset before which the guest may forget the stream, once the outlet's file is synced.
+    /// Passes on a stream's pieces until there are no more, and then waits for the last sync.
+    fn carry(&self, stream: StreamId, mut outlet: Option<Outlet>, pieces: &Receiver<Piece>) {
+        let report = |outcome: Result<(), Error>| {
+            outcome.map_err(|error| self.notifier.send(Notice::Failed(error))).is_ok()
+        };
+        let is_whole = thread::scope(|scope| {
+            let file = outlet.as_ref().and_then(Outlet::file);
+            let syncs = file.map(|file| scope.spawn(move || report(self.sync_output(stream, &file))));
+            let mut next = None;
+            let mut runs = std::iter::from_fn(|| receive_run(pieces, &mut next));
+            let is_passed =
+                report(runs.try_for_each(|(offset, bytes)| self.pass(stream, &mut outlet, offset, &bytes)));
+            self.syncers[stream.index()].close();
+            syncs.is_none_or(|it| it.join().expect("a panic ends the process")) && is_passed
+        });
+        if let Some(Err(error)) =
+            outlet.filter(|_| is_whole && self.is_suspended()).map(Outlet::close_durably)
+        {
+            say(Error::host("sync the guest's output")(error));
+        }
+    }
+
     fn pass(
         &self,
         stream: StreamId,
         outlet: &mut Option<Outlet>,
         offset: u64,
         bytes: &[u8],
-    ) -> Result<u64, Error> {
+    ) -> Result<(), Error> {
+        if let Some((job, Stream::Job)) = self.job_stream(stream) {
+            return self.pass_records(job, offset, bytes);
+        }
         match outlet.as_mut().map_or(Ok(()), |outlet| outlet.pass(offset, bytes)) {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
                 *outlet = None;
@@ -265,15 +292,43 @@ impl Streams {
             passed => passed.map_err(Error::host("pass on the guest's output"))?,
         }
         let end = offset + bytes.len() as u64;
-        let Some((job, job_stream)) = self.job_stream(stream) else { return Ok(end) };
-        if offset > job.received(job_stream) {
-            job.continue_output_from(job_stream, offset)?;
+        if outlet.as_ref().and_then(Outlet::file).is_none() {
+            return self.handle_delivery(stream, end);
         }
-        job.handle_output(job_stream, offset, bytes, &mut io::sink())?;
+        self.syncers[stream.index()].handle_write(end);
+        Ok(())
+    }
+
+    fn pass_records(&self, job: &Job, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        if offset > job.received(Stream::Job) {
+            job.continue_output_from(Stream::Job, offset)?;
+        }
+        job.handle_output(Stream::Job, offset, bytes, &mut io::sink())?;
         self.tell_remarks();
+        if job.has_announced_exit() {
+            self.syncers.iter().for_each(Syncer::hurry);
+        }
         self.follow_job()?;
-        self.bell.ring();
-        Ok(if job_stream == Stream::Job { job.synced() } else { end })
+        self.settle(StreamId::Job, job.synced());
+        Ok(())
+    }
+
+    fn sync_output(&self, stream: StreamId, file: &OutputFile) -> Result<(), Error> {
+        while let Some(offset) = self.syncers[stream.index()].wait_until_due() {
+            file.sync(offset).map_err(Error::host("sync the guest's output"))?;
+            self.handle_delivery(stream, offset)?;
+        }
+        Ok(())
+    }
+
+    /// The output before `offset` is with its reader, or on its disk.
+    fn handle_delivery(&self, stream: StreamId, offset: u64) -> Result<(), Error> {
+        if let Some((job, job_stream)) = self.job_stream(stream) {
+            job.continue_output_from(job_stream, offset)?;
+            self.follow_job()?;
+        }
+        self.settle(stream, offset);
+        Ok(())
     }
 
     fn follow_job(&self) -> Result<(), Error> {
@@ -299,36 +354,10 @@ impl Streams {
 }
 
 impl Sinks {
-    fn add(&mut self, stream: StreamId, mut outlet: Option<Outlet>) -> Result<(), Error> {
-        let (queue, pieces) = mpsc::channel::<Piece>();
-        let streams = self.streams.clone();
-        let file = outlet.as_ref().map_or(Ok(None), Outlet::file).map_err(Error::host("open the output"))?;
-        let syncer = file.map(|file| self.syncer(stream, file));
+    fn add(&mut self, stream: StreamId, outlet: Option<Outlet>) {
+        let ((queue, pieces), streams) = (mpsc::channel(), self.streams.clone());
         self.queues[stream.index()] = Some(queue);
-        self.threads.push(thread::spawn(move || {
-            let mut next = None;
-            while let Some((offset, bytes)) = receive_run(&pieces, &mut next) {
-                match (streams.pass(stream, &mut outlet, offset, &bytes), &syncer) {
-                    (Ok(passed), Some(syncer)) => syncer.handle_write(passed),
-                    (Ok(passed), None) => streams.settle(stream, passed),
-                    (Err(error), _) => return streams.notifier.send(Notice::Failed(error)),
-                }
-            }
-            if let Some(Err(error)) = outlet.filter(|_| streams.is_suspended()).map(Outlet::close_durably) {
-                say(Error::host("sync the guest's output")(error));
-            }
-        }));
-        Ok(())
-    }
-
-    fn syncer(&self, stream: StreamId, file: File) -> Syncer {
-        let streams = self.streams.clone();
-        Syncer::start(file, move |outcome| match outcome {
-            Ok(synced) => streams.settle(stream, synced),
-            Err(error) => {
-                streams.notifier.send(Notice::Failed(Error::host("sync the guest's output")(error)))
-            }
-        })
+        self.threads.push(thread::spawn(move || streams.carry(stream, outlet, &pieces)));
     }
 
     /// The offset of the next byte that each stream needs.
@@ -363,7 +392,7 @@ impl Sinks {
         Ok(())
     }
 
-    /// Waits until everything has been passed on.
+    /// Waits until everything has been passed on and synced, or a failure has been reported.
     pub fn drain(&mut self) {
         self.queues = Default::default();
         self.threads.drain(..).for_each(|thread| thread.join().expect("a panic ends the process"));
@@ -381,6 +410,11 @@ fn receive_run(pieces: &Receiver<Piece>, next: &mut Option<Piece>) -> Option<Pie
         bytes.extend(piece.1);
     }
     Some((offset, bytes))
+}
+
+/// Where the outlet of `stdout` or `stderr` keeps its record.
+pub(crate) fn outlet_record(state: &StateFolder, name: &str) -> PathBuf {
+    state.streams().join(format!("{name}.offset"))
 }
 
 /// When the job's command started, if it has.

@@ -1,0 +1,194 @@
+//! A file that takes a stream: syncing it, and repairing what an earlier client left unsynced.
+//!
+//! Output counts as delivered only once it is synced. The next client gets the rest again, and writes it over the places
+//! that the [ledger](super::ledger) names. It does so even where they look right, since after a failed sync the page cache
+//! has bytes that the disk has not. A place that holds neither those bytes nor zeros has been taken by another writer, after
+//! the file lost its end. From there on the stream is appended.
+
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom};
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use parking_lot::Mutex;
+use rustix::fs::{OFlags, fcntl_getfl};
+
+use super::ledger::{Extent, FileId, Ledger};
+
+/// The thread that writes to the file shares this with the one that syncs it.
+pub struct OutputFile {
+    /// Opened anew if that is allowed, so that it writes at any position, and no other user takes a sync's error from it.
+    own: File,
+    can_repair: bool,
+    appends: bool,
+    /// Nothing beyond this is an earlier client's.
+    inherited_size: u64,
+    /// Whether a sync has failed. A second try could succeed although the data is lost. Held during a sync, and taken first.
+    has_failed: Mutex<bool>,
+    ledger: Mutex<Ledger>,
+    store: File,
+}
+
+impl OutputFile {
+    /// Goes on with the `earlier` ledger if that is this file's, and otherwise from the offset `passed`.
+    /// Returns the offset of the first byte that it wants too.
+    pub(super) fn open(
+        mut target: &File,
+        place: &Path,
+        earlier: Option<Ledger>,
+        passed: impl FnOnce(Option<&Ledger>) -> u64,
+    ) -> io::Result<(Self, u64)> {
+        let link = PathBuf::from(format!("/proc/self/fd/{}", target.as_raw_fd()));
+        let (path, size) = (fs::read_link(&link).unwrap_or_default(), target.metadata()?.len());
+        let (id, appends) = (identify(target, &path)?, fcntl_getfl(target)?.contains(OFlags::APPEND));
+        let reopened = File::options().read(true).write(true).open(&link);
+        let can_repair = reopened.is_ok();
+        let own = reopened.or_else(|_| File::open(&link)).or_else(|_| target.try_clone())?;
+        // A shell's `>` empties the file on purpose.
+        let is_same = |ledger: &Ledger| ledger.file == id && (appends || size > 0);
+        let ledger = match earlier {
+            Some(mut ledger) if is_same(&ledger) && can_repair => {
+                ledger.fit(size);
+                // An error that has come since the last client went is about bytes that are now written again.
+                if ledger.first().length > 0 && sync_data(&own).is_err() {
+                    ledger.failed_size = size;
+                }
+                if !appends && target.stream_position()? < ledger.last().end_position() {
+                    target.seek(SeekFrom::Start(ledger.last().end_position().min(size)))?;
+                }
+                ledger.path = path;
+                ledger
+            }
+            earlier => {
+                let offset = passed(earlier.as_ref());
+                if earlier.is_some_and(|ledger| is_same(&ledger) && offset < ledger.last().end()) {
+                    return Err(io::Error::other(
+                        "the output's file needs repair, and this user cannot open it",
+                    ));
+                }
+                Ledger::new(id, path, offset, size)
+            }
+        };
+        let (store, offset) = (ledger.create(place)?, ledger.first().offset);
+        let (has_failed, ledger) = (Mutex::new(false), Mutex::new(ledger));
+        Ok((Self { own, can_repair, appends, inherited_size: size, has_failed, ledger, store }, offset))
+    }
+
+    /// Puts the stream on the disk up to `offset`, which has been written.
+    pub fn sync(&self, offset: u64) -> io::Result<()> {
+        let mut has_failed = self.has_failed.lock();
+        if *has_failed {
+            return Err(io::Error::other("an earlier sync of the file has failed"));
+        }
+        if offset <= self.ledger.lock().first().offset {
+            return Ok(());
+        }
+        let outcome = sync_data(&self.own);
+        *has_failed = outcome.is_err();
+        let mut ledger = self.ledger.lock();
+        match outcome {
+            Ok(()) => ledger.forget_before(offset),
+            Err(_) => ledger.failed_size = self.own.metadata().map_or(u64::MAX, |file| file.len().max(1)),
+        }
+        outcome.and(ledger.save(&self.store).and_then(|()| self.store.sync_data()))
+    }
+
+    /// The guest has forgotten the stream before `offset`, so an earlier client has synced it. If that was a client that
+    /// this folder knows nothing of, the rest of the file may be the stream's too.
+    pub(super) fn skip_to(&self, offset: u64) {
+        let mut ledger = self.ledger.lock();
+        let is_unknown = offset > ledger.last().end();
+        ledger.forget_before(offset);
+        if is_unknown && self.can_repair {
+            let first = ledger.first();
+            ledger.enter(Extent { length: self.inherited_size.saturating_sub(first.position), ..first });
+            ledger.failed_size = 0;
+        }
+    }
+
+    /// Writes as many of the bytes at `offset` as already have a place in the file, and says how many that was.
+    pub(super) fn repair(&self, offset: u64, bytes: &[u8]) -> io::Result<usize> {
+        let ledger = self.ledger.lock();
+        let Some(Extent { position, length, .. }) = ledger.find(offset) else { return Ok(0) };
+        let mut found = vec![0; length.min(bytes.len() as u64) as usize];
+        let count = match ledger.failed_size.saturating_sub(position) {
+            0 => {
+                let count = self.own.read_at(&mut found, position)?;
+                found[..count]
+                    .iter()
+                    .zip(bytes)
+                    .take_while(|&(found, byte)| found == byte || *found == 0)
+                    .count()
+            }
+            failed => failed.min(found.len() as u64) as usize,
+        };
+        self.own.write_all_at(&bytes[..count], position).map(|()| count)
+    }
+
+    /// Has `write` add the `length` bytes at `offset` to `target`, once the ledger knows of that. It says how many it wrote.
+    pub(super) fn add(
+        &self,
+        mut target: &File,
+        offset: u64,
+        length: usize,
+        write: impl FnOnce() -> io::Result<usize>,
+    ) -> io::Result<()> {
+        if self.ledger.lock().is_full() {
+            self.sync(offset)?;
+        }
+        let mut ledger = self.ledger.lock();
+        let mut enter = |position: u64, length: usize| {
+            ledger.enter(Extent { offset, position, length: length as u64 });
+            ledger.save(&self.store)
+        };
+        let next_position = |mut target: &File| match self.appends {
+            true => target.metadata().map(|file| file.len()),
+            false => target.stream_position(),
+        };
+        enter(next_position(target)?, length)?;
+        self.store.sync_data()?;
+        // Another writer may have come first meanwhile, and may yet.
+        let expected = next_position(target)?;
+        enter(expected, length)?;
+        let written = write();
+        let count = *written.as_ref().unwrap_or(&0);
+        let position = target.stream_position()?.saturating_sub(count as u64);
+        enter(if self.appends { position } else { expected }, count).and(written).map(drop)
+    }
+}
+
+/// Syncs what an earlier client wrote to a file that no longer takes the stream, and says whether that is sure to be whole.
+/// A file that has gone needs nothing.
+pub(super) fn sync_abandoned(ledger: &Ledger) -> bool {
+    let file = File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(&ledger.path);
+    let is_synced = |file: File| {
+        !identify(&file, &ledger.path).is_ok_and(|id| id == ledger.file) || sync_data(&file).is_ok()
+    };
+    ledger.failed_size == 0 && file.map_or(true, is_synced)
+}
+
+/// Where a file system keeps no time of birth, the path stands in for it. A device's number would not outlive a boot.
+fn identify(file: &File, path: &Path) -> io::Result<FileId> {
+    let metadata = file.metadata()?;
+    let birth = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let name = || {
+        path.as_os_str()
+            .as_bytes()
+            .iter()
+            .fold(0u64, |sum, &byte| sum.wrapping_mul(257).wrapping_add(byte.into()))
+    };
+    Ok([metadata.ino(), birth.map_or_else(name, |birth| birth.as_nanos() as u64)])
+}
+
+/// Some file systems have nothing to sync, and say so with an error.
+fn sync_data(file: &File) -> io::Result<()> {
+    match file.sync_data() {
+        Err(error) if matches!(error.kind(), io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported) => {
+            Ok(())
+        }
+        outcome => outcome,
+    }
+}

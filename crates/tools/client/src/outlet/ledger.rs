@@ -1,0 +1,182 @@
+//! Where in a file a stream's output lies, for as long as that output is not known to be on the file's disk.
+//!
+//! Each write is entered, and the ledger synced, before the write is made. So whatever becomes of a client or its machine,
+//! the next one knows which of the file's bytes may be the stream's, and that all others belong to other writers.
+//!
+//! The entries are replaced by one write of less than a sector, which neither a kill nor a loss of power can tear.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use bytemuck::{Pod, Zeroable};
+
+/// As many as fit in a sector. A file with one writer needs one.
+const MOST_EXTENTS: usize = 20;
+
+/// A run of the stream that is in one piece in the file.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Extent {
+    /// Where it begins in the stream.
+    pub offset: u64,
+    /// Where it begins in the file.
+    pub position: u64,
+    pub length: u64,
+}
+
+/// Tells a file from any other, even from a later one that has its inode.
+pub(super) type FileId = [u64; 2];
+
+#[derive(Clone, Debug)]
+pub(super) struct Ledger {
+    pub file: FileId,
+    /// Where the file was when it was opened.
+    pub path: PathBuf,
+    /// The file's size when a sync of it failed, or zero. Below that, the extents may hold anything.
+    pub failed_size: u64,
+    /// Each follows the last in the stream. There is always one, and the stream is synced up to its start.
+    extents: Vec<Extent>,
+}
+
+/// The start of the ledger's file. The path follows it.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Sector {
+    file: FileId,
+    failed_size: u64,
+    count: u64,
+    extents: [Extent; MOST_EXTENTS],
+}
+
+impl Extent {
+    pub fn end(&self) -> u64 {
+        self.offset + self.length
+    }
+
+    pub fn end_position(&self) -> u64 {
+        self.position + self.length
+    }
+}
+
+impl Ledger {
+    /// For a file that will have the stream from `offset` on, at about `position`.
+    pub fn new(file: FileId, path: PathBuf, offset: u64, position: u64) -> Self {
+        Self { file, path, failed_size: 0, extents: vec![Extent { offset, position, length: 0 }] }
+    }
+
+    pub fn load(place: &Path) -> io::Result<Option<Self>> {
+        let bytes = match fs::read(place) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            bytes => bytes?,
+        };
+        // One that is not whole was being made, and so no write has followed it.
+        let Some((sector, path)) = bytes.split_at_checked(size_of::<Sector>()) else { return Ok(None) };
+        let Sector { file, failed_size, count, extents } = bytemuck::pod_read_unaligned(sector);
+        let is_small = |it: &Extent| (it.offset | it.position | it.length) < 1 << 62;
+        let is_sound = |all: &&[Extent]| {
+            all.iter().all(is_small) && all.windows(2).all(|pair| pair[0].end() == pair[1].offset)
+        };
+        let extents = extents.get(..count as usize).filter(is_sound).ok_or(io::ErrorKind::InvalidData)?;
+        let path = OsString::from_vec(path.iter().copied().take_while(|&byte| byte != 0).collect()).into();
+        Ok((count > 0).then(|| Self { file, path, failed_size, extents: extents.to_vec() }))
+    }
+
+    /// Puts it at `place` for good, and returns the file for [`Ledger::save`].
+    pub fn create(&self, place: &Path) -> io::Result<File> {
+        let store = File::options().write(true).create(true).truncate(false).mode(0o600).open(place)?;
+        let path = self.path.as_os_str().as_bytes();
+        store.write_all_at(&[bytemuck::bytes_of(&self.sector()), path, &[0]].concat(), 0)?;
+        store.sync_data()?;
+        sync_folder_of(place).map(|()| store)
+    }
+
+    /// What is saved outlives a kill. Only a sync of `store` makes it outlive the power.
+    pub fn save(&self, store: &File) -> io::Result<()> {
+        store.write_all_at(bytemuck::bytes_of(&self.sector()), 0)
+    }
+
+    /// Where the first byte is that may not be on the disk.
+    pub fn first(&self) -> Extent {
+        self.extents[0]
+    }
+
+    pub fn last(&self) -> Extent {
+        self.extents[self.extents.len() - 1]
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.extents.len() == MOST_EXTENTS
+    }
+
+    /// The rest of the extent that has the byte at `offset`.
+    pub fn find(&self, offset: u64) -> Option<Extent> {
+        let extent = self.extents.iter().find(|it| (it.offset..it.end()).contains(&offset))?;
+        Some(Extent {
+            offset,
+            position: extent.position + offset - extent.offset,
+            length: extent.end() - offset,
+        })
+    }
+
+    /// Says where the stream is from `extent.offset` on, and that no later part of it is anywhere.
+    pub fn enter(&mut self, extent: Extent) {
+        self.extents.retain(|it| it.offset < extent.offset);
+        if let Some(last) = self.extents.last_mut() {
+            assert!(extent.offset <= last.end(), "a ledger has no gaps");
+            last.length = extent.offset - last.offset;
+            if last.end_position() == extent.position || extent.length == 0 {
+                last.length += extent.length;
+                return;
+            }
+        }
+        self.extents.push(extent);
+    }
+
+    /// The stream is on the disk up to `offset`. If the ledger ends before that, the file is taken to go on as it ends.
+    pub fn forget_before(&mut self, offset: u64) {
+        let last = self.last();
+        match self.find(offset) {
+            Some(rest) => {
+                self.extents.retain(|it| it.end() > offset);
+                self.extents[0] = rest;
+            }
+            None if offset >= last.end() => {
+                self.extents =
+                    vec![Extent { offset, position: last.position + (offset - last.offset), length: 0 }]
+            }
+            None => {}
+        }
+    }
+
+    /// Drops what a file of this size cannot hold, before another writer puts something there.
+    pub fn fit(&mut self, size: u64) {
+        if let Some(&cut) = self.extents.iter().find(|it| it.end_position() > size) {
+            self.enter(Extent { length: size.saturating_sub(cut.position), ..cut });
+        }
+        if size < self.failed_size {
+            self.failed_size = 0;
+        }
+    }
+
+    fn sector(&self) -> Sector {
+        let mut extents = [Extent::zeroed(); MOST_EXTENTS];
+        extents[..self.extents.len()].copy_from_slice(&self.extents);
+        Sector { file: self.file, failed_size: self.failed_size, count: self.extents.len() as u64, extents }
+    }
+}
+
+/// Removes the ledger at `place` for good, if there is one.
+pub(super) fn remove(place: &Path) -> io::Result<()> {
+    match fs::remove_file(place) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| sync_folder_of(place)),
+    }
+}
+
+fn sync_folder_of(place: &Path) -> io::Result<()> {
+    File::open(place.parent().expect("a file is in a folder"))?.sync_all()
+}

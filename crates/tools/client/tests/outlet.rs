@@ -1,0 +1,128 @@
+//! A file that takes a stream ends up exact, whatever it had lost, and other writers keep their bytes.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+
+use spanvm_client::outlet::Outlet;
+use tempfile::TempDir;
+
+const STREAM: &[u8] = b"synced, and not yet";
+const SYNCED: usize = 7;
+
+struct Scene(TempDir);
+
+impl Scene {
+    /// A client has written all of the stream to `log`, and synced its start.
+    fn new() -> Self {
+        let scene = Self(tempfile::tempdir().unwrap());
+        let mut outlet = scene.open("out", "log");
+        outlet.pass(0, &STREAM[..SYNCED]).and_then(|()| outlet.sync()).unwrap();
+        outlet.pass(0, STREAM).unwrap();
+        scene
+    }
+
+    fn append_to(&self, name: &str) -> File {
+        File::options().create(true).append(true).open(self.0.path().join(name)).unwrap()
+    }
+
+    fn open(&self, record: &str, name: &str) -> Outlet {
+        Outlet::open(self.append_to(name).into(), &self.0.path().join(record)).unwrap()
+    }
+
+    fn overwrite(&self, name: &str, position: u64, bytes: &[u8]) {
+        File::options()
+            .write(true)
+            .open(self.0.path().join(name))
+            .unwrap()
+            .write_all_at(bytes, position)
+            .unwrap();
+    }
+
+    /// Gives the next client what it asks for, and returns what its file then holds.
+    fn attach(&self, name: &str) -> String {
+        let mut outlet = self.open("out", name);
+        outlet
+            .pass(outlet.offset(), &STREAM[outlet.offset() as usize..])
+            .and_then(|()| outlet.sync())
+            .unwrap();
+        self.read(name)
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.0.path().join(name)).unwrap()
+    }
+
+    /// The ledger has the file's size at a failed sync after the file's identity.
+    fn fail_sync(&self) {
+        self.overwrite("out.ledger", 16, &(STREAM.len() as u64).to_ne_bytes());
+    }
+}
+
+#[test]
+fn lost_end_and_holes_are_repaired_in_the_same_boot() {
+    for size in SYNCED..=STREAM.len() {
+        let scene = Scene::new();
+        scene.overwrite("log", SYNCED as u64 + 2, &[0; 4]);
+        scene.append_to("log").set_len(size as u64).unwrap();
+        assert_eq!(scene.attach("log").as_bytes(), STREAM);
+    }
+}
+
+#[test]
+fn nothing_is_repeated_when_the_record_is_lost() {
+    let scene = Scene::new();
+    fs::remove_file(scene.0.path().join("out")).unwrap();
+    assert_eq!(scene.attach("log").as_bytes(), STREAM);
+}
+
+#[test]
+fn another_writer_keeps_its_bytes_in_the_place_of_lost_ones() {
+    let scene = Scene::new();
+    scene.append_to("log").set_len(11).and_then(|()| scene.append_to("log").write_all(b"[again]")).unwrap();
+    assert_eq!(scene.attach("log"), "synced, and[again] not yet");
+}
+
+#[test]
+fn another_writers_bytes_are_not_taken_for_the_stream() {
+    let scene = Scene::new();
+    scene.append_to("log").write_all(b"!").unwrap();
+    scene.open("out", "log").pass(0, &[STREAM, b"!"].concat()).unwrap();
+    assert_eq!(scene.read("log"), "synced, and not yet!!");
+}
+
+#[test]
+fn two_streams_in_one_file_are_both_repaired() {
+    let (scene, mut expected) = (Scene(tempfile::tempdir().unwrap()), String::new());
+    let mut outlets = [scene.open("out", "log"), scene.open("err", "log")];
+    let streams = ["abcdefghijklmnopqrstuvwxyz", "ABCDEFGHIJKLMNOPQRSTUVWXYZ"];
+    for offset in 0..26 {
+        for (outlet, stream) in outlets.iter_mut().zip(streams) {
+            outlet.pass(0, &stream.as_bytes()[..=offset]).unwrap();
+            expected += &stream[offset..=offset];
+        }
+    }
+    scene.overwrite("log", 43, &[0; 9]);
+    for (mut outlet, stream) in [scene.open("out", "log"), scene.open("err", "log")].into_iter().zip(streams)
+    {
+        outlet.pass(0, stream.as_bytes()).unwrap();
+    }
+    assert_eq!(scene.read("log"), expected);
+}
+
+#[test]
+fn whatever_a_failed_sync_has_left_is_overwritten() {
+    let scene = Scene::new();
+    scene.fail_sync();
+    scene.overwrite("log", SYNCED as u64 + 2, b"stale");
+    scene.append_to("log").write_all(b"[error]").unwrap();
+    assert_eq!(scene.attach("log"), "synced, and not yet[error]");
+}
+
+#[test]
+fn another_file_gets_again_only_what_could_not_be_synced() {
+    assert_eq!(Scene::new().attach("other"), "");
+    let scene = Scene::new();
+    scene.fail_sync();
+    assert_eq!(scene.attach("other").as_bytes(), &STREAM[SYNCED..]);
+}
