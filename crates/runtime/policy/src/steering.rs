@@ -179,13 +179,10 @@ impl Tally {
         (self.elapsed, self.offer) = (elapsed, next.offer);
     }
 
-    /// On a slow link, an interrupt from another node's devices takes a dozen round trips. So their node is the best,
-    /// unless another has more cores or twice the room.
+    /// On a slow link, an interrupt from another node's devices takes a dozen round trips, and a move takes seconds of
+    /// misses. So their node is the best unless another has more cores. Room does not count: it changes all through a repair.
     fn best_offer(&self) -> Option<Offer> {
-        let is_good_enough = |offer: &Offer| {
-            self.offer
-                .is_some_and(|best| offer.cores >= best.cores && offer.room_pages >= best.room_pages / 2)
-        };
+        let is_good_enough = |offer: &Offer| self.offer.is_some_and(|best| offer.cores >= best.cores);
         self.devices_offer.filter(|_| self.is_link_slow).filter(is_good_enough).or(self.offer)
     }
 

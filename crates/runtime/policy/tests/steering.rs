@@ -91,13 +91,13 @@ fn spreading_is_not_tried_during_a_repair_or_just_after_it() {
 }
 
 #[test]
-fn on_a_slow_link_the_vcpus_join_the_devices_unless_there_is_much_more_room_elsewhere() {
+fn on_a_slow_link_the_vcpus_join_the_devices_however_much_room_there_is_elsewhere() {
     const DEVICES: NodeId = NodeId(1);
     let choice = |is_link_slow, room_pages| {
         let devices_offer = Some(Offer { cores: CORES, room_pages, node: DEVICES });
         Steering::default().handle_tally(Tally { devices_offer, is_link_slow, ..window(20, 1, 18, 10) })
     };
-    assert_eq!([choice(true, 600), choice(true, 400), choice(false, 600)], [DEVICES, HUB, HUB].map(Some));
+    assert_eq!([choice(true, 600), choice(true, 1), choice(false, 600)], [DEVICES, DEVICES, HUB].map(Some));
 }
 
 #[test]
