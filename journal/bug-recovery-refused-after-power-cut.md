@@ -18,3 +18,7 @@ with and without a flipped bit.
 
 **Cost.** A block is read before it is overwritten. The file of checksums grows by the largest intent, about 2% of the largest change. See
 [completed-write-lost](bug-completed-write-lost.md) for the speed. A copy that an older build left with unflushed writes may be called damaged, and is then left as it is.
+
+**A relative,** which a separate review mended. The header and the intent share a sync, so a cut could keep the new header beside the previous intent.
+That intent then counted as under way again, and a damaged block that it had zeroed and then written was given as zeros. The header now names its
+intent by the CRC (`header_that_is_ahead_of_its_intent_lets_the_last_one_excuse_no_damage`).

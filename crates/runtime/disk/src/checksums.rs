@@ -47,8 +47,8 @@ pub(crate) struct Checksums {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Header {
     stamp: Stamp,
-    /// Whether the data of the intent may be yet to reach the disk.
-    is_changing: bool,
+    /// The CRC of an intent whose data may be yet to reach the disk. The header can get there before that intent does.
+    under_way: Option<u32>,
 }
 
 /// The stamp in a file of checksums, unless its header is damaged.
@@ -106,9 +106,10 @@ impl Checksums {
     /// Must succeed before the change is begun, and only after the last one has been synced.
     pub fn write_intent(&mut self, intent: &Intent) -> io::Result<()> {
         let body = postcard::to_stdvec(intent).expect("an intent is plain data");
-        let prefix = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
+        let crc = crc32fast::hash(&body);
+        let prefix = [body.len() as u32, crc].map(u32::to_le_bytes);
         self.file.write(self.end_of_table, &[prefix.as_flattened(), &body].concat())?;
-        self.header.is_changing = true;
+        self.header.under_way = Some(crc);
         self.write_header()?;
         self.file.sync()
     }
@@ -121,17 +122,17 @@ impl Checksums {
             let [bytes, crc] = prefix.map(u32::from_le_bytes);
             let mut body = vec![0; MAX_INTENT_BYTES.min(bytes as usize)];
             self.file.read(self.end_of_table + INTENT_PREFIX_BYTES as u64, &mut body).ok()?;
-            postcard::from_bytes(&body).ok().filter(|_| crc == crc32fast::hash(&body))
+            let mut intent: Intent =
+                postcard::from_bytes(&body).ok().filter(|_| crc == crc32fast::hash(&body))?;
+            intent.is_carried_out = self.header.under_way != Some(crc);
+            Some(intent)
         };
-        let mut intent: Intent = read().unwrap_or_default();
-        intent.is_carried_out = !self.header.is_changing;
-        intent
+        read().unwrap_or_default()
     }
 
     /// Only after the image is synced.
     pub fn sync(&mut self, stamp: Option<Stamp>) -> io::Result<()> {
-        let was_changing = std::mem::take(&mut self.header.is_changing);
-        if !was_changing && stamp.is_none() {
+        if self.header.under_way.take().is_none() && stamp.is_none() {
             return self.file.sync();
         }
         self.header.stamp = stamp.unwrap_or(self.header.stamp);

@@ -52,9 +52,13 @@ impl Replica {
         Edit::Write { disk: 0, extent: Extent { offset, data: vec![self.rng.random(); bytes] } }
     }
 
-    /// Makes a change, and returns the files as they were at each step of each of its three syncs.
     fn change(&mut self) -> [Vec<Files>; 3] {
         let edits = Vec::from_iter((0..self.rng.random_range(1..5)).map(|_| self.random_edit()));
+        self.make(edits)
+    }
+
+    /// Makes a change, and returns the files as they were at each step of each of its three syncs.
+    fn make(&mut self, edits: Vec<Edit>) -> [Vec<Files>; 3] {
         let before = self.files();
         self.folder.announce(&edits).unwrap();
         let mut steps = vec![self.files()];
@@ -123,4 +127,17 @@ fn damage_beside_or_under_a_change_is_refused_or_written_over() {
             }
         }
     }
+}
+
+#[test]
+fn header_that_is_ahead_of_its_intent_lets_the_last_one_excuse_no_damage() {
+    let mut replica = Replica::new(3);
+    let write = Edit::Write { disk: 0, extent: Extent { offset: 0, data: vec![1; 4096] } };
+    replica.make(vec![Edit::Zero(Span { disk: 0, offset: 0, bytes: 4096 }), write]);
+    let [announcing, ..] = replica.make(vec![Edit::Zero(Span { disk: 0, offset: 8192, bytes: 4096 })]);
+    let mut left = announcing[0].clone();
+    left[1][..SECTOR].copy_from_slice(&announcing[1][1][..SECTOR]);
+    assert!(replica.recover_with(&left).unwrap().starts_with(&[1; 4096]));
+    left[0][99] ^= 1;
+    assert!(matches!(replica.recover_with(&left), Err(Error::Damaged { blocks: 1 })));
 }
