@@ -82,32 +82,54 @@ impl NodeFolder {
 /// One that is there already must pass [`check_private`].
 pub fn create_private(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
+    check_way_to(&path)?;
     let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
     DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
     // A parent may be one that takes new names and cannot be read.
     let parents = path.ancestors().skip(1).take(missing).flat_map(File::open);
     parents.into_iter().try_for_each(|parent| parent.sync_all())?;
-    check_private(&path)
+    // A stranger may have been quicker to make one of the parents.
+    check_way_to(&path).and_then(|()| check_private(&path))
+}
+
+/// Refuses a path through a folder or link that a stranger has put in a public place, such as `/tmp`. They could exchange what
+/// is below it. Elsewhere, another user's folder is one that the place's owner has allowed.
+fn check_way_to(path: &Path) -> io::Result<()> {
+    let resolved = path.ancestors().find_map(|above| above.canonicalize().ok()).unwrap_or_default();
+    for (step, place) in
+        path.ancestors().chain(resolved.ancestors()).filter_map(|it| Some((it, it.parent()?)))
+    {
+        if let (Ok(found), Ok(place)) = (fs::symlink_metadata(step), fs::metadata(place))
+            && step.file_name().is_some()
+            && place.mode() & 0o002 != 0
+            && ![geteuid().as_raw(), 0, place.uid()].contains(&found.uid())
+        {
+            return Err(foreign(step));
+        }
+    }
+    Ok(())
+}
+
+fn foreign(path: &Path) -> io::Error {
+    let path: PathBuf = path.components().collect();
+    let why = format!("{} belongs to another user; choose a folder of your own", path.display());
+    io::Error::new(io::ErrorKind::PermissionDenied, why)
 }
 
 /// Refuses a folder in which another user could have put something, or could later.
 pub fn check_private(path: &Path) -> io::Result<()> {
-    let refuse = |why: String| Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
     let (user, folder) = (geteuid().as_raw(), fs::metadata(path)?);
     let entries = fs::read_dir(path)?.flatten().map(|entry| entry.path());
     for part in [path.components().collect(), path.join(".")].into_iter().chain(entries) {
         if fs::symlink_metadata(&part).is_ok_and(|it| it.uid() != user && it.uid() != 0) {
-            let part: PathBuf = part.components().collect();
-            return refuse(format!(
-                "{} belongs to another user; choose a folder of your own",
-                part.display()
-            ));
+            return Err(foreign(&part));
         }
     }
     // Many systems give each user a group of the same number, and let it write to all that they make.
     let has_own_group = folder.gid() == user && getegid().as_raw() == user && !has_acl(path);
     if folder.mode() & if has_own_group { 0o002 } else { 0o022 } != 0 {
-        return refuse("other users can write in it; `chmod go-w` it, or choose another".into());
+        let why = "other users can write in it; `chmod go-w` it, or choose another";
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
     }
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! Keys and state are their owner's alone, even in a folder that others can enter.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, lchown, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -97,7 +97,7 @@ fn slurm_job_refuses_a_folder_that_is_not_its_own_before_it_touches_anything() {
     fs::create_dir(open.join("next")).unwrap();
     fs::write(open.join("scratch"), "").unwrap();
     fs::set_permissions(&open, Permissions::from_mode(0o777)).unwrap();
-    std::os::unix::fs::symlink(open_folder(&sandbox, "elsewhere"), sandbox.path("spanvm-2")).unwrap();
+    symlink(open_folder(&sandbox, "elsewhere"), sandbox.path("spanvm-2")).unwrap();
     for (job, resumed) in [("1", ""), ("2", ""), ("3", "spanvm-1")] {
         let mut batch = Command::new(repository().join("deploy/spanvm.sbatch"));
         batch.env("SLURM_JOB_ID", job).env("SPANVM_RESUME", resumed);
@@ -105,4 +105,24 @@ fn slurm_job_refuses_a_folder_that_is_not_its_own_before_it_touches_anything() {
         assert!(finished.code == Some(125) && finished.stderr.contains("another user has it"), "{finished}");
     }
     assert!(open.join("next").exists());
+}
+
+#[test]
+fn folder_below_one_that_a_stranger_made_in_a_public_place_is_refused() {
+    let sandbox = Sandbox::new();
+    let public = open_folder(&sandbox, "public");
+    symlink(open_folder(&sandbox, "mine"), public.join("link")).unwrap();
+    symlink(open_folder(&sandbox, "public/theirs"), sandbox.path("door")).unwrap();
+    // Only root can give a file away.
+    if ["link", "theirs"].iter().any(|name| lchown(public.join(name), Some(60_001), None).is_err()) {
+        return;
+    }
+    // A colleague's folder, where only the administrator could have put it.
+    succeed(&sandbox, &mut spanvm("keygen public/theirs/keys"));
+    fs::set_permissions(&public, Permissions::from_mode(0o1777)).unwrap();
+    succeed(&sandbox, &mut spanvm("keygen public/keys"));
+    for above in ["public/theirs", "public/link", "door"] {
+        let mut init = spanvm(&format!("init {above}/new/lab --cluster 127.0.0.1:0"));
+        refused(&sandbox, &mut init, "belongs to another user");
+    }
 }
