@@ -11,3 +11,6 @@ visited once, and all folders together are held to the disk's size. The link is 
 `crates/tools/job/tests/kept_disk.rs`.
 
 **Cost.** None.
+
+**A relative,** which a separate review mended. A file's holes were written out as zeros, so a sparse file of terabytes filled the host's disk and
+ended the copy. They are now skipped (`holes_take_neither_room_nor_time`). A guest that is alive still sends its holes as zeros.

@@ -366,8 +366,9 @@ impl Job {
             (offset, is_due)
         };
         if is_due {
-            results.sync_before(next)?;
-            self.update(|progress| progress.replay_from = offset)?;
+            let expected = self.progress().closing.filter(|&(at, _)| at == offset).map(|(_, mark)| mark);
+            let closing = results.sync_before(next, expected)?.map(|mark| (offset, mark));
+            self.update(|progress| (progress.replay_from, progress.closing) = (offset, closing))?;
             let mut state = self.state.lock();
             state.file.sync()?;
             state.synced = offset;

@@ -36,6 +36,7 @@ pub const RESULTS_PATH: &str = "/job/out";
 const DIVERTED: &str = ".from-guest";
 /// How the name of every draft and scratch file of spanvm's begins.
 const OWN_PREFIX: &str = ".spanvm-";
+const DRAFT_GONE: &str = "what was written to it is gone";
 
 /// A wait for the folder that is over sooner than this needs no explaining.
 const MOMENT: Duration = Duration::from_secs(3);
@@ -60,9 +61,15 @@ pub struct Results {
     path: PathBuf,
     folder: File,
     reserved: Reserved,
+    /// Whether the folder is an input or lies in one, whose files cannot be told from an earlier run's results.
+    is_in_an_input: bool,
     exits: Mutex<Exits>,
     remarks: Mutex<Vec<Remark>>,
 }
+
+/// The size and time of a whole draft, which stay when it is renamed. They tell it from an earlier file of that name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark(u64, i64, i64);
 
 /// A result that is not as the guest had it or is held up, or an input that is not as the host has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,7 +110,16 @@ impl Results {
         reserved.add_links_to(destination.given.as_ref());
         destination.reserved.iter().for_each(|path| reserved.add(path.as_ref()));
         let (origin, exits) = (destination.origin.clone().into(), Exits::new(path.to_owned()).into());
-        Ok(Self { origin, path: path.to_owned(), folder, reserved, exits, remarks: Mutex::default() })
+        let is_in_an_input = path.ancestors().any(|above| reserved.contains_path(above));
+        Ok(Self {
+            origin,
+            path: path.to_owned(),
+            folder,
+            reserved,
+            is_in_an_input,
+            exits,
+            remarks: Mutex::default(),
+        })
     }
 
     /// Where the folder is.
@@ -137,25 +153,46 @@ impl Results {
             return self.folder.sync_all().map_err(JobError::output(&self.path));
         }
         let (parents, leaf) = split(record.name)?;
-        self.apply_at(&parents, leaf, record).map_err(|source| JobError::Output {
-            path: self.path.join(record.name.escape_ascii().to_string()),
-            source,
-        })
+        self.apply_at(&parents, leaf, record).map_err(self.error_at(record.name))
     }
 
     /// Syncs the entry that `record` is about to add to, and the folders above it. All else has been closed.
-    pub(crate) fn sync_before(&self, record: &Record) -> Result<(), JobError> {
+    ///
+    /// If the record closes a file, this returns that file's mark. One that an earlier client has `expected` must be the same.
+    pub(crate) fn sync_before(
+        &self,
+        record: &Record,
+        expected: Option<Mark>,
+    ) -> Result<Option<Mark>, JobError> {
         if record.name.is_empty() {
-            return self.folder.sync_all().map_err(JobError::output(&self.path));
+            return self.folder.sync_all().map(|()| None).map_err(JobError::output(&self.path));
         }
         let (parents, leaf) = split(record.name)?;
         let sync = || {
+            let mut mark = None;
             if matches!(record.kind, Kind::Data | Kind::Close) {
-                self.entry(self.walk(&parents)?.0, leaf).sync()?;
+                let synced = self.entry(self.walk(&parents)?.0, leaf).sync()?.metadata()?;
+                mark = (record.kind == Kind::Close && synced.is_file())
+                    .then(|| Mark(synced.len(), synced.mtime(), synced.mtime_nsec()));
             }
-            (0..=parents.len()).try_for_each(|depth| File::from(self.walk(&parents[..depth])?.0).sync_all())
+            if expected.is_some() && mark != expected {
+                return Err(io::Error::other(DRAFT_GONE));
+            }
+            (0..=parents.len())
+                .try_for_each(|depth| File::from(self.walk(&parents[..depth])?.0).sync_all())?;
+            Ok(mark)
         };
-        sync().map_err(JobError::output(&self.path))
+        sync().map_err(self.error_at(record.name))
+    }
+
+    /// Adds a hole to a file that has been made and not closed, so that it has so many bytes.
+    pub(crate) fn extend(&self, name: &[u8], bytes: u64) -> Result<(), JobError> {
+        let (parents, leaf) = split(name)?;
+        let extend = || {
+            let entry = self.entry(self.walk(&parents)?.0, leaf);
+            entry.open(&entry.draft(), OFlags::WRONLY)?.set_len(bytes)
+        };
+        extend().map_err(self.error_at(name))
     }
 
     /// What the user should know about the results that have come since the last call.
@@ -163,9 +200,19 @@ impl Results {
         std::mem::take(&mut self.remarks.lock())
     }
 
+    fn error_at(&self, name: &[u8]) -> impl Fn(io::Error) -> JobError {
+        move |source| JobError::Output { path: self.path.join(name.escape_ascii().to_string()), source }
+    }
+
     fn apply_at(&self, parents: &[&OsStr], leaf: &OsStr, record: &Record) -> io::Result<()> {
         let (parent, parent_path) = self.walk(parents)?;
-        let entry = self.entry(parent, leaf);
+        let mut entry = self.entry(parent, leaf);
+        // A link has no content to put in a file's place.
+        while record.kind == Kind::Link && self.is_in_an_input && entry.kind() == Some(FileType::RegularFile)
+        {
+            entry.leaf.push(DIVERTED);
+            entry = self.entry(entry.parent, &entry.leaf);
+        }
         if entry.leaf != leaf && !matches!(record.kind, Kind::Data | Kind::Close) {
             self.remarks.lock().push(Remark::Diverted { name: printable(record.name) });
         }
@@ -324,24 +371,30 @@ impl Entry {
     fn check_repeat(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let mut present = vec![0; data.len()];
         self.open(&self.leaf, OFlags::RDONLY)?.read_exact_at(&mut present, offset)?;
-        if present == data { Ok(()) } else { Err(io::Error::other("what was written to it is gone")) }
+        if present == data { Ok(()) } else { Err(io::Error::other(DRAFT_GONE)) }
     }
 
     /// With no draft, this is a folder or a repeat.
     fn close(&self, mode: u32) -> io::Result<()> {
-        let Some(draft) = self.open_draft(OFlags::RDONLY)? else { return self.sync() };
+        let Some(draft) = self.open_draft(OFlags::RDONLY)? else { return self.sync().map(drop) };
         draft.set_permissions(usable(mode, 0o400))?;
         draft.sync_all()?;
         self.adopt_draft()
     }
 
-    fn sync(&self) -> io::Result<()> {
-        self.open_draft(OFlags::RDONLY)?.map_or_else(|| self.open(&self.leaf, OFlags::RDONLY), Ok)?.sync_all()
+    fn sync(&self) -> io::Result<File> {
+        let file =
+            self.open_draft(OFlags::RDONLY)?.map_or_else(|| self.open(&self.leaf, OFlags::RDONLY), Ok)?;
+        file.sync_all().map(|()| file)
     }
 
     fn is_folder(&self) -> bool {
+        self.kind() == Some(FileType::Directory)
+    }
+
+    fn kind(&self) -> Option<FileType> {
         let present = statat(&self.parent, &self.leaf, AtFlags::SYMLINK_NOFOLLOW);
-        present.is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_dir())
+        present.ok().map(|stat| FileType::from_raw_mode(stat.st_mode))
     }
 
     /// It is a hash, since a name may be as long as any can be.

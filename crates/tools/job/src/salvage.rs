@@ -83,15 +83,26 @@ impl Salvage<'_> {
             }
             InodeKind::File => {
                 self.results.apply(&record(Kind::File))?;
-                for number in (0..inode.bytes).step_by(MAX_DATA_BYTES) {
-                    let data = self.disk.read(inode, number, MAX_DATA_BYTES as u64);
-                    let data = &data.map_err(|reason| self.unreadable(name, reason))?;
-                    self.results.apply(&Record { number, data, ..record(Kind::Data) })?;
-                }
+                self.copy_data(inode, name)?;
             }
             InodeKind::Other => return Ok(()),
         }
         self.results.apply(&record(Kind::Close))
+    }
+
+    /// A hole stays one, since a file may be far larger than its disk.
+    fn copy_data(&self, file: &Inode, name: &[u8]) -> Result<(), JobError> {
+        let (mut copied, unreadable) = (0, |reason| self.unreadable(name, reason));
+        while copied < file.bytes {
+            let number = self.disk.next_data(file, copied).map_err(unreadable)?;
+            if number > copied {
+                self.results.extend(name, number)?;
+            }
+            let data = &self.disk.read(file, number, MAX_DATA_BYTES as u64).map_err(unreadable)?;
+            self.results.apply(&Record { name, number, data, ..Record::new(Kind::Data) })?;
+            copied = number + data.len() as u64;
+        }
+        Ok(())
     }
 
     fn unreadable(&self, name: &[u8], reason: io::Error) -> JobError {

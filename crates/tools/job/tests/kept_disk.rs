@@ -1,7 +1,7 @@
 //! A disk gives the same files as it gives e2fsprogs, and a damaged one gives an error.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, symlink};
+use std::os::unix::fs::{FileExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -126,6 +126,45 @@ fn committed_transactions_of_a_journal_count() {
 }
 
 #[test]
+fn journal_is_read_around_its_end() {
+    for start in [1019, 1020, 1022, 1023] {
+        let layout = "-t ext4 -b 1024 -O ^metadata_csum";
+        let disk = Disk::new(layout, 8, |out| fs::write(out.join("file"), [b'o'; 3 << 10]).unwrap());
+        let blocks = |path| disk.run(&format!("debugfs -R 'blocks {path}' disk")).trim().replace(' ', ",");
+        fs::write(disk.path("new"), [[b'a'; 1024], [b'b'; 1024], [b'c'; 1024]].concat()).unwrap();
+        disk.debugfs(&format!("jo\njw -b {} new\njc", blocks("/out/file")));
+        let log = Vec::from_iter(blocks("<8>").split(',').map(|block| block.parse::<usize>().unwrap() << 10));
+        let before = fs::read(disk.path("disk")).unwrap();
+        let mut after = before.clone();
+        for (&from, &to) in log[1..].iter().zip(log[start..].iter().chain(&log[1..start])) {
+            after[to..][..1024].copy_from_slice(&before[from..][..1024]);
+        }
+        after[log[0] + 0x1c..][..4].copy_from_slice(&(start as u32).to_be_bytes());
+        fs::write(disk.path("disk"), after).unwrap();
+        disk.assert_reads_as_e2fsprogs_does();
+        assert!(log.len() == 1024 && fs::read(disk.path("got/out/file")).unwrap().ends_with(b"c"));
+    }
+}
+
+#[test]
+fn holes_take_neither_room_nor_time() {
+    for layout in LAYOUTS {
+        let disk = Disk::new(layout, 24, |out| {
+            File::create(out.join("far")).unwrap().write_all_at(b"middle", 70 << 20).unwrap()
+        });
+        for bytes in [100 << 20, if layout.contains("ext3") { 15 << 30 } else { 1 << 41 }] {
+            disk.debugfs(&format!("sif /out/far size {bytes}"));
+            assert!(disk.fetch("/out").unwrap().is_empty());
+            let (file, mut middle) = (File::open(disk.path("got/out/far")).unwrap(), [0; 6]);
+            file.read_exact_at(&mut middle, 70 << 20).unwrap();
+            let metadata = file.metadata().unwrap();
+            assert_eq!((metadata.len(), &middle), (bytes, b"middle"));
+            assert!(metadata.blocks() < 1000, "{layout}");
+        }
+    }
+}
+
+#[test]
 fn groups_that_have_no_descriptors_yet_hide_nothing() {
     let disk = Disk::new(LAYOUTS[0], 8, |out| fs::write(out.join("file"), "synced").unwrap());
     disk.run("debugfs -w -R 'ssv blocks_count 100000' disk; truncate -s 400M disk");
@@ -177,6 +216,7 @@ fn junk_is_an_error_at_worst() {
         if let Ok(ext4) = Ext4::open(&disk.path("disk")) && let Ok(out) = ext4.find(b"/out") {
             for inode in ext4.list(&out).flatten().flat_map(|(_, inode)| inode) {
                 let _ = (ext4.link_target(&inode), ext4.read(&inode, inode.bytes.saturating_sub(30_000), 30_000));
+                let _ = ext4.next_data(&inode, inode.bytes / 2);
             }
         }
         edits.iter().map(|(at, _)| *at.get(&used)).for_each(|at| file.write_all_at(&sound[at..=at], at as u64).unwrap());

@@ -4,7 +4,7 @@ mod common;
 
 use std::fs;
 use std::io::sink;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use common::{entry, request, started};
 use proptest::prelude::*;
@@ -218,5 +218,32 @@ fn input_is_known_by_its_bytes_and_not_by_its_size_and_time() {
         fs::rename(written, &file).unwrap();
         let outcome = input(&job, Stream::Job, 0, 100);
         assert_eq!(matches!(outcome, Err(JobError::InputChanged(_))), bytes != "before");
+    }
+}
+
+#[test]
+fn replay_that_begins_at_a_closing_knows_the_result_from_an_earlier_file() {
+    for (was_renamed, was_removed) in [(true, false), (false, false), (false, true)] {
+        let root = tempdir().unwrap();
+        let (folder, data) = (root.path().join("job"), pattern(900_000));
+        let (job, bytes) = (Job::create(&folder, &request(root.path())).unwrap(), whole_job(&data, 0));
+        let (result, close) = (root.path().join("out/a/b"), entry(Kind::Close, "a/b", &[]));
+        let closing = bytes.windows(close.len()).position(|it| it == close).unwrap();
+        job.handle_output(Stream::Job, 0, &bytes[..closing], &mut sink()).unwrap();
+        let draft = fs::read_dir(root.path().join("out/a")).unwrap().next().unwrap().unwrap().path();
+        job.handle_output(Stream::Job, 0, &bytes[..closing + close.len()], &mut sink()).unwrap();
+        drop(job);
+        if !was_renamed {
+            fs::rename(&result, &draft).unwrap();
+            fs::write(&result, vec![7; data.len()]).unwrap();
+            fs::File::open(&result).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        }
+        if was_removed {
+            fs::remove_file(&draft).unwrap();
+        }
+        let job = Job::resume(&folder).unwrap();
+        assert_eq!(job.received(Stream::Job), closing as u64);
+        let outcome = job.handle_output(Stream::Job, 0, &bytes, &mut sink());
+        assert_eq!([outcome.is_ok(), fs::read(&result).unwrap() == data], [!was_removed; 2]);
     }
 }

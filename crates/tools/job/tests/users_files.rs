@@ -140,3 +140,20 @@ fn next_client_follows_no_link_to_the_results() {
     symlink("moved/private", root.path().join("out")).unwrap();
     assert!(matches!(Job::resume(&root.path().join("job")), Err(JobError::Output { .. })));
 }
+
+#[test]
+fn link_replaces_no_file_of_an_input_that_holds_the_results() {
+    let root = tempdir().unwrap();
+    let out = root.path().join("out");
+    fs::create_dir(&out).unwrap();
+    fs::write(out.join("reads"), "precious").unwrap();
+    symlink("reads", out.join("latest")).unwrap();
+    let request = Request { reserved: vec![out.clone()], ..request(root.path()) };
+    let job = Job::create(&root.path().join("job"), &request).unwrap();
+    // What `ln -s reads out/` leaves.
+    let records = [started(), entry(Link, "reads", b"reads"), entry(Link, "latest", b"next")].concat();
+    job.handle_output(Stream::Job, 0, &records, &mut sink()).unwrap();
+    assert_eq!(fs::read(out.join("reads")).ok().as_deref(), Some(&b"precious"[..]));
+    assert!(out.join("reads.from-guest").is_symlink() && job.take_remarks().len() == 1);
+    assert_eq!(fs::read_link(out.join("latest")).unwrap(), PathBuf::from("next"));
+}

@@ -156,18 +156,31 @@ impl Ext4 {
         Ok(bytes)
     }
 
+    /// Where a file's first data is from `offset` on, or else its end.
+    pub fn next_data(&self, inode: &Inode, mut offset: u64) -> io::Result<u64> {
+        while offset < inode.bytes
+            && let Span { place: None, blocks } = self.locate(inode, offset / self.block_bytes())?
+        {
+            offset = (offset / self.block_bytes() + blocks) * self.block_bytes();
+        }
+        Ok(offset.min(inode.bytes))
+    }
+
     /// The span that begins with a block of a file. It has at least that block.
     pub(super) fn locate(&self, inode: &Inode, block: u64) -> io::Result<Span> {
         if inode.flags & HAS_EXTENTS == 0 {
             return self.locate_by_block_map(inode, block);
         }
         let (mut node, mut most_depth) = (inode.map.to_vec(), MOST_TREE_DEPTH);
+        let mut next_entry = u64::from(u32::MAX).max(block) + 1;
         loop {
             let (entries, depth) = entries_of(&node, most_depth)?;
             let begun = entries.partition_point(|entry| field(entry, 0, 4) <= block);
-            let Some(entry) = entries[..begun].last() else { return Ok(Span { place: None, blocks: 1 }) };
+            next_entry = entries.get(begun).map_or(next_entry, |entry| next_entry.min(field(entry, 0, 4)));
+            let hole = Span { place: None, blocks: next_entry - block };
+            let Some(entry) = entries[..begun].last() else { return Ok(hole) };
             if depth == 0 {
-                return Ok(span_in(entry, block));
+                return Ok(span_in(entry, block).unwrap_or(hole));
             }
             node = self.block(field(entry, 4, 6))?;
             let covered = ENTRY_BYTES * (1 + field(&node, 4, 2) as usize);
@@ -186,14 +199,16 @@ impl Ext4 {
                 rest = beyond;
                 continue;
             }
-            let descend = |table: u64, level| match table {
-                0 => Ok(0),
-                _ => {
-                    self.table_entry(table, rest / fan_out.pow(level) % fan_out, 4).map(|it| field(&it, 0, 4))
-                }
-            };
-            let place = (0..depth).rev().try_fold(field(root, 0, 4), descend)?;
-            return Ok(Span { place: Some(place).filter(|&place| place != 0), blocks: 1 });
+            // `place` is that of a table for so many `blocks`, or in the end that of the one block.
+            let (mut place, mut blocks) = (field(root, 0, 4), fan_out.pow(depth));
+            while place != 0 && blocks > 1 {
+                blocks /= fan_out;
+                place = field(&self.table_entry(place, rest / blocks % fan_out, 4)?, 0, 4);
+            }
+            return Ok(Span {
+                place: Some(place).filter(|&place| place != 0),
+                blocks: blocks - rest % blocks,
+            });
         }
         Err(damaged("it is longer than its block map"))
     }
@@ -208,14 +223,9 @@ fn entries_of(node: &[u8], most_depth: u64) -> io::Result<(&[[u8; ENTRY_BYTES]],
     Ok((entries.ok_or(damaged("its extent tree is damaged"))?, depth))
 }
 
-/// What an extent that begins at or before a block has from there on.
-fn span_in(extent: &[u8], block: u64) -> Span {
+/// The data that an extent which begins at or before a block has from there on.
+fn span_in(extent: &[u8], block: u64) -> Option<Span> {
     let (skipped, length) = (block - field(extent, 0, 4), field(extent, 4, 2));
-    if length > UNWRITTEN || skipped >= length {
-        return Span { place: None, blocks: 1 };
-    }
-    Span {
-        place: Some((field(extent, 6, 2) << 32 | field(extent, 8, 4)) + skipped),
-        blocks: length - skipped,
-    }
+    let place = Some((field(extent, 6, 2) << 32 | field(extent, 8, 4)) + skipped);
+    (length <= UNWRITTEN && skipped < length).then(|| Span { place, blocks: length - skipped })
 }
