@@ -17,3 +17,8 @@ ignores the lock and writes during the comparison itself can still go unseen.
 
 **Cost.** The file is read twice more, less its holes. An empty job on a full 1 GiB disk took 5.8 and 7.4 s, against 5.2 and 5.5 s, on a busy machine.
 `run.json` has new fields. A run that an older build began has no hash, so its disk is given only by `recover-disk --to`.
+
+**Relatives,** which a separate review mended. `recover-disk --to` replaced the run's own `--disk` without the comparison, and another guest's without
+the lock. After a refused write-back, `list` said "exited with 0", and after `rm`, `recover-disk` said that the disk was in its file. The tests are
+`disk_that_has_changed_is_not_replaced_by_being_named_nor_reported_as_saved` and `job_whose_disk_was_not_written_back_has_not_succeeded`. With
+`--from` there is no hash to compare, so only the lock is heeded.

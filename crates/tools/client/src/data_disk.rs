@@ -5,7 +5,6 @@
 //! not do: a copy or another machine changes them, and a write need not.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{Arc, Weak};
@@ -52,10 +51,11 @@ pub(crate) fn claim_disk(path: &Path) -> Result<Option<Arc<File>>, Error> {
     if let Some(file) = claimed.upgrade().filter(|file| is_at(file, path)) {
         return Ok(Some(file));
     }
-    let file = match File::open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        file => Arc::new(file.map_err(Error::file("open", path))?),
-    };
+    // Opening a named pipe would hang.
+    if !path.is_file() {
+        return Ok(None);
+    }
+    let file = Arc::new(File::open(path).map_err(Error::file("open", path))?);
     // A file system may have no locks. The last holder may have replaced the file since it was opened.
     if matches!(file.try_lock(), Err(TryLockError::WouldBlock)) || !is_at(&file, path) {
         return Err(Error::DiskInUse(path.to_owned()));
@@ -67,16 +67,20 @@ pub(crate) fn claim_disk(path: &Path) -> Result<Option<Arc<File>>, Error> {
 /// Replaces the run's `disk` by its replicas, unless that would undo what has been written to the file since the run began.
 ///
 /// It can be done twice: a file that has the new content already loses nothing.
-pub(crate) fn write_back(state: &StateFolder, run: &Run, disk: &Path) -> Result<Recovered, Error> {
+pub(crate) fn write_back(
+    state: &StateFolder,
+    run: &Run,
+    disk: &Path,
+    unchecked: Unchecked,
+) -> Result<Recovered, Error> {
     let _claim = claim_disk(disk)?;
     let export = Export::begin(disk, 0)?;
-    let recovered = replicas::export(state, run, DATA_SERIAL, export.draft(), Unchecked::Refuse)?;
+    let recovered = replicas::export(state, run, DATA_SERIAL, export.draft(), unchecked)?;
     // It is compared last, to leave the least time for another change.
     let present = disk.exists().then(|| Digest::of(disk)).transpose()?;
     let has_changed =
         present.is_some() && present != run.disk_digest && present != Some(Digest::of(export.draft())?);
     if has_changed || resolve(disk).map_err(Error::file("use", disk))? != disk {
-        state.save_run(&Run { disk_has_changed: true, ..state.run()? })?;
         return Err(Error::DiskChanged { disk: disk.to_owned(), folder: state.path().to_owned() });
     }
     export.finish()?;

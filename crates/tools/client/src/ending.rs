@@ -7,6 +7,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
 
+use spanvm_disk::Unchecked;
+
 use crate::dismissal::Dismissal;
 use crate::local::LocalNodes;
 use crate::state::{Run, Stage};
@@ -93,7 +95,11 @@ pub(crate) fn fail(state: &StateFolder, nodes: &mut LocalNodes, error: Error) ->
 pub(crate) fn conclude(state: &StateFolder, run: &Run) -> Result<(), Error> {
     let mut unread = None;
     if let Some(disk) = run.disk.as_ref().filter(|_| run.has_unsaved_disk()) {
-        let recovered = data_disk::write_back(state, run, disk).inspect_err(|_| {
+        let outcome = data_disk::write_back(state, run, disk, Unchecked::Refuse);
+        if matches!(outcome, Err(Error::DiskChanged { .. })) {
+            state.save_run(&Run { disk_has_changed: true, ..state.run()? })?;
+        }
+        let recovered = outcome.inspect_err(|_| {
             say(format_args!(
                 "the disk is still in its replicas: see `spanvm recover-disk --state {}`",
                 state.path().display()

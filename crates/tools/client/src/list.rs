@@ -84,8 +84,8 @@ impl Entry {
                 true => "suspended".into(),
                 false => report.state.to_string(),
             }),
-            exit_status: run.exit_status.filter(|_| has_ended),
-            keeps_disk: has_ended && run.holds_results,
+            exit_status: run.exit_status.filter(|_| has_ended && !run.has_unsaved_disk()),
+            keeps_disk: has_ended && (run.holds_results || run.has_unsaved_disk()),
             began: humantime::format_rfc3339_seconds(run.began).to_string(),
             command: run.command,
         }

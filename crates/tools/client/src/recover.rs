@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 
 use spanvm_control::GuestState::{Frozen, Stopped};
 use spanvm_disk::Unchecked;
+use spanvm_job::resolve;
 
+use crate::data_disk::{claim_disk, write_back};
 use crate::ending::Grounds;
 use crate::local::LocalNodes;
 use crate::machine::DATA_SERIAL;
@@ -28,9 +30,14 @@ pub fn recover_disk(
         return Err(Error::GuestLives { folder: state.path().to_owned() });
     }
     match (target, run.stage) {
+        (_, Stage::Ended) if run.disk_has_changed => return Err(Error::NoRemains),
         (None, Stage::Ended) => {}
         (Some(_), Stage::Ended) => return Err(Error::DiskSaved(disk)),
+        (Some(target), _) if resolve(target).is_ok_and(|target| target == disk) => {
+            write_back(state, &run, &disk, unchecked)?;
+        }
         (Some(target), _) => {
+            let _claim = claim_disk(target)?;
             return export(state, &run, DATA_SERIAL, target, unchecked).map(|_| target.to_owned());
         }
         (None, _) => {

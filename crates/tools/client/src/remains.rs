@@ -9,7 +9,7 @@ use std::path::Path;
 use spanvm_job::{RESULTS_PATH, Results, salvage};
 
 use crate::state::{Run, Stage};
-use crate::{Error, StateFolder, list, replicas, say};
+use crate::{Error, OWN_ERROR, StateFolder, list, replicas, say};
 
 /// How to get at a root disk that was kept.
 pub(crate) fn advice(state: &StateFolder) -> String {
@@ -45,7 +45,9 @@ pub fn remove(state: &StateFolder) -> Result<(), Error> {
         return Err(Error::NotEnded { folder: state.path().to_owned() });
     }
     let _lock = state.lock()?;
-    state.save_run(&Run { stage: Stage::Ended, holds_results: false, ..state.run()? })?;
+    let run = state.run()?;
+    let exit_status = if run.has_unsaved_disk() { Some(OWN_ERROR) } else { run.exit_status };
+    state.save_run(&Run { stage: Stage::Ended, holds_results: false, exit_status, ..run.clone() })?;
     replicas::discard(state, &run);
     list::unregister(&run);
     if run.temporary {

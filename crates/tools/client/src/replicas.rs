@@ -16,6 +16,7 @@ use spanvm_disk::{
 };
 use spanvm_transport::Keys;
 
+use crate::data_disk::claim_disk;
 use crate::fanout::fan_out;
 use crate::machine::DATA_SERIAL;
 use crate::state::{Run, Stage};
@@ -31,6 +32,7 @@ pub fn recover_disk_from(
     target: &Path,
     unchecked: Unchecked,
 ) -> Result<(), Error> {
+    let _claim = claim_disk(target)?;
     tell(recover(folders, run, DATA_SERIAL, target, unchecked)?);
     Ok(())
 }

@@ -57,7 +57,8 @@ pub(crate) struct Run {
     /// What that file held when the run began.
     #[serde(default)]
     pub disk_digest: Option<Digest>,
-    /// Whether the run has ended but for writing it back, which would undo somebody else's writes.
+    /// Whether the run has ended but for writing it back, which would undo somebody else's writes. It stays set if the
+    /// user discards the disk.
     #[serde(default)]
     pub disk_has_changed: bool,
     pub forwards: Vec<Forward>,
@@ -217,7 +218,7 @@ impl StateFolder {
         let run = self.run()?;
         let holds_results = run.holds_results || stage == Stage::Started && run.has_job;
         let exit_status = if let Stage::Ending(status) = stage { Some(status) } else { run.exit_status };
-        self.save_run(&Run { stage, holds_results, exit_status, ..run })
+        self.save_run(&Run { stage, holds_results, exit_status, disk_has_changed: false, ..run })
     }
 
     pub(crate) fn set_holds_results(&self, holds_results: bool) -> Result<(), Error> {

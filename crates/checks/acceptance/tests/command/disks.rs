@@ -285,3 +285,42 @@ fn disk_is_not_written_back_under_another_runs_lock_and_can_be_written_back_twic
     succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
     assert_flushed_writes_saved(&sandbox, &console);
 }
+
+#[test]
+fn disk_that_has_changed_is_not_replaced_by_being_named_nor_reported_as_saved() {
+    let sandbox = Sandbox::new();
+    let (run, _) = start_writing(&sandbox);
+    cut_power(&sandbox, run);
+    File::options().write(true).open(sandbox.path("data.img")).unwrap().write_all_at(b"newer", 0).unwrap();
+    symlink("data.img", sandbox.path("alias")).unwrap();
+    for verb in ["recover-disk --to data.img", "recover-disk --to alias --unchecked", "recover-disk"] {
+        let mut command = spanvm(&format!("{verb} --state state"));
+        let finished = sandbox.start(&mut command).finish(LIMIT);
+        assert!(finished.code == Some(125) && finished.stderr.contains("has changed"), "{finished}");
+    }
+    let other = File::create(sandbox.path("other.img")).unwrap();
+    other.lock().unwrap();
+    for source in ["--state state", "--from state/node0 --from state/node1"] {
+        refused(&sandbox, &mut spanvm(&format!("recover-disk {source} --to other.img")), "another guest");
+    }
+    succeed(&sandbox, &mut sandbox.spanvm("rm"));
+    refused(&sandbox, &mut sandbox.spanvm("recover-disk"), "not kept");
+    assert!(fs::read(sandbox.path("data.img")).unwrap().starts_with(b"newer"));
+}
+
+#[test]
+fn job_whose_disk_was_not_written_back_has_not_succeeded() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let home = [("XDG_STATE_HOME", sandbox.path("home")), ("TMPDIR", sandbox.path(""))];
+    let job = "echo own >/dev/vdb; echo ready; read";
+    let mut run = sandbox.start(script(&sandbox, "--disk data.img", job).envs(home.clone()));
+    run.wait_for("ready\n", LIMIT);
+    File::options().write(true).open(sandbox.path("data.img")).unwrap().write_all_at(b"newer", 0).unwrap();
+    run.send(b"\n");
+    assert_eq!(run.finish(LIMIT).code, Some(125));
+    let listing = succeed(&sandbox, spanvm("list").envs(home)).stdout;
+    assert!(listing.contains("stopped, disk kept"), "{listing}");
+    succeed(&sandbox, &mut sandbox.spanvm("rm"));
+    assert_eq!(sandbox.start(&mut sandbox.spanvm("attach")).finish(LIMIT).code, Some(125));
+}
