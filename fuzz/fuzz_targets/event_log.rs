@@ -14,6 +14,7 @@ use damage::{Edit, damaged};
 use events::Chronicle;
 use spanvm_control::{GuestState, GuestStatus, Rollback, Roster};
 use spanvm_disk::RunId;
+use spanvm_membership::Shape;
 use spanvm_units::{Epoch, ViewId};
 
 /// The two things that the log takes from the rest of the client.
@@ -51,6 +52,7 @@ fn status() -> GuestStatus {
         client: None,
         disks: Default::default(),
         run: RunId(1),
+        shape: Shape::new(1, 4096, 3, true),
         state: GuestState::Running,
         protected: true,
         epoch,

@@ -2,6 +2,7 @@
 
 #![no_main]
 
+#[allow(dead_code)]
 #[path = "../../crates/tools/cli/src/cluster_file.rs"]
 mod cluster_file;
 mod damage;

@@ -154,10 +154,6 @@ impl Host for Node {
         None
     }
 
-    fn are_disks_whole(&self, _: ViewId) -> bool {
-        true
-    }
-
     fn enter_view(&self, view: &View) {
         let newest = &mut self.1.lock().unwrap().view;
         *newest = view.id.max(*newest);
