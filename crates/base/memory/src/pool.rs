@@ -167,6 +167,11 @@ impl Pool {
         }
     }
 
+    /// The file for frames beyond the budget, so that room can be set aside for it.
+    pub fn spill_file(&self) -> Option<&File> {
+        self.spill.file.as_deref()
+    }
+
     /// How much RAM beyond the budget it has taken, because the file could not grow.
     pub fn overdrawn_pages(&self) -> usize {
         self.spill.overdrawn_pages()

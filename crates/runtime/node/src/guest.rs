@@ -58,7 +58,7 @@ pub(crate) enum Origin {
     /// It asks these members to let it in.
     Join(Vec<Member>),
     /// It is one of those that go on from a held view, with or without all of its members.
-    Snapshot { share: Share, spill: File, held: Arc<View>, lost: Option<NodeId> },
+    Snapshot { share: Share, held: Arc<View>, lost: Option<NodeId> },
 }
 
 /// A running guest. Its threads last as long as the process.
@@ -106,26 +106,18 @@ impl Guest {
             changed: Condvar::new(),
             setup,
         });
-        let spill = match &origin {
-            Origin::Snapshot { spill, .. } => spill.try_clone()?,
-            Origin::Boot(..) | Origin::Join(_) => spill_file(&host.setup.folder)?,
-        };
-        let pool = || pool(&me, &spill);
+        let pool = || pool(&me, &host.setup.folder);
         let engine = Arc::new(match origin {
             Origin::Boot(spec, segments) => Engine::boot(me.id, host.clone(), pool()?, &spec, &segments),
             Origin::Join(contacts) => Engine::join(me, host.clone(), pool()?, contacts),
-            Origin::Snapshot { share, held, lost, .. } => {
-                Engine::resume(me.id, host.clone(), share, held, lost)
-            }
+            Origin::Snapshot { share, held, lost } => Engine::resume(me.id, host.clone(), share, held, lost),
         });
         let lane_bytes =
             spanvm_capacity::lane_bytes(u64::from(me.budget_pages) * spanvm_units::PAGE_BYTES as u64);
         spanvm_transport::limit_backlogs(lane_bytes as usize, engine.pool());
         engine_for_disks.get_or_init(|| engine.clone());
         let (room, watched) = (host.setup.spill_room.clone(), engine.clone());
-        thread::Builder::new()
-            .name("spill room".into())
-            .spawn(move || room.watch(&watched, &spill, &claimed))?;
+        thread::Builder::new().name("spill room".into()).spawn(move || room.watch(&watched, &claimed))?;
         workers::start(&host.workers, &engine, host.started);
         Ok(Arc::new(Self { timesheet: Timesheet::start(engine.clone()), engine, host }))
     }
@@ -222,12 +214,12 @@ impl Guest {
 }
 
 /// The frames of a node.
-pub(crate) fn pool(me: &Member, spill: &File) -> io::Result<Pool> {
-    Ok(Pool::new(me.budget_pages as usize, Some(spill.try_clone()?))?.stopping_with(stop_for_spill))
+pub(crate) fn pool(me: &Member, folder: &Path) -> io::Result<Pool> {
+    Ok(Pool::new(me.budget_pages as usize, Some(spill_file(folder)?))?.stopping_with(stop_for_spill))
 }
 
 /// A file for frames beyond the budget. It has no name, so guest memory never outlives the process.
-pub(crate) fn spill_file(folder: &Path) -> io::Result<File> {
+fn spill_file(folder: &Path) -> io::Result<File> {
     let path = folder.join("spill");
     let file = File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(&path)?;
     fs::remove_file(path)?;

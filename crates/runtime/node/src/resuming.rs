@@ -3,7 +3,6 @@
 //! The node belongs to the client for as long as their connection and its lease last, as when it is loaded. It only reads its share,
 //! so if the guest does not start, the snapshot is as it was. The node then starts anew, which frees what it has read.
 
-use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -80,10 +79,10 @@ fn receive(
         Err(error) => refusal(error),
     };
     wire::send(client, &reply)?;
-    let Ok((share, spill, own)) = read else { return Ok(None) };
+    let Ok((share, own)) = read else { return Ok(None) };
     match loading::next_request(client)? {
         Request::Resume { held, lost } if can_go_on(node, &own, &held, lost) => {
-            Ok(Some(Origin::Snapshot { share, spill, held, lost }))
+            Ok(Some(Origin::Snapshot { share, held, lost }))
         }
         _ => Err(WireError::Malformed),
     }
@@ -95,7 +94,7 @@ fn read_share(
     client: &mut ClientStream,
     run: RunId,
     id: ViewId,
-) -> Result<(Share, File, View), ResumeError> {
+) -> Result<(Share, View), ResumeError> {
     let (Manifest { version, node: writer, view }, mut reader) =
         ShareReader::open(&node.folder.0, run).map_err(ResumeError::Share)?;
     if (version, view.id) != (VERSION, id) {
@@ -104,8 +103,7 @@ fn read_share(
     let mut view = Arc::unwrap_or_clone(view);
     view.replace(writer, node.me);
     loading::check_this_server(node, &view, 0)?;
-    let spill = guest::spill_file(&node.folder.0)?;
-    let mut share = Share::new(node.me.id, guest::pool(&node.me, &spill)?, &view);
+    let mut share = Share::new(node.me.id, guest::pool(&node.me, &node.folder.0)?, &view);
     let mut told_at = Instant::now();
     while let Some(record) = reader.read().map_err(ResumeError::Share)? {
         share.load(&record)?;
@@ -117,7 +115,7 @@ fn read_share(
     if view.replicas.iter().any(|replica| replica.node == node.me.id) {
         adopt_copy(&node.folder.0, run, node.me.id)?;
     }
-    Ok((share, spill, view))
+    Ok((share, view))
 }
 
 /// Whether the client's view is the one that this node has read, but for its number and the other members' names.

@@ -4,7 +4,7 @@
 //! view begins, so that neither a replica nor anything else on that disk can take it. This has a thread of its own,
 //! since the disk may hang.
 
-use std::fs::{self, File};
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::mpsc::Receiver;
@@ -64,8 +64,9 @@ impl SpillRoom {
     }
 
     /// Runs for as long as the process, and takes a claim for each view.
-    pub fn watch(&self, engine: &Engine, file: &File, claims: &Receiver<Claim>) {
-        let Ok(mut claim) = claims.recv() else { return };
+    pub fn watch(&self, engine: &Engine, claims: &Receiver<Claim>) {
+        let pool = engine.pool();
+        let (Some(file), Ok(mut claim)) = (pool.spill_file(), claims.recv()) else { return };
         let (mut was_refused, mut was_overdrawn) = (false, false);
         loop {
             let held_bytes = || file.metadata().map_or(0, |metadata| metadata.blocks() * 512);
@@ -83,7 +84,7 @@ impl SpillRoom {
                 );
             }
             was_refused = is_refused;
-            if !was_overdrawn && engine.pool().overdrawn_pages() > 0 {
+            if !was_overdrawn && pool.overdrawn_pages() > 0 {
                 was_overdrawn = true;
                 tracing::warn!(
                     "the spill file cannot grow, so this node holds a little more than its --node-memory"

@@ -11,7 +11,7 @@ mod traps;
 
 use std::fs::File;
 use std::io;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
@@ -51,6 +51,7 @@ pub(crate) type Stop = fn(SpillError) -> !;
 
 pub(crate) struct Spill {
     pub stop: Stop,
+    pub file: Option<Arc<File>>,
     /// There is one from the first frame on, if there is a file.
     pager: OnceLock<&'static Pager>,
     most_overdrawn_pages: usize,
@@ -58,8 +59,6 @@ pub(crate) struct Spill {
 }
 
 struct State {
-    /// Until the pager takes it.
-    file: Option<File>,
     regions: Vec<Region>,
     free: Vec<Frame>,
     overdrawn_pages: usize,
@@ -67,9 +66,15 @@ struct State {
 
 impl Spill {
     pub fn new(file: Option<File>, budget_pages: usize) -> Self {
-        let state = Mutex::new(State { file, regions: Vec::new(), free: Vec::new(), overdrawn_pages: 0 });
+        let state = Mutex::new(State { regions: Vec::new(), free: Vec::new(), overdrawn_pages: 0 });
         let most_overdrawn_pages = STEP_PAGES.max(budget_pages / BUDGET_PER_OVERDRAWN_PAGE);
-        Self { stop: |error| panic!("{error}"), pager: OnceLock::new(), most_overdrawn_pages, state }
+        Self {
+            stop: |error| panic!("{error}"),
+            file: file.map(Arc::new),
+            pager: OnceLock::new(),
+            most_overdrawn_pages,
+            state,
+        }
     }
 
     /// A frame with any content. About `cache_pages` of those in a file are in RAM at a time.
@@ -82,8 +87,8 @@ impl Spill {
 
     fn take(&self, cache_pages: usize) -> io::Result<Frame> {
         let state = &mut *self.state.lock();
-        if let Some(file) = state.file.take() {
-            self.pager.get_or_init(|| Pager::start(file, cache_pages, self.stop));
+        if let Some(file) = &self.file {
+            self.pager.get_or_init(|| Pager::start(file.clone(), cache_pages, self.stop));
         }
         loop {
             if let Some(frame) = state.free.pop().or_else(|| state.regions.last()?.take()) {

@@ -12,6 +12,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use spanvm_units::{Access, PAGE_BYTES};
@@ -26,7 +27,7 @@ const SHARDS: usize = 64;
 const LEAST_RESIDENT_PER_SHARD: usize = 16;
 
 pub(super) struct Pager {
-    file: File,
+    file: Arc<File>,
     traps: Box<dyn Traps>,
     stop: Stop,
     /// In the order of the file.
@@ -70,7 +71,7 @@ enum State {
 
 impl Pager {
     /// A pager lasts for ever, as its frames do.
-    pub fn start(file: File, cache_pages: usize, stop: Stop) -> &'static Self {
+    pub fn start(file: Arc<File>, cache_pages: usize, stop: Stop) -> &'static Self {
         // A fault may hold locks, and by default the host reads megabytes ahead.
         // SAFETY: a plain system call on a descriptor that is open.
         unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_RANDOM) };
