@@ -16,10 +16,10 @@ use spanvm_engine::Engine;
 use spanvm_membership::{Member, View};
 use spanvm_units::NodeId;
 
-use crate::Faults;
 use crate::node::Node;
 use crate::scenario::member;
 use crate::world::{Event, World};
+use crate::{Faults, Frames};
 
 /// After a pause or a cut has ended, the eviction that it caused may still be on its way for this long.
 const AFTERMATH: Duration = Duration::from_secs(2);
@@ -110,6 +110,8 @@ impl World {
         let both_ways = |other: &NodeId| [(victim, *other), (*other, victim)];
         match self.rng.random_range(0..20) {
             0..6 => self.inject(Fault::SurvivableCrash),
+            // A guest that has no room for parity stays unprotected for long, and every run of it must finish.
+            6 if self.scenario.setup.frames == Frames::NoDisk => self.inject(Fault::SurvivableCrash),
             6 => {
                 self.nemesis.may_have_lost_two |= !self.can_survive_a_crash();
                 self.crash();

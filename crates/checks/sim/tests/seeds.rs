@@ -80,7 +80,7 @@ fn the_guest_outlives_faults_where_folders_have_no_room_for_parity() {
     let mut coverage = Coverage::default();
     (0..200).for_each(|seed| coverage += run_one(seed, setup));
     assert!(coverage.views > 200 && coverage.views_without_parity > 20, "{coverage:?}");
-    assert!(coverage.frozen_for_good < 20, "too many runs were excused from finishing");
+    assert_eq!(coverage.frozen_for_good, 0, "a run was excused from finishing");
 }
 
 #[test]
