@@ -11,5 +11,5 @@ is still sending counts as [work in flight](bug-lingering-writer-killed.md).
 
 **Test.** `tests/defects/job/forwarded-tail-lost-at-exit`, and `leftovers::slow_caller_gets_all_that_the_job_has_sent`.
 
-**Cost.** The run lasts until its callers have their bytes. A caller that never reads delays it by a minute, and its status is
+**Cost.** The run lasts until its callers have their bytes. A caller that never reads delays it by up to two minutes, and its status is
 then 125.

@@ -10,6 +10,8 @@ the output, a result or a file on the data disk, until every thread of the comma
 is how a server or `tail -f` is told from work. The wait is bounded by `--grace`, but for time spent on a slow reader or on an
 input that has ended. A wait that runs out, or a signal during it, turns a status of 0 into a failure.
 
+Daemons are killed before filters, since one may hold the input of a `sort` open, and the wait is then repeated.
+
 A process that holds none of those, and opens a result only later, is still taken for a daemon. A timer that is set with `alarm`
 or `timerfd` is not seen.
 

@@ -199,14 +199,23 @@ static bool has_children(void) {
     return ended == 0;
 }
 
+static enum verdict wait_for_verdict(void) {
+    for (; has_children(); usleep(LOOK_MS * 1000)) {
+        enum verdict verdict = judge_leftovers(&leftovers, is_held_up());
+        if (verdict != UNSETTLED)
+            return verdict;
+    }
+    return SETTLED;
+}
+
 // Waits for what the command has left at work. Returns zero if none of that was cut short, or else a status that says how.
 static int wait_for_leftovers(void) {
     bool was_stopped = was_command_stopped();
     if (was_stopped)
         wait_for_group();
-    enum verdict verdict = UNSETTLED;
-    while (has_children() && (verdict = judge_leftovers(&leftovers, is_held_up())) == UNSETTLED)
-        usleep(LOOK_MS * 1000);
+    enum verdict verdict = wait_for_verdict();
+    if (verdict == SETTLED && leftovers.has_writer && end_daemons(&leftovers))
+        verdict = wait_for_verdict();
     if (has_grace_run_out)
         return 128 + SIGKILL;
     if (!was_stopped && was_command_stopped())

@@ -1,8 +1,8 @@
 // The processes that outlive a command, and whether its answer is whole without them.
 //
 // A *writer* holds the command's stdout or stderr, or has a result or a file on a data disk open for writing. While
-// there is one, the command's session is waited for until it is *at rest*: every thread waits, with no time limit, for
-// something that only a caller could bring. Any other process is a daemon, and is not waited for.
+// there is one, its session and the command's are waited for until they are *at rest*: every thread waits, with no time
+// limit, for something that only a caller could bring. Any other process is a daemon, and is not waited for.
 //
 // The wait has a bound, and to reach it is an error. Two kinds of time do not count: that in which the host's reader
 // is behind, and that in which a writer works on an input that has ended, as the sort in `command > >(sort)` does.
@@ -11,6 +11,7 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <poll.h>
+#include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -114,10 +115,15 @@ static bool is_writer(const struct leftovers *left, pid_t id) {
     return writes;
 }
 
+// Whether its stdin is a pipe from another process.
+static bool is_filter(const struct leftovers *left, pid_t id, char path[static 64]) {
+    struct statx file = describe(id, STDIN_FILENO, path);
+    return S_ISFIFO(file.stx_mode) && !is_stream(left, &file, 0);
+}
+
 static bool has_ended_input(const struct leftovers *left, pid_t id) {
     char path[64];
-    struct statx file = describe(id, STDIN_FILENO, path);
-    if (!S_ISFIFO(file.stx_mode) || is_stream(left, &file, 0))
+    if (!is_filter(left, id, path))
         return false;
     struct pollfd input = {open(path, O_RDONLY | O_NONBLOCK | O_CLOEXEC), POLLIN, 0};
     if (input.fd < 0)
@@ -127,13 +133,14 @@ static bool has_ended_input(const struct leftovers *left, pid_t id) {
     return has_ended;
 }
 
-// A `sleep` that nothing waits for will write nothing, however long it lasts.
+// A `sleep` that nothing waits for will write nothing, however long it lasts. One that has a pipe for its stdout
+// alone may be timing that pipe's reader.
 static bool is_idle_sleep(const struct leftovers *left, const struct process *process) {
     char path[64];
     if (process->parent != 1 || strcmp(process->name, "sleep") != 0)
         return false;
-    struct statx output = describe(process->id, STDOUT_FILENO, path);
-    return !S_ISFIFO(output.stx_mode) || is_stream(left, &output, 1) || is_stream(left, &output, 2);
+    struct statx output = describe(process->id, STDOUT_FILENO, path), errors = describe(process->id, STDERR_FILENO, path);
+    return !S_ISFIFO(output.stx_mode) || is_stream(left, &output, 1) || output.stx_ino == errors.stx_ino;
 }
 
 // Whether it is the runner's or the kernel's, or belongs to the command of a visit that is under way.
@@ -203,6 +210,18 @@ static enum activity judge_threads(const struct leftovers *left, pid_t id, uint6
     return most;
 }
 
+// Whatever feeds a writer is likely to be in its session, which is therefore watched from then on.
+static bool is_watched(struct leftovers *left, pid_t session, bool writes) {
+    for (size_t i = 0; i < left->session_count; i++)
+        if (left->sessions[i] == session)
+            return true;
+    if (writes && left->session_count < MOST_SESSIONS) {
+        left->sessions[left->session_count++] = session;
+        left->was_calm = false;
+    }
+    return writes || left->session_count == MOST_SESSIONS;
+}
+
 static struct look look_at_processes(struct leftovers *left) {
     struct look look = {0};
     DIR *processes = opendir("/proc");
@@ -213,7 +232,7 @@ static struct look look_at_processes(struct leftovers *left) {
         if (!find_process(id, &process) || is_anothers(&process) || is_idle_sleep(left, &process))
             continue;
         bool writes = is_writer(left, id);
-        if (!writes && process.session != left->command)
+        if (process.session != left->command && !is_watched(left, process.session, writes))
             continue;
         enum activity activity = judge_threads(left, id, &look.switches);
         bool is_finishing = activity == WORKING && has_ended_input(left, id);
@@ -242,6 +261,7 @@ enum verdict judge_leftovers(struct leftovers *left, bool is_held_up) {
     struct look look = look_at_processes(left);
     bool is_sending = left->ends_guest && count_unsent().open_bytes > 0;
     bool is_calm = !is_sending && !(look.has_writer && look.is_awake);
+    left->has_writer = look.has_writer;
     uint64_t switches = look.has_writer ? look.switches : 0;
     if (is_calm && left->was_calm && switches == left->switches)
         return SETTLED;
@@ -252,4 +272,30 @@ enum verdict judge_leftovers(struct leftovers *left, bool is_held_up) {
     if (!is_held_up && !look.is_finishing)
         left->waited_ms += LOOK_MS;
     return left->waited_ms > left->patience_s * 1000ull ? OVERDUE : UNSETTLED;
+}
+
+// A filter may be at rest only because a daemon holds its input open. So this kills all but the filters, and says
+// whether there are any, in which case they must be judged again.
+bool end_daemons(struct leftovers *left) {
+    bool has_filter = false;
+    DIR *processes = opendir("/proc");
+    for (pid_t id; (id = next_number(processes)) >= 0;) {
+        char path[64];
+        struct process process;
+        if (!find_process(id, &process) || is_anothers(&process))
+            continue;
+        if (is_filter(left, id, path)) {
+            has_filter = true;
+            continue;
+        }
+        struct pollfd daemon = {syscall(SYS_pidfd_open, id, 0), POLLIN, 0};
+        if (daemon.fd < 0)
+            continue;
+        kill(id, SIGKILL);
+        while (poll(&daemon, 1, -1) < 0)
+            continue;
+        close(daemon.fd);
+    }
+    left->was_calm = false;
+    return has_filter;
 }

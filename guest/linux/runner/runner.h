@@ -24,7 +24,7 @@ struct request {
 };
 
 // How often work in flight is looked at, and how long a caller may take nothing of what it has been sent.
-enum { LOOK_MS = 50, STALL_S = 60, NAME_BYTES = 16 };
+enum { LOOK_MS = 50, STALL_S = 60, NAME_BYTES = 16, MOST_SESSIONS = 64 };
 
 // The wait for the processes that have outlived one command.
 struct leftovers {
@@ -34,7 +34,9 @@ struct leftovers {
     unsigned patience_s;
     char name[NAME_BYTES];  // of one that is still at work
     uint64_t waited_ms, switches;
-    bool was_calm;
+    bool was_calm, has_writer;
+    pid_t sessions[MOST_SESSIONS];  // of writers
+    size_t session_count;
 };
 
 enum verdict { UNSETTLED, SETTLED, OVERDUE };
@@ -74,6 +76,7 @@ bool drain_connections(void);
 // leftovers.c
 void note_streams(struct leftovers *left, const int standard[3]);
 enum verdict judge_leftovers(struct leftovers *left, bool is_held_up);
+bool end_daemons(struct leftovers *left);
 
 // mounts.c
 void grow_root(uint64_t bytes);

@@ -20,6 +20,7 @@ fn writers_that_outlive_the_command_are_waited_for() {
         (format!("touch out/file; {LATE}"), "late\n", ""),
         (format!("exec >out/file 2>&1; {LATE}"), "", "late\n"),
         ("{ sleep 3; echo late; } 2>/dev/null | cat >out/file 2>&1 &".into(), "", "late\n"),
+        ("setsid sh -c '{ sleep 3; echo late; } | cat >out/file' &>/dev/null & until [ -e out/file ]; do :; done".into(), "", "late\n"),
     ] {
         let sandbox = Sandbox::new();
         assert_eq!(succeed(&sandbox, &mut script(&sandbox, "--out result", &job)).stdout, stdout);
@@ -33,6 +34,14 @@ fn work_on_an_input_that_has_ended_is_not_bound_by_the_grace() {
     let job = "echo 42 > >(read n; SECONDS=0; while ((SECONDS < 4)); do :; done; echo $n >out/n)";
     succeed(&sandbox, &mut script(&sandbox, "--grace 1 --out result", job));
     assert_eq!(read(&sandbox, "result/n"), "42\n");
+}
+
+#[test]
+fn filter_finishes_although_daemons_hold_its_input() {
+    let sandbox = Sandbox::new();
+    let job = "exec > >(sort >sorted; mv sorted out) 2>&1; sleep 9999 & setsid httpd -f & echo b; echo a";
+    succeed(&sandbox, &mut script(&sandbox, "--out result", job));
+    assert_eq!(read(&sandbox, "result/sorted"), "a\nb\n");
 }
 
 #[test]
@@ -100,9 +109,9 @@ fn slow_caller_gets_all_that_the_job_has_sent() {
 fn data_disk_is_synced_whatever_has_become_of_its_names() {
     let sandbox = Sandbox::new();
     blank_disk(&sandbox);
-    let job = "mke2fs /dev/vdb; mv /dev/vdb /dev/data; cd /dev; mount data /mnt; echo kept >/mnt/note
+    let job = "mke2fs /dev/vdb; mv /dev/vdb /dev/data; cd /dev; mount data /mnt; seq 1500000 >/mnt/note
         mount -t tmpfs none /mnt; umount -l /proc";
     succeed(&sandbox, &mut script(&sandbox, "--disk data.img", job));
     let note = succeed(&sandbox, Command::new("/usr/sbin/debugfs").args(["-R", "cat note", "data.img"]));
-    assert_eq!(note.stdout, "kept\n");
+    assert!(note.stdout.lines().map(str::parse).eq((1..=1_500_000u32).map(Ok)));
 }
