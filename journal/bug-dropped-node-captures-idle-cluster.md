@@ -10,6 +10,6 @@ view, for ever. `run` was refused as busy, and the `stop` that it suggested spoi
 - A peer's folder has a later view of the run on record, without it.
 - Other processes have the addresses of most of its view's members, and it has no client. If the view was being saved, two are enough. No view outlives two members.
 
-**Test.** `tests/defects/cluster/dropped-node-captures-idle-cluster`, and `node_that_wakes_after_its_guest_is_forgotten_becomes_idle_and_captures_nobody` in the acceptance tests.
+**Test.** `tests/defects/cluster/dropped-node-captures-idle-cluster`, and `dropped-node-outlives-its-guest` for the second fact.
 
 **Cost.** If most members of a guest really die and are restarted, the rest now become idle too, where they stayed frozen. Their copies of the disks stay for `recover-disk`.

@@ -155,27 +155,6 @@ fn node_that_was_told_to_stop_before_its_guest_ended_stays_for_the_only_copy_too
 }
 
 #[test]
-fn node_that_wakes_after_its_guest_is_forgotten_becomes_idle_and_captures_nobody() {
-    let sandbox = Sandbox::new();
-    let cluster = cluster_of(&sandbox, 4);
-    let mut run = sandbox.start(&mut toy(&sandbox, "--config cluster.toml", ENDLESS));
-    run.wait_for("progress 1 ", LIMIT);
-    protected_on(&sandbox, 4);
-    let sleeper = &cluster.nodes[3];
-    signal(sleeper.id(), Signal::STOP);
-    protected_on(&sandbox, 3);
-    signal(run.id(), Signal::TERM);
-    run.finish(LIMIT);
-    // A node remembers only the last guest that ended.
-    let others = format!("--cluster {} --keys keys", cluster.addresses[..3].join(","));
-    succeed(&sandbox, &mut toy(&sandbox, &others, "test=hello"));
-
-    signal(sleeper.id(), Signal::CONT);
-    wait_until("it has started over", || (sleeper.stderr().matches("listens at").count() > 1).then_some(()));
-    succeed(&sandbox, &mut toy(&sandbox, "--config cluster.toml", "test=hello"));
-}
-
-#[test]
 fn node_probes_a_silent_client_to_see_whether_its_machine_has_gone() {
     const KEEPALIVE_TIMER: &str = "02:";
     let sandbox = Sandbox::new();
