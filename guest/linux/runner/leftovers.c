@@ -1,8 +1,9 @@
 // The processes that outlive a command, and whether its answer is whole without them.
 //
-// A *writer* holds the command's stdout or stderr, or has a result or a file on a data disk open for writing. While
-// there is one, its session and the command's are waited for until they are *at rest*: every thread waits, with no time
-// limit, for something that only a caller could bring. Any other process is a daemon, and is not waited for.
+// A *writer* holds the command's stdout or stderr, or has a result or a file on a data disk open for writing. A filter
+// that goes on after its input has ended counts as one too. While there is a writer, its session and the command's are
+// waited for until they are *at rest*: every thread waits, with no time limit, for something that only a caller could
+// bring. Any other process is a daemon, and is not waited for.
 //
 // The wait has a bound, and to reach it is an error. Two kinds of time do not count: that in which the host's reader
 // is behind, and that in which a writer works on an input that has ended, as the sort in `command > >(sort)` does.
@@ -235,12 +236,12 @@ static struct look look_at_processes(struct leftovers *left) {
         if (process.session != left->command && !is_watched(left, process.session, writes))
             continue;
         enum activity activity = judge_threads(left, id, &look.switches);
-        bool is_finishing = activity == WORKING && has_ended_input(left, id);
+        bool is_finishing = activity != AT_REST && has_ended_input(left, id);
         if (activity != AT_REST && (writes || !look.is_awake))
             strcpy(left->name, process.name);
         look.has_writer |= writes || is_finishing;
         look.is_awake |= activity != AT_REST;
-        look.is_finishing |= writes && is_finishing;
+        look.is_finishing |= writes && is_finishing && activity == WORKING;
     }
     return look;
 }

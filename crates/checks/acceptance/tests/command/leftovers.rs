@@ -18,6 +18,7 @@ const ENDLESS_WRITER: &str =
 fn writers_that_outlive_the_command_are_waited_for() {
     for (job, stdout, result) in [
         (format!("touch out/file; {LATE}"), "late\n", ""),
+        ("echo late > >(exec &>/dev/null; sleep 3; cat >out/file)".into(), "", "late\n"),
         (format!("exec >out/file 2>&1; {LATE}"), "", "late\n"),
         ("{ sleep 3; echo late; } 2>/dev/null | cat >out/file 2>&1 &".into(), "", "late\n"),
         ("setsid sh -c '{ sleep 3; echo late; } | cat >out/file' &>/dev/null & until [ -e out/file ]; do :; done".into(), "", "late\n"),
