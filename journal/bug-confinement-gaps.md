@@ -12,4 +12,4 @@ A `noexec` mount needs a namespace, which many servers refuse to users, and whic
 
 **Test.** `tests/defects/security/confinement-gaps`, and `crates/base/confinement/tests/confined.rs`, where `next_life_cannot_be_made_to_load_a_file_of_its_own` is expected to fail.
 
-**Cost.** Ten more descriptors in each node. `close` now runs the filter, which was not measured. A node that `/proc/locks` does not show, as from another namespace of process ids, is not killed.
+**Cost.** Ten more descriptors in each node. `close` now runs the filter, which was not measured. A node in a namespace of process ids that the client cannot see is not killed.

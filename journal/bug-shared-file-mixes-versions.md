@@ -7,7 +7,7 @@
 **Fix.** A version also has the inode and its time of change. That alone would stop a job for good whenever its input was moved away and back, linked, or copied to another machine. So when only those two differ, the bytes decide.
 
 For a share, the client keeps a *ledger* with a digest of each mebibyte that the guest has been given. If the new file agrees in all of them, the guest has seen nothing but that file, and goes on. The ledger is not synced as it grows,
-so it is believed only in the same boot, or if its client sealed it on leaving. A state folder that is put back from a backup brings an older ledger, which is believed, and checks only the blocks that it lists. A file that was replaced meanwhile, with the same size and time, and that differs only in other blocks, would pass.
+so it is believed only in the same boot, or if its client sealed it on leaving. One that is put back from a backup is [found out](bug-old-ledger-mixes-versions.md).
 
 For `--in`, the client takes a digest of the whole file before the run.
 

@@ -155,13 +155,12 @@ fn next_life_cannot_be_made_to_load_a_file_of_its_own() {
     let library = maps.split_whitespace().find(|word| word.contains("libgcc_s")).unwrap();
     fs::copy(library, own.join("written.so")).unwrap();
     let mut next_life = Command::new("/proc/self/exe");
-    next_life.arg("--list").env("LD_PRELOAD", own.join("written.so"));
+    next_life.arg("--list").env("LD_PRELOAD", own.join("written.so")).env("LD_DEBUG", "libs");
     let enter =
         move || if confine(&own).gaps.is_empty() { Ok(()) } else { Err(ErrorKind::Unsupported.into()) };
     // SAFETY: confining takes no lock but the allocator's, which the C library hands over at a fork.
     let output = unsafe { next_life.pre_exec(enter) }.output().unwrap();
-    assert!(
-        !output.status.success() || !output.stderr.is_empty(),
-        "the loader has mapped a file of the node's own"
-    );
+    let log = String::from_utf8_lossy(&output.stderr);
+    let has_run = log.lines().any(|line| line.contains("calling init") && line.ends_with("written.so"));
+    assert!(!has_run, "the loader has mapped a file of the node's own");
 }

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::fs::{self, File};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,8 +29,8 @@ const THREADS: usize = 8;
 /// Listing a folder may read thousands of links.
 const MOST_REMARKS: usize = 10;
 
-/// A request, and what to do with its reply.
-type Task = (FsRequest, Box<dyn FnOnce(Vec<u8>) + Send>);
+/// A request, the id since which none has been skipped, and what to do with the reply.
+type Task = (FsRequest, u64, Box<dyn FnOnce(Vec<u8>) + Send>);
 
 #[derive(Clone)]
 pub(crate) struct FileServer(Arc<Shared>);
@@ -38,6 +39,8 @@ struct Shared {
     files: HostFiles,
     tasks: Mutex<VecDeque<Task>>,
     has_tasks: Condvar,
+    /// The latest ids that have come in a row.
+    row: Mutex<Range<u64>>,
     /// Once this is set, no reply leaves.
     is_over: Arc<AtomicBool>,
 }
@@ -83,7 +86,7 @@ impl FileServer {
         let files = HostFiles::new(run.shares.clone(), &secrets, &names, reporter);
         let (files, tasks, has_tasks) =
             (files.map_err(Error::file("open", &names))?, Mutex::default(), Condvar::new());
-        let shared = Arc::new(Shared { files, tasks, has_tasks, is_over });
+        let shared = Arc::new(Shared { files, tasks, has_tasks, row: Mutex::default(), is_over });
         for shared in std::iter::repeat_n(shared.clone(), THREADS) {
             thread::spawn(move || shared.serve());
         }
@@ -91,11 +94,12 @@ impl FileServer {
     }
 
     pub fn submit(&self, request: FsRequest, deliver: impl FnOnce(Vec<u8>) + Send + 'static) {
-        let mut tasks = self.0.tasks.lock();
+        let (mut tasks, mut row) = (self.0.tasks.lock(), self.0.row.lock());
+        *row = if request.id == row.end { row.start } else { request.id }..request.id.saturating_add(1);
         if tasks.len() >= MAX_FS_PENDING_REQUESTS {
             tasks.pop_front();
         }
-        tasks.push_back((request, Box::new(deliver)));
+        tasks.push_back((request, row.start, Box::new(deliver)));
         self.0.has_tasks.notify_one();
     }
 
@@ -112,8 +116,9 @@ impl Shared {
         while !self.is_over.load(Ordering::SeqCst) {
             let mut tasks = self.tasks.lock();
             self.has_tasks.wait_while(&mut tasks, |tasks| tasks.is_empty());
-            let (request, deliver) = tasks.pop_front().expect("it is not empty");
+            let (request, seen_from, deliver) = tasks.pop_front().expect("it is not empty");
             drop(tasks);
+            self.files.count_request(request.id, seen_from);
             let reply =
                 self.files.answer(&request.bytes, MAX_FS_REPLY_BYTES.min(request.reply_room as usize));
             if !self.is_over.load(Ordering::SeqCst) {

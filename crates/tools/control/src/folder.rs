@@ -48,7 +48,13 @@ impl NodeFolder {
     /// The process that has claimed the folder, by the kernel's word. A node can write any id in its own files.
     pub fn claimant(&self) -> Option<u32> {
         // The kernel's list may skip a lock while others come and go.
-        (0..LIST_TRIES).take_while(|_| self.is_claimed()).find_map(|_| holder(&self.0.join("lock")))
+        let lock = self.0.join("lock");
+        let listed = (0..LIST_TRIES).take_while(|_| self.is_claimed()).find_map(|_| holder(&lock));
+        // Some kernels have no list. The node's own word then counts if it names a process that has the lock's file open.
+        listed.or_else(|| {
+            let (pid, file) = (self.live_member().ok()??.pid, fs::symlink_metadata(&lock).ok()?);
+            has_open(pid, &file).then_some(pid)
+        })
     }
 
     /// The node that runs here now, if one does.
@@ -172,18 +178,19 @@ fn held(path: &Path) -> io::Result<bool> {
 fn holder(path: &Path) -> Option<u32> {
     let file = fs::symlink_metadata(path).ok()?;
     let device = format!("{:02x}:{:02x}", rustix::fs::major(file.dev()), rustix::fs::minor(file.dev()));
-    // Some file systems give `stat` another device than the one that the list has.
-    let has_it_open = |pid: u32| {
-        let open = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-        open.flat_map(|it| fs::metadata(it.path())).any(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
-    };
     fs::read_to_string("/proc/locks").ok()?.lines().find_map(|line| {
         let [_, "FLOCK", _, "WRITE", pid, place, ..] = line.split_whitespace().collect::<Vec<_>>()[..] else {
             return None;
         };
         let (pid, (its_device, inode)) = (pid.parse().ok()?, place.rsplit_once(':')?);
-        (inode.parse() == Ok(file.ino()) && (its_device == device || has_it_open(pid))).then_some(pid)
+        // Some file systems give `stat` another device than the one that the list has.
+        (inode.parse() == Ok(file.ino()) && (its_device == device || has_open(pid, &file))).then_some(pid)
     })
+}
+
+fn has_open(pid: u32, file: &fs::Metadata) -> bool {
+    let open = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    open.flat_map(|it| fs::metadata(it.path())).any(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
 }
 
 /// Replaces a JSON file in one step, so that a reader sees the old one or the new one.

@@ -51,7 +51,7 @@ impl Request<'_> {
             Some(libc::ESTALE | libc::ENOENT | libc::ENOTDIR | libc::ELOOP) => {}
             _ => return self.fault(node, reason),
         }
-        let path_digest = xxh3_64(self.files.path(node).unwrap_or_default().as_os_str().as_bytes());
+        let path_digest = digest(&self.files.path(node).unwrap_or_default());
         let (thread, mut ledger) = (thread.pid as u32, self.files.ledger.lock());
         let outcome = match ledger.refusal(thread) {
             Some(last) if last.path_digest == path_digest && last.request != self.unique => Err(reason),
@@ -178,7 +178,12 @@ impl FileSystem for Request<'_> {
         let read = || {
             let (path, _) = self.files.find(node)?;
             let target = self.files.tree.link_target(&path)?;
-            self.conclude(thread).map(|()| (path, target))
+            // A link is no end of a walk, which may be on its way back to another node that was refused.
+            let refusal = self.files.ledger.lock().refusal(thread.pid as u32);
+            if refusal.is_some_and(|it| it.path_digest == digest(&path)) {
+                self.conclude(thread)?;
+            }
+            Ok((path, target))
         };
         let (path, (target, leads_out)) = read().map_err(|reason| self.judge(thread, node, reason))?;
         if leads_out {
@@ -260,15 +265,19 @@ impl FileSystem for Request<'_> {
             self.files.list(&folder, (node, inode), after == 0).map(|listing| (folder, listing))
         };
         let (folder, listing) = list().map_err(|reason| self.fault(node, reason))?;
+        let is_mount = self.files.tree.mounts_in(&folder);
         for (offset, name) in &listing[listing.partition_point(|&(offset, _)| offset <= after)..] {
-            let is_dots = name == "." || name == "..";
-            let dots = Entry { attr: plain_folder(node), ..Entry::default() };
-            let entry = match if is_dots { Ok(Some(dots)) } else { self.entry(&folder.join(name)) } {
-                Ok(Some(entry)) => entry,
-                Ok(None) => continue,
-                // Only the name is given, with no node. Whoever wants more looks it up, and meets the error then.
-                Err(_) => Entry { attr: Attr { ino: *offset, ..Attr::default() }.into(), ..Entry::default() },
+            // It has no node. Whoever wants more looks it up, and meets the error or the wait then.
+            let only_name =
+                Entry { attr: Attr { ino: *offset, ..Attr::default() }.into(), ..Entry::default() };
+            let entry = if name == "." || name == ".." {
+                Some(Entry { attr: plain_folder(node), ..Entry::default() })
+            } else if is_mount(name) {
+                Some(only_name)
+            } else {
+                self.entry(&folder.join(name)).unwrap_or(Some(only_name))
             };
+            let Some(entry) = entry else { continue };
             let (ino, type_) = (entry.attr.st_ino, (entry.attr.st_mode & libc::S_IFMT) >> 12);
             if add(DirEntry { ino, offset: *offset, type_, name: name.as_bytes() }, entry)? == 0 {
                 break;
@@ -286,6 +295,10 @@ fn attributes(node: u64, path: &Path, version: Version) -> (stat64, Duration) {
     let times = Attr { atime: seconds, mtime: seconds, ctime: seconds, mtimensec, ..Attr::default() };
     let attr = Attr { ino: node, size, blocks, mode, nlink: 1, blksize: BLOCK_BYTES, ..times };
     (attr.into(), if is_single(path, version) { Duration::ZERO } else { VALIDITY })
+}
+
+fn digest(path: &Path) -> u64 {
+    xxh3_64(path.as_os_str().as_bytes())
 }
 
 fn plain_folder(node: u64) -> stat64 {

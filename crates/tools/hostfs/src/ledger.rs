@@ -6,11 +6,13 @@
 //!
 //! Both rest on a *whole* ledger: one that has every entry since the guest mounted the shares. An entry is written before
 //! its reply leaves, but is not synced. So the file is believed only if its last writer sealed it, or ran in this boot of
-//! this machine. Without a whole ledger, a node stands for its own version and no other.
+//! this machine. A copy from a backup passes that test, so the guest's requests are counted too, and a gap among them shows
+//! that another ledger has been in use. Without a whole ledger, a node stands for its own version and no other.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -58,6 +60,8 @@ pub(crate) enum Entry {
         thread: u32,
         refusal: Option<Refusal>,
     },
+    /// The guest has had answers that this ledger knows nothing of.
+    Missed,
 }
 
 /// A thread of the guest's has been told that a node is stale, and has not got round that yet.
@@ -89,6 +93,9 @@ pub(crate) struct Ledger {
     /// `None` once it has been removed, for want of room.
     file: Option<File>,
     is_sealed: bool,
+    /// One more than the highest id of a request. It has a file of its own, where it is written over.
+    requests: u64,
+    requests_file: File,
 }
 
 impl Ledger {
@@ -102,11 +109,26 @@ impl Ledger {
             file.set_len(0)?;
         }
         let contents = contents.unwrap_or_default();
-        let mut ledger = Self { contents, path: path.to_owned(), file: Some(file), is_sealed: false };
+        let (mut options, mut count) = (File::options(), Vec::new());
+        let mut requests_file =
+            options.read(true).write(true).create(true).open(path.with_extension("count"))?;
+        requests_file.read_to_end(&mut count)?;
+        let (path, requests) = (path.to_owned(), crate::word(&count, 0));
+        let mut ledger = Self { contents, path, file: Some(file), is_sealed: false, requests, requests_file };
         ledger.record(Entry::Began(boot))?;
         // Otherwise a loss of power could leave the last server's seal at the end.
         ledger.file.iter().try_for_each(File::sync_data)?;
         Ok(ledger)
+    }
+
+    /// If either write fails, the file keeps a count that is too low, and the next server finds the gap too.
+    pub fn count_request(&mut self, id: u64, seen_from: u64) {
+        if seen_from > self.requests && self.record(Entry::Missed).is_err() {
+            self.contents.is_whole = false;
+        } else if id >= self.requests {
+            self.requests = id.saturating_add(1);
+            let _ = self.requests_file.write_all_at(&self.requests.to_le_bytes(), 0);
+        }
     }
 
     pub fn given(&self, node: u64) -> Option<&Given> {
@@ -157,7 +179,7 @@ impl Ledger {
     }
 
     pub fn seal(&mut self) -> io::Result<()> {
-        self.file.iter().try_for_each(File::sync_data)?;
+        self.file.iter().chain([&self.requests_file]).try_for_each(File::sync_data)?;
         self.record(Entry::Sealed)?;
         self.is_sealed = true;
         self.file.iter().try_for_each(File::sync_data)
@@ -186,6 +208,7 @@ impl Contents {
         match entry {
             Entry::Began(_) | Entry::Sealed => {}
             Entry::Mounted => self.is_whole = true,
+            Entry::Missed => self.is_whole = false,
             Entry::StandsFor { node, version } => {
                 self.given.entry(node).or_insert(afresh(version, 0)).version = version;
             }

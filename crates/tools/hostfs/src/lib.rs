@@ -2,7 +2,7 @@
 //!
 //! A file's number follows from its name and its version, and the guest's handles need no table. So a request may be
 //! repeated after a rollback, and another client may answer the next one, after a suspension or on another machine. What a
-//! server notes in its two files only helps the next one: without them it searches more, and refuses more.
+//! server notes in its files only helps the next one: without them it searches more, and refuses more.
 //!
 //! The guest is hostile. Nothing here can write to a shared file, and every path is resolved beneath its share.
 
@@ -59,12 +59,18 @@ impl HostFiles {
         witness: impl Witness,
     ) -> io::Result<Self> {
         let (nodes, ledger) = (Nodes::open(names)?, Ledger::open(&names.with_extension("ledger"))?);
-        Ok(Self(SharedFiles::new(Tree::new(shares, hidden), nodes, ledger, Box::new(witness))))
+        Ok(Self(SharedFiles::new(Tree::new(shares, hidden)?, nodes, ledger, Box::new(witness))))
     }
 
     /// Lets a server on another machine, or after a reboot, rely on all that this one knows. Later requests may fail.
     pub fn seal(&self) -> io::Result<()> {
         self.0.ledger.try_lock_for(SEAL_PATIENCE).ok_or(io::ErrorKind::TimedOut)?.seal()
+    }
+
+    /// To be called before each answer, with the board's id for the request. All ids from `seen_from` up to it have come to
+    /// this server. If the ledger has not heard of one before those, it is from a backup, and is not relied on.
+    pub fn count_request(&self, id: u64, seen_from: u64) {
+        self.0.ledger.lock().count_request(id, seen_from);
     }
 
     /// The reply to a request, in at most `room` bytes. It blocks for as long as the host's file system does.

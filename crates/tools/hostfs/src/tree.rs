@@ -3,32 +3,62 @@
 //! A path here begins with its share's position, as in `0/lane1/reads.fq`. The rest is resolved by `cap-std`, beneath a
 //! folder that is held open, so neither `..` nor a link can lead out, however the host's files are moved meanwhile.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::Arc;
 use std::{fs, io};
 
 use cap_std::fs::{Dir, File, Metadata, MetadataExt, OpenOptions, OpenOptionsExt};
-use spanvm_job::{Place, open_resolved};
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, Mode, OFlags, StatxAttributes, StatxFlags, fstat, makedev, statx};
+use spanvm_job::{Place, if_present, open_resolved, resolve};
 
 use crate::error;
 
-/// The true reasons why a link leads nowhere.
-const DEAD_ENDS: [i32; 5] = [libc::ENOENT, libc::ENOTDIR, libc::EACCES, libc::ELOOP, libc::ENAMETOOLONG];
+/// A folder, and a place's name in it.
+type Anchor = (Arc<Dir>, PathBuf);
 
 pub(crate) struct Tree {
     places: Vec<Place>,
-    /// For each place, once it has been opened: a folder, and the place's name in it.
-    anchors: Vec<OnceLock<(Dir, PathBuf)>>,
-    /// By device and inode, so that no other name leads to them either.
-    hidden: Vec<(u64, u64)>,
+    /// For each place, once it has been opened.
+    anchors: Vec<Mutex<Option<Anchor>>>,
+    /// Whatever comes to be at these paths is hidden, such as a new copy of the key.
+    hidden_paths: Vec<PathBuf>,
+    /// By device and inode, so that no other name leads to them either. Each is held open, since a new file would otherwise
+    /// get the inode of one that was removed.
+    hidden: Vec<((u64, u64), OwnedFd)>,
 }
 
 impl Tree {
-    pub fn new(places: Vec<Place>, hidden: &[PathBuf]) -> Self {
-        let anchors = places.iter().map(|_| OnceLock::new()).collect();
-        let hidden = hidden.iter().flat_map(fs::metadata).map(Metadata::from_just_metadata);
-        Self { places, anchors, hidden: hidden.map(|it| (it.dev(), it.ino())).collect() }
+    pub fn new(places: Vec<Place>, secrets: &[PathBuf]) -> io::Result<Self> {
+        let anchors = places.iter().map(|_| Mutex::default()).collect();
+        let hidden_paths = secrets.iter().map(|path| resolve(path)).collect::<io::Result<_>>()?;
+        let hold = |path: &PathBuf| {
+            let held = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+            Ok((fstat(&held).map(|it| (it.st_dev, it.st_ino))?, held))
+        };
+        let hidden = secrets.iter().flat_map(|path| if_present(hold(path)).transpose());
+        Ok(Self { places, anchors, hidden_paths, hidden: hidden.collect::<io::Result<_>>()? })
+    }
+
+    fn hides(&self, path: &Path, identity: (u64, u64)) -> bool {
+        self.hidden.iter().any(|(it, _)| *it == identity) || self.hidden_paths.contains(&self.host_path(path))
+    }
+
+    /// Tells which names in a folder are mounts that are shown. It asks none of their file servers, which may hang.
+    pub fn mounts_in(&self, path: &Path) -> impl Fn(&OsStr) -> bool {
+        let folder = self.resolve(path).and_then(|(folder, rest)| folder.open_dir(rest)).ok();
+        let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT;
+        move |name| {
+            let found = folder.as_ref().and_then(|folder| statx(folder, name, flags, StatxFlags::INO).ok());
+            found.is_some_and(|it| {
+                it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+                    && matches!(u32::from(it.stx_mode) & libc::S_IFMT, libc::S_IFDIR | libc::S_IFREG)
+                    && !self
+                        .hides(&path.join(name), (makedev(it.stx_dev_major, it.stx_dev_minor), it.stx_ino))
+            })
+        }
     }
 
     /// What is not shown is not there.
@@ -41,7 +71,7 @@ impl Tree {
         let (folder, rest) = self.resolve(path)?;
         let metadata = folder.symlink_metadata(rest)?;
         let is_plain = metadata.is_file() || metadata.is_dir() || metadata.is_symlink();
-        let is_shown = is_plain && !self.hidden.contains(&(metadata.dev(), metadata.ino()));
+        let is_shown = is_plain && !self.hides(path, (metadata.dev(), metadata.ino()));
         Ok(is_shown.then_some(metadata))
     }
 
@@ -64,16 +94,13 @@ impl Tree {
     pub fn link_target(&self, path: &Path) -> io::Result<(PathBuf, bool)> {
         let ((folder, rest), place) = (self.resolve(path)?, &self.places[self.split(path)?.0]);
         let own_target = folder.read_link_contents(rest)?;
-        if place.is_a_system() {
+        if place.is_a_system()? {
             return Ok((own_target, false));
         }
-        // A fault on the way to its end must not pass for a link that leads nowhere.
-        if let Err(reason) = fs::canonicalize(self.host_path(path))
-            && !DEAD_ENDS.contains(&reason.raw_os_error().unwrap_or(0))
-        {
-            return Err(reason);
-        }
-        Ok(place.retarget(&self.host_path(path), &self.places).map_or((own_target, true), |it| (it, false)))
+        let link = self.host_path(path);
+        let end = if_present(fs::canonicalize(&link))?;
+        let target = end.and_then(|end| place.retarget(&link, &own_target, &end, &self.places));
+        Ok(target.map_or((own_target, true), |it| (it, false)))
     }
 
     /// The name by which the user knows it.
@@ -91,13 +118,15 @@ impl Tree {
         Ok((position.ok_or(error(libc::ENOENT))?, steps.as_path()))
     }
 
-    fn resolve(&self, path: &Path) -> io::Result<(&Dir, PathBuf)> {
+    /// A folder that has been removed would pass for an empty one, so its path is opened again.
+    fn resolve(&self, path: &Path) -> io::Result<(Arc<Dir>, PathBuf)> {
         let (position, rest) = self.split(path)?;
-        let (folder, name) = match self.anchors[position].get() {
-            Some(anchor) => anchor,
-            None => {
+        let known = self.anchors[position].lock().clone();
+        let (folder, name) = match known {
+            Some(anchor) if anchor.0.dir_metadata().is_ok_and(|it| it.nlink() > 0) => anchor,
+            _ => {
                 let anchor = open_anchor(&self.places[position].source)?;
-                self.anchors[position].get_or_init(|| anchor)
+                self.anchors[position].lock().insert(anchor).clone()
             }
         };
         Ok((folder, name.iter().chain(rest).collect()))
@@ -105,8 +134,9 @@ impl Tree {
 }
 
 /// A single file is reached through its folder. Nothing else in that folder has a path in the tree.
-fn open_anchor(source: &Path) -> io::Result<(Dir, PathBuf)> {
-    let in_parent = source.parent().zip(source.file_name()).filter(|_| !source.is_dir());
+fn open_anchor(source: &Path) -> io::Result<Anchor> {
+    let is_folder = fs::metadata(source)?.is_dir();
+    let in_parent = source.parent().zip(source.file_name()).filter(|_| !is_folder);
     let (folder, name) = in_parent.unwrap_or((source, ".".as_ref()));
-    Ok((open_resolved(folder)?.into(), name.into()))
+    Ok((Arc::new(open_resolved(folder)?.into()), name.into()))
 }

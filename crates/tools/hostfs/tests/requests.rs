@@ -288,3 +288,56 @@ fn listing_does_not_go_on_without_its_folder_or_in_another() {
     fs::create_dir(root.path().join("shared/lane")).unwrap();
     assert!(guest.read_open(Opcode::Readdirplus, lane, handle, 2).is_err() && guest.faults() == 2);
 }
+
+#[test]
+fn link_on_the_way_does_not_hide_that_a_thread_has_come_back() {
+    let root = host();
+    symlink("../single", root.path().join("shared/link")).unwrap();
+    let guest = Guest::mount(&root);
+    let (link, node) = (guest.walk("0/link").unwrap(), guest.walk("1").unwrap());
+    guest.open(Opcode::Open, node).unwrap();
+    fs::write(root.path().join("single"), "a longer one").unwrap();
+    for faults in [0, 1] {
+        guest.ask(Opcode::Readlink, link, &[]).unwrap();
+        assert_eq!((guest.open(Opcode::Open, node), guest.faults()), (Err(libc::ESTALE), faults));
+    }
+}
+
+#[test]
+fn share_that_was_removed_is_not_taken_for_an_empty_one() {
+    let root = host();
+    let guest = Guest::mount(&root);
+    let shared = guest.walk("0").unwrap();
+    fs::remove_dir_all(root.path().join("shared")).unwrap();
+    for faults in [0, 1] {
+        assert!(guest.look_up(shared, "reads").is_err() && guest.faults() == faults);
+    }
+    fs::create_dir(root.path().join("shared")).unwrap();
+    fs::write(root.path().join("shared/reads"), "again").unwrap();
+    assert_eq!(guest.read(Opcode::Read, guest.walk("0/reads").unwrap(), 0).unwrap(), b"again");
+}
+
+#[test]
+fn secret_that_is_replaced_stays_hidden_and_hides_no_other_file() {
+    let root = host();
+    let guest = Guest::mount(&root);
+    fs::remove_dir_all(root.path().join("shared/state")).unwrap();
+    for name in ["lane", "state"] {
+        fs::create_dir(root.path().join("shared").join(name)).unwrap();
+    }
+    assert_eq!((guest.walk("0/lane").err(), guest.walk("0/state").err()), (None, Some(libc::ENOENT)));
+}
+
+#[test]
+fn ledger_that_has_missed_a_request_vouches_for_no_copy() {
+    for (next_id, is_whole) in [(0, true), (1, true), (2, false)] {
+        let root = host();
+        let guest = Guest::mount(&root);
+        let node = guest.walk("0/reads").unwrap();
+        guest.0.count_request(0, 0);
+        guest.read(Opcode::Read, node, 0).unwrap();
+        Guest::new(&root).0.count_request(next_id, next_id);
+        rewrite(&root.path().join("shared/reads"), b"shared/reads", false);
+        assert_eq!(Guest::new(&root).read(Opcode::Read, node, 0).is_ok(), is_whole);
+    }
+}

@@ -9,7 +9,7 @@ use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use crate::{JobError, Place, Remark};
+use crate::{JobError, Place, Remark, if_present};
 
 const GUEST_BLOCK_BYTES: u64 = 4096;
 
@@ -43,10 +43,12 @@ impl Inputs {
     pub fn list(inputs: &[Place], shares: &[Place], secrets: &[PathBuf]) -> Result<Self, JobError> {
         let places = [inputs, shares].concat();
         Place::check_apart(&places)?;
-        let secrets = secrets.iter().flat_map(fs::metadata).map(|it| (it.dev(), it.ino())).collect();
+        let secrets = secrets.iter().flat_map(|path| identity(path).transpose()).collect::<Result<_, _>>()?;
         let mut walk = Walk { places: &places, secrets, open_folders: Vec::new(), found: Self::default() };
-        if let Some(place) = places.iter().find(|place| walk.is_secret(&place.source)) {
-            return Err(JobError::InputSecret(place.source.clone()));
+        for place in &places {
+            if walk.is_secret(&place.source)? {
+                return Err(JobError::InputSecret(place.source.clone()));
+            }
         }
         inputs.iter().try_for_each(|tree| walk.add(tree, &tree.source, &tree.guest_path))?;
         Ok(walk.found)
@@ -77,8 +79,8 @@ impl Walk<'_> {
         if kind.is_dir() { self.add_contents(tree, source, guest_path) } else { Ok(()) }
     }
 
-    fn is_secret(&self, path: &Path) -> bool {
-        fs::metadata(path).is_ok_and(|it| self.secrets.contains(&(it.dev(), it.ino())))
+    fn is_secret(&self, path: &Path) -> Result<bool, JobError> {
+        Ok(identity(path)?.is_some_and(|it| self.secrets.contains(&it)))
     }
 
     fn add_contents(&mut self, tree: &Place, folder: &Path, guest_path: &Path) -> Result<(), JobError> {
@@ -92,22 +94,26 @@ impl Walk<'_> {
     }
 
     fn add_link(&mut self, tree: &Place, link: Entry) -> Result<(), JobError> {
-        let own_target = fs::read_link(&link.source).map_err(JobError::input(&link.source))?;
-        let end = fs::canonicalize(&link.source).ok();
+        let unreadable = |reason| JobError::input(&link.source)(reason);
+        let own_target = fs::read_link(&link.source).map_err(unreadable)?;
+        let is_a_system = tree.is_a_system().map_err(unreadable)?;
+        let find_end = || Ok((fs::metadata(&link.source)?, fs::canonicalize(&link.source)?));
+        let (kind, end) =
+            if is_a_system { None } else { if_present(find_end()).map_err(unreadable)? }.unzip();
+        let retarget = |end: &PathBuf| tree.retarget(&link.source, &own_target, end, self.places);
         // The guest has devices of its own.
-        let is_the_guests =
-            tree.is_a_system() || end.as_ref().is_some_and(|end| !end.is_file() && !end.is_dir());
-        let target = if is_the_guests {
+        let target = if is_a_system || kind.is_some_and(|kind| !kind.is_file() && !kind.is_dir()) {
             own_target
-        } else if let Some(target) = tree.retarget(&link.source, self.places) {
+        } else if let Some(target) = end.as_ref().and_then(retarget) {
             target
         } else if let Some(source) = end.filter(|end| !self.open_folders.iter().any(|it| it.starts_with(end)))
         {
             // The input itself may lie in a state folder, among the user's own files.
-            let mut above = source.ancestors().filter(|it| !tree.source.starts_with(it));
-            if above.any(|it| self.is_secret(it)) {
-                self.found.remarks.push(Remark::SecretLeftOut { path: link.source });
-                return Ok(());
+            for above in source.ancestors().filter(|it| !tree.source.starts_with(it)) {
+                if self.is_secret(above)? {
+                    self.found.remarks.push(Remark::SecretLeftOut { path: link.source });
+                    return Ok(());
+                }
             }
             self.found.followed.push(link.source);
             let copy = Place { source, guest_path: link.guest_path };
@@ -121,4 +127,9 @@ impl Walk<'_> {
         self.found.entries.push(Entry { target: Some(target), ..link });
         Ok(())
     }
+}
+
+/// Its device and inode, if it is there.
+fn identity(path: &Path) -> Result<Option<(u64, u64)>, JobError> {
+    Ok(if_present(fs::metadata(path)).map_err(JobError::input(path))?.map(|it| (it.dev(), it.ino())))
 }

@@ -9,6 +9,7 @@ use std::os::fd::OwnedFd;
 use std::path::{self, Component, Path, PathBuf};
 
 use rustix::fs::{CWD, Mode, OFlags, openat, readlinkat};
+use rustix::io::Errno;
 
 /// Linux gives up on a path after so many links.
 pub(crate) const MOST_LINKS: usize = 40;
@@ -43,6 +44,14 @@ fn follow(
         }
     }
     place
+}
+
+/// `None` if a path truly leads nowhere for this user. A file server's fault must not pass for that.
+pub fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    outcome.map(Some).or_else(|reason| match Errno::from_io_error(&reason) {
+        Some(Errno::NOENT | Errno::NOTDIR | Errno::ACCESS | Errno::LOOP | Errno::NAMETOOLONG) => Ok(None),
+        _ => Err(reason),
+    })
 }
 
 /// Opens the folder at a path that [`resolve`] gave, as a place to open other things from.

@@ -1,13 +1,13 @@
 //! Where a file or folder of the host's appears in the guest, and where its links should then lead.
 
 use std::ffi::OsStr;
-use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Component, Path, PathBuf};
+use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
-use crate::JobError;
+use crate::{JobError, if_present};
 
 const JOB_PATH: &str = "/job";
 
@@ -61,24 +61,23 @@ impl Place {
     }
 
     /// The target to give to a link that lies in this place, at the host's path `link`, so that it leads the guest to the
-    /// same file as it does the host. `None` if that file is in none of the `places`.
-    pub fn retarget(&self, link: &Path, places: &[Self]) -> Option<PathBuf> {
-        let (target, end) = (fs::read_link(link).ok()?, fs::canonicalize(link).ok()?);
+    /// file `end`, as its `target` does the host. `None` if that file is in none of the `places`.
+    pub fn retarget(&self, link: &Path, target: &Path, end: &Path, places: &[Self]) -> Option<PathBuf> {
         let depth = link.strip_prefix(&self.source).ok()?.components().count().checked_sub(1)?;
         let in_guest = |place: &Self| {
             let rest = end.strip_prefix(&place.source).ok()?;
             Some(place.guest_path.iter().chain(rest).collect())
         };
         // A link that stays within its own tree is left relative, so that the tree can be copied.
-        let within = crate::links::confine(&target, depth, &self.source);
+        let within = crate::links::confine(target, depth, &self.source);
         within
             .filter(|_| end.starts_with(&self.source))
             .or_else(|| [self].into_iter().chain(places).find_map(in_guest))
     }
 
     /// Whether it is the root folder of a system, such as an unpacked container. Its links are for after a `chroot`.
-    pub fn is_a_system(&self) -> bool {
-        let has = |name| self.source.join(name).symlink_metadata().is_ok();
-        has("etc") && (has("usr") || has("bin"))
+    pub fn is_a_system(&self) -> io::Result<bool> {
+        let has = |name| if_present(self.source.join(name).symlink_metadata()).map(|it| it.is_some());
+        Ok(has("etc")? && (has("usr")? || has("bin")?))
     }
 }
