@@ -19,7 +19,7 @@ pub use allowances::{
 pub use check::Violation;
 pub use load::Load;
 pub use room::Room;
-pub use view::{DiskNews, Inheritance, Member, Replica, Resume, Shape, Stripe, View};
+pub use view::{DiskNews, Inheritance, Member, Replica, Resume, Ruling, Shape, Stripe, View};
 pub use view::{MAX_STRIPE_WIDTH, MIN_COPIES, MIN_PROTECTED_MEMBERS, REPLICAS};
 pub use words::{LINE_WORDS, Rights, WORD_BYTES, Words};
 

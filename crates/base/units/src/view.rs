@@ -107,6 +107,17 @@ pub enum DiskNews {
     Mended,
 }
 
+/// What the log has made of a view's replicas so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Ruling {
+    /// The view.
+    pub view: ViewId,
+    /// The replicas that it has not given up. Those that it knows to be sealed are seeded.
+    pub replicas: Vec<Replica>,
+    /// The members whose disks are full, failing or hung.
+    pub bad_disks: Vec<NodeId>,
+}
+
 /// The commit that a view starts from, and who has its checkpoints.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Resume {

@@ -81,9 +81,9 @@ impl Node {
     pub fn seal_replicas(&self) {
         let is_filling = |view: &Arc<View>| view.replicas.iter().any(|replica| !replica.seeded);
         if self.engine.view().filter(is_filling).is_some_and(|view| view.devices == self.member.id) {
-            let status = self.engine.membership();
-            for replica in status.replicas.iter().filter(|replica| !replica.seeded) {
-                self.engine.report_disk(status.view, replica.node, DiskNews::Sealed);
+            let ruling = self.engine.ruling();
+            for replica in ruling.replicas.iter().filter(|replica| !replica.seeded) {
+                self.engine.report_disk(ruling.view, replica.node, DiskNews::Sealed);
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Epoch, MIN_COPIES, MIN_PROTECTED_MEMBERS, NodeId, Replica, ViewId};
+use spanvm_units::{Epoch, MIN_COPIES, MIN_PROTECTED_MEMBERS, NodeId, Replica, Ruling, ViewId};
 
 use crate::event::{Departure, FreezeReason};
 use crate::ledger::Ledger;
@@ -85,11 +85,12 @@ impl Membership {
         let state = self.state(freeze.is_some(), &silent);
         let mut voters: Vec<NodeId> = log.into_iter().flat_map(Log::voters).collect();
         voters.sort_unstable();
+        let Ruling { view, replicas, bad_disks } = self.ruling();
         Status {
             state,
             protected: state == State::Running
                 && ledger.is_some_and(|it| it.is_protected() && !it.is_refilling),
-            view: ledger.map(|ledger| &ledger.view).or(self.view.as_ref()).map_or(ViewId(0), |view| view.id),
+            view,
             epoch: ledger.map_or(Epoch(0), |ledger| ledger.epoch),
             leader: log.and_then(Log::leader),
             voters,
@@ -100,15 +101,27 @@ impl Membership {
             draining: ledger.and_then(|ledger| ledger.planner.leaving),
             moving: ledger.is_some_and(|ledger| ledger.unsettled),
             lacks_room: ledger.is_some_and(|ledger| ledger.lacks_room() && !ledger.unsettled),
-            replicas: (ledger.map(|it| &it.replicas).or(self.view.as_ref().map(|it| &it.replicas)))
-                .cloned()
-                .unwrap_or_default(),
-            bad_disks: ledger.iter().flat_map(|ledger| &ledger.planner.bad_disks).copied().collect(),
+            replicas,
+            bad_disks,
             suspension: ledger.map(|ledger| ledger.suspension.clone()).unwrap_or_default(),
             last_snapshot: ledger.and_then(|ledger| ledger.last_snapshot.clone()),
             failovers: ledger.map_or(0, |ledger| ledger.failovers),
             history: ledger.iter().flat_map(|ledger| &ledger.history).cloned().collect(),
             advice: self.advice(state, freeze),
+        }
+    }
+
+    /// The part of that which concerns the disks. It is cheap, whatever the size of the view.
+    pub fn ruling(&self) -> Ruling {
+        match (self.ledger(), &self.view) {
+            (Some(Ledger { view, replicas, planner, .. }), _) => {
+                let bad_disks = planner.bad_disks.iter().copied().collect();
+                Ruling { view: view.id, replicas: replicas.clone(), bad_disks }
+            }
+            (None, Some(view)) => {
+                Ruling { view: view.id, replicas: view.replicas.clone(), bad_disks: Vec::new() }
+            }
+            (None, None) => Ruling::default(),
         }
     }
 

@@ -10,12 +10,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use spanvm_board::{DiskError, DiskRequest};
-use spanvm_units::{DiskNews, NodeId, View, ViewId};
+use spanvm_units::{DiskNews, NodeId, Ruling, View, ViewId};
 
 use crate::pulse::Pulse;
-use crate::{
-    Catalog, Error, Extents, Folder, Health, Import, Message, Outside, Replication, Ruling, ViewRecord,
-};
+use crate::{Catalog, Error, Extents, Folder, Health, Import, Message, Outside, Replication, ViewRecord};
 
 /// How often what has failed is tried again.
 const TICK: Duration = Duration::from_millis(500);

@@ -16,13 +16,13 @@ use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind;
 
 use spanvm_board::{DiskError, DiskOp, DiskRequest};
-use spanvm_units::{DiskNews, MIN_COPIES, NodeId};
+use spanvm_units::{DiskNews, MIN_COPIES, NodeId, Ruling};
 
 use crate::fetch::{Fetch, Unmended};
 use crate::follower::{Follower, Sent};
 use crate::keeper::Keeper;
 use crate::message::{Body, Message, Order, Outcome};
-use crate::{Damage, Edit, Extent, FlushNumber, Health, Outside, Ruling, Span, Stamp, Storage, ViewRecord};
+use crate::{Damage, Edit, Extent, FlushNumber, Health, Outside, Span, Stamp, Storage, ViewRecord};
 
 /// For how many ticks a replica may hold a change up before the log is told. A disk that is full for a moment keeps its copy.
 const PATIENCE_TICKS: u32 = 3;

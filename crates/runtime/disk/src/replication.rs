@@ -8,7 +8,7 @@ use std::io;
 use std::time::Duration;
 
 use spanvm_board::{DiskError, DiskRequest};
-use spanvm_units::{DiskNews, NodeId, Replica, ViewId};
+use spanvm_units::{DiskNews, NodeId, Ruling, ViewId};
 
 use crate::keeper::Keeper;
 use crate::message::{Body, Message};
@@ -33,17 +33,6 @@ pub enum Health {
     Degraded(String),
     /// This node is a replica, and its disk has finished nothing for so long. The guest's writes wait for it.
     Stalled(Duration),
-}
-
-/// What the log has made of a view's replicas so far.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Ruling {
-    /// The view.
-    pub view: ViewId,
-    /// The replicas that it has not given up. Those that it knows to be sealed are seeded.
-    pub replicas: Vec<Replica>,
-    /// The members whose disks are full, failing or hung.
-    pub bad_disks: Vec<NodeId>,
 }
 
 enum Input {

@@ -15,7 +15,7 @@ use spanvm_membership::{
 use spanvm_memory::Pool;
 use spanvm_profile::{Profile, Readings};
 use spanvm_sync::{Level, Mutex, Stopped, WorldLock};
-use spanvm_units::{DiskNews, Lane, NodeId, ViewId};
+use spanvm_units::{DiskNews, Lane, NodeId, Ruling, ViewId};
 
 use crate::context::Context;
 use crate::dispatch::{BootSpec, Dispatcher, Inbox, Share, ShareCursor};
@@ -166,7 +166,7 @@ impl Engine {
         self.consult(|membership, _| membership.request_drain(node))
     }
 
-    /// Tells the log once of a member's disk. Repeat it until [`Engine::status`] shows it.
+    /// Tells the log once of a member's disk. Repeat it until [`Engine::ruling`] shows it.
     pub fn report_disk(&self, view: ViewId, node: NodeId, news: DiskNews) {
         self.consult(|membership, _| membership.report_disk(view, node, news));
     }
@@ -174,6 +174,11 @@ impl Engine {
     /// Says how many pages this node's spill file could grow to, which later views go by.
     pub fn set_spill_room(&self, pages: u32) {
         self.group.lock().membership.set_spill_room(pages);
+    }
+
+    /// What the log has made of that.
+    pub fn ruling(&self) -> Ruling {
+        self.group.lock().membership.ruling()
     }
 
     /// The present view, unless this node is still joining.

@@ -11,7 +11,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use spanvm_capacity::free_disk_bytes;
-use spanvm_disk::{Health, Ruling};
+use spanvm_disk::Health;
 use spanvm_units::DiskNews;
 
 use crate::guest::Guest;
@@ -32,19 +32,15 @@ pub(crate) fn relay(node: &Node) {
     loop {
         sleep(INTERVAL);
         let Some((_, guest)) = node.guest() else { continue };
-        let (status, disks) = (guest.membership(), guest.disks());
+        let (ruling, disks) = (guest.ruling(), guest.disks());
         let is_stalled = matches!(disks.health(), Health::Stalled(_));
         stalled_since = stalled_since.or(Some(Instant::now())).filter(|_| is_stalled);
         if stalled_since.is_some_and(|since| since.elapsed() > NOTICE)
-            && !status.bad_disks.contains(&node.me.id)
+            && !ruling.bad_disks.contains(&node.me.id)
         {
-            guest.report_disk(status.view, node.me.id, DiskNews::Failed);
+            guest.report_disk(ruling.view, node.me.id, DiskNews::Failed);
         }
-        disks.handle_ruling(Ruling {
-            view: status.view,
-            replicas: status.replicas,
-            bad_disks: status.bad_disks,
-        });
+        disks.handle_ruling(ruling);
         let (view, news) = disks.news();
         news.into_iter().for_each(|(about, news)| guest.report_disk(view, about, news));
     }
@@ -52,7 +48,7 @@ pub(crate) fn relay(node: &Node) {
 
 /// Tells the log when this node's bad disk works again. It may hang with that disk.
 pub(crate) fn watch_for_mending(node: &Node) {
-    let is_bad = || node.guest().filter(|(_, guest)| guest.membership().bad_disks.contains(&node.me.id));
+    let is_bad = || node.guest().filter(|(_, guest)| guest.ruling().bad_disks.contains(&node.me.id));
     let mut rest = FIRST_REST;
     loop {
         while is_bad().is_none() {
@@ -62,7 +58,7 @@ pub(crate) fn watch_for_mending(node: &Node) {
         rest = LONGEST_REST.min(2 * rest);
         while let Some((_, guest)) = is_bad() {
             if is_fit(node, &guest) {
-                guest.report_disk(guest.membership().view, node.me.id, DiskNews::Mended);
+                guest.report_disk(guest.ruling().view, node.me.id, DiskNews::Mended);
                 sleep(PROBE_INTERVAL);
                 break;
             }
@@ -72,7 +68,7 @@ pub(crate) fn watch_for_mending(node: &Node) {
 }
 
 fn is_fit(node: &Node, guest: &Guest) -> bool {
-    let has_copy = guest.membership().replicas.iter().any(|replica| replica.node == node.me.id);
+    let has_copy = guest.ruling().replicas.iter().any(|replica| replica.node == node.me.id);
     let copy_bytes = guest.disks().copy_bytes();
     let needed = (copy_bytes + copy_bytes / 8).max(node.room_for_replica.load(Relaxed));
     let has_room = || has_copy || free_disk_bytes(&node.folder.0).is_none_or(|free| free >= needed);

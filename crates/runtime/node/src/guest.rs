@@ -24,7 +24,7 @@ use spanvm_memory::{Pool, SpillError};
 use spanvm_policy::workers::Neighbours;
 use spanvm_profile::{Count, Meter, Profile, Readings};
 use spanvm_transport::Transport;
-use spanvm_units::{DiskNews, Lane, NodeId, ViewId};
+use spanvm_units::{DiskNews, Lane, NodeId, Ruling, ViewId};
 
 use crate::audit::Audit;
 use crate::sampler::{self, Timesheet};
@@ -180,6 +180,11 @@ impl Guest {
     /// Tells the log once of a member's disk.
     pub fn report_disk(&self, view: ViewId, node: NodeId, news: DiskNews) {
         self.engine.report_disk(view, node, news);
+    }
+
+    /// What the log has made of that.
+    pub fn ruling(&self) -> Ruling {
+        self.engine.ruling()
     }
 
     /// Asks once for a step of a suspension.

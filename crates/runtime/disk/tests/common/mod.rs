@@ -8,8 +8,8 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use spanvm_board::{DiskError, DiskOp, DiskRequest};
-use spanvm_disk::{Catalog, DiskSpec, Disks, Extent, Import, Ruling, RunId};
-use spanvm_units::{DiskNews, Member, NodeId, Replica, Shape, View, ViewId};
+use spanvm_disk::{Catalog, DiskSpec, Disks, Extent, Import, RunId};
+use spanvm_units::{DiskNews, Member, NodeId, Replica, Ruling, Shape, View, ViewId};
 
 pub const RUN: RunId = RunId(7);
 pub const DISK_BYTES: u64 = 64 << 20;

@@ -8,10 +8,8 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use spanvm_board::{DiskError, DiskOp};
-use spanvm_disk::{
-    Holdings, Message, Outside, Replication, Ruling, Seal, SealedCopy, Stamp, Storage, ViewRecord,
-};
-use spanvm_units::{DiskNews, NodeId, Replica, ViewId};
+use spanvm_disk::{Holdings, Message, Outside, Replication, Seal, SealedCopy, Stamp, Storage, ViewRecord};
+use spanvm_units::{DiskNews, NodeId, Replica, Ruling, ViewId};
 
 use crate::drive::{Content, Drive, Fault, Mount, Sector, sector_of};
 use crate::guest::{self, Guest};
