@@ -126,9 +126,9 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 |---|---|
 | [resumable-dma](resumable-dma.md) | Devices that can stop at any access. |
 | [disk-completion](disk-completion.md) | When the guest sees a write complete. |
-| [disk-replication](disk-replication.md) | Two replicas, failing disks, and recovery. |
+| [disk-replication](disk-replication.md) | Replicas, failing disks, and recovery. |
 | [replica-checksums](replica-checksums.md) | Noticing damage, and telling a current replica from a backup. |
-| [hung-disks](hung-disks.md) | Telling a hung disk from a slow one, and who may leave. |
+| [hung-disks](hung-disks.md) | Telling a hung disk from a slow one, and what became of its replica. |
 | [full-disks](full-disks.md) | Why a job is halted, and not given an I/O error. |
 | [console](console.md) | A client that is slow, gone or early. |
 | [forwarding](forwarding.md) | Connections that outlive any node. |

@@ -1,5 +1,7 @@
 # The guest's disks: replication, failing disks and recovery
 
+This describes two replicas, and a node that left with its disk. [Both have changed](bug-full-disk-then-one-loss.md).
+
 ## The problem
 
 The guest's disks have two replicas, each a sparse copy in a node's own folder. Four things can happen to them: the

@@ -1,5 +1,7 @@
 # A replica's disk that hangs
 
+This describes two replicas, and a node that left with its disk. [Both have changed](bug-full-disk-then-one-loss.md).
+
 ## The problem
 
 A write is done when both replicas have it. A separate review, made without sight of the code, held one replica's thread as a hung disk would.

@@ -108,6 +108,10 @@ impl fmt::Display for Storage {
         for (name, bytes) in parts {
             writeln!(f, "  {name:<24}{:>14}", Bytes(bytes).to_string())?;
         }
+        writeln!(
+            f,
+            "Any node may have to keep one of the disks' three replicas. Local nodes keep all on one disk."
+        )?;
         if self.folder_is_too_small {
             writeln!(f, "That is more than --server-disk: the job would fill the servers' disks.")?;
         }

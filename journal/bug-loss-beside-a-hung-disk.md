@@ -1,0 +1,13 @@
+# Writes stood still for 25 s after a loss beside a hung disk
+
+**How it showed.** A replica's node was killed while another node's disk hung. The new replica went to that node, and every write waited 24 s for it.
+
+**Cause.** The primary waited twelve ticks of two seconds for a silent copy, and had no other copy to turn to.
+
+**Fix.** With [three replicas](bug-write-confirmed-on-one-node.md), the hung disk is under a sealed copy or under the new one. In the view after a loss, a replica that holds a change up for three ticks of half a
+second, and has answered nothing in that view, is [given up](bug-full-disk-then-one-loss.md) as soon as two others are sealed and answer. At other times only its own node can call a disk hung, so slow disks are left alone.
+
+**Test.** `tests/defects/stalls/loss-beside-a-hung-disk`; `replica_that_hung_before_a_loss_is_given_up_without_its_own_word` in the disks' simulator.
+
+**Cost.** A disk that is very slow just after a loss may be filled again for nothing. In the script both faults now strike replicas, so writes also wait for a fill, and go on after 3.3 to 4.0 s; with large disks
+that takes as long as the fill. If the hung disk is under the replica that inherits the devices, writes wait the 11 s of any hung replica, and then for a planned view.
