@@ -120,12 +120,13 @@ impl Disks {
     /// How the disks are. It never waits for them.
     pub fn health(&self) -> Health {
         let is_replica = self.ruling.lock().replicas.iter().any(|replica| replica.node == self.me);
-        self.stall().filter(|_| is_replica).map_or_else(|| self.status.lock().health.clone(), Health::Stalled)
+        let stall = Some(self.pulse.silence()).filter(|&silence| is_replica && silence > STALLED);
+        stall.map_or_else(|| self.status.lock().health.clone(), Health::Stalled)
     }
 
-    /// For how long this node's disk has finished nothing, if that is too long.
-    pub fn stall(&self) -> Option<Duration> {
-        Some(self.pulse.silence()).filter(|&silence| silence > STALLED)
+    /// Whether the thread has finished something within its last two ticks.
+    pub fn is_answering(&self) -> bool {
+        self.pulse.silence() < 2 * TICK
     }
 
     /// How much room a copy took, when the primary last said.

@@ -176,15 +176,14 @@ impl Primary {
         self.retry_reads(own, out);
     }
 
-    /// Finds the fills that get nowhere, and after a loss the replicas that may have hung before it. At other times a
-    /// node speaks for its own disk, since only it can tell a hung one from a slow one.
+    /// Finds the fills that get nowhere, and the replicas that may have hung unnoticed before this view: new ones, and after
+    /// a loss any. Otherwise a node speaks for its own disk, since only it can tell a hung one from a slow one.
     fn watch_others(&mut self, view: &ViewRecord) {
-        let answering =
-            1 + self.others.iter().filter(|other| other.is_sealed() && other.has_answered()).count();
-        let is_impatient = self.follows_loss && answering >= MIN_COPIES;
+        let has_second = self.others.iter().any(Follower::has_answered);
         for at in 0..self.others.len() {
             let other = &mut self.others[at];
             other.handle_tick();
+            let is_impatient = has_second && (self.follows_loss || !other.is_sealed());
             let why = match other.source_failure() {
                 Some((why, HOPELESS_TICKS..)) if view.has_enough_copies() => why,
                 _ if is_impatient && other.unheard_ticks() >= PATIENCE_TICKS => "it does not answer",

@@ -218,7 +218,7 @@ fn new_replica_whose_disk_hangs_does_not_hold_the_guest_up_for_ever() {
         settle(cluster);
         cluster.rearrange();
         let filling = cluster.view.replicas.iter().find(|replica| !replica.seeded);
-        cluster.hung = filling.map(|replica| replica.node);
+        (cluster.hung, cluster.tells_of_hang) = (filling.map(|replica| replica.node), false);
         let first = cluster.guest.next_id;
         // A step is one node's, and zombies take their share, so the primary's clock slows as they grow in number.
         work(cluster, 1500 * cluster.running_nodes());
