@@ -13,3 +13,7 @@ together cost one failover.
 
 **Cost.** Nodes that come together are now taken in by one move each, where they shared one. Going from four nodes to ten thus moves about 85% of
 the guest's memory, and not 60%. That is arithmetic, and was not measured.
+
+**What is left.** A planned view is put off for three seconds after a failover, so the one joiner that has been admitted can die before its view. It is then
+evicted as a newcomer, which costs another failover. In one run of the outside check's `churn`, with seed 1 on four cores of a busy machine, five failovers followed
+each other in this way, and a stream of unflushed writes stood still for 9.3 s. Why it did was not found.
