@@ -11,6 +11,8 @@ use spanvm_units::GuestTime;
 const HOLD_PER_HANDLING: u64 = 3;
 /// Any tick may be held this long. Linux reports a lockup if those that it counts are 40 ms late.
 const LEAST_HOLD_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 100;
+/// Until a hart has run a program its kernel may be counting, so this much of a tick earns no hold.
+const BOOT_ALLOWANCE_TICKS: u64 = GuestTime::TICKS_PER_SECOND * 3 / 100;
 
 /// The last timer interrupt that a hart took.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +21,7 @@ pub(crate) struct Tick {
     took_ticks: Option<u64>,
     /// The instruction that it interrupted, until its handler is done.
     resumes_at: Option<u64>,
+    has_run_program: bool,
 }
 
 impl Tick {
@@ -40,6 +43,7 @@ impl Tick {
 
     /// A handler returns to `pc`. It may be one that has interrupted the tick's.
     pub fn handle_return(&mut self, pc: u64, is_user: bool) {
+        self.has_run_program |= is_user;
         self.resumes_at.take_if(|&mut resumes_at| is_user || resumes_at == pc);
     }
 
@@ -50,6 +54,8 @@ impl Tick {
 
     /// How late the next may be.
     pub fn longest_hold_ticks(&self) -> u64 {
-        self.took_ticks.map_or(u64::MAX, |took| took.saturating_mul(HOLD_PER_HANDLING).max(LEAST_HOLD_TICKS))
+        let allowance = if self.has_run_program { 0 } else { BOOT_ALLOWANCE_TICKS };
+        let hold = |took: u64| took.saturating_sub(allowance).saturating_mul(HOLD_PER_HANDLING);
+        self.took_ticks.map_or(u64::MAX, hold).max(LEAST_HOLD_TICKS)
     }
 }

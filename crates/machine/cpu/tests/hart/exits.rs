@@ -86,9 +86,10 @@ fn ticks_in_ten_seconds(handler_slices: u64) -> u64 {
 
 #[test]
 fn a_tick_is_held_back_for_only_a_few_times_as_long_as_the_last_took() {
-    let [quick, slow] = [1, 100].map(ticks_in_ten_seconds);
+    let [quick, middling, slow] = [1, 20, 100].map(ticks_in_ten_seconds);
     assert!(quick >= 450, "{quick} ticks came, and a kernel that counts them takes 200 for a lockup");
-    assert!((25..40).contains(&slow), "{slow} ticks of 100 ms came");
+    assert!(middling >= 300, "{middling} ticks of 20 ms came");
+    assert!((25..50).contains(&slow), "{slow} ticks of 100 ms came");
 }
 
 #[test]
