@@ -6,6 +6,8 @@
 
 **Cause** and **what was tried** are those of [the same bug without a cap on the links](bug-spread-on-slow-links.md).
 
+It still failed with those changes, in its one run. One of its stalls was 12.1 s.
+
 **Test.** `tests/defects/stalls/stall-spread-on-slow-links`, which is an expected failure.
 
 **Cost.** None of its own.
