@@ -1,7 +1,7 @@
 //! The guest's network as a switch: one port for the client, and one for each visitor.
 //!
-//! Whichever session takes frames from the board sorts them for all. Nothing here needs to survive, since TCP sends
-//! again whatever is lost.
+//! Whichever session takes frames from the board sorts them for all. Nothing here needs to survive, since a station
+//! that plugs in again has TCP send whatever was lost.
 
 use std::sync::{Arc, Weak};
 

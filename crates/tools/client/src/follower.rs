@@ -157,6 +157,7 @@ impl Follower {
     /// Returns `None` when the session is of no more use.
     fn attend(&mut self, mut session: Session) -> Result<Option<Halt>, Error> {
         let view = self.roster.view;
+        self.ports.lock().iter().for_each(Forwarder::handle_new_session);
         while self.roster.view == view {
             match session.receive() {
                 Ok(Downstream::Progress(progress)) => {

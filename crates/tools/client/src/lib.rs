@@ -24,7 +24,6 @@ mod ending;
 mod error;
 mod fanout;
 mod follower;
-mod frames;
 mod host_files;
 mod kernel_log;
 mod keys;

@@ -17,18 +17,19 @@ use spanvm_control::{Request, Upstream};
 use spanvm_transport::{ClientReader, ClientWriter, Keys};
 
 use crate::Error;
-use crate::frames::Frames;
 use crate::host_files::{FileServer, Replies};
 use crate::notice::{Notice, Notifier};
 use crate::streams::Streams;
 
 const PIECE_BYTES: usize = 128 << 10;
+/// Beyond this, frames are dropped, as a switch would drop them.
+const MAX_WAITING_FRAMES: usize = 4096;
 
 /// Everything that is on its way to the guest. It outlives sessions.
 #[derive(Clone)]
 pub(crate) struct Outbound {
     pub streams: Arc<Streams>,
-    frames: Arc<Mutex<Frames>>,
+    frames: Arc<Mutex<Vec<Vec<u8>>>>,
     pub files: Option<FileServer>,
     notifier: Notifier,
 }
@@ -54,7 +55,6 @@ struct Writer {
     outbound: Outbound,
     sent: Offsets,
     acknowledged: Offsets,
-    next_frame: usize,
     buffer: Vec<u8>,
 }
 
@@ -64,7 +64,11 @@ impl Outbound {
     }
 
     pub fn send_frame(&self, frame: Vec<u8>) {
-        self.frames.lock().push(frame);
+        let mut frames = self.frames.lock();
+        if frames.len() < MAX_WAITING_FRAMES {
+            frames.push(frame);
+        }
+        drop(frames);
         self.streams.bell.ring();
     }
 }
@@ -83,11 +87,12 @@ impl Session {
         let (reader, writer) = connection.split();
         // The reader decides when the node has been silent for too long.
         writer.socket().set_write_timeout(None).map_err(WireError::from)?;
+        // The gateway repeats what still matters, and needs the room.
+        outbound.frames.lock().clear();
         let session = Self { reader, shared: Arc::default(), outbound: outbound.clone() };
         let (shared, outbound) = (session.shared.clone(), outbound.clone());
-        let (sent, acknowledged, next_frame) = Default::default();
-        let writer =
-            Writer { writer, shared, outbound, sent, acknowledged, next_frame, buffer: vec![0; PIECE_BYTES] };
+        let (sent, acknowledged) = Default::default();
+        let writer = Writer { writer, shared, outbound, sent, acknowledged, buffer: vec![0; PIECE_BYTES] };
         thread::spawn(move || writer.run());
         Ok(session)
     }
@@ -140,7 +145,7 @@ impl Writer {
     /// A turn for each kind of traffic, so that a large input starves none of the rest.
     fn next_batch(&mut self) -> Result<Vec<Upstream>, Error> {
         let Some(accepted) = *self.shared.accepted.lock() else { return Ok(Vec::new()) };
-        let frames = self.outbound.frames.lock().take(&mut self.next_frame);
+        let frames = std::mem::take(&mut *self.outbound.frames.lock());
         let mut batch: Vec<_> = frames.into_iter().map(Upstream::Frame).collect();
         let replies = self.shared.fs_replies.lock().take();
         batch.extend(replies.into_iter().map(|(id, bytes)| Upstream::FsReply { id, bytes }));

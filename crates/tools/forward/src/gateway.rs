@@ -20,6 +20,7 @@ use socket2::Socket as HostSocket;
 
 use crate::clock::Clock;
 use crate::connection::{self, Connection};
+use crate::recovery::Recovery;
 use crate::wire::{ToGuest, Wire};
 use crate::{Forward, GUEST_ADDRESS, Station};
 
@@ -56,14 +57,16 @@ pub struct Gateway {
     connections: HashMap<u16, Connection>,
     /// Any local user may call, so callers get no more than half of the files that the client may open.
     max_connections: usize,
-    /// Sockets in TIME-WAIT or with a reset to send, the oldest first.
-    closing: Vec<SocketHandle>,
+    /// Sockets in TIME-WAIT or with a reset to send, the oldest first, with their ports.
+    closing: Vec<(u16, SocketHandle)>,
     last_port: u16,
     asked_for_guest: Instant,
     /// Set once the `Forwarder` has been dropped.
     stopping_since: Option<Instant>,
     /// Whether it holds anything for a caller.
     pub is_owing: Arc<AtomicBool>,
+    /// Set by the `Forwarder`, and cleared here.
+    pub has_new_session: Arc<AtomicBool>,
 }
 
 impl Gateway {
@@ -77,7 +80,8 @@ impl Gateway {
         for port in &mut ports {
             poll.registry().register(&mut port.listener, LISTENERS, Interest::READABLE)?;
         }
-        let (mut wire, clock) = (Wire { station, incoming: None, to_guest }, Clock::new());
+        let mut wire = Wire { station, incoming: None, to_guest, recovery: Recovery::default() };
+        let clock = Clock::new();
         // The guest may still hold the connections of an earlier client, so ports and numbers start at random.
         let mut config = Config::new(EthernetAddress(station.mac()).into());
         config.random_seed = rand::random();
@@ -99,6 +103,7 @@ impl Gateway {
             asked_for_guest: Instant::now(),
             stopping_since: None,
             is_owing: Arc::default(),
+            has_new_session: Arc::default(),
         })
     }
 
@@ -111,6 +116,10 @@ impl Gateway {
             self.accept();
             self.interface.poll(self.clock.now(), &mut self.wire, &mut self.sockets);
             self.forget_closed();
+            self.wire.report_losses();
+            if self.has_new_session.swap(false, Ordering::SeqCst) {
+                self.wire.handle_new_session();
+            }
             if self.stopping_since.is_some_and(|since| since.elapsed() > FAREWELL || !self.owes_host()) {
                 return;
             }
@@ -140,7 +149,7 @@ impl Gateway {
     }
 
     fn pump(&mut self) {
-        self.connections.retain(|_, connection| {
+        self.connections.retain(|&port, connection| {
             let guest = self.sockets.get_mut::<Socket>(connection.handle);
             let result = connection.pump(guest);
             if let Err(error) = &result {
@@ -148,18 +157,19 @@ impl Gateway {
                 guest.abort();
             }
             let over = result.is_err() || connection.is_over(guest);
-            self.closing.extend(over.then_some(connection.handle));
+            self.closing.extend(over.then_some((port, connection.handle)));
             !over
         });
     }
 
     fn forget_closed(&mut self) {
         let mut excess = self.closing.len().saturating_sub(MAX_CLOSING);
-        self.closing.retain(|&handle| {
+        self.closing.retain(|&(port, handle)| {
             let keep = excess == 0 && self.sockets.get::<Socket>(handle).state() == State::TimeWait;
             excess = excess.saturating_sub(1);
             if !keep {
                 self.sockets.remove(handle);
+                self.wire.recovery.forget(port);
             }
             keep
         });

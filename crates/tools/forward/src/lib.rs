@@ -11,6 +11,7 @@
 mod clock;
 mod connection;
 mod gateway;
+mod recovery;
 mod station;
 mod wire;
 
@@ -86,6 +87,7 @@ pub struct Forwarder {
     from_guest: Option<SyncSender<Vec<u8>>>,
     waker: Waker,
     is_owing: Arc<AtomicBool>,
+    has_new_session: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -126,9 +128,16 @@ impl Forwarder {
         visit
             .into_iter()
             .try_for_each(|host| gateway.open(OwnedFd::from(host).into(), station::VISIT_PORT))?;
-        let is_owing = gateway.is_owing.clone();
+        let (is_owing, has_new_session) = (gateway.is_owing.clone(), gateway.has_new_session.clone());
         let thread = thread::Builder::new().name("forward".into()).spawn(|| gateway.run())?;
-        Ok(Self { forwards, from_guest: Some(from_guest), waker, is_owing, thread: Some(thread) })
+        Ok(Self {
+            forwards,
+            from_guest: Some(from_guest),
+            waker,
+            is_owing,
+            has_new_session,
+            thread: Some(thread),
+        })
     }
 
     /// The forwards, with the host ports that were picked for any zeros.
@@ -139,6 +148,12 @@ impl Forwarder {
     /// Whether a caller has yet to take something that the guest has sent.
     pub fn is_owing(&self) -> bool {
         self.is_owing.load(Ordering::SeqCst)
+    }
+
+    /// Says that frames can cross again, after some may have been lost. Every connection then goes on at once.
+    pub fn handle_new_session(&self) {
+        self.has_new_session.store(true, Ordering::SeqCst);
+        self.waker.wake().ok();
     }
 
     /// Takes an Ethernet frame from the guest. It never blocks.

@@ -4,6 +4,7 @@ use smoltcp::phy::{Device, DeviceCapabilities, Medium, RxToken, TxToken};
 use smoltcp::time::Instant;
 use smoltcp::wire::{ArpOperation, ArpPacket, ArpRepr, EthernetAddress, EthernetFrame, EthernetProtocol};
 
+use crate::recovery::Recovery;
 use crate::{GUEST_ADDRESS, MAX_FRAME_BYTES, Station};
 
 /// Ethernet's shortest frame.
@@ -16,11 +17,24 @@ pub struct Wire {
     /// The guest's frame that smoltcp is to take next.
     pub incoming: Option<Vec<u8>>,
     pub to_guest: ToGuest,
+    pub recovery: Recovery,
 }
 
 pub struct Incoming(Vec<u8>);
 
 impl Wire {
+    /// Makes up for what was lost since the last session.
+    pub fn handle_new_session(&mut self) {
+        // The guest may have given up on this station's address, and learns it again from the question.
+        self.ask_for_guest();
+        self.recovery.handle_new_session().iter().for_each(|frame| (self.to_guest)(frame));
+    }
+
+    /// Tells the guest which of its segments were lost before this session, once its answers have shown that.
+    pub fn report_losses(&mut self) {
+        self.recovery.poll_reports().iter().for_each(|frame| (self.to_guest)(frame));
+    }
+
     /// Sends something that any guest with a network answers.
     pub fn ask_for_guest(&mut self) {
         let mac = EthernetAddress(self.station.mac());
@@ -46,7 +60,9 @@ impl Device for Wire {
     type TxToken<'a> = &'a mut Self;
 
     fn receive(&mut self, _: Instant) -> Option<(Incoming, &mut Self)> {
-        Some((Incoming(self.incoming.take()?), self))
+        let frame = self.incoming.take()?;
+        self.recovery.handle_received(&frame);
+        Some((Incoming(frame), self))
     }
 
     fn transmit(&mut self, _: Instant) -> Option<&mut Self> {
@@ -73,6 +89,7 @@ impl TxToken for &mut Wire {
         let result = fill(&mut frame);
         // smoltcp echoes a ping of any length.
         if length <= MAX_FRAME_BYTES {
+            self.recovery.handle_sent(&frame);
             (self.to_guest)(&frame);
         }
         result

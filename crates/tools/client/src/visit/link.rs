@@ -1,13 +1,14 @@
 //! A visitor's cable: it carries frames to whichever node runs the devices, and finds the next when that one fails.
 
 use std::net::Shutdown;
+use std::sync::Weak;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::sleep;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use spanvm_control::{CallError, Connection, Downstream, GuestState, Request, Upstream, wire};
-use spanvm_forward::Station;
+use spanvm_forward::{Forwarder, Station};
 use spanvm_transport::{ClientReader, ClientWriter};
 
 use crate::Error;
@@ -53,10 +54,10 @@ impl Link {
     }
 
     /// Hands on the guest's frames, from one node after another, until the guest has ended or the link is closed.
-    pub fn carry(&self, target: &mut Target, mut reader: ClientReader, deliver: impl Fn(&[u8])) -> Error {
+    pub fn carry(&self, target: &mut Target, mut reader: ClientReader, to: &Weak<Forwarder>) -> Error {
         loop {
             match wire::receive(&mut reader) {
-                Ok(Downstream::Frame(frame)) => deliver(&frame),
+                Ok(Downstream::Frame(frame)) => to.upgrade().iter().for_each(|to| to.handle_frame(&frame)),
                 Ok(Downstream::Status(status))
                     if runs(status.state) && !self.is_closed.load(Ordering::Relaxed) =>
                 {
@@ -70,12 +71,13 @@ impl Link {
                         Ok(next) => reader = next,
                         Err(error) => return error,
                     }
+                    to.upgrade().iter().for_each(|to| to.handle_new_session());
                 }
             }
         }
     }
 
-    /// A frame that cannot go now is lost, and TCP sends it again.
+    /// A frame that cannot go now is lost, and the next session makes up for it.
     pub fn send(&self, frame: &[u8]) {
         let mut writer = self.writer.lock();
         if let Some(failed) =

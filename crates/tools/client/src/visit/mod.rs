@@ -84,9 +84,7 @@ impl Visit {
         let (forwarder, (report, failure)) = (Arc::new(forwarder), mpsc::channel());
         let (carrier, from_guest, waiter) = (link.clone(), Arc::downgrade(&forwarder), duplicate(&socket)?);
         thread::spawn(move || {
-            let deliver =
-                |frame: &[u8]| from_guest.upgrade().into_iter().for_each(|it| it.handle_frame(frame));
-            let _ = report.send(carrier.carry(&mut target, reader, deliver));
+            let _ = report.send(carrier.carry(&mut target, reader, &from_guest));
             let _ = waiter.shutdown(Shutdown::Both);
         });
         Ok(Self { socket, received: Vec::new(), used: 0, failure, link, _forwarder: forwarder })
