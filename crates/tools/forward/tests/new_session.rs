@@ -105,13 +105,13 @@ fn lost_call_is_repeated() {
 #[test]
 fn only_unacknowledged_bytes_are_repeated() {
     let mut guest = Guest::connected();
-    for word in [b"one", b"two"] {
+    let [_, second] = [b"one", b"two"].map(|word| {
         guest.caller.write_all(word).unwrap();
-        while !guest.next_summary().2.ends_with(word) {}
-    }
+        std::iter::repeat_with(|| guest.next_summary()).find(|it| it.2.ends_with(word)).unwrap()
+    });
     guest.send_segment(1, 3, ACK, &[]);
     guest.lose_frames_then_reconnect();
-    assert_eq!(guest.next_summary(), (3, 1, b"two".to_vec()));
+    assert_eq!(guest.next_summary(), second);
 }
 
 #[test]
