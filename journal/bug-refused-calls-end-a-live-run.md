@@ -4,11 +4,13 @@
 
 **Cause.** A refused call was taken for proof that no node was there.
 
-**Fix.** A refused call at a member's address counts as silence, unless more members than the guest can spare have said that they are out of it, or the node was local and its process is gone.
+**Fix.** A refused call at a member's address counts as silence, unless most members have said that they are out of it, or the node was local and its process is gone.
 To end a run, the client asks every node first, and tells none unless that will end the guest: one member of a protected guest would only be lost. It needs no answer if a node has shown
 that the guest is over, or with `stop --force`, which is the way out when the servers are gone.
 
-One member that says that the guest is frozen still suffices, since that is all that is left of three nodes when two have died. If it is in fact cut off together with the client, the others run on.
+A separate review found that [one frozen member sufficed](bug-one-frozen-member-ends-a-live-run.md), and that `status --config` said "stopped", and `stop --config` "not running", when every call was refused.
+They now say "frozen" and "it may well run on" unless most of the listed nodes answer. That is also what they say of a cluster whose nodes have not been started. `top` and `metrics` still take refused calls for
+dead nodes, which is what raises `spanvm_lost`; they end nothing.
 
 **Test.** `tests/defects/job/refused-calls-end-a-live-run`, and `run_whose_nodes_refuse_every_call_is_ended_only_by_force`.
 

@@ -13,6 +13,8 @@ with no output before it, and the confirmation of input, were not marked on the 
 - Nodes tell in their status which snapshots are spent, before they send what spent them. The client, `exec` and `cp` copy that to the state folder, and judge nothing themselves.
 
 A state folder cannot know of writes that were made while no command used it. If every node's folder is then put back from a backup, nothing is left to tell.
+That cannot be mended: the folders and the state folder then hold, byte for byte, what they held after the suspension, when the snapshot had to be resumed, and `resume` has nothing else to read.
+To hold such writes back until a client has noted the spending would stop every guest whose client is away.
 
 **Test.** `tests/defects/cluster/resume-behind-confirmed-writes`. `write_to_a_disk_spends_the_snapshot_on_every_node` does not depend on the number of replicas, and
 `output_input_and_the_halt_outrun_a_snapshot_once_released_and_a_new_client_does_not` covers the exit status.

@@ -89,13 +89,18 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
             }
             Request::Share(run) => Reply::Share(ShareReport::of(&node.folder.0, run)),
             Request::LoadShare { run, view } => return resuming::serve(node, &mut client, run, view),
-            Request::Leave(run) if guest_of(node, run).is_ok() => {
-                let sent = wire::send(&mut client, &Reply::Done);
-                node.part(Parting::Suspended);
-                sent?;
-                continue;
-            }
-            Request::Leave(_) => Reply::Done,
+            Request::Leave { run, snapshot, last_view } => match guest_of(node, run) {
+                Ok(guest) if resuming::has_gone_on(&guest, snapshot, last_view) => {
+                    refusal("the guest has gone on from that snapshot")
+                }
+                Ok(_) => {
+                    let sent = wire::send(&mut client, &Reply::Done);
+                    node.part(Parting::Suspended);
+                    sent?;
+                    continue;
+                }
+                Err(_) => Reply::Done,
+            },
             Request::Renew => continue,
             Request::DiskExtent { .. }
             | Request::Segment { .. }

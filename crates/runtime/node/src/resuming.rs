@@ -12,11 +12,11 @@ use spanvm_control::{Reply, Request};
 use spanvm_disk::{Manifest, RunId, ShareReader, adopt_copy};
 use spanvm_engine::Share;
 use spanvm_engine::wire::Refused;
-use spanvm_membership::{View, view_after_suspension};
+use spanvm_membership::{LastSnapshot, State, Suspension, View, view_after_suspension};
 use spanvm_transport::{ClientStream, VERSION};
 use spanvm_units::{NodeId, ViewId};
 
-use crate::guest::{self, Origin};
+use crate::guest::{self, Guest, Origin};
 use crate::loading::{self, LoadError};
 use crate::node::{Node, Parting};
 use crate::requests::refusal;
@@ -39,6 +39,16 @@ enum ResumeError {
     Disk(#[from] spanvm_disk::Error),
     #[error(transparent)]
     Client(#[from] WireError),
+}
+
+/// Whether the guest is more than a client knew that judged its `snapshot`, and saw no view beyond `last_view`.
+pub(crate) fn has_gone_on(guest: &Guest, snapshot: ViewId, last_view: ViewId) -> bool {
+    let status = guest.membership();
+    let is_held = matches!(status.suspension, Suspension::Saving(_) | Suspension::Done);
+    let is_since = |last: &LastSnapshot| last.view >= snapshot;
+    let runs = matches!(status.state, State::Running | State::Recovering) && !is_held;
+    guest.view().is_some_and(|view| view.id > last_view)
+        || status.last_snapshot.filter(is_since).is_some_and(|last| last.is_spent || runs)
 }
 
 pub(crate) fn serve(

@@ -110,9 +110,8 @@ pub(crate) fn stop_as_client(state: &StateFolder, request: StopRequest) -> Resul
             Grounds::of(Some(request)),
         );
     }
-    // Otherwise the order to stop would be left for the next client.
-    if !run.is_local() && Survey::of(state, &run).map(|it| it.best.is_none() && it.has_silence)? {
-        return Err(Error::InDoubt(state.path().to_owned()));
+    if !run.is_local() {
+        ending::check_reach(state, &run)?;
     }
     // The job cannot end while it waits for a read.
     pass_read_errors(state)?;

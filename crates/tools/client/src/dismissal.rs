@@ -2,6 +2,7 @@
 //!
 //! Only a node's own word shows that it has heard. Silence and refused calls prove nothing, since the network can fake both. So
 //! the nodes are asked first, and none is told unless that will end the guest: one member that left a protected guest would only be lost.
+//! That holds even if it says that the guest is frozen, since it may be cut off together with the caller.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -15,6 +16,8 @@ use crate::fanout::fan_out;
 use crate::waiting::Stopwatch;
 use crate::{Error, say};
 
+/// What the user is told who has forced an end that [is not certain](Dismissal::is_enough).
+pub(crate) const TOO_FEW: &str = "too few members have heard of the end: if the guest still runs, this command stops it once they can be reached";
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A node gives back all its memory on the way to being idle.
 const LEAVING_PATIENCE: Duration = Duration::from_secs(20);
@@ -23,30 +26,37 @@ const LEAVING_PATIENCE: Duration = Duration::from_secs(20);
 pub(crate) struct Dismissal<'a> {
     keys: &'a Keys,
     run: RunId,
-    roster: &'a Roster,
+    /// The newest view that the caller or any answer knows. It is empty if none does.
+    roster: Roster,
     answers: Vec<(SocketAddr, Result<Description, CallError>)>,
 }
 
 impl<'a> Dismissal<'a> {
     /// This changes nothing. `roster` is the newest view that the caller knows, if it knows any.
-    pub fn prepare(addresses: BTreeSet<SocketAddr>, keys: &'a Keys, run: RunId, roster: &'a Roster) -> Self {
-        let answers = fan_out(addresses, |address| (address, describe(address, keys, PATIENCE)));
-        Self { keys, run, roster, answers }
+    pub fn prepare(mut addresses: BTreeSet<SocketAddr>, keys: &'a Keys, run: RunId, roster: &Roster) -> Self {
+        let mut dismissal = Self { keys, run, roster: roster.clone(), answers: Vec::new() };
+        while !addresses.is_empty() {
+            let answers = fan_out(addresses, |address| (address, describe(address, keys, PATIENCE)));
+            let rosters =
+                answers.iter().filter_map(|(_, node)| Some(&node.as_ref().ok()?.guest(run)?.roster));
+            let newer =
+                rosters.filter(|it| it.view > dismissal.roster.view).max_by_key(|it| it.view).cloned();
+            dismissal.answers.extend(answers);
+            addresses = newer.iter().flat_map(Roster::members).map(|member| member.address).collect();
+            dismissal.answers.iter().for_each(|(address, _)| _ = addresses.remove(address));
+            dismissal.roster = newer.unwrap_or(dismissal.roster);
+        }
+        dismissal
     }
 
     /// Whether telling those that answer ends the guest. The others then find it frozen, and ask why.
     pub fn is_enough(&self) -> bool {
-        let answers =
-            self.answers.iter().filter_map(|(address, answer)| self.witness(*address, answer.as_ref().ok()?));
-        let witnesses = Vec::from_iter(answers);
-        match Vec::from_iter(witnesses.iter().filter_map(|node| node.guest(self.run)))[..] {
-            [] => {
-                witnesses.len() > usize::from(self.roster.protect)
-                    || witnesses.iter().any(|node| node.ended == Some(self.run))
-            }
-            [only] => !only.protected,
-            _ => true,
-        }
+        self.can_end(self.nodes())
+    }
+
+    /// Whether any node says that it is a member.
+    pub fn has_member(&self) -> bool {
+        self.nodes().any(|(_, node)| node.guest(self.run).is_some())
     }
 
     /// The error for a node that has the key and speaks another protocol, if there is one.
@@ -58,13 +68,11 @@ impl<'a> Dismissal<'a> {
             .map(|(address, reason)| Error::Unreachable { address, reason })
     }
 
-    /// Tells every node that has answered, waits until they have left the guest, and says whether a member has heard.
+    /// Tells every node that has answered, waits until they have left the guest, and says whether enough of them have.
     pub fn carry_out(&self, names_the_silent: bool) -> bool {
         let outcomes = fan_out(&self.answers, |(address, answer)| match answer {
-            Ok(node) => {
-                (dismiss(*address, self.keys, self.run).ok()).map(|()| self.witness(*address, node).is_some())
-            }
-            Err(error) => error.is_nobody_there().then_some(false),
+            Ok(node) => dismiss(*address, self.keys, self.run).ok().map(|()| Some((*address, node))),
+            Err(error) => error.is_nobody_there().then_some(None),
         });
         for ((address, _), _) in
             self.answers.iter().zip(&outcomes).filter(|(_, outcome)| names_the_silent && outcome.is_none())
@@ -73,14 +81,36 @@ impl<'a> Dismissal<'a> {
                 "the node at {address} does not answer; it leaves the guest when it hears from its peers"
             ));
         }
-        outcomes.contains(&Some(true))
+        self.can_end(outcomes.into_iter().flatten().flatten())
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = (SocketAddr, &Description)> {
+        self.answers.iter().filter_map(|(address, answer)| Some((*address, answer.as_ref().ok()?)))
+    }
+
+    /// Whether the guest cannot go on without these nodes. No view outlives two members that are still in it.
+    fn can_end<'n>(&self, nodes: impl Iterator<Item = (SocketAddr, &'n Description)>) -> bool {
+        let witnesses = Vec::from_iter(nodes.filter_map(|(address, node)| self.witness(address, node)));
+        let statuses = witnesses.iter().filter_map(|node| node.guest(self.run));
+        is_decisive(witnesses.len(), &self.roster, self.answers.len())
+            || statuses.filter(|status| status.roster.view == self.roster.view).count() >= 2
+            || witnesses.iter().any(|node| node.ended == Some(self.run))
     }
 
     /// A node's word counts if it is a member, or has taken a member's place. The network can lead any call to any node.
     fn witness<'n>(&self, address: SocketAddr, node: &'n Description) -> Option<&'n Description> {
         let was_member = self.roster.assignments.is_empty()
             || self.roster.members().any(|member| member.address == address);
-        (node.member.address == address && (was_member || node.guest(self.run).is_some())).then_some(node)
+        (node.member.address == address && was_member).then_some(node)
+    }
+}
+
+/// Whether the word from so many members' addresses settles a guest's fate. Without a view, all that were `asked` may be members.
+pub(crate) fn is_decisive(witnesses: usize, roster: &Roster, asked: usize) -> bool {
+    match roster.assignments.len() {
+        0 => 2 * witnesses > asked,
+        members if roster.protect => 2 * witnesses > members,
+        _ => witnesses > 0,
     }
 }
 

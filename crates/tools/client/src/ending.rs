@@ -7,10 +7,12 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
 
+use spanvm_control::GuestState;
 use spanvm_disk::Unchecked;
 
-use crate::dismissal::Dismissal;
+use crate::dismissal::{Dismissal, TOO_FEW};
 use crate::local::LocalNodes;
+use crate::report::Survey;
 use crate::state::{Run, Stage};
 use crate::stop::StopRequest;
 use crate::watch::events::{self, Event};
@@ -148,21 +150,35 @@ fn dismiss_all(
     addresses: BTreeSet<SocketAddr>,
     grounds: Grounds,
 ) -> Result<(), Error> {
-    let (keys, roster) = (load_keys(&run.keys)?, state.roster());
+    let keys = load_keys(&run.keys)?;
+    let dismissal = Dismissal::prepare(addresses, &keys, run.id, &state.roster());
+    // A folder that says `Suspended` may be a copy, whose guest has been resumed.
     let is_certain = grounds != Grounds::Wish
         || run.is_local()
-        || matches!(run.stage, Stage::Loading | Stage::Suspended | Stage::Ended);
-    let (dismissal, doubt) =
-        (Dismissal::prepare(addresses, &keys, run.id, &roster), Error::InDoubt(state.path().to_owned()));
+        || matches!(run.stage, Stage::Loading | Stage::Ended)
+        || run.stage == Stage::Suspended && !dismissal.has_member();
+    let doubt = Error::InDoubt(state.path().to_owned());
     if !is_certain && !dismissal.is_enough() {
         return Err(dismissal.into_other_build().unwrap_or(doubt));
     }
     match dismissal.carry_out(run.stage == Stage::Started) {
         false if !is_certain => return Err(doubt),
-        false if grounds == Grounds::Force && !run.is_local() && run.stage == Stage::Started => say(
-            "no member has heard of the end: if the guest still runs, this command stops it once they can be reached",
-        ),
+        false if grounds == Grounds::Force && !run.is_local() && run.stage == Stage::Started => say(TOO_FEW),
         _ => {}
     }
     Ok(())
+}
+
+/// Refuses to begin an orderly stop that could not be finished, since its order would be left for the next client.
+pub(crate) fn check_reach(state: &StateFolder, run: &Run) -> Result<(), Error> {
+    let survey = Survey::of(state, run)?;
+    let is_in_reach = match survey.best {
+        None => !survey.has_silence,
+        Some(status) if status.state != GuestState::Frozen => true,
+        Some(_) => {
+            let (addresses, keys) = (replicas::remote_nodes(state, run), load_keys(&run.keys)?);
+            Dismissal::prepare(addresses, &keys, run.id, &state.roster()).is_enough()
+        }
+    };
+    if is_in_reach { Ok(()) } else { Err(Error::InDoubt(state.path().to_owned())) }
 }

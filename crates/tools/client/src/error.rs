@@ -104,7 +104,7 @@ pub enum Error {
     #[error("cannot serve metrics at {address}: {reason}; give another --address")]
     MetricsAddress { address: SocketAddr, reason: io::Error },
     #[error(
-        "cannot tell whether the guest in {path} still runs, since its nodes do not answer: try again, or if they are gone for good, `spanvm stop --force --state {path}`", path = .0.display()
+        "cannot tell whether the guest in {path} still runs, since too few of its nodes answer: try again, or if the others are gone for good, `spanvm stop --force --state {path}`", path = .0.display()
     )]
     InDoubt(PathBuf),
     #[error(
@@ -113,6 +113,10 @@ pub enum Error {
     OutOfReach,
     #[error("the run is called off with nothing done, so run it again: {0}")]
     CalledOff(String),
+    #[error(
+        "the guest has gone on meanwhile, perhaps for a copy of this state folder: `spanvm resume` again takes it over"
+    )]
+    ResumedElsewhere,
     #[error("the guest has already ended")]
     Ended,
     #[error("the guest never started, since its client was killed before that: run it again")]

@@ -15,6 +15,7 @@ use spanvm_units::{NodeId, ViewId};
 use spanvm_watch::Report;
 
 use crate::canvass::Canvass;
+use crate::dismissal::is_decisive;
 use crate::snapshot::Snapshot;
 use crate::state::{Run, Stage};
 use crate::{Error, StateFolder, load_keys};
@@ -170,14 +171,14 @@ impl Survey {
     }
 
     /// A guest has not stopped just because this program is too old or too new to ask, or because someone other
-    /// than its members answers at their addresses, or refuses the calls. It takes the word of more members than it can spare.
+    /// than its members answers at their addresses, or refuses the calls. It takes the word of most of its members.
     pub fn understood(mut self, last_known: &Roster) -> Result<Self, Error> {
         let count_members = |addresses: &HashSet<SocketAddr>| match last_known.assignments.len() {
             0 => addresses.len(),
             _ => last_known.members().filter(|member| addresses.contains(&member.address)).count(),
         };
-        self.is_shut_out = count_members(&self.refused) > 0
-            && count_members(&self.answered) <= usize::from(last_known.protect);
+        let (answered, refused) = (count_members(&self.answered), count_members(&self.refused));
+        self.is_shut_out = refused > 0 && !is_decisive(answered, last_known, answered + refused);
         self.has_silence |= self.is_shut_out
             || self.wrong_peer.is_some()
             || last_known.members().any(|member| self.redirected.contains(&member.address));
@@ -195,7 +196,7 @@ impl Survey {
             Self { best: None, wrong_peer: Some((address, reason)), .. } => {
                 Err(Error::Unreachable { address, reason })
             }
-            survey => Ok(survey),
+            survey => survey.understood(&Roster::default()),
         }
     }
 

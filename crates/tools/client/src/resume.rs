@@ -74,7 +74,8 @@ fn snapshot_to_go_on_from(state: &StateFolder, run: &Run) -> Result<Option<Snaps
             None => return Snapshot::find(state, run).map(Some),
             // The last resume may have been killed when it had started only some of the nodes.
             Some(status) if status.state == GuestState::Frozen || status.suspension == Suspension::Done => {
-                let snapshot = Snapshot::find(state, run);
+                let seen = |it: Snapshot| Snapshot { last_view: it.last_view.max(status.roster.view), ..it };
+                let snapshot = Snapshot::find(state, run).map(seen);
                 return if run.stage == Stage::Suspended { snapshot.map(Some) } else { Ok(snapshot.ok()) };
             }
             Some(status) if matches!(status.suspension, Suspension::Asked | Suspension::Saving(_)) => {}
@@ -88,7 +89,9 @@ fn snapshot_to_go_on_from(state: &StateFolder, run: &Run) -> Result<Option<Snaps
 }
 
 fn restore(state: &StateFolder, run: &Run, nodes: &mut LocalNodes, snapshot: &Snapshot) -> Result<(), Error> {
-    suspend::free_nodes(state, run, nodes)?;
+    if !suspend::free_nodes(state, run, nodes, Some(snapshot))? {
+        return Err(Error::ResumedElsewhere);
+    }
     let (keys, shares) = (load_keys(&run.keys)?, start_nodes(run, nodes, snapshot)?);
     let mut held = View { id: snapshot.last_view, ..View::clone(&snapshot.held) };
     let (mut recruits, mut useless) = (Vec::new(), Vec::new());

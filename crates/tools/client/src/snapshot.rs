@@ -42,7 +42,7 @@ pub(crate) struct Snapshot {
     /// The newest view that is on record anywhere. A resume that came to nothing may have used later ones than `held`.
     pub last_view: ViewId,
     /// Whether a node that may have a share did not answer.
-    has_silence: bool,
+    pub has_silence: bool,
 }
 
 impl Snapshot {

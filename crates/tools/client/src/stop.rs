@@ -14,7 +14,7 @@ use signal_hook::consts::SIGTERM;
 use spanvm_control::{GuestState, folder};
 use spanvm_job::record::JobStage;
 
-use crate::dismissal::Dismissal;
+use crate::dismissal::{Dismissal, TOO_FEW};
 use crate::state::Stage;
 use crate::stopping::FROZEN;
 use crate::target::Target;
@@ -95,8 +95,14 @@ fn stop_on_cluster(target: &mut Target, force: bool) -> Result<(), Error> {
         target.run,
         target.roster(),
     );
-    if !(dismissal.is_enough() && dismissal.carry_out(true)) {
-        return Err(Error::OutOfReach);
+    if !(dismissal.is_enough() || force && dismissal.has_member()) {
+        let advice = "if the others are gone for good, --force frees those that answer";
+        return Err(Error::OutOfReach.with_advice(advice.into()));
+    }
+    match dismissal.carry_out(true) {
+        false if force => say(TOO_FEW),
+        false => return Err(Error::OutOfReach),
+        true => {}
     }
     if survey.has_client() == Some(false) {
         say(

@@ -3,6 +3,7 @@
 //! The nodes do the work, and go on with it if this command is killed. The snapshot is theirs alone: the state folder
 //! only notes afterwards that there is one, and `resume` does not depend on that note.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
@@ -10,7 +11,7 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use spanvm_control::{Connection, GuestStatus, Request};
+use spanvm_control::{CallError, Connection, GuestStatus, Request, Roster};
 use spanvm_disk::RunId;
 use spanvm_membership::Suspension;
 use spanvm_transport::Keys;
@@ -48,7 +49,8 @@ pub fn suspend(subject: &Subject) -> Result<(), Error> {
     match subject {
         Subject::State(state) => wait_for_client(state),
         Subject::Cluster { .. } => {
-            release(target.addresses(), &target.keys, target.run);
+            let leave = leave(target.run, find_snapshot(&target).as_ref().ok(), target.roster());
+            release(target.addresses(), &target.keys, leave);
             Ok(())
         }
     }
@@ -106,8 +108,9 @@ fn wait_for_client(state: &StateFolder) -> Result<(), Error> {
 
 /// Frees the nodes of a guest that lives in its snapshot, and readies the state folder for a loss of power.
 pub(crate) fn settle(state: &StateFolder, run: &Run, nodes: &mut LocalNodes) -> Result<(), Error> {
-    free_nodes(state, run, nodes)?;
-    Snapshot::find(state, run).iter().try_for_each(|snapshot| snapshot.note(state))?;
+    let snapshot = Snapshot::find(state, run).ok();
+    free_nodes(state, run, nodes, snapshot.as_ref())?;
+    snapshot.iter().try_for_each(|snapshot| snapshot.note(state))?;
     events::record(state, &Event::Suspended);
     for path in [state.streams(), state.console_log()] {
         sync_tree(&path).map_err(Error::file("sync", &path))?;
@@ -115,27 +118,46 @@ pub(crate) fn settle(state: &StateFolder, run: &Run, nodes: &mut LocalNodes) -> 
     state.enter_stage(Stage::Suspended)
 }
 
-pub(crate) fn free_nodes(state: &StateFolder, run: &Run, nodes: &mut LocalNodes) -> Result<(), Error> {
+/// Says whether the nodes agree that the guest lives in its snapshot. A copy of the state folder may have resumed it.
+pub(crate) fn free_nodes(
+    state: &StateFolder,
+    run: &Run,
+    nodes: &mut LocalNodes,
+    snapshot: Option<&Snapshot>,
+) -> Result<bool, Error> {
     let elsewhere = replicas::remote_nodes(state, run);
     if run.is_local() {
         nodes.kill();
     }
-    release(elsewhere, &load_keys(&run.keys)?, run.id);
-    Ok(())
+    Ok(release(elsewhere, &load_keys(&run.keys)?, leave(run.id, snapshot, &state.roster())))
+}
+
+/// If the snapshot cannot be found just now, it is that of the last view that was seen.
+fn leave(run: RunId, snapshot: Option<&Snapshot>, seen: &Roster) -> (RunId, Request) {
+    let (snapshot, last_view) = snapshot.map_or((seen.view, seen.view), |it| (it.held.id, it.last_view));
+    (run, Request::Leave { run, snapshot, last_view })
 }
 
 /// Tells nodes to leave a guest, until none that answers is in it. One that has left may meanwhile have asked to join.
-fn release(addresses: impl IntoIterator<Item = SocketAddr>, keys: &Keys, run: RunId) {
-    let (mut addresses, deadline) = (Vec::from_iter(addresses), Instant::now() + LEAVING_PATIENCE);
-    let was_in_guest = |&address: &SocketAddr| {
+/// Returns `false` as soon as one refuses.
+fn release(
+    addresses: impl IntoIterator<Item = SocketAddr>,
+    keys: &Keys,
+    (run, leave): (RunId, Request),
+) -> bool {
+    let (addresses, deadline) = (BTreeSet::from_iter(addresses), Instant::now() + LEAVING_PATIENCE);
+    let tell = |&address: &SocketAddr| {
         let mut connection = Connection::open(address, keys, PATIENCE).ok()?;
         let is_in_guest = connection.describe().map_or(true, |node| node.activity.run() == Some(run));
-        let _ = connection.order(&Request::Leave(run));
-        Some(is_in_guest)
+        is_in_guest.then(|| connection.order(&leave))
     };
-    addresses.sort_unstable();
-    addresses.dedup();
-    while fan_out(&addresses, was_in_guest).contains(&Some(true)) && Instant::now() < deadline {
+    loop {
+        let answers = Vec::from_iter(fan_out(&addresses, tell).into_iter().flatten());
+        if answers.iter().any(|answer| matches!(answer, Err(CallError::Refused(_)))) {
+            return false;
+        } else if answers.is_empty() || Instant::now() > deadline {
+            return true;
+        }
         sleep(INTERVAL);
     }
 }

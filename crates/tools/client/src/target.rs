@@ -40,7 +40,8 @@ impl Target {
             Subject::Cluster { addresses, keys } => {
                 let keys = load_keys(keys)?;
                 let survey = Survey::take(&keys, addresses.clone(), None).of_this_cluster()?;
-                let status = survey.best.ok_or(Error::NotRunning)?;
+                let absence = if survey.is_shut_out { Error::OutOfReach } else { Error::NotRunning };
+                let status = survey.best.ok_or(absence)?;
                 (status.run, keys, status.roster)
             }
         };

@@ -66,8 +66,9 @@ pub enum Request {
     LoadShare { run: RunId, view: ViewId },
     /// Goes on from that view, in which the nodes that have read a share have taken their writers' places.
     Resume { held: Arc<View>, lost: Option<NodeId> },
-    /// The guest lives in its snapshot. The node leaves it, if it is in it, and may take part in it again.
-    Leave(RunId),
+    /// The guest lives in its `snapshot`, and no view is on record beyond `last_view`. The node leaves it, if it is in it, and may take
+    /// part in it again. It refuses if it knows better, since the guest may have gone on after the caller looked.
+    Leave { run: RunId, snapshot: ViewId, last_view: ViewId },
     /// Renews the [`LEASE`] on a node that this connection has reserved, as any request does. It has no reply.
     Renew,
     /// How much free space has your folder? The reply is [`Reply::Room`].

@@ -8,8 +8,10 @@ use std::time::Duration;
 use spanvm_acceptance::{Sandbox, Signal, signal};
 
 use crate::cluster::Cluster;
+use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
 use crate::{
     ENDLESS, LIMIT, blank_disk, protected_on, read, refused, spanvm, start, strike_devices, succeed, toy,
+    wait_until,
 };
 
 /// To the client, servers with no node look the same as a firewall.
@@ -23,11 +25,45 @@ fn run_whose_nodes_refuse_every_call_is_ended_only_by_force() {
     drop((run, cluster));
     let before = read(&sandbox, "state/run.json");
     assert_eq!(sandbox.status()["state"], "frozen");
+    assert!(succeed(&sandbox, &mut spanvm(&format!("status {flags}"))).stdout.starts_with("frozen"));
+    refused(&sandbox, &mut spanvm(&format!("stop {flags}")), "may well run on");
     refused(&sandbox, &mut sandbox.spanvm("stop"), "stop --force");
     refused(&sandbox, &mut toy(&sandbox, "", "test=hello"), "still lives");
     assert_eq!(read(&sandbox, "state/run.json"), before);
     succeed(&sandbox, sandbox.spanvm("stop").arg("--force"));
     succeed(&sandbox, &mut toy(&sandbox, "", "test=hello"));
+}
+
+/// For all that the client can tell, the others have gone on without it. Then they die, which looks much the same.
+#[test]
+fn one_frozen_member_ends_a_run_only_by_force() {
+    let sandbox = Sandbox::new();
+    let mut cluster = Cluster::of_three(&sandbox);
+    blank_disk(&sandbox);
+    let flags = format!("{} --disk data.img", cluster.flags());
+    let mut run = sandbox.start(&mut toy(&sandbox, &flags, ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    signal(run.id(), Signal::KILL);
+    let console = run.finish(LIMIT).stdout;
+    let tell_others = |what| cluster.nodes[1..].iter().for_each(|node| signal(node.id(), what));
+    let says_frozen = || sandbox.status()["detail"].to_string().contains("The guest is frozen").then_some(());
+    protected_on(&sandbox, 3);
+    tell_others(Signal::STOP);
+    wait_until("one says that it is frozen", says_frozen);
+    let before = read(&sandbox, "state/run.json");
+    for verb in ["stop", "recover-disk"] {
+        refused(&sandbox, &mut sandbox.spanvm(verb), "stop --force");
+    }
+    assert_eq!(read(&sandbox, "state/run.json"), before);
+    assert!(read(&sandbox, "data.img").bytes().all(|byte| byte == 0));
+    tell_others(Signal::CONT);
+    protected_on(&sandbox, 3);
+
+    cluster.nodes.truncate(1);
+    wait_until("one says that it is frozen", says_frozen);
+    refused(&sandbox, &mut sandbox.spanvm("stop"), "stop --force");
+    assert!(succeed(&sandbox, sandbox.spanvm("stop").arg("--force")).stderr.contains("too few members"));
+    assert_flushed_writes_saved(&sandbox, &console);
 }
 
 /// The first client sleeps through the takeover and a failover, and wakes with an order to end the guest.
@@ -101,7 +137,7 @@ fn results_wait_while_another_client_writes_in_their_folder() {
     other.lock().unwrap();
     let run = start(&sandbox, "--out result", "echo 42 >out/answer; echo ready");
     let has_come = || sandbox.path("result/answer").exists();
-    crate::wait_until("it waits", || (has_come() || run.stderr().contains("has locked")).then_some(()));
+    wait_until("it waits", || (has_come() || run.stderr().contains("has locked")).then_some(()));
     assert!(!has_come());
     drop(other);
     assert_eq!((run.finish(LIMIT).code, read(&sandbox, "result/answer").as_str()), (Some(0), "42\n"));

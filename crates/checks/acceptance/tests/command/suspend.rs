@@ -587,3 +587,30 @@ fn folder_from_before_a_resume_takes_over_the_guest_that_runs() {
     second.wait_for("progress", LIMIT);
     assert_eq!(guest.collect().code, Some(125));
 }
+
+/// An address at which nobody speaks holds the copy up for 5 s, between its reading of the shares and its freeing of the nodes.
+#[test]
+fn resume_that_was_overtaken_by_one_from_a_copy_leaves_the_guest_running() {
+    let sandbox = Sandbox::new();
+    let cluster = Cluster::of_three(&sandbox);
+    let mut guest = Guest::start(&sandbox, &cluster.flags(), BUSY);
+    guest.suspend();
+    copy(&sandbox, "state", "then");
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let addresses = format!("{},{}", cluster.addresses.join(","), silent.local_addr().unwrap());
+    let late =
+        sandbox.start(&mut crate::spanvm(&format!("resume --state then --cluster {addresses} --keys keys")));
+    std::thread::sleep(Duration::from_secs(4));
+    guest.resume("");
+    // On a slow machine either may win, or take the guest over.
+    wait_until("the copy has acted", || {
+        (!late.stderr().is_empty() || !late.stdout().is_empty()).then_some(())
+    });
+    let mut status = crate::spanvm(&format!("status {}", cluster.flags()));
+    wait_until("the guest runs", || {
+        succeed(&sandbox, &mut status).stdout.starts_with("running").then_some(())
+    });
+    if late.stderr().contains("gone on meanwhile") {
+        guest.end_busy();
+    }
+}
