@@ -49,7 +49,7 @@ impl Narrator {
         Self {
             state: state.clone(),
             how_to_give_up: format!(
-                "to give up, send this client SIGTERM; any --disk is then saved (state folder {path})"
+                "to give up, send this client SIGTERM, or if the silent nodes are dead, `spanvm stop --force --state {path}`; any --disk is then saved"
             ),
             told: HashSet::new(),
             rollback_told: ViewId::default(),

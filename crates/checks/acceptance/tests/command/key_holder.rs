@@ -149,7 +149,7 @@ fn node_that_was_told_to_stop_before_its_guest_ended_stays_for_the_only_copy_too
     wait_until("the user was told", || run.stderr().contains("frozen").then_some(()));
     signal(holder.id(), Signal::TERM);
     wait_until("it has heard", || holder.stderr().contains("told to stop").then_some(()));
-    signal(run.id(), Signal::INT);
+    succeed(&sandbox, sandbox.spanvm("stop").arg("--force"));
     assert_flushed_writes_saved(&sandbox, &run.finish(LIMIT).stdout);
     assert_eq!(holder.finish(LIMIT).code, Some(0));
 }
