@@ -512,7 +512,7 @@ fn assembly_that_was_suspended_halfway_gives_the_same_contigs() {
     bench("check result/halved/contig.fa --length 20000");
 }
 
-/// No client is there to ask for it, and most of the nodes keep no replica.
+/// There is neither input nor output to do it, and some of the nodes keep no replica.
 #[test]
 fn write_to_a_disk_spends_the_snapshot_on_every_node() {
     let sandbox = Sandbox::new();
@@ -524,6 +524,7 @@ fn write_to_a_disk_spends_the_snapshot_on_every_node() {
     );
     protected_on(&sandbox, 5);
     guest.suspend();
+    copy(&sandbox, "state/streams", "then");
     guest.resume("");
     wait_until("the guest writes", || files(&sandbox.path("state"), "share.spent").pop());
     let deadline = Instant::now() + Duration::from_secs(30);
@@ -531,6 +532,10 @@ fn write_to_a_disk_spends_the_snapshot_on_every_node() {
         assert!(Instant::now() < deadline, "{:?} are still current", shares(&sandbox));
         std::thread::sleep(Duration::from_millis(50));
     }
+    cut_power(&sandbox);
+    assert_eq!(guest.collect().stdout, "");
+    copy(&sandbox, "then", "state/streams");
+    assert_refused_and_left(&sandbox, "older than output");
 }
 
 /// The client forgets input that is committed, so the snapshot could never be given it again.
