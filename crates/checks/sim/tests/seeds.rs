@@ -32,24 +32,35 @@ fn on_any_network(work: Work, cores: Cores) -> Coverage {
 }
 
 fn through_all_faults(work: Work, cores: Cores) -> Coverage {
-    let coverage = run_all(0..400, Faults::All, work, cores);
-    assert!(coverage.faults > 400 && coverage.views > 400 && coverage.rebuilds > 40);
-    assert!(coverage.gatherings > 40 && coverage.credited_writes > 200);
-    assert!(coverage.working_set_pages > 200, "{coverage:?}");
-    // About one run in sixteen is, and which ones changes with the engine. Fewer seeds could not tell that from a tenth.
-    assert!(coverage.frozen_for_good < 40, "too many runs were excused from finishing");
+    let coverage = run_all(0..200, Faults::All, work, cores);
+    assert!(coverage.faults > 200 && coverage.views > 200 && coverage.rebuilds > 20);
+    assert!(coverage.gatherings > 20 && coverage.credited_writes > 100);
+    assert!(coverage.working_set_pages > 100, "{coverage:?}");
+    // The faults' own dice excuse 6% of the runs, and any change to the engine casts them anew. Fewer seeds could not tell that from a tenth.
+    let excused = coverage.frozen_for_good + run_all(200..600, Faults::All, work, cores).frozen_for_good;
+    assert!(excused < 52, "too many runs were excused from finishing");
     coverage
 }
 
+/// Most delegations are by vCPUs whose lock's holder waits for the next epoch, which its share of writes mostly spares it.
 fn until_delegations_are_many(work: Work, cores: Cores) {
-    let mut coverage = Coverage::default();
-    for (seed, faults) in (0..1000).flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
+    delegate_within(0..400, "write-share", work, cores);
+    delegate_within(0..1000, "", work, cores);
+}
+
+fn delegate_within(seeds: Range<u64>, without: &str, work: Work, cores: Cores) {
+    let (mut coverage, mut switches) = (Coverage::default(), without.parse::<Switches>().unwrap());
+    switches.lines = LineUse::Never;
+    for (seed, faults) in seeds.flat_map(|seed| [(seed, Faults::Network), (seed, Faults::All)]) {
         // A few seeds make most of the delegations, so how many are needed changes with the engine.
         if seed >= 100 && coverage.delegations > 10_000 {
             break;
         }
-        coverage += run_one(seed, Setup { faults, work, cores, frames: Frames::Plenty });
+        let report = run_with(seed, Setup { faults, work, cores, frames: Frames::Plenty }, switches);
+        assert!(report.violation.is_none(), "--without {without:?}, {work:?}, {faults:?}\n{report}");
+        coverage += report.coverage;
     }
+    println!("{work:?} without {without:?}: {coverage:?}");
     assert!(coverage.delegations > 10_000 && coverage.delegation_waits > 1_000, "{coverage:?}");
     assert!(coverage.crossing_delegations > 100 && coverage.time_slices > 10, "{coverage:?}");
 }
@@ -98,13 +109,13 @@ fn both_hold_where_a_worker_is_kept_for_boosted_vcpus() {
 #[test]
 fn both_hold_where_pages_are_fetched_ahead() {
     for coverage in [on_any_network, through_all_faults].map(|test| test(Work::Sweeping, Cores::One)) {
-        assert!(coverage.prefetches > 2000 && coverage.runahead_pages > 2000);
+        assert!(coverage.prefetches > 1000 && coverage.runahead_pages > 1000);
     }
 }
 
 #[test]
 fn vcpus_move_between_shared_tlbs_and_their_own() {
-    assert!(through_all_faults(Work::Sweeping, Cores::Unequal).prefetches > 2000);
+    assert!(through_all_faults(Work::Sweeping, Cores::Unequal).prefetches > 1000);
 }
 
 #[test]

@@ -28,6 +28,8 @@ heuristics! {
     Splitting "splitting" "A page that a program keeps fighting for is served by the line and the word",
     DmaPrefetch "dma-prefetch" "The pages of a device's next requests are requested ahead of need",
     DirtyLimit "dirty-limit" "While output waits for commit after commit, epochs are short, and programs write little in each",
+    WriteShare "write-share" "A full epoch still grants each vCPU, and the devices, a few pages",
+    Hurry "hurry" "Epochs write and seed less while an exchange waits for commits or a vCPU is stalled",
     Delegation "delegation" "A vCPU that misses a lock's page runs a few instructions at its home",
     TimeSlicing "time-slicing" "A page that several nodes write all the time stays on each for a while",
     PinHold "pin-hold" "A page that was granted for writing stays for a thousand instructions",

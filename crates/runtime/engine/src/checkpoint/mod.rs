@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use spanvm_membership::Staged;
+use spanvm_policy::Heuristic;
 use spanvm_policy::{Report, WINDOW_TICKS};
 use spanvm_profile::Count;
 use spanvm_protection::{self as protection, Awaited, Epochs, Pace, Seeding, StagedShard, Step};
@@ -298,7 +299,7 @@ impl State {
                 let tally = node.policy.placer.decide(have_moved);
                 node.policy.on_tally(&tally);
                 self.pace.handle_busiest_writer(tally.written_pages);
-                if tally.has_exchange || tally.has_stall() {
+                if (tally.has_exchange || tally.has_stall()) && node.policy.uses(Heuristic::Hurry) {
                     self.pace.hurry();
                 }
                 self.send_checkpoints(node, have_moved, out);

@@ -9,7 +9,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use spanvm_policy::WriteShare;
+use spanvm_policy::{Heuristic, WriteShare};
 use spanvm_protection::{HomeStore, Pace, Piece};
 use spanvm_units::{Epoch, PAGE_BYTES};
 
@@ -73,7 +73,8 @@ impl UndoBudget {
     fn take_from_reserve(&self, node: &LocalNode, pages: usize) -> bool {
         let most = WriteShare::pages_of_all(node.view.shape.vcpus.into()).min(self.room_bytes / PAGE_BYTES);
         let take = |used: usize| (used + pages <= most).then_some(used + pages);
-        self.reserve_used.fetch_update(Relaxed, Relaxed, take).inspect(|_| self.charge(pages)).is_ok()
+        node.policy.uses(Heuristic::WriteShare)
+            && self.reserve_used.fetch_update(Relaxed, Relaxed, take).inspect(|_| self.charge(pages)).is_ok()
     }
 
     /// Whether the running epoch may still grant lines for writing.
