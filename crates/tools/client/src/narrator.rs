@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 use std::fmt::Display;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -14,10 +14,10 @@ use spanvm_control::{CallError, GuestState, GuestStatus};
 use spanvm_membership::MIN_PROTECTED_MEMBERS;
 use spanvm_units::ViewId;
 
-use crate::StateFolder;
 use crate::waiting::Wait;
 use crate::watch::events::{self, Event};
 use crate::watch::progress::{self, Step};
+use crate::{StateFolder, outlet};
 
 const LASTING: Duration = Duration::from_secs(2);
 const LONG_SILENCE: Duration = Duration::from_secs(5);
@@ -39,7 +39,7 @@ pub(crate) struct Narrator {
 /// Prints one line of spanvm's own on stderr.
 pub fn say(message: impl Display) {
     // One write, so that it is not torn by other output; and if stderr has gone, there is nobody to tell.
-    let write = || drop(io::stderr().write_all(format!("spanvm: {message}\n").as_bytes()));
+    let write = || drop(outlet::write_own(format!("spanvm: {message}\n").as_bytes()));
     if io::stderr().is_terminal() { progress::on_own_line(write) } else { write() }
 }
 
