@@ -8,7 +8,11 @@
 exits 125 and leaves the job waiting with its input open. `exec` gives its command SIGHUP, and exits 125. The `/dev/null` that
 `nohup` opens for writing counts as an empty input.
 
-**Test.** `tests/defects/job/stdin-error-passes-for-its-end`, and `source_that_fails_has_not_ended` in `job/tests/siphon.rs`.
+A socket tells its error once and then reads as ended, so an `attach` with the same socket ended the input after all. The state
+folder now has a note of each socket that has failed, and the end of such a socket is an error.
+
+**Test.** `tests/defects/job/stdin-error-passes-for-its-end`, `source_that_fails_has_not_ended` in `job/tests/siphon.rs`, and
+`socket_that_was_reset_has_not_ended_for_the_next_client` in `job/tests/resume.rs`.
 
 **Cost.** The client reads ahead, so a stdin that fails stops it even if the command would never have read it. `attach </dev/null`
 then goes on.

@@ -4,11 +4,12 @@
 //! outlives both a rollback and the client. The part that has been acknowledged becomes a hole.
 
 use std::fs::File;
+use std::io;
 use std::os::fd::BorrowedFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, FileType, fallocate, fstat};
 
 use crate::{JobError, SiphonError, siphon};
 
@@ -31,10 +32,30 @@ impl Spool {
     }
 
     pub(crate) fn siphon(&self, offset: u64, source: BorrowedFd) -> Result<usize, JobError> {
-        siphon(source, &self.file, offset).map_err(|error| match error {
-            SiphonError::Source(error) => error,
-            SiphonError::Spool(error) => JobError::state(&self.path)(error),
-        })
+        match siphon(source, &self.file, offset) {
+            Ok(0) if self.has_failed(source)? => Err(JobError::Stdin(io::ErrorKind::ConnectionReset.into())),
+            Ok(count) => Ok(count),
+            Err(SiphonError::Source(error)) => self.note_failure(source).and(Err(error)),
+            Err(SiphonError::Spool(error)) => Err(JobError::state(&self.path)(error)),
+        }
+    }
+
+    /// A socket tells its error once, and then reads as ended. So it is noted for the next client, which may have the same one.
+    fn note_failure(&self, source: BorrowedFd) -> Result<(), JobError> {
+        let Some(note) = self.failure_note(source) else { return Ok(()) };
+        let file = File::options().append(true).create(true).mode(0o600).open(&note);
+        file.map(drop).map_err(JobError::state(&note))
+    }
+
+    fn has_failed(&self, source: BorrowedFd) -> Result<bool, JobError> {
+        self.failure_note(source).map_or(Ok(false), |note| note.try_exists().map_err(JobError::state(&note)))
+    }
+
+    /// An empty file that is named for the socket, if `source` is one.
+    fn failure_note(&self, source: BorrowedFd) -> Option<PathBuf> {
+        let socket =
+            fstat(source).ok().filter(|it| FileType::from_raw_mode(it.st_mode) == FileType::Socket)?;
+        Some(self.path.with_extension(format!("failed-{}", socket.st_ino)))
     }
 
     pub(crate) fn sync(&self) -> Result<(), JobError> {

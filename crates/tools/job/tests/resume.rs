@@ -3,7 +3,9 @@
 mod common;
 
 use std::fs;
-use std::io::sink;
+use std::io::{Write, sink};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
 use std::time::{Duration, UNIX_EPOCH};
 
 use common::{entry, request, started};
@@ -98,6 +100,23 @@ fn job_is_not_over_until_its_stdout_has_arrived() {
     assert_eq!(job.phase(), Phase::Running);
     job.handle_output(Stream::Stdio, 0, b"ok", &mut sink()).unwrap();
     assert_eq!(job.phase(), Phase::Exited(0));
+}
+
+#[test]
+fn socket_that_was_reset_has_not_ended_for_the_next_client() {
+    let root = tempdir().unwrap();
+    let job = Job::create(&root.path().join("job"), &request(root.path())).unwrap();
+    start(&job);
+    // A peer that closes with unread bytes resets the connection.
+    let (mut reset, peer) = UnixStream::pair().unwrap();
+    reset.write_all(b"?").unwrap();
+    drop(peer);
+    assert!(job.siphon_stdin(reset.as_fd(), || ()).is_err());
+    drop(job);
+    let job = Job::resume(&root.path().join("job")).unwrap();
+    assert!(job.siphon_stdin(reset.as_fd(), || ()).is_err());
+    let (ended, _) = UnixStream::pair().unwrap();
+    job.siphon_stdin(ended.as_fd(), || ()).unwrap();
 }
 
 #[test]
