@@ -12,8 +12,8 @@ input that has ended. A wait that runs out, or a signal during it, turns a statu
 
 Daemons are killed before filters, since one may hold the input of a `sort` open, and the wait is then repeated.
 
-A process that holds none of those, and opens a result only later, is still taken for a daemon. A timer that is set with `alarm`
-or `timerfd` is not seen.
+A separate review found that [timers](bug-timed-writer-killed.md) and [other sessions](bug-fed-writer-killed.md) were not seen.
+A process that holds none of those, and opens a result only later, is [still taken for a daemon](bug-late-opener-killed.md).
 
 **Test.** `tests/defects/job/lingering-writer-killed`, and `leftovers::` in the acceptance tests.
 

@@ -3,7 +3,8 @@
 // A *writer* holds the command's stdout or stderr, or has a result or a file on a data disk open for writing. A filter
 // that goes on after its input has ended counts as one too. While there is a writer, its session and the command's are
 // waited for until they are *at rest*: every thread waits, with no time limit, for something that only a caller could
-// bring. Any other process is a daemon, and is not waited for.
+// bring. So is every session, if a job's writer is fed through a pipe or a connection. Any other process is a daemon,
+// and is not waited for.
 //
 // The wait has a bound, and to reach it is an error. Two kinds of time do not count: that in which the host's reader
 // is behind, and that in which a writer works on an input that has ended, as the sort in `command > >(sort)` does.
@@ -17,6 +18,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -122,6 +124,39 @@ static bool is_filter(const struct leftovers *left, pid_t id, char path[static 6
     return S_ISFIFO(file.stx_mode) && !is_stream(left, &file, 0);
 }
 
+static bool is_connected(pid_t id, int fd) {
+    struct sockaddr_storage peer;
+    int process = syscall(SYS_pidfd_open, id, 0), socket = syscall(SYS_pidfd_getfd, process, fd, 0);
+    bool has_peer = getpeername(socket, (struct sockaddr *)&peer, &(socklen_t){sizeof peer}) == 0;
+    close(socket);
+    close(process);
+    return has_peer;
+}
+
+// Whether a process of any session may be sending it something: to its stdin, by a named pipe or on a connection.
+static bool is_fed(const struct leftovers *left, pid_t id) {
+    char path[64], first;
+    bool has_feed = is_filter(left, id, path);
+    DIR *descriptors = open_part(id, "fd");
+    for (int fd; (fd = next_number(descriptors)) >= 0;) {
+        mode_t mode = describe(id, fd, path).stx_mode;
+        has_feed |= S_ISFIFO(mode) ? readlink(path, &first, 1) == 1 && first == '/' : S_ISSOCK(mode) && is_connected(id, fd);
+    }
+    return has_feed;
+}
+
+// Whether it holds a timerfd that is running. Only those have this field.
+static bool has_timer(pid_t id) {
+    bool is_running = false;
+    DIR *descriptors = open_part(id, "fdinfo");
+    for (int fd; (fd = next_number(descriptors)) >= 0;) {
+        char text[512];
+        is_running |= read_text(text, sizeof text, "/proc/%d/fdinfo/%d", id, fd) && strstr(text, "\nit_value: (") &&
+                      !strstr(text, "\nit_value: (0, 0)");
+    }
+    return is_running;
+}
+
 static bool has_ended_input(const struct leftovers *left, pid_t id) {
     char path[64];
     if (!is_filter(left, id, path))
@@ -151,8 +186,14 @@ static bool is_anothers(const struct process *process) {
            (find_process(process->session, &leader) && leader.parent > 1 && getsid(leader.parent) == getsid(1));
 }
 
+// Linux does not show whether an alarm is set, so a process that would catch one is taken to have set it.
+static bool catches_alarm(const char *status) {
+    const char *caught = strstr(status, "\nSigCgt:");
+    return caught && strtoull(caught + strlen("\nSigCgt:"), NULL, 16) >> (SIGALRM - 1) & 1;
+}
+
 // A thread that sleeps is judged by its system call.
-static enum activity judge_sleeper(const struct leftovers *left, pid_t id, pid_t thread) {
+static enum activity judge_sleeper(const struct leftovers *left, pid_t id, pid_t thread, const char *status) {
     char text[256], path[64];
     long number;
     unsigned long arguments[5];
@@ -172,11 +213,13 @@ static enum activity judge_sleeper(const struct leftovers *left, pid_t id, pid_t
     case SYS_accept4:
     case SYS_recvfrom:
     case SYS_recvmsg:
-    case SYS_rt_sigsuspend:
     case SYS_wait4:
     case SYS_waitid:
         return AT_REST;
-    case SYS_ppoll:
+    case SYS_rt_sigsuspend:
+        return catches_alarm(status) ? WAITING : AT_REST;
+    case SYS_ppoll:  // With no descriptors, it is pause().
+        return arguments[2] || (arguments[1] == 0 && catches_alarm(status)) ? WAITING : AT_REST;
     case SYS_rt_sigtimedwait:
         return arguments[2] ? WAITING : AT_REST;
     case SYS_futex:
@@ -199,7 +242,7 @@ static enum activity judge_threads(const struct leftovers *left, pid_t id, uint6
         if (!read_text(text, sizeof text, "/proc/%d/task/%d/status", id, thread) || !(field = strstr(text, "\nState:\t")))
             continue;
         char state = field[strlen("\nState:\t")];
-        enum activity activity = state == 'S'          ? judge_sleeper(left, id, thread)
+        enum activity activity = state == 'S'          ? judge_sleeper(left, id, thread, text)
                                  : strchr("ZX", state) ? AT_REST
                                  : strchr("Tt", state) ? WAITING
                                                        : WORKING;
@@ -208,7 +251,7 @@ static enum activity judge_threads(const struct leftovers *left, pid_t id, uint6
         while ((field = strstr(field + 1, "ctxt_switches:")))
             *switches += strtoull(field + strlen("ctxt_switches:"), NULL, 10);
     }
-    return most;
+    return most == AT_REST && has_timer(id) ? WAITING : most;
 }
 
 // Whatever feeds a writer is likely to be in its session, which is therefore watched from then on.
@@ -220,7 +263,7 @@ static bool is_watched(struct leftovers *left, pid_t session, bool writes) {
         left->sessions[left->session_count++] = session;
         left->was_calm = false;
     }
-    return writes || left->session_count == MOST_SESSIONS;
+    return writes || left->has_fed_writer || left->session_count == MOST_SESSIONS;
 }
 
 static struct look look_at_processes(struct leftovers *left) {
@@ -233,6 +276,10 @@ static struct look look_at_processes(struct leftovers *left) {
         if (!find_process(id, &process) || is_anothers(&process) || is_idle_sleep(left, &process))
             continue;
         bool writes = is_writer(left, id);
+        if (writes && left->ends_guest && !left->has_fed_writer && is_fed(left, id)) {
+            left->has_fed_writer = true;
+            left->was_calm = false;
+        }
         if (process.session != left->command && !is_watched(left, process.session, writes))
             continue;
         enum activity activity = judge_threads(left, id, &look.switches);

@@ -34,7 +34,7 @@ struct leftovers {
     unsigned patience_s;
     char name[NAME_BYTES];  // of one that is still at work
     uint64_t waited_ms, switches;
-    bool was_calm, has_writer;
+    bool was_calm, has_writer, has_fed_writer;
     pid_t sessions[MOST_SESSIONS];  // of writers
     size_t session_count;
 };

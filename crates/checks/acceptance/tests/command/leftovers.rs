@@ -30,6 +30,19 @@ fn writers_that_outlive_the_command_are_waited_for() {
 }
 
 #[test]
+fn writer_that_another_session_feeds_is_waited_for() {
+    for job in [
+        "setsid sh -c 'sleep 3; echo late' 2>/dev/null | cat &",
+        "mkfifo pipe; setsid sh -c 'sleep 3; echo late' &>/dev/null >pipe & exec 3<pipe; cat /dev/fd/3 &",
+        "setsid nc -l -p 81 -e sh -c 'sleep 3; echo late' &>/dev/null &
+        until grep -q ':0051 ' /proc/net/tcp*; do sleep 0.1; done; exec 3</dev/tcp/127.0.0.1/81; cat <&3 &",
+    ] {
+        let sandbox = Sandbox::new();
+        assert_eq!(succeed(&sandbox, &mut script(&sandbox, "", job)).stdout, "late\n", "{job}");
+    }
+}
+
+#[test]
 fn work_on_an_input_that_has_ended_is_not_bound_by_the_grace() {
     let sandbox = Sandbox::new();
     let job = "echo 42 > >(read n; SECONDS=0; while ((SECONDS < 4)); do :; done; echo $n >out/n)";

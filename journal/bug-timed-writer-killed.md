@@ -1,0 +1,14 @@
+# A writer that waited for a timer was killed, and the run exited 0
+
+**How it showed.** A program outlived its command, held its stdout, and waited three seconds for an `alarm` or a `timerfd`. Its
+output never came.
+
+**Cause.** [The runner](bug-lingering-writer-killed.md) knew only the time limits that are arguments of a system call.
+
+**Fix.** A process that holds a running `timerfd` is not at rest. Linux does not show alarms, so nor is one that waits in `pause`
+or `sigsuspend` and would catch SIGALRM. An alarm that is to break a `read`, an `accept` or a `wait` is still not seen: shells and
+servers catch that signal with no alarm set.
+
+**Test.** `tests/defects/job/timed-writer-killed`.
+
+**Cost.** A job that leaves such a process with its output, as `timeout 600 server &` does, takes `--grace` longer and exits 125.
