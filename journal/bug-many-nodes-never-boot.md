@@ -13,3 +13,5 @@ A kernel that is given with `--kernel` alone has the user's command line, and is
 **Test.** `tests/defects/hangs/many-nodes-never-boot`, `linux_is_shown_no_numa_nodes_that_are_too_small_for_it` and `kernel_panic_before_the_console_is_quoted_and_ends_the_run`.
 
 **Cost.** Such a guest knows less exactly where its memory is. The first lines of a boot are printed as they come, and not all at once later.
+
+**What is left.** A kernel that is told to print nothing, as by `--append "mem=16M loglevel=0"`, prints no early panic either, and such a run still never ends.
