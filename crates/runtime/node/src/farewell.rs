@@ -27,6 +27,8 @@ use crate::node::{Node, Parting};
 const INTERVAL: Duration = Duration::from_millis(50);
 /// Longer than a failover. A guest that is frozen for longer cannot drain anyone.
 const PATIENCE: Duration = Duration::from_secs(6);
+/// Longer than a loss takes to be noticed, or a restarted node to apply. Until then a refusal may rest on old news.
+const DOUBT: Duration = Duration::from_millis(2500);
 /// Longer than a client waits for the slowest node to leave the guest, before it reads the first copy.
 const CLIENT_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -98,15 +100,15 @@ fn ask_until_refused(node: &Node) {
     tracing::info!(
         "told to stop: waiting to be drained, once the guest is protected; a second SIGTERM ends this node"
     );
-    let (mut ran_at, mut halted_at) = (Instant::now(), None);
+    let (mut ran_at, mut hoped_at, mut halted_at) = (Instant::now(), Instant::now(), None);
     while let Some(status) = account::status(run, &guest) {
         let has_halted = status.state == GuestState::Stopped;
         if status.state == GuestState::Running || has_halted && guest.membership().state != State::Frozen {
             ran_at = Instant::now();
         }
-        let awaits_protection = !status.protected
-            && status.roster.assignments.len() >= MIN_PROTECTED_MEMBERS
-            && !guest.membership().lacks_room;
+        let membership = guest.membership();
+        let has_enough = status.roster.assignments.len() >= MIN_PROTECTED_MEMBERS && !membership.lacks_room;
+        let awaits_protection = !status.protected && (has_enough || !membership.joining.is_empty());
         let awaits_end = has_halted
             && !status.protected
             && halted_at.get_or_insert_with(Instant::now).elapsed() < CLIENT_PATIENCE;
@@ -115,14 +117,16 @@ fn ask_until_refused(node: &Node) {
             _ if ran_at.elapsed() > PATIENCE => {
                 return tracing::warn!("cannot drain a guest that does not run");
             }
-            Ok(()) | Err(DrainRefused::Busy(_)) => {}
-            Err(
-                DrainRefused::TooFew
-                | DrainRefused::NoRoom(_)
-                | DrainRefused::NoRoomToMove
-                | DrainRefused::NoDisk,
-            ) if awaits_protection => {}
-            Err(refusal) => return tracing::warn!("leaving as if by a crash, since {refusal}"),
+            Ok(()) | Err(DrainRefused::Busy(_)) => hoped_at = Instant::now(),
+            Err(refusal) => {
+                let may_change = !matches!(refusal, DrainRefused::Unprotected | DrainRefused::NoMember(_));
+                if awaits_protection {
+                    hoped_at = Instant::now();
+                }
+                if !may_change || hoped_at.elapsed() > DOUBT {
+                    return tracing::warn!("leaving as if by a crash, since {refusal}");
+                }
+            }
         }
         thread::sleep(4 * INTERVAL);
     }
