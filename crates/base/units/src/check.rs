@@ -65,6 +65,11 @@ impl View {
             require!(before.replica(replica.node).is_some(), "node {} was never filled", replica.node);
         }
 
+        let may_lack_room = self.members.iter().any(|member| member.spill_pages < u32::MAX);
+        require!(
+            may_lack_room || self.is_striped() || !before.is_striped(),
+            "a slab is left in no stripe, though there is room"
+        );
         let (held, wanted) = (before.loads(), self.loads());
         for (member, load) in self.members.iter().filter_map(|member| Some((member, wanted.get(&member.id)?)))
         {
@@ -107,16 +112,20 @@ impl View {
     }
 
     fn check_stripes(&self) -> Result<(), Violation> {
-        let (mut ids, mut covered) = (BTreeSet::new(), BTreeSet::<SlabId>::new());
+        let mut ids = BTreeSet::new();
         for stripe in &self.stripes {
             let id = stripe.id;
             require!(ids.insert(id), "stripe {id} is listed twice");
             require!((1..=MAX_STRIPE_WIDTH).contains(&stripe.slabs.len()), "stripe {id} has a bad width");
             require!(stripe.slabs.iter().all(|s| s.0 < self.shape.slabs()), "stripe {id} is outside RAM");
             require!(stripe.is_spread_over(&self.homes), "one node has two parts of stripe {id}");
-            covered.extend(&stripe.slabs);
         }
-        require!(covered.len() == self.homes.len() || self.resume.is_some(), "a slab starts in no stripe");
+        require!(self.is_striped() || self.resume.is_some(), "a slab starts in no stripe");
         Ok(())
+    }
+
+    /// Whether every slab is in a stripe, or in several.
+    fn is_striped(&self) -> bool {
+        BTreeSet::from_iter(self.stripes.iter().flat_map(|stripe| &stripe.slabs)).len() == self.homes.len()
     }
 }

@@ -16,10 +16,10 @@ use spanvm_engine::Engine;
 use spanvm_membership::{Member, View};
 use spanvm_units::NodeId;
 
+use crate::Faults;
 use crate::node::Node;
 use crate::scenario::member;
 use crate::world::{Event, World};
-use crate::{Faults, Frames};
 
 /// After a pause or a cut has ended, the eviction that it caused may still be on its way for this long.
 const AFTERMATH: Duration = Duration::from_secs(2);
@@ -51,7 +51,7 @@ impl Nemesis {
     pub fn new(rng: &mut ChaCha8Rng, faults: Faults, first: &View) -> Self {
         let faults_left = match faults {
             Faults::Network => 0,
-            Faults::All => rng.random_range(1..=6),
+            Faults::All | Faults::Survivable => rng.random_range(1..=6),
             Faults::Late => rng.random_range(2..=8),
         };
         let (disturbed_until, last_fault_at, may_have_lost_two) = Default::default();
@@ -110,8 +110,7 @@ impl World {
         let both_ways = |other: &NodeId| [(victim, *other), (*other, victim)];
         match self.rng.random_range(0..20) {
             0..6 => self.inject(Fault::SurvivableCrash),
-            // A guest that has no room for parity stays unprotected for long, and every run of it must finish.
-            6 if self.scenario.setup.frames == Frames::NoDisk => self.inject(Fault::SurvivableCrash),
+            6 if self.scenario.setup.faults == Faults::Survivable => self.inject(Fault::SurvivableCrash),
             6 => {
                 self.nemesis.may_have_lost_two |= !self.can_survive_a_crash();
                 self.crash();

@@ -45,6 +45,8 @@ pub enum Faults {
     All,
     /// The same, with faults aimed at the rebuild and the seeding that follow a failover's recovery grace.
     Late,
+    /// As `all`, but every crash waits until it can be survived, so that no run is excused from finishing.
+    Survivable,
 }
 
 /// What the guest does.
@@ -128,7 +130,9 @@ impl Scenario {
         let Setup { faults, work, .. } = setup;
         let (nodes, protect, seconds) = match faults {
             Faults::Network => (rng.random_range(1..=6), rng.random(), 1),
-            Faults::All | Faults::Late => (rng.random_range(3..=6), true, rng.random_range(2..=8)),
+            Faults::All | Faults::Late | Faults::Survivable => {
+                (rng.random_range(3..=6), true, rng.random_range(2..=8))
+            }
         };
         let vcpus = rng.random_range(2..=10);
         let shared_pages = rng.random_range(9..=100);

@@ -167,3 +167,14 @@ fn a_guest_of_a_few_slabs_with_little_room_goes_on_once_random_faults_end() {
         Setup { shape, budget_pages, spill_pages: 0, ..setup }
     }));
 }
+
+#[test]
+fn nodes_with_unequal_memory_and_little_room_go_on_once_random_faults_end() {
+    survive(seeds().map(setup).filter(|setup| setup.nodes < 8).map(|setup| {
+        let ram_pages = 40 + setup.seed as u32 * 7 % 453;
+        let shape = Shape { ram_pages, slab_pages: 4, disk_pages: setup.seed as u32 % 3 * 8, ..setup.shape };
+        let extra_pages = ram_pages / [1, 3, 8, 20][setup.seed as usize / 10 % 4];
+        let with = |budget_pages| Setup { shape, budget_pages, extra_pages, spill_pages: 0, ..setup.clone() };
+        (8..).map(with).find(Setup::fits).unwrap()
+    }));
+}

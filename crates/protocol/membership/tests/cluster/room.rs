@@ -1,6 +1,6 @@
 //! Folders with little room for spilling. The oracle sees to it that every view fits.
 
-use spanvm_membership::{Departure, DrainRefused};
+use spanvm_membership::{Departure, DrainRefused, Shape};
 
 use crate::world::{RAM_PAGES, Setup, World, secs};
 
@@ -137,5 +137,23 @@ fn as_many_nodes_as_the_guest_began_on_protect_it_again_whatever_batches_came_be
         world.crash(world.members()[victim]);
         world.settle();
         assert!(world.oracle.is_protected(), "{nodes} nodes with {spare_percent}% to spare");
+    }
+}
+
+/// `spanvm plan` asks for 43.9 GiB in each folder, which a node reports as 40.
+#[test]
+fn largest_guest_is_protected_again_with_the_room_that_its_plan_asks_for() {
+    let gib = |count: u32| count << 18;
+    for victim in 0..10 {
+        let (shape, budget_pages) = (Shape::new(384, gib(1536), 10, true), gib(184));
+        let mut world =
+            World::start(Setup { shape, budget_pages, spill_pages: gib(40), ..Setup::new(10, 1) });
+        world.crash(world.members()[victim]);
+        world.settle();
+        assert!(world.oracle.is_protected() && world.view().id.0 == 2);
+        world.add_node();
+        world.settle();
+        assert!(world.oracle.is_protected());
+        assert!(world.view().rooms().all(|(_, room)| room.home_pages >= gib(152).into()));
     }
 }

@@ -35,6 +35,8 @@ pub struct Setup {
     pub seed: u64,
     pub nodes: usize,
     pub budget_pages: u32,
+    /// Each node has up to so many more.
+    pub extra_pages: u32,
     pub spill_pages: u32,
     pub shape: Shape,
     /// One way.
@@ -51,6 +53,7 @@ impl Setup {
             seed,
             nodes,
             budget_pages: RAM_PAGES / (nodes as u32 - 1) * 5 / 4 + 1024,
+            extra_pages: 0,
             spill_pages: u32::MAX,
             shape: Shape::new(2 * nodes as u16, RAM_PAGES, nodes, true),
             delay: ms(1)..ms(3),
@@ -368,7 +371,7 @@ fn new_member(rng: &mut ChaCha8Rng, setup: &Setup) -> Member {
         id: NodeId(id),
         address: (id.to_be_bytes(), 7100).into(),
         pid: id,
-        budget_pages: setup.budget_pages,
+        budget_pages: setup.budget_pages + id % (setup.extra_pages + 1),
         spill_pages: setup.spill_pages,
         file_system: 0,
     }
