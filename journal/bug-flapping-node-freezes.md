@@ -15,5 +15,6 @@ together cost one failover.
 the guest's memory, and not 60%. That is arithmetic, and was not measured.
 
 **What is left.** A planned view is put off for three seconds after a failover, so the one joiner that has been admitted can die before its view. It is then
-evicted as a newcomer, which costs another failover. In one run of the outside check's `churn`, with seed 1 on four cores of a busy machine, five failovers followed
-each other in this way, and a stream of unflushed writes stood still for 9.3 s. Why it did was not found.
+evicted as a newcomer, which costs another failover. In one run of the outside check's `churn`, four such failovers undid 1.46 s, 5 ms, 363 ms and 2 ms. To admit nobody
+for those seconds would not help, since the life that is then admitted dies as a member, which undoes 1.6 s. A stream that stood still for 9.3 s in that run
+began to before the first of them, and [had another cause](bug-streams-wait-out-backoff.md).

@@ -21,5 +21,9 @@ folders fill and empty at random. `the_guest_outlives_faults_where_folders_have_
 **Cost.** A new version of the protocol. The blocks are taken for all of the guest's memory, touched or not, and kept until the node starts over. A guest that has touched little can
 thus be left unprotected where it used to get by. Only on a full disk, a node may hold a sixteenth more than `--node-memory`, or 16 MiB if that is more.
 
-**What is left.** The room is measured and then claimed, so a disk that something else fills in the half second between can still stop its node. A resume that lacks a
+**What is left.** The room is measured and then claimed, so [a disk that something else fills in the half second between](bug-disk-fills-before-its-claim.md) can still stop its node. A resume that lacks a
 folder goes by the room that each node had when it last became idle. Local nodes whose budgets together exceed their machine's RAM are taken never to reach their files.
+A disk that hangs still reports its room. If a failover then has its node spill, the guest is frozen until the disk answers, and goes on unharmed.
+
+In `membership`'s simulator, the guest of 1,536 GiB on ten nodes of 184 GiB is protected again after a loss with 36 GiB of room on each, and not with 30.
+With none, a replacement protects it, and takes half of an even share.
