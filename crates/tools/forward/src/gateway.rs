@@ -22,7 +22,7 @@ use crate::clock::Clock;
 use crate::connection::{self, Connection};
 use crate::recovery::Recovery;
 use crate::wire::{ToGuest, Wire};
-use crate::{Forward, GUEST_ADDRESS, Station};
+use crate::{Forward, GUEST_ADDRESS, Station, fin};
 
 /// A connection's token is its port on the gateway, so these are free.
 pub const WAKER: Token = Token(0);
@@ -134,16 +134,20 @@ impl Gateway {
     /// True if more may be waiting.
     fn take_frames(&mut self) -> bool {
         for _ in 0..FRAMES_PER_ROUND {
-            match self.from_guest.try_recv() {
-                Ok(frame) => self.wire.incoming = Some(frame),
+            let mut frame = match self.from_guest.try_recv() {
+                Ok(frame) => frame,
                 Err(TryRecvError::Empty) => return false,
                 Err(TryRecvError::Disconnected) => {
                     self.stopping_since.get_or_insert_with(Instant::now);
                     return false;
                 }
-            }
+            };
             self.clock.handle_frame();
-            self.interface.poll_ingress_single(self.clock.now(), &mut self.wire, &mut self.sockets);
+            let fin = fin::split_off(&mut frame);
+            for frame in std::iter::once(frame).chain(fin) {
+                self.wire.incoming = Some(frame);
+                self.interface.poll_ingress_single(self.clock.now(), &mut self.wire, &mut self.sockets);
+            }
         }
         true
     }
@@ -217,7 +221,8 @@ impl Gateway {
     fn next_free_port(&mut self) -> u16 {
         loop {
             self.last_port = self.last_port.checked_add(1).unwrap_or(*GATEWAY_PORTS.start());
-            if !self.connections.contains_key(&self.last_port) {
+            let is_closing = self.closing.iter().any(|&(port, _)| port == self.last_port);
+            if !is_closing && !self.connections.contains_key(&self.last_port) {
                 return self.last_port;
             }
         }
@@ -249,5 +254,19 @@ impl Gateway {
         } else if let Some(connection) = self.connections.get_mut(&(token.0 as u16)) {
             connection.handle_ready();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn port_is_not_reused_while_its_last_connection_is_closing() {
+        let (poll, frames) = (Poll::new().unwrap(), std::sync::mpsc::channel().1);
+        let mut gateway = Gateway::new(Station::GATEWAY, poll, Vec::new(), frames, Box::new(|_| ())).unwrap();
+        let port = gateway.next_free_port();
+        gateway.closing.push((port, gateway.sockets.add(connection::new_socket())));
+        assert!(GATEWAY_PORTS.into_iter().all(|_| gateway.next_free_port() != port));
     }
 }

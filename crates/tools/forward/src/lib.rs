@@ -10,6 +10,7 @@
 
 mod clock;
 mod connection;
+mod fin;
 mod gateway;
 mod recovery;
 mod station;

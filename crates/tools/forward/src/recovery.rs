@@ -8,9 +8,11 @@
 use std::collections::{HashMap, VecDeque};
 
 use smoltcp::wire::{
-    ETHERNET_HEADER_LEN, EthernetFrame, EthernetProtocol, IPV4_HEADER_LEN, Icmpv4DstUnreachable,
-    Icmpv4Message, Icmpv4Packet, IpProtocol, Ipv4Packet, TCP_HEADER_LEN, TcpPacket, TcpSeqNumber,
+    ETHERNET_HEADER_LEN, IPV4_HEADER_LEN, Icmpv4DstUnreachable, Icmpv4Message, Icmpv4Packet, IpProtocol,
+    Ipv4Packet, TCP_HEADER_LEN, TcpPacket, TcpSeqNumber,
 };
+
+use crate::wire::parse;
 
 /// More segments than fill a window. Any beyond these are left to TCP's timer.
 const MAX_SEGMENTS: usize = 128;
@@ -173,15 +175,4 @@ impl Flow {
         ip.fill_checksum();
         frame
     }
-}
-
-/// The packet in a frame and the segment in that, if it holds one.
-#[allow(clippy::type_complexity, reason = "two headers over the same bytes")]
-fn parse(frame: &[u8]) -> Option<(Ipv4Packet<&[u8]>, TcpPacket<&[u8]>)> {
-    let frame =
-        EthernetFrame::new_checked(frame).ok().filter(|it| it.ethertype() == EthernetProtocol::Ipv4)?;
-    let ip =
-        Ipv4Packet::new_checked(frame.payload()).ok().filter(|it| it.next_header() == IpProtocol::Tcp)?;
-    let tcp = TcpPacket::new_checked(ip.payload()).ok()?;
-    Some((ip, tcp))
 }

@@ -2,7 +2,10 @@
 
 use smoltcp::phy::{Device, DeviceCapabilities, Medium, RxToken, TxToken};
 use smoltcp::time::Instant;
-use smoltcp::wire::{ArpOperation, ArpPacket, ArpRepr, EthernetAddress, EthernetFrame, EthernetProtocol};
+use smoltcp::wire::{
+    ArpOperation, ArpPacket, ArpRepr, EthernetAddress, EthernetFrame, EthernetProtocol, IpProtocol,
+    Ipv4Packet, TcpPacket,
+};
 
 use crate::recovery::Recovery;
 use crate::{GUEST_ADDRESS, MAX_FRAME_BYTES, Station};
@@ -94,4 +97,15 @@ impl TxToken for &mut Wire {
         }
         result
     }
+}
+
+/// The packet in a frame and the segment in that, if it holds one.
+#[allow(clippy::type_complexity, reason = "two headers over the same bytes")]
+pub fn parse(frame: &[u8]) -> Option<(Ipv4Packet<&[u8]>, TcpPacket<&[u8]>)> {
+    let frame =
+        EthernetFrame::new_checked(frame).ok().filter(|it| it.ethertype() == EthernetProtocol::Ipv4)?;
+    let ip =
+        Ipv4Packet::new_checked(frame.payload()).ok().filter(|it| it.next_header() == IpProtocol::Tcp)?;
+    let tcp = TcpPacket::new_checked(ip.payload()).ok()?;
+    Some((ip, tcp))
 }
