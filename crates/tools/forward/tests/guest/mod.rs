@@ -1,6 +1,6 @@
 //! A stand-in for the guest: a second TCP stack with a few servers, at the far end of a bad cable.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
@@ -13,7 +13,7 @@ use smoltcp::iface::{Config, Interface, SocketHandle, SocketSet};
 use smoltcp::phy::{Device, DeviceCapabilities, Medium, RxToken, TxToken};
 use smoltcp::socket::tcp::{Socket, SocketBuffer};
 use smoltcp::time::Instant;
-use smoltcp::wire::{EthernetAddress, IpCidr};
+use smoltcp::wire::{EthernetAddress, IpCidr, IpProtocol, Ipv4Packet, TcpPacket, TcpSeqNumber};
 use spanvm_forward::{Forward, Forwarder, GUEST_ADDRESS, MAX_FRAME_BYTES};
 
 /// Only a hang takes this long.
@@ -142,6 +142,8 @@ fn serve(socket: &mut Socket, port: u16, control: &Control) {
             let room = socket.send_capacity() - socket.send_queue();
             match socket.recv_slice(&mut buffer[..room]) {
                 Ok(count) => _ = socket.send_slice(&buffer[..count]),
+                // In LAST-ACK smoltcp ignores a window that opens, so it must not get there with bytes to send.
+                Err(_) if socket.send_queue() > 0 => {}
                 Err(_) => socket.close(),
             }
         }
@@ -156,6 +158,46 @@ fn serve(socket: &mut Socket, port: u16, control: &Control) {
 struct Cable {
     incoming: VecDeque<Vec<u8>>,
     outgoing: Vec<Vec<u8>>,
+    /// How far the gateway has acknowledged, by its port.
+    acknowledged: HashMap<u16, TcpSeqNumber>,
+}
+
+impl Cable {
+    fn note_acknowledgment(&mut self, frame: &mut [u8]) {
+        edit_segment(frame, |tcp| {
+            if tcp.ack() {
+                let known = self.acknowledged.entry(tcp.src_port()).or_insert(tcp.ack_number());
+                *known = tcp.ack_number().max(*known);
+            }
+        });
+    }
+
+    /// After a timeout smoltcp gives its bare acknowledgments an old sequence number, which Linux never does. Two
+    /// such stacks that time out together discard each other's for ever.
+    fn renumber_acknowledgment(&self, frame: &mut [u8]) {
+        edit_segment(frame, |tcp| {
+            if let Some(&known) = self.acknowledged.get(&tcp.dst_port())
+                && tcp.segment_len() == 0
+                && !tcp.rst()
+            {
+                tcp.set_seq_number(tcp.seq_number().max(known));
+            }
+        });
+    }
+}
+
+/// Leaves alone a frame that holds no sound segment.
+fn edit_segment(frame: &mut [u8], change: impl FnOnce(&mut TcpPacket<&mut [u8]>)) {
+    if frame[12..14] == [8, 0]
+        && let Ok(mut ip) = Ipv4Packet::new_checked(&mut frame[14..])
+        && ip.next_header() == IpProtocol::Tcp
+        && let (source, destination) = (ip.src_addr().into(), ip.dst_addr().into())
+        && let Ok(mut tcp) = TcpPacket::new_checked(ip.payload_mut())
+        && tcp.verify_checksum(&source, &destination)
+    {
+        change(&mut tcp);
+        tcp.fill_checksum(&source, &destination);
+    }
 }
 
 struct Incoming(Vec<u8>);
@@ -165,7 +207,9 @@ impl Device for Cable {
     type TxToken<'a> = &'a mut Self;
 
     fn receive(&mut self, _: Instant) -> Option<(Incoming, &mut Self)> {
-        Some((Incoming(self.incoming.pop_front()?), self))
+        let mut frame = self.incoming.pop_front()?;
+        self.note_acknowledgment(&mut frame);
+        Some((Incoming(frame), self))
     }
 
     fn transmit(&mut self, _: Instant) -> Option<&mut Self> {
@@ -187,7 +231,10 @@ impl RxToken for Incoming {
 
 impl TxToken for &mut Cable {
     fn consume<R, F: FnOnce(&mut [u8]) -> R>(self, length: usize, fill: F) -> R {
-        self.outgoing.push(vec![0; length]);
-        fill(self.outgoing.last_mut().unwrap())
+        let mut frame = vec![0; length];
+        let result = fill(&mut frame);
+        self.renumber_acknowledgment(&mut frame);
+        self.outgoing.push(frame);
+        result
     }
 }
