@@ -10,7 +10,7 @@
 - The log gives a bad replica up at once, with no view, if two other copies are good. Otherwise it stays, since it still has every confirmed write, and writes wait for its successor.
 - The primary then has every member record the view again without it, and repeats the waiting changes. The node deletes its copy, and stays a member.
 - Every new view tops the replicas up to three, and moves the devices off a bad disk. Once memory is whole, a planned view is made for just that.
-- A node says that its disk is mended when it takes a write and has room for a copy. It waits 5 s for that, and twice as long each time, up to ten minutes.
+- A node says that its disk is mended when it takes a write and has room for a copy. It waits 5 s for that, and twice as long each time, up to ten minutes, [unless writes wait for it](bug-rested-disk-ends-the-run.md).
 - A member can be evicted while memory is protected and one sealed copy is left.
 - A change that has failed on all copies but one for 30 s, when no other member's disk is good, is the guest's error. So disks that fill one after another still end a job with 125.
 

@@ -12,8 +12,8 @@ use crate::image::Image;
 use crate::layout::{self, at};
 use crate::paced_file::Access;
 use crate::pulse::Pulse;
-use crate::share::spend_share_with_copy;
-use crate::{Catalog, Edit, Error, Extents, RunId, Seal, ShareReader, Stamp, Storage, ViewRecord};
+use crate::share::{may_have_share, spend_share_with_copy};
+use crate::{Catalog, Edit, Error, Extents, RunId, Seal, Stamp, Storage, ViewRecord};
 
 /// One life of a node's folder.
 #[derive(Debug)]
@@ -157,7 +157,7 @@ impl Storage for Folder {
 
     fn free_copies(&mut self, run: RunId) {
         self.copy = None;
-        if ShareReader::open(&self.path, run).is_err()
+        if !may_have_share(&self.path, run)
             && let Err(error) = self.remove_copies(run)
         {
             tracing::warn!("a stale copy of the disks stays: {error}");

@@ -179,7 +179,10 @@ impl Primary {
     /// Finds the fills that get nowhere, and the replicas that may have hung unnoticed before this view: new ones, and after
     /// a loss any. Otherwise a node speaks for its own disk, since only it can tell a hung one from a slow one.
     fn watch_others(&mut self, view: &ViewRecord) {
-        let has_second = self.others.iter().any(Follower::has_answered);
+        // Beside a bad disk, a slow one may be the guest's only hope of a second copy.
+        let failures = self.changes.front().map_or(&[][..], |change| &change.failures);
+        let is_good = |node| !self.bad_disks.contains(node) && failures.iter().all(|(it, _)| it != node);
+        let has_second = self.others.iter().any(|other| other.has_answered() && is_good(&other.node));
         for at in 0..self.others.len() {
             let other = &mut self.others[at];
             other.handle_tick();

@@ -200,6 +200,11 @@ pub fn note_spent(folder: &Path, run: RunId, view: ViewId) -> io::Result<()> {
     layout::store(&path(folder, run, NOTE), &view)
 }
 
+/// Whether a folder has a share that is not spent, be it unreadable, or cannot tell.
+pub(crate) fn may_have_share(folder: &Path, run: RunId) -> bool {
+    path(folder, run, CURRENT).try_exists().unwrap_or(true)
+}
+
 /// Spends a share before a change to the folder's copy of the disks, unless the share is known to have none.
 ///
 /// A resume without a replica's folder at once fills a new copy elsewhere, which changes nothing of the snapshot.

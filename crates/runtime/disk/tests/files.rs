@@ -8,7 +8,9 @@ use std::path::Path;
 
 use common::{Cluster, DISK_BYTES, RUN, SEEDED, UNSEEDED, import};
 use spanvm_board::{DiskError, DiskOp};
-use spanvm_disk::{Error, Export, Extent, Extents, Health, RunId, Unchecked, discard, recover};
+use spanvm_disk::{
+    Error, Export, Extent, Extents, Health, Holdings, RunId, Unchecked, ViewRecord, discard, recover,
+};
 use spanvm_units::NodeId;
 use tempfile::{TempDir, tempdir};
 
@@ -128,6 +130,21 @@ fn replica_that_is_given_up_within_a_view_is_shown_to_be_stale_by_any_other_fold
         spanvm_disk::discard(witness.path(), RUN).unwrap();
         assert!(matches!(recovered(&[&b, witness], None), Err(Error::OnlyStale { .. })));
     }
+}
+
+#[test]
+fn copy_that_is_given_up_stays_beside_a_share_that_cannot_be_read() {
+    let [a, b, c] = folders();
+    let mut cluster = Cluster::boot(a.path(), b.path());
+    cluster.start(3, c.path());
+    cluster.enter_view(&[(1, SEEDED), (2, SEEDED), (3, UNSEEDED)]);
+    cluster.run_until(Cluster::is_whole);
+    let run = b.path().join(format!("disks/run-{RUN}"));
+    fs::write(run.join("share"), "of another version").unwrap();
+    cluster.give_up(2);
+    let is_told = |record: ViewRecord| record.replica(NodeId(2)).is_none();
+    cluster.run_until(|_| Holdings::of(b.path(), RUN).unwrap().newest.is_some_and(is_told));
+    assert_eq!(sealed_copies(&b), 1);
 }
 
 #[test]

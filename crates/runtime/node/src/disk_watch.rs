@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use spanvm_capacity::free_disk_bytes;
 use spanvm_disk::Health;
-use spanvm_units::DiskNews;
+use spanvm_units::{DiskNews, MIN_COPIES, NodeId, Replica, Ruling};
 
 use crate::guest::Guest;
 use crate::node::Node;
@@ -25,6 +25,8 @@ const PROBE_BYTES: usize = 1 << 20;
 /// How long a bad disk is left alone. It doubles, since each try of a disk that only seems mended costs a view.
 const FIRST_REST: Duration = Duration::from_secs(5);
 const LONGEST_REST: Duration = Duration::from_secs(600);
+/// A rest is cut short when writes wait for the disk, unless that was tried so recently, and in vain.
+const RELAPSE: Duration = Duration::from_secs(30);
 
 /// Carries news both ways. It touches no file.
 pub(crate) fn relay(node: &Node) {
@@ -49,12 +51,20 @@ pub(crate) fn relay(node: &Node) {
 /// Tells the log when this node's bad disk works again. It may hang with that disk.
 pub(crate) fn watch_for_mending(node: &Node) {
     let is_bad = || node.guest().filter(|(_, guest)| guest.ruling().bad_disks.contains(&node.me.id));
-    let mut rest = FIRST_REST;
+    let is_needed = || node.guest().is_some_and(|(_, guest)| is_needed(&guest.ruling(), node.me.id));
+    let (mut rest, mut was_cut_short) = (FIRST_REST, None::<Instant>);
     loop {
         while is_bad().is_none() {
             sleep(PROBE_INTERVAL);
         }
-        sleep(rest);
+        let (began, may_cut_short) = (Instant::now(), was_cut_short.is_none_or(|at| at.elapsed() > RELAPSE));
+        while began.elapsed() < rest {
+            if may_cut_short && began.elapsed() > FIRST_REST && is_needed() {
+                was_cut_short = Some(Instant::now());
+                break;
+            }
+            sleep(INTERVAL);
+        }
         rest = LONGEST_REST.min(2 * rest);
         while let Some((_, guest)) = is_bad() {
             if is_fit(node, &guest) {
@@ -65,6 +75,13 @@ pub(crate) fn watch_for_mending(node: &Node) {
             sleep(PROBE_INTERVAL);
         }
     }
+}
+
+/// Whether writes wait for a second copy that nobody is filling, and that this node could be given.
+fn is_needed(ruling: &Ruling, me: NodeId) -> bool {
+    let is_good = |replica: &&Replica| !ruling.bad_disks.contains(&replica.node);
+    ruling.replicas.iter().filter(is_good).count() < MIN_COPIES
+        && ruling.replicas.iter().all(|it| it.node != me)
 }
 
 fn is_fit(node: &Node, guest: &Guest) -> bool {

@@ -145,11 +145,11 @@ fn protected_on(sandbox: &Sandbox, count: usize) -> Vec<Value> {
     })
 }
 
-#[track_caller]
 fn has_role(node: &Value, role: &str) -> bool {
     node["roles"].as_array().unwrap().contains(&role.into())
 }
 
+#[track_caller]
 fn with_role<'a>(nodes: &'a [Value], role: &str) -> &'a Value {
     nodes.iter().find(|node| has_role(node, role)).unwrap()
 }

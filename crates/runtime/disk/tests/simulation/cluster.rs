@@ -182,6 +182,10 @@ impl Cluster {
         intact.map(|(node, mut drive)| drive.copy_of(node).cached.clone()).collect()
     }
 
+    pub fn drive_of(&self, node: NodeId) -> Rc<RefCell<Drive>> {
+        Rc::clone(&self.nodes[&node].drive)
+    }
+
     pub fn source_has_lost_writes(&self) -> bool {
         self.nodes[&self.view.primary].drive.borrow().has_lost_writes
     }
@@ -253,7 +257,7 @@ impl Cluster {
     }
 
     /// The log's rule, as in membership.
-    fn note(&mut self, node: NodeId, news: DiskNews) {
+    pub fn note(&mut self, node: NodeId, news: DiskNews) {
         match news {
             DiskNews::Sealed => self.log.replicas.iter_mut().for_each(|it| it.seeded |= it.node == node),
             _ if self.log.bad_disks.contains(&node) => {}

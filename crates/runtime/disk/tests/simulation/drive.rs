@@ -56,6 +56,10 @@ pub struct Drive {
 }
 
 impl Drive {
+    pub fn has_sealed_copy_of(&self, node: NodeId) -> bool {
+        self.copies.iter().any(|copy| copy.sealed && copy.seal.node == node)
+    }
+
     /// Any of the writes that were not synced may have reached the platter.
     pub fn lose_power(&mut self, rng: &mut impl Rng) {
         for copy in &mut self.copies {

@@ -12,15 +12,17 @@ use cluster::Cluster;
 use drive::Fault;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use spanvm_units::{DiskNews, Replica};
 
 const FAULTS: [Fault; 4] = [Fault::Full, Fault::Full, Fault::Unreadable, Fault::LosesWrites];
-/// These once reached rare states.
+/// These once left the only sealed copy failing between the seals of two fills, which has a test of its own below.
 const RARE_SEEDS: [u64; 3] = [4104, 5593, 10_774];
 const STEPS_TO_SETTLE: u32 = 200_000;
 
 /// Runs a guest through trouble on each seed, and hands over the cluster at a random moment.
 fn for_each_seed(faults: &[Fault], check: impl Fn(&mut Cluster)) {
-    let seeds = std::env::var("DISK_SEEDS").unwrap_or("0..400".into());
+    // The even seeds have two replicas, and the odd ones three.
+    let seeds = std::env::var("DISK_SEEDS").unwrap_or("0..800".into());
     let (first, end) = seeds.split_once("..").expect("DISK_SEEDS is FIRST..END");
     for seed in (first.parse().unwrap()..end.parse().unwrap()).chain(RARE_SEEDS) {
         let outcome = catch_unwind(AssertUnwindSafe(|| {
@@ -148,6 +150,14 @@ fn work(cluster: &mut Cluster, steps: u32) {
     }
 }
 
+/// Says whether the condition came about. A fill that is slow to answer may be given up first.
+fn work_until(cluster: &mut Cluster, condition: impl Fn(&Cluster) -> bool) -> bool {
+    (0..10_000).any(|_| {
+        work(cluster, 1);
+        condition(cluster)
+    })
+}
+
 #[test]
 fn recovery_is_right_when_any_one_folder_has_been_restored_from_a_backup() {
     for_each_seed(&[], |cluster| {
@@ -193,6 +203,83 @@ fn recovery_without_any_one_folder_is_right_while_full_drives_are_given_up() {
             cluster.drives.push(missing);
         }
     });
+}
+
+#[test]
+fn only_sealed_copy_may_fail_when_one_of_two_fills_has_been_sealed() {
+    let mut reached = 0;
+    for seed in (1..400).step_by(2) {
+        let mut cluster = Cluster::boot(seed);
+        work(&mut cluster, 1000);
+        for first in cluster.view.replicas.clone().iter().skip(1) {
+            cluster.lose(first.node, false);
+        }
+        let sealed = |cluster: &Cluster| {
+            let is_sealed = |it: &&Replica| cluster.drive_of(it.node).borrow().has_sealed_copy_of(it.node);
+            cluster.log.replicas.iter().filter(is_sealed).count()
+        };
+        work_until(&mut cluster, |cluster| sealed(cluster) > 1);
+        reached += u32::from(sealed(&cluster) == 2 && cluster.log.replicas.len() == 3);
+        let fault = *FAULTS.choose(&mut cluster.rng).unwrap();
+        cluster.set_fault(cluster.view.primary, fault);
+        work(&mut cluster, 1000);
+        settle(&mut cluster);
+    }
+    assert!(reached >= 100, "only {reached} seeds reached that state");
+}
+
+/// Cuts the power, and recovers from each seeded replica's drive: alone, and beside each other drive.
+fn assert_each_seeded_replica_is_enough(cluster: &mut Cluster) {
+    lose_all_power(cluster);
+    let all = cluster.drives.clone();
+    for replica in cluster.log.replicas.iter().filter(|replica| replica.seeded) {
+        for other in &all {
+            cluster.drives = vec![other.clone(), cluster.drive_of(replica.node)];
+            cluster.committed.assert_holds_every_write(&cluster.recover().expect("its copy is good"));
+        }
+    }
+}
+
+#[test]
+fn any_seeded_replica_is_enough_for_recovery() {
+    for_each_seed(&[Fault::Full], assert_each_seeded_replica_is_enough);
+}
+
+#[test]
+fn copy_that_is_given_up_about_the_time_of_its_seal_never_passes_for_current() {
+    let mut reached = 0;
+    for seed in (1..800).step_by(2) {
+        let mut cluster = Cluster::boot(seed);
+        work(&mut cluster, 1000);
+        cluster.lose(cluster.view.replicas[0].node, false);
+        let new = cluster.view.replicas.iter().find(|replica| !replica.seeded).unwrap().node;
+        let is_sealed = |cluster: &Cluster| cluster.drive_of(new).borrow().has_sealed_copy_of(new);
+        reached += u32::from(work_until(&mut cluster, is_sealed));
+        cluster.hung = Some(new);
+        cluster.note(new, DiskNews::Failed);
+        let steps = cluster.rng.random_range(0..3000);
+        work(&mut cluster, steps);
+        assert_each_seeded_replica_is_enough(&mut cluster);
+    }
+    assert!(reached >= 200, "only {reached} seeds reached that state");
+}
+
+#[test]
+fn slow_new_replica_is_not_given_up_on_the_word_of_a_full_one() {
+    for seed in (0..100).step_by(2) {
+        let mut cluster = Cluster::boot(seed);
+        work(&mut cluster, 1000);
+        let full = cluster.view.replicas.iter().find(|it| it.node != cluster.view.primary).unwrap().node;
+        cluster.set_fault(full, Fault::Full);
+        cluster.note(full, DiskNews::Failed);
+        cluster.heed_health();
+        let slow = cluster.view.replicas.iter().find(|replica| !replica.seeded).unwrap().node;
+        (cluster.hung, cluster.tells_of_hang) = (Some(slow), false);
+        work(&mut cluster, 20_000);
+        assert!(cluster.log.bad_disks == [full] && cluster.guest.errors == 0, "seed {seed}");
+        cluster.hung = None;
+        settle(&mut cluster);
+    }
 }
 
 #[test]
