@@ -1,6 +1,141 @@
-# Bugs that the fault tests found
+# Bugs
 
-No check has yet found a wrong answer or a lost write. These are the hangs, stalls and deaths.
+Each account says how the bug showed, its cause, its fix, its test and what the fix cost. The open ones are the [known issues](../README.md#known-issues).
+
+## Guests, disks and snapshots
+
+| | | |
+|---|---|---|
+| [completed-write-lost](bug-completed-write-lost.md) | Completed disk writes were gone after a power cut | mended |
+| [declined-replica-never-moves](bug-declined-replica-never-moves.md) | Protection never returned after a node had no room for a replica | mended |
+| [disk-fills-before-its-claim](bug-disk-fills-before-its-claim.md) | A disk that fills just before a failover loses the guest | **open** |
+| [dropped-node-captures-idle-cluster](bug-dropped-node-captures-idle-cluster.md) | A node that came back late kept the whole cluster busy | mended |
+| [dropped-node-outlives-its-guest](bug-dropped-node-outlives-its-guest.md) | A node that came back after its guest was forgotten kept the cluster busy | mended |
+| [flapping-node-freezes](bug-flapping-node-freezes.md) | One server that kept crashing froze the guest for good | mended |
+| [full-disk-exceeds-node-memory](bug-full-disk-exceeds-node-memory.md) | On a full disk, a node holds more than its `--node-memory` | **open** |
+| [full-disk-then-one-loss](bug-full-disk-then-one-loss.md) | A full disk and one loss cost the guest | mended |
+| [join-without-spill-room](bug-join-without-spill-room.md) | A healthy node joined, and the guest was lost | mended |
+| [large-devices-checkpoint](bug-large-devices-checkpoint.md) | One death ended a protected guest whose output was waiting | mended |
+| [older-snapshot-resumed](bug-older-snapshot-resumed.md) | The first of two snapshots was resumed | mended |
+| [one-loss-without-spill-room](bug-one-loss-without-spill-room.md) | After one loss, the other nodes exited one by one | mended |
+| [output-while-unprotected](bug-output-while-unprotected.md) | A write was confirmed while the guest was unprotected, and the next loss took it | mended |
+| [recover-disk-ends-suspended-guest](bug-recover-disk-ends-suspended-guest.md) | `recover-disk` threw a suspended guest away | mended |
+| [recovery-refused-after-power-cut](bug-recovery-refused-after-power-cut.md) | Sound replicas were refused after a power cut | mended |
+| [rested-disk-ends-the-run](bug-rested-disk-ends-the-run.md) | Writes waited, and could fail, beside a disk that had room | mended |
+| [resume-after-client-power-loss](bug-resume-after-client-power-loss.md) | After the client lost power in a resume, the snapshot was called damaged | mended |
+| [resume-behind-confirmed-writes](bug-resume-behind-confirmed-writes.md) | A guest was resumed from before writes that it had seen confirmed | mended |
+| [rolling-restart-of-three](bug-rolling-restart-of-three.md) | Restarting three nodes one after the other lost the guest | mended |
+| [snapshot-spoiled-by-input](bug-snapshot-spoiled-by-input.md) | One line of stdin made the only snapshot stale | mended |
+| [spill-room-counted-twice](bug-spill-room-counted-twice.md) | Nodes on one disk each counted on all of its room | mended |
+| [stale-replica-blocks-protection](bug-stale-replica-blocks-protection.md) | A restarted node needed twice the room for its replica | mended |
+| [stale-snapshot-after-exec](bug-stale-snapshot-after-exec.md) | A snapshot was resumed although `exec` had seen the guest go further | mended |
+| [stdout-while-unprotected](bug-stdout-while-unprotected.md) | Stdout and packets leave while one more loss would take the guest | **open** |
+| [stopping-node-leaves-with-the-disk](bug-stopping-node-leaves-with-the-disk.md) | A job that had succeeded ended with 125, and its disk was not written back | mended |
+| [write-confirmed-on-one-node](bug-write-confirmed-on-one-node.md) | A confirmed write was lost with one node | mended |
+
+## A job's input, output and files
+
+| | | |
+|---|---|---|
+| [attach-out-of-descriptors](bug-attach-out-of-descriptors.md) | Callers of a forwarded port made a job read part of a shared file | mended |
+| [client-power-cut-repeats-output](bug-client-power-cut-repeats-output.md) | Output was in a file twice after a power cut early in a run | mended |
+| [disk-under-another-name-not-synced](bug-disk-under-another-name-not-synced.md) | Files were missing from a disk that the job had mounted by another name | mended |
+| [exec-cuts-nonblocking-stdin](bug-exec-cuts-nonblocking-stdin.md) | `exec` cut a non-blocking stdin at its first pause | mended |
+| [failed-sync-of-stdout-forgotten](bug-failed-sync-of-stdout-forgotten.md) | A file on stdout had a hole after its sync had failed | mended |
+| [faulty-link-in-input](bug-faulty-link-in-input.md) | A file server's fault made a link among the inputs lead nowhere | mended |
+| [faulty-link-passes-for-dangling](bug-faulty-link-passes-for-dangling.md) | A file server's fault made a shared link lead nowhere | mended |
+| [forwarded-tail-lost-at-exit](bug-forwarded-tail-lost-at-exit.md) | The caller of a forwarded port got a reset in place of the end of its file | mended |
+| [full-state-folder-drops-stdin](bug-full-state-folder-drops-stdin.md) | A piece of stdin was lost when the state folder filled | mended |
+| [grown-disk-cannot-be-read](bug-grown-disk-cannot-be-read.md) | `spanvm cp` called a disk damaged that had just grown | mended |
+| [kept-disk-gives-wrong-bytes](bug-kept-disk-gives-wrong-bytes.md) | `spanvm cp` exited 0 and gave another file's bytes | mended |
+| [late-opener-killed](bug-late-opener-killed.md) | A result was missing, because its writer had not opened it yet | **open** |
+| [left-out-link-deletes-input](bug-left-out-link-deletes-input.md) | A run exited 0, and had deleted its own input | mended |
+| [lingering-writer-killed](bug-lingering-writer-killed.md) | A result was cut short, because its writer outlived the command | mended |
+| [link-hides-stale-file](bug-link-hides-stale-file.md) | A job that opened a changed file through a link got an error, and nobody was told | mended |
+| [old-ledger-mixes-versions](bug-old-ledger-mixes-versions.md) | A job read two versions of a shared file after the state folder was put back from a backup | mended |
+| [older-run-overwrites-disk](bug-older-run-overwrites-disk.md) | Ending an older run undid a newer run's writes to `--disk` | mended |
+| [one-bad-entry-cuts-listing](bug-one-bad-entry-cuts-listing.md) | A dead mount in a shared folder hid its neighbours | mended |
+| [output-not-synced-at-exit](bug-output-not-synced-at-exit.md) | A job's last output was lost in a power cut just after it had ended | mended |
+| [refused-calls-end-a-live-run](bug-refused-calls-end-a-live-run.md) | `stop` recorded a live run as ended | mended |
+| [removed-share-looks-empty](bug-removed-share-looks-empty.md) | A shared folder that was removed and made again looked empty | mended |
+| [report-fails-socket](bug-report-fails-socket.md) | A guest's TCP socket with `IP_RECVERR` gets "No route to host" after an outage | **open** |
+| [share-listing-cut-short](bug-share-listing-cut-short.md) | A job saw part of a shared folder, and exited 0 | mended |
+| [shared-file-mixes-versions](bug-shared-file-mixes-versions.md) | A job read the start of one file and the rest of another | mended |
+| [shared-file-stays-stale](bug-shared-file-stays-stale.md) | A single shared file could not be opened once it had been touched | mended |
+| [shared-log-after-power-loss](bug-shared-log-after-power-loss.md) | A file that several writers share was wrong after a loss of power | mended |
+| [stale-blocks-in-log](bug-stale-blocks-in-log.md) | A file on stdout had old blocks in it after a loss of power | **open** |
+| [stdin-error-passes-for-its-end](bug-stdin-error-passes-for-its-end.md) | A failed read of stdin gave the answer for a part of the input | mended |
+| [stdout-after-power-loss](bug-stdout-after-power-loss.md) | A file on stdout had zeros or repeated lines after a loss of power | mended |
+| [stopped-client-cuts-power](bug-stopped-client-cuts-power.md) | One SIGTERM to a client that had been stopped cut the power | mended |
+| [timed-writer-killed](bug-timed-writer-killed.md) | A writer that waited for a timer was killed, and the run exited 0 | mended |
+| [two-clients-split-the-results](bug-two-clients-split-the-results.md) | Two clients shared one guest, and one exited with 0 without all the results | mended |
+| [zeros-in-shared-log](bug-zeros-in-shared-log.md) | A log had zeros where the client's notice had been | mended |
+
+## Hangs
+
+| | | |
+|---|---|---|
+| [drain-onto-full-disk-hangs](bug-drain-onto-full-disk-hangs.md) | A drain never ended when the next node had no room for the replica | mended |
+| [hung-mount-blocks-listing](bug-hung-mount-blocks-listing.md) | A hung mount in a shared folder hung every listing of that folder | mended |
+| [joiner-stranded-by-resume](bug-joiner-stranded-by-resume.md) | A node asked to join for ever | mended |
+| [many-nodes-never-boot](bug-many-nodes-never-boot.md) | With little RAM for each node, Linux printed nothing and never ended | mended |
+| [node-lost-while-loading-hangs](bug-node-lost-while-loading-hangs.md) | `run` waited for ever after a node died during loading | mended |
+| [rolling-upgrade-hangs](bug-rolling-upgrade-hangs.md) | A rolling upgrade hung when the replica came round again | mended |
+| [same-key-copied-again](bug-same-key-copied-again.md) | Every node exited after the same key was copied in again | mended |
+| [spin-loses-timer](bug-spin-loses-timer.md) | A program that spun until a signal came hung for good | mended |
+| [unlisted-node-outlives-stop](bug-unlisted-node-outlives-stop.md) | `stop` killed no node where the kernel lists no locks | mended |
+
+## Security
+
+| | | |
+|---|---|---|
+| [confinement-gaps](bug-confinement-gaps.md) | A confined node could listen, map its own files as code, and have another process killed | **partly open** |
+| [cp-replaces-cluster-file](bug-cp-replaces-cluster-file.md) | `spanvm cp` let a guest replace the cluster file | mended |
+| [flood-locks-out-far-caller](bug-flood-locks-out-far-caller.md) | A flood of strangers locked out a far caller that had the key | mended |
+| [folder-open-by-acl](bug-folder-open-by-acl.md) | A state folder that another user could write in passed for private | mended |
+| [huge-link-aborts-cp](bug-huge-link-aborts-cp.md) | `spanvm cp` ran out of memory on a link | mended |
+| [init-in-strangers-folder](bug-init-in-strangers-folder.md) | Another user put their own key in a new cluster's folder | mended |
+| [key-copied-in](bug-key-copied-in.md) | `--in .` gave the guest the cluster's key | mended |
+| [private-folder-opened](bug-private-folder-opened.md) | A job opened the user's private folders to everybody | mended |
+| [share-requests-pile-up](bug-share-requests-pile-up.md) | A guest could fill the client's memory with requests for shared files | mended |
+| [shared-file-swapped](bug-shared-file-swapped.md) | A job read files that were never shared | mended |
+| [summary-led-astray](bug-summary-led-astray.md) | A job had `--summary` written over a file outside `--out` | mended |
+| [symbols-fill-memory](bug-symbols-fill-memory.md) | A small program made `profile` ask for 30 GB | mended |
+
+## Stalls
+
+| | | |
+|---|---|---|
+| [devices-move-to-a-hung-disk](bug-devices-move-to-a-hung-disk.md) | Writes stand still for 13 s when the devices move to a hung disk | **open** |
+| [drain-of-leader-delays-failover](bug-drain-of-leader-delays-failover.md) | A drain of the leader delayed a failover beyond five seconds | mended |
+| [eleven-nodes-fail-over-late](bug-eleven-nodes-fail-over-late.md) | Among eleven nodes, the loss of large packets to one paused the guest for 7 s | mended |
+| [lockups-at-boot](bug-lockups-at-boot.md) | A large guest reported a lockup on every CPU while it booted | **open** |
+| [long-lived-nodes-fail-over-late](bug-long-lived-nodes-fail-over-late.md) | After thirty joins, four nodes failed over as slowly as a large cluster | mended |
+| [loss-beside-a-hung-disk](bug-loss-beside-a-hung-disk.md) | Writes stood still for 25 s after a loss beside a hung disk | mended |
+| [make-test-fails-now-and-then](bug-make-test-fails-now-and-then.md) | `make test` failed now and then, on a right system | mended |
+| [slow-thaw](bug-slow-thaw.md) | A guest stayed frozen for too long after the mending | mended |
+| [spread-on-a-busy-host](bug-spread-on-a-busy-host.md) | With over 48 vCPUs for each core, on a busy host, Linux stands still for over 5 s | **open** |
+| [spread-on-slow-links](bug-spread-on-slow-links.md) | A Linux that may not be gathered stands still on slow links | **open** |
+| [stall-on-loaded-host](bug-stall-on-loaded-host.md) | On a host with five busy loops for each core, a stream stands still for over 5 s | **open** |
+| [stall-on-slow-links](bug-stall-on-slow-links.md) | On slow links, a guest stands still for over 5 s around a loss or a rejoin | **open** |
+| [stall-spread-on-slow-links](bug-stall-spread-on-slow-links.md) | A spread Linux stands still on slow, narrow links | **open** |
+| [streams-wait-out-backoff](bug-streams-wait-out-backoff.md) | `exec` streams and forwarded connections stood still although the guest ran again | mended |
+| [writers-stall-the-guest](bug-writers-stall-the-guest.md) | Threads that wrote much stopped everything else, with no fault at all | mended |
+
+## With their tests among those of the crates
+
+| | | |
+|---|---|---|
+| [early-data-panics-client](bug-early-data-panics-client.md) | A guest could make the client panic through a forwarded port | mended |
+| [fed-writer-killed](bug-fed-writer-killed.md) | A writer that waited for another session was killed, and the run exited 0 | mended |
+| [fin-drops-last-byte](bug-fin-drops-last-byte.md) | A forwarded stream could end cleanly without its last byte | mended |
+| [full-size-probe](bug-full-size-probe.md) | The full-size benchmark reported pauses that the guest did not have | mended |
+| [one-frozen-member-ends-a-live-run](bug-one-frozen-member-ends-a-live-run.md) | `stop` ended a run on the word of one member that was cut off | mended |
+| [overtaken-resume-kills-the-guest](bug-overtaken-resume-kills-the-guest.md) | A `resume` from a copy of the state folder killed the guest that another had just resumed | mended |
+| [page-walk-fuzzer](bug-page-walk-fuzzer.md) | The fuzzer of page walks stopped at once | mended |
+| [slow-reader-test-hangs](bug-slow-reader-test-hangs.md) | The gateway's test of slow readers hung now and then | mended |
+
+## Earlier hangs, stalls and deaths that the fault tests found
 
 | Found by | What was seen | Cause | Fix |
 |---|---|---|---|
