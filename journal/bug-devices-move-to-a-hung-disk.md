@@ -13,3 +13,6 @@ and would cost the guest another view and one of its two copies just when it has
 **Test.** `tests/defects/stalls/devices-move-to-a-hung-disk`, which is an expected failure.
 
 **Cost.** None.
+
+**Relatives.** The outside check's `bad-disks` shows milder ones now and then (seeds 211 and 60529). Writes waited 6.3 and 6.5 s when the devices went to a node whose disk had just
+filled, and 5.2 s when a hung spare was chosen first. The failover, the patience with the bad disk and the wait for a planned view come one after another.

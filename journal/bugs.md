@@ -82,6 +82,7 @@ Each account says how the bug showed, its cause, its fix, its test and what the 
 | [node-lost-while-loading-hangs](bug-node-lost-while-loading-hangs.md) | `run` waited for ever after a node died during loading | mended |
 | [rolling-upgrade-hangs](bug-rolling-upgrade-hangs.md) | A rolling upgrade hung when the replica came round again | mended |
 | [same-key-copied-again](bug-same-key-copied-again.md) | Every node exited after the same key was copied in again | mended |
+| [silenced-panic-never-ends](bug-silenced-panic-never-ends.md) | A silenced kernel that panics early leaves the run waiting | **open** |
 | [spin-loses-timer](bug-spin-loses-timer.md) | A program that spun until a signal came hung for good | mended |
 | [unlisted-node-outlives-stop](bug-unlisted-node-outlives-stop.md) | `stop` killed no node where the kernel lists no locks | mended |
 
@@ -114,6 +115,7 @@ Each account says how the bug showed, its cause, its fix, its test and what the 
 | [loss-beside-a-hung-disk](bug-loss-beside-a-hung-disk.md) | Writes stood still for 25 s after a loss beside a hung disk | mended |
 | [make-test-fails-now-and-then](bug-make-test-fails-now-and-then.md) | `make test` failed now and then, on a right system | mended |
 | [slow-thaw](bug-slow-thaw.md) | A guest stayed frozen for too long after the mending | mended |
+| [spill-onto-a-hung-disk](bug-spill-onto-a-hung-disk.md) | A loss beside a hung disk freezes a guest that must spill | **open** |
 | [spread-on-a-busy-host](bug-spread-on-a-busy-host.md) | With over 48 vCPUs for each core, on a busy host, Linux stands still for over 5 s | **open** |
 | [spread-on-slow-links](bug-spread-on-slow-links.md) | A Linux that may not be gathered stands still on slow links | **open** |
 | [stall-on-loaded-host](bug-stall-on-loaded-host.md) | On a host with five busy loops for each core, a stream stands still for over 5 s | **open** |
@@ -121,6 +123,7 @@ Each account says how the bug showed, its cause, its fix, its test and what the 
 | [stall-spread-on-slow-links](bug-stall-spread-on-slow-links.md) | A spread Linux stands still on slow, narrow links | **open** |
 | [streams-wait-out-backoff](bug-streams-wait-out-backoff.md) | `exec` streams and forwarded connections stood still although the guest ran again | mended |
 | [writers-stall-the-guest](bug-writers-stall-the-guest.md) | Threads that wrote much stopped everything else, with no fault at all | mended |
+| [writes-wait-behind-a-fill](bug-writes-wait-behind-a-fill.md) | A synced write waits behind the filling of a new replica | **open** |
 
 ## With their tests among those of the crates
 

@@ -245,6 +245,10 @@ impl World {
             return Ok(());
         };
         view.check().map_err(|flaw| Violation(format!("view {}: {flaw}", view.id)))?;
+        // A view may have one replica only where disks are bad, and none is here.
+        if view.shape.protect && view.members.len() > 1 && view.replicas.len() < 2 {
+            return Err(Violation(format!("view {}: the disks have one replica", view.id)));
+        }
         if view.id == self.view.id.next() {
             view.check_follows(&self.view, true)
                 .map_err(|flaw| Violation(format!("view {}: {flaw}", view.id)))?;
