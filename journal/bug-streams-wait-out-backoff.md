@@ -26,3 +26,6 @@ A guest without RFC 6069 still waits for its timer, and so do connections whose 
 
 **Review.** The probe's place is kept by the gateway's port, and a port could be given out again while its last connection was still in TIME-WAIT. The two then shared one record, so the probe's made-up byte
 could take its place from the wrong connection. Such a port is now passed over: `port_is_not_reused_while_its_last_connection_is_closing` in `gateway.rs`.
+
+**A bug of the fix.** At first the gateway announced itself even with no connection. The guest's answer spent the snapshot at every resume, which
+`input_spends_the_snapshot_on_the_nodes_once_it_is_committed` caught. A gateway with nothing to repeat is now silent.

@@ -2,6 +2,9 @@
 
 Each account says how the bug showed, its cause, its fix, its test and what the fix cost. The open ones are the [known issues](../README.md#known-issues).
 
+Together the fixes cost the main job no time that could be measured. `idba_ud` on H. pylori, on ten nodes, in alternate runs of the whole benchmark on a quiet machine, took 92.1, 90.2 and 86.5 s before them,
+and 90.0, 89.7 and 87.3 s after, with contigs that passed its check each time. The largest node's memory beyond its cap grew, from 122, 128 and 136 MiB to 162, 145 and 154.
+
 ## Guests, disks and snapshots
 
 | | | |

@@ -28,9 +28,13 @@ pub struct Incoming(Vec<u8>);
 impl Wire {
     /// Makes up for what was lost since the last session.
     pub fn handle_new_session(&mut self) {
-        // The guest may have given up on this station's address, and learns it again from the question.
-        self.ask_for_guest();
-        self.recovery.handle_new_session().iter().for_each(|frame| (self.to_guest)(frame));
+        let frames = self.recovery.handle_new_session();
+        // The guest may have given up on this station's address, and learns it again from the question. Its answer
+        // would spend the snapshot of a guest that has just been resumed, so a gateway with no connection asks nothing.
+        if !frames.is_empty() {
+            self.ask_for_guest();
+        }
+        frames.iter().for_each(|frame| (self.to_guest)(frame));
     }
 
     /// Tells the guest which of its segments were lost before this session, once its answers have shown that.
