@@ -1,6 +1,6 @@
 # A large guest reported a lockup on every CPU while it booted
 
-**This bug is rarer, but still open.**
+**This bug is still open.** Two later boots, on a busy machine, had 16 and 85 reports, so the change below is no cure.
 
 **How it showed.** With 52 vCPUs and 200 GiB on four cores, Linux made 54 reports of soft lockups and stalls.
 
