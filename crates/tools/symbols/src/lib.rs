@@ -8,6 +8,7 @@
 mod elf;
 mod files;
 mod kernel;
+mod names;
 mod programs;
 mod table;
 

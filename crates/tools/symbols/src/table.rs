@@ -1,11 +1,9 @@
 //! One file's symbols, in the order of their addresses.
 
 use std::collections::BTreeMap;
-use std::fmt;
-
-use cpp_demangle::{DemangleOptions, Symbol};
 
 use crate::Place;
+use crate::names::{plain, printable};
 
 /// A symbol of unknown size reaches to the next.
 pub(crate) const UNKNOWN_SIZE: u64 = u64::MAX;
@@ -14,27 +12,12 @@ pub(crate) const UNKNOWN_SIZE: u64 = u64::MAX;
 const MOST_BYTES: usize = 128 << 20;
 /// What an entry costs beside its name.
 const ENTRY_BYTES: usize = 96;
-/// A mangled name refers to its own parts, so its plain form can be exponentially longer.
-const MOST_DEMANGLED_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Table {
     entries: BTreeMap<u64, Entry>,
     /// The cost of all that it was offered, kept or not.
     spent_bytes: usize,
-}
-
-/// A string that refuses to grow beyond [`MOST_DEMANGLED_BYTES`].
-struct Bounded(String);
-
-impl fmt::Write for Bounded {
-    fn write_str(&mut self, more: &str) -> fmt::Result {
-        if self.0.len() + more.len() > MOST_DEMANGLED_BYTES {
-            Err(fmt::Error)
-        } else {
-            self.0.write_str(more)
-        }
-    }
 }
 
 struct Entry {
@@ -77,34 +60,9 @@ impl Table {
             Some((&start, entry)) => (start, entry.name.as_deref()),
             None => (address, None),
         };
-        let symbol = name.map_or_else(|| format!("{start:#x}"), demangled);
-        Place { file: printable(file), symbol: printable(&symbol), offset: address - start }
+        let symbol = name.map_or_else(|| format!("{start:#x}"), plain);
+        Place { file: printable(file), symbol, offset: address - start }
     }
-}
-
-/// Without parameters or the arguments of templates, which can fill a screen.
-fn demangled(name: &str) -> String {
-    let options = DemangleOptions::new().no_params().no_return_type();
-    let mut symbol = Bounded(String::new());
-    let parsed = name.starts_with("_Z").then(|| Symbol::new(name).ok()).flatten();
-    if parsed.is_none_or(|it| it.structured_demangle(&mut symbol, &options).is_err()) {
-        return name.to_owned();
-    }
-    let (mut short, mut depth) = (String::new(), 0usize);
-    for character in symbol.0.chars() {
-        match character {
-            '<' if !short.trim_end_matches('<').ends_with("operator") => depth += 1,
-            '>' if depth > 0 => depth -= 1,
-            _ if depth == 0 => short.push(character),
-            _ => {}
-        }
-    }
-    short
-}
-
-/// Names come from files that anyone may have written, and go to a terminal.
-fn printable(name: &str) -> String {
-    name.replace(char::is_control, "?")
 }
 
 #[cfg(test)]
@@ -119,11 +77,9 @@ mod tests {
     }
 
     #[test]
-    fn name_that_doubles_at_each_step_stays_mangled() {
-        let steps: String =
-            "123456789ABCDEFGHIJ".chars().map(|last| format!("S0_IS{last}_S{last}_E")).collect();
-        let name = format!("_Z1fI1aIiE{steps}Evv");
-        assert_eq!(demangled("_Z1fI1aIiES0_IS1_S1_EEvv"), "f");
-        assert_eq!(demangled(&name), name);
+    fn long_name_is_not_copied_whole_for_each_instruction() {
+        let mut table = Table::default();
+        table.insert(0, UNKNOWN_SIZE, Some(&"é".repeat(1 << 20)));
+        assert_eq!(table.place("file", 4).symbol.chars().count(), 1024);
     }
 }
