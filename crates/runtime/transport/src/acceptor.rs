@@ -13,7 +13,7 @@ use mio::Token;
 use mio::net::{TcpListener, TcpStream};
 
 use crate::hello::Hello;
-use crate::knock::Nonce;
+use crate::knock::Used;
 use crate::link::Rank;
 use crate::manager::{Context, Tokens};
 use crate::opening::{INTEREST, Opening, Secured};
@@ -34,7 +34,7 @@ struct Caller {
     opening: Opening,
     address: SocketAddr,
     arrived: Instant,
-    knock: Option<Nonce>,
+    has_knocked: bool,
 }
 
 pub struct Acceptor {
@@ -43,6 +43,7 @@ pub struct Acceptor {
     /// The oldest first, since tokens only grow.
     callers: BTreeMap<Token, Caller>,
     max_callers: usize,
+    used_knocks: Used,
     /// Whether the last accept failed, and may have left a caller waiting.
     pub has_failed: bool,
     /// How many were refused since `counted_since`.
@@ -59,6 +60,7 @@ impl Acceptor {
             on_client,
             callers: BTreeMap::new(),
             max_callers,
+            used_knocks: Used::default(),
             has_failed: false,
             refusals: 0,
             counted_since: Instant::now(),
@@ -98,12 +100,12 @@ impl Acceptor {
         }
         let mut opening = Opening::accept(socket, &context.keys)?;
         context.registry.register(&mut opening.socket, token, INTEREST)?;
-        self.callers.insert(token, Caller { opening, address, arrived: Instant::now(), knock: None });
+        self.callers.insert(token, Caller { opening, address, arrived: Instant::now(), has_knocked: false });
         Ok(())
     }
 
     fn make_room(&mut self) {
-        let stranger = self.callers.iter().find(|(_, caller)| caller.knock.is_none());
+        let stranger = self.callers.iter().find(|(_, caller)| !caller.has_knocked);
         let victim = stranger.or(self.callers.first_key_value()).map(|(&token, _)| token);
         if let Some(caller) = victim.and_then(|token| self.callers.remove(&token)) {
             self.refuse(caller.address, &ConnectionError::TimedOut);
@@ -127,13 +129,9 @@ impl Acceptor {
 
     pub fn handle_ready(&mut self, token: Token, context: &Context) {
         let Some(caller) = self.callers.get_mut(&token) else { return };
-        let Some(hello) = caller.opening.advance(|| None).transpose() else {
-            let knock = caller.opening.take_knock();
-            if knock.is_some() && self.callers.values().all(|other| other.knock != knock) {
-                self.callers.entry(token).and_modify(|caller| caller.knock = knock);
-            }
-            return;
-        };
+        let hello = caller.opening.advance(|| None);
+        caller.has_knocked |= caller.opening.take_knock().is_some_and(|knock| self.used_knocks.insert(knock));
+        let Some(hello) = hello.transpose() else { return };
         let Caller { mut opening, address, .. } = self.callers.remove(&token).expect("it was just there");
         context.registry.deregister(&mut opening.socket).ok();
         let result = match hello {

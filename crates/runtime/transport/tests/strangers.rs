@@ -3,7 +3,7 @@
 mod common;
 
 use std::io::{self, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once};
 use std::thread;
@@ -234,28 +234,52 @@ fn eavesdropper_sees_no_frame() {
     assert!(overheard.len() > 7000 && !overheard.windows(7).any(|window| window == b"GATTACA"));
 }
 
+/// Takes a call, and its first record.
+fn answer(listener: &TcpListener) -> (TcpStream, Vec<u8>) {
+    let (mut socket, mut first) = (listener.accept().unwrap().0, vec![0; 8192]);
+    let length = socket.read(&mut first).unwrap();
+    (socket, first[..length].to_vec())
+}
+
+/// Says a first record, and waits until the node has answered that.
+fn call(victim: &Node, first: &[u8]) -> TcpStream {
+    let mut socket = TcpStream::connect(victim.address()).unwrap();
+    socket.write_all(first).and_then(|()| socket.peek(&mut [0])).unwrap();
+    socket
+}
+
+/// A holder of the key must get in, although a whole flood comes within its first round trip. The flood is given its record.
+fn outlast(victim: &Node, keys: &Keys, flood: impl FnOnce(&[u8]) -> Vec<TcpStream>) {
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    thread::scope(|scope| {
+        let caller = scope.spawn(|| connect_client(relay.local_addr().unwrap(), keys, DEADLINE).map(drop));
+        let (near, first) = answer(&relay);
+        let far = call(victim, &first);
+        let _flood = flood(&first);
+        for (mut from, mut to) in
+            [(&near, &far), (&far, &near)].map(|(a, b)| (a.try_clone().unwrap(), b.try_clone().unwrap()))
+        {
+            scope.spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+        }
+        caller.join().unwrap().unwrap();
+    });
+}
+
 #[test]
 fn far_holder_of_the_key_outlasts_a_flood_that_repeats_its_first_record() {
+    attack(|victim, keys| outlast(victim, keys, |first| (0..2100).map(|_| call(victim, first)).collect()));
+}
+
+/// Whoever takes the port of a node that is down is called again and again, and needs to overhear nothing.
+#[test]
+fn knocks_that_a_stranger_has_collected_serve_for_one_flood_only() {
     attack(|victim, keys| {
-        let relay = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        thread::scope(|scope| {
-            let caller =
-                scope.spawn(|| connect_client(relay.local_addr().unwrap(), keys, DEADLINE).map(drop));
-            let (near, mut first) = (relay.accept().unwrap().0, vec![0; 8192]);
-            let length = (&near).read(&mut first).unwrap();
-            let call = || {
-                let mut socket = TcpStream::connect(victim.address()).unwrap();
-                socket.write_all(&first[..length]).and_then(|()| socket.peek(&mut [0])).unwrap();
-                socket
-            };
-            let far = call();
-            let _flood: Vec<_> = (0..2100).map(|_| call()).collect();
-            for (mut from, mut to) in
-                [(&near, &far), (&far, &near)].map(|(a, b)| (a.try_clone().unwrap(), b.try_clone().unwrap()))
-            {
-                scope.spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
-            }
-            caller.join().unwrap().unwrap();
+        let squatter = TcpListener::bind("127.0.0.1:0").unwrap();
+        let records: Vec<_> = thread::scope(|scope| {
+            scope.spawn(|| (0..2100).for_each(|_| _ = identify(squatter.local_addr().unwrap(), keys)));
+            (0..2100).map(|_| answer(&squatter).1).collect()
         });
+        records.iter().for_each(|first| drop(call(victim, first)));
+        outlast(victim, keys, |_| records.iter().map(|first| call(victim, first)).collect());
     });
 }
