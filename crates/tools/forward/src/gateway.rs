@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, TryRecvError};
+use std::sync::mpsc::TryRecvError;
 use std::time::{Duration, Instant};
 
 use mio::net::TcpListener;
@@ -22,7 +22,7 @@ use crate::clock::Clock;
 use crate::connection::{self, Connection};
 use crate::recovery::Recovery;
 use crate::wire::{ToGuest, Wire};
-use crate::{Forward, GUEST_ADDRESS, Station, fin};
+use crate::{Forward, GUEST_ADDRESS, Station, backlog, fin};
 
 /// A connection's token is its port on the gateway, so these are free.
 pub const WAKER: Token = Token(0);
@@ -48,7 +48,7 @@ pub struct Port {
 pub struct Gateway {
     poll: Poll,
     ports: Vec<Port>,
-    from_guest: Receiver<Vec<u8>>,
+    from_guest: backlog::Receiver,
     wire: Wire,
     clock: Clock,
     interface: Interface,
@@ -74,7 +74,7 @@ impl Gateway {
         station: Station,
         poll: Poll,
         mut ports: Vec<Port>,
-        from_guest: Receiver<Vec<u8>>,
+        from_guest: backlog::Receiver,
         to_guest: ToGuest,
     ) -> io::Result<Self> {
         for port in &mut ports {
@@ -134,7 +134,7 @@ impl Gateway {
     /// True if more may be waiting.
     fn take_frames(&mut self) -> bool {
         for _ in 0..FRAMES_PER_ROUND {
-            let mut frame = match self.from_guest.try_recv() {
+            let mut frame = match self.from_guest.take() {
                 Ok(frame) => frame,
                 Err(TryRecvError::Empty) => return false,
                 Err(TryRecvError::Disconnected) => {
@@ -263,7 +263,7 @@ mod tests {
 
     #[test]
     fn port_is_not_reused_while_its_last_connection_is_closing() {
-        let (poll, frames) = (Poll::new().unwrap(), std::sync::mpsc::channel().1);
+        let (poll, frames) = (Poll::new().unwrap(), backlog::new().1);
         let mut gateway = Gateway::new(Station::GATEWAY, poll, Vec::new(), frames, Box::new(|_| ())).unwrap();
         let port = gateway.next_free_port();
         gateway.closing.push((port, gateway.sockets.add(connection::new_socket())));

@@ -8,6 +8,7 @@
 //!
 //! The guest cannot open a connection to the host, or to anywhere else.
 
+mod backlog;
 mod clock;
 mod connection;
 mod fin;
@@ -23,7 +24,6 @@ use std::os::unix::net::UnixStream;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, SyncSender};
 use std::thread::{self, JoinHandle};
 
 use mio::net::TcpListener;
@@ -40,9 +40,6 @@ pub const GATEWAY_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 2, 2);
 pub const GUEST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 2, 15);
 /// The longest Ethernet frame that the guest is sent.
 pub const MAX_FRAME_BYTES: usize = 1514;
-
-/// How many of the guest's frames may wait for the thread. More are lost, as on any network.
-const QUEUED_FRAMES: usize = 8192;
 
 /// A port on the host's loopback, and the guest's port that it leads to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,7 +82,7 @@ impl FromStr for Forward {
 pub struct Forwarder {
     forwards: Vec<Forward>,
     /// Closing this stops the thread.
-    from_guest: Option<SyncSender<Vec<u8>>>,
+    from_guest: Option<backlog::Sender>,
     waker: Waker,
     is_owing: Arc<AtomicBool>,
     has_new_session: Arc<AtomicBool>,
@@ -124,7 +121,7 @@ impl Forwarder {
         let forwards = ports.iter().map(|port| port.forward).collect();
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), gateway::WAKER)?;
-        let (from_guest, frames) = mpsc::sync_channel(QUEUED_FRAMES);
+        let (from_guest, frames) = backlog::new();
         let mut gateway = Gateway::new(station, poll, ports, frames, to_guest)?;
         visit
             .into_iter()
@@ -159,7 +156,7 @@ impl Forwarder {
 
     /// Takes an Ethernet frame from the guest. It never blocks.
     pub fn handle_frame(&self, frame: &[u8]) {
-        if self.from_guest.as_ref().is_some_and(|queue| queue.try_send(frame.to_vec()).is_ok()) {
+        if self.from_guest.as_ref().is_some_and(|queue| queue.offer(frame)) {
             self.waker.wake().ok();
         }
     }

@@ -16,9 +16,13 @@ use crate::wire::parse;
 
 /// More segments than fill a window. Any beyond these are left to TCP's timer.
 const MAX_SEGMENTS: usize = 128;
+/// For all connections together. Each may still keep one segment beyond it, whose acknowledgment starts TCP again.
+const MAX_BYTES: usize = 16 << 20;
 const MAX_RESETS: usize = 128;
 /// Linux's wait goes from a fifth of a second to its limit of two minutes in so many doublings.
 const REPORTS: usize = 10;
+/// No true segment lies further from the gateway's latest acknowledgment.
+const MAX_DISTANCE_BYTES: u32 = 1 << 28;
 /// The gateway's own packets have no IP options.
 const HEADERS_BYTES: usize = ETHERNET_HEADER_LEN + IPV4_HEADER_LEN;
 
@@ -29,6 +33,8 @@ type Frame = Vec<u8>;
 pub struct Recovery {
     /// By their port on the gateway.
     flows: HashMap<u16, Flow>,
+    /// The length of all their unacknowledged frames.
+    bytes: usize,
     /// The latest, which nothing acknowledges.
     resets: VecDeque<Frame>,
 }
@@ -57,6 +63,7 @@ impl Recovery {
             return self.resets.push_back(frame.to_vec());
         }
         if tcp.syn() {
+            self.forget(port);
             self.flows.insert(port, Flow::new(start));
         }
         let Some(flow) = self.flows.get_mut(&port) else { return };
@@ -65,10 +72,25 @@ impl Recovery {
         let end = start + tcp.segment_len();
         if end > flow.sent {
             flow.sent = end;
-            if flow.unacknowledged.len() < MAX_SEGMENTS {
+            let has_room = flow.unacknowledged.len() < MAX_SEGMENTS && self.bytes + frame.len() <= MAX_BYTES;
+            if has_room || flow.unacknowledged.is_empty() {
+                self.bytes += frame.len();
                 flow.unacknowledged.push_back((end, frame.to_vec()));
             }
         }
+    }
+
+    /// Whether smoltcp may see a frame of the guest's. A FIN can leave its window ending before it begins. A segment half of
+    /// all numbers away then seems to lie inside, and makes it panic.
+    pub fn is_plausible(&self, frame: &[u8]) -> bool {
+        let Some((_, tcp)) = parse(frame) else { return true };
+        self.flows.get(&tcp.dst_port()).is_none_or(|flow| match flow.received() {
+            Some(received) => {
+                tcp.seq_number().0.wrapping_sub(received.0).unsigned_abs() <= MAX_DISTANCE_BYTES
+            }
+            // The guest cannot close before its SYN is acknowledged.
+            None => !tcp.fin(),
+        })
     }
 
     pub fn handle_received(&mut self, frame: &[u8]) {
@@ -82,12 +104,15 @@ impl Recovery {
             && tcp.verify_checksum(&ip.src_addr().into(), &ip.dst_addr().into())
         {
             flow.acknowledged = number;
-            flow.unacknowledged.retain(|&(end, _)| end > number);
+            while let Some((_, frame)) = flow.unacknowledged.pop_front_if(|(end, _)| *end <= number) {
+                self.bytes -= frame.len();
+            }
         }
     }
 
     pub fn forget(&mut self, port: u16) {
-        self.flows.remove(&port);
+        let frames = self.flows.remove(&port).into_iter().flat_map(|flow| flow.unacknowledged);
+        self.bytes -= frames.map(|(_, frame)| frame.len()).sum::<usize>();
     }
 
     /// The frames that a new session begins with.
@@ -174,5 +199,44 @@ impl Flow {
         ip.set_total_len((IPV4_HEADER_LEN + payload.len()) as u16);
         ip.fill_checksum();
         frame
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAYLOAD_BYTES: usize = 1460;
+
+    /// A full frame between two ports of the same number, so that it also serves as the guest's answer.
+    fn segment(port: u16, index: usize, is_syn: bool) -> Frame {
+        let mut frame = vec![0; HEADERS_BYTES + TCP_HEADER_LEN + PAYLOAD_BYTES];
+        frame[12..18].copy_from_slice(&[8, 0, 0x45, 0, 5, 220]);
+        let mut ip = Ipv4Packet::new_unchecked(&mut frame[ETHERNET_HEADER_LEN..]);
+        ip.set_next_header(IpProtocol::Tcp);
+        let (address, number) = (ip.src_addr().into(), TcpSeqNumber(0) + index * PAYLOAD_BYTES);
+        let mut tcp = TcpPacket::new_unchecked(ip.payload_mut());
+        tcp.set_src_port(port);
+        tcp.set_dst_port(port);
+        tcp.set_header_len(TCP_HEADER_LEN as u8);
+        tcp.set_seq_number(number);
+        tcp.set_ack_number(number);
+        tcp.set_syn(is_syn);
+        tcp.set_ack(!is_syn);
+        tcp.fill_checksum(&address, &address);
+        frame
+    }
+
+    #[test]
+    fn copies_for_a_guest_that_acknowledges_nothing_are_held_to_a_budget_that_comes_back() {
+        let mut recovery = Recovery::default();
+        for port in (1..=300).chain(1..=100) {
+            (0..90).for_each(|index| recovery.handle_sent(&segment(port, index, index == 0)));
+        }
+        assert!(recovery.flows.values().all(|flow| !flow.unacknowledged.is_empty()));
+        assert!(recovery.handle_new_session().concat().len() < MAX_BYTES + (1 << 20));
+        (1..=50).for_each(|port| recovery.forget(port));
+        (51..=300).for_each(|port| recovery.handle_received(&segment(port, 90, false)));
+        assert_eq!(recovery.bytes, 0);
     }
 }

@@ -67,7 +67,7 @@ impl Device for Wire {
     type TxToken<'a> = &'a mut Self;
 
     fn receive(&mut self, _: Instant) -> Option<(Incoming, &mut Self)> {
-        let frame = self.incoming.take()?;
+        let frame = self.incoming.take().filter(|frame| self.recovery.is_plausible(frame))?;
         self.recovery.handle_received(&frame);
         Some((Incoming(frame), self))
     }
