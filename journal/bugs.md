@@ -61,7 +61,7 @@ and 90.0, 89.7 and 87.3 s after, with contigs that passed its check each time. T
 | [output-not-synced-at-exit](bug-output-not-synced-at-exit.md) | A job's last output was lost in a power cut just after it had ended | mended |
 | [refused-calls-end-a-live-run](bug-refused-calls-end-a-live-run.md) | `stop` recorded a live run as ended | mended |
 | [removed-share-looks-empty](bug-removed-share-looks-empty.md) | A shared folder that was removed and made again looked empty | mended |
-| [report-fails-socket](bug-report-fails-socket.md) | A guest's TCP socket with `IP_RECVERR` gets "No route to host" after an outage | **open** |
+| [report-fails-socket](bug-report-fails-socket.md) | A guest's TCP socket with `IP_RECVERR` got "No route to host" after an outage | **partly open** |
 | [share-listing-cut-short](bug-share-listing-cut-short.md) | A job saw part of a shared folder, and exited 0 | mended |
 | [shared-file-mixes-versions](bug-shared-file-mixes-versions.md) | A job read the start of one file and the rest of another | mended |
 | [shared-file-stays-stale](bug-shared-file-stays-stale.md) | A single shared file could not be opened once it had been touched | mended |
@@ -97,6 +97,7 @@ and 90.0, 89.7 and 87.3 s after, with contigs that passed its check each time. T
 | [cp-replaces-cluster-file](bug-cp-replaces-cluster-file.md) | `spanvm cp` let a guest replace the cluster file | mended |
 | [flood-locks-out-far-caller](bug-flood-locks-out-far-caller.md) | A flood of strangers locked out a far caller that had the key | mended |
 | [folder-open-by-acl](bug-folder-open-by-acl.md) | A state folder that another user could write in passed for private | mended |
+| [frames-fill-client](bug-frames-fill-client.md) | A guest could make the client hold 750 MB of frames | mended |
 | [huge-link-aborts-cp](bug-huge-link-aborts-cp.md) | `spanvm cp` ran out of memory on a link | mended |
 | [init-in-strangers-folder](bug-init-in-strangers-folder.md) | Another user put their own key in a new cluster's folder | mended |
 | [key-copied-in](bug-key-copied-in.md) | `--in .` gave the guest the cluster's key | mended |
