@@ -58,21 +58,33 @@ void receive_entry(struct record record) {
     }
 }
 
+static uint64_t mix(uint64_t digest, uint64_t word) {
+    digest = (digest ^ word) * 0x9e3779b97f4a7c15;
+    return digest << 29 | digest >> 35;
+}
+
+// Only the last piece is short, as `record::digest` on the host expects.
 static void send_file(const char *path, const char *name, mode_t mode) {
-    char buffer[MAX_DATA_BYTES];
-    int fd = open(path, O_RDONLY | O_CLOEXEC);
-    if (fd < 0 && errno == ENOENT)
+    uint64_t words[MAX_DATA_BYTES / 8], digest = 1;
+    FILE *file = fopen(path, "re");
+    if (!file && errno == ENOENT)
         return;  // A job that still runs has removed it.
-    if (fd < 0)
+    if (!file)
         fail("read", path);
     send_record((struct header){.kind = REGULAR_FILE}, name, "");
-    ssize_t count;
-    for (uint64_t offset = 0; (count = read(fd, buffer, sizeof buffer)) > 0; offset += count)
-        send_record((struct header){.kind = DATA, .number = offset, .data_bytes = count}, name, buffer);
-    if (count < 0)
-        fail("read", path);
-    close(fd);
-    send_record((struct header){.kind = CLOSE, .mode = mode}, name, "");
+    for (size_t offset = 0, count = sizeof words; count == sizeof words; offset += count) {
+        count = fread(words, 1, sizeof words, file);
+        if (ferror(file))
+            fail("read", path);
+        memset((char *)words + count, 0, -count % 8);
+        for (size_t index = 0; 8 * index < count; index++)
+            digest = mix(digest, words[index]);
+        digest = mix(digest, count);
+        if (count > 0)
+            send_record((struct header){.kind = DATA, .number = offset, .data_bytes = count}, name, words);
+    }
+    fclose(file);
+    send_record((struct header){.kind = CLOSE, .mode = mode, .number = digest | 1}, name, "");
 }
 
 static void send_link(const char *path, const char *name) {

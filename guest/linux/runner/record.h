@@ -4,7 +4,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
-enum { VERSION = 5, MAX_NAME_BYTES = 4096, MAX_DATA_BYTES = 16 << 10 };
+enum { VERSION = 6, MAX_NAME_BYTES = 4096, MAX_DATA_BYTES = 16 << 10 };
 
 enum port { PORT_JOB = 1, PORT_STDIO, PORT_STDERR };
 

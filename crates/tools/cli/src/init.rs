@@ -2,7 +2,6 @@
 //!
 //! Names are looked up once, here, so that every server reads the same addresses. It never replaces a file.
 
-use std::fs;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 
@@ -18,12 +17,11 @@ pub fn init(folder: &Path, addresses: &[SocketAddr], node_memory: Option<Size>) 
     }
     // Whoever can write in the folder can put other keys, or another file, in the place of these.
     create_private(folder).with_context(|| format!("cannot keep a cluster in {}", folder.display()))?;
-    if path.exists() {
+    if path.try_exists().with_context(|| format!("cannot use {}", path.display()))? {
         bail!("{} exists already: edit it, or name another folder", path.display());
     }
     spanvm_client::keygen(&folder.join("keys"))?;
-    fs::write(&path, text(&addresses, node_memory))
-        .with_context(|| format!("cannot write {}", path.display()))?;
+    crate::write_file(&path, &text(&addresses, node_memory))?;
     Ok(path)
 }
 

@@ -11,7 +11,9 @@ mod qemu;
 mod version;
 
 use std::fmt::Display;
+use std::fs::File;
 use std::io::{self, Write};
+use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
@@ -74,8 +76,7 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
             let findings = client::profile(&subject(state, cluster)?, image.as_deref(), seconds, rows)?;
             print(&findings, json)?;
             if let Some(path) = flame_graph {
-                let svg = findings.flame_graph.to_string();
-                std::fs::write(&path, svg).with_context(|| format!("cannot write {}", path.display()))?;
+                write_file(&path, &findings.flame_graph.to_string())?;
             }
         }
         Command::Plan(plan) => return plan.execute(),
@@ -147,6 +148,12 @@ fn print(report: &(impl Serialize + Display), json: bool) -> Result<()> {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }
+}
+
+fn write_file(path: &Path, text: &str) -> Result<()> {
+    let write =
+        |mut file: File| file.write_all(text.as_bytes()).and_then(|()| spanvm_job::close_written(file));
+    File::create(path).and_then(write).with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn find(State { state }: State) -> Result<StateFolder> {

@@ -125,7 +125,9 @@ pub(crate) fn stop_as_client(state: &StateFolder, request: StopRequest) -> Resul
 /// A folder from a backup may not know that its guest has started, so only the nodes can say that it has not.
 pub(crate) fn catch_up(state: &StateFolder, run: Run) -> Result<Run, Error> {
     // Before there are keys, no node has been called.
-    if run.stage != Stage::Loading || !key_file(&run.keys).exists() {
+    if run.stage != Stage::Loading
+        || !key_file(&run.keys).try_exists().map_err(Error::file("read", &run.keys))?
+    {
         return Ok(run);
     }
     let survey = Survey::of(state, &run)?;
@@ -241,8 +243,11 @@ impl Client {
             }
             Ok(Outcome::HandedOver) => {
                 detach::start_background_client(state)?;
-                let _ = writeln!(io::stdout(), "{}", state.path().display());
-                Ok(0)
+                let path = state.path().display();
+                writeln!(io::stdout(), "{path}").map(|()| 0).map_err(|reason| {
+                    Error::host("print the state folder")(reason)
+                        .with_advice(format!("the job runs on in {path}"))
+                })
             }
             Err(error) if error.means_guest_is_over() || !has_started => ending::fail(state, nodes, error),
             Err(error @ Error::Displaced) => {
@@ -384,9 +389,9 @@ impl Client {
         let dead = roster.members().find(|member| !live.iter().any(|node| node.id == member.id));
         match dead {
             Some(member) if !roster.protect => Err(Error::Unprotected(member.id)),
-            Some(_) if live.is_empty() => Snapshot::find(&self.state, run)
-                .map(|_| streams.handle_suspension())
-                .or(Err(Error::AllNodesLost)),
+            Some(_) if live.is_empty() => Snapshot::exists(&self.state, run)?
+                .then(|| streams.handle_suspension())
+                .ok_or(Error::AllNodesLost),
             _ => Ok(()),
         }
     }

@@ -78,8 +78,9 @@ pub fn copy_from(
 ) -> Result<(), Error> {
     let (origin, mut protected) = (in_guest(path), Protected::new(&[nodes, reserved].concat()));
     // A local node's folder lies in the state folder of its run.
-    for parent in nodes.iter().filter_map(|node| StateFolder::find(Some(&node.join(".."))).ok()) {
-        if let Ok(run) = parent.run() {
+    for node in nodes {
+        let parent = StateFolder::find(Some(&node.join("..")))?;
+        if let Some(run) = parent.look_for_run()? {
             parent.check_apart_from(folder)?;
             protected = protected.with_run(&parent, &run);
         }

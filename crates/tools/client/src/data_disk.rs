@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use spanvm_disk::{Export, Extents, Recovered, Unchecked};
-use spanvm_job::resolve;
+use spanvm_job::{if_present, resolve};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::machine::DATA_SERIAL;
@@ -52,7 +52,7 @@ pub(crate) fn claim_disk(path: &Path) -> Result<Option<Arc<File>>, Error> {
         return Ok(Some(file));
     }
     // Opening a named pipe would hang.
-    if !path.is_file() {
+    if !if_present(fs::metadata(path)).map_err(Error::file("open", path))?.is_some_and(|it| it.is_file()) {
         return Ok(None);
     }
     let file = Arc::new(File::open(path).map_err(Error::file("open", path))?);
@@ -77,7 +77,8 @@ pub(crate) fn write_back(
     let export = Export::begin(disk, 0)?;
     let recovered = replicas::export(state, run, DATA_SERIAL, export.draft(), unchecked)?;
     // It is compared last, to leave the least time for another change.
-    let present = disk.exists().then(|| Digest::of(disk)).transpose()?;
+    let present =
+        disk.try_exists().map_err(Error::file("read", disk))?.then(|| Digest::of(disk)).transpose()?;
     let has_changed =
         present.is_some() && present != run.disk_digest && present != Some(Digest::of(export.draft())?);
     if has_changed || resolve(disk).map_err(Error::file("use", disk))? != disk {

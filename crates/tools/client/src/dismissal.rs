@@ -106,10 +106,13 @@ impl<'a> Dismissal<'a> {
 }
 
 /// Whether the word from so many members' addresses settles a guest's fate. Without a view, all that were `asked` may be members.
+///
+/// A majority is not enough, since a protected guest may have shrunk to any two members, in views that the caller has not seen.
 pub(crate) fn is_decisive(witnesses: usize, roster: &Roster, asked: usize) -> bool {
+    let leaves_no_pair = |members| 2 * witnesses > members && witnesses + 2 > members;
     match roster.assignments.len() {
-        0 => 2 * witnesses > asked,
-        members if roster.protect => 2 * witnesses > members,
+        0 => leaves_no_pair(asked),
+        members if roster.protect => leaves_no_pair(members),
         _ => witnesses > 0,
     }
 }

@@ -106,11 +106,11 @@ impl Follower {
     /// Carries the guest's traffic until it has halted and all its output has been passed on.
     pub fn follow(mut self) -> Result<Halt, Error> {
         let outcome = self.carry();
-        let is_saved = |error: &Error| {
-            matches!(error, Error::Suspended(_))
-                || error.means_nodes_are_lost() && Snapshot::find(&self.state, &self.run).is_ok()
+        let is_saved = match &outcome {
+            Err(error) if error.means_nodes_are_lost() => Snapshot::exists(&self.state, &self.run)?,
+            outcome => matches!(outcome, Err(Error::Suspended(_))),
         };
-        if !outcome.as_ref().is_err_and(is_saved) {
+        if !is_saved {
             return outcome;
         }
         self.outbound.streams.handle_suspension();

@@ -10,7 +10,7 @@ use crate::Error;
 /// Makes the keys of a new cluster, in a folder that only its owner can read.
 pub fn keygen(folder: &Path) -> Result<(), Error> {
     let file = key_file(folder);
-    if file.exists() {
+    if file.try_exists().map_err(Error::file("use", &file))? {
         return Err(Error::KeysExist(file));
     }
     folder::create_private(folder).map_err(Error::file("make", folder))?;

@@ -67,7 +67,7 @@ fn runs() -> Vec<(StateFolder, Run)> {
 fn run_at(entry: &fs::DirEntry) -> Option<(StateFolder, Run)> {
     let target = fs::read_link(entry.path()).ok();
     let state = StateFolder::find(Some(target.as_ref().unwrap_or(&entry.path()))).ok()?;
-    let run = state.run().ok().filter(|run| entry.file_name() == *run.id.to_string());
+    let run = state.look_for_run().ok()?.filter(|run| entry.file_name() == *run.id.to_string());
     if run.is_none() && target.is_some() {
         let _ = fs::remove_file(entry.path());
     }

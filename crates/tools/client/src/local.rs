@@ -136,12 +136,14 @@ impl LocalNodes {
         let deadline = Instant::now() + DEATH_PATIENCE;
         let mut dying = Vec::new();
         loop {
-            for id in self.state.nodes().iter().filter_map(NodeFolder::claimant) {
+            let folders = self.state.list_nodes();
+            for id in folders.iter().flatten().filter_map(NodeFolder::claimant) {
                 let Some(pid) = Pid::from_raw(id as i32) else { continue };
                 dying.extend(kill_process(pid, Signal::KILL).ok().map(|()| id));
             }
+            let is_unlisted = folders.is_err_and(|error| error.kind() != io::ErrorKind::NotFound);
             dying.retain(|&pid| is_alive(pid));
-            if !self.reap() && dying.is_empty() || Instant::now() > deadline {
+            if !self.reap() && dying.is_empty() && !is_unlisted || Instant::now() > deadline {
                 return;
             }
             std::thread::sleep(Duration::from_millis(2));

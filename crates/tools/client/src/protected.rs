@@ -20,8 +20,12 @@ pub(crate) struct Protected {
 impl Protected {
     /// What every command protects, and the paths that this one was `given`.
     pub fn new(given: &[PathBuf]) -> Self {
-        let own =
-            [env::current_exe().ok(), Some(default_image()).filter(|it| it.exists())].into_iter().flatten();
+        let own = [
+            env::current_exe().ok(),
+            Some(default_image()).filter(|it| !matches!(it.try_exists(), Ok(false))),
+        ]
+        .into_iter()
+        .flatten();
         let mut paths = Self { reserved: own.chain(given.iter().cloned()).collect(), secrets: Vec::new() };
         // A standard stream may be a file.
         paths.reserved.extend((0..3).map(|stream| PathBuf::from(format!("/proc/self/fd/{stream}"))));

@@ -33,7 +33,7 @@ pub fn recover_disk(
         (_, Stage::Ended) if run.disk_has_changed => return Err(Error::NoRemains),
         (None, Stage::Ended) => {}
         (Some(_), Stage::Ended) => return Err(Error::DiskSaved(disk)),
-        (Some(target), _) if resolve(target).is_ok_and(|target| target == disk) => {
+        (Some(target), _) if resolve(target).map_err(Error::file("use", target))? == disk => {
             write_back(state, &run, &disk, unchecked)?;
         }
         (Some(target), _) => {

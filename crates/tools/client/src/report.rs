@@ -104,7 +104,7 @@ impl Subject {
                 let is_lost = survey.has_lost(run.id)
                     && state.run().is_ok_and(|run| run.stage == Stage::Started || run.is_lost);
                 match is_lost {
-                    true if Snapshot::find(state, &run).is_ok() => suspended(),
+                    true if Snapshot::exists(state, &run)? => suspended(),
                     true => lost(),
                     false => survey.report(&state.roster()),
                 }
@@ -118,6 +118,11 @@ impl Subject {
 
 pub(crate) fn stopped() -> Report {
     Report::new(GuestState::Stopped, &Roster::default(), None)
+}
+
+/// For a watcher that cannot even ask.
+pub(crate) fn unknown(reason: &Error) -> Report {
+    Report { detail: Some(reason.to_string()), ..Report::new(GuestState::Frozen, &Roster::default(), None) }
 }
 
 fn suspended() -> Report {
@@ -171,8 +176,19 @@ impl Survey {
     }
 
     /// A guest has not stopped just because this program is too old or too new to ask, or because someone other
-    /// than its members answers at their addresses, or refuses the calls. It takes the word of most of its members.
+    /// than its members answers at their addresses, or refuses the calls. It takes a [decisive](is_decisive) word.
     pub fn understood(mut self, last_known: &Roster) -> Result<Self, Error> {
+        self.weigh_refusals(last_known);
+        match self.wrong_peer {
+            Some((address, reason)) if self.best.is_none() && reason.is_another_build() => {
+                Err(Error::Unreachable { address, reason })
+            }
+            _ => Ok(self),
+        }
+    }
+
+    /// Counts as silence the refused calls and strange answers that may hide a guest.
+    pub fn weigh_refusals(&mut self, last_known: &Roster) {
         let count_members = |addresses: &HashSet<SocketAddr>| match last_known.assignments.len() {
             0 => addresses.len(),
             _ => last_known.members().filter(|member| addresses.contains(&member.address)).count(),
@@ -182,12 +198,6 @@ impl Survey {
         self.has_silence |= self.is_shut_out
             || self.wrong_peer.is_some()
             || last_known.members().any(|member| self.redirected.contains(&member.address));
-        match self.wrong_peer {
-            Some((address, reason)) if self.best.is_none() && reason.is_another_build() => {
-                Err(Error::Unreachable { address, reason })
-            }
-            _ => Ok(self),
-        }
     }
 
     /// A cluster that does not share this key or this build has not said that it has no guest.
@@ -264,9 +274,13 @@ impl Survey {
         }
     }
 
+    pub fn handle_refusal(&mut self, address: SocketAddr) {
+        self.refused.insert(address);
+    }
+
     fn handle_failure(&mut self, address: SocketAddr, error: CallError) {
         match &error {
-            _ if error.is_nobody_there() => _ = self.refused.insert(address),
+            _ if error.is_nobody_there() => self.handle_refusal(address),
             CallError::Connect(ConnectionError::WrongKey | ConnectionError::WrongVersion { .. }) => {
                 self.wrong_peer = Some((address, error));
             }

@@ -81,7 +81,7 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     let state = StateFolder::create(options.state.as_deref(), id)?;
     vacate(&state)?;
     let mut client = Client::new(&state, signals, Tenure::first())?;
-    if let Ok(earlier) = state.run() {
+    if let Some(earlier) = state.run_if_any()? {
         if earlier.holds_results {
             say("this run takes the place of an earlier one in its folder, whose disk had been kept");
             replicas::discard(&state, &earlier);
@@ -104,13 +104,10 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
 /// Refuses a folder that an earlier run still needs.
 fn vacate(state: &StateFolder) -> Result<(), Error> {
     let folder = state.path().to_owned();
-    let earlier = match state.run() {
-        Err(Error::NoRun(_)) => return Ok(()),
-        Ok(earlier) if !state.has_client() => catch_up(state, earlier)?,
-        earlier => earlier?,
-    };
+    let Some(earlier) = state.run_if_any()? else { return Ok(()) };
+    let earlier = if state.has_client() { earlier } else { catch_up(state, earlier)? };
     let lives = match earlier.nodes {
-        Nodes::Local(_) => !state.live_nodes().is_empty(),
+        Nodes::Local(_) => !state.census().map_err(Error::file("read", &folder))?.is_empty(),
         Nodes::Cluster(_) => status(&Subject::State(state.clone()))?.state != GuestState::Stopped,
     };
     if lives {
@@ -200,7 +197,7 @@ impl RunOptions {
         let sources = machine.sources(self.request.input_places()?);
         let files = [&self.machine.disk, &self.machine.initrd, &self.summary, &sources.root_disk];
         let given = files.into_iter().flatten().chain([&sources.kernel]).chain(&self.request.reserved);
-        let given = given.map(PathBuf::as_path).chain(self.request.given_paths());
+        let given = given.map(PathBuf::as_path).chain(self.request.given_paths()?);
         let given = given.map(absolute).collect::<Result<_, _>>()?;
         let (nodes, keys) = match &self.nodes {
             &NodeOptions::Local { memory, pin_cores, added_round_trip, .. } => {

@@ -48,7 +48,8 @@ pub(crate) struct Snapshot {
 impl Snapshot {
     /// Looks in every folder of a run, and asks every node that it knows of. This changes nothing.
     pub fn find(state: &StateFolder, run: &Run) -> Result<Self, Error> {
-        let folders = state.nodes().into_iter().filter(|_| run.is_local());
+        let folders = state.list_nodes().map_err(Error::file("read", state.path()))?;
+        let folders = folders.into_iter().filter(|_| run.is_local());
         let mut reports =
             Vec::from_iter(folders.map(|it| (ShareReport::of(&it.0, run.id), Place::Folder(it))));
         let answers = ask(replicas::remote_nodes(state, run), &load_keys(&run.keys)?, run.id);
@@ -56,6 +57,14 @@ impl Snapshot {
         reports.extend(answers.into_iter().flatten());
         let snapshot = Self::judge(reports, spent_through(state)?, has_silence)?;
         Ok(Self { last_view: snapshot.last_view.max(state.roster().view), ..snapshot })
+    }
+
+    /// Whether a guest whose nodes are gone has one. A fault of this machine's says nothing about that.
+    pub fn exists(state: &StateFolder, run: &Run) -> Result<bool, Error> {
+        match Self::find(state, run) {
+            Err(error @ (Error::File { .. } | Error::Keys(_))) => Err(error),
+            found => Ok(found.is_ok()),
+        }
     }
 
     /// Whether ending the run might throw a snapshot away. The folder may not know of it, and nodes that are silent may come back.

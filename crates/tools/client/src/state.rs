@@ -15,7 +15,7 @@ use spanvm_control::Roster;
 use spanvm_control::folder::{self, NodeFolder};
 use spanvm_disk::RunId;
 use spanvm_forward::Forward;
-use spanvm_job::{Place, resolve};
+use spanvm_job::{Place, if_present, resolve};
 use spanvm_symbols::Sources;
 
 use crate::data_disk::Digest;
@@ -135,13 +135,17 @@ impl StateFolder {
         if let Some(path) = given {
             return Self::at(path);
         }
-        let entries = temporary_homes().flat_map(fs::read_dir).flatten().flatten();
-        let mut found: Vec<_> = entries.map(|entry| Self { path: entry.path() }).collect();
-        let is_live = |state: &Self| state.run().is_ok_and(|run| run.stage != Stage::Ended);
-        let has_live = found.iter().any(is_live);
-        found.retain(
-            |state| if has_live { is_live(state) } else { state.run().is_ok_and(|run| run.is_kept()) },
-        );
+        let mut runs = Vec::new();
+        for home in temporary_homes() {
+            let entries = fs::read_dir(&home).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+            for entry in if_present(entries).map_err(Error::file("read", &home))?.into_iter().flatten() {
+                let state = Self { path: entry.path() };
+                runs.extend(state.look_for_run()?.map(|run| (state, run)));
+            }
+        }
+        let has_live = runs.iter().any(|(_, run)| run.stage != Stage::Ended);
+        runs.retain(|(_, run)| if has_live { run.stage != Stage::Ended } else { run.is_kept() });
+        let mut found = Vec::from_iter(runs.into_iter().map(|(state, _)| state));
         match found.len() {
             0 => Err(Error::NoUnnamedRun),
             1 => Ok(found.remove(0)),
@@ -209,6 +213,17 @@ impl StateFolder {
         })
     }
 
+    pub(crate) fn run_if_any(&self) -> Result<Option<Run>, Error> {
+        self.run().map(Some).or_else(|error| if let Error::NoRun(_) = error { Ok(None) } else { Err(error) })
+    }
+
+    /// For a path that may be anything. Only a fault in reading it is an error.
+    pub(crate) fn look_for_run(&self) -> Result<Option<Run>, Error> {
+        let path = self.path.join("run.json");
+        let bytes = if_present(fs::read(&path)).map_err(Error::file("read", &path))?;
+        Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+    }
+
     pub(crate) fn save_run(&self, run: &Run) -> Result<(), Error> {
         let path = self.path.join("run.json");
         folder::save_json_durably(&path, run).map_err(Error::file("write", &path))
@@ -274,11 +289,14 @@ impl StateFolder {
         self.list_nodes().unwrap_or_default()
     }
 
-    fn list_nodes(&self) -> io::Result<Vec<NodeFolder>> {
+    /// Like [`StateFolder::nodes`], and an error rather than a list that may lack one.
+    pub(crate) fn list_nodes(&self) -> io::Result<Vec<NodeFolder>> {
         let entries = fs::read_dir(&self.path)?.collect::<io::Result<Vec<_>>>()?;
         let names = entries.iter().map(fs::DirEntry::file_name);
         let indices = names.filter_map(|name| name.to_str()?.strip_prefix("node")?.parse().ok());
-        Ok(indices.map(|index| self.node(index)).filter(|node| node.0.is_dir()).collect())
+        let folder =
+            |node: NodeFolder| Ok(if_present(fs::metadata(&node.0))?.filter(|it| it.is_dir()).map(|_| node));
+        indices.filter_map(|index| folder(self.node(index)).transpose()).collect()
     }
 
     /// Like [`StateFolder::live_nodes`], and an error rather than a list that may lack one.
@@ -314,18 +332,21 @@ impl StateFolder {
 
     /// Removes what an earlier run left, and nothing else: the folder may hold the user's own files too.
     pub(crate) fn clear(&self, earlier: &Run) -> Result<(), Error> {
-        let nodes = if earlier.is_local() { self.nodes() } else { Vec::new() };
-        for path in nodes.into_iter().map(|node| node.0).chain([self.streams()]).filter(|path| path.exists())
+        let removed = |path: &Path, outcome: io::Result<()>| match outcome {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(Error::file("remove", path)(error)),
+            _ => Ok(()),
+        };
+        let nodes = self.list_nodes().map_err(Error::file("read", &self.path))?;
+        for path in
+            nodes.into_iter().filter(|_| earlier.is_local()).map(|node| node.0).chain([self.streams()])
         {
-            fs::remove_dir_all(&path).map_err(Error::file("remove", &path))?;
+            removed(&path, fs::remove_dir_all(&path))?;
         }
         let logs: &[_] = if earlier.detached { &["stdout.log", "stderr.log"] } else { &[] };
         for path in
             logs.iter().chain(&["console.log", "view.json", "run.json"]).map(|name| self.path.join(name))
         {
-            if path.exists() {
-                fs::remove_file(&path).map_err(Error::file("remove", &path))?;
-            }
+            removed(&path, fs::remove_file(&path))?;
         }
         Ok(())
     }

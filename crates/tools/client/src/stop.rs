@@ -71,7 +71,7 @@ fn stop_in_folder(state: &StateFolder, request: StopRequest) -> Result<(), Error
             }
             sleep(INTERVAL);
         }
-        if state.run().map_or(!state.path().exists(), |run| run.stage == Stage::Ended) {
+        if state.run_if_any()?.is_none_or(|run| run.stage == Stage::Ended) {
             return Ok(());
         }
     }

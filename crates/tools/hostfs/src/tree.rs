@@ -36,7 +36,7 @@ impl Tree {
         let hidden_paths = secrets.iter().map(|path| resolve(path)).collect::<io::Result<_>>()?;
         let hold = |path: &PathBuf| {
             let held = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-            Ok((fstat(&held).map(|it| (it.st_dev, it.st_ino))?, held))
+            io::Result::Ok((fstat(&held).map(|it| (it.st_dev, it.st_ino))?, held))
         };
         let hidden = secrets.iter().flat_map(|path| if_present(hold(path)).transpose());
         Ok(Self { places, anchors, hidden_paths, hidden: hidden.collect::<io::Result<_>>()? })

@@ -21,6 +21,8 @@ pub enum JobError {
     Command,
     #[error("cannot write {}: choose a writable --out", path.display())]
     Output { path: PathBuf, source: io::Error },
+    #[error("cannot look at {}, which no result may replace", path.display())]
+    Protect { path: PathBuf, source: io::Error },
     #[error("cannot read {path} on the guest's root disk: {reason}")]
     Salvage { path: String, reason: String },
     #[error("cannot keep the job's state in {}", path.display())]

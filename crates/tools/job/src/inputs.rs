@@ -6,6 +6,7 @@
 //! Secrets are left out, by whichever name or link they are reached.
 
 use std::fs::{self, Metadata};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -97,7 +98,7 @@ impl Walk<'_> {
         let unreadable = |reason| JobError::input(&link.source)(reason);
         let own_target = fs::read_link(&link.source).map_err(unreadable)?;
         let is_a_system = tree.is_a_system().map_err(unreadable)?;
-        let find_end = || Ok((fs::metadata(&link.source)?, fs::canonicalize(&link.source)?));
+        let find_end = || io::Result::Ok((fs::metadata(&link.source)?, fs::canonicalize(&link.source)?));
         let (kind, end) =
             if is_a_system { None } else { if_present(find_end()).map_err(unreadable)? }.unzip();
         let retarget = |end: &PathBuf| tree.retarget(&link.source, &own_target, end, self.places);

@@ -64,12 +64,13 @@ impl Job {
         let file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
         file.save(&Progress::default())?;
         // A spool's length says how much input there has been, so an earlier job's must go.
-        let _ = fs::remove_file(folder.join(STDIN_FILE));
+        Spool::open(&folder.join(STDIN_FILE))?.set_len(0)?;
         let bytes = postcard::to_stdvec(&request).expect("plain data can be serialized");
-        fs::write(folder.join(REQUEST_FILE), bytes).map_err(JobError::state(folder))?;
+        let write = |mut file: fs::File| file.write_all(&bytes).and_then(|()| file.sync_all());
+        fs::File::create(folder.join(REQUEST_FILE)).and_then(write).map_err(JobError::state(folder))?;
         let job = Self::open(folder, request, file, Progress::default())?;
         *job.remarks.lock() = remarks;
-        for name in [REQUEST_FILE, PROGRESS_FILE, ".", ".."] {
+        for name in [STDIN_FILE, PROGRESS_FILE, ".", ".."] {
             fs::File::open(folder.join(name))
                 .and_then(|it| it.sync_all())
                 .map_err(JobError::state(folder))?;
@@ -179,7 +180,7 @@ impl Job {
         if offset <= self.progress().stdin_bytes {
             return Ok(());
         }
-        self.spool.extend_to(offset)?;
+        self.spool.set_len(offset)?;
         self.count_stdin(offset)
     }
 
@@ -366,9 +367,8 @@ impl Job {
             (offset, is_due)
         };
         if is_due {
-            let expected = self.progress().closing.filter(|&(at, _)| at == offset).map(|(_, mark)| mark);
-            let closing = results.sync_before(next, expected)?.map(|mark| (offset, mark));
-            self.update(|progress| (progress.replay_from, progress.closing) = (offset, closing))?;
+            results.sync_before(next)?;
+            self.update(|progress| progress.replay_from = offset)?;
             let mut state = self.state.lock();
             state.file.sync()?;
             state.synced = offset;

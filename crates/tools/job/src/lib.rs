@@ -33,7 +33,7 @@ mod stream;
 pub use error::JobError;
 pub use ext4::{Ext4, Inode, InodeKind, most_root_disk_bytes};
 pub use job::Job;
-pub use paths::{if_present, open_resolved, resolve};
+pub use paths::{close_written, if_present, open_resolved, resolve};
 pub use place::Place;
 pub use progress::Phase;
 pub use request::{Request, encode_command};

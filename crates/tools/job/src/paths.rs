@@ -3,7 +3,7 @@
 //! A descriptor does not outlive its client, so the run keeps the resolved path. A link that a later client finds on
 //! that path has been put there since, perhaps by a guest, and is an error.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::{self, Component, Path, PathBuf};
@@ -14,41 +14,59 @@ use rustix::io::Errno;
 /// Linux gives up on a path after so many links.
 pub(crate) const MOST_LINKS: usize = 40;
 
+/// The way that a path takes.
+#[derive(Default)]
+pub(crate) struct Trace {
+    pub end: PathBuf,
+    pub links: Vec<PathBuf>,
+    /// The places from which it takes a `..`.
+    pub turns: Vec<PathBuf>,
+}
+
 /// Where a path leads, or will lead once its missing parts have been made. The answer is absolute and has no link in it.
 pub fn resolve(path: &Path) -> io::Result<PathBuf> {
-    Ok(trace(&path::absolute(path)?, &mut |_| ()))
+    Ok(Trace::of(&path::absolute(path)?)?.end)
 }
 
-/// Resolves an absolute path, and tells of each link on the way.
-pub(crate) fn trace(path: &Path, on_link: &mut dyn FnMut(&Path)) -> PathBuf {
-    follow(PathBuf::new(), path, &mut { MOST_LINKS }, on_link)
-}
-
-fn follow(
-    mut place: PathBuf,
-    path: &Path,
-    links_left: &mut usize,
-    on_link: &mut dyn FnMut(&Path),
-) -> PathBuf {
-    for step in path.components() {
-        match step {
-            Component::CurDir => {}
-            Component::ParentDir => _ = place.pop(),
-            _ => place.push(step),
-        }
-        if let Some(target) = fs::read_link(&place).ok().filter(|_| *links_left > 0) {
-            *links_left -= 1;
-            on_link(&place);
-            place.pop();
-            place = follow(place, &target, links_left, on_link);
-        }
+impl Trace {
+    /// The path is absolute.
+    pub fn of(path: &Path) -> io::Result<Self> {
+        let mut trace = Self::default();
+        trace.follow(path).map(|()| trace)
     }
-    place
+
+    fn follow(&mut self, path: &Path) -> io::Result<()> {
+        for step in path.components() {
+            match step {
+                Component::CurDir => {}
+                Component::ParentDir => {
+                    self.turns.push(self.end.clone());
+                    self.end.pop();
+                }
+                _ => self.end.push(step),
+            }
+            let target = match fs::read_link(&self.end) {
+                Err(reason) if reason.kind() == io::ErrorKind::InvalidInput => None,
+                target => if_present(target)?,
+            };
+            if let Some(target) = target.filter(|_| self.links.len() < MOST_LINKS) {
+                self.links.push(self.end.clone());
+                self.end.pop();
+                self.follow(&target)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Closes a file that has been written. A file server may tell of a failed write only now, and no later sync repeats that.
+pub fn close_written(file: File) -> io::Result<()> {
+    Ok(nix::unistd::close(file)?)
 }
 
 /// `None` if a path truly leads nowhere for this user. A file server's fault must not pass for that.
-pub fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
-    outcome.map(Some).or_else(|reason| match Errno::from_io_error(&reason) {
+pub fn if_present<T>(outcome: Result<T, impl Into<io::Error>>) -> io::Result<Option<T>> {
+    outcome.map(Some).map_err(Into::into).or_else(|reason| match Errno::from_io_error(&reason) {
         Some(Errno::NOENT | Errno::NOTDIR | Errno::ACCESS | Errno::LOOP | Errno::NAMETOOLONG) => Ok(None),
         _ => Err(reason),
     })

@@ -23,7 +23,7 @@ pub struct Place {
 impl Place {
     /// Reads the `SOURCE[:NAME]` of a `flag`.
     pub fn parse(flag: &'static str, word: &Path) -> Result<Self, JobError> {
-        let (given, name) = Self::split(word);
+        let (given, name) = Self::split(flag, word)?;
         let unreadable = |source| JobError::Input { flag, path: given.to_owned(), source };
         let source = fs::canonicalize(given).map_err(unreadable)?;
         if !source.is_file() && !source.is_dir() {
@@ -40,11 +40,16 @@ impl Place {
     }
 
     /// A word that names a file is all SOURCE, whatever colons it has.
-    pub(crate) fn split(word: &Path) -> (&Path, Option<&Path>) {
+    pub(crate) fn split<'a>(
+        flag: &'static str,
+        word: &'a Path,
+    ) -> Result<(&'a Path, Option<&'a Path>), JobError> {
+        let unreadable = |source| JobError::Input { flag, path: word.to_owned(), source };
+        let is_absent = if_present(word.symlink_metadata()).map_err(unreadable)?.is_none();
         let bytes = word.as_os_str().as_bytes();
-        let colon = bytes.iter().rposition(|&byte| byte == b':').filter(|_| word.symlink_metadata().is_err());
+        let colon = bytes.iter().rposition(|&byte| byte == b':').filter(|_| is_absent);
         let path = |bytes| Path::new(OsStr::from_bytes(bytes));
-        colon.map_or((word, None), |colon| (path(&bytes[..colon]), Some(path(&bytes[colon + 1..]))))
+        Ok(colon.map_or((word, None), |colon| (path(&bytes[..colon]), Some(path(&bytes[colon + 1..])))))
     }
 
     /// Like [`Place::parse`], for each time that the flag was given.

@@ -10,7 +10,6 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::results::Mark;
 use crate::{JobError, Stream};
 
 /// The stage that a job is at.
@@ -36,8 +35,6 @@ pub(crate) struct Progress {
     pub(crate) settled: [u64; 3],
     /// Where the next client goes on in the job stream. The effects of all records before it are on disk.
     pub(crate) replay_from: u64,
-    /// If the record at this offset closes a file, the mark of that file.
-    pub(crate) closing: Option<(u64, Mark)>,
     /// For each stream, where the guest has said that its output ends.
     pub(crate) ends: [u64; 3],
     pub(crate) stdin_bytes: u64,

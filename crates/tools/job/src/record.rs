@@ -14,10 +14,12 @@
 //!
 //! This file is part of the wire format: see `make protocol`.
 
+use std::io::{self, Read};
+
 use crate::JobError;
 
 /// The version that the runner must state in [`Kind::Ready`].
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
 /// The longest name in a record.
 pub const MAX_NAME_BYTES: usize = 4096;
 /// The most data in a record from the guest.
@@ -47,7 +49,7 @@ pub enum Kind {
     End,
     /// Out: `data` belongs at offset `number` of the file `name`.
     Data,
-    /// Out: the file or folder `name` is complete. A file has `mode`.
+    /// Out: the file or folder `name` is complete. A file has `mode`, and `number` is its [`digest`].
     Close,
     /// Out: the command's status is `mode`, and its results have been sent and its disk synced.
     /// In: all of that has arrived, so power off.
@@ -71,6 +73,22 @@ pub enum Kind {
     Grow,
     /// In: mount at `name` what the client shares as entry `number` of the virtio-fs device.
     Mount,
+}
+
+/// A hash of a file that is cheap for the guest. It finds accidents, and is never zero, which stands for none.
+pub fn digest(mut file: impl Read) -> io::Result<u64> {
+    let mix = |digest: u64, word: u64| (digest ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29);
+    let (mut digest, mut piece) = (1, Vec::with_capacity(MAX_DATA_BYTES));
+    loop {
+        piece.clear();
+        let count = file.by_ref().take(MAX_DATA_BYTES as u64).read_to_end(&mut piece)?;
+        piece.resize(count.next_multiple_of(8), 0);
+        let words = piece.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
+        digest = words.chain([count as u64]).fold(digest, mix);
+        if count < MAX_DATA_BYTES {
+            return Ok(digest | 1);
+        }
+    }
 }
 
 /// How far the job had got, by the runner's own word, when a visit began.

@@ -54,8 +54,9 @@ impl Request {
     }
 
     /// Every input and share, by the path that the user gave.
-    pub fn given_paths(&self) -> impl Iterator<Item = &Path> {
-        self.inputs.iter().chain(&self.shares).map(|word| Place::split(word).0)
+    pub fn given_paths(&self) -> Result<Vec<&Path>, JobError> {
+        let words = repeat("--in").zip(&self.inputs).chain(repeat("--share").zip(&self.shares));
+        words.map(|(flag, word)| Ok(Place::split(flag, word)?.0)).collect()
     }
 
     /// The room that the inputs take on the guest's disk.

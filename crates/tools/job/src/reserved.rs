@@ -6,12 +6,13 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
+use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, Stat, fstat, lstat, stat, statat};
 
-use crate::paths::trace;
+use crate::paths::{Trace, if_present};
 
 /// A device and an inode, which tell a file by whichever path it is reached.
 type FileId = (u64, u64);
@@ -26,43 +27,59 @@ pub(crate) struct Reserved {
 
 impl Reserved {
     /// Reserves an absolute path.
-    pub fn add(&mut self, path: &Path) {
-        let end = self.add_links_to(path);
-        self.add_name(end.ancestors().take_while(|it| lstat(*it).is_err()).last().unwrap_or(&end));
+    pub fn add(&mut self, path: &Path) -> io::Result<()> {
+        let end = self.add_links_to(path)?;
+        let mut name = end.as_path();
+        while let Some(folder) = name.parent()
+            && id(lstat(folder))?.is_none()
+        {
+            name = folder;
+        }
+        self.add_name(name)
     }
 
     /// Reserves the links on the way to an absolute path, and returns where they lead.
-    pub fn add_links_to(&mut self, path: &Path) -> PathBuf {
-        trace(path, &mut |link| self.add_name(link))
+    pub fn add_links_to(&mut self, path: &Path) -> io::Result<PathBuf> {
+        let Trace { end, links, .. } = Trace::of(path)?;
+        links.iter().try_for_each(|link| self.add_name(link)).map(|()| end)
     }
 
-    pub fn contains(&self, folder: impl AsFd, name: &OsStr) -> bool {
-        self.has(fstat(&folder).ok(), name, statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW).ok())
+    pub fn contains(&self, folder: impl AsFd, name: &OsStr) -> io::Result<bool> {
+        Ok(self.has(id(fstat(&folder))?, name, id(statat(&folder, name, AtFlags::SYMLINK_NOFOLLOW))?))
     }
 
-    /// The same for an absolute path.
-    pub fn contains_path(&self, path: &Path) -> bool {
-        let is_reserved = |(folder, name)| self.has(stat(folder).ok(), name, lstat(path).ok());
-        path.parent().zip(path.file_name()).is_some_and(is_reserved)
-    }
-
-    pub fn has_a_name_in(&self, folder: &Path) -> bool {
-        stat(folder).is_ok_and(|folder| self.names.contains_key(&id(folder)))
-    }
-
-    fn has(&self, folder: Option<Stat>, name: &OsStr, file: Option<Stat>) -> bool {
-        folder.and_then(|folder| self.names.get(&id(folder))).is_some_and(|names| names.contains(name))
-            || file.is_some_and(|file| self.files.contains(&id(file)))
-    }
-
-    fn add_name(&mut self, path: &Path) {
-        if let Some((Ok(folder), name)) = path.parent().map(stat).zip(path.file_name()) {
-            self.names.entry(id(folder)).or_default().insert(name.to_owned());
+    /// Whether any of some absolute paths is reserved.
+    pub fn contains_any<'a>(&self, paths: impl Iterator<Item = &'a Path>) -> io::Result<bool> {
+        for path in paths {
+            if let Some((folder, name)) = path.parent().zip(path.file_name())
+                && self.has(id(stat(folder))?, name, id(lstat(path))?)
+            {
+                return Ok(true);
+            }
         }
-        self.files.extend(lstat(path).map(id));
+        Ok(false)
+    }
+
+    pub fn has_a_name_in(&self, folder: &Path) -> io::Result<bool> {
+        Ok(id(stat(folder))?.is_some_and(|folder| self.names.contains_key(&folder)))
+    }
+
+    fn has(&self, folder: Option<FileId>, name: &OsStr, file: Option<FileId>) -> bool {
+        folder.and_then(|folder| self.names.get(&folder)).is_some_and(|names| names.contains(name))
+            || file.is_some_and(|file| self.files.contains(&file))
+    }
+
+    fn add_name(&mut self, path: &Path) -> io::Result<()> {
+        if let Some((folder, name)) = path.parent().zip(path.file_name())
+            && let Some(folder) = id(stat(folder))?
+        {
+            self.names.entry(folder).or_default().insert(name.to_owned());
+        }
+        self.files.extend(id(lstat(path))?);
+        Ok(())
     }
 }
 
-fn id(file: Stat) -> FileId {
-    (file.st_dev, file.st_ino)
+fn id(file: rustix::io::Result<Stat>) -> io::Result<Option<FileId>> {
+    Ok(if_present(file)?.map(|file| (file.st_dev, file.st_ino)))
 }

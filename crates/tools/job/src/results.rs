@@ -9,6 +9,9 @@
 //! What was there before changes in one way only: a whole file or link is renamed over a file or link. Until then the new
 //! one is a *draft*, under a name that no result can have. A mode is given only to what has just been made. The guest
 //! closes a folder after its contents, and the folder is synced then.
+//!
+//! Anyone may remove or change a draft while no client is there, or from a machine that the lock does not reach. So a file is
+//! read once more when it is closed, and must have the guest's digest.
 
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, Permissions, TryLockError};
@@ -26,9 +29,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::links::Exits;
-use crate::record::{Kind, Record};
+use crate::record::{self, Kind, Record};
 use crate::reserved::Reserved;
-use crate::{JobError, links, open_resolved, printable, resolve};
+use crate::{JobError, close_written, if_present, links, open_resolved, printable, resolve};
 
 /// Where a job's command leaves its results.
 pub const RESULTS_PATH: &str = "/job/out";
@@ -36,7 +39,7 @@ pub const RESULTS_PATH: &str = "/job/out";
 const DIVERTED: &str = ".from-guest";
 /// How the name of every draft and scratch file of spanvm's begins.
 const OWN_PREFIX: &str = ".spanvm-";
-const DRAFT_GONE: &str = "what was written to it is gone";
+const DRAFT_GONE: &str = "what was written to it is gone, and `spanvm cp` fetches it again";
 
 /// A wait for the folder that is over sooner than this needs no explaining.
 const MOMENT: Duration = Duration::from_secs(3);
@@ -66,10 +69,6 @@ pub struct Results {
     exits: Mutex<Exits>,
     remarks: Mutex<Vec<Remark>>,
 }
-
-/// The size and time of a whole draft, which stay when it is renamed. They tell it from an earlier file of that name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Mark(u64, i64, i64);
 
 /// A result that is not as the guest had it or is held up, or an input that is not as the host has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -107,10 +106,12 @@ impl Results {
         let folder = open().map_err(JobError::output(path))?;
         let mut reserved = Reserved::default();
         // The user will look for the results by this path.
-        reserved.add_links_to(destination.given.as_ref());
-        destination.reserved.iter().for_each(|path| reserved.add(path.as_ref()));
+        reserved.add_links_to(destination.given.as_ref()).map_err(JobError::output(path))?;
+        for path in destination.reserved.iter().map(Path::new) {
+            reserved.add(path).map_err(|source| JobError::Protect { path: path.to_owned(), source })?;
+        }
         let (origin, exits) = (destination.origin.clone().into(), Exits::new(path.to_owned()).into());
-        let is_in_an_input = path.ancestors().any(|above| reserved.contains_path(above));
+        let is_in_an_input = reserved.contains_any(path.ancestors()).map_err(JobError::output(path))?;
         Ok(Self {
             origin,
             path: path.to_owned(),
@@ -157,30 +158,16 @@ impl Results {
     }
 
     /// Syncs the entry that `record` is about to add to, and the folders above it. All else has been closed.
-    ///
-    /// If the record closes a file, this returns that file's mark. One that an earlier client has `expected` must be the same.
-    pub(crate) fn sync_before(
-        &self,
-        record: &Record,
-        expected: Option<Mark>,
-    ) -> Result<Option<Mark>, JobError> {
+    pub(crate) fn sync_before(&self, record: &Record) -> Result<(), JobError> {
         if record.name.is_empty() {
-            return self.folder.sync_all().map(|()| None).map_err(JobError::output(&self.path));
+            return self.folder.sync_all().map_err(JobError::output(&self.path));
         }
         let (parents, leaf) = split(record.name)?;
         let sync = || {
-            let mut mark = None;
             if matches!(record.kind, Kind::Data | Kind::Close) {
-                let synced = self.entry(self.walk(&parents)?.0, leaf).sync()?.metadata()?;
-                mark = (record.kind == Kind::Close && synced.is_file())
-                    .then(|| Mark(synced.len(), synced.mtime(), synced.mtime_nsec()));
+                self.entry(self.walk(&parents)?.0, leaf)?.sync()?;
             }
-            if expected.is_some() && mark != expected {
-                return Err(io::Error::other(DRAFT_GONE));
-            }
-            (0..=parents.len())
-                .try_for_each(|depth| File::from(self.walk(&parents[..depth])?.0).sync_all())?;
-            Ok(mark)
+            (0..=parents.len()).try_for_each(|depth| File::from(self.walk(&parents[..depth])?.0).sync_all())
         };
         sync().map_err(self.error_at(record.name))
     }
@@ -189,7 +176,7 @@ impl Results {
     pub(crate) fn extend(&self, name: &[u8], bytes: u64) -> Result<(), JobError> {
         let (parents, leaf) = split(name)?;
         let extend = || {
-            let entry = self.entry(self.walk(&parents)?.0, leaf);
+            let entry = self.entry(self.walk(&parents)?.0, leaf)?;
             entry.open(&entry.draft(), OFlags::WRONLY)?.set_len(bytes)
         };
         extend().map_err(self.error_at(name))
@@ -206,12 +193,12 @@ impl Results {
 
     fn apply_at(&self, parents: &[&OsStr], leaf: &OsStr, record: &Record) -> io::Result<()> {
         let (parent, parent_path) = self.walk(parents)?;
-        let mut entry = self.entry(parent, leaf);
+        let mut entry = self.entry(parent, leaf)?;
         // A link has no content to put in a file's place.
-        while record.kind == Kind::Link && self.is_in_an_input && entry.kind() == Some(FileType::RegularFile)
+        while record.kind == Kind::Link && self.is_in_an_input && entry.kind()? == Some(FileType::RegularFile)
         {
             entry.leaf.push(DIVERTED);
-            entry = self.entry(entry.parent, &entry.leaf);
+            entry = self.entry(entry.parent, &entry.leaf)?;
         }
         if entry.leaf != leaf && !matches!(record.kind, Kind::Data | Kind::Close) {
             self.remarks.lock().push(Remark::Diverted { name: printable(record.name) });
@@ -221,16 +208,20 @@ impl Results {
             Kind::File => entry.make_file(),
             Kind::Link => self.make_link(&entry, &parent_path, parents.len(), record),
             Kind::Data => entry.write(record.number, record.data),
-            Kind::Close => entry.close(record.mode),
+            Kind::Close => entry.close(record.mode, record.number),
             kind => unreachable!("{kind:?} is not about a result"),
         }
     }
 
     fn make_link(&self, entry: &Entry, parent: &Path, depth: usize, record: &Record) -> io::Result<()> {
         let target = links::confine(OsStr::from_bytes(record.data).as_ref(), depth, &self.origin);
-        match target.filter(|it| self.exits.lock().allow(&parent.join(&entry.leaf), it, &self.reserved)) {
-            Some(target) => entry.make_link(&target)?,
-            None => {
+        match target {
+            Some(target)
+                if self.exits.lock().allow(&parent.join(&entry.leaf), &target, &self.reserved)? =>
+            {
+                entry.make_link(&target)?
+            }
+            _ => {
                 let (name, target) = (printable(record.name), printable(record.data));
                 self.remarks.lock().push(Remark::LinkLeftOut { name, target });
             }
@@ -243,18 +234,18 @@ impl Results {
         parents.iter().try_fold(
             (self.folder.try_clone()?.into(), self.path.clone()),
             |(folder, path), &name| {
-                let Entry { parent, leaf } = self.entry(folder, name);
+                let Entry { parent, leaf } = self.entry(folder, name)?;
                 Ok((open_folder(&parent, &leaf)?.into(), path.join(leaf)))
             },
         )
     }
 
-    fn entry(&self, parent: OwnedFd, name: &OsStr) -> Entry {
+    fn entry(&self, parent: OwnedFd, name: &OsStr) -> io::Result<Entry> {
         let mut leaf = name.to_owned();
-        while is_own_name(&leaf) || self.reserved.contains(&parent, &leaf) {
+        while is_own_name(&leaf) || self.reserved.contains(&parent, &leaf)? {
             leaf.push(DIVERTED);
         }
-        Entry { parent, leaf }
+        Ok(Entry { parent, leaf })
     }
 }
 
@@ -340,7 +331,7 @@ impl Entry {
         match mkdirat(&self.parent, &self.leaf, Mode::from_raw_mode(mode.mode())) {
             // The umask has had its say.
             Ok(()) => open_folder(&self.parent, &self.leaf)?.set_permissions(mode),
-            Err(Errno::EXIST) if self.is_folder() => Ok(()),
+            Err(Errno::EXIST) if self.is_folder()? => Ok(()),
             Err(Errno::EXIST) => {
                 Err(io::Error::other("the result is a folder, and a file or link is in its way"))
             }
@@ -364,7 +355,7 @@ impl Entry {
         if offset > file.metadata()?.len() {
             return Err(io::Error::other("it is shorter than what was written to it"));
         }
-        file.write_all_at(data, offset)
+        file.write_all_at(data, offset).and_then(|()| close_written(file))
     }
 
     /// Data with no draft is a repeat if the file has been closed. An earlier run's file must not pass for that.
@@ -375,26 +366,34 @@ impl Entry {
     }
 
     /// With no draft, this is a folder or a repeat.
-    fn close(&self, mode: u32) -> io::Result<()> {
-        let Some(draft) = self.open_draft(OFlags::RDONLY)? else { return self.sync().map(drop) };
+    fn close(&self, mode: u32, digest: u64) -> io::Result<()> {
+        let check = |file: &File| {
+            let is_right = file.metadata()?.is_dir() || record::digest(file)? == digest;
+            if is_right { file.sync_all() } else { Err(io::Error::other(DRAFT_GONE)) }
+        };
+        let Some(draft) = self.open_draft(OFlags::RDONLY)? else {
+            return check(&self.open(&self.leaf, OFlags::RDONLY)?);
+        };
         draft.set_permissions(usable(mode, 0o400))?;
-        draft.sync_all()?;
-        self.adopt_draft()
+        // What is salvaged has no digest, and no second client.
+        if digest == 0 { draft.sync_all() } else { check(&draft) }?;
+        self.adopt_draft()?;
+        // Another writer may have just begun the draft anew.
+        let adopted = self.open(&self.leaf, OFlags::RDONLY)?;
+        if adopted.metadata()?.ino() == draft.metadata()?.ino() { Ok(()) } else { check(&adopted) }
     }
 
-    fn sync(&self) -> io::Result<File> {
-        let file =
-            self.open_draft(OFlags::RDONLY)?.map_or_else(|| self.open(&self.leaf, OFlags::RDONLY), Ok)?;
-        file.sync_all().map(|()| file)
+    fn sync(&self) -> io::Result<()> {
+        self.open_draft(OFlags::RDONLY)?.map_or_else(|| self.open(&self.leaf, OFlags::RDONLY), Ok)?.sync_all()
     }
 
-    fn is_folder(&self) -> bool {
-        self.kind() == Some(FileType::Directory)
+    fn is_folder(&self) -> io::Result<bool> {
+        Ok(self.kind()? == Some(FileType::Directory))
     }
 
-    fn kind(&self) -> Option<FileType> {
-        let present = statat(&self.parent, &self.leaf, AtFlags::SYMLINK_NOFOLLOW);
-        present.ok().map(|stat| FileType::from_raw_mode(stat.st_mode))
+    fn kind(&self) -> io::Result<Option<FileType>> {
+        let present = if_present(statat(&self.parent, &self.leaf, AtFlags::SYMLINK_NOFOLLOW))?;
+        Ok(present.map(|stat| FileType::from_raw_mode(stat.st_mode)))
     }
 
     /// It is a hash, since a name may be as long as any can be.
@@ -403,14 +402,14 @@ impl Entry {
     }
 
     fn begin_draft(&self) -> io::Result<()> {
-        if self.is_folder() { Err(Errno::ISDIR.into()) } else { self.remove_draft() }
+        if self.is_folder()? { Err(Errno::ISDIR.into()) } else { self.remove_draft() }
     }
 
     /// A folder has no draft, whatever an earlier run has left under that name.
     fn open_draft(&self, flags: OFlags) -> io::Result<Option<File>> {
         match self.open(&self.draft(), flags) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            _ if self.is_folder() => Ok(None),
+            _ if self.is_folder()? => Ok(None),
             Ok(draft) if draft.metadata()?.is_dir() => Err(Errno::ISDIR.into()),
             draft => draft.map(Some),
         }

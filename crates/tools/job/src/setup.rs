@@ -26,7 +26,10 @@ impl Setup {
             let script = postcard::from_bytes(&bytes).ok().filter(Script::is_whole);
             script.map(Self).ok_or(io::ErrorKind::InvalidData.into())
         };
-        file.exists().then(|| fs::read(file).and_then(decode).map_err(JobError::state(file))).transpose()
+        match fs::read(file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => bytes.and_then(decode).map(Some).map_err(JobError::state(file)),
+        }
     }
 
     /// Copies the input from `offset` on into `buffer`, and says how much there was.

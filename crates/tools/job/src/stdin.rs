@@ -62,7 +62,7 @@ impl Spool {
         self.file.sync_data().map_err(JobError::state(&self.path))
     }
 
-    pub(crate) fn extend_to(&self, bytes: u64) -> Result<(), JobError> {
+    pub(crate) fn set_len(&self, bytes: u64) -> Result<(), JobError> {
         self.file.set_len(bytes).map_err(JobError::state(&self.path))
     }
 

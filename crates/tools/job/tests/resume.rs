@@ -8,10 +8,10 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, UNIX_EPOCH};
 
-use common::{entry, request, started};
+use common::{closing, entry, request, started};
 use proptest::prelude::*;
 use spanvm_job::record::{Kind, MAX_DATA_BYTES, MAX_RECORD_BYTES, Record};
-use spanvm_job::{Job, JobError, Phase, Request, Stream};
+use spanvm_job::{Destination, Job, JobError, Phase, Request, Results, Stream};
 use tempfile::tempdir;
 
 fn pattern(bytes: usize) -> Vec<u8> {
@@ -29,7 +29,8 @@ fn whole_job(result: &[u8], stdout_bytes: usize) -> Vec<u8> {
     for (number, data) in (0..).step_by(MAX_DATA_BYTES).zip(result.chunks(MAX_DATA_BYTES)) {
         bytes.extend(Record { number, name: b"a/b", data, ..Record::new(Kind::Data) }.encode());
     }
-    bytes.extend(["a/b", "a", ""].map(|name| entry(Kind::Close, name, &[])).concat());
+    bytes.extend(closing("a/b", result));
+    bytes.extend(["a", ""].map(|name| entry(Kind::Close, name, &[])).concat());
     [bytes, exit_after(stdout_bytes, 7)].concat()
 }
 
@@ -246,7 +247,7 @@ fn replay_that_begins_at_a_closing_knows_the_result_from_an_earlier_file() {
         let root = tempdir().unwrap();
         let (folder, data) = (root.path().join("job"), pattern(900_000));
         let (job, bytes) = (Job::create(&folder, &request(root.path())).unwrap(), whole_job(&data, 0));
-        let (result, close) = (root.path().join("out/a/b"), entry(Kind::Close, "a/b", &[]));
+        let (result, close) = (root.path().join("out/a/b"), closing("a/b", &data));
         let closing = bytes.windows(close.len()).position(|it| it == close).unwrap();
         job.handle_output(Stream::Job, 0, &bytes[..closing], &mut sink()).unwrap();
         let draft = fs::read_dir(root.path().join("out/a")).unwrap().next().unwrap().unwrap().path();
@@ -265,4 +266,36 @@ fn replay_that_begins_at_a_closing_knows_the_result_from_an_earlier_file() {
         let outcome = job.handle_output(Stream::Job, 0, &bytes, &mut sink());
         assert_eq!([outcome.is_ok(), fs::read(&result).unwrap() == data], [!was_removed; 2]);
     }
+}
+
+#[test]
+fn replay_from_within_a_file_takes_no_other_that_only_ends_like_it() {
+    for is_a_draft in [false, true] {
+        let root = tempdir().unwrap();
+        let (folder, data) = (root.path().join("job"), pattern(900_000));
+        let (job, bytes) = (Job::create(&folder, &request(root.path())).unwrap(), whole_job(&data, 0));
+        job.handle_output(Stream::Job, 0, &bytes[..800_000], &mut sink()).unwrap();
+        drop(job);
+        let draft = fs::read_dir(root.path().join("out/a")).unwrap().next().unwrap().unwrap().path();
+        let (other, result) = ([&[7], &data[1..]].concat(), root.path().join("out/a/b"));
+        fs::remove_file(&draft).unwrap();
+        fs::write(if is_a_draft { &draft } else { &result }, other).unwrap();
+        let job = Job::resume(&folder).unwrap();
+        assert!(job.handle_output(Stream::Job, 0, &bytes, &mut sink()).is_err());
+        assert_eq!(result.exists(), !is_a_draft);
+    }
+}
+
+/// `Results` by itself takes no lock, and so stands for a client on a machine that the lock does not reach.
+#[test]
+fn second_writer_of_a_draft_makes_no_mixture_pass_for_the_result() {
+    let root = tempdir().unwrap();
+    let (out, data) = (root.path().join("out"), pattern(40_000));
+    let (job, bytes) =
+        (Job::create(&root.path().join("job"), &request(root.path())).unwrap(), whole_job(&data, 0));
+    job.handle_output(Stream::Job, 0, &bytes[..20_000], &mut sink()).unwrap();
+    let other = Results::open(&Destination::new("/job/out".as_ref(), &out, &[]).unwrap()).unwrap();
+    other.apply(&Record { name: b"a/b", ..Record::new(Kind::File) }).unwrap();
+    other.apply(&Record { name: b"a/b", data: &[7; MAX_DATA_BYTES], ..Record::new(Kind::Data) }).unwrap();
+    assert!(job.handle_output(Stream::Job, 0, &bytes, &mut sink()).is_err() && !out.join("a/b").exists());
 }

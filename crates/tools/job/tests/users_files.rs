@@ -7,9 +7,9 @@ use std::io::sink;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::PathBuf;
 
-use common::{entry, request, started};
+use common::{closing, entry, request, started};
 use spanvm_job::record::Kind::{self, Close, Data, File, Folder, Link};
-use spanvm_job::{Job, JobError, Request, Stream};
+use spanvm_job::{Job, JobError, Request, Stream, resolve};
 use tempfile::{TempDir, tempdir};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -156,4 +156,37 @@ fn link_replaces_no_file_of_an_input_that_holds_the_results() {
     assert_eq!(fs::read(out.join("reads")).ok().as_deref(), Some(&b"precious"[..]));
     assert!(out.join("reads.from-guest").is_symlink() && job.take_remarks().len() == 1);
     assert_eq!(fs::read_link(out.join("latest")).unwrap(), PathBuf::from("next"));
+}
+
+#[test]
+fn no_link_chooses_where_the_users_link_climbs_to() {
+    for (users, links) in [
+        ("a/../thesis", &[("a", ".")][..]),
+        ("a/b/../../thesis", &[("a", "next"), ("next", ".")]),
+        ("private/a/../../thesis", &[("private/a", "../new")]),
+    ] {
+        let host = Host::new();
+        fs::remove_file(host.out("links/home")).unwrap();
+        symlink(users, host.out("mine")).unwrap();
+        links.iter().for_each(|(name, target)| host.hear(&[(Link, name, target)]).unwrap());
+        host.hear(&[(Link, "harmless", "old")]).unwrap();
+        assert_eq!(resolve(&host.out("mine")).unwrap(), resolve(&host.out("thesis")).unwrap(), "{users}");
+        assert!(host.out("harmless").is_symlink());
+    }
+}
+
+/// As `cp -r out/. .` would, and as a second run must, whose input holds the results of the first.
+#[test]
+fn whole_result_replaces_a_file_in_an_input_that_holds_the_results_and_never_one_that_was_named() {
+    let root = tempdir().unwrap();
+    let out = root.path().join("out");
+    fs::create_dir(&out).unwrap();
+    ["answer", "reads"].iter().for_each(|name| fs::write(out.join(name), "old").unwrap());
+    let request = Request { reserved: vec![out.clone(), out.join("reads")], ..request(root.path()) };
+    let job = Job::create(&root.path().join("job"), &request).unwrap();
+    let whole = |name| [entry(File, name, b""), entry(Data, name, b"new"), closing(name, b"new")].concat();
+    job.handle_output(Stream::Job, 0, &[started(), whole("answer"), whole("reads")].concat(), &mut sink())
+        .unwrap();
+    let read = |name| fs::read_to_string(out.join(name)).unwrap();
+    assert_eq!(["answer", "reads", "reads.from-guest"].map(read), ["new", "old", "new"]);
 }

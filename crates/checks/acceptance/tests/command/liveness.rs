@@ -12,7 +12,9 @@ use spanvm_acceptance::{Process, Sandbox, Signal, program, signal};
 
 use crate::cluster::Cluster;
 use crate::watch::get;
-use crate::{ENDLESS, LIMIT, assert_progress_is_whole, blank_disk, pid, protected_on, toy, wait_until};
+use crate::{
+    ENDLESS, LIMIT, assert_progress_is_whole, blank_disk, pid, protected_on, spanvm, succeed, toy, wait_until,
+};
 
 /// Far more than a failover takes, so that a freeze fails a test in good time.
 const FAILOVER_LIMIT: Duration = Duration::from_secs(30);
@@ -129,8 +131,19 @@ fn metrics_of_a_cluster_tell_a_lost_guest_from_one_that_ended() {
     run.finish(LIMIT);
     assert!(page_with(&address, "spanvm_state{state=\"stopped\"} 1").contains("spanvm_lost 0.0"));
 
-    let _run = start(&sandbox, &cluster.flags());
+    let run = start(&sandbox, &cluster.flags());
     page_with(&address, "spanvm_protected 1.0");
+    // A firewall would look the same, until new nodes answer. A client would tell those that the guest is over.
+    drop(run);
     cluster.nodes.clear();
+    for _ in 0..10 {
+        assert!(page_with(&address, "spanvm_state{state=\"frozen\"} 1").contains("spanvm_lost 0.0"));
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    let top = succeed(&sandbox, &mut spanvm(&format!("top {}", cluster.flags())));
+    assert!(top.stdout.contains("frozen"), "{top}");
+    for listen in std::mem::take(&mut cluster.addresses) {
+        cluster.add(&sandbox, &listen, "--node-memory 128M");
+    }
     assert!(page_with(&address, "spanvm_state{state=\"stopped\"} 1").contains("spanvm_lost 1.0"));
 }

@@ -11,6 +11,7 @@ mod detached;
 mod disks;
 mod endings;
 mod escapes;
+mod faults;
 mod finding;
 mod habits;
 mod inputs;

@@ -66,6 +66,25 @@ fn one_frozen_member_ends_a_run_only_by_force() {
     assert_flushed_writes_saved(&sandbox, &console);
 }
 
+/// The two that are missing may be all that is left of the guest, and run on behind a firewall.
+#[test]
+fn most_members_do_not_speak_for_two_that_the_guest_may_have_shrunk_to() {
+    let sandbox = Sandbox::new();
+    let mut cluster = Cluster::new(&sandbox);
+    (0..5).for_each(|_| cluster.add(&sandbox, "127.0.0.1:0", "--node-memory 128M"));
+    let mut run = sandbox.start(&mut toy(&sandbox, &cluster.flags(), ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    drop(run);
+    cluster.nodes.clear();
+    let (addresses, before) = (cluster.addresses.clone(), read(&sandbox, "state/run.json"));
+    addresses[..3].iter().for_each(|address| cluster.add(&sandbox, address, "--node-memory 128M"));
+    assert_eq!(sandbox.status()["state"], "frozen");
+    refused(&sandbox, &mut sandbox.spanvm("stop"), "stop --force");
+    assert_eq!(read(&sandbox, "state/run.json"), before);
+    cluster.add(&sandbox, &addresses[3], "--node-memory 128M");
+    assert_eq!(sandbox.status()["lost"], true);
+}
+
 /// The first client sleeps through the takeover and a failover, and wakes with an order to end the guest.
 #[test]
 fn client_that_was_displaced_fails_and_ends_nothing() {

@@ -10,14 +10,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use spanvm_control::{Activity, CallError, Connection, Description};
+use spanvm_control::{Activity, CallError, Connection, Description, Roster};
 use spanvm_disk::RunId;
 use spanvm_profile::Profile;
 use spanvm_transport::Keys;
 use spanvm_watch::{NodeProfile, Report};
 
 use super::profile::{PATIENCE, PIECE, take_piece};
-use crate::report::{Survey, lost, stopped};
+use crate::report::{Survey, lost, stopped, unknown};
 use crate::{Error, Subject, status};
 
 const OLD: Duration = Duration::from_secs(3);
@@ -34,7 +34,7 @@ pub(super) struct Monitor {
 
 #[derive(Default)]
 struct Post {
-    /// `None` inside if nothing listens at the address.
+    /// `None` inside if the call was refused.
     answer: Option<(Instant, Option<Description>)>,
     piece: Option<(NodeProfile, Profile)>,
     /// Whether the node has been asked everything once.
@@ -59,13 +59,21 @@ impl Monitor {
         let mut is_lost = false;
         let report = self.subject.clone().report(|keys, addresses, run| {
             self.keep_posts(keys, addresses);
-            let survey = self.survey(run);
+            let mut survey = self.survey(run);
+            if run.is_none() {
+                survey.weigh_refusals(&Roster::default());
+            }
             let latest = survey.best.as_ref().map(|status| status.run).or(self.unended);
             self.unended = latest.filter(|&latest| !survey.has_seen_end_of(latest));
             is_lost = run.is_none() && self.unended.is_some_and(|unended| survey.has_lost(unended));
             survey
         });
-        let report = if is_lost { lost() } else { report.unwrap_or_else(|_| stopped()) };
+        let report = match report {
+            _ if is_lost => lost(),
+            Ok(report) => report,
+            Err(Error::NoRun(_)) => stopped(),
+            Err(error) => unknown(&error),
+        };
         self.members = report.nodes.iter().map(|node| node.address).collect();
         report
     }
@@ -101,7 +109,8 @@ impl Monitor {
         let mut survey = Survey::default();
         for (&address, post) in &self.posts {
             match post.lock().answer.clone().filter(|(time, _)| time.elapsed() < OLD) {
-                Some((_, node)) => node.into_iter().for_each(|node| survey.handle_answer(address, node, run)),
+                Some((_, Some(node))) => survey.handle_answer(address, node, run),
+                Some((_, None)) => survey.handle_refusal(address),
                 None => survey.has_silence = true,
             }
         }

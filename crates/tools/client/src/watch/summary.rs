@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use rustix::fs::{Mode, OFlags, openat};
 use spanvm_control::Connection;
-use spanvm_job::open_resolved;
+use spanvm_job::{close_written, open_resolved};
 use spanvm_watch::Summary;
 
 use crate::fanout::fan_out;
@@ -38,8 +38,8 @@ pub(crate) fn give(state: &StateFolder, run: &Run) -> Result<(), Error> {
 fn write_resolved(path: &Path, text: &str) -> io::Result<()> {
     let (folder, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::IsADirectory)?;
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    File::from(openat(open_resolved(folder)?, name, flags, Mode::from_raw_mode(0o666))?)
-        .write_all(text.as_bytes())
+    let mut file = File::from(openat(open_resolved(folder)?, name, flags, Mode::from_raw_mode(0o666))?);
+    file.write_all(text.as_bytes()).and_then(|()| close_written(file))
 }
 
 fn gather(state: &StateFolder, run: &Run) -> Result<Summary, Error> {

@@ -33,9 +33,11 @@ pub fn top(subject: Subject) -> Result<(), Error> {
     };
     let mut viewer = Viewer { symbols: Symbols::load(&sources), monitor: Monitor::start(subject, true)? };
     if !io::stdout().is_terminal() {
-        // A reader that has gone has seen enough.
-        let _ = io::stdout().write_all(viewer.look(0).to_text().as_bytes());
-        return Ok(());
+        return match io::stdout().write_all(viewer.look(0).to_text().as_bytes()) {
+            // A reader that has gone has seen enough.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            printed => printed.map_err(Error::host("print the screen")),
+        };
     }
     let outcome =
         listen_for_signals().and_then(|is_told_to_end| viewer.run(ratatui::try_init()?, &is_told_to_end));

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use spanvm_job::Request;
-use spanvm_job::record::{Kind, Record, VERSION};
+use spanvm_job::record::{Kind, Record, VERSION, digest};
 
 pub fn request(root: &Path) -> Request {
     Request { command: vec!["true".into()], out: Some(root.join("out")), ..Request::default() }
@@ -16,4 +16,10 @@ pub fn started() -> Vec<u8> {
 
 pub fn entry(kind: Kind, name: &str, data: &[u8]) -> Vec<u8> {
     Record { mode: 0o6750, name: name.as_bytes(), data, ..Record::new(kind) }.encode()
+}
+
+#[allow(dead_code, reason = "not every test closes a file")]
+pub fn closing(name: &str, contents: &[u8]) -> Vec<u8> {
+    let number = digest(contents).unwrap();
+    Record { mode: 0o640, number, name: name.as_bytes(), ..Record::new(Kind::Close) }.encode()
 }
