@@ -21,8 +21,6 @@ exception: there a whole result replaces a file of its name, or a second run cou
 **Relatives,** which a separate review mended:
 
 - With `--in . --out .`, the slip `ln -s reads.fq out/` replaced the input by a link to itself. In an input, a link that would replace a file now gets
-  `.from-guest` (`link_replaces_no_file_of_an_input_that_holds_the_results`). A whole file still replaces one there, as it does locally.
+  `.from-guest` (`link_replaces_no_file_of_an_input_that_holds_the_results`). A whole file still replaces one there, as it does locally (`whole_result_replaces_a_file_in_an_input_…`).
 - If a large result's draft was removed between two clients, and the second began at the record that closes it, the earlier file passed for the result.
-  The job's progress now has the draft's size and time, and another file is an error
-  (`replay_that_begins_at_a_closing_knows_the_result_from_an_earlier_file`). A copy of `--out` that is made at that moment must keep the times. A
-  client that begins within the file compares only the data that is still to come.
+  A file must now [have the guest's digest](bug-other-file-passes-for-result.md).

@@ -9,7 +9,7 @@ it was enough that one of them then took the order.
 **Fix.** The client finds the newest view that anyone knows, and asks its members too. It ends a protected guest only if two members in that view, or nodes at most of its addresses, answer and then take the order, or if one
 of them has been told of the end before. A state folder that says "suspended" gets no exception while a member answers. `status` counts refused calls by the same rule.
 
-A majority is not a proof in one case: a guest of five or more has shrunk to two nodes without a client seeing it, and the lost nodes have been started again where they reach the client and not those two.
+A majority proved [too little](bug-majority-speaks-for-a-shrunk-guest.md), and all addresses but one are now needed.
 
 **Test.** `one_frozen_member_ends_a_run_only_by_force`.
 

@@ -9,8 +9,7 @@ To end a run, the client asks every node first, and tells none unless that will 
 that the guest is over, or with `stop --force`, which is the way out when the servers are gone.
 
 A separate review found that [one frozen member sufficed](bug-one-frozen-member-ends-a-live-run.md), and that `status --config` said "stopped", and `stop --config` "not running", when every call was refused.
-They now say "frozen" and "it may well run on" unless most of the listed nodes answer. That is also what they say of a cluster whose nodes have not been started. `top` and `metrics` still take refused calls for
-dead nodes, which is what raises `spanvm_lost`; they end nothing.
+They now say "frozen" and "it may well run on" unless most of the listed nodes answer. That is also what they say of a cluster whose nodes have not been started. So do [`top` and `metrics`](bug-refusals-raise-lost.md).
 
 **Test.** `tests/defects/job/refused-calls-end-a-live-run`, and `run_whose_nodes_refuse_every_call_is_ended_only_by_force`.
 

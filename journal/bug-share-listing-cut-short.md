@@ -12,5 +12,5 @@ What has been opened keeps its attributes, so `fstat` does not fail.
 
 **Test.** `tests/defects/job/share-listing-cut-short`; `listing_does_not_go_on_…` and `absent_name_is_an_answer_…` in `crates/tools/hostfs/tests/requests.rs`; `file_that_changes_between_openings_…` among the acceptance tests.
 
-**Cost.** More faults stop the client with 125 until they are mended. Two cases stop it where the host would have gone on: a folder that is removed while the guest has it cached may be asked for twice in one walk,
+**Cost.** More faults stop the client with 125 until they are mended. Two cases stop it where the host would have gone on: a folder that is [moved](bug-moved-folder-stops-client.md) while the guest has it cached may be asked for twice in one walk,
 and a folder that is being listed when the client moves to a *copy* of the share has another inode. One more `open` on the host for each listing, not measured.

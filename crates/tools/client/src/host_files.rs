@@ -117,6 +117,9 @@ impl Shared {
             let mut tasks = self.tasks.lock();
             self.has_tasks.wait_while(&mut tasks, |tasks| tasks.is_empty());
             let (request, seen_from, deliver) = tasks.pop_front().expect("it is not empty");
+            if request.id == seen_from {
+                self.files.handle_break(&request.bytes);
+            }
             drop(tasks);
             self.files.count_request(request.id, seen_from);
             let reply =

@@ -51,17 +51,19 @@ impl Request<'_> {
             Some(libc::ESTALE | libc::ENOENT | libc::ENOTDIR | libc::ELOOP) => {}
             _ => return self.fault(node, reason),
         }
+        if self.was_refused(thread, node) {
+            return self.fault(node, reason);
+        }
         let path_digest = digest(&self.files.path(node).unwrap_or_default());
-        let (thread, mut ledger) = (thread.pid as u32, self.files.ledger.lock());
-        let outcome = match ledger.refusal(thread) {
-            Some(last) if last.path_digest == path_digest && last.request != self.unique => Err(reason),
-            _ => {
-                let refusal = Some(Refusal { request: self.unique, path_digest });
-                ledger.record(ledger::Entry::Refused { thread, refusal })
-            }
-        };
-        drop(ledger);
+        let (thread, refusal) = (thread.pid as u32, Some(Refusal { request: self.unique, path_digest }));
+        let outcome = self.files.ledger.lock().record(ledger::Entry::Refused { thread, refusal });
         outcome.map_or_else(|reason| self.fault(node, reason), |()| error(libc::ESTALE))
+    }
+
+    fn was_refused(&self, thread: &Context, node: u64) -> bool {
+        let path_digest = digest(&self.files.path(node).unwrap_or_default());
+        let refusal = self.files.ledger.lock().refusal(thread.pid as u32);
+        refusal.is_some_and(|last| last.path_digest == path_digest && last.request != self.unique)
     }
 
     /// The thread's walk has ended in a true answer, so its next one starts afresh.
@@ -86,6 +88,12 @@ impl Request<'_> {
         let is_current =
             (handle ^ self.files.ledger.lock().generation(node)).trailing_zeros() >= GENERATION_BITS;
         if is_current { Ok(()) } else { Err(self.fault(node, error(libc::ESTALE))) }
+    }
+
+    /// Linux has one size and one cache for a node, so such a handle would read the new version without asking.
+    fn check_other_handles(&self, node: u64) -> io::Result<()> {
+        let is_mixed = self.files.ledger.lock().has_outdated_handle(node, self.unique);
+        if is_mixed { Err(self.fault(node, error(libc::ESTALE))) } else { Ok(()) }
     }
 
     /// Returns its generation.
@@ -136,11 +144,21 @@ impl FileSystem for Request<'_> {
         }
         let find_folder = || match self.files.find_folder(parent) {
             Err(reason) if self.files.find(parent).is_ok_and(|(_, it)| !it.is_folder()) => Err(reason),
+            // Linux asks twice in one walk for a name that it has cached, and a folder that was removed truly has none.
+            Err(_) if self.was_refused(thread, parent) && self.files.was_removed(parent) => Err(self
+                .conclude(thread)
+                .map_or_else(|trouble| self.fault(parent, trouble), |()| error(libc::ENOENT))),
             found => found.map_err(|reason| self.judge(thread, parent, reason)),
         };
         let path = find_folder()?.0.join(name);
         let reason = match self.entry(&path) {
-            Ok(Some(entry)) => return Ok(entry),
+            Ok(Some(entry)) => {
+                if entry.attr.st_mode & libc::S_IFMT == libc::S_IFDIR {
+                    // This has it watched. Any failure shows when it is used.
+                    let _ = self.files.find_folder(entry.inode);
+                }
+                return Ok(entry);
+            }
             Ok(None) => error(libc::ENOENT),
             Err(reason) => reason,
         };
@@ -158,6 +176,7 @@ impl FileSystem for Request<'_> {
         if node == TOP {
             return Ok((plain_folder(TOP), VALIDITY));
         }
+        self.check_other_handles(node)?;
         let found = self.files.find(node).or_else(|reason| {
             let ledger = self.files.ledger.lock();
             let (opened, is_whole) = (ledger.given(node).map(|given| given.version), ledger.is_whole());
@@ -202,6 +221,7 @@ impl FileSystem for Request<'_> {
         if flags as i32 & libc::O_ACCMODE != libc::O_RDONLY {
             return Err(error(libc::EROFS));
         }
+        self.check_other_handles(node)?;
         let opened = self.open_file(node).and_then(|generation| self.conclude(thread).map(|()| generation));
         let generation = opened.map_err(|reason| self.judge(thread, node, reason))?;
         // The guest may keep what it has cached of a node, unless that has stood for other bytes.
@@ -219,7 +239,7 @@ impl FileSystem for Request<'_> {
         _: bool,
         _: Option<u64>,
     ) -> io::Result<()> {
-        let closed = self.files.ledger.lock().close(handle >> GENERATION_BITS);
+        let closed = self.files.ledger.lock().release(handle >> GENERATION_BITS, self.unique);
         closed.map_err(|reason| self.fault(node, reason))
     }
 

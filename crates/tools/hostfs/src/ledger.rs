@@ -53,6 +53,7 @@ pub(crate) enum Entry {
         handle: u64,
         node: u64,
     },
+    /// The request that opened it has been undone.
     Closed {
         handle: u64,
     },
@@ -62,6 +63,22 @@ pub(crate) enum Entry {
     },
     /// The guest has had answers that this ledger knows nothing of.
     Missed,
+    /// The guest has closed a handle, in a request that a rollback may undo.
+    Released {
+        handle: u64,
+        request: u64,
+    },
+    /// This request and all after it may have been undone.
+    WentBack {
+        request: u64,
+    },
+}
+
+/// A handle's file.
+#[derive(Clone, Copy)]
+struct Opening {
+    node: u64,
+    generation: u64,
 }
 
 /// A thread of the guest's has been told that a node is stale, and has not got round that yet.
@@ -83,7 +100,9 @@ pub(crate) struct Given {
 struct Contents {
     is_whole: bool,
     given: HashMap<u64, Given>,
-    handles: HashMap<u64, u64>,
+    handles: HashMap<u64, Opening>,
+    /// The latest handles that were closed, by the request that did so.
+    released: BTreeMap<u64, (u64, Opening)>,
     refusals: BTreeMap<u32, Refusal>,
 }
 
@@ -149,7 +168,24 @@ impl Ledger {
     }
 
     pub fn may_be_open(&self, node: u64) -> bool {
-        !self.is_whole() || self.contents.handles.values().any(|&open| open == node)
+        !self.is_whole() || self.contents.handles.values().any(|open| open.node == node)
+    }
+
+    /// Whether a rollback has brought back a handle from before the node moved on, and before this request.
+    pub fn has_outdated_handle(&self, node: u64, request: u64) -> bool {
+        let mut earlier =
+            self.contents.handles.iter().filter(|&(&handle, open)| handle < request && open.node == node);
+        earlier.any(|(_, open)| open.generation != self.generation(node))
+    }
+
+    pub fn go_back_to(&mut self, request: u64) -> io::Result<()> {
+        let undoes_a_release = self.contents.released.range(request..).next().is_some();
+        if undoes_a_release { self.record(Entry::WentBack { request }) } else { Ok(()) }
+    }
+
+    pub fn release(&mut self, handle: u64, request: u64) -> io::Result<()> {
+        let is_open = self.contents.handles.contains_key(&handle);
+        if is_open { self.record(Entry::Released { handle, request }) } else { Ok(()) }
     }
 
     pub fn refusal(&self, thread: u32) -> Option<Refusal> {
@@ -220,7 +256,19 @@ impl Contents {
                 self.given.entry(node).and_modify(|given| _ = given.digests.insert(block, digest));
             }
             Entry::Opened { .. } if self.handles.len() >= MOST_ENTRIES => self.is_whole = false,
-            Entry::Opened { handle, node } => _ = self.handles.insert(handle, node),
+            Entry::Opened { handle, node } => {
+                let generation = self.given.get(&node).map_or(0, |given| given.generation);
+                self.handles.insert(handle, Opening { node, generation });
+            }
+            Entry::Released { handle, request } => {
+                if self.released.len() >= MOST_ENTRIES {
+                    self.released.pop_first();
+                }
+                self.released.extend(self.handles.remove(&handle).map(|open| (request, (handle, open))));
+            }
+            Entry::WentBack { request } => {
+                self.handles.extend(self.released.split_off(&request).into_values())
+            }
             Entry::Closed { handle } => _ = self.handles.remove(&handle),
             Entry::Refused { thread, refusal: None } => _ = self.refusals.remove(&thread),
             Entry::Refused { thread, refusal: Some(refusal) } => {

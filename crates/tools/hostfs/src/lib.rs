@@ -73,6 +73,12 @@ impl HostFiles {
         self.0.ledger.lock().count_request(id, seen_from);
     }
 
+    /// To be called before any later request is answered, if this one does not follow the last. The guest may have been rolled back.
+    pub fn handle_break(&self, request: &[u8]) {
+        let noted = self.0.ledger.lock().go_back_to(word(request, UNIQUE_AT));
+        noted.unwrap_or_else(|reason| _ = self.0.fault(Path::new(""), reason));
+    }
+
     /// The reply to a request, in at most `room` bytes. It blocks for as long as the host's file system does.
     pub fn answer(&self, request: &[u8], room: usize) -> Vec<u8> {
         use Opcode::*;
@@ -81,17 +87,18 @@ impl HostFiles {
         let reads = [Init, Lookup, Getattr, Readlink, Open, Read, Release, Opendir, Readdirplus, Statfs];
         let closes = [Releasedir, Destroy];
         let writes = [Setattr, Symlink, Mknod, Mkdir, Unlink, Rmdir, Rename, Rename2, Link, Write, Create];
-        let mut reply = if is_among(&reads) {
-            self.serve(request, room).unwrap_or_else(|reason| {
-                let path = self.0.path(word(request, NODE_AT)).unwrap_or_default();
-                self.0.fault(&path, reason);
-                bare_reply(request, libc::EIO)
-            })
-        } else if is_among(&closes) {
-            bare_reply(request, 0)
-        } else {
-            bare_reply(request, if is_among(&writes) { libc::EROFS } else { libc::ENOSYS })
-        };
+        // A handle is the number of the request that made it. If that comes again, a rollback has undone the handle.
+        let undone = self.0.ledger.lock().close(word(request, UNIQUE_AT));
+        let reply = undone.and_then(|()| match is_among(&reads) {
+            true => self.serve(request, room),
+            false if is_among(&closes) => Ok(bare_reply(request, 0)),
+            false => Ok(bare_reply(request, if is_among(&writes) { libc::EROFS } else { libc::ENOSYS })),
+        });
+        let mut reply = reply.unwrap_or_else(|reason| {
+            let path = self.0.path(word(request, NODE_AT)).unwrap_or_default();
+            self.0.fault(&path, reason);
+            bare_reply(request, libc::EIO)
+        });
         reply.truncate(room);
         reply
     }
@@ -99,8 +106,6 @@ impl HostFiles {
     /// The library writes a reply to a file descriptor, so it is given a file in memory.
     fn serve(&self, request: &[u8], room: usize) -> io::Result<Vec<u8>> {
         let unique = word(request, UNIQUE_AT);
-        // A handle is the number of the request that made it. If that comes again, a rollback has undone the handle.
-        self.0.ledger.lock().close(unique)?;
         let mut outlet = File::from(memfd_create("reply", MemfdFlags::CLOEXEC)?);
         let (mut copy, mut reply) = (request.to_vec(), vec![0; room]);
         let reader = Reader::<()>::from_fuse_buffer(FuseBuf::new(&mut copy)).map_err(malformed)?;

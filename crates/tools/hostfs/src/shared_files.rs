@@ -1,12 +1,13 @@
 //! The host's files by node. Whatever is done with a node first checks that the file is the version that it stands for.
 
+use std::collections::VecDeque;
 use std::ffi::OsString;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use cap_std::fs::{File, FileExt, MetadataExt};
+use cap_std::fs::{Dir, File, FileExt, MetadataExt};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -18,6 +19,8 @@ use crate::{Witness, error};
 
 /// How often a read starts again because the file was moved or linked during it.
 const READ_TRIES: usize = 16;
+/// Each takes one of the client's descriptors.
+const MOST_WATCHED: usize = 32;
 
 /// A folder's names, each after its offset, in order. An offset is a hash of the name, so it means the same to the next
 /// server, and while other names come and go.
@@ -30,11 +33,20 @@ pub(crate) struct SharedFiles {
     pub witness: Box<dyn Witness>,
     /// The last folder that was listed, by node and inode, since a long one is asked for in many pieces.
     listed: Mutex<((u64, u64), Listing)>,
+    /// The folders that were used last, newest first, by node and inode. They are held open to tell a removal from a move.
+    watched: Mutex<VecDeque<(u64, u64, Arc<Dir>)>>,
 }
 
 impl SharedFiles {
     pub fn new(tree: Tree, nodes: Nodes, ledger: Ledger, witness: Box<dyn Witness>) -> Self {
-        Self { tree, nodes, ledger: Mutex::new(ledger), witness, listed: Mutex::default() }
+        Self {
+            tree,
+            nodes,
+            ledger: Mutex::new(ledger),
+            witness,
+            listed: Mutex::default(),
+            watched: Mutex::default(),
+        }
     }
 
     pub fn path(&self, node: u64) -> io::Result<PathBuf> {
@@ -65,8 +77,37 @@ impl SharedFiles {
         match Version::of(&path, &metadata) {
             version if version.number != node => Err(error(libc::ESTALE)),
             version if !version.is_folder() => Err(error(libc::ENOTDIR)),
-            _ => Ok((path, metadata.ino())),
+            _ => {
+                self.watch(node, &path, metadata.ino());
+                Ok((path, metadata.ino()))
+            }
         }
+    }
+
+    fn watch(&self, node: u64, path: &Path, inode: u64) {
+        let mut watched = self.watched.lock();
+        let known = watched.iter().position(|it| it.0 == node).and_then(|at| watched.remove(at));
+        if let Some(known) = known.filter(|it| it.1 == inode) {
+            return watched.push_front(known);
+        }
+        drop(watched);
+        if let Some(folder) = self.tree.hold_folder(path) {
+            let mut watched = self.watched.lock();
+            watched.truncate(MOST_WATCHED - 1);
+            watched.push_front((node, inode, Arc::new(folder)));
+        }
+    }
+
+    /// Whether a folder is known to be gone for good, and not only moved, while its share is there.
+    pub fn was_removed(&self, node: u64) -> bool {
+        let folder = self.watched.lock().iter().find(|it| it.0 == node).map(|it| it.2.clone());
+        let is_absent =
+            |path: &Path| self.tree.metadata(path).err().map(|it| it.kind() == io::ErrorKind::NotFound);
+        folder.is_some_and(|folder| folder.dir_metadata().is_ok_and(|it| it.nlink() == 0))
+            && self.path(node).is_ok_and(|path| {
+                is_absent(&path) == Some(true)
+                    && is_absent(&PathBuf::from_iter(path.iter().take(1))).is_none()
+            })
     }
 
     /// Opens the version that the node stands for, or one that equals it in all that the guest has been given.

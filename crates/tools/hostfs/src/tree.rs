@@ -90,6 +90,13 @@ impl Tree {
         folder.open_with(rest, OpenOptions::new().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY))
     }
 
+    /// `None` for a folder on another file system than its share, which could not be unmounted while it is held.
+    pub fn hold_folder(&self, path: &Path) -> Option<Dir> {
+        let (share, rest) = self.resolve(path).ok()?;
+        let folder = share.open_dir(rest).ok()?;
+        (folder.dir_metadata().ok()?.dev() == share.dir_metadata().ok()?.dev()).then_some(folder)
+    }
+
     /// A link's target in the guest, and whether that is known to lead nowhere.
     pub fn link_target(&self, path: &Path) -> io::Result<(PathBuf, bool)> {
         let ((folder, rest), place) = (self.resolve(path)?, &self.places[self.split(path)?.0]);

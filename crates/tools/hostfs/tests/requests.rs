@@ -1,5 +1,6 @@
 //! The server, asked as a guest's kernel would never ask it, and by one server after another.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::os::unix::fs::symlink;
 use std::path::Path;
@@ -15,6 +16,11 @@ use tempfile::{TempDir, tempdir};
 
 const TOP: u64 = 1;
 const ENTRY_BYTES: usize = 128;
+
+thread_local! {
+/// The number of the next request.
+static UNIQUE: Cell<u32> = const { Cell::new(1) };
+}
 
 /// Counts the errors that a job would not be given.
 #[derive(Clone, Default)]
@@ -49,6 +55,11 @@ impl Guest {
         guest
     }
 
+    fn roll_back_to(&self, unique: u32) {
+        UNIQUE.set(unique);
+        self.0.handle_break([0, unique.into()].map(u64::to_le_bytes).as_flattened());
+    }
+
     fn faults(&self) -> u32 {
         self.1.0.load(Ordering::Relaxed)
     }
@@ -66,8 +77,7 @@ impl Guest {
     }
 
     fn ask(&self, opcode: Opcode, node: u64, body: &[u8]) -> Result<Vec<u8>, i32> {
-        static UNIQUE: AtomicU32 = AtomicU32::new(1);
-        let start = [40 + body.len() as u32, opcode as u32, UNIQUE.fetch_add(1, Ordering::Relaxed), 0]
+        let start = [40 + body.len() as u32, opcode as u32, UNIQUE.replace(UNIQUE.get() + 1), 0]
             .map(u32::to_le_bytes);
         let reply =
             self.0.answer(&[start.as_flattened(), &node.to_le_bytes(), &[0; 16], body].concat(), 8192);
@@ -340,4 +350,39 @@ fn ledger_that_has_missed_a_request_vouches_for_no_copy() {
         rewrite(&root.path().join("shared/reads"), b"shared/reads", false);
         assert_eq!(Guest::new(&root).read(Opcode::Read, node, 0).is_ok(), is_whole);
     }
+}
+
+#[test]
+fn handle_that_a_rollback_brings_back_keeps_the_new_version_from_the_guests_cache() {
+    for was_open in [false, true] {
+        let root = host();
+        let guest = Guest::mount(&root);
+        let (node, before_opening) = (guest.walk("1").unwrap(), UNIQUE.get());
+        let (old, while_open) = (guest.open(Opcode::Open, node).unwrap(), UNIQUE.get());
+        guest.release(node, old);
+        fs::write(root.path().join("single"), "a longer one").unwrap();
+        assert_eq!(guest.size(node), Ok(12));
+        guest.roll_back_to(if was_open { while_open } else { before_opening });
+        let guest = Guest::new(&root);
+        if was_open {
+            assert!(
+                guest.size(node).is_err() && guest.open(Opcode::Open, node).is_err() && guest.faults() == 2
+            );
+            guest.release(node, old);
+        }
+        assert!(guest.size(node) == Ok(12) && guest.open(Opcode::Open, node).is_ok());
+    }
+}
+
+#[test]
+fn folder_that_was_removed_has_no_names_for_a_thread_that_comes_back() {
+    let root = host();
+    fs::create_dir(root.path().join("shared/lane")).unwrap();
+    let guest = Guest::mount(&root);
+    let lane = guest.walk("0/lane").unwrap();
+    fs::remove_dir(root.path().join("shared/lane")).unwrap();
+    assert_eq!([(); 2].map(|()| guest.look_up(lane, "reads")), [Err(libc::ESTALE), Err(libc::ENOENT)]);
+    assert_eq!(guest.faults(), 0);
+    fs::remove_dir_all(root.path().join("shared")).unwrap();
+    assert!((0..2).all(|_| guest.look_up(lane, "reads").is_err()) && guest.faults() == 1);
 }

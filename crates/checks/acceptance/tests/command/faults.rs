@@ -121,13 +121,13 @@ fn folder_from_before_the_start_ends_no_guest_for_a_key_that_cannot_be_looked_at
 #[test]
 fn log_of_an_earlier_run_does_not_begin_the_next() {
     let sandbox = Sandbox::new();
-    let run = || toy(&sandbox, "--nodes 1", "test=hello");
-    succeed(&sandbox, &mut run());
-    for (path, call) in [("state/console.log", "statx"), ("state/run.json", "openat")] {
-        for when in ["1", "2"] {
-            fs::write(sandbox.path("state/console.log"), "earlier\n".repeat(1000)).unwrap();
-            let finished = sandbox.start(&mut faulty(&sandbox, path, call, when, &run())).finish(LIMIT);
-            assert!(finished.code != Some(0) || !read(&sandbox, "state/console.log").contains("earlier"));
+    let run = |word| script(&sandbox, "--nodes 1 --detach", &format!("echo {word}"));
+    for when in ["1", "2", "3", "4"] {
+        succeed(&sandbox, &mut run("earlier"));
+        succeed(&sandbox, &mut sandbox.spanvm("attach"));
+        let mut next = faulty(&sandbox, "state/stdout.log", "statx", when, &run("next"));
+        if sandbox.start(&mut next).finish(LIMIT).code == Some(0) {
+            assert_eq!(succeed(&sandbox, &mut sandbox.spanvm("attach")).stdout, "next\n");
         }
     }
 }

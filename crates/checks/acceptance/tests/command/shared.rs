@@ -190,3 +190,17 @@ fn file_that_changes_between_openings_is_no_fault_but_a_working_folder_that_goes
     let finished = succeed(&sandbox, &mut sandbox.spanvm("attach"));
     assert!(finished.stdout.ends_with("10\n"), "{finished}");
 }
+
+/// The guest has the folder in its cache, and the name too, but may no longer rely on that.
+#[test]
+fn name_in_a_folder_that_was_removed_is_absent() {
+    let sandbox = Sandbox::new();
+    make_reads(&sandbox, 1);
+    let job =
+        "test -e data/lane/reads; sleep 11; test -d data/lane; echo ready; read; test ! -e data/lane/reads";
+    let mut run = start(&sandbox, "--share data", job);
+    fs::remove_dir_all(sandbox.path("data/lane")).unwrap();
+    run.send(b"\n");
+    let finished = run.finish(LIMIT);
+    assert_eq!(finished.code, Some(0), "{finished}");
+}

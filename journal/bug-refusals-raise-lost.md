@@ -1,0 +1,11 @@
+# `top` and `metrics` called a guest lost when every call was refused
+
+**How it showed.** `spanvm_lost` was 1 for a cluster that a firewall could have hidden, while `status` said `frozen`.
+
+**Cause.** The watcher noted a refused call as no node at all. It also showed any error of its own, such as a key that could not be read, as `stopped`.
+
+**Fix.** It weighs refusals by the same code as `status`. Its own error shows as `frozen`, with the reason.
+
+**Test.** `metrics_of_a_cluster_tell_a_lost_guest_from_one_that_ended`, which used to expect the wrong answer. It now expects `frozen` until new nodes answer, and `lost` then.
+
+**Cost.** The death of a whole cluster raises the alert for `frozen`. With `--config` alone, `lost` may never show, since a client that waits ends the run as soon as new nodes answer.

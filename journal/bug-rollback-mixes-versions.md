@@ -1,0 +1,13 @@
+# A job could read two versions of a single shared file through one descriptor
+
+**How it showed.** Within one epoch a job closed a file that is a share by itself, the host changed it, and the job looked at it again. A failover then brought the descriptor back.
+Linux has one size and one cache for a file, so after another opening that descriptor would read the new version without asking. It was shown on the file server alone, with no guest.
+
+**Cause.** The ledger knew of openings that a rollback undoes, but not of closings.
+
+**Fix.** The ledger keeps each closing with the number of its request. When the requests do not come in a row, the closings from there on are undone. While a handle of an older version
+is open, the file's size and a new opening are held and reported, as for any file that changes while it is open.
+
+**Test.** `handle_that_a_rollback_brings_back_keeps_the_new_version_from_the_guests_cache` in `crates/tools/hostfs/tests/requests.rs`.
+
+**Cost.** The ledger has two more kinds of entry. A request that is only repeated looks like a rollback, so a later closing that stands can be undone. That file's next change then stops the client with 125.
