@@ -9,6 +9,6 @@ cannot be protected, though the third was asking to come back.
 
 **Test.** `tests/defects/cluster/rolling-restart-of-three`.
 
-**Cost.** Such a node stops 2.5 s later, unless its guest was started without protection.
+**Cost.** Such a node stops 2.5 s later.
 
-**What is left.** Nodes that are told to stop at the same moment all leave. So does one whose guest is unprotected for lack of nodes or of room, if nobody asks to join. Both end the guest.
+Nodes that are told at the same moment, or that nobody comes to replace, have [their own account](bug-sigterm-ends-unprotected-guest.md).

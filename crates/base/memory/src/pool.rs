@@ -2,7 +2,8 @@
 //!
 //! The pool's users keep within their shares of its budget. When they cannot, as after the loss of a node, the
 //! frames beyond the budget live in a file. So allocation does not fail, and a cut or a commit never waits for
-//! memory. The pool uses more RAM than its budget only if that file cannot grow, and then by a bounded overdraft.
+//! memory, for as long as that file works. The pool never uses more RAM than its budget, so while the file has no room
+//! for a burst it is *cramped*, and keeps that room free in RAM.
 //!
 //! Frames stay where they were put. So a node whose slabs will not fit divides its RAM beforehand. Lasting frames,
 //! of slabs and parity, then go to the file when their part is full, and leave the other to copies and undo, which
@@ -10,17 +11,22 @@
 
 use std::fs::File;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{fmt, io};
 
 use crate::Frame;
 use crate::bank::Bank;
-use crate::spill::{Spill, SpillError};
+use crate::spill::{Failures, Spill, SpillError};
 
 /// So much of the file is in RAM at a time, unless a division leaves room for more.
 const BUDGET_PER_CACHED_PAGE: usize = 256;
 /// The part of the budget that is kept free.
 const BUDGET_PER_SLACK_PAGE: usize = 32;
 const MOST_SLACK_PAGES: usize = 65_536;
+/// Views do not plan for a burst of undo or of messages, which may take this part of the budget.
+const BUDGET_PER_BURST_PAGE: usize = 16;
+const LEAST_BURST_PAGES: usize = 4096;
 
 /// The source of every frame on a node.
 pub struct Pool {
@@ -28,6 +34,9 @@ pub struct Pool {
     /// Takes the place of `whole`.
     division: OnceLock<Division>,
     spill: Spill,
+    /// How large the file could grow, and how much of a burst it could not take.
+    file_pages: AtomicUsize,
+    reserve_pages: AtomicUsize,
 }
 
 struct Division {
@@ -54,7 +63,9 @@ impl Pool {
         Ok(Self {
             whole: Bank::new(budget_pages)?,
             division: OnceLock::new(),
-            spill: Spill::new(spill, budget_pages),
+            spill: Spill::new(spill),
+            file_pages: AtomicUsize::new(usize::MAX),
+            reserve_pages: AtomicUsize::new(0),
         })
     }
 
@@ -62,8 +73,13 @@ impl Pool {
     ///
     /// `stop` may be called at any access to a frame, and so must take none of the caller's locks.
     pub fn stopping_with(mut self, stop: fn(SpillError) -> !) -> Self {
-        self.spill.stop = stop;
+        self.spill.failures = Failures::new(stop);
         self
+    }
+
+    /// From now on only damage stops it. A thread that finds the file full or failing waits until that has passed.
+    pub fn wait_out_failures(&self) {
+        self.spill.failures.are_waited_out.store(true, Relaxed);
     }
 
     /// Divides the budget, before any frame is taken. Later calls change nothing.
@@ -77,7 +93,7 @@ impl Pool {
         Ok(())
     }
 
-    /// A frame with any content. If the budget, the disk and the overdraft are used up, the pool [stops](Self::stopping_with).
+    /// A frame with any content. If the budget and the disk are used up, the pool [stops](Self::stopping_with) or waits.
     pub fn allocate(&self) -> Frame {
         self.allocate_from(self.working())
     }
@@ -129,7 +145,7 @@ impl Pool {
 
     /// How much of the budget is there for more copies or undo.
     pub fn free_pages(&self) -> usize {
-        self.working().free_pages()
+        self.working().free_pages().saturating_sub(self.reserve_pages.load(Relaxed))
     }
 
     /// Whether frames that are only kept in case should be given back, so that a burst need not spill.
@@ -152,6 +168,25 @@ impl Pool {
         self.free_pages() > 4 * self.slack_pages()
     }
 
+    /// Says how large the file could grow, and how much of that is planned for slabs and parity.
+    pub fn set_file_room(&self, pages: usize, planned_pages: usize) {
+        let burst_pages = LEAST_BURST_PAGES.max(self.budget_pages() / BUDGET_PER_BURST_PAGE);
+        self.file_pages.store(pages, Relaxed);
+        self.reserve_pages.store(burst_pages.saturating_sub(pages.saturating_sub(planned_pages)), Relaxed);
+    }
+
+    /// Whether the rest of the file is too small for a burst.
+    pub fn is_cramped(&self) -> bool {
+        self.reserve_pages.load(Relaxed) > 0
+    }
+
+    /// Whether the budget and the file together are all but used up, so that even the last copies must go.
+    pub fn is_exhausted(&self) -> bool {
+        let left_in_file = || self.file_pages.load(Relaxed).saturating_sub(self.spill.usage().0);
+        self.is_cramped()
+            && self.working().free_pages().saturating_add(left_in_file()) < self.slack_pages().div_ceil(2)
+    }
+
     fn slack_pages(&self) -> usize {
         MOST_SLACK_PAGES.min(self.whole.region.pages().div_ceil(BUDGET_PER_SLACK_PAGE))
     }
@@ -172,13 +207,8 @@ impl Pool {
         self.spill.file.as_deref()
     }
 
-    /// How much RAM beyond the budget it has taken, because the file could not grow.
-    pub fn overdrawn_pages(&self) -> usize {
-        self.spill.overdrawn_pages()
-    }
-
     fn allocate_from(&self, bank: &Bank) -> Frame {
-        bank.take().unwrap_or_else(|| self.spill.allocate(self.cache_pages()))
+        bank.take().unwrap_or_else(|| self.spill.allocate(self.cache_pages(), bank))
     }
 
     /// Of what a division leaves, the host gets half, for writes that are on their way to the disk.

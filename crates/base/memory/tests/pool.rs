@@ -102,3 +102,17 @@ fn lasting_frames_leave_their_part_of_the_ram_to_the_others() {
     allocate(&pool, 6);
     assert_eq!((pool.usage().ram_pages, pool.usage().spilled_pages), (16, 11));
 }
+
+#[test]
+fn room_for_a_burst_that_the_file_lacks_is_kept_within_the_budget() {
+    let pool = Pool::new(8192, None).unwrap();
+    (0..4096).for_each(|_| _ = pool.allocate());
+    pool.set_file_room(5096, 1000);
+    assert!(!pool.is_cramped() && !pool.is_short());
+    pool.set_file_room(1000, 1000);
+    assert!(pool.is_cramped() && pool.is_nearly_empty() && !pool.is_exhausted());
+    (0..4096).for_each(|_| _ = pool.allocate());
+    assert!(pool.usage().spilled_pages == 0 && !pool.is_exhausted());
+    (0..1000).for_each(|_| _ = pool.allocate());
+    assert!(pool.is_exhausted());
+}

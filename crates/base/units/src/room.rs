@@ -6,7 +6,7 @@
 //!
 //! The file is never planned to be larger than the node's folder has room for. The working room gives way first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::NodeId;
 use crate::load::Load;
@@ -105,6 +105,26 @@ impl View {
             let load = loads.get(&member.id).copied().unwrap_or_default();
             (member.id, Room::of(self.shape, member, load, has_resumed))
         })
+    }
+
+    /// The members that are given new parity and need their files for it, unless their room has no bound.
+    pub fn claimants(&self) -> BTreeSet<NodeId> {
+        let new = self.stripes.iter().filter(|stripe| !stripe.seeded);
+        let holders = BTreeSet::from_iter(new.map(|stripe| stripe.holder));
+        let claims = |(member, (id, room)): (&Member, (NodeId, Room))| {
+            (holders.contains(&id) && room.file_pages > 0 && member.spill_pages < u32::MAX).then_some(id)
+        };
+        self.members.iter().zip(self.rooms()).filter_map(claims).collect()
+    }
+
+    /// How many of a member's pages an epoch may change while its file has no room for a burst. Half of the room for undo then
+    /// stays free, of what the member would have if its new parity were given up.
+    pub fn cramped_undo_pages(&self, node: NodeId) -> u64 {
+        let Some((member, room)) = self.member(node).zip(self.room(node)) else { return 0 };
+        let seeded = Vec::from_iter(self.stripes.iter().filter(|stripe| stripe.seeded).cloned());
+        let load = Load::of_all(self.shape, &self.homes, &seeded).remove(&node).unwrap_or_default();
+        let without_file = Room::of(self.shape, &Member { spill_pages: 0, ..*member }, load, true);
+        room.undo_pages.min(without_file.undo_pages) / 2
     }
 
     /// A member's budget less its homes and its parity: zero if those alone exceed it.

@@ -65,6 +65,8 @@ pub struct Coverage {
     pub rebuilds: u64,
     /// And the ones that had no room for some parity.
     pub views_without_parity: u64,
+    /// And the ones whose new parity was given up, since a node had not the room that it had reported.
+    pub failed_claims: u64,
     /// Times that all vCPUs moved to one node.
     pub gatherings: u64,
     /// Times that a node was given some vCPUs, but neither all nor as many as the view says.
@@ -130,6 +132,7 @@ impl std::ops::AddAssign for Coverage {
         self.views += other.views;
         self.rebuilds += other.rebuilds;
         self.views_without_parity += other.views_without_parity;
+        self.failed_claims += other.failed_claims;
         self.gatherings += other.gatherings;
         self.groupings += other.groupings;
         self.delegations += other.delegations;

@@ -10,7 +10,7 @@ use spanvm_membership::{Member, View};
 use spanvm_memory::{PageBytes, Pool};
 use spanvm_units::{DiskNews, Lane, NodeId, ViewId};
 
-use crate::Setup;
+use crate::{Frames, Setup};
 
 pub(crate) struct Node {
     pub member: Member,
@@ -21,6 +21,8 @@ pub(crate) struct Node {
     pub paused: bool,
     /// When its next turn is, if one is planned.
     pub turn_at: Option<Duration>,
+    /// The last view whose room it has looked for.
+    claimed: ViewId,
 }
 
 /// A host clock that has its own zero and its own speed.
@@ -74,7 +76,29 @@ impl Node {
             host.clone(),
             Pool::new(setup.frames.of(member.id), None).expect("the host has a few megabytes"),
         );
-        Self { member, engine, host, workers: Default::default(), clock, paused: false, turn_at: None }
+        Self {
+            member,
+            engine,
+            host,
+            workers: Default::default(),
+            clock,
+            paused: false,
+            turn_at: None,
+            claimed: ViewId(0),
+        }
+    }
+
+    /// Among fickle disks, one in three is full or hung in every other view.
+    pub fn claim_room(&mut self, frames: Frames) {
+        let Some(view) = self.engine.view().filter(|view| view.id > self.claimed) else { return };
+        self.claimed = view.id;
+        if view.claimants().contains(&self.member.id) {
+            match (view.id.0 % 2, (view.id.0 / 2 + self.member.id.0) % 6) {
+                (0, 0) if frames == Frames::FickleDisk => {}
+                (0, 3) if frames == Frames::FickleDisk => self.engine.handle_claim(view.id, false),
+                _ => self.engine.handle_claim(view.id, true),
+            }
+        }
     }
 
     /// The guest has no disk, so a new replica is sealed at once.

@@ -86,6 +86,8 @@ pub enum Frames {
     Few,
     /// As `plenty`, but the nodes say that their folders have little or no room, so views must do with less.
     NoDisk,
+    /// As `plenty`, but a folder may turn out full or hung when a view asks for the room that it has reported.
+    FickleDisk,
 }
 
 impl Frames {
@@ -93,13 +95,17 @@ impl Frames {
 
     pub(crate) fn of(self, node: NodeId) -> usize {
         match self {
-            Self::Plenty | Self::NoDisk => Self::PLENTY,
+            Self::Plenty | Self::NoDisk | Self::FickleDisk => Self::PLENTY,
             Self::Few => [8, 24, 48, 80][node.0 as usize % 4],
         }
     }
 
     pub(crate) fn spill_pages(self, node: NodeId) -> u32 {
-        if self == Self::NoDisk { node.0 % 3 * SLAB_PAGES } else { u32::MAX }
+        match self {
+            Self::NoDisk => node.0 % 3 * SLAB_PAGES,
+            Self::FickleDisk => ROOMY_BUDGET_PAGES,
+            Self::Plenty | Self::Few => u32::MAX,
+        }
     }
 }
 

@@ -130,6 +130,9 @@ impl World {
             self.coverage.runahead_pages += counts.get(Count::RunaheadPages);
             self.coverage.working_set_pages += counts.get(Count::WorkingSetPages);
         }
+        let history = self.nodes.values().take(1).flat_map(|node| node.engine.membership().history);
+        self.coverage.failed_claims +=
+            history.filter(|news| news.contains("parity is not made")).count() as u64;
         let Self { seed, fingerprint, timeline, coverage, .. } = self;
         Report { seed, violation, fingerprint, timeline, coverage }
     }
@@ -173,6 +176,7 @@ impl World {
         let first = if has_poller { node.engine.work_for_boosted(first) } else { node.engine.work(first) };
         let worked = [first, node.engine.work(second)] != [Worked::No; 2];
         node.seal_replicas();
+        node.claim_room(self.scenario.setup.frames);
         let alarm = node.clock.world_time(node.engine.handle_time());
         let next = if worked || node.engine.has_work() { self.now } else { alarm.max(self.now) };
         let departure = node.engine.departure();

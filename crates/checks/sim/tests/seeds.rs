@@ -99,6 +99,17 @@ fn the_guest_outlives_faults_where_folders_have_no_room_for_parity() {
     assert_eq!(without_room(Faults::Survivable).frozen_for_good, 0, "a run was excused from finishing");
 }
 
+#[test]
+fn the_guest_outlives_faults_where_a_view_finds_less_room_than_was_reported() {
+    for faults in [Faults::Survivable, Faults::Late] {
+        let setup = Setup { faults, work: Work::Mixed, cores: Cores::Many, frames: Frames::FickleDisk };
+        let mut coverage = Coverage::default();
+        (0..150).for_each(|seed| coverage += run_one(seed, setup));
+        println!("{setup:?}: {coverage:?}");
+        assert!(coverage.failed_claims > 15 && (faults == Faults::Late || coverage.frozen_for_good == 0));
+    }
+}
+
 /// Such a guest stays unprotected for long, so many of these crashes are of a node whose slabs have no parity.
 #[test]
 fn a_loss_while_there_is_no_room_for_parity_never_gives_a_wrong_answer() {

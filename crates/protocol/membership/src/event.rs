@@ -23,6 +23,10 @@ pub enum Event {
     /// Undo to the last commit, and go on in this view. It ends a `Quiesce`, but not a `Freeze`.
     /// The founders get none for the first view.
     Enter(Arc<View>),
+    /// The current view's [claimants](View::claimants) have their room: seed its new stripes.
+    Seed,
+    /// One of them has not: the new stripes are given up, and the view is whole without them.
+    DropUnseeded,
     /// A planned view is coming: stop the guest's work, and stage an epoch as `quiesced`.
     Quiesce,
     /// Stop the vCPUs.

@@ -3,7 +3,7 @@
 //! Every node applies the same commands in the same order, and works out each view for itself. A command
 //! is judged where it stands in the log, not where it was proposed, so a late or repeated one is void.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -36,12 +36,16 @@ pub(crate) enum Command {
     Withdraw(NodeId),
     /// The operator wants a member taken out.
     Drain(NodeId),
+    /// A member that cannot be drained wants to stop all the same.
+    Excuse(NodeId),
     /// A node's spill file could grow to so many pages.
     SpillRoom(NodeId, u32),
     /// A step towards a snapshot.
     Suspension(ViewId, SuspensionStep),
     /// Something has happened to a member's disk.
     Disk { view: ViewId, node: NodeId, news: DiskNews },
+    /// A member holds the room that the view counts on, or cannot get it.
+    Claim { view: ViewId, node: NodeId, is_met: bool },
 }
 
 /// What a command did.
@@ -52,7 +56,10 @@ pub(crate) enum Change {
     Applied(Member),
     Departed(NodeId, Departure),
     DrainAnswered(NodeId),
+    Excused,
     RoomNoted,
+    ClaimsMet,
+    ClaimFailed,
     SuspensionAdvanced,
     DiskNoted,
     /// This node has been sent the whole ledger.
@@ -100,7 +107,10 @@ pub(crate) struct Applicant {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ledger {
+    /// The current view, less any new stripes that have been given up.
     pub view: Arc<View>,
+    /// Its claimants that have yet to say that they have their room. Nothing is seeded meanwhile.
+    pub claimants: BTreeSet<NodeId>,
     /// The last committed epoch, or zero.
     pub epoch: Epoch,
     /// The view in which it was committed, which says who keeps its checkpoints.
@@ -121,6 +131,8 @@ pub(crate) struct Ledger {
     pub last_snapshot: Option<LastSnapshot>,
     pub planner: Planner,
     pub applicants: Vec<Applicant>,
+    /// The member that may stop as if by a crash. There is one at a time, since two would be two losses.
+    pub excused: Option<NodeId>,
     /// Everyone who has left. An identity never comes back.
     pub departed: BTreeMap<NodeId, Departure>,
     pub failovers: u32,
@@ -135,6 +147,7 @@ impl Ledger {
             committed_in: first.clone(),
             replicas: first.replicas.clone(),
             view: first,
+            claimants: BTreeSet::new(),
             epoch: Epoch(0),
             whole: false,
             is_refilling: false,
@@ -144,6 +157,7 @@ impl Ledger {
             suspension: Suspension::Unasked,
             last_snapshot: None,
             applicants: Vec::new(),
+            excused: None,
             departed: BTreeMap::new(),
             failovers: 0,
             history: VecDeque::new(),
@@ -193,7 +207,18 @@ impl Ledger {
             Command::Disk { view, node, news } if view == self.view.id && !self.view.is_held() => {
                 self.note_disk(node, news, changes);
             }
+            Command::Claim { view, node, is_met } if view == self.view.id && self.claimants.remove(&node) => {
+                match is_met {
+                    true if self.claimants.is_empty() => changes.push(Change::ClaimsMet),
+                    true => changes.push(Change::RoomNoted),
+                    false => self.give_up_new_stripes(node, changes),
+                }
+            }
             Command::Drain(node) => self.drain(node, changes),
+            Command::Excuse(node) if self.can_excuse(node) => {
+                self.excused = Some(node);
+                changes.push(Change::Excused);
+            }
             Command::SpillRoom(node, pages) if self.followers().any(|member| member.id == node) => {
                 changes.push(Change::RoomNoted);
                 self.planner.spill_pages.insert(node, pages);
@@ -247,6 +272,10 @@ impl Ledger {
         self.view.member(node).is_some()
             && leaves_a_copy
             && (is_newcomer || self.can_fail_over() && self.covers_slabs_of(node))
+    }
+
+    pub fn can_excuse(&self, node: NodeId) -> bool {
+        self.excused.is_none() && self.can_spare(node)
     }
 
     /// Whether every stripe is complete, and nothing is being rebuilt.
@@ -334,6 +363,16 @@ impl Ledger {
         }
         self.planner.give_up_bad_replicas(&mut self.replicas, self.view.devices);
         self.review();
+    }
+
+    /// A move goes with them. The next plan takes the member to have no room, until it reports some again.
+    fn give_up_new_stripes(&mut self, short: NodeId, changes: &mut Vec<Change>) {
+        Arc::make_mut(&mut self.view).stripes.retain(|stripe| stripe.seeded);
+        self.claimants.clear();
+        self.planner.spill_pages.insert(short, 0);
+        (self.planner.moving, self.unsettled) = (None, true);
+        self.record(format!("the folder of node {short} is full or hung, so the new parity is not made"));
+        changes.push(Change::ClaimFailed);
     }
 
     fn commit(&mut self, epoch: Epoch, staged: Staged, changes: &mut Vec<Change>) {
@@ -503,13 +542,14 @@ impl Ledger {
         view.resume = Some(Resume { epoch: self.epoch, vcpu_sources, devices_source, is_held });
         (self.view, self.whole, self.quiescing) = (Arc::new(view), false, false);
         self.applicants.iter_mut().for_each(|applicant| applicant.admitted = false);
-        self.replicas = self.view.replicas.clone();
+        (self.replicas, self.claimants) = (self.view.replicas.clone(), self.view.claimants());
         self.last_snapshot.iter_mut().for_each(|snapshot| snapshot.review(&self.view));
         changes.push(Change::Entered(self.view.clone()));
     }
 
     fn depart(&mut self, node: NodeId, departure: Departure, changes: &mut Vec<Change>) {
         self.departed.insert(node, departure);
+        self.excused.take_if(|excused| *excused == node);
         self.planner.spill_pages.remove(&node);
         self.planner.bad_disks.remove(&node);
         changes.push(Change::Departed(node, departure));

@@ -7,6 +7,7 @@
 
 mod assign;
 mod batch;
+mod claim;
 mod connections;
 mod detector;
 mod event;

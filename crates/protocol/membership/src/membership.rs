@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use spanvm_units::{DiskNews, Epoch, Member, NodeId, View, ViewId};
 
+use crate::claim::Claim;
 use crate::connections::Connections;
 use crate::detector::{Detector, HEARTBEAT};
 use crate::event::{Departure, Event, Staged};
@@ -35,6 +36,7 @@ pub struct Membership {
     pub(crate) departure: Option<Departure>,
     leader: Leader,
     stagings: Stagings,
+    claim: Claim,
     connections: Connections,
     /// Whom a joiner asks to be let in, the next one first.
     contacts: Vec<NodeId>,
@@ -67,6 +69,7 @@ impl Membership {
         let mut this = Self::new(*first.member(me).expect("a founder is in the first view"), log, now);
         this.connections = Connections::of_founders(me, &first.members);
         this.detector.watch(&first, std::iter::empty());
+        this.claim.begin(&first, this.detector.awake());
         this.view = Some(first);
         this.handle_tick(now);
         this
@@ -92,6 +95,7 @@ impl Membership {
             departure: None,
             leader: Leader::default(),
             stagings: Stagings::default(),
+            claim: Claim::new(),
             connections: Connections::default(),
             contacts: Vec::new(),
             drain: None,
@@ -134,6 +138,9 @@ impl Membership {
             self.apply_to_contact();
             self.asked = None;
         }
+        if self.is_claimant() && self.claim.expire(self.detector.awake()) {
+            self.me.spill_pages = 0;
+        }
         if let Some(log) = &mut self.log {
             log.watch_leader(&self.detector);
         }
@@ -164,6 +171,14 @@ impl Membership {
         Ok(())
     }
 
+    /// Asks once for leave to stop as if by a crash. Once [`Membership::status`] shows that, this node must stop.
+    pub fn ask_to_be_excused(&mut self) {
+        if self.departure.is_none() && self.ledger().is_some_and(|ledger| ledger.can_excuse(self.me.id)) {
+            self.ask_leader(Body::Excuse);
+            self.settle(false);
+        }
+    }
+
     /// Asks once for a step of a suspension. The request can be lost, so repeat it until [`Membership::status`] shows it.
     pub fn request_suspension(&mut self, view: ViewId, step: SuspensionStep) {
         if self.departure.is_none() {
@@ -188,6 +203,15 @@ impl Membership {
     /// Says how many pages this node's spill file could grow to, which later views go by.
     pub fn set_spill_room(&mut self, pages: u32) {
         self.me.spill_pages = pages;
+    }
+
+    /// Says whether this node holds the blocks that a view asks of its spill file, on a disk that answers.
+    pub fn handle_claim(&mut self, view: ViewId, is_met: bool) {
+        self.claim.handle_answer(view, is_met);
+        if let Some(request) = self.news_of_claim().filter(|_| self.departure.is_none()) {
+            self.ask_leader(request);
+            self.settle(false);
+        }
     }
 
     /// The next thing for this node to act on.
@@ -229,9 +253,11 @@ impl Membership {
                 }
             }
             Body::Drain(node) => self.propose(Command::Drain(node)),
+            Body::Excuse => self.propose(Command::Excuse(from)),
             Body::SpillRoom(pages) => self.propose(Command::SpillRoom(from, pages)),
             Body::Suspension(view, step) => self.propose(Command::Suspension(view, step)),
             Body::Disk(view, node, news) => self.propose(Command::Disk { view, node, news }),
+            Body::Claim(view, is_met) => self.propose(Command::Claim { view, node: from, is_met }),
             Body::Dropped(departure) => self.leave(departure),
             Body::Farewell => {}
         }
@@ -276,6 +302,7 @@ impl Membership {
         let staged =
             self.stagings.own.iter().map(|(&(view, epoch), &staged)| Body::Staged(view, epoch, staged));
         let mut requests: Vec<Body> = staged.chain(self.drain.map(Body::Drain)).collect();
+        requests.extend(self.news_of_claim());
         if self.has_news_of_room() {
             requests.push(Body::SpillRoom(self.me.spill_pages));
         }
@@ -283,6 +310,14 @@ impl Membership {
             requests.push(Body::Ready);
         }
         requests.into_iter().for_each(|request| self.ask_leader(request));
+    }
+
+    fn is_claimant(&self) -> bool {
+        self.ledger().is_some_and(|ledger| ledger.claimants.contains(&self.me.id))
+    }
+
+    fn news_of_claim(&self) -> Option<Body> {
+        self.claim.answer().filter(|_| self.is_claimant()).map(|(view, is_met)| Body::Claim(view, is_met))
     }
 
     fn has_news_of_room(&self) -> bool {
@@ -346,9 +381,13 @@ impl Membership {
                 }
             }
             Change::Entered(view) => self.enter(view),
+            Change::ClaimsMet | Change::ClaimFailed if self.view.is_none() => {}
+            Change::ClaimsMet => self.out.emit(Event::Seed),
+            Change::ClaimFailed => self.out.emit(Event::DropUnseeded),
             Change::Applied(member) if member.id != self.me.id => {
                 self.connections.connect(member, &mut self.out)
             }
+            Change::Excused => {}
             Change::Applied(_) | Change::RoomNoted | Change::DiskNoted | Change::SuspensionAdvanced => {}
             Change::Departed(node, departure) if node == self.me.id => self.leave(departure),
             Change::Departed(node, departure) => self.connections.dismiss(node, departure, &mut self.out),
@@ -372,11 +411,15 @@ impl Membership {
             Some(&departure) => self.leave(departure),
             None => self.enter(ledger.view.clone()),
         }
+        if ledger.claimants.is_empty() && !ledger.view.claimants().is_empty() {
+            self.handle_change(Change::ClaimsMet);
+        }
     }
 
     fn enter(&mut self, view: Arc<View>) {
         if view.member(self.me.id).is_some() {
             self.stagings.forget_through(view.id, Epoch(0));
+            self.claim.begin(&view, self.detector.awake());
             self.is_quiescing = false;
             self.view = Some(view.clone());
             self.out.emit(Event::Enter(view));

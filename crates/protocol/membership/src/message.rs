@@ -42,6 +42,10 @@ pub(crate) enum Body {
     SpillRoom(u32),
     /// To the leader, of a member's disk. It too is repeated until the log shows it.
     Disk(ViewId, NodeId, DiskNews),
+    /// To the leader, until the log shows it: whether the sender holds the room that a view counts on.
+    Claim(ViewId, bool),
+    /// To the leader, from a member that cannot be drained, until the log shows that it may just go.
+    Excuse,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

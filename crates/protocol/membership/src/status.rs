@@ -56,6 +56,8 @@ pub struct Status {
     pub joining: Vec<NodeId>,
     /// The member that is being drained.
     pub draining: Option<NodeId>,
+    /// The member that may stop as if by a crash, and is about to.
+    pub excused: Option<NodeId>,
     /// Whether a join or a drain still has things to move.
     pub moving: bool,
     /// Whether the guest stays unprotected until there is more room for parity.
@@ -99,6 +101,7 @@ impl Membership {
             silent,
             joining: ledger.iter().flat_map(|ledger| &ledger.applicants).map(|a| a.member.id).collect(),
             draining: ledger.and_then(|ledger| ledger.planner.leaving),
+            excused: ledger.and_then(|ledger| ledger.excused),
             moving: ledger.is_some_and(|ledger| ledger.unsettled),
             lacks_room: ledger.is_some_and(|ledger| ledger.lacks_room() && !ledger.unsettled),
             replicas,

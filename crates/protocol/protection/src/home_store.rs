@@ -69,6 +69,8 @@ pub struct HomeStore {
     rebuilds: BTreeMap<SlabId, Rebuild>,
     /// Whether only pages that are demanded are rebuilt.
     is_background_held: bool,
+    /// Whether nothing may be seeded yet, since a holder may not have the room.
+    is_seeding_held: bool,
     debts: FxHashMap<SlabId, Vec<Debt>>,
     discarded: Vec<Column>,
     /// While an epoch is half staged, the pages whose changes have yet to be sent.
@@ -111,6 +113,7 @@ impl HomeStore {
             sinks,
             rebuilds,
             is_background_held,
+            is_seeding_held: false,
             debts,
             discarded,
             unstaged,
@@ -227,7 +230,9 @@ impl HomeStore {
         self.stage_some(Piece::WHOLE, out);
         self.unstaged = None;
         self.free_discarded();
-        self.seed(seeds, out);
+        if !self.is_seeding_held {
+            self.seed(seeds, out);
+        }
         let is_seeded = self.sinks.values().flatten().all(|sink| sink.cursor == SEEDED);
         is_seeded && self.rebuilds.is_empty() && self.discarded.is_empty()
     }
@@ -351,6 +356,17 @@ impl HomeStore {
     pub fn resume_background_rebuild(&mut self, out: &mut Vec<Action>) {
         self.is_background_held = false;
         self.continue_background_rebuild(out);
+    }
+
+    /// Says whether new stripes must stay empty for now. Their holders are then sent neither seeds nor deltas.
+    pub fn hold_seeding(&mut self, is_held: bool) {
+        self.is_seeding_held = is_held;
+    }
+
+    /// Forgets the new stripes, whose seeding has been held since the view began.
+    pub fn drop_unseeded(&mut self) {
+        assert!(self.is_seeding_held, "a stripe is given up only while it is empty");
+        self.sinks.values_mut().for_each(|sinks| sinks.retain(|sink| sink.cursor == SEEDED));
     }
 
     /// The most rows that are still to be rebuilt or seeded, for showing progress.

@@ -166,9 +166,19 @@ impl Engine {
         self.consult(|membership, _| membership.request_drain(node))
     }
 
+    /// Asks once for leave to stop as if by a crash.
+    pub fn ask_to_be_excused(&self) {
+        self.consult(|membership, _| membership.ask_to_be_excused());
+    }
+
     /// Tells the log once of a member's disk. Repeat it until [`Engine::ruling`] shows it.
     pub fn report_disk(&self, view: ViewId, node: NodeId, news: DiskNews) {
         self.consult(|membership, _| membership.report_disk(view, node, news));
+    }
+
+    /// What the log has made of that.
+    pub fn ruling(&self) -> Ruling {
+        self.group.lock().membership.ruling()
     }
 
     /// Says how many pages this node's spill file could grow to, which later views go by.
@@ -176,9 +186,9 @@ impl Engine {
         self.group.lock().membership.set_spill_room(pages);
     }
 
-    /// What the log has made of that.
-    pub fn ruling(&self) -> Ruling {
-        self.group.lock().membership.ruling()
+    /// Says whether this node holds the blocks that a view asks of that file, on a disk that answers.
+    pub fn handle_claim(&self, view: ViewId, is_met: bool) {
+        self.consult(|membership, _| membership.handle_claim(view, is_met));
     }
 
     /// The present view, unless this node is still joining.
@@ -316,6 +326,11 @@ impl Engine {
                 let mut deferred = std::mem::take(&mut *self.deferred.lock());
                 self.stop_world().enter(&self.cx, view, &mut deferred);
                 *self.deferred.lock() = deferred;
+            }
+            Event::Seed => _ = self.with_guest(Dispatcher::begin_seeding),
+            Event::DropUnseeded => {
+                tracing::warn!("a node lacks the room for this view's new parity, so none is made");
+                self.with_guest(Dispatcher::drop_unseeded);
             }
             Event::Quiesce => self.set_quiescing(true),
             Event::Freeze(reason) => {

@@ -103,7 +103,8 @@ pub trait Host: Send + Sync {
     /// The same for a line.
     fn record_line_handover(&self, _handover: LineHandover) {}
 
-    /// The node is entering a view, which the disks must serve from now on.
+    /// The node is entering a view, which the disks must serve from now on. If it is a [claimant](View::claimants), it later
+    /// calls [`Engine::handle_claim`](crate::Engine::handle_claim).
     fn enter_view(&self, view: &View);
     /// Carries out a disk request, and later calls [`Engine::handle_disk_done`](crate::Engine::handle_disk_done).
     fn submit_to_disks(&self, view: ViewId, request: &DiskRequest);

@@ -1,34 +1,40 @@
 //! What a node does on SIGTERM, which is how a service manager stops it: it has itself drained.
 //!
-//! To just exit would be a crash. That costs a rollback, and during a rebuild it costs the guest. So the node stays for
-//! as long as staying leads somewhere, and a second SIGTERM ends it at once.
+//! To just exit would be a crash. That costs a rollback, and during a rebuild it costs the guest. A node that cannot be
+//! drained goes only once the log has *excused* it, which that does for one member at a time, and only if the guest can
+//! spare it. Otherwise it has the guest suspended, or stays and says why. A second SIGTERM ends it at once.
 //!
 //! A client reads the disks only once the guest has ended, from the node's next life. So the signal is handed on to that
 //! life, and an idle node stays while its copy is wanted. It takes no other guest meanwhile.
+//!
+//! One thread takes the signal, and ends before the life does. A signal that comes later stays pending for the next.
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::thread;
+use std::sync::mpsc::{self, Sender};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{SigSet, Signal, raise};
 use parking_lot::Mutex;
 use signal_hook::consts::SIGTERM;
 use signal_hook::flag;
-use spanvm_control::GuestState;
-use spanvm_membership::{DrainRefused, State};
+use spanvm_control::{GuestState, GuestStatus};
+use spanvm_membership::{DrainRefused, Member, State, Suspension, SuspensionStep};
 use spanvm_units::MIN_PROTECTED_MEMBERS;
 
-use crate::account;
 use crate::node::{Node, Parting};
+use crate::{account, lookout};
 
 const INTERVAL: Duration = Duration::from_millis(50);
 /// Longer than a failover. A guest that is frozen for longer cannot drain anyone.
 const PATIENCE: Duration = Duration::from_secs(6);
 /// Longer than a loss takes to be noticed, or a restarted node to apply. Until then a refusal may rest on old news.
 const DOUBT: Duration = Duration::from_millis(2500);
+/// How long a guest that cannot spare this node is given to find another, before it is suspended.
+const HOPE: Duration = Duration::from_secs(10);
 /// Longer than a client waits for the slowest node to leave the guest, before it reads the first copy.
 const CLIENT_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -54,10 +60,8 @@ impl Farewell {
         *self.copy_wanted_at.lock() = None;
     }
 
-    /// Leaves the signal pending for the next life, whether it has come or comes before that life listens. To be called
-    /// on the thread that executes the program anew.
+    /// Leaves the signal pending for the next life, if it has come. To be called on the thread that executes the program anew.
     pub fn hand_on(&self) -> io::Result<()> {
-        SigSet::from(Signal::SIGTERM).thread_block()?;
         Ok(if self.is_told() { raise(Signal::SIGTERM) } else { Ok(()) }?)
     }
 
@@ -66,20 +70,40 @@ impl Farewell {
     }
 }
 
+/// The thread that takes the signal.
+pub(crate) struct Listener(Sender<()>, JoinHandle<()>);
+
+impl Listener {
+    /// After this, [`Farewell::is_told`] does not change.
+    pub fn end(self) {
+        drop(self.0);
+        self.1.join().expect("a panic ends the process");
+    }
+}
+
+/// Keeps the signal from this thread, and from all that it starts.
+pub(crate) fn block_sigterm() -> io::Result<()> {
+    Ok(SigSet::from(Signal::SIGTERM).thread_block()?)
+}
+
 /// Starts to listen for the signal, and takes one that the last life has handed on.
-pub(crate) fn heed_sigterm(node: Arc<Node>) -> io::Result<()> {
+pub(crate) fn heed_sigterm(node: Arc<Node>) -> io::Result<Listener> {
     flag::register_conditional_default(SIGTERM, node.farewell.is_told.clone())?;
     flag::register(SIGTERM, node.farewell.is_told.clone())?;
+    // One that is pending for this thread alone can be taken nowhere else.
     SigSet::from(Signal::SIGTERM).thread_unblock()?;
+    let (end, ended) = mpsc::channel();
+    let listener = thread::spawn(move || _ = ended.recv());
+    block_sigterm()?;
     thread::spawn(move || {
         while !node.farewell.is_told() {
             thread::sleep(INTERVAL);
         }
         stay_while_copy_is_wanted(&node);
-        ask_until_refused(&node);
+        stay_while_guest_needs_it(&node);
         node.part(Parting::Terminated);
     });
-    Ok(())
+    Ok(Listener(end, listener))
 }
 
 fn stay_while_copy_is_wanted(node: &Node) {
@@ -94,40 +118,68 @@ fn stay_while_copy_is_wanted(node: &Node) {
     }
 }
 
-/// A drain that succeeds ends the process meanwhile. A request can be lost, and asking twice does no harm.
-fn ask_until_refused(node: &Node) {
+/// Returns when the node can stop at no cost to the guest. A drain or a suspension that succeeds ends the process meanwhile.
+/// A request can be lost, and asking twice does no harm.
+fn stay_while_guest_needs_it(node: &Node) {
     let Some((run, guest)) = node.guest() else { return };
     tracing::info!(
         "told to stop: waiting to be drained, once the guest is protected; a second SIGTERM ends this node"
     );
     let (mut ran_at, mut hoped_at, mut halted_at) = (Instant::now(), Instant::now(), None);
+    let (mut said, mut may_suspend) = (String::new(), true);
+    let mut stay = |why: String| {
+        if why != said {
+            tracing::warn!(
+                "told to stop, but staying, since {why}; a second SIGTERM ends this node, and can lose the guest"
+            );
+            said = why;
+        }
+    };
     while let Some(status) = account::status(run, &guest) {
-        let has_halted = status.state == GuestState::Stopped;
-        if status.state == GuestState::Running || has_halted && guest.membership().state != State::Frozen {
+        let (has_halted, membership) = (status.state == GuestState::Stopped, guest.membership());
+        if membership.excused == Some(node.me.id) {
+            return tracing::warn!(
+                "leaving as if by a crash, which the guest survives, since it cannot be drained"
+            );
+        }
+        if status.state == GuestState::Running || has_halted && membership.state != State::Frozen {
             ran_at = Instant::now();
         }
-        let membership = guest.membership();
         let has_enough = status.roster.assignments.len() >= MIN_PROTECTED_MEMBERS && !membership.lacks_room;
         let awaits_protection = !status.protected && (has_enough || !membership.joining.is_empty());
         let awaits_end = has_halted
             && !status.protected
             && halted_at.get_or_insert_with(Instant::now).elapsed() < CLIENT_PATIENCE;
+        may_suspend &= !matches!(status.suspension, Suspension::Saving(_));
         match guest.drain(node.me.id) {
             _ if awaits_end => {}
-            _ if ran_at.elapsed() > PATIENCE => {
-                return tracing::warn!("cannot drain a guest that does not run");
+            _ if ran_at.elapsed() > PATIENCE && is_lost(node, &status) => {
+                return tracing::warn!("leaving a guest that has lost nodes which it cannot do without");
             }
+            _ if ran_at.elapsed() > PATIENCE => stay("the guest does not run, and may yet go on".into()),
             Ok(()) | Err(DrainRefused::Busy(_)) => hoped_at = Instant::now(),
-            Err(refusal) => {
-                let may_change = !matches!(refusal, DrainRefused::Unprotected | DrainRefused::NoMember(_));
-                if awaits_protection {
-                    hoped_at = Instant::now();
-                }
-                if !may_change || hoped_at.elapsed() > DOUBT {
-                    return tracing::warn!("leaving as if by a crash, since {refusal}");
-                }
+            Err(DrainRefused::NoMember(_)) => return,
+            Err(refusal @ DrainRefused::Unprotected) => stay(refusal.to_string()),
+            Err(_) if awaits_protection => hoped_at = Instant::now(),
+            Err(_) if hoped_at.elapsed() < DOUBT => {}
+            Err(refusal) if hoped_at.elapsed() < HOPE || !may_suspend => {
+                guest.ask_to_be_excused();
+                let failed = if may_suspend { "" } else { "the guest is not suspended, and " };
+                (hoped_at.elapsed() > 2 * DOUBT).then(|| stay(format!("{failed}{refusal}")));
             }
+            Err(_) => guest.request_suspension(status.roster.view, SuspensionStep::Ask),
         }
         thread::sleep(4 * INTERVAL);
     }
+}
+
+/// Whether every member that the guest waits for is known to be dead, and not only silent.
+fn is_lost(node: &Node, status: &GuestStatus) -> bool {
+    let is_dead = |member: &Member| match lookout::call(node, member.address).and_then(|mut it| it.describe())
+    {
+        Ok(found) => found.member.id != member.id,
+        Err(error) => error.is_nobody_there(),
+    };
+    !status.awaited.is_empty()
+        && status.roster.members().filter(|it| status.awaited.contains(&it.id)).all(is_dead)
 }

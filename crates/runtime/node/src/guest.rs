@@ -28,7 +28,7 @@ use spanvm_units::{DiskNews, Lane, NodeId, Ruling, ViewId};
 
 use crate::audit::Audit;
 use crate::sampler::{self, Timesheet};
-use crate::spill_room::{Claim, SpillRoom, sharers};
+use crate::spill_room::{Claim, SpillRoom};
 use crate::workers::{self, WorkerPool};
 
 /// How much unacknowledged traffic a lane may have before vCPUs must wait to add interrupts to it.
@@ -175,6 +175,11 @@ impl Guest {
     /// Asks for a node to be emptied and let go.
     pub fn drain(&self, node: NodeId) -> Result<(), DrainRefused> {
         self.engine.drain(node)
+    }
+
+    /// Asks once for leave to stop as if by a crash.
+    pub fn ask_to_be_excused(&self) {
+        self.engine.ask_to_be_excused();
     }
 
     /// Tells the log once of a member's disk.
@@ -336,9 +341,8 @@ impl Host for NodeHost {
     }
 
     fn enter_view(&self, view: &View) {
-        let pages = view.room(self.setup.me.id).map_or(0, |room| room.most_file_pages());
         // The receiver lasts as long as the process.
-        let _ = self.claims.send(Claim { pages, sharers: sharers(&self.setup.me, &view.members) });
+        let _ = self.claims.send(Claim::of(view, &self.setup.me));
         self.disks.enter_view(view);
         if !self.setup.is_pinned {
             self.workers.share_host(Neighbours::of(view, &self.setup.me));

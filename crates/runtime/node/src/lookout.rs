@@ -217,7 +217,7 @@ impl Lookout<'_> {
     }
 }
 
-fn call(node: &Node, peer: SocketAddr) -> Result<Connection, CallError> {
+pub(crate) fn call(node: &Node, peer: SocketAddr) -> Result<Connection, CallError> {
     Connection::open(node.route_to(peer), &node.keys, TIMEOUT)
 }
 

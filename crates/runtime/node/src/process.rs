@@ -160,6 +160,8 @@ fn live(mut heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -
     let folder = NodeFolder(options.state.clone());
     let unwritable = |error| NodeError::Folder(options.state.clone(), error);
     let _claim = folder.claim().map_err(unwritable)?.ok_or(NodeError::FolderTaken(options.state.clone()))?;
+    let deaf = |error| NodeError::Host("listen for signals", error);
+    farewell::block_sigterm().map_err(deaf)?;
     let log = Log::start(&folder.log()).map_err(unwritable)?;
     // Only now is the folder there.
     let room = options.spill_room(me.budget_pages);
@@ -178,7 +180,7 @@ fn live(mut heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -
     if heritage.has_left_copy {
         node.farewell.handle_copy_wanted();
     }
-    farewell::heed_sigterm(node.clone()).map_err(|error| NodeError::Host("listen for signals", error))?;
+    let signals = farewell::heed_sigterm(node.clone()).map_err(deaf)?;
     let lookout = node.clone();
     thread::spawn(move || lookout::run(&lookout));
     let watched = node.clone();
@@ -195,6 +197,7 @@ fn live(mut heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -
     let parting = wait_for_parting(&node, &partings);
     tracing::info!("node {} leaves: {parting}", me.id);
     drop(log);
+    signals.end();
     heritage.has_left_copy = matches!(parting, Parting::GuestEnded) && !once && node.is_replica();
     if heritage.has_left_copy {
         node.farewell.hand_on().map_err(|error| NodeError::Host("hand a signal on", error))?;

@@ -1,10 +1,11 @@
 //! The room that a node's folder has for its spill file.
 //!
 //! The node tells the log how much there is, and no view asks for more. What a view does ask for is allocated as the
-//! view begins, so that neither a replica nor anything else on that disk can take it. This has a thread of its own,
-//! since the disk may hang.
+//! view begins, so that neither a replica nor anything else on that disk can take it. New parity is made only once
+//! the log has heard that this went well. This has a thread of its own, since the disk may hang.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::mpsc::Receiver;
@@ -14,7 +15,7 @@ use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use spanvm_engine::Engine;
-use spanvm_units::{Member, PAGE_BYTES};
+use spanvm_units::{Member, PAGE_BYTES, View, ViewId};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// One part in so many of the free space is left for records, the log, and what changes between two looks.
@@ -33,9 +34,28 @@ pub(crate) struct SpillRoom {
 /// What a view asks of the file.
 #[derive(Clone, Copy)]
 pub(crate) struct Claim {
-    pub pages: u64,
+    view: ViewId,
+    /// What it puts there, and that with its slack.
+    planned_pages: u64,
+    pages: u64,
     /// How many members have their files on this file system.
-    pub sharers: usize,
+    sharers: usize,
+    /// If so, the log decides whether the guest goes on without a node whose file fails, or waits for it.
+    can_fail_over: bool,
+}
+
+impl Claim {
+    pub fn of(view: &View, me: &Member) -> Self {
+        let (planned_pages, pages) =
+            view.room(me.id).map_or((0, 0), |it| (it.file_pages, it.most_file_pages()));
+        Self {
+            view: view.id,
+            planned_pages,
+            pages,
+            sharers: sharers(me, &view.members),
+            can_fail_over: view.shape.protect,
+        }
+    }
 }
 
 /// How many nodes would have their files on `me`'s file system, if it were among some members.
@@ -58,7 +78,7 @@ impl SpillRoom {
         if self.outlasts_ram(sharers) {
             return u32::MAX;
         }
-        let free = statvfs(&self.folder).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+        let free = self.free_bytes();
         let most_bytes = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
         rounded_pages(most_bytes.min(held_bytes + (free - free / MARGIN_SHARE) / sharers as u64))
     }
@@ -67,43 +87,70 @@ impl SpillRoom {
     pub fn watch(&self, engine: &Engine, claims: &Receiver<Claim>) {
         let pool = engine.pool();
         let (Some(file), Ok(mut claim)) = (pool.spill_file(), claims.recv()) else { return };
-        let (mut was_refused, mut was_overdrawn) = (false, false);
+        if claim.can_fail_over {
+            pool.wait_out_failures();
+        }
+        let (mut was_met, mut answered) = (true, None);
         loop {
-            let held_bytes = || file.metadata().map_or(0, |metadata| metadata.blocks() * 512);
+            let is_new = answered.replace(claim.view) != Some(claim.view);
             let bytes = if self.outlasts_ram(claim.sharers) { 0 } else { claim.pages * PAGE_BYTES as u64 };
-            // The free space does not show a quota, so a refusal has the last word.
-            let is_refused = held_bytes() < bytes
-                && matches!(
-                    fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes),
-                    Err(Errno::NOSPC | Errno::DQUOT | Errno::FBIG)
-                );
-            if is_refused && !was_refused {
+            let mut outcome = Ok(());
+            if bytes > 0 && (is_new || !was_met) {
+                // In case the disk hangs.
+                pool.set_file_room(0, 0);
+                outcome = self.take(file, bytes);
+            }
+            if let Some(error) = outcome.as_ref().err().filter(|_| was_met) {
                 tracing::warn!(
-                    "the folder has too little room for the {} MiB that this node may spill",
+                    "the folder cannot take the {} MiB that this node may spill: {error}",
                     bytes >> 20
                 );
             }
-            was_refused = is_refused;
-            if !was_overdrawn && pool.overdrawn_pages() > 0 {
-                was_overdrawn = true;
-                tracing::warn!(
-                    "the spill file cannot grow, so this node holds a little more than its --node-memory"
-                );
+            was_met = outcome.is_ok();
+            // The free space does not show a quota, so a refusal has the last word.
+            let pages = match outcome {
+                Ok(()) => self.pages(held_bytes(file), claim.sharers),
+                Err(error) if is_out_of_room(&error) => rounded_pages(held_bytes(file)),
+                Err(_) => 0,
+            };
+            engine.set_spill_room(pages);
+            pool.set_file_room(pages as usize, claim.planned_pages as usize);
+            if is_new {
+                engine.handle_claim(claim.view, was_met);
             }
-            let held = held_bytes();
-            engine.set_spill_room(if is_refused {
-                rounded_pages(held)
-            } else {
-                self.pages(held, claim.sharers)
-            });
-            claim = claims.recv_timeout(INTERVAL).unwrap_or(claim);
+            let next = claims.recv_timeout(INTERVAL).into_iter().chain(claims.try_iter());
+            claim = next.last().unwrap_or(claim);
         }
+    }
+
+    /// Has the file hold so many bytes, and the disk show that it answers.
+    fn take(&self, file: &File, bytes: u64) -> io::Result<()> {
+        // A refusal by the file system can leave the file with all that was free.
+        if bytes > held_bytes(file) + self.free_bytes() {
+            return Err(Errno::NOSPC.into());
+        }
+        match fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes) {
+            Ok(()) | Err(Errno::OPNOTSUPP) => File::open(&self.folder)?.sync_all(),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn free_bytes(&self) -> u64 {
+        statvfs(&self.folder).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
     /// A guest may be larger than the machine that all its nodes are on. It cannot then fill their budgets.
     fn outlasts_ram(&self, sharers: usize) -> bool {
         self.budgets_in_ram.is_some_and(|budgets| budgets < sharers as u64)
     }
+}
+
+fn held_bytes(file: &File) -> u64 {
+    file.metadata().map_or(0, |metadata| metadata.blocks() * 512)
+}
+
+fn is_out_of_room(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::NOSPC | Errno::DQUOT | Errno::FBIG))
 }
 
 fn rounded_pages(bytes: u64) -> u32 {

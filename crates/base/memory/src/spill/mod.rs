@@ -2,8 +2,8 @@
 //!
 //! With a file, they are [paged](pager) to it, and checked each time that they come back. Without one they are RAM.
 //!
-//! Views plan for slabs and parity, but not for a burst of undo or of messages. A burst comes to all nodes at once, so to
-//! stop for one would lose the guest. If the disk is full, a bounded *overdraft* of RAM takes it.
+//! A file that cannot grow, or be read or written, has lost nothing yet, and to stop might be the guest's second loss. So a
+//! pool can *wait out* such a failure: the thread tries again until the disk is mended, as if that had only hung.
 
 mod pager;
 mod signal;
@@ -11,22 +11,26 @@ mod traps;
 
 use std::fs::File;
 use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use crate::Frame;
+use crate::bank::Bank;
 use crate::region::Region;
 use pager::Pager;
 
 /// It grows by an eighth at a time, and by at least this much.
 const STEP_PAGES: usize = 4096;
 /// Unless the disk has no room for so much.
-const LEAST_STEP_PAGES: usize = 256;
-/// The overdraft may be this part of the budget, or a step if that is more.
-const BUDGET_PER_OVERDRAWN_PAGE: usize = 16;
+const LEAST_STEP_PAGES: usize = 32;
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Why a pool cannot go on. Some of what it held is lost.
+/// Why a pool cannot go on.
 #[derive(Debug, thiserror::Error)]
 pub enum SpillError {
     /// The disk is full, or the file cannot grow for another reason.
@@ -49,37 +53,62 @@ pub enum SpillError {
 /// Ends the process, on whichever thread has met the error.
 pub(crate) type Stop = fn(SpillError) -> !;
 
-pub(crate) struct Spill {
+/// What is done about an error of the file.
+pub(crate) struct Failures {
     pub stop: Stop,
+    pub are_waited_out: AtomicBool,
+}
+
+pub(crate) struct Spill {
+    pub failures: Arc<Failures>,
     pub file: Option<Arc<File>>,
     /// There is one from the first frame on, if there is a file.
     pager: OnceLock<&'static Pager>,
-    most_overdrawn_pages: usize,
     state: Mutex<State>,
 }
 
+#[derive(Default)]
 struct State {
     regions: Vec<Region>,
     free: Vec<Frame>,
-    overdrawn_pages: usize,
+}
+
+impl Failures {
+    pub fn new(stop: Stop) -> Arc<Self> {
+        Arc::new(Self { stop, are_waited_out: AtomicBool::new(false) })
+    }
+
+    /// Repeats an attempt until it succeeds, or else stops.
+    fn outlast<T>(&self, mut attempt: impl FnMut() -> Result<T, SpillError>) -> T {
+        let mut has_failed = false;
+        loop {
+            match attempt() {
+                Ok(done) => return done,
+                Err(error @ (SpillError::Grow(_) | SpillError::Read(..) | SpillError::Write(..)))
+                    if self.are_waited_out.load(Relaxed) =>
+                {
+                    if !std::mem::replace(&mut has_failed, true) {
+                        tracing::warn!("this node waits for its disk to be mended, because {error}");
+                    }
+                    thread::sleep(RETRY_INTERVAL);
+                }
+                Err(error) => (self.stop)(error),
+            }
+        }
+    }
 }
 
 impl Spill {
-    pub fn new(file: Option<File>, budget_pages: usize) -> Self {
-        let state = Mutex::new(State { regions: Vec::new(), free: Vec::new(), overdrawn_pages: 0 });
-        let most_overdrawn_pages = STEP_PAGES.max(budget_pages / BUDGET_PER_OVERDRAWN_PAGE);
-        Self {
-            stop: |error| panic!("{error}"),
-            file: file.map(Arc::new),
-            pager: OnceLock::new(),
-            most_overdrawn_pages,
-            state,
-        }
+    pub fn new(file: Option<File>) -> Self {
+        let failures = Failures::new(|error| panic!("{error}"));
+        Self { failures, file: file.map(Arc::new), pager: OnceLock::new(), state: Mutex::default() }
     }
 
-    /// A frame with any content. About `cache_pages` of those in a file are in RAM at a time.
-    pub fn allocate(&self, cache_pages: usize) -> Frame {
-        let frame = self.take(cache_pages).unwrap_or_else(|error| (self.stop)(SpillError::Grow(error)));
+    /// A frame with any content. About `cache_pages` of those in a file are in RAM at a time. If the file cannot grow, one
+    /// that has come back to `bank` meanwhile will do.
+    pub fn allocate(&self, cache_pages: usize, bank: &Bank) -> Frame {
+        let take = || self.take(cache_pages).or_else(|error| bank.take().ok_or(SpillError::Grow(error)));
+        let frame = self.failures.outlast(take);
         // It is about to be written, so this saves a fault.
         self.pager.get().inspect(|pager| _ = pager.page_in(frame.as_ptr().addr(), true));
         frame
@@ -88,7 +117,7 @@ impl Spill {
     fn take(&self, cache_pages: usize) -> io::Result<Frame> {
         let state = &mut *self.state.lock();
         if let Some(file) = &self.file {
-            self.pager.get_or_init(|| Pager::start(file.clone(), cache_pages, self.stop));
+            self.pager.get_or_init(|| Pager::start(file.clone(), cache_pages, self.failures.clone()));
         }
         loop {
             if let Some(frame) = state.free.pop().or_else(|| state.regions.last()?.take()) {
@@ -99,25 +128,15 @@ impl Spill {
         }
     }
 
-    fn grow(&self, state: &mut State) -> io::Result<Region> {
+    fn grow(&self, state: &State) -> io::Result<Region> {
         let mut pages = STEP_PAGES.max(state.taken() / 8);
         let Some(pager) = self.pager.get() else { return Region::in_ram(pages) };
         loop {
             match pager.grow(pages) {
-                Err(error) if !is_out_of_room(&error) => return Err(error),
-                Err(_) if pages > LEAST_STEP_PAGES => pages /= 2,
-                Err(_) if state.overdrawn_pages + pages <= self.most_overdrawn_pages => {
-                    state.overdrawn_pages += pages;
-                    return Region::in_ram(pages);
-                }
+                Err(error) if is_out_of_room(&error) && pages > LEAST_STEP_PAGES => pages /= 2,
                 grown => return grown,
             }
         }
-    }
-
-    /// How much RAM it has taken because the file could not grow.
-    pub fn overdrawn_pages(&self) -> usize {
-        self.state.lock().overdrawn_pages
     }
 
     pub fn free(&self, frame: Frame) {

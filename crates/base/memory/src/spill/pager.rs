@@ -2,7 +2,7 @@
 //!
 //! The host could page a mapped file by itself, but would then hand over whatever the disk returned. Here a frame that
 //! is not in RAM is [absent](super::traps), and the thread that touches it reads it back. It becomes present only once
-//! it matches its checksum, so no damaged, misplaced or outdated page is ever seen. Any error stops the process.
+//! it matches its checksum, so no damaged, misplaced or outdated page is ever seen. One that does not match stops the process.
 //!
 //! Frames leave RAM in the order in which they came. A frame is write-protected before it is copied out, so a store
 //! either comes before the copy, or faults and waits for the shard's lock.
@@ -18,7 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use spanvm_units::{Access, PAGE_BYTES};
 
 use super::traps::{self, Traps};
-use super::{SpillError, Stop, signal};
+use super::{Failures, SpillError, signal};
 use crate::region::Region;
 use crate::{Frame, PageBytes};
 
@@ -29,7 +29,7 @@ const LEAST_RESIDENT_PER_SHARD: usize = 16;
 pub(super) struct Pager {
     file: Arc<File>,
     traps: Box<dyn Traps>,
-    stop: Stop,
+    failures: Arc<Failures>,
     /// In the order of the file.
     extents: RwLock<Vec<Extent>>,
     /// Page `n` of the file belongs to shard `n % SHARDS`. No absent frame is touched under a shard's lock.
@@ -71,7 +71,7 @@ enum State {
 
 impl Pager {
     /// A pager lasts for ever, as its frames do.
-    pub fn start(file: Arc<File>, cache_pages: usize, stop: Stop) -> &'static Self {
+    pub fn start(file: Arc<File>, cache_pages: usize, failures: Arc<Failures>) -> &'static Self {
         // A fault may hold locks, and by default the host reads megabytes ahead.
         // SAFETY: a plain system call on a descriptor that is open.
         unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_RANDOM) };
@@ -80,7 +80,7 @@ impl Pager {
         let pager = Box::leak(Box::new(Self {
             file,
             traps,
-            stop,
+            failures,
             extents: RwLock::default(),
             shards: std::array::from_fn(|_| Mutex::default()),
             most_resident_per_shard: LEAST_RESIDENT_PER_SHARD.max(cache_pages / SHARDS),
@@ -110,7 +110,7 @@ impl Pager {
     pub fn page_in(&self, address: usize, writes: bool) -> bool {
         let Some(slot) = self.slot_at(address) else { return false };
         let shard = &mut *self.shards[slot.page % SHARDS].lock();
-        self.make_present(shard, slot, writes).unwrap_or_else(|error| (self.stop)(error));
+        self.failures.outlast(|| self.make_present(shard, slot, writes));
         true
     }
 
@@ -138,6 +138,7 @@ impl Pager {
         })
     }
 
+    /// After an error of the file, it can be tried again.
     fn make_present(&self, shard: &mut Shard, slot: Slot, writes: bool) -> Result<(), SpillError> {
         let (bytes, state) = match *shard.state_of(slot) {
             State::Unused => ([0; PAGE_BYTES], State::Dirty),
@@ -161,12 +162,13 @@ impl Pager {
     }
 
     fn evict_oldest(&self, shard: &mut Shard) -> Result<(), SpillError> {
-        let slot = shard.resident.pop_front().expect("a full shard has a frame");
+        let slot = *shard.resident.front().expect("a full shard has a frame");
         let checksum = match *shard.state_of(slot) {
             State::Clean { checksum } => checksum,
             State::Dirty => self.write(slot)?,
             State::Unused | State::Stored { .. } => unreachable!("the frame is resident"),
         };
+        shard.resident.pop_front();
         *shard.state_of(slot) = State::Stored { checksum };
         self.traps.empty(slot.frame).map_err(SpillError::Map)
     }

@@ -263,3 +263,21 @@ fn two_joiners_that_die_together_before_either_has_a_slab_are_survived() {
         assert_eq!(world.members().len(), nodes);
     }
 }
+
+#[test]
+fn of_members_that_all_want_to_stop_only_one_that_can_be_spared_is_excused() {
+    let mut world = World::start(Setup::new(3, 1));
+    let ask = |world: &mut World| {
+        world.nodes.values_mut().for_each(|node| node.membership.ask_to_be_excused());
+        world.run(secs(1));
+        Vec::from_iter(world.members().into_iter().filter(|&node| world.status(node).excused == Some(node)))
+    };
+    let excused = ask(&mut world);
+    assert!(excused.len() == 1 && ask(&mut world) == excused);
+    world.crash(excused[0]);
+    world.settle();
+    assert_eq!(ask(&mut world), []);
+    world.add_node();
+    world.settle();
+    assert_eq!(ask(&mut world).len(), 1);
+}

@@ -62,6 +62,10 @@ fn change_room(world: &mut World) {
     let node = *live_nodes(world).choose(&mut world.rng).unwrap();
     let pages = *[0, 0, RAM_PAGES / 100, RAM_PAGES / 10].choose(&mut world.rng).unwrap();
     world.set_spill_room(node, pages);
+    if world.setup.seed % 2 == 1 {
+        // What the log knows of this folder is wrong from the start.
+        world.fill_folder(node, pages / 2);
+    }
 }
 
 fn setup(seed: u64) -> Setup {

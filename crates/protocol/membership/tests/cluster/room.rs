@@ -39,6 +39,64 @@ fn room_that_has_gone_since_the_start_is_not_counted_on() {
     assert!(world.status(world.members()[0]).lacks_room);
 }
 
+fn roomy(nodes: usize) -> World {
+    World::start(Setup { spill_pages: RAM_PAGES, ..Setup::new(nodes, 1) })
+}
+
+#[test]
+fn room_that_goes_just_before_a_failover_costs_only_the_new_parity() {
+    for hangs in [false, true] {
+        let mut world = roomy(4);
+        let short = world.members()[1];
+        if hangs {
+            world.hang_folder(short, true)
+        } else {
+            world.fill_folder(short, 0)
+        }
+        lose_last(&mut world);
+        let status = world.status(short);
+        assert!(!status.protected && status.lacks_room && !world.oracle.is_protected());
+        assert!(status.history.iter().any(|news| news.contains("is full or hung")));
+
+        world.hang_folder(short, false);
+        world.set_spill_room(short, RAM_PAGES);
+        world.run_until(secs(10), |world| world.status(short).protected);
+        assert!(world.oracle.is_protected());
+        lose_last(&mut world);
+    }
+}
+
+#[test]
+fn room_that_goes_just_before_a_move_leaves_the_guest_protected() {
+    let mut world = roomy(8);
+    let members = world.members();
+    members.iter().for_each(|&node| world.fill_folder(node, 0));
+    world.drain(members[0], members[1]).unwrap();
+    world.run(secs(1));
+    world.run_until(secs(30), |world| {
+        assert!(world.oracle.is_protected());
+        world.status(members[0]).draining.is_none()
+    });
+    assert!(!world.oracle.given_up.is_empty());
+    lose_last(&mut world);
+}
+
+#[test]
+fn disk_that_is_only_slow_is_waited_for_in_the_end() {
+    let mut world = roomy(4);
+    let slow = world.members()[1];
+    world.hang_folder(slow, true);
+    world.crash(world.members()[3]);
+    for view in [2, 3] {
+        world.run_until(secs(10), |world| world.view().id.0 == view);
+        world.hang_folder(slow, true);
+        world.run(secs(5));
+        world.hang_folder(slow, false);
+    }
+    world.settle();
+    assert!(world.oracle.is_protected() && world.oracle.given_up.len() == 1);
+}
+
 #[test]
 fn member_whose_slabs_have_no_parity_is_waited_for() {
     let mut world = cramped(4, 15);

@@ -222,6 +222,16 @@ impl Dispatcher {
         self.node.cx.host.wake_clients();
     }
 
+    /// Every holder of new parity has its room.
+    pub fn begin_seeding(&self) {
+        self.memory(|memory| memory.hold_seeding(false));
+    }
+
+    /// One of them has not, so that parity is not made.
+    pub fn drop_unseeded(&self) {
+        self.memory(|memory| memory.drop_unseeded());
+    }
+
     /// Stops or restarts the guest's work for the sake of a planned view.
     pub fn set_view_planned(&mut self, is_planned: bool) {
         self.is_view_planned = is_planned;

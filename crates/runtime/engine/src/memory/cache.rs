@@ -179,13 +179,15 @@ impl Cache {
         let Self { pages, compressed, actions, revoking, .. } = self;
         let evictions =
             if revoking.is_empty() || node.cx.pool.is_nearly_empty() { EVICTIONS_AT_ONCE } else { 0 };
+        let is_exhausted = node.cx.pool.is_exhausted();
         for _ in 0..evictions {
-            let is_due = |&(_, cost): &_| advice::is_too_idle(cost, pages.copies()) || !pages.has_surplus();
+            let has_surplus = pages.has_surplus() || is_exhausted && pages.copies() > 1;
+            let is_due = |&(_, cost): &_| advice::is_too_idle(cost, pages.copies()) || !has_surplus;
             match compressed.find_idle().filter(is_due) {
                 Some((page, _)) if pages.is_compressed(page) => pages.evict(page, actions),
                 // It has a temporary frame, or was wanted before it could be compressed again.
                 Some((page, _)) => compressed.remove(node, page),
-                None if pages.has_surplus() => {
+                None if has_surplus => {
                     compressed.tick();
                     match pages.choose_copy() {
                         Some(page) if node.policy.compresses() => pages.compress(page, actions),

@@ -344,6 +344,17 @@ impl Call<'_> {
         let (view, defers_rebuild) =
             (self.node.view.with_stripes_of(self.node.id), self.node.policy.grace.defers_rebuild());
         self.change_all(|shard| shard.home.enter_view(&view, defers_rebuild));
+        self.hold_seeding(!self.node.view.claimants().is_empty());
+    }
+
+    /// Says whether new stripes must wait for their holders' claims.
+    pub fn hold_seeding(&mut self, is_held: bool) {
+        self.change_all(|shard| shard.home.hold_seeding(is_held));
+    }
+
+    /// Forgets the stripes that have waited in vain.
+    pub fn drop_unseeded(&mut self) {
+        self.change_all(|shard| shard.home.drop_unseeded());
     }
 
     /// Holds or resumes the background rebuild, as the recovery grace now says.

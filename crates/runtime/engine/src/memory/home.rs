@@ -337,6 +337,14 @@ impl Home {
         self.store.rows_left()
     }
 
+    pub fn hold_seeding(&mut self, is_held: bool) {
+        self.store.hold_seeding(is_held);
+    }
+
+    pub fn drop_unseeded(&mut self) {
+        self.store.drop_unseeded();
+    }
+
     pub fn store(&self) -> &HomeStore {
         &self.store
     }

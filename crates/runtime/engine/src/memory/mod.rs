@@ -140,7 +140,7 @@ impl Memory {
             shards: lasting.stores.into_iter().map(shard).collect(),
             common: Common {
                 shards,
-                undo: UndoBudget::new(pace),
+                undo: UndoBudget::new(node, pace),
                 credits: Credits::new(&node.view),
                 line_post: LinePost::new(node),
                 wait_queues: WaitQueues::default(),
@@ -231,7 +231,7 @@ impl Memory {
     /// The next epoch has begun, and no TLB can write. Each shard now *crosses* into it by itself, before anything else
     /// is done with it, so the workers share that work.
     pub fn begin_epoch(&mut self, node: &LocalNode, write_limit_pages: usize) {
-        self.common.undo.set_limit(write_limit_pages);
+        self.common.undo.set_limit(node, write_limit_pages);
         *self.shards_to_cross.get_mut() = self.shards.len();
         (0..self.shards.len()).for_each(|shard| node.enqueue(Task::Cross(shard), Rank::Pinning));
     }

@@ -32,12 +32,14 @@ pub(super) struct UndoBudget {
     /// The bytes of undo that each of the two open epochs has taken, and the room for one.
     bytes: [AtomicUsize; 2],
     room_bytes: usize,
+    /// The most that the limit may be while the pool is cramped.
+    cramped_pages: usize,
     /// Whether the running epoch has refused a line.
     is_out_of_room: AtomicBool,
 }
 
 impl UndoBudget {
-    pub fn new(pace: &Pace) -> Self {
+    pub fn new(node: &LocalNode, pace: &Pace) -> Self {
         let (written_pages, reserve_used, bytes, is_out_of_room) = Default::default();
         Self {
             written_pages,
@@ -46,6 +48,7 @@ impl UndoBudget {
             bytes,
             is_out_of_room,
             room_bytes: pace.room_bytes(),
+            cramped_pages: node.view.cramped_undo_pages(node.id).max(2) as usize,
         }
     }
 
@@ -123,8 +126,8 @@ impl UndoBudget {
         std::mem::take(self.written_pages.get_mut())
     }
 
-    pub fn set_limit(&mut self, pages: usize) {
-        self.limit_pages = pages;
+    pub fn set_limit(&mut self, node: &LocalNode, pages: usize) {
+        self.limit_pages = if node.cx.pool.is_cramped() { pages.min(self.cramped_pages) } else { pages };
     }
 
     /// An epoch has committed. Returns the bytes that it took.

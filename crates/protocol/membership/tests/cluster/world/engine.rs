@@ -21,6 +21,14 @@ pub struct Engine {
     /// When this node's seeding and rebuilding will be done.
     pub whole_at: Duration,
     pub next_cut_at: Duration,
+    /// Whether its seeding waits for the claimants.
+    pub is_seeding_held: bool,
+    /// The room that its folder really has, if it has ever changed.
+    pub spill_pages: Option<u32>,
+    /// Whether its folder hangs, so that no claim is answered.
+    pub has_hung_folder: bool,
+    /// The last view in which one was.
+    pub claimed: ViewId,
     /// Whether its disk is full or hangs.
     pub has_bad_disk: bool,
     /// How much longer than memory a replica takes to be filled from this node.
@@ -40,6 +48,7 @@ impl Engine {
                 self.committed = epoch;
             }
             Event::Enter(view) => self.enter(view),
+            Event::Seed | Event::DropUnseeded => assert!(std::mem::take(&mut self.is_seeding_held)),
             Event::Quiesce => assert!(!std::mem::replace(&mut self.is_quiescing, true)),
             Event::Freeze(_) => {
                 assert!(!std::mem::replace(&mut self.is_frozen, true));
@@ -64,7 +73,7 @@ impl Engine {
             assert_eq!((view.id, epoch), (before.id.next(), self.committed));
         }
         (self.committed, self.last_cut, self.is_quiescing) = (epoch, epoch, false);
-        self.said_whole = false;
+        (self.said_whole, self.is_seeding_held) = (false, !view.claimants().is_empty());
         self.unstaged.clear();
         self.markers.retain(|&(id, _), _| id >= view.id);
         self.view = Some(view);
@@ -78,10 +87,11 @@ impl Engine {
     pub fn poll_cut(&mut self, now: Duration) -> Option<(ViewId, Epoch)> {
         let next = (self.view.as_ref().filter(|view| view.shape.protect)?.id, self.last_cut.next());
         let has_room = self.last_cut.0 < self.committed.0 + MAX_OPEN_EPOCHS;
-        let has_become_whole = now >= self.whole_at && !self.said_whole;
+        let is_whole = now >= self.whole_at && !self.is_seeding_held;
+        let has_become_whole = is_whole && !self.said_whole;
         let is_due = (now >= self.next_cut_at || has_become_whole) && has_room && !self.is_frozen;
         (is_due || self.markers.contains_key(&next)).then(|| {
-            (self.last_cut, self.said_whole) = (next.1, now >= self.whole_at);
+            (self.last_cut, self.said_whole) = (next.1, is_whole);
             self.unstaged.push_back((next.1, Staged { whole: self.said_whole, quiesced: self.is_quiescing }));
             next
         })

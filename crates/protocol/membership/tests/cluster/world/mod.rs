@@ -194,7 +194,17 @@ impl World {
     }
 
     pub fn set_spill_room(&mut self, node: NodeId, pages: u32) {
+        self.fill_folder(node, pages);
         self.nodes.get_mut(&node).unwrap().membership.set_spill_room(pages);
+    }
+
+    /// The node finds out only when it next claims some room.
+    pub fn fill_folder(&mut self, node: NodeId, pages_left: u32) {
+        self.nodes.get_mut(&node).unwrap().engine.spill_pages = Some(pages_left);
+    }
+
+    pub fn hang_folder(&mut self, node: NodeId, hangs: bool) {
+        self.nodes.get_mut(&node).unwrap().engine.has_hung_folder = hangs;
     }
 
     pub fn run(&mut self, span: Duration) {
@@ -273,6 +283,18 @@ impl World {
         }
     }
 
+    fn claim_room(&mut self, id: NodeId) {
+        let Node { membership, engine, .. } = &mut **self.nodes.get_mut(&id).unwrap();
+        let is_due = |view: &&Arc<View>| view.id > engine.claimed && !engine.has_hung_folder;
+        let Some(view) = engine.view.as_ref().filter(is_due) else { return };
+        let pages = engine.spill_pages.unwrap_or(self.setup.spill_pages);
+        let is_met = view.room(id).unwrap().most_file_pages() <= pages.into();
+        self.oracle.claimed.extend(is_met.then_some((view.id, id)));
+        engine.claimed = view.id;
+        membership.set_spill_room(pages);
+        membership.handle_claim(view.id, is_met);
+    }
+
     fn tick(&mut self) {
         let end = self.now + TICK;
         while let Some((at, link, packet)) = self.network.receive(end) {
@@ -285,6 +307,7 @@ impl World {
                 let node = self.nodes.get_mut(&id).unwrap();
                 node.membership.handle_tick(node.offset + end.mul_f64(node.rate));
                 self.report_disks(id);
+                self.claim_room(id);
                 self.pump(id);
             }
         }
@@ -340,6 +363,8 @@ impl World {
     fn observe(&mut self, engine: &mut Engine, event: &Event) {
         match event {
             Event::Committed(epoch) => self.oracle.observe_commit(engine.view.as_ref().unwrap(), *epoch),
+            Event::Seed => self.oracle.observe_seeding(engine.view.as_ref().unwrap()),
+            Event::DropUnseeded => _ = self.oracle.given_up.insert(engine.view.as_ref().unwrap().id),
             Event::Enter(view) => {
                 self.oracle.observe_view(view);
                 let seeding = self.rng.random_range(self.setup.seeding.clone());

@@ -16,13 +16,17 @@ pub struct Oracle {
     pub draining: BTreeSet<NodeId>,
     /// The replicas that were filled in each view.
     pub sealed: BTreeSet<(ViewId, NodeId)>,
+    /// The members that had the room that each view asked for.
+    pub claimed: BTreeSet<(ViewId, NodeId)>,
+    /// The views whose new stripes were never seeded.
+    pub given_up: BTreeSet<ViewId>,
 }
 
 impl Oracle {
     pub fn new(first: Arc<View>) -> Self {
         first.check().unwrap();
-        let (commits, evicted, staged, draining) = Default::default();
-        Self { views: vec![first], commits, evicted, staged, draining, sealed: BTreeSet::new() }
+        let (commits, evicted, staged, draining, sealed, claimed, given_up) = Default::default();
+        Self { views: vec![first], commits, evicted, staged, draining, sealed, claimed, given_up }
     }
 
     pub fn view(&self) -> &Arc<View> {
@@ -44,11 +48,17 @@ impl Oracle {
         self.commits.push((view.id, Staged { whole, quiesced }));
     }
 
+    pub fn observe_seeding(&self, view: &View) {
+        let has_room = |node| self.claimed.contains(&(view.id, node));
+        assert!(view.claimants().into_iter().all(has_room), "parity is made where there is no room");
+    }
+
     pub fn observe_view(&mut self, view: &Arc<View>) {
         if let Some(known) = self.views.get(view.id.index() - 1) {
             return assert_eq!(known, view, "two views have one number");
         }
-        let before = self.view().clone();
+        let mut before = View::clone(self.view());
+        before.stripes.retain(|stripe| stripe.seeded || !self.given_up.contains(&before.id));
         view.check().unwrap();
         let copies = Vec::from_iter(view.replicas.iter().filter(|it| it.seeded).map(|it| it.node));
         assert!(copies.iter().all(|&node| self.has_copy(&before, node)), "a replica was never filled");
@@ -111,7 +121,7 @@ impl Oracle {
 
     /// Whether memory is protected, but for the slabs of homes that a rule does not pick.
     fn survives_loss_of(&self, is_chosen: impl Fn(NodeId) -> bool) -> bool {
-        let (view, whole) = (self.view(), self.is_whole());
+        let (view, whole) = (self.view(), self.is_whole() && !self.given_up.contains(&self.view().id));
         let Some(then) = self.last_committed_in() else { return false };
         let covered: BTreeSet<_> =
             view.stripes.iter().filter(|s| s.seeded || whole).flat_map(|s| &s.slabs).collect();
