@@ -1,7 +1,7 @@
 # A fault of the client's file server passed for an absence, or for a success
 
 **How it showed.** A separate review went through every place in the client, the job crate and the command where an error may be dropped. A search for `let _`, `.ok()`, `unwrap_or`, `is_ok`, `exists`, `flatten`, `drop`
-and their like gave 308 lines, and files that are closed unchecked were looked for by hand. Most are no error at all, or lose a message, a hint or a call that is made again. About 30, of 12 kinds, could change an answer:
+and their like gave 308 lines, and files that are closed unchecked were looked for by hand. Most are no error at all, or lose a message, a hint or a call that is made again. About 30, of 13 kinds, could change an answer:
 
 | What failed | What followed |
 |---|---|
@@ -16,6 +16,7 @@ and their like gave 308 lines, and files that are closed unchecked were looked f
 | Looking at the key or the cluster file | `keygen` and `init` replaced them, and `attach` ended a guest as never started. |
 | Reading `run.json` | One of two unnamed runs was taken for the only one, `stop` claimed success, `cp --from` protected less, and `list` forgot a run. |
 | Reading the state folder for a snapshot | A suspended guest was called lost, and ended. |
+| Opening a file that had the output, to sync it before another takes over | What it may have lost was not written again (`file_that_cannot_be_opened_…` in `crates/tools/client/tests/outlet.rs`). |
 | Printing the folder of `run --detach`, or the screen of `top` | Exit 0 with nothing printed. |
 
 **Cause.** `exists`, `is_dir` and `.ok()` give one answer for "no" and for "cannot tell".

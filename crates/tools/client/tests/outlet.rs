@@ -119,6 +119,15 @@ fn whatever_a_failed_sync_has_left_is_overwritten() {
     assert_eq!(scene.attach("log"), "synced, and not yet[error]");
 }
 
+/// A socket cannot be opened, and so stands for a file whose server has a fault.
+#[test]
+fn file_that_cannot_be_opened_does_not_count_as_synced() {
+    let scene = Scene::new();
+    fs::remove_file(scene.0.path().join("log")).unwrap();
+    std::os::unix::net::UnixListener::bind(scene.0.path().join("log")).unwrap();
+    assert_eq!(scene.attach("other").as_bytes(), &STREAM[SYNCED..]);
+}
+
 #[test]
 fn another_file_gets_again_only_what_could_not_be_synced() {
     assert_eq!(Scene::new().attach("other"), "");

@@ -182,6 +182,17 @@ impl Results {
         extend().map_err(self.error_at(name))
     }
 
+    /// Closes a file or folder for which no guest has given a digest.
+    pub(crate) fn close_salvaged(&self, name: &[u8], mode: u32) -> Result<(), JobError> {
+        let (parents, leaf) = split(name)?;
+        let close = || {
+            let entry = self.entry(self.walk(&parents)?.0, leaf)?;
+            let is_there = entry.is_folder()? || entry.open_draft(OFlags::RDONLY)?.is_some();
+            if is_there { entry.close(mode, None) } else { Err(io::Error::other(DRAFT_GONE)) }
+        };
+        close().map_err(self.error_at(name))
+    }
+
     /// What the user should know about the results that have come since the last call.
     pub fn take_remarks(&self) -> Vec<Remark> {
         std::mem::take(&mut self.remarks.lock())
@@ -208,7 +219,7 @@ impl Results {
             Kind::File => entry.make_file(),
             Kind::Link => self.make_link(&entry, &parent_path, parents.len(), record),
             Kind::Data => entry.write(record.number, record.data),
-            Kind::Close => entry.close(record.mode, record.number),
+            Kind::Close => entry.close(record.mode, Some(record.number)),
             kind => unreachable!("{kind:?} is not about a result"),
         }
     }
@@ -366,17 +377,17 @@ impl Entry {
     }
 
     /// With no draft, this is a folder or a repeat.
-    fn close(&self, mode: u32, digest: u64) -> io::Result<()> {
+    fn close(&self, mode: u32, digest: Option<u64>) -> io::Result<()> {
         let check = |file: &File| {
-            let is_right = file.metadata()?.is_dir() || record::digest(file)? == digest;
+            let is_right =
+                digest.is_none() || file.metadata()?.is_dir() || Some(record::digest(file)?) == digest;
             if is_right { file.sync_all() } else { Err(io::Error::other(DRAFT_GONE)) }
         };
         let Some(draft) = self.open_draft(OFlags::RDONLY)? else {
             return check(&self.open(&self.leaf, OFlags::RDONLY)?);
         };
         draft.set_permissions(usable(mode, 0o400))?;
-        // What is salvaged has no digest, and no second client.
-        if digest == 0 { draft.sync_all() } else { check(&draft) }?;
+        check(&draft)?;
         self.adopt_draft()?;
         // Another writer may have just begun the draft anew.
         let adopted = self.open(&self.leaf, OFlags::RDONLY)?;

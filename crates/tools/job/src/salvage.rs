@@ -87,7 +87,7 @@ impl Salvage<'_> {
             }
             InodeKind::Other => return Ok(()),
         }
-        self.results.apply(&record(Kind::Close))
+        self.results.close_salvaged(name, inode.mode)
     }
 
     /// A hole stays one, since a file may be far larger than its disk.

@@ -7,7 +7,7 @@ use std::io::sink;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::PathBuf;
 
-use common::{entry, request, started};
+use common::{closing, entry, request, started};
 use proptest::prelude::*;
 use spanvm_job::record::{Kind, Record};
 use spanvm_job::{Job, JobError, Phase, Stream};
@@ -79,8 +79,8 @@ fn no_record_reaches_outside_by_path_or_link() {
 fn result_replaces_a_link_and_loses_its_set_id_bits() {
     let host = Host::new();
     for name in ["hard", "soft"] {
-        host.hear(&[Kind::File, Kind::Data, Kind::Close].map(|kind| entry(kind, name, b"new")).concat())
-            .unwrap();
+        host.hear(&[Kind::File, Kind::Data].map(|kind| entry(kind, name, b"new")).concat()).unwrap();
+        host.hear(&closing(name, b"new")).unwrap();
         assert_eq!(fs::read(host.path("out").join(name)).unwrap(), b"new");
         assert_eq!(fs::metadata(host.path("out").join(name)).unwrap().mode() & 0o7777, 0o750);
     }

@@ -95,7 +95,9 @@ fn no_result_passes_for_a_draft() {
 #[test]
 fn missing_folder_on_the_way_to_a_reserved_path_is_reserved() {
     let host = Host::new();
-    host.hear(&[(Folder, "later", ""), (File, "later/key", ""), (Close, "later/key", "")]).unwrap();
+    host.hear(&[(Folder, "later", ""), (File, "later/key", "")]).unwrap();
+    let offset = host.job.received(Stream::Job);
+    host.job.handle_output(Stream::Job, offset, &closing("later/key", b""), &mut sink()).unwrap();
     assert!(!host.out("later").exists() && host.out("later.from-guest/key").exists());
 }
 

@@ -164,10 +164,9 @@ impl OutputFile {
 /// A file that has gone needs nothing.
 pub(super) fn sync_abandoned(ledger: &Ledger) -> bool {
     let file = File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(&ledger.path);
-    let is_synced = |file: File| {
-        !identify(&file, &ledger.path).is_ok_and(|id| id == ledger.file) || sync_data(&file).is_ok()
-    };
-    ledger.failed_size == 0 && file.map_or(true, is_synced)
+    let sync =
+        |file: File| if identify(&file, &ledger.path)? == ledger.file { sync_data(&file) } else { Ok(()) };
+    ledger.failed_size == 0 && spanvm_job::if_present(file).and_then(|file| file.map_or(Ok(()), sync)).is_ok()
 }
 
 /// Where a file system keeps no time of birth, the path stands in for it. A device's number would not outlive a boot.

@@ -18,8 +18,7 @@ pub fn entry(kind: Kind, name: &str, data: &[u8]) -> Vec<u8> {
     Record { mode: 0o6750, name: name.as_bytes(), data, ..Record::new(kind) }.encode()
 }
 
-#[allow(dead_code, reason = "not every test closes a file")]
 pub fn closing(name: &str, contents: &[u8]) -> Vec<u8> {
     let number = digest(contents).unwrap();
-    Record { mode: 0o640, number, name: name.as_bytes(), ..Record::new(Kind::Close) }.encode()
+    Record { mode: 0o6750, number, name: name.as_bytes(), ..Record::new(Kind::Close) }.encode()
 }
