@@ -9,12 +9,16 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use common::{closing, entry, request, started};
+use parking_lot::Mutex;
 use rustix::process::{PTracer, Pid, Signal, kill_process, set_ptracer};
 use spanvm_job::record::Kind::{Data, File, Link};
 use spanvm_job::{Job, JobError, Request, Setup, Stream};
 use tempfile::tempdir;
 
 const LOOKS: [&str; 6] = ["statx", "newfstatat", "fstat", "readlink", "readlinkat", "getdents64"];
+
+/// A process that another test is starting would hold a job's lock for a moment.
+static ALONE: Mutex<()> = Mutex::new(());
 
 /// Also says whether the work came to such a call.
 fn with_fault<T>(call: &str, when: &str, work: impl FnOnce() -> T) -> (T, bool) {
@@ -42,7 +46,7 @@ fn sweep<T: PartialEq + std::fmt::Debug>(
     prepare: impl Fn(&Path),
     work: impl Fn(&Path) -> Result<T, JobError>,
 ) {
-    let scratch = tempdir().unwrap();
+    let (_alone, scratch) = (ALONE.lock(), tempdir().unwrap());
     let root = &scratch.path().join("root");
     let attempt = |call, when: u32| {
         fs::create_dir_all(root.join("out")).unwrap();
@@ -151,7 +155,7 @@ fn no_fault_hides_a_setup() {
 
 #[test]
 fn write_that_fails_when_its_file_is_closed_is_an_error() {
-    let root = tempdir().unwrap();
+    let (_alone, root) = (ALONE.lock(), tempdir().unwrap());
     let job = run(root.path(), &request(root.path()), &[entry(File, "answer", b"")]).unwrap();
     let (offset, data) = (job.received(Stream::Job), entry(Data, "answer", b"42"));
     let write = || job.handle_output(Stream::Job, offset, &data, &mut sink());
