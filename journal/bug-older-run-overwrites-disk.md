@@ -20,5 +20,7 @@ ignores the lock and writes during the comparison itself can still go unseen.
 
 **Relatives,** which a separate review mended. `recover-disk --to` replaced the run's own `--disk` without the comparison, and another guest's without
 the lock. After a refused write-back, `list` said "exited with 0", and after `rm`, `recover-disk` said that the disk was in its file. The tests are
-`disk_that_has_changed_is_not_replaced_by_being_named_nor_reported_as_saved` and `job_whose_disk_was_not_written_back_has_not_succeeded`. With
-`--from` there is no hash to compare, so only the lock is heeded.
+`disk_that_has_changed_is_not_replaced_by_being_named_nor_reported_as_saved` and `job_whose_disk_was_not_written_back_has_not_succeeded`.
+
+`recover-disk --from --to` had no hash to compare, and replaced a `--disk` that had changed. Now the client gives every copy a note of the file's path and hash, so
+this needs no state folder: `disk_that_has_changed_is_not_replaced_from_a_folder_even_without_the_state_folder`. A file at any other path is replaced, as `--to` asks.

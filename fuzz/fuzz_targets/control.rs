@@ -15,7 +15,7 @@ use spanvm_units::PageNumber;
 
 static LOAD: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let (view, board) = (Arc::new(small_guest::view(3)), small_guest::board(3));
-    let plan = Plan { run: RunId(1), view, board, replica_bytes: 0, entry: 0, device_tree: 0 };
+    let plan = Plan { run: RunId(1), origin: String::new(), view, board, replica_bytes: 0, entry: 0, device_tree: 0 };
     postcard::to_stdvec(&Request::Load(Box::new(plan))).unwrap()
 });
 

@@ -43,11 +43,11 @@ libfuzzer_sys::fuzz_target!(|input: ([bool; 3], Vec<Edit>, Vec<&[u8]>)| {
     if let Ok(sample) = fs::read(&path) {
         fs::write(&path, damaged(&sample, &edits)).unwrap();
     }
-    let _ = spanvm_disk::recover(&[root.path()], None, "data", &root.path().join("recovered"), spanvm_disk::Unchecked::Take);
+    let _ = spanvm_disk::recover(&[root.path()], None, Default::default(), "data", &root.path().join("recovered"), spanvm_disk::Unchecked::Take);
 });
 
 fn imported(path: &Path) -> Folder {
-    let catalog = Catalog { run: RunId(1), disks: vec![DiskSpec { serial: "data".into(), bytes: 8192 }] };
+    let catalog = Catalog { run: RunId(1), disks: vec![DiskSpec { serial: "data".into(), bytes: 8192 }], origin: String::new() };
     Import::begin(path, ME, catalog).and_then(Import::finish).unwrap();
     let mut folder = Folder::new(path, ME);
     folder.open_import().unwrap();

@@ -48,6 +48,9 @@ pub struct Catalog {
     pub run: RunId,
     /// The disks, in the board's order.
     pub disks: Vec<DiskSpec>,
+    /// The client's note of where the run began, which it wants back for recovery. No node reads it.
+    #[serde(default)]
+    pub origin: String,
 }
 
 impl Catalog {

@@ -47,7 +47,7 @@ pub use holdings::{Holdings, SealedCopy};
 pub use image::Piece;
 pub use layout::survive_file_size_limit;
 pub use message::Message;
-pub use recovery::{Recovered, discard, recover, recover_from};
+pub use recovery::{Recovered, discard, find_run, recover, recover_from};
 pub use replication::{Health, Outside, Replication};
 pub use salvage::{Sink, Source, Unchecked};
 pub use share::{Manifest, ShareReader, ShareReport, ShareWriter, adopt_copy, note_spent, spend_share};

@@ -3,7 +3,7 @@
 //! It gives every write that the guest saw complete, or refuses, or says what it could not rule out. Unless it is told to, it
 //! gives no block that it has not checked.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -11,7 +11,7 @@ use spanvm_units::NodeId;
 
 use crate::pulse::Pulse;
 use crate::salvage::Salvage;
-use crate::{Error, Holdings, RunId, SealedCopy, Source, Unchecked, layout};
+use crate::{Catalog, Error, Holdings, RunId, SealedCopy, Source, Unchecked, layout};
 
 const MOST_OFFSETS_NAMED: usize = 16;
 
@@ -28,19 +28,20 @@ pub struct Recovered {
 
 /// Replaces `target` by the disk with a serial, from some folders of this machine. It changes none of them.
 ///
-/// Name every node's folder that still exists: a copy can be known to be stale only from another folder.
+/// A copy can be known to be stale only from another folder, or from what is `known` otherwise.
 /// `run` may be left out if the folders hold the disk for only one.
 pub fn recover(
     folders: &[impl AsRef<Path>],
     run: Option<RunId>,
+    known: Holdings,
     serial: &str,
     target: &Path,
     unchecked: Unchecked,
 ) -> Result<Recovered, Error> {
     let folders = Vec::from_iter(folders.iter().map(|folder| folder.as_ref().to_owned()));
-    let run = only_run(&folders, run, serial)?;
+    let run = find_run(&folders, run, serial)?.run;
     let sources = folders.into_iter().map(|folder| Ok((Holdings::of(&folder, run)?, folder)));
-    recover_from(&sources.collect::<Result<Vec<_>, Error>>()?, Holdings::default(), serial, target, unchecked)
+    recover_from(&sources.collect::<Result<Vec<_>, Error>>()?, known, serial, target, unchecked)
 }
 
 /// The same from any sources, each with its holdings. `known` is what the caller can add of its own.
@@ -124,26 +125,26 @@ fn account(known: &Holdings, best: &SealedCopy, used: &SealedCopy, mut warnings:
     warnings.extend(unread.map(|unread| {
         format!(
             "the replica of node {unread} could not be checked, so the disk is that of node {node}: it has every \
-             confirmed write, unless that node's folder was restored from a backup"
+             confirmed write, unless the guest went on without that node, or its folder was restored from a backup"
         )
     }));
     Recovered { node, unread, warnings }
 }
 
-fn only_run(folders: &[PathBuf], wanted: Option<RunId>, serial: &str) -> Result<RunId, Error> {
-    let mut runs = BTreeSet::new();
+/// The run that is `wanted`, or else the only one, of those whose disk with a serial is in some folders.
+pub fn find_run(folders: &[PathBuf], wanted: Option<RunId>, serial: &str) -> Result<Catalog, Error> {
+    let mut runs = BTreeMap::new();
     for folder in folders {
         // A mistyped folder must not pass for an empty one, or its record would go unseen.
         fs::read_dir(folder).map_err(Error::on("list", folder))?;
         let catalogs = layout::sealed_copies(folder)?.into_iter().map(|(_, seal)| seal.catalog);
-        runs.extend(catalogs.filter(|catalog| catalog.position(serial).is_some()).map(|catalog| catalog.run));
+        runs.extend(catalogs.filter(|it| it.position(serial).is_some()).map(|it| (it.run, it)));
     }
-    runs.retain(|&run| wanted.is_none_or(|wanted| wanted == run));
-    match Vec::from_iter(runs)[..] {
-        [] => Err(Error::NoCopy(serial.to_owned())),
-        [run] => Ok(run),
-        ref runs => Err(Error::SeveralRuns(runs.iter().map(RunId::to_string).collect::<Vec<_>>().join(", "))),
+    runs.retain(|&run, _| wanted.is_none_or(|wanted| wanted == run));
+    if runs.len() > 1 {
+        return Err(Error::SeveralRuns(Vec::from_iter(runs.keys().map(RunId::to_string)).join(", ")));
     }
+    runs.into_values().next().ok_or_else(|| Error::NoCopy(serial.to_owned()))
 }
 
 fn nothing_to_trust(known: &Holdings, serial: &str) -> Error {

@@ -68,7 +68,7 @@ fn recovered(folders: &[&TempDir]) -> Result<(Vec<u8>, Recovered), Error> {
 
 fn recovered_with(folders: &[&TempDir], unchecked: Unchecked) -> Result<(Vec<u8>, Recovered), Error> {
     let target = tempfile::NamedTempFile::new().unwrap();
-    let how = recover(folders, None, "data", target.path(), unchecked)?;
+    let how = recover(folders, None, Default::default(), "data", target.path(), unchecked)?;
     let mut start = vec![0; 16 * BLOCK];
     File::open(target.path()).unwrap().read_exact_at(&mut start, 0).unwrap();
     Ok((start, how))

@@ -21,7 +21,8 @@ fn folders<const N: usize>() -> [TempDir; N] {
 fn recovered(folders: &[&TempDir], run: Option<RunId>) -> Result<Vec<u8>, Error> {
     let scratch = tempdir().unwrap();
     let target = scratch.path().join("disk");
-    recover(folders, run, "data", &target, Unchecked::Refuse).map(|_| fs::read(target).unwrap())
+    recover(folders, run, Default::default(), "data", &target, Unchecked::Refuse)
+        .map(|_| fs::read(target).unwrap())
 }
 
 fn sealed_copies(folder: &TempDir) -> usize {
@@ -180,8 +181,15 @@ fn recovery_refuses_a_folder_that_is_not_there() {
     let [a] = folders();
     import(a.path(), 1, RUN, b"imported");
     assert!(
-        recover(&[a.path(), &a.path().join("typo")], None, "data", &a.path().join("out"), Unchecked::Refuse)
-            .is_err()
+        recover(
+            &[a.path(), &a.path().join("typo")],
+            None,
+            Default::default(),
+            "data",
+            &a.path().join("out"),
+            Unchecked::Refuse
+        )
+        .is_err()
     );
 }
 

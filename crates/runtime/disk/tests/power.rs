@@ -28,7 +28,10 @@ impl Replica {
     fn new(seed: u64) -> Self {
         let root = tempdir().unwrap();
         let disks = vec![DiskSpec { serial: "data".into(), bytes: (SECTORS * SECTOR) as u64 }];
-        Import::begin(root.path(), NodeId(1), Catalog { run: RunId(7), disks }).unwrap().finish().unwrap();
+        Import::begin(root.path(), NodeId(1), Catalog { run: RunId(7), disks, origin: String::new() })
+            .unwrap()
+            .finish()
+            .unwrap();
         let mut folder = Folder::new(root.path(), NodeId(1));
         assert!(folder.open_import().unwrap());
         Self { root, folder, rng: ChaCha8Rng::seed_from_u64(seed) }
@@ -93,7 +96,14 @@ impl Replica {
         let put =
             |files: &Files| self.paths().iter().zip(files).for_each(|(at, it)| fs::write(at, it).unwrap());
         put(files);
-        let outcome = recover(&[Path::new(self.root.path())], None, "data", &target, Unchecked::Refuse);
+        let outcome = recover(
+            &[Path::new(self.root.path())],
+            None,
+            Default::default(),
+            "data",
+            &target,
+            Unchecked::Refuse,
+        );
         put(&present);
         outcome.map(|_| fs::read(target).unwrap())
     }

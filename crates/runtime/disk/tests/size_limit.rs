@@ -25,11 +25,11 @@ fn failure_under_every_replica_is_the_guests_error_and_stops_no_node() {
     assert_eq!(cluster.nodes[&2].health(), Health::Good);
     assert_eq!(cluster.read(0, 9), b"confirmed");
     cluster.run(DiskOp::Flush).unwrap();
-    assert!(recover(&[&a, &b], Some(RUN), "data", &target, Unchecked::Refuse).is_err());
+    assert!(recover(&[&a, &b], Some(RUN), Default::default(), "data", &target, Unchecked::Refuse).is_err());
     assert_eq!(std::fs::read(&target).unwrap(), b"old");
 
     setrlimit(Resource::Fsize, usual).unwrap();
     cluster.write(2 << 20, b"fits now").unwrap();
-    recover(&[&a, &b], Some(RUN), "data", &target, Unchecked::Refuse).unwrap();
+    recover(&[&a, &b], Some(RUN), Default::default(), "data", &target, Unchecked::Refuse).unwrap();
     assert!(std::fs::read(&target).unwrap().starts_with(b"confirmed"));
 }

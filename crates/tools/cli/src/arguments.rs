@@ -150,6 +150,9 @@ pub enum Command {
         /// Which run's disk, if those folders hold several
         #[arg(long, value_name = "ID", requires = "from")]
         run: Option<RunId>,
+        /// Take the copy in those folders even if the run's state folder or other nodes show it to be stale
+        #[arg(long, requires = "from")]
+        stale: bool,
         /// Read the disk of a guest that has ended even if some of its blocks are damaged in every replica
         #[arg(long)]
         unchecked: bool,
@@ -220,6 +223,9 @@ pub enum Command {
         /// Which run's disk, if those folders hold several
         #[arg(long, value_name = "ID", requires = "from")]
         run: Option<RunId>,
+        /// Take the copy in those folders even if the run's state folder or other nodes show it to be stale
+        #[arg(long, requires = "from")]
+        stale: bool,
         /// The file to write [default: the run's --disk]
         #[arg(long, value_name = "FILE")]
         to: Option<PathBuf>,

@@ -80,12 +80,18 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
             }
         }
         Command::Plan(plan) => return plan.execute(),
-        Command::Cp { state, cluster, from, run, path, folder, unchecked } => {
+        Command::Cp { state, cluster, from, run, stale, path, folder, unchecked } => {
             reserved.extend(cluster.keys.iter().flat_map(|keys| [keys.clone(), key_file(keys)]));
             if from.is_empty() {
                 client::copy(&target(state, cluster)?, &path, &folder, &reserved, choice(unchecked))?
             } else {
-                client::copy_from(&from, run, &path, &folder, &reserved, choice(unchecked))?
+                client::copy_from(
+                    &client::Folders { paths: from, run, takes_stale: stale },
+                    &path,
+                    &folder,
+                    &reserved,
+                    choice(unchecked),
+                )?
             }
         }
         Command::Stop { state, cluster, force } => client::stop(&target(state, cluster)?, force)?,
@@ -98,8 +104,8 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
             writeln!(io::stdout(), "{}", client::add_node(&find(state)?, node_memory)?)?;
         }
         Command::Drain { state, cluster, node } => client::drain(&target(state, cluster)?, node)?,
-        Command::RecoverDisk { from, run, to: Some(to), unchecked, .. } if !from.is_empty() => {
-            client::recover_disk_from(&from, run, &to, choice(unchecked))?;
+        Command::RecoverDisk { from, run, stale, to: Some(to), unchecked, .. } if !from.is_empty() => {
+            client::Folders { paths: from, run, takes_stale: stale }.recover_disk(&to, choice(unchecked))?;
             writeln!(io::stdout(), "the disk is in {}", to.display())?;
         }
         Command::RecoverDisk { state, to, unchecked, .. } => {

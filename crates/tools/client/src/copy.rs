@@ -3,7 +3,7 @@
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use spanvm_disk::{RunId, Unchecked, recover};
+use spanvm_disk::Unchecked;
 use spanvm_job::record::{Kind, Record};
 use spanvm_job::{Destination, Results};
 
@@ -11,7 +11,7 @@ use crate::machine::ROOT_SERIAL;
 use crate::protected::Protected;
 use crate::target::Target;
 use crate::visit::Visit;
-use crate::{Error, StateFolder, Subject, remains, replicas, say};
+use crate::{Error, Folders, StateFolder, Subject, remains, replicas, say};
 
 /// Puts the guest's file at `path`, or the contents of its folder there, into `folder`. A guest that has ended is read
 /// from its root disk. Nothing takes the place of the `reserved` paths.
@@ -67,15 +67,15 @@ fn copy_live(subject: &Subject, origin: &Path, results: &Results) -> Result<(), 
     }
 }
 
-/// The same, from the root disk in some nodes' folders. If they hold those of several runs, `run` says which.
+/// The same, from the root disk in some nodes' folders.
 pub fn copy_from(
-    nodes: &[PathBuf],
-    run: Option<RunId>,
+    folders: &Folders,
     path: &Path,
     folder: &Path,
     reserved: &[PathBuf],
     unchecked: Unchecked,
 ) -> Result<(), Error> {
+    let nodes = &folders.paths[..];
     let (origin, mut protected) = (in_guest(path), Protected::new(&[nodes, reserved].concat()));
     // A local node's folder lies in the state folder of its run.
     for node in nodes {
@@ -87,7 +87,7 @@ pub fn copy_from(
     }
     let results = Results::open(&Destination::new(&origin, folder, &protected.reserved)?)?;
     remains::fetch(&origin, &results, |disk| {
-        Ok(recover(nodes, run, ROOT_SERIAL, disk, unchecked).map(replicas::tell).map(drop)?)
+        folders.export(ROOT_SERIAL, disk, unchecked).map(replicas::tell).map(drop)
     })
 }
 

@@ -77,15 +77,19 @@ pub(crate) fn write_back(
     let export = Export::begin(disk, 0)?;
     let recovered = replicas::export(state, run, DATA_SERIAL, export.draft(), unchecked)?;
     // It is compared last, to leave the least time for another change.
-    let present =
-        disk.try_exists().map_err(Error::file("read", disk))?.then(|| Digest::of(disk)).transpose()?;
-    let has_changed =
-        present.is_some() && present != run.disk_digest && present != Some(Digest::of(export.draft())?);
+    let has_changed = would_undo_writes(disk, run.disk_digest, export.draft())?;
     if has_changed || resolve(disk).map_err(Error::file("use", disk))? != disk {
         return Err(Error::DiskChanged { disk: disk.to_owned(), folder: state.path().to_owned() });
     }
     export.finish()?;
     Ok(recovered)
+}
+
+/// Whether `disk` has neither its `original` content nor that of the `draft` that is to replace it.
+pub(crate) fn would_undo_writes(disk: &Path, original: Option<Digest>, draft: &Path) -> Result<bool, Error> {
+    let present =
+        disk.try_exists().map_err(Error::file("read", disk))?.then(|| Digest::of(disk)).transpose()?;
+    Ok(present.is_some() && present != original && present != Some(Digest::of(draft)?))
 }
 
 fn is_at(file: &File, path: &Path) -> bool {

@@ -34,6 +34,8 @@ pub enum Error {
         disk.display(), folder = folder.display()
     )]
     DiskChanged { disk: PathBuf, folder: PathBuf },
+    #[error("{} was this run's --disk and has changed since the run began, so it is left as it is: name another file", .0.display())]
+    TargetChanged(PathBuf),
     #[error(
         "the inputs and --scratch take {}, and the image's disk can grow to hold {}: use --share, or build an image with a larger --size",
         Bytes(*.job_bytes), Bytes(*.most_bytes)

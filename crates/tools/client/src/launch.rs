@@ -16,6 +16,7 @@ use spanvm_membership::{Member, Shape, View, layout_of, place, place_replicas};
 use spanvm_units::{NodeId, PAGE_BYTES, PageNumber, REPLICAS};
 
 use crate::fanout::try_fan_out;
+use crate::folders::Origin;
 use crate::machine::Machine;
 use crate::plan::allows_hub;
 use crate::recruit::Recruit;
@@ -49,7 +50,7 @@ impl Launch {
         state.save_roster(&Roster::from(&view))?;
         progress::begin(Step::Loading, self.machine.stored_disk_bytes() * view.replicas.len() as u64);
         progress::end(Step::Meeting);
-        let plan = self.plan(run.id, view, &boot);
+        let plan = self.plan(run.id, Origin::note(state, run), view, &boot);
         try_fan_out(&mut recruits, |recruit| recruit.load(&plan, &self.machine, &boot))?;
         progress::end(Step::Loading);
         if let pages @ 1.. = layout_of(&plan.view).room.file_pages {
@@ -94,10 +95,10 @@ impl Launch {
         Ok(roomy)
     }
 
-    fn plan(&self, run: RunId, view: View, boot: &Boot) -> Plan {
+    fn plan(&self, run: RunId, origin: String, view: View, boot: &Boot) -> Plan {
         let board = self.machine.board.clone();
         let (replica_bytes, &Boot { entry, device_tree, .. }) = (self.machine.replica_bytes, boot);
-        Plan { run, view: Arc::new(view), board, replica_bytes, entry, device_tree }
+        Plan { run, origin, view: Arc::new(view), board, replica_bytes, entry, device_tree }
     }
 }
 

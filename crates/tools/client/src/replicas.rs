@@ -11,31 +11,16 @@ use std::time::Duration;
 
 use spanvm_control::{CallError, Connection, Reply, Request, Roster};
 use spanvm_disk::{
-    Error as DiskError, Holdings, Recovered, RunId, Seal, Sink, Source, Unchecked, ViewRecord, recover,
-    recover_from,
+    Error as DiskError, Holdings, Recovered, RunId, Seal, Sink, Source, Unchecked, ViewRecord, recover_from,
 };
 use spanvm_transport::Keys;
 
-use crate::data_disk::claim_disk;
 use crate::fanout::fan_out;
-use crate::machine::DATA_SERIAL;
 use crate::state::{Run, Stage};
 use crate::{Error, StateFolder, load_keys, say};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 const READING_PATIENCE: Duration = Duration::from_secs(120);
-
-/// Writes the disk in some nodes' folders to `target`. If they hold those of several runs, `run` says which.
-pub fn recover_disk_from(
-    folders: &[PathBuf],
-    run: Option<RunId>,
-    target: &Path,
-    unchecked: Unchecked,
-) -> Result<(), Error> {
-    let _claim = claim_disk(target)?;
-    tell(recover(folders, run, DATA_SERIAL, target, unchecked)?);
-    Ok(())
-}
 
 /// Replaces `target` by the disk with a serial, as the replicas that have got furthest hold it.
 pub(crate) fn export(
@@ -46,6 +31,22 @@ pub(crate) fn export(
     unchecked: Unchecked,
 ) -> Result<Recovered, Error> {
     let keys = load_keys(&run.keys)?;
+    match recover_from(&sources(state, run, Some(&keys)), last_seen(state), serial, target, unchecked) {
+        Ok(recovered) => Ok(tell(recovered)),
+        Err(DiskError::NoCopy(_) | DiskError::OnlyStale { .. }) => Err(Error::NoReplica),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// All that the state folder and the run's nodes know by which a copy could be shown to be stale.
+pub(crate) fn evidence(state: &StateFolder, run: &Run) -> Holdings {
+    let (keys, mut all) = (load_keys(&run.keys).ok(), last_seen(state));
+    sources(state, run, keys.as_ref()).into_iter().for_each(|(holdings, _)| all.add(holdings));
+    Holdings { newest: all.newest, furthest: all.furthest, ..Holdings::default() }
+}
+
+/// The run's local folders, and those of its other nodes that answer.
+fn sources<'a>(state: &StateFolder, run: &Run, keys: Option<&'a Keys>) -> Vec<(Holdings, Place<'a>)> {
     let folders = if run.is_local() { state.nodes() } else { Vec::new() };
     let mut sources = Vec::new();
     for folder in folders {
@@ -55,14 +56,10 @@ pub(crate) fn export(
         }
     }
     let answers = fan_out(remote_nodes(state, run), |address| {
-        Some((ask(address, &keys, run.id).ok()?, Place::Node(address, &keys)))
+        Some((ask(address, keys?, run.id).ok()?, Place::Node(address, keys?)))
     });
     sources.extend(answers.into_iter().flatten());
-    match recover_from(&sources, last_seen(state), serial, target, unchecked) {
-        Ok(recovered) => Ok(tell(recovered)),
-        Err(DiskError::NoCopy(_) | DiskError::OnlyStale { .. }) => Err(Error::NoReplica),
-        Err(error) => Err(error.into()),
-    }
+    sources
 }
 
 pub(crate) fn tell(recovered: Recovered) -> Recovered {

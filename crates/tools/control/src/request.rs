@@ -105,6 +105,8 @@ pub enum Reply {
 pub struct Plan {
     /// Its identity.
     pub run: RunId,
+    /// The client's note of where it began, for every copy of its disks to keep.
+    pub origin: String,
     /// The first view.
     pub view: Arc<View>,
     /// Its devices.

@@ -324,3 +324,61 @@ fn job_whose_disk_was_not_written_back_has_not_succeeded() {
     succeed(&sandbox, &mut sandbox.spanvm("rm"));
     assert_eq!(sandbox.start(&mut sandbox.spanvm("attach")).finish(LIMIT).code, Some(125));
 }
+
+#[test]
+fn stale_folder_alone_is_refused_while_anything_else_of_its_run_can_show_that() {
+    let sandbox = Sandbox::new();
+    let (mut run, nodes) = start_writing(&sandbox);
+    signal(pid(&nodes[0]), Signal::KILL);
+    wait_until("the guest has failed over", || (sandbox.status()["failovers"] == 1).then_some(()));
+    see_more_flushes(&mut run);
+    let console = cut_power(&sandbox, run);
+    succeed(&sandbox, Command::new("cp").args(["-a", "state/node0", "stale"]));
+    succeed(&sandbox, &mut spanvm("recover-disk --from state/node1 --to data.img"));
+    assert_flushed_writes_saved(&sandbox, &console);
+    let assert_refused = |folder: &str| {
+        refused(&sandbox, &mut spanvm(&format!("recover-disk --from {folder} --to copy")), "--stale");
+        assert!(!sandbox.path("copy").exists());
+    };
+
+    // By the other nodes' folders alone, even after a move, and then by the client's last view alone.
+    fs::rename(sandbox.path("state/view.json"), sandbox.path("view")).unwrap();
+    assert_refused("stale");
+    fs::rename(sandbox.path("state"), sandbox.path("moved")).unwrap();
+    assert_refused("moved/node0");
+    fs::rename(sandbox.path("moved"), sandbox.path("state")).unwrap();
+    fs::rename(sandbox.path("view"), sandbox.path("state/view.json")).unwrap();
+    (1..3).for_each(|node| fs::remove_dir_all(run_folder(&sandbox, node)).unwrap());
+    assert_refused("stale");
+    succeed(&sandbox, &mut spanvm("recover-disk --from stale --to copy --stale"));
+}
+
+#[test]
+fn backup_alone_is_refused_while_another_folder_of_its_run_has_got_further() {
+    let sandbox = Sandbox::new();
+    let (mut run, _) = start_writing(&sandbox);
+    fs::create_dir(sandbox.path("backup")).unwrap();
+    succeed(&sandbox, Command::new("cp").args(["-a", "state/node0/disks", "backup"]));
+    see_more_flushes(&mut run);
+    cut_power(&sandbox, run);
+    refused(&sandbox, &mut spanvm("recover-disk --from backup --to copy --unchecked"), "--stale");
+}
+
+#[test]
+fn disk_that_has_changed_is_not_replaced_from_a_folder_even_without_the_state_folder() {
+    let sandbox = Sandbox::new();
+    let (run, _) = start_writing(&sandbox);
+    let console = cut_power(&sandbox, run);
+    fs::rename(sandbox.path("state/node1"), sandbox.path("folder")).unwrap();
+    fs::remove_dir_all(sandbox.path("state")).unwrap();
+    for _ in 0..2 {
+        succeed(&sandbox, &mut spanvm("recover-disk --from folder --to data.img"));
+        assert_flushed_writes_saved(&sandbox, &console);
+    }
+    File::options().write(true).open(sandbox.path("data.img")).unwrap().write_all_at(b"newer", 0).unwrap();
+    symlink("data.img", sandbox.path("alias")).unwrap();
+    for target in ["data.img", "alias"] {
+        refused(&sandbox, &mut spanvm(&format!("recover-disk --from folder --to {target}")), "has changed");
+    }
+    assert!(fs::read(sandbox.path("data.img")).unwrap().starts_with(b"newer"));
+}
