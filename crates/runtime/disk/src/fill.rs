@@ -12,7 +12,7 @@ use crate::message::Order;
 use crate::sparse::non_zero_extents;
 use crate::{Stamp, Storage};
 
-/// How many chunks may wait for a sync, and so how long a guest's flush can be stuck behind them.
+/// How many chunks may wait for a sync, and so how long the replica answers nothing.
 const CHUNKS_PER_SYNC: u32 = 64;
 
 /// How far the filling of one copy has got.
@@ -38,11 +38,13 @@ impl Fill {
             self.begun = true;
             return Ok(Order::Begin { catalog, used_bytes });
         }
-        if self.unsynced_chunks == CHUNKS_PER_SYNC {
+        let next = self.cursor.next_chunk(source)?;
+        // The guest's changes wait for the seal, so that is left little to sync.
+        if self.unsynced_chunks == CHUNKS_PER_SYNC || (next.is_none() && self.unsynced_chunks > 0) {
             self.unsynced_chunks = 0;
             return Ok(Order::Sync(stamp));
         }
-        let Some(span) = self.cursor.next_chunk(source)? else { return Ok(Order::Seal(stamp)) };
+        let Some(span) = next else { return Ok(Order::Seal(stamp)) };
         let chunk = source.read(span)?;
         self.cursor.pass(span);
         self.unsynced_chunks += 1;

@@ -11,12 +11,14 @@ use crate::{Outside, Stamp, Storage};
 
 /// How many of a fill's orders may be unanswered. It bounds what checkpoints can queue behind on the lane.
 const FILL_WINDOW: usize = 8;
+/// How far a copy that is being filled may fall behind the guest's changes before they wait for it.
+const BACKLOG_BYTES: usize = 8 << 20;
 
 pub(crate) struct Follower {
     pub node: NodeId,
     copy: CopyState,
     unanswered: VecDeque<Sent>,
-    /// For how many ticks it has held a change up, until its first answer.
+    /// For how many ticks it has had a change to make, until its first answer.
     unheard_ticks: Option<u32>,
     /// Why the primary's copy cannot be read for the fill, and for how many ticks that has been so.
     source_failure: Option<(String, u32)>,
@@ -33,6 +35,8 @@ enum CopyState {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Sent {
     Change(u64),
+    /// A change of so many bytes that does not wait for this answer, since the seal that comes after it will cover it.
+    Backlog(usize),
     /// A change that no longer waits for this answer.
     Released,
     Mend,
@@ -81,6 +85,20 @@ impl Follower {
         out.send(self.node, Message { view, body: Body::Order(order) });
     }
 
+    /// Says whether the change must wait for the answer. It must if the copy may have a seal, which recovery would trust.
+    pub fn send_change(&mut self, view: ViewId, id: u64, order: Order, out: &mut impl Outside) -> bool {
+        let bytes = order.queued_bytes();
+        let is_awaited = self.is_sealed()
+            || self.unanswered.contains(&Sent::Seal)
+            || self.backlog_bytes() + bytes > BACKLOG_BYTES;
+        self.send(view, order, if is_awaited { Sent::Change(id) } else { Sent::Backlog(bytes) }, out);
+        is_awaited
+    }
+
+    fn backlog_bytes(&self) -> usize {
+        self.unanswered.iter().map(|sent| if let Sent::Backlog(bytes) = sent { *bytes } else { 0 }).sum()
+    }
+
     /// Returns what has been answered.
     pub fn handle_answer(&mut self, outcome: &Outcome) -> Option<Sent> {
         let sent = self.unanswered.pop_front()?;
@@ -94,8 +112,9 @@ impl Follower {
     }
 
     pub fn handle_tick(&mut self) {
-        let holds_up = self.unanswered.iter().any(|sent| matches!(sent, Sent::Change(_)));
-        self.unheard_ticks.iter_mut().for_each(|ticks| *ticks += u32::from(holds_up));
+        let has_change =
+            self.unanswered.iter().any(|sent| matches!(sent, Sent::Change(_) | Sent::Backlog(_)));
+        self.unheard_ticks.iter_mut().for_each(|ticks| *ticks += u32::from(has_change));
         self.source_failure.iter_mut().for_each(|(_, ticks)| *ticks += 1);
     }
 

@@ -57,6 +57,14 @@ pub(crate) enum Order {
 }
 
 impl Order {
+    /// About how much room a change takes while it waits.
+    pub fn queued_bytes(&self) -> usize {
+        const OVERHEAD_BYTES: usize = 4096;
+        let Self::Change { edits, .. } = self else { return OVERHEAD_BYTES };
+        let bytes = |edit: &Edit| if let Edit::Write { extent, .. } = edit { extent.data.len() } else { 0 };
+        OVERHEAD_BYTES + edits.iter().map(bytes).sum::<usize>()
+    }
+
     /// Whether the guest changes any byte of a span by it.
     pub fn touches(&self, span: Span) -> bool {
         matches!(self, Self::Change { edits, .. } if edits.iter().any(|edit| span.overlaps(edit.span())))

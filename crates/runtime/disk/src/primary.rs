@@ -5,7 +5,8 @@
 //! a checkpoint still holds are always the newest ones, and a copy that has had any number of them ends up like
 //! the others once they have all been made again.
 //!
-//! A change is done when every replica has it, of which the log knows at least two to be sealed. It is an I/O error when
+//! A change is done when every copy has it that is sealed or has been sent its seal, and the log knows at least two to be
+//! sealed. A copy that is being filled may lag, within a bound. A change is an I/O error when
 //! no sealed copy has it. Otherwise it waits, since any copy could be the one that survives, and what has failed is tried
 //! again at each tick. The primary never goes on without a replica by itself: it tells the log, which gives the replica up.
 //! The rest then record that, and make every waiting change again.
@@ -348,8 +349,7 @@ impl Primary {
         self.fetch.iter_mut().for_each(|fetch| fetch.handle_change(&order));
         let mut change = Change { id, requests, order, unanswered: 0, kept: 0, failures: Vec::new() };
         for other in self.others.iter_mut().filter(|other| other.takes_changes()) {
-            other.send(own.view.id, change.order.clone(), Sent::Change(id), out);
-            change.unanswered += 1;
+            change.unanswered += usize::from(other.send_change(own.view.id, id, change.order.clone(), out));
         }
         let outcome = own.carry_out(&change.order);
         change.count(own.me, outcome);

@@ -316,3 +316,25 @@ fn new_replica_whose_disk_hangs_does_not_hold_the_guest_up_for_ever() {
     (0..200).for_each(|seed| hang_new_replica(&mut Cluster::boot(seed)));
     for_each_seed(&[], hang_new_replica);
 }
+
+#[test]
+fn changes_pass_a_slow_fill_within_a_bound_and_its_copy_has_them_once_it_is_sealed() {
+    for seed in (1..20).step_by(2) {
+        let mut cluster = Cluster::boot(seed);
+        work(&mut cluster, 1000);
+        cluster.lose(cluster.view.replicas[0].node, false);
+        let new = cluster.view.replicas.iter().find(|replica| !replica.seeded).unwrap().node;
+        let has_begun = |cluster: &Cluster| {
+            cluster.drive_of(new).borrow().copies.iter().any(|copy| copy.seal.node == new)
+        };
+        assert!(work_until(&mut cluster, has_begun), "seed {seed}");
+        (cluster.hung, cluster.tells_of_hang) = (Some(new), false);
+        let first = cluster.guest.next_id;
+        work(&mut cluster, 300_000);
+        let passed = cluster.guest.next_id - first;
+        assert!((1000..4000).contains(&passed) && cluster.log.bad_disks.is_empty(), "seed {seed}: {passed}");
+        cluster.hung = None;
+        settle(&mut cluster);
+        assert_each_seeded_replica_is_enough(&mut cluster);
+    }
+}
