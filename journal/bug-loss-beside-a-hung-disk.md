@@ -11,4 +11,4 @@ A node calls its disk mended only while its thread is answering: at first it did
 **Test.** `tests/defects/stalls/loss-beside-a-hung-disk`; `replica_that_hung_before_a_loss_is_given_up_without_its_own_word` and `slow_new_replica_is_not_given_up_on_the_word_of_a_full_one` in the disks' simulator.
 
 **Cost.** A disk that is very slow just after a loss may be filled again for nothing. In the script both faults now strike replicas, so writes also wait for a fill, and go on after about 2.9 s; with large disks
-that takes as long as the fill. If the hung disk is under the replica that inherits the devices, writes wait the 11 s of any hung replica, and then for a planned view: [that bug is open](bug-devices-move-to-a-hung-disk.md).
+that takes as long as the fill. A hung disk under the replica that would inherit the devices was [a bug of its own](bug-devices-move-to-a-hung-disk.md).

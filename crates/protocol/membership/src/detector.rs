@@ -20,6 +20,8 @@ use crate::roll_call::{Call, RollCall};
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(200);
 /// Room for a heartbeat that is a second late, and two more periods.
 pub(crate) const SILENCE: Duration = Duration::from_millis(1600);
+/// A member that is unheard for so long may be about to be lost. The rest of `SILENCE` is there to prepare in.
+const LATE: Duration = Duration::from_millis(600);
 /// Room for a heartbeat and its echo that are both that late.
 const LEASE: Duration = Duration::from_millis(3500);
 /// The most that counts as awake between two calls.
@@ -54,6 +56,7 @@ struct Link {
     /// By the peer's clock.
     echo: Option<Duration>,
     has_answered: bool,
+    doubts_disk: bool,
     report: Report,
 }
 
@@ -77,6 +80,8 @@ pub(crate) struct Detector {
     several_silent_at: Option<Duration>,
     wider_trouble_at: Option<Duration>,
     pub roll: RollCall,
+    /// Whether this node's disk is in doubt.
+    pub doubts_disk: bool,
 }
 
 impl Link {
@@ -108,6 +113,7 @@ impl Detector {
             several_silent_at: None,
             wider_trouble_at: None,
             roll: RollCall::default(),
+            doubts_disk: false,
         }
     }
 
@@ -172,7 +178,7 @@ impl Detector {
         if link.echo.is_none() || beat.echo.is_none() && !link.is_close() {
             link.next_beat_at = self.now;
         }
-        (link.echo, link.report) = (Some(beat.sent_at), beat.report);
+        (link.echo, link.report, link.doubts_disk) = (Some(beat.sent_at), beat.report, beat.doubts_disk);
         link.has_answered |= beat.echo.is_some();
         self.renewed_at = self.renewed_at.max(beat.echo.unwrap_or_default().min(self.now));
         if let Some(call) = beat.call {
@@ -220,7 +226,8 @@ impl Detector {
                 out.emit(Event::Probe(node));
             }
             let (sent_at, echo, report) = (self.now, link.echo, self.report.clone());
-            out.send(node, Body::Heartbeat(Heartbeat { sent_at, echo, report, call, confirms }));
+            let beat = Heartbeat { sent_at, echo, report, call, confirms, doubts_disk: self.doubts_disk };
+            out.send(node, Body::Heartbeat(beat));
         }
     }
 
@@ -245,6 +252,18 @@ impl Detector {
             return Some(FreezeReason::Silent(self.troubled.iter().copied().collect()));
         }
         (!self.has_lease()).then_some(FreezeReason::LeaseLost)
+    }
+
+    /// Whether a member is late or silent, so that a failover may be near.
+    pub fn expects_loss(&self) -> bool {
+        let is_late = |link: &Link| link.is_close() && self.awake - link.heard_at >= LATE;
+        !self.troubled.is_empty() || self.members().any(|(_, link)| is_late(link))
+    }
+
+    /// The members whose disks are in doubt, by their last heartbeats. A roll call makes those fresh.
+    pub fn doubtful_disks(&self) -> Vec<NodeId> {
+        let others = self.members().filter(|(_, link)| link.doubts_disk).map(|(node, _)| node);
+        others.chain(self.doubts_disk.then_some(self.me)).collect()
     }
 
     pub fn troubled_for(&self) -> Duration {

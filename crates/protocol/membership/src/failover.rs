@@ -16,7 +16,7 @@ use crate::stripes::Striper;
 
 impl Planner {
     /// Finds a new place for everything that a view still gives to `lost`, which is no longer a member.
-    pub(crate) fn fail_over(&mut self, mut view: View, lost: NodeId) -> View {
+    pub(crate) fn fail_over(&mut self, mut view: View, lost: NodeId, doubtful_disks: &[NodeId]) -> View {
         self.update_rooms(&mut view);
         if let Some(abandoned) = self.moving.take() {
             view.stripes.retain(|stripe| stripe.id < abandoned.first_new_stripe);
@@ -26,7 +26,7 @@ impl Planner {
         self.inherit_slabs(&mut view, lost, &staying);
         spread_vcpus(&mut view.hosts, lost, &nodes);
         view.replicas.retain(|replica| replica.node != lost);
-        self.arrange_replicas(&mut view);
+        self.arrange_replicas(&mut view, doubtful_disks);
         view.backups = self.backups(&nodes);
         view
     }

@@ -64,7 +64,7 @@ pub fn aftermath_of(view: &View) -> Option<Aftermath> {
 fn aftermath_of_losing(view: &View, lost: NodeId) -> Aftermath {
     let (mut planner, mut rest) = (Planner::new(view), view.successor(true));
     let mut replacements: Vec<_> = rest.members.extract_if(.., |member| member.id == lost).collect();
-    let mut after = planner.fail_over(rest, lost);
+    let mut after = planner.fail_over(rest, lost, &[]);
     let (layout, traffic_pages) = (layout_of(&after), busiest_link_pages(&after));
     let mut most_file_pages = layout.room.most_file_pages();
     while let Some(next) = planner.plan(after.successor(true), &std::mem::take(&mut replacements)) {

@@ -49,7 +49,7 @@ impl Leader {
 
     /// Proposes a command, unless it just has, so that the log does not fill up while it cannot advance.
     pub fn propose(&mut self, log: &mut Log, command: Command) {
-        if !self.pending.contains(&command) && log.propose(command) {
+        if !self.pending.contains(&command) && log.propose(command.clone()) {
             self.pending.push(command);
         }
     }
@@ -94,7 +94,8 @@ impl Leader {
             let call = Call { term: self.term, round: self.rounds, caller: me, view: view.id, suspect };
             detector.join_call(*self.call.insert(call));
         } else if detector.roll.is_confirmed_by(view.peers_of(me).filter(|&node| node != suspect)) {
-            self.propose(log, Command::Evict { view: view.id, node: suspect });
+            let doubtful_disks = detector.doubtful_disks();
+            self.propose(log, Command::Evict { view: view.id, node: suspect, doubtful_disks });
         }
     }
 

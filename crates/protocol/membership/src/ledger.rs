@@ -22,12 +22,12 @@ pub(crate) const MAX_VOTERS: usize = 5;
 const MAX_HISTORY: usize = 32;
 
 /// A request to change the ledger.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// Every member has staged an epoch. `staged` is what all of them said.
     Commit { view: ViewId, epoch: Epoch, staged: Staged },
-    /// A roll call found one member silent to all.
-    Evict { view: ViewId, node: NodeId },
+    /// A roll call found one member silent to all, and the disks of some others in doubt.
+    Evict { view: ViewId, node: NodeId, doubtful_disks: Vec<NodeId> },
     /// A node asks to join. It starts to follow the log.
     Apply(Member),
     /// An applicant has caught up, and has been answered by every member.
@@ -170,7 +170,7 @@ impl Ledger {
         let last_snapshot = Some(LastSnapshot::of(&held));
         let mut ledger = Self { epoch, exposed: false, last_snapshot, ..Self::new(held) };
         match lost {
-            Some(node) if ledger.can_spare(node) => ledger.evict(node, &mut Vec::new()),
+            Some(node) if ledger.can_spare(node) => ledger.evict(node, &[], &mut Vec::new()),
             Some(_) => return None,
             None => ledger.enter(ledger.successor(), &mut Vec::new()),
         }
@@ -186,8 +186,8 @@ impl Ledger {
             Command::Commit { view, epoch, staged } if view == self.view.id && epoch == self.epoch.next() => {
                 self.commit(epoch, staged, changes);
             }
-            Command::Evict { view, node } if view == self.view.id && self.can_spare(node) => {
-                self.evict(node, changes);
+            Command::Evict { view, node, doubtful_disks } if view == self.view.id && self.can_spare(node) => {
+                self.evict(node, &doubtful_disks, changes);
             }
             Command::Apply(member) if !self.knows(member.id) => {
                 self.applicants.push(Applicant { member, admitted: false });
@@ -481,7 +481,7 @@ impl Ledger {
     /// The view that changes only the replicas, if one is due. Only devices beside a bad disk do not wait for a fill.
     fn view_with_other_replicas(&self) -> Option<View> {
         let mut view = (self.whole && !self.view.is_held()).then(|| self.successor())?;
-        self.planner.arrange_replicas(&mut view);
+        self.planner.arrange_replicas(&mut view, &[]);
         let is_urgent =
             view.devices != self.view.devices && self.planner.bad_disks.contains(&self.view.devices);
         (is_urgent || (self.is_repaired() && view.replicas != self.replicas)).then_some(view)
@@ -512,7 +512,7 @@ impl Ledger {
         }
     }
 
-    fn evict(&mut self, node: NodeId, changes: &mut Vec<Change>) {
+    fn evict(&mut self, node: NodeId, doubtful_disks: &[NodeId], changes: &mut Vec<Change>) {
         let (mut rest, epoch) = (self.successor(), self.epoch);
         let address = self.view.member(node).expect("only a member is evicted").address;
         rest.members.retain(|member| member.id != node);
@@ -523,7 +523,7 @@ impl Ledger {
         ));
         self.planner.leaving.take_if(|leaving| *leaving == node);
         self.review_drain();
-        let view = self.planner.fail_over(rest, node);
+        let view = self.planner.fail_over(rest, node, doubtful_disks);
         self.unsettled |= view.members.iter().any(|member| !self.planner.owners.contains(&member.id));
         self.unsettled |= !view.covers_all(&view.stripes);
         (self.exposed, self.is_refilling, self.failovers) = (true, true, self.failovers + 1);

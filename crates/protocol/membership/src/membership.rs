@@ -195,6 +195,16 @@ impl Membership {
         }
     }
 
+    /// Whether a failover may be near, so that this node should test its disk.
+    pub fn expects_loss(&self) -> bool {
+        self.log.is_some() && self.detector.expects_loss()
+    }
+
+    /// Says whether this node's disk has failed that test, or is slow over it. A failover then relies on others if it can.
+    pub fn set_disk_in_doubt(&mut self, is_in_doubt: bool) {
+        self.detector.doubts_disk = is_in_doubt;
+    }
+
     /// The commit in the last snapshot, for as long as that is not spent.
     pub fn current_snapshot(&self) -> Option<Epoch> {
         self.ledger()?.last_snapshot.as_ref().filter(|snapshot| !snapshot.is_spent).map(|it| it.epoch)

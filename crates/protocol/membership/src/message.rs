@@ -59,6 +59,8 @@ pub(crate) struct Heartbeat {
     pub call: Option<Call>,
     /// Whether it hears everyone but that call's suspect.
     pub confirms: bool,
+    /// Whether its disk is in doubt.
+    pub doubts_disk: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

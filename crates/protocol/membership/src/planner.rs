@@ -67,7 +67,7 @@ impl Planner {
         self.update_rooms(&mut view);
         if let Some(prepared) = self.moving.take() {
             let mut view = prepared.switch(view);
-            self.arrange_replicas(&mut view);
+            self.arrange_replicas(&mut view, &[]);
             return Some(view);
         }
         let staying = self.staying(&view);
@@ -134,7 +134,7 @@ impl Planner {
 
         let mut next = View { backups: self.backups(&nodes), ..view.clone() };
         next.stripes.extend(added);
-        self.arrange_replicas(&mut next);
+        self.arrange_replicas(&mut next, &[]);
         if next == *view && hosts == view.hosts && stripes == view.stripes {
             return None;
         }

@@ -7,7 +7,7 @@ use spanvm_units::NodeId;
 use crate::ledger::Command;
 
 /// What an entry says. It is kept in the entry's context, which the library never reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Record {
     /// A command, and the index up to which every node had the log when it was proposed.
     Command(Command, u64),

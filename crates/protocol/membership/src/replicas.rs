@@ -14,17 +14,23 @@ use crate::planner::Planner;
 
 impl Planner {
     /// Gives a new view the replicas that it should have, and puts the devices beside the best of them.
-    pub(crate) fn arrange_replicas(&self, view: &mut View) {
+    ///
+    /// A `doubtful` disk may be bad or only busy. It is the last choice for the devices and for a new copy, and keeps any that it has.
+    pub(crate) fn arrange_replicas(&self, view: &mut View, doubtful: &[NodeId]) {
         let mut wanted = ids(&self.staying(view));
         wanted.retain(|node| !self.bad_disks.contains(node));
         let (replicas, devices) = (&mut view.replicas, view.devices);
         let sealed = replicas.iter().filter(|it| it.seeded).map(|it| it.node);
-        let rank = |node: &NodeId| (self.bad_disks.contains(node), !wanted.contains(node), *node != devices);
+        let rank = |node: &NodeId| {
+            (self.bad_disks.contains(node), doubtful.contains(node), !wanted.contains(node), *node != devices)
+        };
         view.devices = sealed.min_by_key(rank).expect("a sealed copy is left");
 
         let copy_on = |node: &NodeId| replicas.iter().find(|it| it.node == *node).map(|it| it.seeded);
         wanted.sort_by_key(|node| {
-            (*node != view.devices, copy_on(node) != Some(true), copy_on(node).is_none())
+            let copy = copy_on(node);
+            let is_last_choice = copy != Some(true) && doubtful.contains(node);
+            (*node != view.devices, copy != Some(true), is_last_choice, copy.is_none())
         });
         wanted.truncate(REPLICAS);
         let is_done = wanted.len() >= MIN_COPIES && wanted.iter().all(|node| copy_on(node) == Some(true));

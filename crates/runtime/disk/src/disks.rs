@@ -21,6 +21,8 @@ const TICK: Duration = Duration::from_millis(500);
 const IDLE: Duration = Duration::from_millis(100);
 /// How long the host may take over one step of work before its disk counts as stalled.
 const STALLED: Duration = Duration::from_secs(10);
+/// How long the host may take over a test before its disk is in doubt.
+const TEST_PATIENCE: Duration = Duration::from_millis(500);
 
 /// A node's handle on the guest's disks. Every node has one, whether or not it is a replica.
 ///
@@ -31,6 +33,7 @@ pub struct Disks {
     ruling: Mutex<Ruling>,
     events: Sender<Event>,
     status: Arc<Mutex<Status>>,
+    test: Arc<Mutex<Test>>,
     pulse: Pulse,
 }
 
@@ -41,8 +44,17 @@ enum Event {
     Message(NodeId, Message),
     ReadOut(String, Sender<Result<Extents, Error>>),
     TieToShare(ViewId, Sender<Result<(), Error>>),
+    Test,
     Tick,
     Idle,
+}
+
+/// The last test of the disk.
+#[derive(Clone, Copy)]
+enum Test {
+    Begun(Instant),
+    Passed,
+    Failed,
 }
 
 /// What the thread shows of itself. The lock is never held across a file operation or a callback.
@@ -67,6 +79,7 @@ impl Disks {
     ) -> Self {
         let (events, queue) = mpsc::channel();
         let status = Arc::new(Mutex::new(Status::default()));
+        let test = Arc::new(Mutex::new(Test::Passed));
         let storage = Folder::new(folder.as_ref(), me);
         let pulse = storage.pulse();
         let driver = Driver {
@@ -76,10 +89,11 @@ impl Disks {
             pulse: pulse.clone(),
             outside: Callbacks { send, done },
             status: Arc::clone(&status),
+            test: Arc::clone(&test),
         };
         let thread = std::thread::Builder::new().name("disks".into());
         thread.spawn(move || driver.run(&queue)).expect("the host can start a thread");
-        Self { me, ruling: Mutex::default(), events, status, pulse }
+        Self { me, ruling: Mutex::default(), events, status, test, pulse }
     }
 
     /// Forgets every request of the view before. The caller submits again those that its checkpoint holds.
@@ -129,6 +143,24 @@ impl Disks {
         self.pulse.silence() < 2 * TICK
     }
 
+    /// Has the thread make a small durable write, unless it is still at the last.
+    pub fn begin_test(&self) {
+        let mut test = self.test.lock();
+        if !matches!(*test, Test::Begun(_)) {
+            *test = Test::Begun(Instant::now());
+            self.post(Event::Test);
+        }
+    }
+
+    /// Whether that write has failed or is overdue, or the thread has stopped answering since.
+    pub fn is_in_doubt(&self) -> bool {
+        match *self.test.lock() {
+            Test::Begun(at) if at.elapsed() > TEST_PATIENCE => true,
+            Test::Failed => true,
+            Test::Begun(_) | Test::Passed => !self.is_answering(),
+        }
+    }
+
     /// How much room a copy took, when the primary last said.
     pub fn copy_bytes(&self) -> u64 {
         self.status.lock().copy_bytes
@@ -176,6 +208,7 @@ struct Driver<O> {
     pulse: Pulse,
     outside: O,
     status: Arc<Mutex<Status>>,
+    test: Arc<Mutex<Test>>,
 }
 
 impl<O: Outside> Driver<O> {
@@ -215,6 +248,10 @@ impl<O: Outside> Driver<O> {
             Event::Requests(view, requests) => self.replication.submit(view, requests, &mut self.outside),
             Event::Message(from, message) => {
                 self.replication.handle_message(from, message, &mut self.outside)
+            }
+            Event::Test => {
+                let outcome = self.replication.test_disk().map_or(Test::Failed, |()| Test::Passed);
+                *self.test.lock() = outcome;
             }
             Event::Tick => self.replication.handle_tick(&mut self.outside),
             Event::Idle => self.replication.scrub(&mut self.outside),

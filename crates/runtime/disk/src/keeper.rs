@@ -22,6 +22,8 @@ pub(crate) struct Keeper<S> {
     sealed: bool,
     /// Whether a copy has been begun, and neither sealed nor abandoned.
     filling: bool,
+    /// The run, once this node has been asked to record a view of it.
+    run: Option<RunId>,
     view_recorded: bool,
     sync_failure: Option<String>,
     /// The latest that the primaries have sent.
@@ -33,9 +35,9 @@ pub(crate) struct Keeper<S> {
 
 impl<S: Storage> Keeper<S> {
     pub fn new(me: NodeId, storage: S) -> Self {
-        let (view, sealed, filling, view_recorded, sync_failure, stamp, damage, scrubbed) =
+        let (view, sealed, filling, run, view_recorded, sync_failure, stamp, damage, scrubbed) =
             Default::default();
-        Self { me, view, storage, sealed, filling, view_recorded, sync_failure, stamp, damage, scrubbed }
+        Self { me, view, storage, sealed, filling, run, view_recorded, sync_failure, stamp, damage, scrubbed }
     }
 
     pub fn enter_view(&mut self, view: ViewRecord) {
@@ -69,11 +71,17 @@ impl<S: Storage> Keeper<S> {
     }
 
     pub fn witness(&mut self, run: RunId) -> io::Result<()> {
+        self.run = Some(run);
         if !self.view_recorded {
             self.storage.record_view(run, &self.view)?;
             self.view_recorded = true;
         }
         Ok(())
+    }
+
+    /// A failure leaves the old record in its place.
+    pub fn record_again(&mut self) -> io::Result<()> {
+        self.run.map_or(Ok(()), |run| self.storage.record_view(run, &self.view))
     }
 
     pub fn carry_out(&mut self, order: &Order) -> Outcome {

@@ -59,7 +59,7 @@ pub(crate) enum Order {
 impl Order {
     /// About how much room a change takes while it waits.
     pub fn queued_bytes(&self) -> usize {
-        const OVERHEAD_BYTES: usize = 4096;
+        const OVERHEAD_BYTES: usize = 512;
         let Self::Change { edits, .. } = self else { return OVERHEAD_BYTES };
         let bytes = |edit: &Edit| if let Edit::Write { extent, .. } = edit { extent.data.len() } else { 0 };
         OVERHEAD_BYTES + edits.iter().map(bytes).sum::<usize>()

@@ -121,6 +121,11 @@ impl<S: Storage> Replication<S> {
         self.advance(out);
     }
 
+    /// Tries what this node's disk must do first in a new view, which is to record it.
+    pub fn test_disk(&mut self) -> io::Result<()> {
+        self.keeper.record_again()
+    }
+
     /// Whether this node has a copy to scrub.
     pub fn can_scrub(&self) -> bool {
         self.keeper.can_scrub()

@@ -262,3 +262,27 @@ fn fill_restarts_cleanly_while_a_change_is_tried_again() {
     cluster.write(8, b" and more").unwrap();
     assert!(recovered(&[&c], None).unwrap().starts_with(b"disputed and more"));
 }
+
+#[test]
+fn disk_that_fails_its_test_or_hangs_in_it_is_in_doubt_and_keeps_its_record() {
+    let [a, b] = folders();
+    let mut cluster = Cluster::boot(a.path(), b.path());
+    cluster.write(0, b"written!").unwrap();
+    let draft = b.path().join(format!("disks/run-{RUN}/view-2.new"));
+    let test = |cluster: &mut Cluster, is_in_doubt: bool| {
+        cluster.nodes[&2].begin_test();
+        cluster.run_until(|cluster| cluster.nodes[&2].is_in_doubt() == is_in_doubt);
+    };
+    fs::create_dir(&draft).unwrap();
+    test(&mut cluster, true);
+    cluster.write(0, b"and more").unwrap();
+    fs::remove_dir(&draft).unwrap();
+    test(&mut cluster, false);
+    cluster.write(0, b"and last").unwrap();
+
+    // Opening a pipe that nobody reads blocks.
+    assert!(std::process::Command::new("mkfifo").arg(&draft).status().unwrap().success());
+    test(&mut cluster, true);
+    assert!(recovered(&[&b], None).unwrap().starts_with(b"and last"));
+    fs::read(draft).unwrap();
+}

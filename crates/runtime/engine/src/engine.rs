@@ -171,6 +171,16 @@ impl Engine {
         self.consult(|membership, _| membership.ask_to_be_excused());
     }
 
+    /// Whether a failover may be near, so that this node should test its disk.
+    pub fn expects_loss(&self) -> bool {
+        self.group.lock().membership.expects_loss()
+    }
+
+    /// Says whether this node's disk has failed that test, or is slow over it.
+    pub fn set_disk_in_doubt(&self, is_in_doubt: bool) {
+        self.group.lock().membership.set_disk_in_doubt(is_in_doubt);
+    }
+
     /// Tells the log once of a member's disk. Repeat it until [`Engine::ruling`] shows it.
     pub fn report_disk(&self, view: ViewId, node: NodeId, news: DiskNews) {
         self.consult(|membership, _| membership.report_disk(view, node, news));

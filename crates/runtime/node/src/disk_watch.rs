@@ -2,6 +2,9 @@
 //!
 //! A bad disk costs a replica, and never its node, whose memory is sound. The primary tells of replicas that are sealed or
 //! have failed. A node tells of its own disk when that hangs, and when it is fit for a replica again.
+//!
+//! That takes seconds, which a loss cannot spare. So while a member is late every node tests its disk, and the failover passes
+//! over those that are in doubt. A doubt costs neither a view nor a copy, so a disk that is only busy may raise one.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -30,7 +33,7 @@ const RELAPSE: Duration = Duration::from_secs(30);
 
 /// Carries news both ways. It touches no file.
 pub(crate) fn relay(node: &Node) {
-    let mut stalled_since = None;
+    let (mut stalled_since, mut expected_loss) = (None, false);
     loop {
         sleep(INTERVAL);
         let Some((_, guest)) = node.guest() else { continue };
@@ -42,6 +45,12 @@ pub(crate) fn relay(node: &Node) {
         {
             guest.report_disk(ruling.view, node.me.id, DiskNews::Failed);
         }
+        let expects_loss = guest.expects_loss();
+        if expects_loss && !expected_loss {
+            disks.begin_test();
+        }
+        expected_loss = expects_loss;
+        guest.set_disk_in_doubt(disks.is_in_doubt());
         disks.handle_ruling(ruling);
         let (view, news) = disks.news();
         news.into_iter().for_each(|(about, news)| guest.report_disk(view, about, news));

@@ -182,6 +182,16 @@ impl Guest {
         self.engine.ask_to_be_excused();
     }
 
+    /// Whether a failover may be near.
+    pub fn expects_loss(&self) -> bool {
+        self.engine.expects_loss()
+    }
+
+    /// Says whether a failover should rely on other disks than this node's.
+    pub fn set_disk_in_doubt(&self, is_in_doubt: bool) {
+        self.engine.set_disk_in_doubt(is_in_doubt);
+    }
+
     /// Tells the log once of a member's disk.
     pub fn report_disk(&self, view: ViewId, node: NodeId, news: DiskNews) {
         self.engine.report_disk(view, node, news);

@@ -112,3 +112,25 @@ fn first_replicas_go_to_founders_with_room() {
         view.check().unwrap();
     }
 }
+
+#[test]
+fn failover_passes_over_disks_in_doubt_which_costs_neither_a_view_nor_a_copy() {
+    // Who is lost, whose disks are in doubt, who then has the devices, and who the copies.
+    let cases = [
+        (0, &[][..], 1, [1, 2, 3]),
+        (0, &[1], 2, [1, 2, 3]),
+        (0, &[1, 3], 2, [1, 2, 4]),
+        (1, &[0], 2, [0, 2, 3]),
+        (4, &[0, 1], 2, [0, 1, 2]),
+        (0, &[1, 2, 3, 4], 1, [1, 2, 3]),
+    ];
+    for (seed, (lost, doubtful, devices, keepers)) in (0..).zip(cases) {
+        let (mut world, members) = settled(5, seed);
+        let before = world.view().id;
+        doubtful.iter().for_each(|&rank: &usize| world.slow_disk_down(members[rank]));
+        world.crash(members[lost]);
+        world.run(secs(20));
+        assert_eq!((world.view().id, world.view().devices), (before.next(), members[devices]), "case {seed}");
+        assert_eq!(copies(&world), keepers.map(|rank| members[rank]), "case {seed}");
+    }
+}

@@ -31,6 +31,7 @@ pub struct Engine {
     pub claimed: ViewId,
     /// Whether its disk is full or hangs.
     pub has_bad_disk: bool,
+    pub has_slow_disk: bool,
     /// How much longer than memory a replica takes to be filled from this node.
     pub fill_lag: Duration,
     last_cut: Epoch,

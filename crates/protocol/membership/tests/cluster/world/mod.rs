@@ -189,6 +189,11 @@ impl World {
         self.nodes.get_mut(&node).unwrap().engine.has_bad_disk = is_bad;
     }
 
+    /// The disk is in doubt whenever it is tested, and the log hears nothing else of it.
+    pub fn slow_disk_down(&mut self, node: NodeId) {
+        self.nodes.get_mut(&node).unwrap().engine.has_slow_disk = true;
+    }
+
     pub fn slow_fills_down(&mut self, lag: Duration) {
         self.nodes.values_mut().for_each(|node| node.engine.fill_lag = lag);
     }
@@ -306,6 +311,9 @@ impl World {
             if !self.network.is_paused(id) {
                 let node = self.nodes.get_mut(&id).unwrap();
                 node.membership.handle_tick(node.offset + end.mul_f64(node.rate));
+                let is_in_doubt =
+                    node.membership.expects_loss() && (node.engine.has_bad_disk || node.engine.has_slow_disk);
+                node.membership.set_disk_in_doubt(is_in_doubt);
                 self.report_disks(id);
                 self.claim_room(id);
                 self.pump(id);
