@@ -9,3 +9,5 @@
 **Test.** `tests/defects/cluster/rested-disk-ends-the-run`.
 
 **Cost.** A disk that only seems mended may cost twice as many planned views. That was not measured.
+
+A rest is also cut short, at most once in 30 s, [when a loss is expected](bug-devices-move-to-a-hung-disk.md).

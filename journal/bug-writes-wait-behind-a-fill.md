@@ -1,11 +1,13 @@
-# A synced write waits behind the filling of a new replica
+# A synced write waited behind the filling of a new replica
 
-**This bug is open.**
+**How it showed.** Once, on a busy machine, with links of 65 MB/s: a synced write took 5.4 s around a loss, of which the failover was 1.7. With a new replica whose disk syncs 2.5 MB a second, no write completed for 8.4 s.
 
-**How it showed.** Once, on a busy machine, with links of 65 MB/s: a synced write took 5.4 s around a loss, of which the failover was 1.7.
+**Cause.** A change waited for a copy that was being filled, behind up to eight chunks and a sync of 64, even when two sealed copies had it.
 
-**Cause.** From reading: a change waits for a copy that is being filled, behind up to eight chunks and their syncs, even when two sealed copies have it. It need not wait before that copy's seal is sent.
+**Fix.** A change is still sent to that copy, but waits for it only once its seal has been sent, or if it is 8 MiB behind (`Follower::send_change`). The seal follows the earlier changes in one ordered lane, so a sealed copy
+still has every confirmed write. The last chunks are synced before the seal is sent, which leaves the seal little to do. With only one sealed copy, writes wait for the whole fill, as they must.
 
-**Fix.** None has been tried.
+**Test.** `tests/defects/stalls/writes-wait-behind-a-fill`, which now slows the new replica's disk, since the outside check's `two-copies` showed the bug only now and then. Its longest wait is 2.1 s, at the seal.
+`changes_pass_a_slow_fill_within_a_bound_and_its_copy_has_them_once_it_is_sealed` in the disks' simulator.
 
-**Test.** `tests/defects/stalls/writes-wait-behind-a-fill`, which is an expected failure.
+**Cost.** Up to 8 MiB of changes may be queued for each new replica, and a fill has one more sync. A guest that writes faster than the new replica can is still held to that one's pace.

@@ -28,7 +28,7 @@ const PROBE_BYTES: usize = 1 << 20;
 /// How long a bad disk is left alone. It doubles, since each try of a disk that only seems mended costs a view.
 const FIRST_REST: Duration = Duration::from_secs(5);
 const LONGEST_REST: Duration = Duration::from_secs(600);
-/// A rest is cut short when writes wait for the disk, unless that was tried so recently, and in vain.
+/// A rest is cut short when writes wait for the disk or a loss is expected, unless that was tried so recently, and in vain.
 const RELAPSE: Duration = Duration::from_secs(30);
 
 /// Carries news both ways. It touches no file.
@@ -61,15 +61,20 @@ pub(crate) fn relay(node: &Node) {
 pub(crate) fn watch_for_mending(node: &Node) {
     let is_bad = || node.guest().filter(|(_, guest)| guest.ruling().bad_disks.contains(&node.me.id));
     let is_needed = || node.guest().is_some_and(|(_, guest)| is_needed(&guest.ruling(), node.me.id));
-    let (mut rest, mut was_cut_short) = (FIRST_REST, None::<Instant>);
+    let expects_loss = || node.guest().is_some_and(|(_, guest)| guest.expects_loss());
+    let (mut rest, mut cut_for_need, mut cut_for_loss) = (FIRST_REST, None::<Instant>, None::<Instant>);
     loop {
         while is_bad().is_none() {
             sleep(PROBE_INTERVAL);
         }
-        let (began, may_cut_short) = (Instant::now(), was_cut_short.is_none_or(|at| at.elapsed() > RELAPSE));
+        let began = Instant::now();
+        let may_cut = |last: Option<Instant>| last.is_none_or(|at| began - at > RELAPSE);
         while began.elapsed() < rest {
-            if may_cut_short && began.elapsed() > FIRST_REST && is_needed() {
-                was_cut_short = Some(Instant::now());
+            if may_cut(cut_for_need) && began.elapsed() > FIRST_REST && is_needed() {
+                cut_for_need = Some(Instant::now());
+                break;
+            } else if may_cut(cut_for_loss) && expects_loss() {
+                cut_for_loss = Some(Instant::now());
                 break;
             }
             sleep(INTERVAL);
@@ -77,8 +82,12 @@ pub(crate) fn watch_for_mending(node: &Node) {
         rest = LONGEST_REST.min(2 * rest);
         while let Some((_, guest)) = is_bad() {
             if is_fit(node, &guest) {
-                guest.report_disk(guest.ruling().view, node.me.id, DiskNews::Mended);
-                sleep(PROBE_INTERVAL);
+                // The log may be between leaders.
+                let tested = Instant::now();
+                while is_bad().is_some() && tested.elapsed() < 2 * PROBE_INTERVAL {
+                    guest.report_disk(guest.ruling().view, node.me.id, DiskNews::Mended);
+                    sleep(INTERVAL);
+                }
                 break;
             }
             sleep(PROBE_INTERVAL);

@@ -382,3 +382,24 @@ fn disk_that_has_changed_is_not_replaced_from_a_folder_even_without_the_state_fo
     }
     assert!(fs::read(sandbox.path("data.img")).unwrap().starts_with(b"newer"));
 }
+
+#[test]
+fn disk_that_is_resting_is_tried_in_time_for_a_failover() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 4 --disk data.img", ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    let nodes = protected_on(&sandbox, 4);
+    let limit = |current| {
+        let limit = Rlimit { current, maximum: None };
+        prlimit(Pid::from_raw(pid(&nodes[2]) as i32), Resource::Fsize, limit).unwrap();
+    };
+    let find = |words: &str| sandbox.status()["history"].to_string().find(words);
+    limit(Some(0));
+    wait_until("the replica is given up", || find("is given up"));
+    limit(None);
+    sleep(Duration::from_millis(1200));
+    signal(pid(&nodes[1]), Signal::KILL);
+    let lost = wait_until("the guest has failed over", || find("was lost"));
+    assert!(find("works again").is_some_and(|mended| mended < lost), "{}", sandbox.status());
+}
