@@ -13,7 +13,8 @@ input that has ended. A wait that runs out, or a signal during it, turns a statu
 Daemons are killed before filters, since one may hold the input of a `sort` open, and the wait is then repeated.
 
 A separate review found that [timers](bug-timed-writer-killed.md) and [other sessions](bug-fed-writer-killed.md) were not seen.
-A process that holds none of those, and opens a result only later, is [still taken for a daemon](bug-late-opener-killed.md).
+Nor was a process that holds none of those, and [opens a result only later](bug-late-opener-killed.md).
+The runner's [dropped errors](runner-errors.md) had a review of their own.
 
 **Test.** `tests/defects/job/lingering-writer-killed`, and `leftovers::` in the acceptance tests.
 

@@ -6,7 +6,7 @@
 console, and before it has read `panic=-1`, so it then spins for ever.
 
 **Fix.** If no NUMA node has 32 MiB beside the initrd, a Linux kernel is shown neighbours joined until each has. And any such early panic is now reported. The image boots with
-`earlycon=sbi`, so the panic reaches the console's log. If the log holds the end of a panic, and before it only lines from before the kernel's clock had started, the client quotes it and ends the run with 125.
+`earlycon=sbi`, so the panic reaches the console's log. If the log holds a panic, and before it only lines from before the kernel's clock had started, the client quotes it and ends the run with 125.
 
 A kernel that is given with `--kernel` alone has the user's command line, and is reported only if that has an `earlycon`. A kernel that hangs without a word cannot be told from one that is slow.
 
@@ -14,4 +14,4 @@ A kernel that is given with `--kernel` alone has the user's command line, and is
 
 **Cost.** Such a guest knows less exactly where its memory is. The first lines of a boot are printed as they come, and not all at once later.
 
-**What is left.** A kernel that is told to print nothing, as by `--append "mem=16M loglevel=0"`, prints no early panic either, and such a run still never ends.
+An image's kernel now [resets at any panic](bug-silenced-panic-never-ends.md), even if it was told to print nothing.

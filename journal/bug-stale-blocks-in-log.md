@@ -1,15 +1,28 @@
 # A file on stdout had old blocks in it after a loss of power
 
-**This bug is still open.**
-
 **How it showed.** On ext4 with `data=writeback,nodelalloc`, the client's machine lost power with output unsynced. `attach >>log`
 exited 0. All of the output was in the file, but after a run of bytes that the disk had held before.
 
 **Cause.** Such a file system can commit a file's size and blocks before their contents. [The repair](bug-stdout-after-power-loss.md)
-overwrites only zeros and the stream's own bytes, and takes anything else for another writer's. A write-back that fails after the
-client was killed can leave the same. With its default options, ext4 left zeros in every test.
+overwrote only zeros and the stream's own bytes, and took anything else for another writer's. A write-back that failed after the
+client was killed could leave the same.
 
-**Fix.** None. The file looks just as one that lost its end and to which a script then added its own lines, and those must not be
-overwritten. Keep such a log on a file system that orders its data.
+**Fix.** After each write the ledger takes a stamp of the file: its size and the time of its last change. Strange bytes in a place
+of the stream are now judged by proof.
 
-**Test.** `tests/defects/job/stale-blocks-in-log`, which is expected to fail.
+- If the file still has that stamp, nobody else has written to it, and they are overwritten.
+- If their sector had been synced, or the file system orders its data (`client/src/outlet/ordering.rs`), they are another writer's.
+- Otherwise `attach` fails, leaves them, and says at which byte to cut the file. The guest still has the output.
+
+**Test.** `tests/defects/job/stale-blocks-in-log`, [its relative](bug-stale-blocks-beside-a-writer.md), and
+`old_blocks_are_overwritten_if_nobody_has_written_since`.
+
+**Cost.** One `fstat` for each write, which was not measured. The stamp takes four bytes of the ledger that were zeros. On a file system
+that is not known to order its data, such as NFS, `attach` fails where another writer did take the place of lost output.
+
+**What is left.** These come from reading, and none has been seen.
+
+- Old blocks still pass for another writer's if a write-back failed on a file system that orders its data, another program then took
+  that error, and somebody has written to the file since.
+- Power that is lost inside the write of one of the client's own notices can leave zeros in that notice's place. The job's bytes
+  are whole. A record ahead of each notice was not tried: a hung state folder would then hold up the very messages that report it.

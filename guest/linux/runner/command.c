@@ -14,6 +14,7 @@
 #include <sys/ioctl.h>
 #include <sys/mount.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 #include "runner.h"
@@ -106,7 +107,8 @@ _Noreturn void execute(char **arguments) {
 
 _Noreturn void become_command(char **arguments, int standard[3]) {
     for (int fd = 0; fd < 3; fd++)
-        dup2(standard[fd], fd);
+        if (dup2(standard[fd], fd) < 0)
+            _exit(OWN_ERROR);
     setsid();
     if (isatty(STDIN_FILENO))
         ioctl(STDIN_FILENO, TIOCSCTTY, 0);
@@ -130,7 +132,13 @@ pthread_t start_thread(void *(*run)(void *), void *argument) {
     return thread;
 }
 
-void start_command(const struct request *request) {
+uint64_t now_ms(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000ull + now.tv_nsec / 1000000;
+}
+
+void start_command(const struct request *request, bool keeps_files) {
     char **arguments = request->arguments;
     grace_s = request->grace_s;
     int standard[] = {connect_pump(&input), connect_pump(&outputs[0]), connect_pump(&outputs[1])};
@@ -140,6 +148,7 @@ void start_command(const struct request *request) {
     if (command == 0)
         become_command(arguments, standard);
     leftovers.command = command;
+    leftovers.keeps_files = keeps_files;
     leftovers.patience_s = grace_s > 0 ? grace_s : 1;
     note_streams(&leftovers, standard);
     for (int fd = 0; fd < 3; fd++)
@@ -201,6 +210,7 @@ static bool has_children(void) {
 
 static enum verdict wait_for_verdict(void) {
     for (; has_children(); usleep(LOOK_MS * 1000)) {
+        leftovers.keeps_files &= !was_command_stopped();  // Its grace is for its own group, and for writers.
         enum verdict verdict = judge_leftovers(&leftovers, is_held_up());
         if (verdict != UNSETTLED)
             return verdict;
@@ -214,7 +224,7 @@ static int wait_for_leftovers(void) {
     if (was_stopped)
         wait_for_group();
     enum verdict verdict = wait_for_verdict();
-    if (verdict == SETTLED && leftovers.has_writer && end_daemons(&leftovers))
+    if (verdict == SETTLED && leftovers.can_add && end_daemons(&leftovers))
         verdict = wait_for_verdict();
     if (has_grace_run_out)
         return 128 + SIGKILL;
@@ -233,8 +243,10 @@ static int wait_for_leftovers(void) {
 // but it is never zero if work was cut short.
 int finish_command(void) {
     int status;
+    uint64_t started_ms = now_ms();
     while (wait(&status) != command)
         continue;  // Process 1 inherits every orphan.
+    leftovers.command_s = (now_ms() - started_ms) / 1000;
     if (access("/proc/self", F_OK) != 0 && mount("proc", "/proc", "proc", 0, NULL) != 0)
         fail("mount", "/proc");
     int cut_status = wait_for_leftovers();

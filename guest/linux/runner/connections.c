@@ -3,6 +3,7 @@
 // Linux goes on delivering what a process has sent after that process has gone. So the guest must outlive its job
 // until the gateway has acknowledged all of it.
 
+#include <errno.h>
 #include <netinet/tcp.h>
 #include <stdio.h>
 #include <string.h>
@@ -16,9 +17,9 @@
 static void count_table(const char *path, struct unsent *unsent) {
     char line[256], peer[33];
     FILE *table = fopen(path, "re");
-    if (!table)
+    if (!table && errno == ENOENT)
         return;  // The kernel lacks this protocol.
-    while (fgets(line, sizeof line, table)) {
+    while (table && fgets(line, sizeof line, table)) {
         unsigned state, queued;
         unsigned long inode;
         if (sscanf(line, "%*s %*s %32[0-9A-F]:%*x %x %x:%*x %*s %*s %*s %*s %lu", peer, &state, &queued, &inode) != 4 ||
@@ -30,6 +31,8 @@ static void count_table(const char *path, struct unsent *unsent) {
         unsent->bytes += queued - has_end;
         unsent->open_bytes += inode ? queued - has_end : 0;
     }
+    if (!table || ferror(table))
+        fail("read", path);
     fclose(table);
 }
 

@@ -2,6 +2,7 @@
 //
 // A disk is known by its number. Its names in /dev and the places where it is mounted are the job's to change.
 
+#include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -22,13 +23,16 @@ enum { MOST_DISKS = 25 };
 static dev_t disks[MOST_DISKS];
 static size_t disk_count;
 
-// Call it before the command starts.
-void find_data_disks(void) {
+// Call it before the command starts. Says whether there are any.
+bool find_data_disks(void) {
     for (char path[] = "/dev/vdb", *letter = strchr(path, 'b'); *letter <= 'z'; ++*letter) {
         struct stat disk;
         if (stat(path, &disk) == 0)
             disks[disk_count++] = disk.st_rdev;
+        else if (errno != ENOENT)
+            fail("look at", path);
     }
+    return disk_count > 0;
 }
 
 static void sync_path(const char *path, int (*sync_descriptor)(int)) {

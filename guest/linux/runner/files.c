@@ -3,9 +3,9 @@
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
-#include <fts.h>
 #include <libgen.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -95,46 +95,59 @@ static void send_link(const char *path, const char *name) {
     send_record((struct header){.kind = LINK, .data_bytes = count}, name, target);
 }
 
-// Pipes, sockets and devices mean nothing on the host, and are left out.
-static void send_entry(const FTSENT *entry, size_t top_bytes) {
-    bool top = entry->fts_level == FTS_ROOTLEVEL;
-    const char *name = top ? "" : entry->fts_path + top_bytes;
-    switch (entry->fts_info) {
-    case FTS_D:
-        if (!top)
-            send_record((struct header){.kind = FOLDER, .mode = entry->fts_statp->st_mode}, name, "");
-        break;
-    case FTS_DP:
-        send_record((struct header){.kind = CLOSE, .mode = entry->fts_statp->st_mode}, name, "");
-        break;
-    case FTS_F:
-        send_file(entry->fts_accpath, top ? basename(entry->fts_path) : name, entry->fts_statp->st_mode);
-        if (top)
-            send_record((struct header){.kind = CLOSE}, "", "");
-        break;
-    case FTS_SL:
-        send_link(entry->fts_accpath, name);
-        break;
-    case FTS_DNR:
-    case FTS_ERR:
-    case FTS_NS:
-        errno = entry->fts_errno;
-        if (top || errno != ENOENT)
-            fail("read", entry->fts_path);
+static int is_child(const struct dirent *entry) {
+    return strcmp(entry->d_name, ".") != 0 && strcmp(entry->d_name, "..") != 0;
+}
+
+static void send_entry(const char *path, size_t top_bytes);
+
+// It does not use fts or nftw, which take an error in a listing for its end.
+static void send_children(const char *path, size_t top_bytes) {
+    struct dirent **children = NULL;
+    int count = scandir(path, &children, is_child, NULL);
+    if (count < 0 && errno != ENOENT)
+        fail("read", path);
+    for (int i = 0; i < count; i++) {
+        char *child;
+        if (asprintf(&child, "%s/%s", path, children[i]->d_name) < 0)
+            fail("read", path);
+        send_entry(child, top_bytes);
+        free(child);
+        free(children[i]);
+    }
+    free(children);
+}
+
+// Its name is what follows the first `top_bytes` of its path. Pipes, sockets and devices mean nothing on the host, and are left out.
+static void send_entry(const char *path, size_t top_bytes) {
+    struct stat file;
+    const char *name = path + top_bytes;
+    if (lstat(path, &file) != 0) {
+        if (errno != ENOENT)
+            fail("read", path);
+    } else if (S_ISDIR(file.st_mode)) {
+        send_record((struct header){.kind = FOLDER, .mode = file.st_mode}, name, "");
+        send_children(path, top_bytes);
+        send_record((struct header){.kind = CLOSE, .mode = file.st_mode}, name, "");
+    } else if (S_ISREG(file.st_mode)) {
+        send_file(path, name, file.st_mode);
+    } else if (S_ISLNK(file.st_mode)) {
+        send_link(path, name);
     }
 }
 
 // Sends a file, or the contents of a folder.
 void send_tree(const char *path) {
-    FTS *tree = fts_open((char *[]){(char *)path, NULL}, FTS_PHYSICAL | FTS_COMFOLLOW | FTS_NOCHDIR, NULL);
-    if (!tree)
+    struct stat top;
+    if (stat(path, &top) != 0)
         fail("read", path);
-    size_t top_bytes = strlen(path) + (path[strlen(path) - 1] != '/');
-    for (FTSENT *entry; (entry = fts_read(tree));)
-        send_entry(entry, top_bytes);
-    if (errno != 0)
-        fail("read", path);
-    fts_close(tree);
+    if (S_ISDIR(top.st_mode)) {
+        send_children(path, strlen(path) + 1);
+        send_record((struct header){.kind = CLOSE, .mode = top.st_mode}, "", "");
+    } else if (S_ISREG(top.st_mode)) {
+        send_file(path, basename(strdupa(path)), top.st_mode);
+        send_record((struct header){.kind = CLOSE}, "", "");
+    }
 }
 
 // A command may have removed /job/out, or put a link or a single file in its place.
@@ -149,8 +162,9 @@ bool has_results(void) {
     if (!folder)
         return errno != ENOENT;
     size_t entries = 0;
-    while (readdir(folder))
+    for (errno = 0; readdir(folder);)
         entries++;
+    bool is_empty = errno == 0 && entries <= 2;  // "." and ".."
     closedir(folder);
-    return entries > 2;  // "." and ".."
+    return !is_empty;
 }

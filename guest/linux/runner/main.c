@@ -94,12 +94,13 @@ static void run_job(void) {
     if (chdir("/job") != 0)
         fail("enter", "/job");
     struct request request = receive_request();
-    find_data_disks();
-    mkdir("out", 0755);  // One of the inputs may have that name already.
+    bool has_data_disks = find_data_disks();
+    if (mkdir("out", 0755) != 0 && errno != EEXIST)  // One of the inputs may have that name already.
+        fail("create", RESULTS);
 
     send_record((struct header){.kind = START}, "", "");
     enter_stage(RUNNING);
-    start_command(&request);
+    start_command(&request, request.wants_results || has_data_disks);
     signal(SIGUSR2, handle_power_button);
     pthread_t obeying = start_thread(obey_host, NULL);
     int status = finish_command();

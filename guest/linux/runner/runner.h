@@ -4,6 +4,7 @@
 // No function returns an error. Whatever cannot be done ends in fail().
 #pragma once
 
+#include <dirent.h>
 #include <stdbool.h>
 #include <sys/types.h>
 
@@ -31,13 +32,25 @@ struct leftovers {
     pid_t command;
     ino_t streams[3];
     bool ends_guest;  // so that files and connections count too
-    unsigned patience_s;
+    bool keeps_files;  // so that a process which opens one later adds to the answer
+    unsigned patience_s, command_s;
     char name[NAME_BYTES];  // of one that is still at work
-    uint64_t waited_ms, switches;
-    bool was_calm, has_writer, has_fed_writer;
+    uint64_t waited_ms, finishing_ms, switches;
+    int busy_ms, awake_looks, working_looks;
+    bool was_calm, can_add, has_fed_writer;
+    struct sighting *sightings;
+    size_t sighting_count;
     pid_t sessions[MOST_SESSIONS];  // of writers
     size_t session_count;
 };
+
+struct process {
+    pid_t id, thread, parent, session;  // `thread` is one that has not ended
+    char name[NAME_BYTES];
+};
+
+// From the least active to the most. A thread that is POLLING waits for callers, but a timer will wake it too.
+enum activity { AT_REST, POLLING, WAITING, WORKING };
 
 enum verdict { UNSETTLED, SETTLED, OVERDUE };
 
@@ -66,12 +79,24 @@ void send_results(void);
 bool has_results(void);
 
 // disks.c
-void find_data_disks(void);
+bool find_data_disks(void);
 void sync_data_disks(void);
 
 // connections.c
 struct unsent count_unsent(void);
 bool drain_connections(void);
+
+// processes.c
+bool next_process(DIR *processes, struct process *process);
+void end_process(pid_t id);
+bool is_writer(const struct leftovers *left, pid_t id);
+bool is_filter(const struct leftovers *left, pid_t id);
+bool is_fed(const struct leftovers *left, pid_t id);
+bool is_listening(pid_t id);
+bool has_ended_input(const struct leftovers *left, pid_t id);
+bool is_idle_sleep(const struct leftovers *left, const struct process *process);
+bool is_any_alarm_set(void);
+enum activity judge_threads(const struct leftovers *left, pid_t id, bool is_alarm_set, uint64_t *switches);
 
 // leftovers.c
 void note_streams(struct leftovers *left, const int standard[3]);
@@ -84,11 +109,12 @@ void mount_share(uint64_t number, const char *path);
 
 // command.c
 pthread_t start_thread(void *(*run)(void *), void *argument);
+uint64_t now_ms(void);
 void add_argument(struct request *request, struct record *record);
 _Noreturn void execute(char **arguments);
 _Noreturn void become_command(char **arguments, int standard[3]);
 int shell_status(int wait_status);
-void start_command(const struct request *request);
+void start_command(const struct request *request, bool keeps_files);
 void end_input_at(uint64_t offset);
 void stop_command(int signal);
 bool was_command_stopped(void);

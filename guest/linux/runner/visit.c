@@ -13,7 +13,6 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
-#include <time.h>
 #include <unistd.h>
 
 #include "runner.h"
@@ -43,6 +42,8 @@ static void open_terminal(struct winsize size, int standard[3]) {
     ends[1] = fcntl(ends[0], F_DUPFD_CLOEXEC, 0);
     for (int fd = 1; fd < 3; fd++)
         standard[fd] = fcntl(standard[0], F_DUPFD_CLOEXEC, 0);
+    if (ends[1] < 0 || standard[1] < 0 || standard[2] < 0)
+        fail("open", "a terminal");
 }
 
 static void open_pipes(int standard[3]) {
@@ -80,8 +81,10 @@ static void pass_on(struct pollfd *output, enum port port) {
     ssize_t count = read(output->fd, buffer, sizeof buffer);
     if (count > 0)
         send_record((struct header){.kind = DATA, .mode = port, .data_bytes = count}, "", buffer);
-    else
+    else if (count == 0 || errno == EIO)  // A terminal ends with that error.
         output->fd = -1;
+    else
+        fail("read", "the output");
 }
 
 enum { OUT, ERR, PROCESS, VISITOR, WATCHED };
@@ -106,12 +109,6 @@ static bool pump_output(struct pollfd watched[WATCHED], int timeout_ms) {
 
 static bool has_output(const struct pollfd watched[WATCHED]) {
     return watched[OUT].fd >= 0 || watched[ERR].fd >= 0;
-}
-
-static uint64_t now_ms(void) {
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    return now.tv_sec * 1000ull + now.tv_nsec / 1000000;
 }
 
 // Time in which the visitor takes nothing passes between two looks, and so does not count.
@@ -146,8 +143,10 @@ static int follow_command(bool has_terminal) {
     };
     if (watched[PROCESS].fd < 0)
         fail("watch", "the command");
+    uint64_t started_ms = now_ms();
     while (watched[PROCESS].fd >= 0)
         pump_output(watched, -1);
+    leftovers.command_s = (now_ms() - started_ms) / 1000;
     if (waitpid(command, &status, 0) < 0)
         fail("wait for", "the command");
     if (!has_terminal)

@@ -65,6 +65,7 @@ fn beside_counter(distinct_mib: u32, repeats: u32) -> String {
 head -c {distinct_mib}M /dev/urandom | tr '\000-\377' '[A*64][C*64][G*64][T*64]' | fold -w 100 >part
 for _ in {{1..{repeats}}}; do cat part; done >reads
 while ./kmers reads 8 census; do :; done &>/dev/null &
+trap 'kill -TERM -1' EXIT
 $@
 "
     )

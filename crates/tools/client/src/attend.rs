@@ -372,7 +372,10 @@ impl Client {
             notifier.send(match follower.follow() {
                 Ok(Halt::DiskFailed) => Notice::Failed(Error::DiskFailed),
                 Ok(_) if has_job => Notice::Failed(halted_early(&log)),
-                Ok(halt) => Notice::Finished(halt.exit_status()),
+                Ok(halt) => match kernel_log::BootWatch::new(log).check() {
+                    Ok(()) => Notice::Finished(halt.exit_status()),
+                    Err(error) => Notice::Failed(error),
+                },
                 Err(error) => Notice::Failed(error),
             });
         });

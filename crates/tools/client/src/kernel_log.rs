@@ -51,7 +51,8 @@ fn emulation_in(line: &str) -> Option<String> {
     line.contains(EMULATING).then(|| advice.into())
 }
 
-/// Finds a panic that comes before the kernel's clock has started. Linux has not read `panic=-1` by then, and spins for ever.
+/// Finds a panic that comes before the kernel's clock has started. Linux has not read `panic=-1` by then, and spins for ever
+/// unless it was built to reset, as an image's kernel is.
 pub(crate) struct BootWatch {
     /// The console's log, until it shows that the kernel has got further. So no program can have written what is looked at.
     log: Option<PathBuf>,
@@ -69,7 +70,7 @@ impl BootWatch {
         let _ = File::open(&log).and_then(|file| file.take(TAIL_BYTES).read_to_end(&mut head));
         for line in head.split_inclusive(|&byte| byte == b'\n').filter(|line| line.ends_with(b"\n")) {
             match line.strip_prefix(EARLY) {
-                Some(text) if text.starts_with(b"---[ end Kernel panic") => {
+                Some(text) if text.starts_with(b"Kernel panic - ") => {
                     return Err(Error::Panicked { quote: panic_in(&log).unwrap_or_default(), log });
                 }
                 Some(_) => {}

@@ -129,6 +129,28 @@ fn file_that_cannot_be_opened_does_not_count_as_synced() {
 }
 
 #[test]
+fn old_blocks_are_overwritten_if_nobody_has_written_since() {
+    let scene = Scene::new();
+    let log = scene.append_to("log");
+    let written = log.metadata().unwrap().modified().unwrap();
+    scene.overwrite("log", SYNCED as u64 + 2, b"stale");
+    log.set_modified(written).unwrap();
+    assert_eq!(scene.attach("log").as_bytes(), STREAM);
+}
+
+#[test]
+fn another_writer_keeps_its_bytes_in_a_file_that_was_cut_under_the_stream() {
+    let scene = Scene(tempfile::tempdir().unwrap());
+    let mut outlet = scene.open("out", "log");
+    outlet.pass(0, &STREAM[..SYNCED]).and_then(|()| outlet.sync()).unwrap();
+    outlet.pass(0, &STREAM[..15]).unwrap();
+    scene.append_to("log").set_len(8).and_then(|()| scene.append_to("log").write_all(b"[cut]")).unwrap();
+    outlet.pass(0, STREAM).unwrap();
+    drop(outlet);
+    assert!(scene.attach("log").contains("[cut]"));
+}
+
+#[test]
 fn another_file_gets_again_only_what_could_not_be_synced() {
     assert_eq!(Scene::new().attach("other"), "");
     let scene = Scene::new();

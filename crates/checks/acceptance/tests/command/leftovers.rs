@@ -30,6 +30,47 @@ fn writers_that_outlive_the_command_are_waited_for() {
 }
 
 #[test]
+fn process_that_opens_a_result_only_later_is_waited_for() {
+    for job in [
+        "(for _ in 1 2 3 4 5 6; do sleep 0.5; done; echo late >out/file) &>/dev/null &",
+        "(SECONDS=0; while ((SECONDS < 3)); do :; done; echo late >out/file) &>/dev/null &",
+        "setsid sh -c 'sleep 3; echo late >out/file' &>/dev/null &",
+        "exec > >(exec &>/dev/null; sort >sorted; mv sorted out/file) 2>&1; sleep 9999 & echo late",
+    ] {
+        let sandbox = Sandbox::new();
+        succeed(&sandbox, &mut script(&sandbox, "--out result", job));
+        assert_eq!(read(&sandbox, "result/file"), "late\n", "{job}");
+    }
+}
+
+#[test]
+fn background_job_that_outlasts_the_grace_fails_the_run() {
+    for job in [
+        "sleep 9999; echo late >out/file",
+        "while :; do :; done",
+        "while sleep 0.5; do echo tick >>out/file; done",
+    ] {
+        let sandbox = Sandbox::new();
+        let mut run = script(&sandbox, "--grace 2 --out result", &format!("({job}) &>/dev/null &"));
+        let finished = sandbox.start(&mut run).finish(LIMIT);
+        assert!(finished.code == Some(125) && finished.stderr.contains("--grace"), "{job}: {finished}");
+    }
+}
+
+#[test]
+fn daemons_that_keep_waking_do_not_fail_the_job() {
+    for (options, job) in [
+        ("--grace 6 --out result", "while sleep 1; do :; done &>/dev/null &"),
+        ("--grace 6 --out result", "nc -l -p 81 -w 9999 &>/dev/null & timeout 9999 httpd -f &>/dev/null &"),
+        ("--grace 9999 --out result", "tail -f /dev/null & (sleep infinity; :) &"),
+        ("--grace 9999", "(sleep 9999; :) &>/dev/null &"),
+    ] {
+        let sandbox = Sandbox::new();
+        assert_eq!(succeed(&sandbox, &mut script(&sandbox, options, job)).stderr, "", "{job}");
+    }
+}
+
+#[test]
 fn writer_that_another_session_feeds_is_waited_for() {
     for job in [
         "setsid sh -c 'sleep 3; echo late' 2>/dev/null | cat &",
@@ -69,7 +110,7 @@ fn daemons_do_not_hold_the_job_up() {
 
 #[test]
 fn writer_that_never_ends_fails_the_run_and_the_results_arrive() {
-    for writer in ["while sleep 0.2; do echo tick; done", "yes"] {
+    for writer in ["while sleep 0.2; do echo tick; done", "yes", "echo | while :; do :; done"] {
         let sandbox = Sandbox::new();
         let job = format!("echo k31 >out/k31; {writer} &");
         let finished = sandbox.start(&mut script(&sandbox, "--grace 1 --out result", &job)).finish(LIMIT);
@@ -100,6 +141,17 @@ fn exec_waits_for_writers_and_leaves_daemons_running() {
     visit.wait_for("ready\n", LIMIT);
     signal(visit.id(), Signal::TERM);
     assert_eq!(visit.finish(LIMIT).code, Some(143));
+}
+
+#[test]
+fn listing_that_fails_is_not_taken_for_an_empty_folder() {
+    // Once a process has ended, and until its parent has heard of that, this folder can be opened but not read.
+    let sandbox = Sandbox::new();
+    let job = "sh -c 'sleep 1 & echo $! >id; exec sleep 9999' &>/dev/null &
+        until grep -qs zombie /proc/$(cat id)/status; do sleep 0.1; done; ln -s /proc/$(<id)/net folder; echo ready; wait";
+    let _run = start(&sandbox, "", job);
+    let finished = sandbox.start(sandbox.spanvm("cp").args(["folder", "copy"])).finish(LIMIT);
+    assert!(finished.code == Some(125) && finished.stderr.contains("cannot read"), "{finished}");
 }
 
 #[test]

@@ -2,10 +2,14 @@
 //!
 //! Output counts as delivered only once it is synced. The next client gets the rest again, and writes it over the places
 //! that the [ledger](super::ledger) names. It does so even where they look right, since after a failed sync the page cache
-//! has bytes that the disk has not. A place that holds neither those bytes nor zeros has been taken by another writer, after
-//! the file lost its end. From there on the stream is appended.
+//! has bytes that the disk has not.
+//!
+//! A place may hold neither those bytes nor zeros. If nobody has written to the file since the stream's last write, it holds
+//! old blocks, and is overwritten. If it cannot hold old blocks, another writer has taken it after the file lost its end, and
+//! from there on the stream is appended. If neither is sure, the file is left as it is, and that is an error.
 
 use std::fs::{self, File};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
@@ -17,6 +21,10 @@ use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl};
 
 use super::ledger::{Extent, FileId, Ledger};
+use super::ordering::orders_data;
+
+/// The least that a disk writes.
+const SECTOR_BYTES: u64 = 512;
 
 /// The thread that writes to the file shares this with the one that syncs it.
 pub struct OutputFile {
@@ -52,6 +60,9 @@ impl OutputFile {
         let ledger = match earlier {
             Some(mut ledger) if is_same(&ledger) && can_repair => {
                 ledger.fit(size);
+                if ledger.stamp != stamp(&own)? {
+                    ledger.doubt();
+                }
                 // An error that has come since the last client went is about bytes that are now written again.
                 if ledger.first().length > 0 && sync_data(&own).is_err() {
                     ledger.failed_size = size;
@@ -106,6 +117,7 @@ impl OutputFile {
             let first = ledger.first();
             ledger.enter(Extent { length: self.inherited_size.saturating_sub(first.position), ..first });
             ledger.failed_size = 0;
+            ledger.doubt();
         }
     }
 
@@ -117,15 +129,29 @@ impl OutputFile {
         let count = match ledger.failed_size.saturating_sub(position) {
             0 => {
                 let count = self.own.read_at(&mut found, position)?;
-                found[..count]
-                    .iter()
-                    .zip(bytes)
-                    .take_while(|&(found, byte)| found == byte || *found == 0)
-                    .count()
+                let mut pairs = found[..count].iter().zip(bytes);
+                match pairs.position(|(found, byte)| found != byte && *found != 0) {
+                    None => count,
+                    Some(_) if offset >= ledger.sure_from => count,
+                    Some(0) => return self.check_other_writer(&ledger, position).map(|()| 0),
+                    Some(sound) => sound,
+                }
             }
             failed => failed.min(found.len() as u64) as usize,
         };
         self.own.write_all_at(&bytes[..count], position).map(|()| count)
+    }
+
+    /// Fails unless the strange byte at `position` is sure to be another writer's. A sector that was synced is not an old one.
+    fn check_other_writer(&self, ledger: &Ledger, position: u64) -> io::Result<()> {
+        if position - position % SECTOR_BYTES < ledger.first().position || orders_data(&self.own)? {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "from byte {position} on, {} holds either old blocks of its disk or another writer's lines, where output was not \
+             synced: cut the file to that size, or send the rest to another file",
+            ledger.path.display()
+        )))
     }
 
     /// Has `write` add the `length` bytes at `offset` to `target`, once the ledger knows of that. It says how many it wrote.
@@ -140,7 +166,7 @@ impl OutputFile {
             self.sync(offset)?;
         }
         let mut ledger = self.ledger.lock();
-        let mut enter = |position: u64, length: usize| {
+        let enter = |ledger: &mut Ledger, position: u64, length: usize| {
             ledger.enter(Extent { offset, position, length: length as u64 });
             ledger.save(&self.store)
         };
@@ -148,15 +174,25 @@ impl OutputFile {
             true => target.metadata().map(|file| file.len()),
             false => target.stream_position(),
         };
-        enter(next_position(target)?, length)?;
+        let first_position = next_position(target)?;
+        // The file has been cut, so the earlier places are anybody's.
+        if first_position < ledger.last().end_position() {
+            ledger.doubt();
+        }
+        ledger.stamp = 0;
+        enter(&mut ledger, first_position, length)?;
         self.store.sync_data()?;
         // Another writer may have come first meanwhile, and may yet.
         let expected = next_position(target)?;
-        enter(expected, length)?;
+        enter(&mut ledger, expected, length)?;
         let written = write();
         let count = *written.as_ref().unwrap_or(&0);
         let position = target.stream_position()?.saturating_sub(count as u64);
-        enter(if self.appends { position } else { expected }, count).and(written).map(drop)
+        ledger.stamp = stamp(target)?;
+        if position != expected || expected < first_position {
+            ledger.sure_from = ledger.sure_from.max(offset + count as u64);
+        }
+        enter(&mut ledger, if self.appends { position } else { expected }, count).and(written).map(drop)
     }
 }
 
@@ -180,6 +216,13 @@ fn identify(file: &File, path: &Path) -> io::Result<FileId> {
             .fold(0u64, |sum, &byte| sum.wrapping_mul(257).wrapping_add(byte.into()))
     };
     Ok([metadata.ino(), birth.map_or_else(name, |birth| birth.as_nanos() as u64)])
+}
+
+/// Changes with any write to the file. It is never zero.
+fn stamp(file: &File) -> io::Result<u32> {
+    let (metadata, mut hasher) = (file.metadata()?, DefaultHasher::new());
+    (metadata.ino(), metadata.len(), metadata.mtime(), metadata.mtime_nsec()).hash(&mut hasher);
+    Ok((hasher.finish() as u32).max(1))
 }
 
 /// Some file systems have nothing to sync, and say so with an error.

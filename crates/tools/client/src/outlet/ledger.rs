@@ -38,6 +38,10 @@ pub(super) struct Ledger {
     pub path: PathBuf,
     /// The file's size when a sync of it failed, or zero. Below that, the extents may hold anything.
     pub failed_size: u64,
+    /// The file's stamp just after the last write, or zero while a write is under way. It is not saved while a place is in doubt.
+    pub stamp: u32,
+    /// From this offset on, no other writer can be in the places. Only `stamp` tells the next client.
+    pub sure_from: u64,
     /// Each follows the last in the stream. There is always one, and the stream is synced up to its start.
     extents: Vec<Extent>,
 }
@@ -48,7 +52,8 @@ pub(super) struct Ledger {
 struct Sector {
     file: FileId,
     failed_size: u64,
-    count: u64,
+    count: u32,
+    stamp: u32,
     extents: [Extent; MOST_EXTENTS],
 }
 
@@ -65,7 +70,14 @@ impl Extent {
 impl Ledger {
     /// For a file that will have the stream from `offset` on, at about `position`.
     pub fn new(file: FileId, path: PathBuf, offset: u64, position: u64) -> Self {
-        Self { file, path, failed_size: 0, extents: vec![Extent { offset, position, length: 0 }] }
+        Self {
+            file,
+            path,
+            failed_size: 0,
+            stamp: 0,
+            sure_from: 0,
+            extents: vec![Extent { offset, position, length: 0 }],
+        }
     }
 
     pub fn load(place: &Path) -> io::Result<Option<Self>> {
@@ -75,14 +87,21 @@ impl Ledger {
         };
         // One that is not whole was being made, and so no write has followed it.
         let Some((sector, path)) = bytes.split_at_checked(size_of::<Sector>()) else { return Ok(None) };
-        let Sector { file, failed_size, count, extents } = bytemuck::pod_read_unaligned(sector);
+        let Sector { file, failed_size, count, stamp, extents } = bytemuck::pod_read_unaligned(sector);
         let is_small = |it: &Extent| (it.offset | it.position | it.length) < 1 << 62;
         let is_sound = |all: &&[Extent]| {
             all.iter().all(is_small) && all.windows(2).all(|pair| pair[0].end() == pair[1].offset)
         };
         let extents = extents.get(..count as usize).filter(is_sound).ok_or(io::ErrorKind::InvalidData)?;
         let path = OsString::from_vec(path.iter().copied().take_while(|&byte| byte != 0).collect()).into();
-        Ok((count > 0).then(|| Self { file, path, failed_size, extents: extents.to_vec() }))
+        Ok((count > 0).then(|| Self {
+            file,
+            path,
+            failed_size,
+            stamp,
+            sure_from: 0,
+            extents: extents.to_vec(),
+        }))
     }
 
     /// Puts it at `place` for good, and returns the file for [`Ledger::save`].
@@ -110,6 +129,11 @@ impl Ledger {
 
     pub fn is_full(&self) -> bool {
         self.extents.len() == MOST_EXTENTS
+    }
+
+    /// Says that the places which it has now may not be exact, or may have been taken since.
+    pub fn doubt(&mut self) {
+        self.sure_from = self.sure_from.max(self.last().end());
     }
 
     /// The rest of the extent that has the byte at `offset`.
@@ -165,7 +189,9 @@ impl Ledger {
     fn sector(&self) -> Sector {
         let mut extents = [Extent::zeroed(); MOST_EXTENTS];
         extents[..self.extents.len()].copy_from_slice(&self.extents);
-        Sector { file: self.file, failed_size: self.failed_size, count: self.extents.len() as u64, extents }
+        let Self { file, failed_size, .. } = *self;
+        let stamp = if self.first().offset < self.sure_from { 0 } else { self.stamp };
+        Sector { file, failed_size, count: self.extents.len() as u32, stamp, extents }
     }
 }
 

@@ -9,6 +9,7 @@
 
 mod file;
 mod ledger;
+mod ordering;
 
 use std::fs::{self, File};
 use std::io::{self, IoSlice, IsTerminal, Write};
