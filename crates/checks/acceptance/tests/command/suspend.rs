@@ -413,7 +413,7 @@ fn crash_in_resume(victim: Victim) {
         let before = (node(), seals(), view());
         guest.resume("");
         catch(stage, || match stage {
-            "a node has started" => node().is_some() && node() != before.0,
+            "a node has started" => node().is_some_and(|now| Some(now) != before.0),
             "the disks are adopted" => seals() > before.1,
             "the view is on record" => view() != before.2,
             _ => sandbox.status()["state"] == "running",
