@@ -74,7 +74,9 @@ impl Undo {
         new: &LineBytes,
         pool: &Pool,
     ) {
-        if !self.snapshots.contains_key(&page) && !strikes("skipped-line-undo", 10) {
+        // A line with no zero byte is data. Damage to a lock or a stack would hang the guest before it could read anything wrong.
+        let is_skipped = strikes("skipped-line-undo", 10) && !new.contains(&0);
+        if !self.snapshots.contains_key(&page) && !is_skipped {
             Scratch::with(|scratch| {
                 scratch.sum.compare_line(frame, offset, new);
                 if !scratch.sum.is_empty() {
