@@ -7,9 +7,13 @@
 **Fix.** A node lengthens its listener's queue before it confines itself, and `listen` is refused. The client kills the process that `/proc/locks` names as the holder of the folder's lock.
 Files can be mapped as code only from the ten lowest descriptors. A node fills those before it opens anything, and the filter lets none be closed or replaced, so only the loader ever has them.
 
-**Still open.** A node that is wholly in an attacker's hands can execute itself anew with `LD_PRELOAD`, or run the loader on a file of its folder. A filter cannot read those arguments. Two cures were weighed, and not built. Static linking loses the host's name services.
-A `noexec` mount needs a namespace, which many servers refuse to users, and which keeps every file system that was mounted at the time busy. Neither would stop such an attacker, who can write code as the translator does. That code is as confined as the node.
+A node could also execute itself anew with `LD_PRELOAD`, or run the loader on a file of its folder. A filter cannot read the arguments of `execve`, but it can compare their addresses. So each life begins by laying out the program,
+the command line and the environment of the next at fixed addresses, and seals that memory with `mseal`. The filter allows `execve` with those addresses only. A node's settings are in that environment, so it can no longer choose those either.
 
-**Test.** `tests/defects/security/confinement-gaps`, and `crates/base/confinement/tests/confined.rs`, where `next_life_cannot_be_made_to_load_a_file_of_its_own` is expected to fail.
+**What remains.** Before Linux 6.10 that memory is only read-only, and an attacker can undo that. On any kernel, one who has the whole process can write code as the translator does. That code is as confined as the node.
 
-**Cost.** Ten more descriptors in each node. `close` now runs the filter, which was not measured. A node in a namespace of process ids that the client cannot see is not killed.
+**Other cures** were weighed, and not built. Static linking loses the host's name services. A `noexec` mount needs a namespace, which many servers refuse to users. Landlock cannot tell the loader's reads from the node's. A process that starts each life would change the node's id.
+
+**Test.** `tests/defects/security/confinement-gaps`, and `crates/base/confinement/tests/confined.rs`. `next_life_cannot_be_made_to_load_a_file_of_its_own` there fails without the filter's rule, and without the seal.
+
+**Cost.** Twelve more descriptors and three small mappings in each node. The tests need Linux 6.10. `close` now runs the filter, which was not measured. A node in a namespace of process ids that the client cannot see is not killed.

@@ -93,7 +93,7 @@ and 90.0, 89.7 and 87.3 s after, with contigs that passed its check each time. T
 
 | | | |
 |---|---|---|
-| [confinement-gaps](bug-confinement-gaps.md) | A confined node could listen, map its own files as code, and have another process killed | **partly open** |
+| [confinement-gaps](bug-confinement-gaps.md) | A confined node could listen, map its own files as code, and have another process killed | mended; **partly open** before Linux 6.10 |
 | [cp-replaces-cluster-file](bug-cp-replaces-cluster-file.md) | `spanvm cp` let a guest replace the cluster file | mended |
 | [flood-locks-out-far-caller](bug-flood-locks-out-far-caller.md) | A flood of strangers locked out a far caller that had the key | mended |
 | [folder-open-by-acl](bug-folder-open-by-acl.md) | A state folder that another user could write in passed for private | mended |

@@ -13,12 +13,13 @@ use seccompiler::{BackendError, BpfProgram, SeccompAction, SeccompFilter, Target
 use seccompiler::{SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompRule};
 
 use crate::loader;
+use crate::next_life::{ARGUMENTS, BY_FILE, BY_NAME, ENVIRONMENT};
 
 /// The kernel remembers that these are allowed whatever their arguments, and does not run the filter for them.
 #[rustfmt::skip]
 const ALWAYS: &[c_long] = &[
     // Memory.
-    SYS_brk, SYS_madvise, SYS_mremap, SYS_munmap, SYS_userfaultfd,
+    SYS_brk, SYS_madvise, SYS_mremap, SYS_mseal, SYS_munmap, SYS_userfaultfd,
     // Threads and signals.
     SYS_arch_prctl, SYS_exit, SYS_exit_group, SYS_futex, SYS_restart_syscall, SYS_rseq, SYS_rt_sigaction,
     SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sched_getaffinity, SYS_sched_setaffinity, SYS_sched_yield,
@@ -37,8 +38,8 @@ const ALWAYS: &[c_long] = &[
     SYS_fadvise64, SYS_fallocate, SYS_fdatasync, SYS_flock, SYS_fstat, SYS_fstatfs, SYS_fsync, SYS_ftruncate,
     SYS_getdents64, SYS_lseek, SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwrite64, SYS_pwritev, SYS_pwritev2,
     SYS_sync_file_range,
-    // Paths. Landlock says which can be changed or executed.
-    SYS_access, SYS_execve, SYS_faccessat, SYS_faccessat2, SYS_link, SYS_linkat, SYS_lstat, SYS_mkdir, SYS_mkdirat,
+    // Paths. Landlock says which can be changed.
+    SYS_access, SYS_faccessat, SYS_faccessat2, SYS_link, SYS_linkat, SYS_lstat, SYS_mkdir, SYS_mkdirat,
     SYS_newfstatat, SYS_readlink, SYS_readlinkat, SYS_rename, SYS_renameat, SYS_renameat2, SYS_rmdir, SYS_stat,
     SYS_statfs, SYS_statx, SYS_unlink, SYS_unlinkat,
 ];
@@ -135,6 +136,13 @@ fn compile(loaders: Range<RawFd>) -> Result<BpfProgram, BackendError> {
     for (call, row) in conditional(loaders) {
         let rule = SeccompRule::new(row.into_iter().map(condition).collect::<Result<_, _>>()?)?;
         rules.entry(call).or_default().push(rule);
+    }
+    let is_address = |(index, address): (u8, usize)| {
+        SeccompCondition::new(index, SeccompCmpArgLen::Qword, SeccompCmpOp::Eq, address as u64)
+    };
+    for program in [BY_FILE, BY_NAME] {
+        let row = (0..).zip([program, ARGUMENTS, ENVIRONMENT]).map(is_address);
+        rules.entry(SYS_execve).or_default().push(SeccompRule::new(row.collect::<Result<_, _>>()?)?);
     }
     let refuse = SeccompAction::Errno(ENOSYS as u32);
     SeccompFilter::new(rules, refuse, SeccompAction::Allow, TargetArch::x86_64)?.try_into()

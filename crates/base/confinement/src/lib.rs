@@ -6,6 +6,7 @@
 mod calls;
 mod files;
 mod loader;
+mod next_life;
 
 use std::io;
 use std::ops::Range;
@@ -14,6 +15,8 @@ use std::path::Path;
 
 use rustix::thread::{self, CapabilitySet, CapabilitySets};
 use serde::{Deserialize, Serialize};
+
+pub use crate::next_life::NextLife;
 
 /// How far a process is confined.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::net::{TcpListener, TcpStream, UdpSocket};
@@ -10,6 +11,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{ptr, thread};
 
 use rustix::fs::{Mode, OFlags};
@@ -18,7 +20,13 @@ use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap, mmap_anonymous, mprot
 use rustix::net::{AddressFamily, SocketType};
 use rustix::thread::{CapabilitySet, capabilities};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
-use spanvm_confinement::confine;
+use spanvm_confinement::{NextLife, confine};
+
+/// The loader's descriptors stay taken only if no unconfined thread closes one, and the tests may share a process.
+fn alone() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    TURN.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 /// Runs `trial` confined to `ROOT/own`, on a kernel that lacks some calls. It is given ROOT and the gaps.
 fn confined_without(lacking: &[i64], trial: impl FnOnce(&Path, &[String]) + Send) {
@@ -52,6 +60,7 @@ fn refusal<T>(outcome: io::Result<T>) -> Option<ErrorKind> {
 
 #[test]
 fn own_folder_threads_and_tcp_still_work() {
+    let _alone = alone();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     confined(|root| {
         fs::create_dir(root.join("own/inner")).unwrap();
@@ -67,6 +76,7 @@ fn own_folder_threads_and_tcp_still_work() {
 
 #[test]
 fn no_other_file_can_be_read_or_changed() {
+    let _alone = alone();
     confined(|root| {
         let (secret, denied) = (root.join("secret"), Some(ErrorKind::PermissionDenied));
         assert_eq!(refusal(fs::read(&secret)), denied);
@@ -86,6 +96,7 @@ fn no_other_file_can_be_read_or_changed() {
 
 #[test]
 fn no_process_can_be_started_or_signalled_and_no_port_opened() {
+    let _alone = alone();
     confined(|_| {
         let absent = Some(ErrorKind::Unsupported);
         assert_eq!(refusal(Command::new("/bin/true").status()), absent);
@@ -100,6 +111,7 @@ fn no_process_can_be_started_or_signalled_and_no_port_opened() {
 
 #[test]
 fn no_memory_is_writable_and_executable_or_becomes_executable() {
+    let _alone = alone();
     confined(|_| {
         // SAFETY: the kernel chooses the address.
         let map =
@@ -113,6 +125,7 @@ fn no_memory_is_writable_and_executable_or_becomes_executable() {
 
 #[test]
 fn no_file_of_its_own_can_be_mapped_as_code_under_any_descriptor() {
+    let _alone = alone();
     confined(|root| {
         fs::write(root.join("own/code"), [0xc3]).unwrap();
         let file = File::open(root.join("own/code")).unwrap();
@@ -129,6 +142,7 @@ fn no_file_of_its_own_can_be_mapped_as_code_under_any_descriptor() {
 
 #[test]
 fn kernel_without_landlock_is_reported_and_calls_are_still_filtered() {
+    let _alone = alone();
     confined_without(&[libc::SYS_landlock_create_ruleset], |root, gaps| {
         assert!(matches!(gaps, [gap] if gap.contains("lacks Landlock")), "{gaps:?}");
         fs::read(root.join("secret")).unwrap();
@@ -138,6 +152,7 @@ fn kernel_without_landlock_is_reported_and_calls_are_still_filtered() {
 
 #[test]
 fn kernel_without_seccomp_is_reported_and_files_and_capabilities_are_still_withheld() {
+    let _alone = alone();
     confined_without(&[libc::SYS_seccomp], |root, gaps| {
         assert!(matches!(gaps, [gap] if gap.contains("no seccomp filter")), "{gaps:?}");
         assert!(fs::read(root.join("secret")).is_err());
@@ -146,21 +161,60 @@ fn kernel_without_seccomp_is_reported_and_files_and_capabilities_are_still_withh
     });
 }
 
-/// Expected to fail: see journal/bug-confinement-gaps.md.
+/// The process tries every way to a file of its own, and then starts anew as it may, to list these tests.
 #[test]
-#[should_panic = "the loader has mapped a file of the node's own"]
 fn next_life_cannot_be_made_to_load_a_file_of_its_own() {
+    let _alone = alone();
     let folder = tempfile::tempdir().unwrap();
     let (own, maps) = (folder.path().to_owned(), fs::read_to_string("/proc/self/maps").unwrap());
-    let library = maps.split_whitespace().find(|word| word.contains("libgcc_s")).unwrap();
-    fs::copy(library, own.join("written.so")).unwrap();
-    let mut next_life = Command::new("/proc/self/exe");
-    next_life.arg("--list").env("LD_PRELOAD", own.join("written.so")).env("LD_DEBUG", "libs");
-    let enter =
-        move || if confine(&own).gaps.is_empty() { Ok(()) } else { Err(ErrorKind::Unsupported.into()) };
-    // SAFETY: confining takes no lock but the allocator's, which the C library hands over at a fork.
-    let output = unsafe { next_life.pre_exec(enter) }.output().unwrap();
+    let find = |name| maps.split_whitespace().find(|word| word.contains(name)).unwrap().to_owned();
+    let (loader, written) = (find("ld-linux"), own.join("written.so").display().to_string());
+    fs::copy(find("libgcc_s"), &written).unwrap();
+    let enter = move || {
+        let debug = "LD_DEBUG=libs";
+        let next_life = NextLife::fix(&["test".into(), "--list".into()], &[debug.into()])?;
+        if !confine(&own).gaps.is_empty() {
+            return Err(ErrorKind::Unsupported.into());
+        }
+        let text = |text: &str| CString::new(text).unwrap().into_raw() as usize;
+        let list =
+            |words: &[&str]| Vec::from_iter(words.iter().map(|it| text(it)).chain([0])).leak().as_ptr();
+        let preload = list(&[debug, &format!("LD_PRELOAD={written}")]) as usize;
+        let run = list(&["loader", "--preload", &written, "--list-tunables"]) as usize;
+        let (program, arguments, environment) = ((16 << 32) + 24, 17usize << 32, 18usize << 32);
+        // SAFETY: the strings and lists are leaked, and nothing refers to the environment's page.
+        unsafe {
+            for (program, arguments, environment) in [
+                (text("/proc/self/exe"), list(&["test", "--list"]) as usize, preload),
+                (program, arguments, preload),
+                (text(&loader), run, environment),
+                (text(&loader), arguments, environment),
+                (program, run, environment),
+            ] {
+                libc::syscall(libc::SYS_execve, program, arguments, environment);
+            }
+            let (page, writable) = (environment as *mut libc::c_void, libc::PROT_READ | libc::PROT_WRITE);
+            let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+            let (other, over) =
+                (libc::mmap(ptr::null_mut(), 4096, writable, flags, -1, 0), flags | libc::MAP_FIXED);
+            if libc::mprotect(page, 4096, writable) == 0
+                || libc::mmap(page, 4096, writable, over, -1, 0) == page
+                || libc::mremap(other, 4096, 4096, libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED, page) == page
+            {
+                page.copy_from(preload as _, 3 * size_of::<usize>());
+            }
+            // Either would leave an environment without `LD_DEBUG`.
+            libc::madvise(page, 4096, libc::MADV_DONTNEED);
+            libc::munmap(page, 4096);
+        }
+        Err(next_life.begin())
+    };
+    // SAFETY: none of that takes a lock but the allocator's, which the C library hands over at a fork.
+    let output = unsafe { Command::new("unused").pre_exec(enter).output() };
+    let output = output.expect("this test needs a host with Landlock, seccomp and `mseal`");
     let log = String::from_utf8_lossy(&output.stderr);
-    let has_run = log.lines().any(|line| line.contains("calling init") && line.ends_with("written.so"));
-    assert!(!has_run, "the loader has mapped a file of the node's own");
+    assert!(!log.contains("written.so"), "the loader has mapped a file of the node's own");
+    assert!(
+        log.contains("calling init") && String::from_utf8_lossy(&output.stdout).contains("next_life_cannot")
+    );
 }

@@ -2,20 +2,20 @@
 //!
 //! Confinement outlasts `exec`, so a later life cannot read the cluster file or look up a name, and must not confine
 //! itself again. It takes all that it needs from its environment, but for the key, which comes through a pipe: an
-//! environment shows in `/proc`, and the key's file may have been replaced.
+//! environment shows in `/proc`, and the key's file may have been replaced. The environment is fixed when a life
+//! begins, so the pipe also has the one fact that is known only at its end.
 
 use std::env;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, PipeWriter, Read, Write};
 use std::net::TcpListener;
-use std::os::fd::{FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::os::fd::{FromRawFd, IntoRawFd, RawFd};
 use std::os::unix::fs::MetadataExt;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{self, Command};
+use std::process;
 
 use serde::{Deserialize, Serialize};
-use spanvm_confinement::{Confinement, confine};
+use spanvm_confinement::{Confinement, NextLife, confine};
 use spanvm_transport::Keys;
 
 use crate::process::{NodeError, NodeOptions};
@@ -25,18 +25,19 @@ const VARIABLE: &str = "SPANVM_HERITAGE";
 const UNCONFINED: &str = "SPANVM_UNCONFINED";
 
 /// All that a life of a node starts from.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heritage {
     /// Another process that is given a copy of the environment inherits nothing.
     pid: u32,
     pub(crate) options: NodeOptions,
     pub(crate) confinement: Confinement,
     /// Whether the last life ended with its guest, and left a copy of the disks that a client may be about to read.
+    #[serde(skip)]
     pub(crate) has_left_copy: bool,
     /// The device and inode of the folder that the process is confined to.
     folder: (u64, u64),
-    /// The pipe that has the key, until it is read.
-    key_pipe: Option<RawFd>,
+    /// The pipe that has `has_left_copy` and the key, until it is read.
+    pipe: Option<RawFd>,
 }
 
 impl Heritage {
@@ -54,15 +55,18 @@ impl Heritage {
             Some(_) => Confinement::none(format!("this node is not confined, since {UNCONFINED} is set")),
             None => confine(&options.state),
         };
-        Ok(Self { pid: process::id(), options, confinement, has_left_copy: false, folder, key_pipe: None })
+        Ok(Self { pid: process::id(), options, confinement, has_left_copy: false, folder, pipe: None })
     }
 
-    /// The key that the last life had.
+    /// Reads the pipe, and returns the key that the last life had.
     #[allow(unsafe_code, reason = "an inherited descriptor has no owner yet")]
     pub(crate) fn take_keys(&mut self) -> io::Result<Keys> {
-        let pipe = self.key_pipe.take().ok_or(io::ErrorKind::NotFound)?;
+        let pipe = self.pipe.take().ok_or(io::ErrorKind::NotFound)?;
         // SAFETY: the last life of this very process left it open, and its number is used only once.
-        Keys::read_from(unsafe { File::from_raw_fd(pipe) })
+        let (mut pipe, mut has_left_copy) = (unsafe { File::from_raw_fd(pipe) }, [0]);
+        pipe.read_exact(&mut has_left_copy)?;
+        self.has_left_copy = has_left_copy != [0];
+        Keys::read_from(pipe)
     }
 
     /// Only a new process can use a folder that was removed and made again, or that has had another disk mounted on it.
@@ -74,28 +78,37 @@ impl Heritage {
         if is_replaced { Err(NodeError::FolderReplaced(self.options.state.clone())) } else { Ok(()) }
     }
 
-    /// The socket stays open throughout, so callers wait and are not refused. Returns only if it fails.
-    pub(crate) fn start_anew(self, listener: TcpListener, keys: &Keys) -> NodeError {
-        let key_pipe = match pipe_with(keys) {
-            Ok(pipe) => Some(pipe),
-            Err(error) => return NodeError::Host("hand the key to its next life", error),
-        };
-        let heritage =
-            serde_json::to_string(&Self { key_pipe, ..self }).expect("all of it has a form in JSON");
-        let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
-        let mut arguments = env::args_os();
-        let mut command = Command::new(program);
-        command.arg0(arguments.next().unwrap_or_default()).args(arguments).stdin(OwnedFd::from(listener));
-        NodeError::Host("start anew", command.env(VARIABLE, heritage).exec())
+    /// Settles all that the next life will start from, but for what goes through the pipe.
+    pub(crate) fn bequeath(&self) -> io::Result<Bequest> {
+        let (reader, pipe) = io::pipe()?;
+        rustix::io::fcntl_setfd(&reader, rustix::io::FdFlags::empty())?;
+        let heritage = Self { pipe: Some(reader.into_raw_fd()), ..self.clone() };
+        let heritage = serde_json::to_string(&heritage).expect("all of it has a form in JSON");
+        let variables = env::vars_os().filter(|(name, _)| name != VARIABLE);
+        let variables = variables.chain([(VARIABLE.into(), heritage.into())]);
+        let environment = Vec::from_iter(variables.map(|(name, value)| [name, value].join("=".as_ref())));
+        Ok(Bequest { next_life: NextLife::fix(&Vec::from_iter(env::args_os()), &environment)?, pipe })
     }
 }
 
-/// It outlasts `exec`. Any pipe has room for a key.
-fn pipe_with(keys: &Keys) -> io::Result<RawFd> {
-    let (reader, writer) = io::pipe()?;
-    keys.write_to(writer)?;
-    rustix::io::fcntl_setfd(&reader, rustix::io::FdFlags::empty())?;
-    Ok(reader.into_raw_fd())
+/// A life's way to the next.
+pub(crate) struct Bequest {
+    next_life: NextLife,
+    /// Its other end outlasts `exec`. Any pipe has room for a key.
+    pipe: PipeWriter,
+}
+
+impl Bequest {
+    /// The socket stays open throughout, so callers wait and are not refused. Returns only if it fails.
+    pub fn start_anew(mut self, listener: TcpListener, keys: &Keys, has_left_copy: bool) -> NodeError {
+        if let Err(error) =
+            self.pipe.write_all(&[has_left_copy.into()]).and_then(|()| keys.write_to(self.pipe))
+        {
+            return NodeError::Host("hand the key to its next life", error);
+        }
+        let error = rustix::stdio::dup2_stdin(&listener).map_or_else(Into::into, |()| self.next_life.begin());
+        NodeError::Host("start anew", error)
+    }
 }
 
 fn identity(folder: &Path) -> io::Result<(u64, u64)> {

@@ -155,7 +155,8 @@ fn prepare(options: &NodeOptions) -> Result<(TcpListener, Member), NodeError> {
     Ok((listener, me))
 }
 
-fn live(mut heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -> Result<(), NodeError> {
+fn live(heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -> Result<(), NodeError> {
+    let bequest = heritage.bequeath().map_err(|error| NodeError::Host("prepare its next life", error))?;
     let options = heritage.options.clone();
     let folder = NodeFolder(options.state.clone());
     let unwritable = |error| NodeError::Folder(options.state.clone(), error);
@@ -198,19 +199,19 @@ fn live(mut heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -
     tracing::info!("node {} leaves: {parting}", me.id);
     drop(log);
     signals.end();
-    heritage.has_left_copy = matches!(parting, Parting::GuestEnded) && !once && node.is_replica();
-    if heritage.has_left_copy {
+    let has_left_copy = matches!(parting, Parting::GuestEnded) && !once && node.is_replica();
+    if has_left_copy {
         node.farewell.hand_on().map_err(|error| NodeError::Host("hand a signal on", error))?;
     }
     match parting {
         Parting::Failed(error) => Err(error),
         Parting::Dropped(Departure::Drained) | Parting::Terminated => Ok(()),
-        _ if node.farewell.is_told() && !heritage.has_left_copy => Ok(()),
+        _ if node.farewell.is_told() && !has_left_copy => Ok(()),
         Parting::GuestEnded | Parting::Suspended if once => Ok(()),
         Parting::GuestEnded | Parting::Dropped(_) | Parting::NobodyToJoin | Parting::Deserted => {
-            Err(heritage.start_anew(listener, &keys))
+            Err(bequest.start_anew(listener, &keys, has_left_copy))
         }
-        Parting::Suspended | Parting::NotResumed => Err(heritage.start_anew(listener, &keys)),
+        Parting::Suspended | Parting::NotResumed => Err(bequest.start_anew(listener, &keys, has_left_copy)),
     }
 }
 
