@@ -118,6 +118,8 @@ and 90.0, 89.7 and 87.3 s after, with contigs that passed its check each time. T
 | [long-lived-nodes-fail-over-late](bug-long-lived-nodes-fail-over-late.md) | After thirty joins, four nodes failed over as slowly as a large cluster | mended |
 | [loss-beside-a-hung-disk](bug-loss-beside-a-hung-disk.md) | Writes stood still for 25 s after a loss beside a hung disk | mended |
 | [make-test-fails-now-and-then](bug-make-test-fails-now-and-then.md) | `make test` failed now and then, on a right system | mended |
+| [planted-line-undo-escapes](bug-planted-line-undo-escapes.md) | The planted bug `skipped-line-undo` was caught only now and then | mended |
+| [recovery-test-compares-unlike-copies](bug-recovery-test-compares-unlike-copies.md) | A test of `recover-disk` failed now and then, on a right system | mended |
 | [slow-thaw](bug-slow-thaw.md) | A guest stayed frozen for too long after the mending | mended |
 | [spill-onto-a-hung-disk](bug-spill-onto-a-hung-disk.md) | A loss beside a hung disk freezes a guest that must spill | **open** |
 | [spread-on-a-busy-host](bug-spread-on-a-busy-host.md) | With over 48 vCPUs for each core, on a busy host, Linux stands still for over 5 s | **open** |

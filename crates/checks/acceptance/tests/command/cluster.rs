@@ -207,11 +207,16 @@ fn disk_is_recovered_through_nodes_that_were_started_again() {
     refused(&sandbox, sandbox.spanvm("recover-disk").args(["--to", "early"]), "start the others");
 
     std::mem::take(&mut cluster.addresses).iter().for_each(|address| cluster.add(&sandbox, address, ""));
-    let mut from_folders = Command::new(program("spanvm"));
-    succeed(&sandbox, from_folders.args("recover-disk --from server0 --from server1 --to copy".split(' ')));
+    for more in ["--to of-two", "--from server2 --to of-all"] {
+        let words = format!("recover-disk --from server0 --from server1 {more}");
+        succeed(&sandbox, Command::new(program("spanvm")).args(words.split(' ')));
+    }
     succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
     assert_flushed_writes_saved(&sandbox, &console);
-    assert!(fs::read(sandbox.path("copy")).unwrap() == fs::read(sandbox.path("data.img")).unwrap());
+    assert!(fs::read(sandbox.path("of-all")).unwrap() == fs::read(sandbox.path("data.img")).unwrap());
+    // The third replica alone may have a write that was never confirmed.
+    fs::rename(sandbox.path("of-two"), sandbox.path("data.img")).unwrap();
+    assert_flushed_writes_saved(&sandbox, &console);
 }
 
 /// Returns an address that leads to `target`, and carries nothing while the link is cut.
