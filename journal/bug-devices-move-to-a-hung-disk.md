@@ -13,6 +13,7 @@ Two other ways were weighed, and not tried. A probe that never stops would write
 
 **Test.** `tests/defects/stalls/devices-move-to-a-hung-disk`, where writes now go on after 3.0 s. `failover_passes_over_disks_in_doubt_which_costs_neither_a_view_nor_a_copy` in membership,
 `disk_that_fails_its_test_or_hangs_in_it_is_in_doubt_and_keeps_its_record` in the disks' tests, and `disk_that_is_resting_is_tried_in_time_for_a_failover` among the acceptance tests.
+In one run each, `bad-disks` waited at worst 4.7 s at seed 211 and 4.1 s at seed 60529. Before resting disks were tried, the latter had waited 5.3 s.
 
 **Cost.** One small synced write on each node whenever a member is late. The devices may move off a busy disk in a failover that did not need to move them. Heartbeats and evictions have a new field, so the protocol has a new version.
 

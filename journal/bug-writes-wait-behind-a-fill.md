@@ -11,3 +11,6 @@ still has every confirmed write. The last chunks are synced before the seal is s
 `changes_pass_a_slow_fill_within_a_bound_and_its_copy_has_them_once_it_is_sealed` in the disks' simulator.
 
 **Cost.** Up to 8 MiB of changes may be queued for each new replica, and a fill has one more sync. A guest that writes faster than the new replica can is still held to that one's pace.
+
+**What this does not mend.** `two-copies` at seed 210 is still close to the limit: its worst wait was 4.0 s in one run before the fix, and 4.9 s in one after. That wait ended just after the failover, early in the fill. On those links a
+file's create, write and two syncs take up to 2.5 s with no fault at all, since each waits for commits in turn, and a failover in the middle adds its own time. That is [the stall on slow links](bug-stall-on-slow-links.md).
