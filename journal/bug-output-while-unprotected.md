@@ -4,7 +4,7 @@
 
 **Cause.** A change was done once one sealed copy had it.
 
-**Fix.** A write now completes only on two sealed copies: see [write-confirmed-on-one-node](bug-write-confirmed-on-one-node.md). Stdout and packets still leave while parity is being made again, which is [open](bug-stdout-while-unprotected.md).
+**Fix.** A write now completes only on two sealed copies: see [write-confirmed-on-one-node](bug-write-confirmed-on-one-node.md). Stdout and packets have [an account of their own](bug-stdout-while-unprotected.md).
 
 **Test.** `tests/defects/cluster/output-while-unprotected`.
 

@@ -1,21 +1,34 @@
-# Stdout and packets leave while one more loss would take the guest (open)
+# Stdout and packets left while one more loss would take the guest
 
-**How it showed.** The outside check, as P4, after nearly every loss. The guest answers, a second node is lost before protection is back, and the
-state behind the answer is gone. Disk writes are [no longer affected](bug-write-confirmed-on-one-node.md).
+**How it showed.** The outside check, as P4, after nearly every loss. The guest answered, a second node was lost before protection was back, and the
+state behind the answer was gone.
 
-**Cause.** Output is released at every commit, whether or not the lost node's slabs and parity have been made again.
+**Cause.** Output was released at every commit, whether or not the lost node's slabs and parity had been made again. And their repair waited for a second of
+recovery grace, however small it was.
 
-**Fix.** None yet, and none has been built. To hold output until protection is back would make the pause as long as the last column here. These are one run each, with five
-nodes on one machine with a load of 35, in seconds from a kill:
+**Fix.** After a failover the devices *hold* the released mark (`protection/hold.rs`, `engine/devices.rs`). That one mark gates stdout, stderr, the console, `--out`, a job's exit status,
+forwarded ports and `exec`. New devices also hold what the last ones had committed. The hold ends when the log says that the guest is protected, or when the five seconds need it to:
 
-| Memory written | Output comes | Protected again |
-|---|---|---|
-| 1 MiB | 1.7 | 2.7 |
-| 512 MiB | 1.7 | 3.3 |
-| 2 GiB | 1.8 | 3.7 |
-| 8 GiB | 1.8 | 5.2 |
+- They are counted from when the oldest output that waits can have been made: 1.6 s before the freeze, or at a cut that never committed, less the time that output waits for a cut.
+- Of them, 1.4 s are left for the guest to catch up, or four of the view's slowest commits. So a slow failover is not held.
+- Every tally says how many pages the busiest node has left to repair. If their number rules the rest of the time out, output leaves at the first commit, as before. After 0.75 s their rate may do so too.
+- With two nodes left, or no room for parity, there is no hold.
+- A hold that runs out between two commits goes on while a member has missed two heartbeats, since that may be the second loss.
 
-With 60 GiB it was 120 s ([scale.md](../docs/scale.md)), and on two remaining nodes protection never returns. So to hold always would break the five seconds
-from a few GiB on. Two things are left to try: to hold output for as long as the five seconds allow, which would keep both promises for small guests, and a second parity where there is room.
+While output is held, the repair does not wait for the grace, and epochs are short. Disk writes are not held, since they have [two replicas of their own](bug-write-confirmed-on-one-node.md).
+Nor are reads of a shared folder, which change nothing. A guest that has halted releases all at once: it has no state left to lose, and a hold would only let a second loss take its last words.
 
-**Test.** `tests/defects/cluster/stdout-while-unprotected`, an expected failure.
+Where protection cannot be back in time, the bug remains: see [stdout-on-two-nodes](bug-stdout-on-two-nodes.md).
+
+**Test.** `tests/defects/cluster/stdout-while-unprotected`. The simulator checks every release that follows a failover on fast links. `protection/tests/hold.rs` has the limits, and `policy/tests/grace.rs` the hurry.
+
+**Cost.** A longer pause for a guest of a few GiB, and a new protocol version. These are seconds from a kill, one run each, with five nodes on four cores of a machine with a load of 30 to 90:
+
+| Memory written | Before: output | protected | Now: output | protected | Output, if it is always held |
+|---|---|---|---|---|---|
+| 1 MiB | 1.5 | 2.5 | 1.6 | by 1.7 | 1.7 |
+| 512 MiB | 1.7 | 3.5 | 1.7 | 1.7 | 1.8 |
+| 2 GiB | 1.7 | 3.8 | 2.4 | 2.4 | 2.5 |
+| 4 GiB | 1.6 | 4.5 | 3.0 | 3.0 | 4.3 |
+| 8 GiB | 1.6 | 5.1 | 3.4, unprotected | 3.7 | 3.7 |
+| 16 GiB | 1.7 | 7.2 | 1.7, unprotected | 6.9 | 5.4 |

@@ -32,6 +32,10 @@ impl Client {
         }
     }
 
+    pub fn bytes_read(&self) -> usize {
+        self.transcript.len()
+    }
+
     fn finish(&mut self, output_bytes: usize) -> Result<(), Violation> {
         ensure!(output_bytes == self.transcript.len(), "released output was taken back");
         let records = self.transcript.as_chunks().0.iter();

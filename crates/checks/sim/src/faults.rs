@@ -2,7 +2,7 @@
 //!
 //! Epochs follow each other closely, so a fault at a random moment hits every step of cut, stage and commit.
 //! A new view often draws the next fault at once, to hit restoring and moving. After a failover, rebuilding and
-//! seeding wait for the recovery grace, so [`Faults::Late`] aims at its end.
+//! seeding begin with the third epoch if output is held for them, and else wait for the recovery grace. [`Faults::Late`] aims at that.
 //!
 //! Pauses and cuts always end, so the guest must finish after any number of them. Most crashes wait until
 //! they can be survived. The rest may be a second loss, after which the guest need only do nothing wrong.
@@ -13,8 +13,8 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use spanvm_engine::Engine;
-use spanvm_membership::{Member, View};
-use spanvm_units::NodeId;
+use spanvm_membership::{MIN_PROTECTED_MEMBERS, Member, View};
+use spanvm_units::{Epoch, NodeId};
 
 use crate::Faults;
 use crate::node::Node;
@@ -26,11 +26,14 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 /// The engine's, in a failover's view.
 const RECOVERY_GRACE: Duration = Duration::from_secs(1);
 const LOOK_AGAIN: Duration = Duration::from_millis(20);
+const LOOK_CLOSELY: Duration = Duration::from_millis(1);
 
 #[derive(Debug)]
 pub(crate) enum Fault {
     /// One of the kinds below, chosen when it strikes.
     Next,
+    /// The same, a little after this epoch has committed.
+    NextAfter(Epoch),
     SurvivableCrash,
     Resume(NodeId),
     Heal(NodeId, NodeId),
@@ -42,7 +45,7 @@ pub(crate) struct Nemesis {
     faults_left: u32,
     last_id: NodeId,
     /// Until when some pause or cut may matter.
-    disturbed_until: Duration,
+    pub disturbed_until: Duration,
     pub last_fault_at: Duration,
     pub may_have_lost_two: bool,
 }
@@ -71,8 +74,13 @@ impl World {
         self.plan(self.now + delay, Event::Fault(Fault::Next));
     }
 
-    pub fn handle_new_view(&mut self) {
-        if self.scenario.setup.faults == Faults::Late {
+    pub fn handle_new_view(&mut self, has_lost_member: bool) {
+        let is_late = self.scenario.setup.faults == Faults::Late;
+        if let Some(resume) =
+            self.view.resume.as_ref().filter(|_| is_late && has_lost_member && self.can_be_protected())
+        {
+            self.plan(self.now, Event::Fault(Fault::NextAfter(resume.epoch.next().next())));
+        } else if is_late {
             // Each node ends it by its own clock, which may be 5% off.
             let grace = RECOVERY_GRACE.mul_f64(self.rng.random_range(0.95..1.05));
             let delay = grace + self.scenario.latency.mul_f64(self.rng.random_range(0.0..40.0));
@@ -87,6 +95,16 @@ impl World {
         match fault {
             Fault::Next if self.nemesis.faults_left == 0 => return,
             Fault::Next => self.strike(),
+            Fault::NextAfter(epoch) => {
+                let latency = self.scenario.latency;
+                return match self.nodes.values().any(|node| node.engine.membership().epoch >= epoch) {
+                    true => {
+                        let delay = latency.mul_f64(self.rng.random_range(0.0..40.0));
+                        self.plan(self.now + delay, Event::Fault(Fault::Next))
+                    }
+                    false => self.plan(self.now + latency.max(LOOK_CLOSELY), Event::Fault(fault)),
+                };
+            }
             Fault::SurvivableCrash if self.can_survive_a_crash() => self.crash(),
             Fault::SurvivableCrash => return self.plan(self.now + LOOK_AGAIN, Event::Fault(fault)),
             Fault::Resume(id) => self.resume(id),
@@ -137,6 +155,11 @@ impl World {
     fn any_member(&mut self) -> Option<NodeId> {
         let alive = self.view.members.iter().map(|member| member.id).filter(|id| self.nodes.contains_key(id));
         alive.choose(&mut self.rng)
+    }
+
+    /// Whether the newest view is protected once it is whole.
+    pub fn can_be_protected(&self) -> bool {
+        self.view.members.len() >= MIN_PROTECTED_MEMBERS && self.view.covers_all(&self.view.stripes)
     }
 
     fn can_survive_a_crash(&self) -> bool {

@@ -43,7 +43,7 @@ pub enum Faults {
     Network,
     /// Also crashes, restarts, pauses, cuts, joins and drains, with protection.
     All,
-    /// The same, with faults aimed at the rebuild and the seeding that follow a failover's recovery grace.
+    /// The same, with faults aimed at the rebuild and the seeding that follow a failover.
     Late,
     /// As `all`, but every crash waits until it can be survived, so that no run is excused from finishing.
     Survivable,

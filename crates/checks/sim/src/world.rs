@@ -24,6 +24,9 @@ use crate::{Coverage, Report, Violation, ensure};
 const PATIENCE: Duration = Duration::from_secs(240);
 /// How long a guest that cannot go on is watched for doing so.
 const STALL_WATCH: Duration = Duration::from_secs(15);
+const FAST_LINK: Duration = Duration::from_millis(1);
+/// A failover that follows wider trouble may wait this long, and then has no time left to hold output.
+const HEALING_GRACE: Duration = Duration::from_millis(3400);
 
 pub(crate) enum Event {
     Turn(NodeId),
@@ -46,6 +49,7 @@ pub(crate) struct World {
     pub held: Vec<Packet>,
     /// The newest view that any node has entered.
     pub view: View,
+    entered_at: Duration,
     ledger: Ledger,
     client: Client,
     fingerprint: u64,
@@ -73,6 +77,7 @@ impl World {
             nemesis,
             held,
             view,
+            entered_at: now,
             ledger,
             client,
             fingerprint,
@@ -232,12 +237,32 @@ impl World {
                     self.coverage.groupings += u64::from(!usual.contains(&count));
                 }
                 Effect::WakeClients => {
-                    let engine = &self.nodes[&id].engine;
+                    let (engine, before) = (&self.nodes[&id].engine, self.client.bytes_read());
                     let read =
                         |view: &View| engine.with_board(view.id, |board, mark| self.client.read(board, mark));
                     engine.view().as_deref().and_then(read).transpose()?;
+                    if self.client.bytes_read() > before && !self.client.finished {
+                        self.judge_new_output(id)?;
+                    }
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Where a repair is quick and nothing else is wrong, a failover's view releases nothing until it is protected.
+    fn judge_new_output(&mut self, id: NodeId) -> Result<(), Violation> {
+        let (engine, view) = (&self.nodes[&id].engine, &self.view);
+        let was_calm = self.nemesis.disturbed_until <= self.entered_at.saturating_sub(HEALING_GRACE);
+        let has_room = self.scenario.setup.frames != Frames::FickleDisk;
+        let is_quick = self.scenario.latency <= FAST_LINK && was_calm && has_room;
+        let is_failovers = || {
+            let status = engine.status();
+            status.membership.view == view.id && status.rollback.is_some_and(|it| it.view == view.id)
+        };
+        if is_quick && self.can_be_protected() && is_failovers() {
+            ensure!(engine.is_protected(), "node {id} released output that one more loss would take back");
+            self.coverage.outputs_after_repair += 1;
         }
         Ok(())
     }
@@ -264,8 +289,9 @@ impl World {
         self.ledger.enter(view.id, commit);
         self.coverage.views += 1;
         self.coverage.rebuilds += u64::from(view.inheritances.iter().any(|slab| slab.from.slabs.len() > 1));
-        self.view = view;
-        self.handle_new_view();
+        let has_lost_member = view.members.len() < self.view.members.len();
+        (self.view, self.entered_at) = (view, self.now);
+        self.handle_new_view(has_lost_member);
         Ok(())
     }
 

@@ -34,6 +34,7 @@ fn on_any_network(work: Work, cores: Cores) -> Coverage {
 fn through_all_faults(work: Work, cores: Cores) -> Coverage {
     let coverage = run_all(0..200, Faults::All, work, cores);
     assert!(coverage.faults > 200 && coverage.views > 200 && coverage.rebuilds > 20);
+    assert!(coverage.outputs_after_repair > 20, "{coverage:?}");
     assert!(coverage.gatherings > 20 && coverage.credited_writes > 100);
     assert!(coverage.working_set_pages > 100, "{coverage:?}");
     // The faults' own dice excuse 6% of the runs, and any change to the engine casts them anew. Fewer seeds could not tell that from a tenth.

@@ -31,8 +31,8 @@ const STATUS_POLL: Duration = Duration::from_millis(200);
 /// Long enough for a failover that must not happen to show.
 const FREEZE_MS: Range<u64> = 6000..7000;
 const LONG_FREEZE_MS: Range<u64> = 60_000..61_000;
-/// From the guest's first work after a failover until the end of its one-second recovery grace, and a little beyond.
-const RECOVERY_GRACE_MS: Range<u64> = 600..1400;
+/// From when a failover's view is seen until a small guest, whose output is held meanwhile, is protected again.
+const REPAIR_MS: Range<u64> = 0..60;
 /// Long enough for a stall to show, if it begins some seconds after its fault.
 const STALL_MS: Range<u64> = 9000..10_000;
 /// Longer than a client looks for its guest before it might give up.
@@ -273,15 +273,22 @@ impl Nemesis {
         if self.random.random() {
             self.linger(0..2500)?
         } else {
-            self.await_work()?
+            self.await_failover()?
         }
         self.stop_or_cut_off(node)
     }
 
-    /// The background rebuild and the seeding begin when the recovery grace ends.
+    /// Output does not show when the guest runs again, since it waits for the repair.
+    fn await_failover(&mut self) -> Result<()> {
+        self.wait("a failover", PATIENCE, |it| {
+            Ok(it.cluster.unrecorded_status()?.nodes.len() < it.cluster.size())
+        })
+    }
+
+    /// The background rebuild and the seeding begin within a few epochs.
     fn await_rebuild(&mut self) -> Result<()> {
-        self.await_work()?;
-        self.linger(RECOVERY_GRACE_MS)
+        self.await_failover()?;
+        self.linger(REPAIR_MS)
     }
 
     fn stop_or_cut_off(&mut self, node: usize) -> Result<()> {

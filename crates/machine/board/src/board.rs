@@ -209,8 +209,9 @@ impl Board {
 
     /// Whether a client would learn anything that the snapshot does not hold: output, a frame, the halt, or that input has been taken.
     pub fn has_outrun_snapshot(&self, released: &Mark) -> bool {
-        let shown = |mark: &Mark| (mark.output, mark.input, mark.frames, mark.halted);
-        shown(released) != shown(&self.outside.at_snapshot)
+        let shown =
+            |mark: &Mark| mark.output.into_iter().chain(mark.input).chain([mark.frames, mark.halted.into()]);
+        shown(released).zip(shown(&self.outside.at_snapshot)).any(|(now, then)| now > then)
     }
 
     /// Lets the windows of the disks, of standard output and of a job's results each grow to so many bytes, while

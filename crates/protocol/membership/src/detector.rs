@@ -18,8 +18,8 @@ use crate::message::{Body, Heartbeat, Outbox, Report};
 use crate::roll_call::{Call, RollCall};
 
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(200);
-/// Room for a heartbeat that is a second late, and two more periods.
-pub(crate) const SILENCE: Duration = Duration::from_millis(1600);
+/// How long a member may go unheard: room for a heartbeat that is a second late, and two more periods.
+pub const SILENCE: Duration = Duration::from_millis(1600);
 /// A member that is unheard for so long may be about to be lost. The rest of `SILENCE` is there to prepare in.
 const LATE: Duration = Duration::from_millis(600);
 /// Room for a heartbeat and its echo that are both that late.

@@ -31,6 +31,7 @@ mod store;
 mod stripes;
 mod suspension;
 
+pub use detector::SILENCE;
 pub use event::{Departure, Event, FreezeReason, Staged};
 pub use fit::DoesNotFit;
 pub use forecast::{Aftermath, Layout, aftermath_of, layout_of};

@@ -210,6 +210,16 @@ impl Membership {
         self.ledger()?.last_snapshot.as_ref().filter(|snapshot| !snapshot.is_spent).map(|it| it.epoch)
     }
 
+    /// Whether the last commit would survive the loss of any one member.
+    pub fn is_protected(&self) -> bool {
+        self.ledger().is_some_and(Ledger::is_protected)
+    }
+
+    /// Whether it stays unprotected until there is more room.
+    pub fn lacks_room(&self) -> bool {
+        self.ledger().is_some_and(Ledger::lacks_room)
+    }
+
     /// Says how many pages this node's spill file could grow to, which later views go by.
     pub fn set_spill_room(&mut self, pages: u32) {
         self.me.spill_pages = pages;

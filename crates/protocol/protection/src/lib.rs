@@ -2,7 +2,8 @@
 //!
 //! [`Epochs`] is a node's progress through cut, stage and commit, and [`Pace`] says how much an epoch may
 //! hold. A [`HomeStore`] keeps one shard of the node's lasting memory: its home pages, their undo, and the
-//! parity that it holds for others. [`Checkpoints`] keeps the rest of the guest: vCPUs and devices.
+//! parity that it holds for others. [`Checkpoints`] keeps the rest of the guest: vCPUs and devices. After a loss,
+//! a [`Hold`] says how long output may wait for protection to return.
 
 mod changes;
 mod checkpoints;
@@ -10,6 +11,7 @@ mod column;
 mod delta;
 mod epochs;
 mod excerpt;
+mod hold;
 mod home_store;
 mod pace;
 mod parity;
@@ -28,6 +30,7 @@ pub use column::Shard;
 pub use delta::Delta;
 pub use epochs::{Epochs, Step};
 pub use excerpt::{Excerpt, Holding};
+pub use hold::Hold;
 pub use home_store::{Action, HomeStore, Message, StagedShard};
 pub use pace::{Awaited, Pace};
 pub use piece::Piece;

@@ -4,6 +4,10 @@
 //! the mark that it had at the cut of the last committed epoch, or at once if the guest is not protected. A change to a
 //! disk also waits until the last snapshot is spent, since the disks are a part of it.
 //!
+//! After a failover a commit is not enough, since one more loss would take it. While a [`Hold`] lasts, the streams and frames
+//! stay where they were until the guest is protected again, and so does what the last view had committed and not yet sent. The
+//! disks have replicas of their own, and do not wait. Nor does a guest that has halted: its output is all that is left to lose.
+//!
 //! Its effects must happen in the order in which it made them: a line that is raised and then lowered must not arrive the
 //! other way round. So they are not returned, but handed to the caller's [`Wiring`] while the board is still locked.
 
@@ -11,8 +15,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use spanvm_board::{Board, DiskOp, DiskRequest, Dma, Mark, Miss, Progress, StreamId};
+use spanvm_membership::Membership;
 use spanvm_planted::{planted, strikes};
 use spanvm_policy::{Heuristic, Pressure};
+use spanvm_protection::Hold;
 use spanvm_sync::{Level, Mutex};
 use spanvm_units::{Epoch, GuestTime, PageNumber, output_window_bytes};
 use spanvm_vcpu::VcpuMessage;
@@ -41,27 +47,35 @@ pub(crate) struct Devices {
     pressing_output_waits: AtomicBool,
     /// Whether it is the guest's end, so that a longer epoch would gain nothing.
     halt_waits: AtomicBool,
+    /// Whether there is a hold, for those who do not lock the board.
+    is_holding: AtomicBool,
 }
 
 struct State {
     board: Board,
+    /// The same as `committed`, unless there is a hold.
     released: Mark,
+    committed: Mark,
     at_cut: Mark,
+    hold: Option<Hold>,
     next_disk_request: u64,
     alarm: Option<GuestTime>,
     pressure: Pressure,
 }
 
 impl Devices {
-    /// Devices at power-on or as of a commit, so that all their output so far is safe.
-    pub fn new(node: &LocalNode, mut board: Board) -> Self {
+    /// Devices at power-on or as of a commit.
+    pub fn new(node: &LocalNode, mut board: Board, hold: Option<Hold>) -> Self {
         board.allow_windows(output_window_bytes(node.least_budget_bytes()));
-        let (next_disk_request, alarm, pressure) = Default::default();
-        let state =
-            State { released: board.mark(), at_cut: board.mark(), board, next_disk_request, alarm, pressure };
+        let (released, next_disk_request, alarm, pressure) = Default::default();
+        let (committed, at_cut) = (board.mark(), board.mark());
+        let mut state =
+            State { board, released, committed, at_cut, hold, next_disk_request, alarm, pressure };
+        state.release();
         let (is_scheduled, pins, output_waits, exchange_waits, pressing_output_waits, halt_waits) =
             Default::default();
         Self {
+            is_holding: state.hold.is_some().into(),
             state: Mutex::new(Level::Board, state),
             is_scheduled,
             pins,
@@ -91,6 +105,15 @@ impl Devices {
 
     pub fn halt_waits(&self) -> bool {
         self.halt_waits.load(SeqCst)
+    }
+
+    pub fn is_holding(&self) -> bool {
+        self.is_holding.load(SeqCst)
+    }
+
+    /// Whether output is held for a repair that is worth hurrying.
+    pub fn awaits_repair(&mut self) -> bool {
+        self.state.get_mut().hold.is_some_and(|hold| hold.is_promising())
     }
 
     /// Lends the board, with the mark up to which its output is released.
@@ -163,8 +186,33 @@ impl Devices {
     pub fn commit(&self, node: &LocalNode, epoch: Epoch, wiring: &mut impl Wiring) {
         let state = &mut *self.state.lock();
         state.pressure.on_commit(epoch, node.now());
-        if node.is_protected() && state.released != state.at_cut {
-            state.released = state.at_cut.clone();
+        if node.is_protected() {
+            let pages_left = || node.policy.placer.last_tally().repair_pages;
+            if state.hold.take_if(|hold| !hold.handle_commit(pages_left(), node.host_time())).is_some() {
+                tracing::info!("protection will not be back in time, so output leaves without it");
+            }
+            state.committed = state.at_cut.clone();
+            self.release(node, state, wiring);
+        }
+    }
+
+    /// Ends a hold if the guest is protected again, or its new parity has been given up. It also ends if its time is up
+    /// between two commits, unless the next may be late because a second member is gone.
+    pub fn review_hold(&self, node: &LocalNode, membership: &Membership, wiring: &mut impl Wiring) {
+        let state = &mut *self.state.lock();
+        let is_due = |hold: &mut Hold| hold.ends_at() <= node.host_time() && !membership.expects_loss();
+        if membership.is_protected() || membership.lacks_room() {
+            state.hold = None;
+        } else if state.hold.take_if(is_due).is_some() {
+            tracing::info!("protection is not back in time, so output leaves without it");
+        }
+        self.release(node, state, wiring);
+    }
+
+    fn release(&self, node: &LocalNode, state: &mut State, wiring: &mut impl Wiring) {
+        let has_moved = state.release();
+        self.is_holding.store(state.hold.is_some(), SeqCst);
+        if has_moved {
             self.follow_board(node, state, wiring);
             node.cx.host.wake_clients();
         }
@@ -209,6 +257,14 @@ impl Devices {
 }
 
 impl State {
+    /// Releases what has been committed, as far as a hold allows. Says whether that is anything new.
+    fn release(&mut self) -> bool {
+        self.hold.take_if(|_| self.committed.halted);
+        let Mark { output, frames, .. } = if self.hold.is_some() { &self.released } else { &self.committed };
+        let released = Mark { output: *output, frames: *frames, ..self.committed };
+        std::mem::replace(&mut self.released, released) != self.released
+    }
+
     /// The running epoch has output, up to `mark`. Says whether it should end as soon as it can.
     fn presses(&mut self, node: &LocalNode, mark: &Mark) -> bool {
         let (is_blocked, now) = (self.board.is_stream_blocked_on_commit(&self.released), node.now());

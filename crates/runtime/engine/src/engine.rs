@@ -222,6 +222,11 @@ impl Engine {
         self.group.lock().membership.status()
     }
 
+    /// Whether the log says that the last commit would survive the loss of any one member.
+    pub fn is_protected(&self) -> bool {
+        self.group.lock().membership.is_protected()
+    }
+
     /// Running vCPUs are kicked, so that this does not wait for their slices to end.
     fn stop_world(&self) -> Stopped<'_, Inbox> {
         self.world.stop(|inbox| inbox.guest.iter().for_each(Dispatcher::kick_vcpus))
@@ -292,6 +297,7 @@ impl Engine {
         }
         self.cx.alarm.ring_by(group.next_tick);
         self.follow(group);
+        self.with_guest(|guest| guest.review_hold(&group.membership));
     }
 
     fn consult<R>(&self, ask: impl FnOnce(&mut Membership, Duration) -> R) -> R {

@@ -7,6 +7,8 @@
 //! - nothing is seeded, since staging runs before the guest, and commits wait for it;
 //! - load control is off.
 //!
+//! But while output is held until the repair is done, the pause lasts as long as that. So the repair then does not wait.
+//!
 //! A planned view would empty the caches again, and protects nothing. So it waits until even a slow host's pause is over.
 //!
 //! Afterwards repair takes whatever the cores and the links can give. If that stalls a vCPU, in any view, repair waits for
@@ -28,6 +30,8 @@ const LENGTH_TICKS: u64 = GuestTime::TICKS_PER_SECOND;
 pub struct RecoveryGrace {
     repair_waits_until: Option<Duration>,
     views_wait_until: Option<Duration>,
+    /// Whether output is held until the repair is done.
+    is_repair_awaited: bool,
     /// Whether a stall has made repair wait, in this view.
     was_renewed: bool,
     /// How long until one may. This is counted in tallies, since the hosts' clocks would not agree on the epoch.
@@ -43,6 +47,7 @@ impl RecoveryGrace {
         Self {
             repair_waits_until: Some(now + Self::LENGTH),
             views_wait_until: Some(now + GRACE_FROM_VIEWS),
+            is_repair_awaited: false,
             was_renewed: false,
             ticks_to_renewal: LENGTH_TICKS,
         }
@@ -50,7 +55,7 @@ impl RecoveryGrace {
 
     /// Whether rebuilding and seeding should wait.
     pub fn defers_rebuild(self) -> bool {
-        self.repair_waits_until.is_some()
+        self.repair_waits_until.is_some() && !self.is_repair_awaited
     }
 
     /// Whether a planned view should wait.
@@ -60,7 +65,7 @@ impl RecoveryGrace {
 
     /// Whether this is the grace that a failover begins with.
     pub fn is_failovers(self) -> bool {
-        self.defers_rebuild() && !self.was_renewed
+        self.repair_waits_until.is_some() && !self.was_renewed
     }
 
     /// When to call [`RecoveryGrace::advance`].
@@ -76,6 +81,7 @@ impl RecoveryGrace {
 
     /// Takes all nodes' tally of the last epoch. Says whether another grace begins.
     pub fn handle_tally(&mut self, tally: &Tally, now: Duration) -> bool {
+        self.is_repair_awaited = tally.is_repair_awaited;
         // However long the epochs are, seeds go out in every other one.
         self.ticks_to_renewal = self.ticks_to_renewal.saturating_sub(tally.elapsed.min(LENGTH_TICKS));
         let has_stalled = tally.is_repairing && tally.longest_stall >= LONGEST_STALL_TICKS;

@@ -138,7 +138,8 @@ impl Placer {
         tally
     }
 
-    pub(crate) fn last_tally(&self) -> Tally {
+    /// That sum, of the last epoch for which it is known.
+    pub fn last_tally(&self) -> Tally {
         self.tallies.lock().last
     }
 

@@ -66,6 +66,10 @@ pub struct Tally {
     pub longest_stall: u64,
     /// Whether a node is rebuilding or seeding.
     pub is_repairing: bool,
+    /// The most pages that one node has yet to rebuild and seed.
+    pub repair_pages: u64,
+    /// Whether output is held until that is done.
+    pub is_repair_awaited: bool,
     /// Whether the output waits for one commit after another.
     pub is_output_pressing: bool,
     /// Whether a disk request or a network frame waited for the commit.
@@ -157,6 +161,8 @@ impl Tally {
         self.longest_fight = self.longest_fight.max(other.longest_fight);
         self.longest_stall = self.longest_stall.max(other.longest_stall);
         self.is_repairing |= other.is_repairing;
+        self.repair_pages = self.repair_pages.max(other.repair_pages);
+        self.is_repair_awaited |= other.is_repair_awaited;
         self.is_output_pressing |= other.is_output_pressing;
         self.has_exchange |= other.has_exchange;
         self.written_pages = self.written_pages.max(other.written_pages);

@@ -63,3 +63,13 @@ fn planned_view_waits_one_second_after_a_repair_that_has_stalled_the_guest() {
     assert!(graces[..59].iter().all(|grace| grace.defers_views()));
     assert!(!graces[59..].iter().any(|grace| grace.defers_views() || grace.defers_rebuild()));
 }
+
+#[test]
+fn repair_does_not_wait_while_output_is_held_for_it() {
+    let mut epochs = [epoch(true, false); 8];
+    epochs[1..4].iter_mut().for_each(|tally| tally.is_repair_awaited = true);
+    let graces = follow(RecoveryGrace::after_failover(Duration::ZERO), EPOCH, &epochs);
+    let deferring: Vec<_> = graces.iter().map(|grace| grace.defers_rebuild()).collect();
+    assert_eq!(deferring, [true, false, false, false, true, true, true, true]);
+    assert!(graces.iter().all(|grace| grace.is_failovers() && grace.defers_views()));
+}

@@ -165,5 +165,7 @@ fn output_input_and_the_halt_outrun_a_snapshot_once_released_and_a_new_client_do
         deed(&mut rig);
         let board = restored(&rig.board);
         assert!(!board.has_outrun_snapshot(&committed) && board.has_outrun_snapshot(&board.mark()));
+        // Output that is held may be behind the snapshot.
+        assert!(!board.has_outrun_snapshot(&Default::default()));
     }
 }

@@ -15,11 +15,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spanvm_board::boot::Segment;
 use spanvm_board::{Board, Config};
-use spanvm_membership::{Room, View};
+use spanvm_membership::{MIN_PROTECTED_MEMBERS, Room, SILENCE, View};
 use spanvm_memory::Pool;
 use spanvm_planted::planted;
 use spanvm_policy::{Grains, Offer, Policy, Report, Tally};
-use spanvm_protection::Pace;
+use spanvm_protection::{Hold, Pace};
 use spanvm_units::{Epoch, GuestTime, Lane, NodeId, PageNumber, VcpuId};
 use spanvm_vcpu::{Part, VcpuMessage};
 
@@ -53,8 +53,8 @@ pub(super) struct Legacy {
     memory: LastingMemory,
     checkpoints: Kept,
     policy: Policy,
-    /// Whether work was undone, so that the guest has paused.
-    has_rolled_back: bool,
+    /// If work was undone, the host time since which the guest has paused.
+    paused_at: Option<Duration>,
 }
 
 /// What a view needs before the guest can run in it.
@@ -67,6 +67,8 @@ pub(super) struct Restoring {
     pieces: BTreeMap<Part, Vec<u8>>,
     /// Pages to request at the start.
     busiest_copies: Vec<PageNumber>,
+    /// What the devices start with.
+    hold: Option<Hold>,
     pub began_at: Duration,
 }
 
@@ -74,12 +76,13 @@ impl Legacy {
     /// That of a node that has been in no view.
     pub fn empty(cx: &Context, view: &View) -> Self {
         let (memory, policy) = (LastingMemory::empty(cx.me, &cx.pool, view), Policy::new(cx.switches));
-        Self { memory, checkpoints: Kept::default(), policy, has_rolled_back: false }
+        Self { memory, checkpoints: Kept::default(), policy, paused_at: None }
     }
 
     /// That of a held view, read back from a snapshot.
     pub fn of(cx: &Context, Share { memory, checkpoints, .. }: Share, has_lost_member: bool) -> Self {
-        Self { memory, checkpoints, policy: Policy::new(cx.switches), has_rolled_back: has_lost_member }
+        let paused_at = has_lost_member.then(|| cx.host.now());
+        Self { memory, checkpoints, policy: Policy::new(cx.switches), paused_at }
     }
 }
 
@@ -100,8 +103,8 @@ impl Dispatcher {
         guest.memory(|memory| segments.iter().for_each(|segment| memory.load(segment)));
         // Only one node has vCPU 0.
         let _ = guest.vcpus.install(VcpuId(0), |vcpu| vcpu.start(spec.entry, spec.device_tree));
-        guest.devices =
-            (spec.view.devices == guest.node.id).then(|| Devices::new(&guest.node, Board::new(&spec.board)));
+        guest.devices = (spec.view.devices == guest.node.id)
+            .then(|| Devices::new(&guest.node, Board::new(&spec.board), None));
         guest.start();
         guest
     }
@@ -132,7 +135,7 @@ impl Dispatcher {
     }
 
     fn new(cx: Arc<Context>, view: Arc<View>, legacy: Legacy) -> Self {
-        let Legacy { mut memory, checkpoints, mut policy, has_rolled_back } = legacy;
+        let Legacy { mut memory, checkpoints, mut policy, paused_at } = legacy;
         let room = view.room(cx.me).expect("a node enters only its own views");
         divide(&cx.pool, &room);
         cx.host.enter_view(&view);
@@ -140,7 +143,10 @@ impl Dispatcher {
         let (now, time) = (cx.host.now(), checkpoints.time);
         let may_gather = cx.host.may_gather() && view.members.len() > 1;
         let offer = Offer::of(cx.me, cx.host.cores(), view.shape.vcpus.into()).filter(|_| may_gather);
-        policy.on_view(time, offer, has_rolled_back.then_some(now));
+        policy.on_view(time, offer, paused_at.map(|_| now));
+        let can_be_protected =
+            || view.members.len() >= MIN_PROTECTED_MEMBERS && view.covers_all(&view.stripes);
+        let hold = paused_at.filter(|_| can_be_protected()).map(|paused_at| Hold::new(paused_at, now));
         policy.placer.learn_hosts(&view);
         let (frames, ram_pages) = (cx.pool.budget_pages(), view.shape.ram_pages as usize);
         let was_renting = policy.grains.renting.is_on();
@@ -157,6 +163,7 @@ impl Dispatcher {
         let guest = Self {
             restoring: Restoring {
                 busiest_copies: memory.take_busiest_copies(),
+                hold,
                 began_at: now,
                 ..Restoring::default()
             },
@@ -199,7 +206,7 @@ impl Dispatcher {
                 if self.node.cx.current_snapshot().is_some_and(|epoch| epoch.next() == self.node.epoch) {
                     board.handle_snapshot();
                 }
-                self.devices = Some(Devices::new(&self.node, *board))
+                self.devices = Some(Devices::new(&self.node, *board, self.restoring.hold))
             }
             _ => return Err(Refused::Misplaced("the checkpoint of another part")),
         }
@@ -251,14 +258,20 @@ impl Dispatcher {
         (!is_planned).then(|| stopped_at.saturating_sub(self.checkpoints.committed_at()))
     }
 
+    /// Since when the world has waited for the guest, in a view that a failure ends. The guest froze a silence after that.
+    pub(super) fn paused_at(&self, frozen_at: Option<Duration>) -> Duration {
+        self.checkpoints
+            .output_waits_since(frozen_at.unwrap_or(self.node.host_time()).saturating_sub(SILENCE))
+    }
+
     /// Ends the view, and drops every copy.
-    pub(super) fn leave(self, has_rolled_back: bool, deferred: &mut DeferredFree) -> Legacy {
+    pub(super) fn leave(self, paused_at: Option<Duration>, deferred: &mut DeferredFree) -> Legacy {
         let (memory, mut checkpoints) = (self.memory.leave(&self.node, deferred), self.checkpoints.leave());
         deferred.free_some(&self.node.cx);
         if planted("rewound-clock") {
             checkpoints.time = GuestTime(0);
         }
-        Legacy { memory, checkpoints, policy: self.node.policy, has_rolled_back }
+        Legacy { memory, checkpoints, policy: self.node.policy, paused_at }
     }
 }
 
@@ -285,7 +298,10 @@ impl Dispatcher {
             is_quiescing: self.is_quiescing(),
             output_waits: self.devices.as_ref().is_some_and(Devices::output_waits),
             exchange_waits: self.devices.as_ref().is_some_and(Devices::exchange_waits),
-            is_output_pressing: self.devices.as_ref().is_some_and(Devices::pressing_output_waits),
+            is_output_pressing: self
+                .devices
+                .as_ref()
+                .is_some_and(|it| it.pressing_output_waits() || it.is_holding()),
             halt_waits: self.devices.as_ref().is_some_and(Devices::halt_waits),
             is_nearly_full: self.memory.is_nearly_full(&self.node),
         };
@@ -306,10 +322,13 @@ impl Dispatcher {
 
     fn cut(&mut self) {
         // A guest that has stopped for a planned view has said so, and must stay stopped.
+        let was_deferring = self.node.policy.grace.defers_rebuild();
         if !self.is_quiescing() && self.node.policy.renews_grace(self.node.host_time()) {
-            self.memory(|memory| memory.follow_grace());
             self.checkpoints.handle_stall();
             tracing::debug!("a vCPU has stalled, so rebuilding and seeding wait");
+        }
+        if self.node.policy.grace.defers_rebuild() != was_deferring {
+            self.memory(|memory| memory.follow_grace());
         }
         let written_lines = self.memory(|memory| memory.write_back_lines());
         self.memory.end_delegations(&self.node);
@@ -362,9 +381,12 @@ impl Dispatcher {
         let is_output_pressing =
             self.devices.as_mut().is_some_and(|devices| devices.is_output_pressing(node));
         let report = self.node.policy.placer.on_cut(now, pages, has_vcpus, self.devices.is_some());
+        let is_repairing = self.node.is_protected() && !self.checkpoints.is_whole();
         let tally = Tally {
             relies_on_lines: self.node.policy.grains.renting.is_on(),
-            is_repairing: self.node.is_protected() && !self.checkpoints.is_whole(),
+            is_repairing,
+            repair_pages: if is_repairing { self.memory.rows_left() as u64 } else { 0 },
+            is_repair_awaited: self.devices.as_mut().is_some_and(Devices::awaits_repair),
             is_output_pressing,
             has_exchange,
             is_link_slow: self.node.policy.working_set.has_list(),

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use spanvm_board::{Board, Mark};
 use spanvm_coherence::HolderId;
-use spanvm_membership::View;
+use spanvm_membership::{Membership, View};
 use spanvm_policy::{Account, Situation};
 use spanvm_profile::Readings;
 use spanvm_units::{Lane, NodeId, VcpuId};
@@ -207,6 +207,13 @@ impl Dispatcher {
     pub fn with_board<R>(&self, use_board: impl FnOnce(&mut Board, &Mark) -> R) -> Option<R> {
         let devices = self.devices.as_ref().filter(|_| !self.is_restoring())?;
         Some(devices.with_board(&self.node, &mut DeviceWiring(self), use_board))
+    }
+
+    /// Lets go of output that is held, if the guest is protected again or the time is up. Most often none is.
+    pub fn review_hold(&self, membership: &Membership) {
+        if let Some(devices) = self.devices.as_ref().filter(|it| it.is_holding() && !self.is_restoring()) {
+            devices.review_hold(&self.node, membership, &mut DeviceWiring(self));
+        }
     }
 
     /// Ends every slice early. For a vCPU that is not running, that is its next.

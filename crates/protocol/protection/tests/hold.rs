@@ -1,0 +1,61 @@
+//! How long output is held after a failover, on a made-up clock that starts at the failure.
+
+use std::time::Duration;
+
+use spanvm_protection::Hold;
+
+const FAILOVER_MS: u64 = 1700;
+
+/// When the hold gives up, in a view whose commits each take so long and repair so many pages. `None` if the repair ends first.
+fn given_up_at_ms(view_at_ms: u64, commit_ms: u64, pages: u64, pages_per_commit: u64) -> Option<u64> {
+    let mut hold = Hold::new(Duration::ZERO, Duration::from_millis(view_at_ms));
+    for commits in 0..pages.div_ceil(pages_per_commit) {
+        let now = Duration::from_millis(view_at_ms + (commits + 1) * commit_ms);
+        if hold.ends_at() < now {
+            return Some(view_at_ms.max(hold.ends_at().as_millis() as u64));
+        }
+        if !hold.handle_commit(pages - commits * pages_per_commit, now) {
+            return Some(now.as_millis() as u64);
+        }
+    }
+    None
+}
+
+#[test]
+fn output_is_held_through_a_repair_that_ends_in_time() {
+    assert_eq!(given_up_at_ms(FAILOVER_MS, 10, 7000, 1000), None);
+    assert_eq!(given_up_at_ms(FAILOVER_MS, 100, 180_000, 10_000), None);
+}
+
+#[test]
+fn a_repair_that_is_too_large_holds_nothing_beyond_the_first_commit() {
+    assert_eq!(given_up_at_ms(FAILOVER_MS, 10, 1 << 20, 10_000), Some(FAILOVER_MS + 10));
+}
+
+#[test]
+fn a_repair_that_proves_too_slow_is_not_waited_for_to_the_end() {
+    assert!(given_up_at_ms(FAILOVER_MS, 50, 100_000, 100).is_some_and(|ms| ms <= FAILOVER_MS + 800));
+}
+
+#[test]
+fn a_failover_that_is_late_or_commits_slowly_holds_nothing_beyond_the_first_commit() {
+    assert_eq!(given_up_at_ms(4000, 10, 10, 1), Some(4000));
+    assert_eq!(given_up_at_ms(FAILOVER_MS, 700, 10, 1), Some(FAILOVER_MS + 700));
+}
+
+#[test]
+fn no_hold_leaves_the_guest_less_than_three_commits_or_a_second_to_catch_up() {
+    for commit_ms in (5..650).step_by(5) {
+        for pages_per_commit in [10, 1000, 3000, 10_000] {
+            let released_ms = given_up_at_ms(FAILOVER_MS, commit_ms, 100_000, pages_per_commit);
+            assert!(released_ms.is_none_or(|ms| ms + 1000.max(3 * commit_ms) <= 5000), "{commit_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_repair_is_hurried_only_once_its_size_is_known() {
+    let mut hold = Hold::new(Duration::ZERO, Duration::from_millis(FAILOVER_MS));
+    assert!(!hold.is_promising());
+    assert!(hold.handle_commit(1000, Duration::from_millis(FAILOVER_MS + 10)) && hold.is_promising());
+}
