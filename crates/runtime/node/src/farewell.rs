@@ -126,7 +126,7 @@ fn stay_while_guest_needs_it(node: &Node) {
         "told to stop: waiting to be drained, once the guest is protected; a second SIGTERM ends this node"
     );
     let (mut ran_at, mut hoped_at, mut halted_at) = (Instant::now(), Instant::now(), None);
-    let (mut said, mut may_suspend) = (String::new(), true);
+    let (mut said, earlier_suspension) = (String::new(), guest.membership().suspension);
     let mut stay = |why: String| {
         if why != said {
             tracing::warn!(
@@ -150,7 +150,9 @@ fn stay_while_guest_needs_it(node: &Node) {
         let awaits_end = has_halted
             && !status.protected
             && halted_at.get_or_insert_with(Instant::now).elapsed() < CLIENT_PATIENCE;
-        may_suspend &= !matches!(status.suspension, Suspension::Saving(_));
+        // One try is enough, since each stops the guest.
+        let may_suspend =
+            !matches!(status.suspension, Suspension::Failed(..)) || status.suspension == earlier_suspension;
         match guest.drain(node.me.id) {
             _ if awaits_end => {}
             _ if ran_at.elapsed() > PATIENCE && is_lost(node, &status) => {
@@ -164,7 +166,7 @@ fn stay_while_guest_needs_it(node: &Node) {
             Err(_) if hoped_at.elapsed() < DOUBT => {}
             Err(refusal) if hoped_at.elapsed() < HOPE || !may_suspend => {
                 guest.ask_to_be_excused();
-                let failed = if may_suspend { "" } else { "the guest is not suspended, and " };
+                let failed = if may_suspend { "" } else { "the guest could not be suspended, and " };
                 (hoped_at.elapsed() > 2 * DOUBT).then(|| stay(format!("{failed}{refusal}")));
             }
             Err(_) => guest.request_suspension(status.roster.view, SuspensionStep::Ask),
