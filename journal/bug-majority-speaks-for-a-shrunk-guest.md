@@ -5,6 +5,7 @@
 **Cause.** A majority of the last view that the client knew was taken for proof. But each later view needs only a majority of the one before it.
 
 **Fix.** The word of all addresses but one is needed, since a protected guest has at least two members. Two members in the newest view, or one that has heard of the end, suffice as before.
+Two of the nodes must also [know of the guest](bug-moved-guest-taken-for-lost.md). That rule does not replace this one, since a folder can be a view behind.
 
 **Test.** `most_members_do_not_speak_for_two_that_the_guest_may_have_shrunk_to`.
 

@@ -48,6 +48,7 @@ pub(crate) fn serve(node: &Node, client: &mut ClientStream, plan: Plan) -> Resul
     if !node.reserve(run) {
         return wire::send(client, &refusal("it is busy with another guest"));
     }
+    node.past.handle_loading(run);
     let outcome = receive(node, client, &plan);
     if let Ok(Some(segments)) = outcome {
         tracing::info!("run {run} starts, on {} nodes", plan.view.members.len());

@@ -15,6 +15,7 @@ use spanvm_transport::{Keys, Transport};
 
 use crate::farewell::Farewell;
 use crate::guest::{Guest, Origin, Setup};
+use crate::past::Past;
 use crate::process::{NodeError, NodeOptions};
 use crate::spill_room::sharers;
 use crate::switch::Switch;
@@ -33,6 +34,7 @@ pub(crate) struct Node {
     pub backlog: Mutex<Option<Backlog>>,
     pub switch: Switch,
     pub farewell: Farewell,
+    pub past: Past,
     /// The least room with which it asks for a replica: what the job's inputs need, and more than it was passed over with.
     pub room_for_replica: AtomicU64,
     /// Held while the share in the folder is written or spent.
@@ -95,6 +97,7 @@ impl Node {
         let (transport, sessions) = (Arc::new(transport), AtomicU64::new(0));
         let node = Self {
             me,
+            past: Past::of(&folder),
             folder,
             keys,
             options,
@@ -201,7 +204,7 @@ impl Node {
         };
         let usage =
             Usage { backlog: *self.backlog.lock(), ..account::usage(guest.as_deref(), &self.options.build) };
-        Description { member: self.me, activity, ended, usage }
+        Description { member: self.me, activity, ended, past: self.past.guests.clone(), usage }
     }
 
     /// Where to dial to reach a peer.

@@ -30,7 +30,7 @@ use crate::heritage::{Heritage, any_path};
 use crate::log::Log;
 use crate::node::{Node, Parting};
 use crate::spill_room::SpillRoom;
-use crate::{backlog, disk_watch, farewell, lookout, spending, suspending};
+use crate::{backlog, disk_watch, farewell, lookout, past, spending, suspending};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the last process on this node's address may take to let go of it.
@@ -191,12 +191,17 @@ fn live(heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -> Re
     let watched = node.clone();
     thread::spawn(move || spending::watch(&watched));
     let watched = node.clone();
+    thread::spawn(move || past::watch(&watched));
+    let watched = node.clone();
     thread::spawn(move || disk_watch::relay(&watched));
     let watched = node.clone();
     thread::spawn(move || disk_watch::watch_for_mending(&watched));
 
     let parting = wait_for_parting(&node, &partings);
     tracing::info!("node {} leaves: {parting}", me.id);
+    if matches!(parting, Parting::Dropped(_)) {
+        node.past.forget_guest();
+    }
     drop(log);
     signals.end();
     let has_left_copy = matches!(parting, Parting::GuestEnded) && !once && node.is_replica();

@@ -250,7 +250,7 @@ impl Client {
                 })
             }
             Err(error) if error.means_guest_is_over() || !has_started => ending::fail(state, nodes, error),
-            Err(error @ Error::Displaced) => {
+            Err(error @ (Error::Displaced | Error::InDoubt(_))) => {
                 events::record(state, &Event::Failed { error: error.to_string() });
                 Err(error)
             }

@@ -13,6 +13,7 @@ use spanvm_disk::RunId;
 use spanvm_transport::Keys;
 
 use crate::fanout::fan_out;
+use crate::loss::Witnesses;
 use crate::waiting::Stopwatch;
 use crate::{Error, say};
 
@@ -90,9 +91,14 @@ impl<'a> Dismissal<'a> {
 
     /// Whether the guest cannot go on without these nodes. No view outlives two members that are still in it.
     fn can_end<'n>(&self, nodes: impl Iterator<Item = (SocketAddr, &'n Description)>) -> bool {
-        let witnesses = Vec::from_iter(nodes.filter_map(|(address, node)| self.witness(address, node)));
+        let nodes = Vec::from_iter(nodes);
+        let witnesses =
+            Vec::from_iter(nodes.iter().filter_map(|&(address, node)| self.witness(address, node)));
         let statuses = witnesses.iter().filter_map(|node| node.guest(self.run));
+        let mut knowing = Witnesses::default();
+        nodes.iter().for_each(|(_, node)| knowing.handle_answer(node, self.run));
         is_decisive(witnesses.len(), &self.roster, self.answers.len())
+            && knowing.rule_out_a_move(&self.roster)
             || statuses.filter(|status| status.roster.view == self.roster.view).count() >= 2
             || witnesses.iter().any(|node| node.ended == Some(self.run))
     }

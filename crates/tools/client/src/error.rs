@@ -106,7 +106,7 @@ pub enum Error {
     #[error("cannot serve metrics at {address}: {reason}; give another --address")]
     MetricsAddress { address: SocketAddr, reason: io::Error },
     #[error(
-        "cannot tell whether the guest in {path} still runs, since too few of its nodes answer: try again, or if the others are gone for good, `spanvm stop --force --state {path}`", path = .0.display()
+        "cannot tell whether the guest in {path} still runs, since too few nodes that know of it answer: try again, or if the others are gone for good, `spanvm stop --force --state {path}`", path = .0.display()
     )]
     InDoubt(PathBuf),
     #[error(

@@ -20,7 +20,7 @@ use spanvm_units::Epoch;
 
 use crate::canvass::{Canvass, Sighting};
 use crate::host_files::FileServer;
-use crate::loss::Inquest;
+use crate::loss::{Inquest, Witnesses};
 use crate::narrator::Narrator;
 use crate::session::{Outbound, Session};
 use crate::snapshot::{Snapshot, Spending};
@@ -59,6 +59,7 @@ pub(crate) struct Follower {
     /// Addresses of the newest view's members at which another node now answers.
     replaced: HashSet<SocketAddr>,
     inquest: Inquest,
+    witnesses: Witnesses,
     narrator: Narrator,
     chronicle: Chronicle,
     outbound: Outbound,
@@ -85,6 +86,7 @@ impl Follower {
             canvass: None,
             replaced: HashSet::new(),
             inquest: Inquest::default(),
+            witnesses: Witnesses::default(),
             narrator: Narrator::new(&state),
             chronicle: Chronicle::resume(&state),
             state,
@@ -251,8 +253,11 @@ impl Follower {
         if node.ended == Some(self.run.id) {
             return Err(Error::StoppedElsewhere);
         }
-        self.check_for_replacement(&node)?;
-        self.check_for_loss(&node)?;
+        self.witnesses.handle_answer(&node, self.run.id);
+        if let Err(loss) = self.check_for_replacement(&node).and_then(|()| self.check_for_loss(&node)) {
+            let is_proven = self.run.is_local() || self.witnesses.rule_out_a_move(&self.roster);
+            return Err(if is_proven { loss } else { Error::InDoubt(self.state.path().to_owned()) });
+        }
         let is_current = node.guest(self.run.id).is_some_and(|status| status.roster.view == self.roster.view);
         Ok(is_current.then_some(node))
     }

@@ -3,18 +3,48 @@
 //! The verdict ends the guest, so it needs proof. A member is dead only if another process has its address, or if it
 //! ran on this machine and its process is gone. Silence and refused calls prove nothing, since the network can fake both.
 //! The guest is lost if every other member says that it is frozen, waits for dead ones alone, and goes on saying so.
+//!
+//! A new process at a member's address does not tell whether that member died or was drained, and the guest may since have moved
+//! to nodes that the client has never heard of. So every verdict on a cluster's guest also needs [`Witnesses`].
 
 use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use spanvm_control::{Description, GuestState, Roster};
 use spanvm_disk::RunId;
-use spanvm_units::NodeId;
+use spanvm_units::{NodeId, ViewId};
 
 /// Long enough for any message that a dead member had sent to have its effect.
 const LASTING: Duration = Duration::from_secs(10);
 /// A member that has not answered for this long may have gone on in a newer view.
 const FRESH: Duration = Duration::from_secs(2);
+
+/// The nodes that know of a guest, each with the view that it is in, or that an earlier node in its folder died in.
+#[derive(Default)]
+pub(crate) struct Witnesses(HashMap<SocketAddr, ViewId>);
+
+impl Witnesses {
+    pub fn handle_answer(&mut self, node: &Description, run: RunId) {
+        let died_in = node.past.iter().find(|(past, _)| *past == run).map(|&(_, view)| view);
+        match node.guest(run).map(|status| status.roster.view).or(died_in) {
+            Some(view) => self.0.insert(node.member.address, view),
+            None => self.0.remove(&node.member.address),
+        };
+    }
+
+    /// Whether they show that the guest has not gone on from the newest view that anyone knows. No view outlives two of its members,
+    /// and a view of two needs both to change. A folder may be a view behind the client.
+    pub fn rule_out_a_move(&self, known: &Roster) -> bool {
+        let newest = self.0.values().copied().fold(known.view, ViewId::max);
+        let members = known.assignments.len();
+        if members == 0 || newest > known.view {
+            return self.0.values().filter(|&&view| view == newest).count() >= 2;
+        }
+        let witnesses = known.members().filter(|member| self.0.contains_key(&member.address)).count();
+        !known.protect || witnesses >= if members > 2 { 2 } else { 1 }
+    }
+}
 
 /// The evidence about one view.
 #[derive(Default)]

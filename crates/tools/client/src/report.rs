@@ -16,6 +16,7 @@ use spanvm_watch::Report;
 
 use crate::canvass::Canvass;
 use crate::dismissal::is_decisive;
+use crate::loss::Witnesses;
 use crate::snapshot::Snapshot;
 use crate::state::{Run, Stage};
 use crate::{Error, StateFolder, load_keys};
@@ -52,8 +53,9 @@ pub(crate) struct Survey {
     answered: HashSet<SocketAddr>,
     /// Addresses at which a call was refused, whether by a server with no node or by a firewall.
     refused: HashSet<SocketAddr>,
-    /// Whether those may hide a guest.
+    /// Whether those may hide a guest, or the nodes that answer know too little of it.
     pub is_shut_out: bool,
+    witnesses: Witnesses,
     /// Addresses at which a node answered that gives another as its own.
     redirected: Vec<SocketAddr>,
     /// The guests that some node was told are over.
@@ -172,7 +174,21 @@ impl Survey {
         {
             self.refused.retain(|&address| live.iter().any(|node| node.address == address));
         }
-        self.understood(&state.roster())
+        let roster = state.roster();
+        let survey = self.understood(&roster)?;
+        Ok(if run.stage == Stage::Started && !run.is_local() {
+            survey.doubting(run.id, &roster)
+        } else {
+            survey
+        })
+    }
+
+    /// Counts as silence the answers of new nodes that know nothing of a guest which has started.
+    pub fn doubting(mut self, run: RunId, last_known: &Roster) -> Self {
+        let may_have_moved = self.has_lost(run) && !self.witnesses.rule_out_a_move(last_known);
+        self.is_shut_out |= may_have_moved;
+        self.has_silence |= may_have_moved;
+        self
     }
 
     /// A guest has not stopped just because this program is too old or too new to ask, or because someone other
@@ -250,6 +266,7 @@ impl Survey {
             self.answered.insert(address);
         }
         self.ended.extend(node.ended);
+        run.inspect(|&run| self.witnesses.handle_answer(&node, run));
         match node.activity {
             activity if run.is_some() && activity.run() != run => {}
             Activity::Member(status) => {
@@ -301,6 +318,9 @@ impl Survey {
                 frozen("only nodes that are behind the times answer: check the members and the network")
             }
             None if self.is_loading => Report::new(GuestState::Booting, last_known, None),
+            None if self.is_shut_out && self.refused.is_empty() => frozen(
+                "new nodes answer, and know too little of the guest: it may have moved to others, and if not, `spanvm stop --force` ends the run",
+            ),
             None if self.has_silence => {
                 frozen("no member of a guest answers: check that the nodes run, and the network to them")
             }
@@ -397,7 +417,8 @@ mod tests {
                 client: None,
             };
             let (member, activity) = (member(id), Activity::Member(status));
-            let node = Description { member, activity, ended: None, usage: Usage::default() };
+            let node =
+                Description { member, activity, ended: None, past: Vec::new(), usage: Usage::default() };
             survey.handle_answer(member.address, node, None);
         }
         survey.report(last_known).state

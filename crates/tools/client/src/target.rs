@@ -67,9 +67,9 @@ impl Target {
                 Ok(_) | Err(Error::NoRun(_)) => Survey::default(),
                 Err(error) => return Err(error),
             },
-            Subject::Cluster { .. } => {
-                Survey::take(&self.keys, self.addresses(), Some(self.run)).understood(&self.roster)?
-            }
+            Subject::Cluster { .. } => Survey::take(&self.keys, self.addresses(), Some(self.run))
+                .understood(&self.roster)?
+                .doubting(self.run, &self.roster),
         };
         if let Some(status) = survey.best.as_ref().filter(|status| status.roster.view > self.roster.view) {
             self.roster = status.roster.clone();

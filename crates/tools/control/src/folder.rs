@@ -78,6 +78,11 @@ impl NodeFolder {
         self.0.join("peers.json")
     }
 
+    /// Where the node notes the guests that it is a member of, or was to the last.
+    pub fn past(&self) -> PathBuf {
+        self.0.join("past.json")
+    }
+
     /// Where the node notes the last guest that it saw end.
     pub fn ended(&self) -> PathBuf {
         self.0.join("ended.json")

@@ -22,6 +22,8 @@ pub struct Description {
     pub activity: Activity,
     /// The last guest that it was told is over.
     pub ended: Option<RunId>,
+    /// The latest guests that an earlier node in its folder was a member of to the last, each with its last view.
+    pub past: Vec<(RunId, ViewId)>,
     /// What it has used.
     pub usage: Usage,
 }

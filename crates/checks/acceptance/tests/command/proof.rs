@@ -85,6 +85,45 @@ fn most_members_do_not_speak_for_two_that_the_guest_may_have_shrunk_to() {
     assert_eq!(sandbox.status()["lost"], true);
 }
 
+/// Only nodes that were members to the last can tell a loss from a move to nodes that the client has never heard of.
+#[test]
+fn guest_that_has_moved_is_not_lost_on_the_word_of_nodes_that_were_drained_or_know_nothing() {
+    let sandbox = Sandbox::new();
+    let mut cluster = Cluster::of_three(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, &cluster.flags(), ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    drop(run);
+    let old = std::mem::take(&mut cluster.addresses);
+    (0..3).for_each(|_| {
+        cluster.add(&sandbox, "127.0.0.1:0", &format!("--node-memory 128M --peers {}", old[0]))
+    });
+    let new = cluster.flags();
+    let is_protected_on = |count| {
+        let status = succeed(&sandbox, &mut spanvm(&format!("status --json {new}"))).stdout;
+        let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+        (status["protected"] == true && status["nodes"].as_array().unwrap().len() == count).then_some(())
+    };
+    wait_until("three have joined", || is_protected_on(6));
+    signal(cluster.nodes[0].id(), Signal::KILL);
+    for (left, address) in [5, 4].into_iter().zip(&old[1..]) {
+        wait_until("one has gone", || is_protected_on(left));
+        succeed(&sandbox, &mut spanvm(&format!("drain {new} {address}")));
+    }
+    cluster.nodes.drain(1..3).for_each(|node| drop(node.finish(LIMIT)));
+    // They come back on their old folders, but cannot find the guest.
+    let (_moved, before) = (std::mem::take(&mut cluster.nodes), read(&sandbox, "state/run.json"));
+    for (rank, address) in old.iter().enumerate() {
+        std::fs::remove_file(sandbox.path(&format!("server{rank}/peers.json"))).unwrap();
+        cluster.add(&sandbox, address, "--node-memory 128M");
+    }
+    assert!(sandbox.status()["detail"].to_string().contains("may have moved"));
+    for verb in ["stop", "attach"] {
+        refused(&sandbox, &mut sandbox.spanvm(verb), "stop --force");
+    }
+    assert_eq!(read(&sandbox, "state/run.json"), before);
+    succeed(&sandbox, sandbox.spanvm("stop").arg("--force"));
+}
+
 /// The first client sleeps through the takeover and a failover, and wakes with an order to end the guest.
 #[test]
 fn client_that_was_displaced_fails_and_ends_nothing() {
