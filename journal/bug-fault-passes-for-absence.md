@@ -24,8 +24,8 @@ and their like gave 308 lines, and files that are closed unchecked were looked f
 **Fix.** Only an error that means absence counts as one (`if_present`), and a file that was written is closed with `close_written`.
 
 **Test.** `crates/tools/job/tests/faults.rs` and `crates/checks/acceptance/tests/command/faults.rs` have `strace` fail each call in turn, and want an error or the answer without a fault. That covers the
-lists of secrets and the test for an unpacked container in `--in` too. The image, the flame graph, `cp --from`, `list`, a `stop` that waits for a client, and a client's own search for a snapshot have no test.
+lists of secrets and the test for an unpacked container in `--in` too.
 
 **Cost.** Such a fault now stops the command with 125. The tests need `strace`.
 
-**Left as they are.** A `view.json` that cannot be read counts as lost, which every reader allows for. A lock that cannot be tested counts as free, and a later step then fails. `--summary` leaves out a member that does not answer.
+**Left as they are.** A `view.json` that cannot be read counts as lost, which every reader allows for. A lock that cannot be tested counts as free, and a later step then fails. `list` leaves out a run that it cannot read, and shows it again when it can. `--summary` leaves out a member that does not answer.

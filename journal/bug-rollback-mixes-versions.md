@@ -10,4 +10,7 @@ is open, the file's size and a new opening are held and reported, as for any fil
 
 **Test.** `handle_that_a_rollback_brings_back_keeps_the_new_version_from_the_guests_cache` in `crates/tools/hostfs/tests/requests.rs`.
 
-**Cost.** The ledger has two more kinds of entry. A request that is only repeated looks like a rollback, so a later closing that stands can be undone. That file's next change then stops the client with 125.
+**Cost.** The ledger has two more kinds of entry.
+
+**A bug of this fix.** A new session repeats the requests that have no answer, which looked like a rollback. A later closing that stood was undone for good, and that file's next change stopped the client with 125.
+A closing now goes by the board's id, and stands again once the requests skip that id (`closing_stands_although_an_earlier_request_is_repeated`). It still stays undone if the client is replaced before the skip.

@@ -32,7 +32,7 @@ libfuzzer_sys::fuzz_target!(|requests: Vec<(u8, u8, u16, Vec<u8>)>| {
     for (opcode, node, room, body) in requests {
         let (length, node) = (40 + body.len() as u32, nodes[usize::from(node) % nodes.len()]);
         let header = [length.to_le_bytes(), u32::from(opcode).to_le_bytes(), [1; 4], [0; 4]].concat();
-        let reply = files.answer(&[&header[..], &node.to_le_bytes(), &[0; 16], &body].concat(), room.into());
+        let reply = files.answer(0, &[&header[..], &node.to_le_bytes(), &[0; 16], &body].concat(), room.into());
         assert!(reply.len() <= usize::from(room) && !reply.windows(SECRET.len()).any(|bytes| bytes == SECRET));
         nodes.extend(reply.get(16..24).map(|bytes| u64::from_le_bytes(bytes.try_into().unwrap())));
     }

@@ -29,8 +29,8 @@ const THREADS: usize = 8;
 /// Listing a folder may read thousands of links.
 const MOST_REMARKS: usize = 10;
 
-/// A request, the id since which none has been skipped, and what to do with the reply.
-type Task = (FsRequest, u64, Box<dyn FnOnce(Vec<u8>) + Send>);
+/// A request, the ids that had come in a row before it, and what to do with the reply.
+type Task = (FsRequest, Range<u64>, Box<dyn FnOnce(Vec<u8>) + Send>);
 
 #[derive(Clone)]
 pub(crate) struct FileServer(Arc<Shared>);
@@ -95,11 +95,12 @@ impl FileServer {
 
     pub fn submit(&self, request: FsRequest, deliver: impl FnOnce(Vec<u8>) + Send + 'static) {
         let (mut tasks, mut row) = (self.0.tasks.lock(), self.0.row.lock());
-        *row = if request.id == row.end { row.start } else { request.id }..request.id.saturating_add(1);
+        let before = row.clone();
+        *row = row_start(&before, request.id)..request.id.saturating_add(1);
         if tasks.len() >= MAX_FS_PENDING_REQUESTS {
             tasks.pop_front();
         }
-        tasks.push_back((request, row.start, Box::new(deliver)));
+        tasks.push_back((request, before, Box::new(deliver)));
         self.0.has_tasks.notify_one();
     }
 
@@ -111,19 +112,28 @@ impl FileServer {
     }
 }
 
+/// The id since which none has been skipped.
+fn row_start(before: &Range<u64>, id: u64) -> u64 {
+    if id == before.end { before.start } else { id }
+}
+
 impl Shared {
     fn serve(&self) {
         while !self.is_over.load(Ordering::SeqCst) {
             let mut tasks = self.tasks.lock();
             self.has_tasks.wait_while(&mut tasks, |tasks| tasks.is_empty());
-            let (request, seen_from, deliver) = tasks.pop_front().expect("it is not empty");
+            let (request, before, deliver) = tasks.pop_front().expect("it is not empty");
+            let seen_from = row_start(&before, request.id);
             if request.id == seen_from {
-                self.files.handle_break(&request.bytes);
+                self.files.handle_break((!before.is_empty()).then_some(before.end), request.id);
             }
             drop(tasks);
             self.files.count_request(request.id, seen_from);
-            let reply =
-                self.files.answer(&request.bytes, MAX_FS_REPLY_BYTES.min(request.reply_room as usize));
+            let reply = self.files.answer(
+                request.id,
+                &request.bytes,
+                MAX_FS_REPLY_BYTES.min(request.reply_room as usize),
+            );
             if !self.is_over.load(Ordering::SeqCst) {
                 deliver(reply);
             }

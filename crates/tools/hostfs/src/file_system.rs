@@ -37,6 +37,8 @@ pub(crate) struct Request<'a> {
     pub files: &'a SharedFiles,
     /// The guest's own number for it, which is the same if it is repeated.
     pub unique: u64,
+    /// The board's number for it. Unlike the guest's, those come in order.
+    pub id: u64,
 }
 
 impl Request<'_> {
@@ -239,7 +241,7 @@ impl FileSystem for Request<'_> {
         _: bool,
         _: Option<u64>,
     ) -> io::Result<()> {
-        let closed = self.files.ledger.lock().release(handle >> GENERATION_BITS, self.unique);
+        let closed = self.files.ledger.lock().release(handle >> GENERATION_BITS, self.id);
         closed.map_err(|reason| self.fault(node, reason))
     }
 

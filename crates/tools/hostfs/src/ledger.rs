@@ -63,14 +63,16 @@ pub(crate) enum Entry {
     },
     /// The guest has had answers that this ledger knows nothing of.
     Missed,
-    /// The guest has closed a handle, in a request that a rollback may undo.
+    /// The guest has closed a handle, in a request that a rollback may undo. Here and in a jump, a request goes by the board's id.
     Released {
         handle: u64,
         request: u64,
     },
-    /// This request and all after it may have been undone.
-    WentBack {
-        request: u64,
+    /// A row of requests has ended before `from`, and the next begins at `to`. That one and all after it may have been undone.
+    /// Any that are skipped stand, since the guest has their answers.
+    Jumped {
+        from: u64,
+        to: u64,
     },
 }
 
@@ -103,6 +105,8 @@ struct Contents {
     handles: HashMap<u64, Opening>,
     /// The latest handles that were closed, by the request that did so.
     released: BTreeMap<u64, (u64, Opening)>,
+    /// The same for handles that count as open again, although an earlier request may only have been repeated.
+    reopened: BTreeMap<u64, u64>,
     refusals: BTreeMap<u32, Refusal>,
 }
 
@@ -178,9 +182,10 @@ impl Ledger {
         earlier.any(|(_, open)| open.generation != self.generation(node))
     }
 
-    pub fn go_back_to(&mut self, request: u64) -> io::Result<()> {
-        let undoes_a_release = self.contents.released.range(request..).next().is_some();
-        if undoes_a_release { self.record(Entry::WentBack { request }) } else { Ok(()) }
+    pub fn jump(&mut self, from: u64, to: u64) -> io::Result<()> {
+        let matters =
+            self.contents.released.range(to..).next().is_some() || !self.contents.reopened.is_empty();
+        if matters { self.record(Entry::Jumped { from, to }) } else { Ok(()) }
     }
 
     pub fn release(&mut self, handle: u64, request: u64) -> io::Result<()> {
@@ -266,8 +271,16 @@ impl Contents {
                 }
                 self.released.extend(self.handles.remove(&handle).map(|open| (request, (handle, open))));
             }
-            Entry::WentBack { request } => {
-                self.handles.extend(self.released.split_off(&request).into_values())
+            Entry::Jumped { from, to } => {
+                let mut skipped = self.reopened.split_off(&from);
+                self.reopened = skipped.split_off(&to);
+                skipped
+                    .into_iter()
+                    .for_each(|(request, handle)| self.apply(Entry::Released { handle, request }));
+                for (request, (handle, open)) in self.released.split_off(&to) {
+                    self.handles.insert(handle, open);
+                    self.reopened.insert(request, handle);
+                }
             }
             Entry::Closed { handle } => _ = self.handles.remove(&handle),
             Entry::Refused { thread, refusal: None } => _ = self.refusals.remove(&thread),

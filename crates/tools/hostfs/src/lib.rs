@@ -73,14 +73,15 @@ impl HostFiles {
         self.0.ledger.lock().count_request(id, seen_from);
     }
 
-    /// To be called before any later request is answered, if this one does not follow the last. The guest may have been rolled back.
-    pub fn handle_break(&self, request: &[u8]) {
-        let noted = self.0.ledger.lock().go_back_to(word(request, UNIQUE_AT));
+    /// To be called before any later request is answered, if an id is not the `expected` one, or is this server's first.
+    /// The guest may have been rolled back, or a new session may be repeating those that have no answer yet.
+    pub fn handle_break(&self, expected: Option<u64>, id: u64) {
+        let noted = self.0.ledger.lock().jump(expected.unwrap_or(u64::MAX), id);
         noted.unwrap_or_else(|reason| _ = self.0.fault(Path::new(""), reason));
     }
 
     /// The reply to a request, in at most `room` bytes. It blocks for as long as the host's file system does.
-    pub fn answer(&self, request: &[u8], room: usize) -> Vec<u8> {
+    pub fn answer(&self, id: u64, request: &[u8], room: usize) -> Vec<u8> {
         use Opcode::*;
         let opcode = request.get(4..8).map(|bytes| u32::from_le_bytes(bytes.try_into().expect("four bytes")));
         let is_among = |opcodes: &[Opcode]| opcodes.iter().any(|&known| opcode == Some(known as u32));
@@ -90,7 +91,7 @@ impl HostFiles {
         // A handle is the number of the request that made it. If that comes again, a rollback has undone the handle.
         let undone = self.0.ledger.lock().close(word(request, UNIQUE_AT));
         let reply = undone.and_then(|()| match is_among(&reads) {
-            true => self.serve(request, room),
+            true => self.serve(id, request, room),
             false if is_among(&closes) => Ok(bare_reply(request, 0)),
             false => Ok(bare_reply(request, if is_among(&writes) { libc::EROFS } else { libc::ENOSYS })),
         });
@@ -104,13 +105,13 @@ impl HostFiles {
     }
 
     /// The library writes a reply to a file descriptor, so it is given a file in memory.
-    fn serve(&self, request: &[u8], room: usize) -> io::Result<Vec<u8>> {
+    fn serve(&self, id: u64, request: &[u8], room: usize) -> io::Result<Vec<u8>> {
         let unique = word(request, UNIQUE_AT);
         let mut outlet = File::from(memfd_create("reply", MemfdFlags::CLOEXEC)?);
         let (mut copy, mut reply) = (request.to_vec(), vec![0; room]);
         let reader = Reader::<()>::from_fuse_buffer(FuseBuf::new(&mut copy)).map_err(malformed)?;
         let writer = FuseDevWriter::new(outlet.as_raw_fd(), &mut reply).map_err(malformed)?;
-        let server = Server::new(Request { files: &self.0, unique });
+        let server = Server::new(Request { files: &self.0, id, unique });
         server.handle_message(reader, writer.into(), None, None).map_err(malformed)?;
         reply.clear();
         outlet.rewind().and_then(|()| outlet.read_to_end(&mut reply))?;

@@ -57,7 +57,7 @@ impl Guest {
 
     fn roll_back_to(&self, unique: u32) {
         UNIQUE.set(unique);
-        self.0.handle_break([0, unique.into()].map(u64::to_le_bytes).as_flattened());
+        self.0.handle_break(None, unique.into());
     }
 
     fn faults(&self) -> u32 {
@@ -77,10 +77,13 @@ impl Guest {
     }
 
     fn ask(&self, opcode: Opcode, node: u64, body: &[u8]) -> Result<Vec<u8>, i32> {
-        let start = [40 + body.len() as u32, opcode as u32, UNIQUE.replace(UNIQUE.get() + 1), 0]
-            .map(u32::to_le_bytes);
-        let reply =
-            self.0.answer(&[start.as_flattened(), &node.to_le_bytes(), &[0; 16], body].concat(), 8192);
+        let unique = UNIQUE.replace(UNIQUE.get() + 1);
+        let start = [40 + body.len() as u32, opcode as u32, unique, 0].map(u32::to_le_bytes);
+        let reply = self.0.answer(
+            unique.into(),
+            &[start.as_flattened(), &node.to_le_bytes(), &[0; 16], body].concat(),
+            8192,
+        );
         match -i32::from_le_bytes(reply[4..8].try_into().unwrap()) {
             0 => Ok(reply[16..].to_vec()),
             errno => Err(errno),
@@ -371,6 +374,30 @@ fn handle_that_a_rollback_brings_back_keeps_the_new_version_from_the_guests_cach
             guest.release(node, old);
         }
         assert!(guest.size(node) == Ok(12) && guest.open(Opcode::Open, node).is_ok());
+    }
+}
+
+/// A new session repeats the requests that have no answer, and skips the others.
+#[test]
+fn closing_stands_although_an_earlier_request_is_repeated() {
+    for is_skipped in [true, false] {
+        let root = host();
+        let guest = Guest::mount(&root);
+        let node = guest.walk("1").unwrap();
+        let (handle, slow) = (guest.open(Opcode::Open, node).unwrap(), UNIQUE.get());
+        guest.size(node).unwrap();
+        guest.release(node, handle);
+        let next = UNIQUE.get();
+        guest.roll_back_to(slow);
+        guest.size(node).unwrap();
+        if !is_skipped {
+            // It was a rollback after all, and another request has taken the closing's id.
+            guest.size(node).unwrap();
+        }
+        guest.0.handle_break(Some(UNIQUE.get().into()), u64::from(next) + 10);
+        UNIQUE.set(next + 10);
+        fs::write(root.path().join("single"), "a longer one").unwrap();
+        assert_eq!(guest.size(node) == Ok(12) && guest.open(Opcode::Open, node).is_ok(), is_skipped);
     }
 }
 

@@ -170,3 +170,87 @@ fn answer_that_cannot_be_written_is_no_success() {
         assert!(finished.code == Some(125) && finished.stderr.contains("cannot print"), "{finished}");
     }
 }
+
+#[test]
+fn flame_graph_that_cannot_be_closed_is_no_success() {
+    let sandbox = Sandbox::new();
+    leave_guest(&sandbox, "--nodes 1");
+    let profile = spanvm("profile --state state --seconds 1 --flame-graph flames.svg");
+    is_refused(sandbox.start(&mut faulty(&sandbox, "flames.svg", "close", "1+", &profile)).finish(LIMIT));
+    assert!(has_failed(&sandbox));
+}
+
+#[test]
+fn copy_replaces_neither_the_image_nor_a_run_that_it_could_not_look_at() {
+    let sandbox = Sandbox::new();
+    succeed(
+        &sandbox,
+        &mut script(
+            &sandbox,
+            "--nodes 1",
+            "cd out; mkdir state image; echo evil | tee state/run.json image/kernel",
+        ),
+    );
+    fs::create_dir(sandbox.path("image")).unwrap();
+    let (before, mut copy) = (read(&sandbox, "state/run.json"), spanvm("cp --from state/node0 /job/out ."));
+    copy.env("SPANVM_IMAGE", sandbox.path("image"));
+    for (path, call) in [("state/node0/../run.json", "openat"), ("image", "statx")] {
+        sweep(&sandbox, path, call, &copy, |it| {
+            assert!(
+                read(&sandbox, "state/run.json") == before && !sandbox.path("image/kernel").exists(),
+                "{it}"
+            )
+        });
+    }
+    assert_eq!(read(&sandbox, "image.from-guest/kernel"), "evil\n");
+}
+
+#[test]
+fn list_does_not_forget_a_run_that_it_could_not_read() {
+    let sandbox = Sandbox::new();
+    let at_home = |mut command: Command| {
+        command.env("XDG_STATE_HOME", sandbox.path("home")).env("TMPDIR", sandbox.path("home"));
+        command
+    };
+    let mut run = sandbox.start(&mut at_home(toy(&sandbox, "--nodes 1", ENDLESS)));
+    run.wait_for("progress 1 ", LIMIT);
+    sweep(&sandbox, "state/run.json", "openat", &at_home(spanvm("list")), |it| {
+        assert!(succeed(&sandbox, &mut at_home(spanvm("list"))).stdout.contains("/state"), "{it}");
+    });
+}
+
+/// The test stands for a client that gives up.
+#[test]
+fn stop_does_not_take_a_folder_that_it_cannot_read_for_one_that_went_with_its_guest() {
+    let sandbox = Sandbox::new();
+    leave_guest(&sandbox, "--nodes 1");
+    fs::rename(sandbox.path("state"), sandbox.path("folder")).unwrap();
+    let lead_to = |target| {
+        std::os::unix::fs::symlink(target, sandbox.path("link")).unwrap();
+        fs::rename(sandbox.path("link"), sandbox.path("state")).unwrap();
+    };
+    lead_to("folder");
+    let client = fs::File::open(sandbox.path("state/client.lock")).unwrap();
+    client.lock().unwrap();
+    let stop = sandbox.start(&mut sandbox.spanvm("stop"));
+    wait_until("it has asked", || sandbox.path("state/streams/stop.json").exists().then_some(()));
+    // Now every call fails, and none says that the folder is absent.
+    lead_to("state");
+    is_refused(stop.finish(LIMIT));
+}
+
+#[test]
+fn client_does_not_end_a_suspended_guest_whose_folders_it_cannot_list() {
+    let sandbox = Sandbox::new();
+    leave_guest(&sandbox, "--nodes 3");
+    protected_on(&sandbox, 3);
+    let before = read(&sandbox, "state/run.json");
+    succeed(&sandbox, &mut sandbox.spanvm("suspend"));
+    let forget = || fs::write(sandbox.path("state/run.json"), &before).unwrap();
+    // As if `suspend` had been killed before it noted the snapshot.
+    forget();
+    sweep(&sandbox, "state", "getdents64", &sandbox.spanvm("attach"), |it| {
+        assert!(!read(&sandbox, "state/run.json").contains("End"), "{it}");
+        forget();
+    });
+}
