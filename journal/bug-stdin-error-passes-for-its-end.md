@@ -14,5 +14,5 @@ folder now has a note of each socket that has failed, and the end of such a sock
 **Test.** `tests/defects/job/stdin-error-passes-for-its-end`, `source_that_fails_has_not_ended` in `job/tests/siphon.rs`, and
 `socket_that_was_reset_has_not_ended_for_the_next_client` in `job/tests/resume.rs`.
 
-**Cost.** The client reads ahead, so a stdin that fails stops it even if the command would never have read it. `attach </dev/null`
+**Cost.** The client reads ahead, so a stdin that fails [on the way](bug-unread-stdin-stops-client.md) stops it even if the command would never have read it. `attach </dev/null`
 then goes on.

@@ -38,6 +38,9 @@ static atomic_int stop_signal, has_grace_run_out;  // Not a bool, which would ne
 // Why the job's answer may not be whole. It follows the command's own stderr.
 static char complaint[512];
 
+// What the command gets in place of its pipe, if the host's stdin cannot be read.
+static int unreadable_input = -1;
+
 static pthread_mutex_t input_lock = PTHREAD_MUTEX_INITIALIZER;
 static uint64_t input_bytes, input_end = UINT64_MAX;  // guarded by input_lock
 
@@ -83,6 +86,12 @@ void end_input_at(uint64_t offset) {
     pthread_mutex_unlock(&input_lock);
 }
 
+void make_input_unreadable(bool is_folder) {
+    unreadable_input = is_folder ? open("/", O_RDONLY | O_CLOEXEC) : open("/dev/null", O_WRONLY | O_CLOEXEC);
+    if (unreadable_input < 0)
+        fail("open", "the input");
+}
+
 // Takes the record's data.
 void add_argument(struct request *request, struct record *record) {
     request->arguments = reallocarray(request->arguments, request->count + 2, sizeof(char *));
@@ -107,7 +116,7 @@ _Noreturn void execute(char **arguments) {
 
 _Noreturn void become_command(char **arguments, int standard[3]) {
     for (int fd = 0; fd < 3; fd++)
-        if (dup2(standard[fd], fd) < 0)
+        if (dup2(fd == STDIN_FILENO && unreadable_input >= 0 ? unreadable_input : standard[fd], fd) < 0)
             _exit(OWN_ERROR);
     setsid();
     if (isatty(STDIN_FILENO))

@@ -28,6 +28,8 @@ static struct request receive_request(void) {
             add_argument(&request, &record);
         } else if (record.header.kind == VARIABLE) {
             set_variable(&record);
+        } else if (record.header.kind == UNREADABLE) {
+            make_input_unreadable(record.header.mode);
         } else if (record.header.kind == GROW) {
             grow_root(record.header.number);
         } else if (record.header.kind == MOUNT) {

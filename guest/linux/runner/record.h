@@ -28,6 +28,7 @@ enum kind {
     STOP,
     GROW,
     MOUNT,
+    UNREADABLE,
 };
 
 struct header {

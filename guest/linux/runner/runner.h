@@ -111,6 +111,7 @@ void mount_share(uint64_t number, const char *path);
 pthread_t start_thread(void *(*run)(void *), void *argument);
 uint64_t now_ms(void);
 void add_argument(struct request *request, struct record *record);
+void make_input_unreadable(bool is_folder);
 _Noreturn void execute(char **arguments);
 _Noreturn void become_command(char **arguments, int standard[3]);
 int shell_status(int wait_status);

@@ -191,6 +191,9 @@ static int serve(enum stage stage) {
         case VARIABLE:
             set_variable(&record);
             break;
+        case UNREADABLE:
+            make_input_unreadable(header.mode);
+            break;
         case START:
             return run_command(request.arguments, header);
         case FETCH:

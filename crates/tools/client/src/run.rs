@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{self, Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -10,7 +11,7 @@ use spanvm_capacity::{Limits, Needs, allow_many_files};
 use spanvm_control::{GuestState, folder};
 use spanvm_disk::{Export, RunId};
 use spanvm_forward::Forward;
-use spanvm_job::{Job, Request, Setup, printable, resolve};
+use spanvm_job::{Job, Request, Setup, Unreadable, printable, resolve};
 use spanvm_membership::Shape;
 use spanvm_units::MIN_COPIES;
 
@@ -142,8 +143,14 @@ fn set_up(
         load_keys(&run.keys).map(drop).or_else(|_| keygen(&run.keys))?;
     }
     let Protected { reserved, secrets } = Protected::new(&[]).with_run(&client.state, run);
-    let request =
-        Request { root_disk_bytes: machine.grown_root_bytes, reserved, secrets, ..options.request.clone() };
+    let unreadable = Unreadable::of(std::io::stdin().as_fd()).filter(|_| run.has_job && !run.detached);
+    let request = Request {
+        root_disk_bytes: machine.grown_root_bytes,
+        unreadable,
+        reserved,
+        secrets,
+        ..options.request.clone()
+    };
     if machine.needs_setup {
         Setup::save(&client.state.setup(), &request)?.into_iter().for_each(say);
     }

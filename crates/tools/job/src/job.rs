@@ -59,16 +59,17 @@ impl Job {
     /// Starts a job whose state is kept in `folder`, in place of any that was there. The inputs and the `--out`
     /// folder are checked now, so call this before the guest boots.
     pub fn create(folder: &Path, request: &Request) -> Result<Self, JobError> {
+        let progress = Progress { stdin_closed: request.unreadable.is_some(), ..Progress::default() };
         let (request, remarks) = SavedRequest::new(request)?;
         fs::create_dir_all(folder).map_err(JobError::state(folder))?;
         let file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
-        file.save(&Progress::default())?;
+        file.save(&progress)?;
         // A spool's length says how much input there has been, so an earlier job's must go.
         Spool::open(&folder.join(STDIN_FILE))?.set_len(0)?;
         let bytes = postcard::to_stdvec(&request).expect("plain data can be serialized");
         let write = |mut file: fs::File| file.write_all(&bytes).and_then(|()| file.sync_all());
         fs::File::create(folder.join(REQUEST_FILE)).and_then(write).map_err(JobError::state(folder))?;
-        let job = Self::open(folder, request, file, Progress::default())?;
+        let job = Self::open(folder, request, file, progress)?;
         *job.remarks.lock() = remarks;
         for name in [STDIN_FILE, PROGRESS_FILE, ".", ".."] {
             fs::File::open(folder.join(name))

@@ -40,7 +40,7 @@ pub use request::{Request, encode_command};
 pub use results::{Destination, RESULTS_PATH, Remark, Results};
 pub use salvage::salvage;
 pub use setup::Setup;
-pub use siphon::{SiphonError, read_input, siphon};
+pub use siphon::{SiphonError, Unreadable, read_input, siphon};
 pub use stream::Stream;
 
 /// The kernel command line that boots an image to a shell on the console.

@@ -73,6 +73,8 @@ pub enum Kind {
     Grow,
     /// In: mount at `name` what the client shares as entry `number` of the virtio-fs device.
     Mount,
+    /// In: every read of the command's stdin is to fail, as for a folder if `mode` is 1, and else as for a file that is open for writing.
+    Unreadable,
 }
 
 /// A hash of a file that is cheap for the guest. It finds accidents, and is never zero, which stands for none.
@@ -113,7 +115,7 @@ impl JobStage {
 
 impl Kind {
     /// Every kind.
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         Self::Ready,
         Self::Argument,
         Self::Folder,
@@ -133,6 +135,7 @@ impl Kind {
         Self::Stop,
         Self::Grow,
         Self::Mount,
+        Self::Unreadable,
     ];
 }
 

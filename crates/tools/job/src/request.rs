@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::file_version::FileVersion;
 use crate::inputs::{Entry, Inputs};
 use crate::record::{Kind, Record};
-use crate::{Destination, JobError, Place, RESULTS_PATH, Remark};
+use crate::{Destination, JobError, Place, RESULTS_PATH, Remark, Unreadable};
 
 /// Linux's `MAX_ARG_STRLEN`, which counts the final zero.
 const MAX_ARGUMENT_BYTES: usize = 128 << 10;
@@ -28,6 +28,8 @@ pub struct Request {
     pub environment: Vec<OsString>,
     /// How long it has to end after a signal, before it is killed.
     pub grace_s: u32,
+    /// Why its stdin cannot be read, if that is known beforehand.
+    pub unreadable: Option<Unreadable>,
     /// Files and trees to copy to the guest, each as [`Place::parse`] reads it.
     pub inputs: Vec<PathBuf>,
     /// Files and trees to mount there, written in the same way.
@@ -103,6 +105,7 @@ impl Script {
     pub(crate) fn new(request: &Request) -> Result<(Self, Inputs), JobError> {
         let mut script = Self::default();
         script.add(Piece::Record(encode_words(&request.command, &request.environment)?));
+        request.unreadable.iter().for_each(|stdin| script.add_record(stdin.record()));
         if let Some(number) = request.root_disk_bytes {
             script.add_record(Record { number, ..Record::new(Kind::Grow) });
         }

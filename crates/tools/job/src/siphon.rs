@@ -10,12 +10,15 @@ use std::os::fd::BorrowedFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{FallocateFlags, FileType, SeekFrom, fallocate, fstat, seek, sendfile, tell};
+use rustix::fs::{
+    FallocateFlags, FileType, OFlags, SeekFrom, fallocate, fcntl_getfl, fstat, seek, sendfile, tell,
+};
 use rustix::io::{Errno, pread, pwrite, read, retry_on_intr};
 use rustix::net::{RecvFlags, SocketType, recv, sockopt};
 use rustix::pipe::{SpliceFlags, splice};
 
 use crate::JobError;
+use crate::record::{Kind, Record};
 
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -26,6 +29,30 @@ pub enum SiphonError {
     Source(JobError),
     /// The file cannot take more, and the source still has it.
     Spool(io::Error),
+}
+
+/// A source of which no read can ever succeed. The command is given one like it, and so fails only if it would here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Unreadable {
+    Folder,
+    WriteOnly,
+}
+
+impl Unreadable {
+    /// `None` for any other source, whose errors show when it is read.
+    pub fn of(source: BorrowedFd) -> Option<Self> {
+        if FileType::from_raw_mode(fstat(source).ok()?.st_mode) == FileType::Directory {
+            return Some(Self::Folder);
+        }
+        let is_write_only = fcntl_getfl(source).ok()? & OFlags::RWMODE == OFlags::WRONLY;
+        (is_write_only && !is_null(source)).then_some(Self::WriteOnly)
+    }
+
+    /// It goes before the record that starts the command.
+    pub fn record(self) -> Record<'static> {
+        Record { mode: (self == Self::Folder).into(), ..Record::new(Kind::Unreadable) }
+    }
 }
 
 /// Waits for bytes from `source`, and says how many there were. Zero means that it has ended.

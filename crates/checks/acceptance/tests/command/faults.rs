@@ -254,3 +254,20 @@ fn client_does_not_end_a_suspended_guest_whose_folders_it_cannot_list() {
         forget();
     });
 }
+
+#[test]
+fn stdin_that_can_never_be_read_fails_only_a_command_that_reads_it() {
+    let (sandbox, probe) = (Sandbox::new(), "cat 2>&1 || echo failed");
+    let mut exec = spanvm("exec --state other -- bash -c");
+    exec.arg(probe);
+    let mut detached = spanvm("run --state other --detach --nodes 1 --image");
+    succeed(&sandbox, detached.arg(spanvm_acceptance::guest("linux")).args(["--", "sleep", "1000"]));
+    for command in [script(&sandbox, "--nodes 1", probe), exec] {
+        for (stdin, error) in [("</", "Is a directory"), ("0>sink", "Bad file descriptor")] {
+            let mut shell = Command::new("sh");
+            shell.args(["-c", &format!("exec \"$@\" {stdin}"), "sh"]).arg(command.get_program());
+            let finished = succeed(&sandbox, shell.args(command.get_args()));
+            assert!(finished.stdout.contains(error) && finished.stdout.ends_with("failed\n"), "{finished}");
+        }
+    }
+}

@@ -13,7 +13,7 @@ use std::{env, thread};
 use parking_lot::Mutex;
 use signal_hook::consts::{SIGHUP, SIGPIPE, SIGWINCH};
 use spanvm_job::record::{Kind, MAX_DATA_BYTES, Record};
-use spanvm_job::{JobError, Stream, encode_command, read_input};
+use spanvm_job::{JobError, Stream, Unreadable, encode_command, read_input};
 
 use super::{Visit, duplicate};
 use crate::attend::heed_signals;
@@ -51,7 +51,8 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
         return Err(Error::NoImage);
     }
     let has_terminal = options.terminal || options.command.is_empty() && io::stdin().is_terminal();
-    let (request, (events, inbox)) = (options.request(has_terminal)?, mpsc::channel());
+    let unreadable = Unreadable::of(io::stdin().as_fd()).filter(|_| !has_terminal);
+    let (request, (events, inbox)) = (options.request(has_terminal, unreadable)?, mpsc::channel());
     let mut signals = heed_signals()?;
     signals.add_signal(SIGWINCH).map_err(Error::host("listen for signals"))?;
     let (listener, visited) = (events.clone(), target.clone());
@@ -69,9 +70,11 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
                 }
                 command = Some((process, input.clone()));
                 let events = events.clone();
-                thread::spawn(move || {
-                    input.read_stdin().map_err(|error| events.send(Event::InputFailed(error)).is_ok())
-                });
+                if unreadable.is_none() {
+                    thread::spawn(move || {
+                        input.read_stdin().map_err(|error| events.send(Event::InputFailed(error)).is_ok())
+                    });
+                }
             }
             // The command must not see its input end, so it gets the hangup that it would get later.
             (Event::InputFailed(error), _) => {
@@ -96,7 +99,7 @@ pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
 }
 
 impl ExecOptions {
-    fn request(&self, has_terminal: bool) -> Result<Vec<u8>, JobError> {
+    fn request(&self, has_terminal: bool, unreadable: Option<Unreadable>) -> Result<Vec<u8>, JobError> {
         let shell = ["bash".into(), "--login".into()];
         let command = if self.command.is_empty() { &shell } else { &self.command[..] };
         let kind_of_terminal =
@@ -104,7 +107,8 @@ impl ExecOptions {
         let environment: Vec<_> =
             kind_of_terminal.into_iter().chain(self.environment.iter().cloned()).collect();
         let start = Record { mode: has_terminal.into(), number: window(), ..Record::new(Kind::Start) };
-        Ok([encode_command(command, &environment)?, start.encode()].concat())
+        let stdin = unreadable.map(|stdin| stdin.record().encode()).unwrap_or_default();
+        Ok([encode_command(command, &environment)?, stdin, start.encode()].concat())
     }
 }
 
