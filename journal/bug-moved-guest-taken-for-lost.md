@@ -12,6 +12,6 @@ name different views. Without that proof `status` says `frozen`, and `stop`, `at
 **Test.** `tests/defects/job/moved-guest-taken-for-lost`, and `guest_that_has_moved_is_not_lost_on_the_word_of_nodes_that_were_drained_or_know_nothing`, in which the old folders come back.
 
 **Cost.** A loss needs `stop --force` if all but one of the members' folders are gone too, or if ten other guests have run there since, or if the nodes died within 50 ms of a view that the client had not seen. Each
-node writes and syncs one sector for each view, on a thread of its own, and a dropped node waits for that for at most a second. A node's description has a new field, so the protocol has a new version.
+node writes and syncs one sector for each view, on a thread of its own, and a dropped node waits for the write for at most a second. A node's description has a new field, so the protocol has a new version.
 
-**Left.** Folders that are put back from a backup made before the move speak for the guest as it was then.
+**Left.** Folders that are put back from a backup made before the move speak for the guest as it was then. So do two whose disks took no write during the whole move.

@@ -4,7 +4,7 @@
 //! of the guest, which may have moved on. Neither does one that was drained or evicted, so it forgets the guest.
 //!
 //! One thread writes the file, since the disk may hang. The file is one sector, which is written over, so a loss of power or a full
-//! disk leaves it whole. If it is behind or missing, a client takes the user's force for what it would have done by itself.
+//! disk leaves it whole. If it is missing, a loss takes the user's force.
 
 use std::fs::File;
 use std::io;
@@ -79,5 +79,13 @@ fn save(node: &Node, guests: &[(RunId, ViewId)]) -> io::Result<()> {
     let file = File::options().write(true).create(true).truncate(false).open(node.folder.past())?;
     file.write_all_at(format!("{:SECTOR_BYTES$}", serde_json::to_string(guests)?).as_bytes(), 0)?;
     // Nobody starts such a node again after a loss of power, and one disk may have a thousand of them.
-    if node.options.once { Ok(()) } else { file.sync_all().and(File::open(&node.folder.0)?.sync_all()) }
+    if !node.options.once {
+        // The next view must not wait behind a slow sync.
+        let folder = File::open(&node.folder.0)?;
+        let sync = move || file.sync_all().and_then(|()| folder.sync_all());
+        std::thread::spawn(move || {
+            sync().inspect_err(|error| tracing::warn!("cannot sync its past: {error}"))
+        });
+    }
+    Ok(())
 }

@@ -110,6 +110,10 @@ fn guest_that_has_moved_is_not_lost_on_the_word_of_nodes_that_were_drained_or_kn
         succeed(&sandbox, &mut spanvm(&format!("drain {new} {address}")));
     }
     cluster.nodes.drain(1..3).for_each(|node| drop(node.finish(LIMIT)));
+    assert_eq!(
+        ["server1", "server2"].map(|it| read(&sandbox, &format!("{it}/past.json")).trim() == "[]"),
+        [true; 2]
+    );
     // They come back on their old folders, but cannot find the guest.
     let (_moved, before) = (std::mem::take(&mut cluster.nodes), read(&sandbox, "state/run.json"));
     for (rank, address) in old.iter().enumerate() {
