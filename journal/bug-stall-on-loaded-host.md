@@ -1,22 +1,35 @@
 # On a host with five busy loops for each core, a stream stands still for over 5 s
 
-**This bug is open.**
+**This bug is much milder, but still open.** Most runs now hold, but the last change has had only one, and the two before it did not.
 
-**How it showed.** Around a loss or a rejoin, `exec` or a synced file waits for 5 to 18 s, long after the new view runs.
+**How it showed.** Around a loss or a rejoin, `exec` or a synced file waited for 5 to 18 s, long after the new view ran.
 
-**Cause.** Every message waits for the host's scheduler. The gathered node gets through about 500 misses and 4 million instructions a second, and each view empties its cache.
-An `exec` is thousands of misses in a row. That speed is much the same with a repair going on and without.
+**Cause.** A worker with nothing to do polled, and yielded its core between polls. Each yield cost a time slice of every busy loop, so the gathered node got through about 500 misses a second.
+At times it got through three, while vCPUs spun for a lock. And many round trips were still quick, so the link seldom counted as slow, and the vCPUs moved from one cold cache to the next.
 
-**What was tried.** One run each, with different seeds, so only large differences mean anything.
+**What was done.**
 
-| | The longest wait, s | Waits over 5 s, in five faults |
-|---|---|---|
-| [Shares, and commits that are hurried while a vCPU is stalled](bug-writers-stall-the-guest.md), with [timely ticks](bug-lockups-at-boot.md) | 18.0 | 4 |
-| And [the vCPUs kept by the devices](bug-stall-on-slow-links.md) | 9.0, 12.5 | 2, 4 |
+- A worker reads how long it has waited for a core (`policy/workers/host_load.rs`). While that is over twice as long as it runs, the node's workers sleep where they would poll or yield.
+- A node asks for time slices of 1 ms, so that Linux 6.12 and later let it in sooner when it wakes. Its share of the cores is the same.
+- A lasting load counts as a slow link, so [all that is done there](bug-stall-on-slow-links.md) applies. Load control is off there too.
 
-In the last two runs the longest wait was an `exec` that had begun before the first fault, and no other was over 6.0 s. Commits took 15 to 200 ms, so pacing has little more to give.
-A longer recovery grace was not built, since the guest is no faster in one. Copies that outlive a view would be the next thing to try.
+The machine's load was 35 to 95, on 32 cores.
 
-**Test.** `tests/defects/stalls/stall-on-loaded-host`, which is an expected failure.
+| | The longest wait of each run, s |
+|---|---|
+| Before | 17.9 |
+| No polling or yielding | 10.5 |
+| And no moves | 5.2, 5.3, 5.2, 9.4 |
+| And short time slices | 4.2, 5.3, 4.6, 4.4, 4.4 |
+| And what was done for slow links | 3.6, 4.0, 4.2, 4.4, 3.7 |
+| And output held after a loss, with a stricter test for a load | 5.6, 10.4 |
+| And no load control | 3.5 |
 
-**Cost.** None of its own.
+**What is left.** The gathered node now uses nearly all of its share, which is a sixth of a core for each worker, and no one thing takes much of that. So the margin goes when the cores themselves are slower.
+The wait of 10.4 s was the first `exec`. It began with the load, before that had been noticed, and met a trial of spreading, two moves and the loss of the gathered node.
+Copies that outlive a view were not built: cold pages were the smaller part of the misses.
+
+**Test.** `tests/defects/stalls/stall-on-loaded-host`, which is an expected failure, and `policy/tests/host_load.rs`.
+
+**Cost.** Each worker reads a file in `/proc` twenty times a second. Nodes that share their cores with each other may take that for a load, and then sleep where they polled. What that, or the
+shorter time slice, costs a job was not measured.

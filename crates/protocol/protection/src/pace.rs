@@ -22,11 +22,17 @@ const EPOCH_PER_WRITTEN_PAGE: Duration = Duration::from_micros(70);
 const LEAST_EPOCHS_IN_VIEW_AGE: u32 = 8;
 /// And a record that comes by TCP and is synced waits for five or six commits in a row.
 const LONGEST_EPOCH_IN_EXCHANGE: Duration = Duration::from_millis(250);
+/// Where misses are slow, such a record takes a second even so, and a failover adds three. With epochs any shorter than
+/// these, the guest would have too little time between cuts.
+const SLOW_EXCHANGE_COMMITS: u32 = 2;
+const SHORTEST_SLOW_EPOCH: Duration = Duration::from_millis(50);
 const SLOW_STAGING: Duration = Duration::from_millis(500);
 /// Up to this, a limit that is used still creeps up. Or else a few commits that were slow for another reason, as in
 /// a rebuild, would hold it down for good.
 pub(crate) const EASY_STAGING: Duration = Duration::from_millis(350);
 const HURRY: u32 = 4;
+/// There the misses between two commits take long too, and all the longer while the links are full.
+const SLOW_LINK_HURRY: u32 = 8;
 /// Longer than the gaps in most exchanges.
 const HURRIED_FOR: Duration = Duration::from_secs(3);
 /// A failover's pause lasts until a view's second commit, and the deltas of a whole stripe may then meet on one slow link.
@@ -42,6 +48,8 @@ pub enum Awaited {
     InPassing,
     /// A disk request or a network frame does, and the next will follow its answer.
     InExchange,
+    /// The same, where misses are slow. The pages that are being written stay writable there, so a cut costs few.
+    InSlowExchange,
     /// Output does, and the guest can do nothing about it but wait.
     Pressingly,
     /// The guest has stopped for a planned view, so a longer epoch would save nothing.
@@ -60,8 +68,10 @@ pub struct Pace {
     /// How many pages the epoch that is being staged was allowed to change.
     staged_pages: usize,
     hurried_until: Duration,
+    hurry: u32,
     /// What a commit takes here with no load, as far as is known.
     quickest_commit: Duration,
+    last_commit: Duration,
 }
 
 impl Pace {
@@ -76,7 +86,9 @@ impl Pace {
             busy_epoch: Duration::ZERO,
             staged_pages: 0,
             hurried_until: Duration::ZERO,
+            hurry: HURRY,
             quickest_commit: Duration::MAX,
+            last_commit: SHORTEST_AWAITED_EPOCH,
         }
     }
 
@@ -104,6 +116,9 @@ impl Pace {
                 _ if is_nearly_full => Duration::ZERO,
                 Awaited::Pressingly | Awaited::AtStandstill => SHORTEST_AWAITED_EPOCH,
                 Awaited::InExchange => in_passing.min(LONGEST_EPOCH_IN_EXCHANGE),
+                Awaited::InSlowExchange => {
+                    self.awaited_epoch.min(SHORTEST_SLOW_EPOCH.max(self.last_commit * SLOW_EXCHANGE_COMMITS))
+                }
                 Awaited::InPassing => in_passing,
                 Awaited::No => LONGEST_EPOCH,
             }
@@ -126,14 +141,15 @@ impl Pace {
     }
 
     /// In that epoch, an exchange waited for the commit, or a vCPU was stalled.
-    pub fn hurry(&mut self) {
+    pub fn hurry(&mut self, is_link_slow: bool) {
+        self.hurry = if is_link_slow { SLOW_LINK_HURRY } else { HURRY };
         self.hurried_until = self.cut_at + HURRIED_FOR;
     }
 
     /// How long that epoch's commit counts as having taken, if it comes now.
     pub fn weighted_commit(&self, now: Duration) -> Duration {
         let took = now.saturating_sub(self.cut_at);
-        let weight = if self.cut_at < self.hurried_until { HURRY } else { 1 };
+        let weight = if self.cut_at < self.hurried_until { self.hurry } else { 1 };
         took + took.saturating_sub(self.quickest_commit) * (weight - 1)
     }
 
@@ -143,6 +159,7 @@ impl Pace {
         self.awaited_epoch =
             (took * AWAITED_EPOCH_COMMITS).clamp(SHORTEST_AWAITED_EPOCH, LONGEST_AWAITED_EPOCH);
         self.quickest_commit = self.quickest_commit.min(took);
+        self.last_commit = took;
         let weighted = self.weighted_commit(now);
         if weighted > SLOW_STAGING {
             let least =

@@ -59,3 +59,13 @@ fn a_repair_is_hurried_only_once_its_size_is_known() {
     assert!(!hold.is_promising());
     assert!(hold.handle_commit(1000, Duration::from_millis(FAILOVER_MS + 10)) && hold.is_promising());
 }
+
+#[test]
+fn on_a_slow_link_only_a_small_repair_is_waited_for() {
+    let goes_on = |pages_left| {
+        let mut hold = Hold::new(Duration::ZERO, Duration::from_millis(1700));
+        hold.handle_slow_link();
+        hold.handle_commit(pages_left, Duration::from_millis(1800))
+    };
+    assert_eq!([goes_on(5_000), goes_on(40_000)], [true, false]);
+}

@@ -82,13 +82,13 @@ fn limit_recovers_from_slow_commits_on_a_link_that_is_never_quick() {
 }
 
 /// The longest of the last commits, where one takes `idle_ms` and a millisecond for every twenty pages.
-fn settled_commit_ms(idle_ms: u64, is_hurried: bool) -> u64 {
+fn settled_commit_ms(idle_ms: u64, is_hurried: bool, is_link_slow: bool) -> u64 {
     let (mut pace, mut now) = (Pace::new(100 * ROOM_PAGES, Duration::ZERO), Duration::ZERO);
     let commits = (0..100).map(|_| {
         let pages = pace.limit_pages();
         pace.handle_cut(pages, now);
         if is_hurried {
-            pace.hurry();
+            pace.hurry(is_link_slow);
         }
         let took_ms = idle_ms + pages as u64 / 20;
         now += Duration::from_millis(took_ms);
@@ -100,7 +100,25 @@ fn settled_commit_ms(idle_ms: u64, is_hurried: bool) -> u64 {
 
 #[test]
 fn heavy_writers_add_little_to_commits_that_are_hurried() {
-    assert!(settled_commit_ms(10, false) >= 350);
-    assert!((80..150).contains(&settled_commit_ms(10, true)));
-    assert!(settled_commit_ms(200, true) >= 250, "a cluster that is always slow must still get to write");
+    assert!(settled_commit_ms(10, false, false) >= 350);
+    assert!((80..150).contains(&settled_commit_ms(10, true, false)));
+    assert!(
+        settled_commit_ms(200, true, false) >= 250,
+        "a cluster that is always slow must still get to write"
+    );
+}
+
+#[test]
+fn exchange_on_a_slow_link_waits_for_short_epochs_and_quick_commits() {
+    assert!(settled_commit_ms(10, true, true) < settled_commit_ms(10, true, false) * 3 / 4);
+    let epoch_ms = |commit_ms, awaited| {
+        let mut pace = Pace::new(ROOM_PAGES, Duration::ZERO);
+        pace.handle_commit(0, Duration::from_millis(commit_ms));
+        pace.cut_due_at(false, awaited).as_millis()
+    };
+    assert_eq!(
+        [2, 20, 40, 400].map(|commit_ms| epoch_ms(commit_ms, Awaited::InSlowExchange)),
+        [12, 50, 80, 150]
+    );
+    assert_eq!(epoch_ms(20, Awaited::InExchange), 120);
 }

@@ -188,6 +188,9 @@ impl Devices {
         state.pressure.on_commit(epoch, node.now());
         if node.is_protected() {
             let pages_left = || node.policy.placer.last_tally().repair_pages;
+            if let Some(hold) = state.hold.as_mut().filter(|_| node.policy.placer.last_tally().is_link_slow) {
+                hold.handle_slow_link();
+            }
             if state.hold.take_if(|hold| !hold.handle_commit(pages_left(), node.host_time())).is_some() {
                 tracing::info!("protection will not be back in time, so output leaves without it");
             }

@@ -75,6 +75,10 @@ pub trait Host: Send + Sync {
     fn may_gather(&self) -> bool {
         true
     }
+    /// Whether this node waits for cores far longer than it has them, so that a round trip takes milliseconds.
+    fn is_loaded(&self) -> bool {
+        false
+    }
     /// Which heuristics this node uses. Every node must give the same answer.
     fn switches(&self) -> Switches {
         Switches::default()

@@ -367,6 +367,10 @@ impl Host for NodeHost {
         self.may_gather && self.workers.may_gather()
     }
 
+    fn is_loaded(&self) -> bool {
+        self.workers.is_starved(self.now())
+    }
+
     fn switches(&self) -> Switches {
         self.switches
     }

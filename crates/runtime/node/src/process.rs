@@ -30,7 +30,7 @@ use crate::heritage::{Heritage, any_path};
 use crate::log::Log;
 use crate::node::{Node, Parting};
 use crate::spill_room::SpillRoom;
-use crate::{backlog, disk_watch, farewell, lookout, past, spending, suspending};
+use crate::{backlog, disk_watch, farewell, lookout, past, spending, suspending, workers};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the last process on this node's address may take to let go of it.
@@ -147,6 +147,7 @@ pub fn run_later_life(mut heritage: Heritage) -> Result<(), NodeError> {
 /// Starts no thread, since confinement would not bind it.
 fn prepare(options: &NodeOptions) -> Result<(TcpListener, Member), NodeError> {
     pin(&options.cores)?;
+    workers::ask_for_short_slices();
     spanvm_capacity::allow_many_files();
     spanvm_memory::return_large_blocks();
     spanvm_disk::survive_file_size_limit();

@@ -8,12 +8,15 @@
 //! - load control is off.
 //!
 //! But while output is held until the repair is done, the pause lasts as long as that. So the repair then does not wait.
+//! On a slow link a second is too little for a request that waits for ten commits. So exchanges there prolong it, to three at the most.
 //!
 //! A planned view would empty the caches again, and protects nothing. So it waits until even a slow host's pause is over.
 //!
 //! Afterwards repair takes whatever the cores and the links can give. If that stalls a vCPU, in any view, repair waits for
 //! another second, and so does the planned view that follows it. Repair still has half of the time. Every node has the
 //! same tallies, so all of them wait together: a miss is quick only while no node is busy.
+//!
+//! Nodes do not all hear of a planned view in the same epoch. Once one has stopped for it, the guest gains nothing by a wait.
 
 use std::time::Duration;
 
@@ -36,6 +39,8 @@ pub struct RecoveryGrace {
     was_renewed: bool,
     /// How long until one may. This is counted in tallies, since the hosts' clocks would not agree on the epoch.
     ticks_to_renewal: u64,
+    /// For how long an exchange may still prolong a failover's grace.
+    ticks_to_prolong: u64,
 }
 
 impl RecoveryGrace {
@@ -50,6 +55,7 @@ impl RecoveryGrace {
             is_repair_awaited: false,
             was_renewed: false,
             ticks_to_renewal: LENGTH_TICKS,
+            ticks_to_prolong: 2 * LENGTH_TICKS,
         }
     }
 
@@ -84,13 +90,20 @@ impl RecoveryGrace {
         self.is_repair_awaited = tally.is_repair_awaited;
         // However long the epochs are, seeds go out in every other one.
         self.ticks_to_renewal = self.ticks_to_renewal.saturating_sub(tally.elapsed.min(LENGTH_TICKS));
+        self.ticks_to_prolong = self.ticks_to_prolong.saturating_sub(tally.elapsed);
+        if self.ticks_to_prolong > 0 && tally.has_exchange && tally.is_link_slow {
+            self.repair_waits_until = self.repair_waits_until.map(|_| now + Self::LENGTH);
+            self.ticks_to_renewal = 2 * LENGTH_TICKS;
+        }
         let has_stalled = tally.is_repairing && tally.longest_stall >= LONGEST_STALL_TICKS;
         let is_renewed = has_stalled && self.ticks_to_renewal == 0;
         if is_renewed {
             self.repair_waits_until = Some(now + Self::LENGTH);
             (self.was_renewed, self.ticks_to_renewal) = (true, 2 * LENGTH_TICKS);
         }
-        if tally.is_repairing && self.was_renewed {
+        if tally.is_quiesced {
+            self.views_wait_until = None;
+        } else if tally.is_repairing && self.was_renewed {
             self.views_wait_until = self.views_wait_until.max(Some(now + Self::LENGTH));
         }
         is_renewed

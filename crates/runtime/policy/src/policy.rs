@@ -246,10 +246,11 @@ impl Policy {
         }
     }
 
-    /// Whether workers should prefer one vCPU each, if the cache is full.
+    /// Whether workers should prefer one vCPU each, if the cache is full. Where misses are slow, the others would stand still.
     pub fn controls_load(&self, is_gathered: bool) -> bool {
         is_gathered
             && !self.grace.is_failovers()
+            && !self.working_set.is_link_slow()
             && !self.grains.renting.is_on()
             && self.uses(Heuristic::LoadControl)
     }

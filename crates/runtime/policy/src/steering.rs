@@ -10,6 +10,9 @@
 //! The sum of instructions can hide a vCPU that stands still while others run loops of their own. So one that fighting has *stalled*
 //! gathers them, however fast the rest are.
 //!
+//! Where misses take milliseconds, each move costs seconds of them. So gathered vCPUs are not spread for a trial there while an
+//! exchange with a disk or the network goes on.
+//!
 //! A new view starts spread. If gathering had won in the view before, its first tally says so, and nothing is tried anew.
 //!
 //! Every node is given the same tallies, and so makes the same decisions with no message of their own.
@@ -41,6 +44,9 @@ const MOST_SAVINGS: u64 = 8000 * MILLISECOND;
 const STAY_IN_NEW_VIEW: u64 = 6000 * MILLISECOND;
 /// Nor does it while parity is being made. The planned view that often follows comes within this time.
 const STAY_AFTER_REPAIR: u64 = 3000 * MILLISECOND;
+const LONGEST_GAP_IN_EXCHANGE: u64 = 3000 * MILLISECOND;
+/// Long enough for the node that the vCPUs move to to time its own round trips.
+const SLOW_LINK_MEMORY: u64 = 2000 * MILLISECOND;
 const LONGEST_FIGHT: u64 = 400 * MILLISECOND;
 const LEAST_STAY_AFTER_STALL: u64 = 10_000 * MILLISECOND;
 const LONG_LULL: u64 = 3000 * MILLISECOND;
@@ -84,6 +90,10 @@ pub struct Tally {
     pub devices_offer: Option<Offer>,
     /// Whether a node has found that a round trip takes a millisecond or more.
     pub is_link_slow: bool,
+    /// Whether the vCPUs are gathered on a loaded host. They then stay there, until that passes or counts as a slow link.
+    pub is_host_loaded: bool,
+    /// Whether a node has stopped its part of the guest for a planned view.
+    pub is_quiesced: bool,
     /// Only in a view's first epoch. Nodes may remember different ones, and a newcomer has none.
     pub lesson: Option<Lesson>,
 }
@@ -124,6 +134,9 @@ pub struct Steering {
     last_speed: u64,
     /// For how long one node has had cores enough.
     lull: u64,
+    /// Until when the world is likely to be waiting for answers from the guest.
+    exchange_lasts_until: u64,
+    link_is_slow_until: u64,
     trial: Option<Trial>,
     /// How long the vCPUs were kept gathered after the last stall.
     stay_after_stall: u64,
@@ -170,6 +183,8 @@ impl Tally {
         self.offer = self.offer.max(other.offer);
         self.devices_offer = self.devices_offer.max(other.devices_offer);
         self.is_link_slow |= other.is_link_slow;
+        self.is_host_loaded |= other.is_host_loaded;
+        self.is_quiesced |= other.is_quiesced;
         self.lesson = self.lesson.max(other.lesson);
     }
 
@@ -243,8 +258,16 @@ impl Steering {
 
     /// Takes all nodes' tally of an epoch, and says where the vCPUs are to run.
     pub fn handle_tally(&mut self, tally: Tally) -> Placement {
-        let tally = Tally { offer: tally.best_offer(), ..tally };
         self.now = self.now.saturating_add(tally.elapsed);
+        // Only a gathered node times its round trips, but spread vCPUs seldom stall where those are quick.
+        if tally.is_link_slow || self.placement.is_none() && tally.has_stall() {
+            self.link_is_slow_until = self.now.saturating_add(SLOW_LINK_MEMORY);
+        }
+        let tally = Tally { is_link_slow: self.now < self.link_is_slow_until, ..tally };
+        let tally = Tally { offer: tally.best_offer(), ..tally };
+        if tally.has_exchange {
+            self.exchange_lasts_until = self.now.saturating_add(LONGEST_GAP_IN_EXCHANGE);
+        }
         if let Some((lesson, offer)) = tally.lesson.zip(tally.offer) {
             self.recall(lesson, offer);
             return self.placement;
@@ -306,7 +329,10 @@ impl Steering {
         let has_stayed = self.winner.is_none_or(|winner| self.now >= winner.stays_until);
         // Thrashing can cost a hundred times the speed, and so does not wait for the end of a stay.
         let has_collapsed = self.winner.is_some_and(|winner| window.speed() < winner.loser_speed / 2);
+        let is_in_slow_exchange =
+            self.now < self.exchange_lasts_until && (window.is_link_slow || window.is_host_loaded);
         let is_promising = match self.placement {
+            Some(_) if is_in_slow_exchange => false,
             Some(_) => has_stayed && window.lacks_cores(),
             None if self.best_gathered_speed > 0 && window.speed() > self.best_gathered_speed => false,
             None => (has_stayed || has_collapsed) && (window.is_thrashing() || window.only_waits_for_lines()),
@@ -316,7 +342,7 @@ impl Steering {
             let patience = (stay / (STAY_PER_TRIAL * SHORTEST_TRIAL)).clamp(1, MOST_PATIENCE);
             self.trial = Some(Trial { began: self.now, rival_speed: self.best_speed, patience });
             self.switch(window);
-        } else if self.placement.is_some() {
+        } else if self.placement.is_some() && (window.is_link_slow || !window.is_host_loaded) {
             self.placement = window.offer.map(|offer| offer.node);
         }
     }

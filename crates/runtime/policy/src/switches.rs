@@ -58,6 +58,7 @@ heuristics! {
     Affinity "affinity" "Each worker is held to one core while there is a dedicated poller",
     Doorbell "doorbell" "A peer's dedicated poller is told of a message about a page that cannot wait",
     Batching "batching" "Messages are held for some microseconds, to leave with others",
+    HostLoad "host-load" "Workers on a loaded host sleep, and neither poll nor yield their cores",
     Throttling "throttling" "Workers rest between bursts of work where a host has several nodes for each core",
 }
 

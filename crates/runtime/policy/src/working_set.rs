@@ -3,7 +3,7 @@
 //! On such a link a guest that must miss even a few thousand pages, one after the other, stands still for seconds.
 //! So a gathered node times its round trips, and while they are slow:
 //!
-//! - a copy that it has written lately stays writable through epochs that leave it alone;
+//! - a copy that it has written often lately stays writable through epochs that leave it alone;
 //! - it tells its backup its *working set* now and then. Whichever node the vCPUs are gathered on next, be it in a
 //!   later view, is given that list, and prefetches all of it at once.
 
@@ -28,8 +28,11 @@ const KEPT_AFTER_HANDOVER: Duration = Duration::from_secs(5);
 /// A link is slow if so many round trips in a row have taken this long.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(1);
 const SLOW_IN_A_ROW: u32 = 4;
-/// Each epoch that writes a page keeps it writable for so many more.
-const EPOCHS_PER_WRITE: u8 = 32;
+/// Each epoch that writes a page has it remembered for so many more, which are several seconds.
+const EPOCHS_PER_WRITE: u16 = 128;
+const EXPECTED_EPOCHS: u16 = 3 * EPOCHS_PER_WRITE;
+const MOST_EPOCHS: u16 = 6 * EPOCHS_PER_WRITE;
+const REMEMBERED_PER_KEPT: usize = 8;
 
 /// What nodes say to each other for the sake of this.
 #[derive(Debug, Serialize, Deserialize)]
@@ -73,9 +76,13 @@ struct State {
     placement: Placement,
 }
 
-/// One shard's pages that were written lately, each with the number of idle epochs that it has left.
+/// One shard's pages that were written lately. Few can stay writable, and a program that writes all over a large table
+/// would take every place. So many more are remembered, and the places go to those that are written again and again.
 #[derive(Default)]
-pub struct RecentWrites(FxHashMap<PageNumber, u8>);
+pub struct RecentWrites {
+    epochs_left: FxHashMap<PageNumber, u16>,
+    kept: Vec<PageNumber>,
+}
 
 impl WorkingSet {
     pub(crate) fn enter_view(&mut self) {
@@ -88,9 +95,9 @@ impl WorkingSet {
         self.is_link_slow.load(Relaxed)
     }
 
-    /// Whether this node has a list, which only a slow link leads to.
-    pub fn has_list(&self) -> bool {
-        !self.state.lock().pages.is_empty()
+    /// Whether that is so, or this node has a list, which only a slow link leads to.
+    pub fn knows_of_slow_link(&self) -> bool {
+        self.is_link_slow() || !self.state.lock().pages.is_empty()
     }
 
     /// Time has passed on the node `me`, whose checkpoints `backup` keeps.
@@ -132,19 +139,20 @@ impl WorkingSet {
         advice
     }
 
-    /// A hint has come.
+    /// A hint has come. On a loaded host many round trips are quick, but the others take tens of milliseconds.
     pub fn on_hint(
         &self,
         now: Duration,
         from: NodeId,
         hint: Hint,
         has_vcpus: bool,
+        is_host_loaded: bool,
     ) -> Option<WorkingSetAdvice> {
         let state = &mut *self.state.lock();
         match hint {
             Hint::Ping(at) => return Some(WorkingSetAdvice::Send(from, Hint::Echo(at))),
             Hint::Echo(at) => {
-                let is_slow = has_vcpus && now.saturating_sub(at) >= SLOW_ROUND_TRIP;
+                let is_slow = has_vcpus && (is_host_loaded || now.saturating_sub(at) >= SLOW_ROUND_TRIP);
                 self.set_slow_in_a_row(state, if is_slow { state.slow_in_a_row + 1 } else { 0 });
             }
             Hint::WorkingSet(pages) if has_vcpus => return Some(self.prefetch(state, pages)),
@@ -172,29 +180,40 @@ impl WorkingSet {
 }
 
 impl RecentWrites {
-    /// The pages, in no order.
+    /// The pages that should stay writable, the most written first.
     pub fn pages(&self) -> impl ExactSizeIterator<Item = PageNumber> {
-        self.0.keys().copied()
+        self.kept.iter().copied()
     }
 
     /// Whether a page should stay writable.
     pub fn contains(&self, page: PageNumber) -> bool {
-        self.0.contains_key(&page)
+        self.kept.contains(&page)
     }
 
-    /// A page has been written. It is left out if there are `most` others.
-    pub fn add(&mut self, page: PageNumber, most: usize) {
-        if self.0.len() < most || self.contains(page) {
-            let epochs = self.0.entry(page).or_default();
-            *epochs = epochs.saturating_add(EPOCHS_PER_WRITE);
-        }
+    /// Those of them that have been written more than once.
+    pub fn rewritten_pages(&self) -> impl Iterator<Item = PageNumber> {
+        self.pages().filter(|page| self.epochs_left[page] > EPOCHS_PER_WRITE)
     }
 
-    /// An epoch has ended. If the `most` is none, all are forgotten.
+    /// An epoch has written a page.
+    pub fn add(&mut self, page: PageNumber) {
+        let epochs = self.epochs_left.entry(page).or_default();
+        *epochs = MOST_EPOCHS.min(*epochs + EPOCHS_PER_WRITE);
+    }
+
+    /// A page was rewritten on the node that the vCPUs have come from.
+    pub fn expect(&mut self, page: PageNumber) {
+        let epochs = self.epochs_left.entry(page).or_default();
+        *epochs = EXPECTED_EPOCHS.max(*epochs);
+    }
+
+    /// An epoch has ended, and the `most` written pages should stay writable through the next. With none, all are forgotten.
     pub fn age(&mut self, most: usize) {
-        self.0.retain(|_, epochs| {
-            *epochs -= 1;
-            *epochs > 0 && most > 0
-        });
+        let aged = self.epochs_left.drain().map(|(page, epochs)| (epochs - 1, page));
+        let mut ranked: Vec<_> = aged.filter(|&(epochs, _)| epochs > 0).collect();
+        ranked.sort_unstable_by(|one, other| other.cmp(one));
+        ranked.truncate(most * REMEMBERED_PER_KEPT);
+        self.kept = ranked.iter().take(most).map(|&(_, page)| page).collect();
+        self.epochs_left.extend(ranked.into_iter().map(|(epochs, page)| (page, epochs)));
     }
 }

@@ -73,3 +73,20 @@ fn repair_does_not_wait_while_output_is_held_for_it() {
     assert_eq!(deferring, [true, false, false, false, true, true, true, true]);
     assert!(graces.iter().all(|grace| grace.is_failovers() && grace.defers_views()));
 }
+
+#[test]
+fn planned_view_waits_no_longer_once_a_node_has_stopped_for_it() {
+    let epochs = [epoch(true, true), Tally { is_quiesced: true, ..epoch(true, true) }];
+    let graces = follow(RecoveryGrace::default(), EPOCH, &epochs);
+    assert_eq!([graces[0].defers_views(), graces[1].defers_views()], [true, false]);
+}
+
+#[test]
+fn exchange_on_a_slow_link_prolongs_a_failovers_grace_to_three_seconds_and_no_more() {
+    let deferring_epochs = |is_link_slow| {
+        let tally = Tally { has_exchange: true, is_link_slow, ..epoch(true, false) };
+        let graces = follow(RecoveryGrace::after_failover(Duration::ZERO), EPOCH, &[tally; 100]);
+        graces.iter().filter(|grace| grace.defers_rebuild()).count()
+    };
+    assert_eq!([deferring_epochs(true), deferring_epochs(false)], [28, 9]);
+}

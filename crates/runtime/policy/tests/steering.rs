@@ -112,3 +112,28 @@ fn a_program_whose_phases_differ_is_spread_for_most_of_those_that_gain() {
     }
     assert!(wasted < 150, "{wasted} of 750");
 }
+
+#[test]
+fn spreading_is_not_tried_during_an_exchange_where_misses_are_slow() {
+    let (spread, gathered) = (window(20, 1, 18, 10), window(20, 3, 0, 300));
+    let is_tried = |has_exchange, is_link_slow, is_host_loaded| {
+        let gathered = Tally { has_exchange, is_link_slow, is_host_loaded, ..gathered };
+        windows_gathered(&mut Steering::default(), 1000, spread, gathered) < 1000
+    };
+    assert!(!is_tried(true, true, false) && !is_tried(true, false, true));
+    assert!(is_tried(true, false, false) && is_tried(false, true, true));
+}
+
+#[test]
+fn vcpus_that_stalled_while_spread_stay_with_the_devices_until_the_link_is_known_to_be_quick() {
+    const DEVICES: NodeId = NodeId(1);
+    let devices_offer = Some(Offer { cores: CORES, room_pages: 600, node: DEVICES });
+    let steering = &mut Steering::default();
+    let stalled = Tally { devices_offer, longest_stall: 5 * WINDOW_TICKS, ..window(20, 1, 18, 10) };
+    assert_eq!(steering.handle_tally(stalled), Some(DEVICES));
+    let mut after = |windows, is_host_loaded| {
+        let gathered = Tally { devices_offer, is_host_loaded, ..window(3, 3, 0, 300) };
+        (0..windows).fold(None, |_, _| steering.handle_tally(gathered))
+    };
+    assert_eq!([after(15, false), after(15, true), after(1, false)], [DEVICES, DEVICES, HUB].map(Some));
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use spanvm_policy::{Hint, Policy, WorkingSetAdvice};
+use spanvm_policy::{Hint, Policy, RecentWrites, WorkingSetAdvice};
 use spanvm_units::{Access, GuestTime, NodeId, PageNumber};
 
 const ME: NodeId = NodeId(1);
@@ -21,7 +21,7 @@ fn hands_over(policy: &Policy, second: u64) -> bool {
 #[test]
 fn list_outlives_a_view_that_ends_at_once_but_does_not_go_stale() {
     let mut policy = Policy::default();
-    policy.working_set.on_hint(Duration::ZERO, OTHER, list(), false);
+    policy.working_set.on_hint(Duration::ZERO, OTHER, list(), false, false);
     for second in [0, 4] {
         policy.on_view(GuestTime(0), None, None);
         assert!(hands_over(&policy, second));
@@ -35,7 +35,44 @@ fn list_outlives_a_view_that_ends_at_once_but_does_not_go_stale() {
 #[test]
 fn list_that_comes_right_behind_the_vcpus_says_that_the_link_is_slow() {
     let policy = Policy::default();
-    policy.working_set.on_hint(Duration::ZERO, OTHER, list(), true);
+    policy.working_set.on_hint(Duration::ZERO, OTHER, list(), true, false);
     policy.working_set.on_time(Duration::ZERO, ME, None, Some(ME));
     assert!(policy.working_set.is_link_slow());
+}
+
+#[test]
+fn quick_echoes_on_a_loaded_host_say_that_the_link_is_slow() {
+    let is_slow = |is_host_loaded| {
+        let policy = Policy::default();
+        for _ in 0..4 {
+            policy.working_set.on_hint(
+                Duration::ZERO,
+                OTHER,
+                Hint::Echo(Duration::ZERO),
+                true,
+                is_host_loaded,
+            );
+        }
+        assert_eq!(policy.controls_load(true), !is_host_loaded);
+        policy.working_set.knows_of_slow_link()
+    };
+    assert_eq!([is_slow(true), is_slow(false)], [true, false]);
+}
+
+#[test]
+fn page_that_is_written_now_and_then_keeps_its_place_among_many_that_are_written_once() {
+    const MOST: usize = 20;
+    let (mut recent, mut table) = (RecentWrites::default(), (100..).map(PageNumber));
+    for epoch in 0..300 {
+        recent.age(MOST);
+        assert!(recent.pages().len() <= MOST);
+        assert!(epoch < 60 || recent.rewritten_pages().eq([PageNumber(7)]));
+        table
+            .by_ref()
+            .take(3)
+            .chain((epoch % 25 == 24).then_some(PageNumber(7)))
+            .for_each(|page| recent.add(page));
+    }
+    recent.age(0);
+    assert!(!recent.contains(PageNumber(7)));
 }

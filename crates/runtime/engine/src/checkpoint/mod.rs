@@ -194,6 +194,9 @@ impl Checkpoints {
         let awaited = match demands {
             Demands { is_quiescing: true, .. } => Awaited::AtStandstill,
             Demands { is_output_pressing: true, .. } => Awaited::Pressingly,
+            Demands { exchange_waits: true, .. } if node.policy.working_set.is_link_slow() => {
+                Awaited::InSlowExchange
+            }
             Demands { exchange_waits: true, .. } => Awaited::InExchange,
             _ if demands.output_waits || !state.is_whole => Awaited::InPassing,
             _ => Awaited::No,
@@ -308,7 +311,7 @@ impl State {
                 node.policy.on_tally(&tally);
                 self.pace.handle_busiest_writer(tally.written_pages);
                 if (tally.has_exchange || tally.has_stall()) && node.policy.uses(Heuristic::Hurry) {
-                    self.pace.hurry();
+                    self.pace.hurry(tally.is_link_slow);
                 }
                 self.send_checkpoints(node, have_moved, out);
             }

@@ -389,7 +389,9 @@ impl Dispatcher {
             is_repair_awaited: self.devices.as_mut().is_some_and(Devices::awaits_repair),
             is_output_pressing,
             has_exchange,
-            is_link_slow: self.node.policy.working_set.has_list(),
+            is_link_slow: self.node.policy.working_set.knows_of_slow_link(),
+            is_host_loaded: has_vcpus && self.node.cx.host.is_loaded(),
+            is_quiesced: self.is_quiescing(),
             ..report.tally
         };
         Report { tally, ..report }

@@ -123,8 +123,9 @@ pub(super) fn handle_hint(guest: &Dispatcher, from: NodeId, hint: Hint) -> Resul
     if matches!(&hint, Hint::WorkingSet(pages) if !pages.iter().all(|&(page, _)| node.is_ram(page))) {
         return Err(Refused::Misplaced("a page that is not in RAM"));
     }
+    let (has_vcpus, is_host_loaded) = (node.is_gathered_here(), node.cx.host.is_loaded());
     if let Some(advice) =
-        node.policy.working_set.on_hint(node.host_time(), from, hint, node.is_gathered_here())
+        node.policy.working_set.on_hint(node.host_time(), from, hint, has_vcpus, is_host_loaded)
     {
         follow(guest, advice);
     }

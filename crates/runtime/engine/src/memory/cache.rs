@@ -133,7 +133,7 @@ impl Cache {
         assert!(self.revoking.is_empty(), "no TLB is in use at a cut");
         let most = most_recent_writes(node, shards);
         self.recent_writes.age(most);
-        let has_credit = node.is_gathered_here() && most == 0 && node.policy.uses(Heuristic::Credit);
+        let has_credit = node.is_gathered_here() && node.policy.uses(Heuristic::Credit);
         let usual = if has_credit { Fate::Dormant } else { Fate::KeptIfUsed };
         let pinned: FxHashSet<_> = self.pages.pinned_pages().collect();
         let fate = |page| match page {
@@ -144,11 +144,9 @@ impl Cache {
         self.pages.end_epoch(fate, &mut self.actions);
         for &action in self.actions.iter().filter(|_| most > 0) {
             match action {
-                HolderAction::WriteBack { page, .. } => self.recent_writes.add(page, most),
+                HolderAction::WriteBack { page, .. } => self.recent_writes.add(page),
                 // A home's own pages are given up at every cut, but the next node will have to fetch them.
-                HolderAction::Unmap { page, .. } if node.is_home_of(page) => {
-                    self.recent_writes.add(page, most)
-                }
+                HolderAction::Unmap { page, .. } if node.is_home_of(page) => self.recent_writes.add(page),
                 _ => {}
             }
         }
@@ -237,7 +235,7 @@ impl Cache {
 
 /// How many of a shard's pages may stay writable through epochs that leave them alone. No home has reserved undo for
 /// them, so all of them must fit in any home's room.
-pub(super) fn most_recent_writes(node: &LocalNode, shards: usize) -> usize {
+fn most_recent_writes(node: &LocalNode, shards: usize) -> usize {
     if !node.policy.working_set.is_link_slow() {
         return 0;
     }

@@ -18,7 +18,7 @@ use super::line_batch::records;
 use super::line_post::OwnBatch;
 use super::lines::{LinesCall, WantedLines};
 use super::shard::{NOBODY, OWN_MESSAGE, OpenShard};
-use super::{Memory, Pending, Requester, Wake, cache};
+use super::{Memory, Pending, Requester, Wake};
 use crate::node::LocalNode;
 use crate::scouts::{Peek, Sight, page_of};
 use crate::wire::{Claim, Coherence, Refused};
@@ -414,7 +414,7 @@ impl Call<'_> {
         for number in 0..self.memory.shards.len() {
             self.in_shard(number, |OpenShard { cache, .. }| {
                 let recent = &cache.recent_writes;
-                written.extend(recent.pages().map(|page| (page, Access::Write)));
+                written.extend(recent.rewritten_pages().map(|page| (page, Access::Write)));
                 let busiest = cache.pages.most_used(WORKING_SET_PAGES_PER_SHARD + recent.pages().len());
                 let others = busiest.into_iter().filter(|&page| !recent.contains(page));
                 read.extend(others.take(WORKING_SET_PAGES_PER_SHARD).map(|page| (page, Access::Read)));
@@ -425,8 +425,6 @@ impl Call<'_> {
 
     /// A page was written lately, on the node that the vCPUs have come from.
     pub fn expect_writes(&mut self, page: PageNumber) {
-        self.at(page, |shard| {
-            shard.cache.recent_writes.add(page, cache::most_recent_writes(shard.node, shard.common.shards))
-        });
+        self.at(page, |shard| shard.cache.recent_writes.expect(page));
     }
 }

@@ -10,6 +10,7 @@
 //! whenever it has nothing to run, which makes batches as large as they can be without leaving a core idle.
 
 mod affinity;
+mod host_scheduler;
 mod pool;
 mod sleepers;
 
@@ -21,11 +22,13 @@ use std::time::{Duration, Instant};
 use nix::sys::resource::{UsageWho, getrusage};
 use spanvm_engine::{Engine, Worked, Worker};
 use spanvm_policy::Heuristic;
-use spanvm_policy::workers::{AdaptiveSpin, Doorbells, Throttle};
+use spanvm_policy::workers::{AdaptiveSpin, Doorbells, LoadLook, Throttle};
 use spanvm_transport::Refused;
 use spanvm_units::{Lane, NodeId};
 
 use self::affinity::Affinity;
+pub(crate) use self::host_scheduler::ask_for_short_slices;
+use self::host_scheduler::core_time;
 pub(crate) use self::pool::WorkerPool;
 use self::pool::{DOORBELL, FLOOD_BYTES, FLOODED, POLLING};
 use self::sleepers::Sleeper;
@@ -49,6 +52,8 @@ const BACKLOG_LANES: usize = 3;
 const BACKLOG_MESSAGES: u32 = 64;
 /// How long a worker waits for a lane that it has flooded, since the peer may be gone.
 const LONGEST_DRAIN: Duration = Duration::from_millis(10);
+/// On a loaded host a worker sleeps for so long instead of yielding, unless a message wakes it.
+const NAP: Duration = Duration::from_micros(100);
 /// How often a throttled worker polls at the most when a burst ends.
 const POLLS_PER_BURST: usize = 64;
 
@@ -63,6 +68,7 @@ pub(crate) fn start(pool: &Arc<WorkerPool>, engine: &Arc<Engine>, origin: Instan
             worker: Worker::numbered(number),
             spin: AdaptiveSpin::default(),
             preemptions: 0,
+            load_look: LoadLook::default(),
             affinity: Affinity::default(),
             worked_at: Duration::ZERO,
             polled_at: Duration::ZERO,
@@ -85,6 +91,7 @@ struct WorkerThread {
     spin: AdaptiveSpin,
     /// How often another thread has had the core. Time alone would not tell one from a busy virtual host.
     preemptions: i64,
+    load_look: LoadLook,
     affinity: Affinity,
     /// When its last task ended, and whether that was a short one.
     worked_at: Duration,
@@ -215,6 +222,7 @@ impl WorkerThread {
     /// Handles time, and messages unless a searcher will soon. Says whether there were any.
     fn attend(&mut self, now: Duration, busy: bool) -> bool {
         self.polled_at = now;
+        self.watch_load(now);
         let mut had_message = false;
         // A searcher may be deep in another lane, and after a long slice a look costs nothing.
         if !self.was_task_short || self.pool.sleepers.searching() == 0 {
@@ -245,9 +253,15 @@ impl WorkerThread {
         }
     }
 
+    fn watch_load(&mut self, now: Duration) {
+        self.pool.host_load.on_time(&mut self.load_look, now, || core_time().unwrap_or_default());
+    }
+
     /// Lets another thread run, unless none wanted to a moment ago.
     fn yield_core(&mut self, now: Duration) {
-        if self.spin.should_yield(now) {
+        if self.pool.is_host_loaded(now) {
+            self.poll(Some(NAP));
+        } else if self.spin.should_yield(now) {
             let away = timed_yield();
             let usage = getrusage(UsageWho::RUSAGE_THREAD).expect("a thread can ask about itself");
             let before = std::mem::replace(&mut self.preemptions, usage.involuntary_context_switches());
@@ -271,7 +285,7 @@ impl WorkerThread {
         self.polled_at = self.origin.elapsed();
         self.spin.on_activity(self.polled_at);
         let wants_lease = self.was_task_short
-            && !self.pool.is_oversubscribed()
+            && self.pool.may_poll(self.polled_at)
             && self.pool.has_spare_worker()
             && self.pool.uses(Heuristic::PollLease);
         if wants_lease && self.polled_at < self.worked_at + SHORT_SLICE {
@@ -326,7 +340,8 @@ impl WorkerThread {
 
     fn idle(&mut self, now: Duration) {
         self.flush_overdue();
-        if !self.pool.is_oversubscribed() && (self.spins(now) || self.busy_polls(now)) {
+        self.watch_load(now);
+        if self.pool.may_poll(now) && (self.spins(now) || self.busy_polls(now)) {
             return self.yield_core(now);
         }
         self.stop_busy_polling();

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use spanvm_policy::workers::{BusyPollWindow, Neighbours, PollLease, PollerDemand};
+use spanvm_policy::workers::{BusyPollWindow, HostLoad, Neighbours, PollLease, PollerDemand};
 use spanvm_policy::{Heuristic, Switches};
 use spanvm_transport::Transport;
 use spanvm_units::{Lane, NodeId, PAGE_BYTES};
@@ -35,6 +35,7 @@ pub(crate) struct WorkerPool {
     cores: usize,
     neighbours: Mutex<Neighbours>,
     is_oversubscribed: AtomicBool,
+    pub(super) host_load: HostLoad,
     wanted: AtomicUsize,
     started: AtomicUsize,
     vcpus: AtomicUsize,
@@ -56,6 +57,7 @@ impl WorkerPool {
             cores: spanvm_capacity::cores(),
             neighbours: Mutex::default(),
             is_oversubscribed: false.into(),
+            host_load: HostLoad::default(),
             wanted: 1.into(),
             started: 0.into(),
             vcpus: 0.into(),
@@ -80,6 +82,10 @@ impl WorkerPool {
 
     pub fn may_gather(&self) -> bool {
         self.neighbours.lock().may_gather(self.cores)
+    }
+
+    pub fn is_starved(&self, now: Duration) -> bool {
+        self.host_load.is_starved(now) && self.is_host_loaded(now)
     }
 
     pub fn share_host(&self, neighbours: Neighbours) {
@@ -143,6 +149,16 @@ impl WorkerPool {
     /// Whether the host has several nodes for each core.
     pub(super) fn is_oversubscribed(&self) -> bool {
         self.is_oversubscribed.load(Relaxed)
+    }
+
+    /// Whether the host has far more work than cores. Where that is the nodes' own, they are throttled instead.
+    pub(super) fn is_host_loaded(&self, now: Duration) -> bool {
+        self.host_load.is_loaded(now) && !self.is_oversubscribed() && self.uses(Heuristic::HostLoad)
+    }
+
+    /// Whether a worker with nothing to do may stay awake.
+    pub(super) fn may_poll(&self, now: Duration) -> bool {
+        !self.is_oversubscribed() && !self.is_host_loaded(now)
     }
 
     pub(super) fn has_spare_worker(&self) -> bool {

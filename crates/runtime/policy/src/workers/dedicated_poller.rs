@@ -69,10 +69,10 @@ impl Doorbells {
     }
 }
 
-fn read(time_ns: &AtomicU64) -> Duration {
+pub(super) fn read(time_ns: &AtomicU64) -> Duration {
     Duration::from_nanos(time_ns.load(Relaxed))
 }
 
-fn write(time_ns: &AtomicU64, time: Duration) {
+pub(super) fn write(time_ns: &AtomicU64, time: Duration) {
     time_ns.store(time.as_nanos() as u64, Relaxed);
 }

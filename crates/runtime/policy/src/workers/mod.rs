@@ -4,12 +4,14 @@
 
 mod busy_poll;
 mod dedicated_poller;
+mod host_load;
 mod neighbours;
 mod poll_lease;
 mod throttle;
 
 pub use busy_poll::{AdaptiveSpin, BusyPollWindow};
 pub use dedicated_poller::{Doorbells, PollerDemand};
+pub use host_load::{CoreTime, HostLoad, LoadLook};
 pub use neighbours::Neighbours;
 pub use poll_lease::PollLease;
 pub use throttle::Throttle;
