@@ -7,7 +7,7 @@ took it for a daemon, and killed it at once.
 
 **Fix.** Only rest proves that a process will add nothing. So if a job has `--out` or `--disk`, every process that is not at rest is
 waited for: for `--grace` in COMMAND's session, and for at most 10 s in another. What is still awake then fails the run, unless it is
-a daemon by what it has done meanwhile, and the results have stopped changing. `guest/linux/runner/leftovers.c` has the rules.
+a daemon by what it has done meanwhile, and [the kept files](bug-brief-writer-killed.md) have stopped changing. `guest/linux/runner/leftovers.c` has the rules.
 What passes for a daemon and is none [is still killed](bug-looping-opener-killed.md).
 
 Two bounds changed with it. Work on an input that has ended had none, so `echo | yes &` never ended. It now has 20 times the grace and

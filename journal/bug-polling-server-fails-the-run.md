@@ -1,13 +1,15 @@
-# A job that left a polling server or `tail -f /dev/null` exited 125
+# A job that leaves a polling server with its output exits 125
 
-**How it showed.** `sh -c 'tail -f /dev/null &'` took the whole grace and exited 125. So did a server that polls with a time limit, if
-it held the command's output.
+**This bug is still open.**
 
-**Cause.** Both wake on a timer, so [the runner](bug-lingering-writer-killed.md) took them for writers that had not finished.
+**How it showed.** A server that polls with a time limit is left behind, and holds the command's output. The run takes the whole grace
+and exits 125, with its results and a line that says why. So does a loop that holds the output. With `--out` or `--disk`, so does one that
+holds nothing, if it spins or sleeps for more than half the grace, as `while sleep 60; do date >>/tmp/log; done &>/dev/null &` does.
 
-**Fix.** `tail -f /dev/null` is known by its arguments, and is at rest. A writer that listens on a socket, sleeps only where a caller
-could wake it, and has kept waking to do little for the whole grace, is a daemon. One that has never woken still fails the run.
+**Cause.** They wake on a timer, so [the runner](bug-lingering-writer-killed.md) cannot tell them from writers that have not finished.
 
-**Test.** `tests/defects/job/polling-server-fails-the-run`, and `daemons_that_keep_waking_do_not_fail_the_job`.
+**Fix.** `tail -f /dev/null` did the same, and is mended: it is known by its arguments, and is at rest. To take a writer for a daemon if it
+listens on a socket and keeps waking was tried. It [lost output with status 0](bug-polling-writer-killed.md), which is worse, and was undone.
+For as long as they are watched, the two programs make the same system calls, so no rule passes one and fails the other.
 
-**Cost.** Such a server still takes the whole grace. What it would have printed later [is lost](bug-looping-opener-killed.md), as any daemon's is.
+**Test.** `tests/defects/job/polling-server-fails-the-run`, which is expected to fail, and `daemons_that_keep_waking_do_not_fail_the_job`.

@@ -20,9 +20,7 @@ of the stream are now judged by proof.
 **Cost.** One `fstat` for each write, which was not measured. The stamp takes four bytes of the ledger that were zeros. On a file system
 that is not known to order its data, such as NFS, `attach` fails where another writer did take the place of lost output.
 
-**What is left.** These come from reading, and none has been seen.
+A separate review found that this [failed after a mere kill](bug-killed-client-beside-a-writer.md), and missed
+[a failed write-back](bug-failed-write-back-beside-a-writer.md).
 
-- Old blocks still pass for another writer's if a write-back failed on a file system that orders its data, another program then took
-  that error, and somebody has written to the file since.
-- Power that is lost inside the write of one of the client's own notices can leave zeros in that notice's place. The job's bytes
-  are whole. A record ahead of each notice was not tried: a hung state folder would then hold up the very messages that report it.
+**What is left.** [Old blocks after a new mount](bug-old-blocks-after-a-remount.md), and [zeros in a notice](bug-zeros-in-a-notice.md).

@@ -10,13 +10,13 @@
 //
 // The wait has a bound. Time in which the host's reader is behind does not count, and a writer's work on an input that
 // has ended, as the sort's in `command > >(sort)`, has a larger bound of its own. To reach a bound is an error, unless
-// only *daemons* are awake, and the results have stopped changing. A daemon
+// only *daemons* are awake, and the kept files have stopped changing. Nothing that is watched beside a writer is one. A daemon
 // - is in a session that is not watched, and so has said what it is, which shortens the wait; or
 // - listens on a socket, and sleeps only where a caller could wake it; or
 // - has kept waking from short sleeps, to do little.
-// Beside a writer, it must do both of the last two.
 
 #include <ftw.h>
+#include <mntent.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/param.h>
@@ -25,9 +25,8 @@
 
 #include "runner.h"
 
-// How long other sessions get, how long the results must have stood still, and how many times the patience and the
-// command's own time a filter gets to finish.
-enum { DAEMON_S = 10, STILL_S = 5, FINISHING_FACTOR = 20 };
+// How long other sessions get, and how many times the patience and the command's own time a filter gets to finish.
+enum { DAEMON_S = 10, FINISHING_FACTOR = 20 };
 // Each look that finds work adds to `busy_ms`, and each other takes away, so that a moment's work is not mistaken for more.
 enum { BUSY_MS = 500, MOST_BUSY_MS = 5000, RECENT_LOOKS = 8 };
 // A look that takes longer was held up by a pause of the whole guest.
@@ -44,8 +43,8 @@ struct sighting {
 struct look {
     bool has_writer, is_finishing;
     bool is_any_awake;
-    // In the watched sessions: whether any is awake, is working, is no daemon beside a writer, or is none even without.
-    bool is_awake, is_working, may_feed, may_open;
+    // In the watched sessions: whether any is awake, is working, or sleeps too long for a daemon.
+    bool is_awake, is_working, may_open;
     uint64_t switches;  // changes whenever a thread has run
 };
 
@@ -104,7 +103,6 @@ static void look_at_process(struct leftovers *left, const struct process *proces
     look->is_finishing |= writes && is_finishing && activity == WORKING;
     look->is_awake |= is_awake;
     look->is_working |= activity == WORKING;
-    look->may_feed |= is_awake && (is_slow || !only_serves);
     look->may_open |= is_slow && !only_serves;
 }
 
@@ -125,10 +123,23 @@ static int is_changed(const char *path, const struct stat *file, int kind, struc
     return kind != FTW_NS && file->st_ctime >= still_since;
 }
 
-// A process that opens a result only for a moment, again and again, is seldom seen to be a writer.
-static bool are_results_changing(const struct leftovers *left) {
-    still_since = time(NULL) - (left->patience_s < 2 * STILL_S ? left->patience_s / 2 : STILL_S);
-    return left->keeps_files && nftw(RESULTS "/", is_changed, 16, FTW_PHYS) > 0;
+static int is_changed_disk(const char *path, const struct stat *file, int kind, struct FTW *place) {
+    return is_changed(path, file, kind, place) && S_ISBLK(file->st_mode);
+}
+
+// A process that opens a kept file only for a moment, again and again, is seldom seen to be a writer.
+static bool have_kept_files_changed(unsigned within_s) {
+    struct stat root, top;
+    FILE *mounts = setmntent("/proc/self/mounts", "re");
+    if (!mounts || stat("/", &root) != 0)
+        fail("read", "/proc/self/mounts");
+    still_since = time(NULL) - within_s;
+    bool has_changed = nftw(RESULTS "/", is_changed, 16, FTW_PHYS) > 0 || nftw("/dev", is_changed_disk, 16, FTW_PHYS) > 0;
+    for (struct mntent *mount; !has_changed && (mount = getmntent(mounts));)
+        if (strncmp(mount->mnt_fsname, "/dev/", 5) == 0 && stat(mount->mnt_dir, &top) == 0 && top.st_dev != root.st_dev)
+            has_changed = nftw(mount->mnt_dir, is_changed, 16, FTW_PHYS | FTW_MOUNT) > 0;
+    endmntent(mounts);
+    return has_changed;
 }
 
 // One look can fall between two children of a shell, so what it has found counts for some more.
@@ -141,11 +152,13 @@ static bool is_recent(int *looks_left, bool is_found) {
 static enum verdict judge_time(struct leftovers *left, const struct look *look, bool is_sending) {
     bool is_over = left->waited_ms > left->patience_s * 1000ull;
     bool is_awake = is_recent(&left->awake_looks, is_sending || look->is_awake);
-    bool is_at_work = is_recent(&left->working_looks, is_sending || look->is_finishing || left->busy_ms > BUSY_MS ||
-                                                          (look->has_writer ? look->may_feed : look->may_open));
+    bool is_at_work = is_recent(&left->working_looks, is_sending || left->busy_ms > BUSY_MS ||
+                                                          (look->has_writer ? look->is_awake : look->may_open));
     if (!is_over && (is_awake || left->waited_ms <= DAEMON_S * 1000))
         return UNSETTLED;
-    if (!is_at_work && !are_results_changing(left))
+    // This covers the longest sleep of a daemon that is watched.
+    unsigned still_s = is_awake ? left->patience_s / 2 : MIN(left->patience_s / 2, DAEMON_S);
+    if (!is_at_work && !(left->keeps_files && have_kept_files_changed(still_s)))
         return SETTLED;
     if (!is_awake || (is_sending && !look->is_awake))
         strcpy(left->name, is_sending ? "a server" : "a daemon");

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl};
 
 use super::ledger::{Extent, FileId, Ledger};
-use super::ordering::orders_data;
+use super::ordering::{has_warned, mount_of, orders_data};
 
 /// The least that a disk writes.
 const SECTOR_BYTES: u64 = 512;
@@ -57,7 +57,7 @@ impl OutputFile {
         let own = reopened.or_else(|_| File::open(&link)).or_else(|_| target.try_clone())?;
         // A shell's `>` empties the file on purpose.
         let is_same = |ledger: &Ledger| ledger.file == id && (appends || size > 0);
-        let ledger = match earlier {
+        let mut ledger = match earlier {
             Some(mut ledger) if is_same(&ledger) && can_repair => {
                 ledger.fit(size);
                 if ledger.stamp != stamp(&own)? {
@@ -83,6 +83,7 @@ impl OutputFile {
                 Ledger::new(id, path, offset, size)
             }
         };
+        ledger.note_mount(mount_of(&own));
         let (store, offset) = (ledger.create(place)?, ledger.first().offset);
         let (has_failed, ledger) = (Mutex::new(false), Mutex::new(ledger));
         Ok((Self { own, can_repair, appends, inherited_size: size, has_failed, ledger, store }, offset))
@@ -117,6 +118,7 @@ impl OutputFile {
             let first = ledger.first();
             ledger.enter(Extent { length: self.inherited_size.saturating_sub(first.position), ..first });
             ledger.failed_size = 0;
+            ledger.note_mount(None);
             ledger.doubt();
         }
     }
@@ -133,7 +135,7 @@ impl OutputFile {
                 match pairs.position(|(found, byte)| found != byte && *found != 0) {
                     None => count,
                     Some(_) if offset >= ledger.sure_from => count,
-                    Some(0) => return self.check_other_writer(&ledger, position).map(|()| 0),
+                    Some(0) => return self.check_other_writer(&ledger, offset, position).map(|()| 0),
                     Some(sound) => sound,
                 }
             }
@@ -143,8 +145,10 @@ impl OutputFile {
     }
 
     /// Fails unless the strange byte at `position` is sure to be another writer's. A sector that was synced is not an old one.
-    fn check_other_writer(&self, ledger: &Ledger, position: u64) -> io::Result<()> {
-        if position - position % SECTOR_BYTES < ledger.first().position || orders_data(&self.own)? {
+    fn check_other_writer(&self, ledger: &Ledger, offset: u64, position: u64) -> io::Result<()> {
+        let was_synced = position - position % SECTOR_BYTES < ledger.first().position;
+        let is_safe_from_outage = offset >= ledger.mount.from || orders_data(&self.own)?;
+        if was_synced || (is_safe_from_outage && !has_warned(&self.own)?) {
             return Ok(());
         }
         Err(io::Error::other(format!(

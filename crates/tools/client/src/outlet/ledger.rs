@@ -31,6 +31,15 @@ pub(super) struct Extent {
 /// Tells a file from any other, even from a later one that has its inode.
 pub(super) type FileId = [u64; 2];
 
+/// The mount through which the file was last opened.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Mount {
+    id: u64,
+    /// From this offset on, the places were entered while it was mounted, so no loss of power has touched them.
+    pub from: u64,
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Ledger {
     pub file: FileId,
@@ -42,11 +51,12 @@ pub(super) struct Ledger {
     pub stamp: u32,
     /// From this offset on, no other writer can be in the places. Only `stamp` tells the next client.
     pub sure_from: u64,
+    pub mount: Mount,
     /// Each follows the last in the stream. There is always one, and the stream is synced up to its start.
     extents: Vec<Extent>,
 }
 
-/// The start of the ledger's file. The path follows it.
+/// The start of the ledger's file. The path follows it, then a zero, and then the mount.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Sector {
@@ -76,6 +86,7 @@ impl Ledger {
             failed_size: 0,
             stamp: 0,
             sure_from: 0,
+            mount: Mount::default(),
             extents: vec![Extent { offset, position, length: 0 }],
         }
     }
@@ -86,20 +97,23 @@ impl Ledger {
             bytes => bytes?,
         };
         // One that is not whole was being made, and so no write has followed it.
-        let Some((sector, path)) = bytes.split_at_checked(size_of::<Sector>()) else { return Ok(None) };
+        let Some((sector, rest)) = bytes.split_at_checked(size_of::<Sector>()) else { return Ok(None) };
         let Sector { file, failed_size, count, stamp, extents } = bytemuck::pod_read_unaligned(sector);
         let is_small = |it: &Extent| (it.offset | it.position | it.length) < 1 << 62;
         let is_sound = |all: &&[Extent]| {
             all.iter().all(is_small) && all.windows(2).all(|pair| pair[0].end() == pair[1].offset)
         };
         let extents = extents.get(..count as usize).filter(is_sound).ok_or(io::ErrorKind::InvalidData)?;
-        let path = OsString::from_vec(path.iter().copied().take_while(|&byte| byte != 0).collect()).into();
+        let mut parts = rest.splitn(2, |&byte| byte == 0);
+        let path = OsString::from_vec(parts.next().unwrap_or_default().to_vec()).into();
+        let mount = parts.next().and_then(|it| it.get(..size_of::<Mount>()));
         Ok((count > 0).then(|| Self {
             file,
             path,
             failed_size,
             stamp,
             sure_from: 0,
+            mount: mount.map(bytemuck::pod_read_unaligned).unwrap_or_default(),
             extents: extents.to_vec(),
         }))
     }
@@ -107,8 +121,8 @@ impl Ledger {
     /// Puts it at `place` for good, and returns the file for [`Ledger::save`].
     pub fn create(&self, place: &Path) -> io::Result<File> {
         let store = File::options().write(true).create(true).truncate(false).mode(0o600).open(place)?;
-        let path = self.path.as_os_str().as_bytes();
-        store.write_all_at(&[bytemuck::bytes_of(&self.sector()), path, &[0]].concat(), 0)?;
+        let (path, mount) = (self.path.as_os_str().as_bytes(), bytemuck::bytes_of(&self.mount));
+        store.write_all_at(&[bytemuck::bytes_of(&self.sector()), path, &[0], mount].concat(), 0)?;
         store.sync_data()?;
         sync_folder_of(place).map(|()| store)
     }
@@ -134,6 +148,13 @@ impl Ledger {
     /// Says that the places which it has now may not be exact, or may have been taken since.
     pub fn doubt(&mut self) {
         self.sure_from = self.sure_from.max(self.last().end());
+    }
+
+    /// Says which mount the file is open through, if that is known.
+    pub fn note_mount(&mut self, id: Option<u64>) {
+        if id != Some(self.mount.id) {
+            self.mount = Mount { id: id.unwrap_or(0), from: self.last().end() };
+        }
     }
 
     /// The rest of the extent that has the byte at `offset`.
