@@ -12,8 +12,11 @@
 |---|---|---|---|---|
 | [Timely ticks](bug-lockups-at-boot.md), [shares and hurried commits](bug-writers-stall-the-guest.md) | **6.8** | 3.5 | **5.0** | **10.3** |
 | The same, with no bound on how many vCPUs are gathered | **18.8** | **8.0** | **22.8** | **11.8** |
+| [Nodes that take turns](bug-spread-on-slow-links.md) of 200 ms, with 300 pages requested once in each | **5.9** | **5.7** | **7.3** | **6.6** |
+| Turns of 267 ms, with 1,000 pages requested after every cut | 4.4 | 3.6 | 4.3 | **5.4** |
+| The same with turns of 160 ms, and only where a contested page takes a millisecond | **7.0** | 4.4 | **7.1** | **16.8** |
 
-Gathering is worse: 50 busy vCPUs then share a fifth of one core. So the bound stays.
+Gathering is worse: 50 busy vCPUs then share a fifth of one core. So the bound stays. The runs with turns were on a machine of 32 cores with a load of 45 to 70. None held the 5 s, so turns were left out.
 
 **Test.** `tests/defects/stalls/spread-on-a-busy-host`, which is an expected failure.
 

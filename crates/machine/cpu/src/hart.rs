@@ -257,10 +257,14 @@ impl Hart {
         (is_enabled && self.csrs.stimecmp != Csrs::NEVER).then_some(self.csrs.stimecmp)
     }
 
+    /// Whether another hart or a device has raised a line that is enabled.
+    pub fn is_called(&self) -> bool {
+        self.interrupts.raised_lines() & self.csrs.sie != 0
+    }
+
     /// Whether a `wfi` would end now.
     pub fn has_wakeup(&self, now: GuestTime) -> bool {
-        self.interrupts.raised_lines() & self.csrs.sie != 0
-            || self.timer_deadline().is_some_and(|deadline| deadline <= now)
+        self.is_called() || self.timer_deadline().is_some_and(|deadline| deadline <= now)
     }
 
     pub(crate) fn observe_time(&mut self, now: GuestTime) {

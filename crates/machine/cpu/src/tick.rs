@@ -9,16 +9,19 @@ use spanvm_units::GuestTime;
 
 /// So ticks take no more than about a quarter of a hart's time.
 const HOLD_PER_HANDLING: u64 = 3;
-/// Any tick may be held this long. Linux reports a lockup if those that it counts are 40 ms late.
+/// After the boot, any tick may be held this long. Linux reports a lockup if those that it counts are 40 ms late.
 const LEAST_HOLD_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 100;
-/// Until a hart has run a program its kernel may be counting, so this much of a tick earns no hold.
+/// Until a hart has run a program its kernel may be counting, so this much of a tick earns only a short hold.
 const BOOT_ALLOWANCE_TICKS: u64 = GuestTime::TICKS_PER_SECOND * 3 / 100;
+const LEAST_BOOT_HOLD_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 1000;
 
 /// The last timer interrupt that a hart took.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tick {
     began_at: GuestTime,
     took_ticks: Option<u64>,
+    /// The most of that which counts in a boot. It grows only with several slow ticks in a row.
+    most_counted_ticks: u64,
     /// The instruction that it interrupted, until its handler is done.
     resumes_at: Option<u64>,
     has_run_program: bool,
@@ -37,6 +40,9 @@ impl Tick {
     /// The interrupt is taken, before the instruction at `pc`. One that comes in the last one's handler only prolongs that.
     pub fn begin(&mut self, pc: u64) {
         if self.resumes_at.is_none() {
+            let counted = self.took_ticks.map(|took| took.min(self.most_counted_ticks));
+            self.most_counted_ticks = counted
+                .map_or(u64::MAX, |counted| counted.saturating_mul(2).saturating_add(LEAST_HOLD_TICKS));
             (self.took_ticks, self.resumes_at) = (Some(0), Some(pc));
         }
     }
@@ -54,8 +60,12 @@ impl Tick {
 
     /// How late the next may be.
     pub fn longest_hold_ticks(&self) -> u64 {
-        let allowance = if self.has_run_program { 0 } else { BOOT_ALLOWANCE_TICKS };
-        let hold = |took: u64| took.saturating_sub(allowance).saturating_mul(HOLD_PER_HANDLING);
-        self.took_ticks.map_or(u64::MAX, hold).max(LEAST_HOLD_TICKS)
+        let Some(took) = self.took_ticks else { return u64::MAX };
+        if self.has_run_program {
+            return took.saturating_mul(HOLD_PER_HANDLING).max(LEAST_HOLD_TICKS);
+        }
+        let counted = took.min(self.most_counted_ticks);
+        let short = (counted / 2).clamp(LEAST_BOOT_HOLD_TICKS, LEAST_HOLD_TICKS);
+        counted.saturating_sub(BOOT_ALLOWANCE_TICKS).saturating_mul(HOLD_PER_HANDLING).max(short)
     }
 }

@@ -7,6 +7,7 @@
 //! [`Policy`] is what a node has learned, and [`History`] is what one vCPU has done lately.
 
 mod background;
+mod backoff;
 mod boost;
 pub mod compression;
 mod delegation;

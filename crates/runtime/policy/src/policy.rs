@@ -8,6 +8,7 @@ use std::time::Duration;
 use spanvm_sync::Mutex;
 use spanvm_units::{Access, Epoch, GuestTime, LineNumber, PageNumber, VcpuId, Words};
 
+use crate::backoff::Backoff;
 use crate::boost::Boost;
 use crate::delegation::Scores;
 use crate::dirty_limit::Dirtying;
@@ -54,6 +55,8 @@ pub struct Policy {
     runahead: Accounts,
     /// Whether the [dirty limit](crate::dirty_limit) is in force.
     limits_dirtying: AtomicBool,
+    /// Whether any vCPU is known to have run a program.
+    has_booted: AtomicBool,
     devices_share: Mutex<WriteShare>,
 }
 
@@ -66,6 +69,7 @@ pub struct History {
     streams: Streams,
     write_streak: WriteStreak,
     boost: Boost,
+    backoff: Backoff,
     dirtying: Dirtying,
     /// Its kernel's, and its programs'.
     shares: [WriteShare; 2],
@@ -164,6 +168,12 @@ impl Policy {
     /// All nodes' tally of an epoch is known. Rebuilding and seeding make commits slow whatever the guest writes.
     pub fn on_tally(&self, tally: &Tally) {
         self.limits_dirtying.store(tally.is_output_pressing && !tally.is_repairing, Relaxed);
+        self.has_booted.fetch_or(tally.has_booted, Relaxed);
+    }
+
+    /// Whether any vCPU is known to have run a program.
+    pub fn has_booted(&self) -> bool {
+        self.has_booted.load(Relaxed)
     }
 
     /// The vCPUs have moved between nodes.
@@ -204,9 +214,17 @@ impl Policy {
         let pinned = pinned_instructions.filter(|_| !is_gathered);
         let spinning = history.was_spinning.then_some(SPINNERS_SLICE_INSTRUCTIONS);
         let resumes_program = is_gathered && cpu.is_user && history.misses_at.0 == cpu.retired;
+        let usual = spinning.or(pinned).or_else(|| history.boost.instructions_left(cpu));
+        if cpu.is_user && !self.has_booted() {
+            self.has_booted.store(true, Relaxed);
+        }
+        let backs_off = !self.has_booted() && !is_gathered && self.uses(Heuristic::Backoff);
+        let before_rest = backs_off.then(|| history.backoff.begin_slice(cpu, now)).flatten();
         SliceAdvice {
-            limit: spinning.or(pinned).or_else(|| history.boost.instructions_left(cpu)),
-            looks_for_spin: self.uses(Heuristic::SpinDetection),
+            limit: usual.into_iter().chain(before_rest).min(),
+            // Looking runs a few more instructions, which may mask its interrupts again.
+            looks_for_spin: self.uses(Heuristic::SpinDetection)
+                && history.backs_off_until(cpu).is_none_or(|until| until <= now),
             timer_hold: holds_timer.then(|| TimerHold::after(contested_ticks)),
             waited_instructions: if resumes_program { INSTRUCTIONS_PER_MISS } else { 0 },
         }
@@ -228,6 +246,7 @@ impl Policy {
             Ending::Spinning | Ending::Other => Between::Other,
         };
         history.was_spinning = ending == Ending::Spinning;
+        history.backoff.has_spun = history.was_spinning;
         history.timesheet.end_slice(now, (!history.was_spinning).then_some(instructions), between);
         if let Some(sheet) = history.timesheet.poll_full() {
             self.placer.on_timesheet(sheet);
@@ -453,6 +472,11 @@ impl History {
         self.dirtying.rests_until(epoch).filter(|_| cpu.is_user && !cpu.is_interrupt_due)
     }
 
+    /// Until when it should rest in order to [back off](crate::backoff).
+    pub fn backs_off_until(&self, cpu: Cpu) -> Option<GuestTime> {
+        self.backoff.rests_until(cpu)
+    }
+
     /// Whether it has been told to rest since it last wrote a page.
     pub fn has_rested(&self) -> bool {
         self.dirtying.has_rested()
@@ -467,6 +491,7 @@ impl History {
     pub fn on_return(&mut self, instructions: u64, has_waited: bool) {
         if has_waited {
             self.timesheet.handle_spinning_elsewhere();
+            self.backoff.has_spun = true;
         }
         self.was_delegated_in_vain = instructions == 0;
     }

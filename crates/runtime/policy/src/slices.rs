@@ -1,6 +1,6 @@
 //! How long a vCPU's next slice should be, and how long it should keep what it has waited for.
 
-use spanvm_units::{GuestTime, PageNumber};
+use spanvm_units::{GuestTime, PageNumber, VcpuId};
 
 use crate::Space;
 
@@ -15,12 +15,17 @@ const MOST_HELD_INSTRUCTIONS: u64 = 100_000_000;
 #[derive(Clone, Copy, Debug, Default)]
 #[expect(missing_docs, reason = "the names are those of the architecture")]
 pub struct Cpu {
+    pub id: VcpuId,
     pub pc: u64,
     pub retired: u64,
     pub space: Space,
     pub is_user: bool,
     pub is_interrupt_due: bool,
     pub are_interrupts_masked: bool,
+    /// Whether another vCPU or a device has raised an interrupt.
+    pub is_called: bool,
+    /// The deadline of its timer.
+    pub timer: Option<GuestTime>,
 }
 
 /// How to run a slice.

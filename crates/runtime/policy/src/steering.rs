@@ -70,6 +70,8 @@ pub struct Tally {
     pub longest_fight: u64,
     /// The same, for all waits for pages and devices.
     pub longest_stall: u64,
+    /// Whether any vCPU has run a program, which ends the boot.
+    pub has_booted: bool,
     /// Whether a node is rebuilding or seeding.
     pub is_repairing: bool,
     /// The most pages that one node has yet to rebuild and seed.
@@ -173,6 +175,7 @@ impl Tally {
         self.fighting = self.fighting.saturating_add(other.fighting);
         self.longest_fight = self.longest_fight.max(other.longest_fight);
         self.longest_stall = self.longest_stall.max(other.longest_stall);
+        self.has_booted |= other.has_booted;
         self.is_repairing |= other.is_repairing;
         self.repair_pages = self.repair_pages.max(other.repair_pages);
         self.is_repair_awaited |= other.is_repair_awaited;

@@ -29,14 +29,7 @@ impl Node {
         self.now.0 += micros * MICROSECOND;
         self.policy.on_recall(PAGE, false);
         let Self { now, is_user, .. } = *self;
-        let cpu = Cpu {
-            space: 0,
-            pc: 0,
-            retired: now.0,
-            is_user,
-            is_interrupt_due: false,
-            are_interrupts_masked: false,
-        };
+        let cpu = Cpu { retired: now.0, is_user, ..Cpu::default() };
         let line = Some((PAGE.line_at(64), Words(1)));
         let miss = Miss { page: PAGE, access: Access::Write, is_load: false, line, cpu };
         let situation =

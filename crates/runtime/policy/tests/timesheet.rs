@@ -11,14 +11,7 @@ const COLD: PageNumber = PageNumber(2);
 /// each of `endings` in turn, for a second.
 fn stall_and_fight(instructions: u64, endings: &[Ending]) -> (u64, u64) {
     let (mut policy, mut history) = (Policy::default(), History::default());
-    let cpu = Cpu {
-        space: 0,
-        pc: 0,
-        retired: 0,
-        is_user: true,
-        is_interrupt_due: false,
-        are_interrupts_masked: false,
-    };
+    let cpu = Cpu { is_user: true, ..Cpu::default() };
     policy.on_recall(CONTESTED, false);
     for (now, &ending) in (0..1000).map(|ms| GuestTime(ms * MILLISECOND)).zip(endings.iter().cycle()) {
         policy.on_slice_start(&mut history, cpu, now, None, false);

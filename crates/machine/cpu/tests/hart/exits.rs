@@ -70,11 +70,16 @@ fn a_hart_that_pauses_on_its_way_to_a_lock_gets_its_timer() {
 /// Each slice is ten instructions and a millisecond, as for a hart that misses all the time. The handler takes about
 /// so many slices, counts in `a0`, and asks for another tick in 10 ms.
 fn ticks_in_ten_seconds(handler_slices: u64) -> u64 {
+    ticks_with_delay(&format!("li t0, 5 * {handler_slices}"))
+}
+
+/// The same, with code that puts five times the number of slices in `t0`.
+fn ticks_with_delay(delay: &str) -> u64 {
     let mut machine = Machine::with_program(&format!(
         "la t0, 2f; csrw stvec, t0; li t0, 32; csrw sie, t0; csrw 0x14d, zero; csrsi sstatus, 2
          1: j 1b
          .balign 4; 2: addi a0, a0, 1; rdtime t0; li t1, 100000; add t0, t0, t1; csrw 0x14d, t0
-         li t0, 5 * {handler_slices}; 3: addi t0, t0, -1; bnez t0, 3b; sret"
+         {delay}; 3: addi t0, t0, -1; bnez t0, 3b; sret"
     ));
     machine.hart.space_timer_interrupts(50_000);
     for _ in 0..10_000 {
@@ -90,6 +95,16 @@ fn a_tick_is_held_back_for_only_a_few_times_as_long_as_the_last_took() {
     assert!(quick >= 450, "{quick} ticks came, and a kernel that counts them takes 200 for a lockup");
     assert!(middling >= 300, "{middling} ticks of 20 ms came");
     assert!((25..50).contains(&slow), "{slow} ticks of 100 ms came");
+}
+
+#[test]
+fn quick_ticks_of_a_boot_are_on_time_even_after_a_slow_one() {
+    let quick = ticks_in_ten_seconds(1);
+    let mixed = ticks_with_delay("li t0, 5; andi t1, a0, 7; bnez t1, 3f; li t0, 500");
+    assert!(
+        quick >= 750 && mixed >= 380,
+        "{quick} quick ticks came, and {mixed} of which every eighth was slow"
+    );
 }
 
 #[test]

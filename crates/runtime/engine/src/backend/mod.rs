@@ -176,11 +176,14 @@ pub(crate) fn observe(vcpu: &Vcpu) -> Cpu {
 
 fn observe_hart(hart: &Hart) -> Cpu {
     Cpu {
+        id: hart.id(),
         pc: hart.pc,
         retired: hart.retired(),
         space: hart.satp().0 as Space,
         is_user: hart.privilege() == Privilege::User,
         is_interrupt_due: hart.is_interrupt_due(),
         are_interrupts_masked: hart.are_interrupts_masked(),
+        is_called: hart.is_called(),
+        timer: hart.timer_deadline(),
     }
 }

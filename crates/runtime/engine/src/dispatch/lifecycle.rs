@@ -387,6 +387,7 @@ impl Dispatcher {
             is_repairing,
             repair_pages: if is_repairing { self.memory.rows_left() as u64 } else { 0 },
             is_repair_awaited: self.devices.as_mut().is_some_and(Devices::awaits_repair),
+            has_booted: self.node.policy.has_booted(),
             is_output_pressing,
             has_exchange,
             is_link_slow: self.node.policy.working_set.knows_of_slow_link(),

@@ -244,9 +244,8 @@ impl VcpuState {
 
     /// One that has pinned a page must use it first.
     fn rests_until(&self, node: &LocalNode) -> Option<GuestTime> {
-        self.history
-            .rests_until(node.epoch, self.cpu())
-            .filter(|_| self.parked.is_none() && self.pins.is_empty())
+        let cpu = (self.parked.is_none() && self.pins.is_empty()).then(|| self.cpu())?;
+        self.history.rests_until(node.epoch, cpu).or(self.history.backs_off_until(cpu))
     }
 
     pub fn rank(&self) -> Rank {
