@@ -1,6 +1,6 @@
 # On a host with five busy loops for each core, a stream stands still for over 5 s
 
-**This bug is much milder, but still open.** Most runs now hold, but the last change has had only one, and the two before it did not.
+**This bug is much milder, but still open.** Most runs now hold, but the last change has had only three, and it does not touch the worst wait that was seen.
 
 **How it showed.** Around a loss or a rejoin, `exec` or a synced file waited for 5 to 18 s, long after the new view ran.
 
@@ -23,7 +23,7 @@ The machine's load was 35 to 95, on 32 cores.
 | And short time slices | 4.2, 5.3, 4.6, 4.4, 4.4 |
 | And what was done for slow links | 3.6, 4.0, 4.2, 4.4, 3.7 |
 | And output held after a loss, with a stricter test for a load | 5.6, 10.4 |
-| And no load control | 3.5 |
+| And no load control | 3.5, 3.7, 4.7 |
 
 **What is left.** The gathered node now uses nearly all of its share, which is a sixth of a core for each worker, and no one thing takes much of that. So the margin goes when the cores themselves are slower.
 The wait of 10.4 s was the first `exec`. It began with the load, before that had been noticed, and met a trial of spreading, two moves and the loss of the gathered node.
