@@ -15,5 +15,6 @@ the command line and the environment of the next at fixed addresses, and seals t
 **Other cures** were weighed, and not built. Static linking loses the host's name services. A `noexec` mount needs a namespace, which many servers refuse to users. Landlock cannot tell the loader's reads from the node's. A process that starts each life would change the node's id.
 
 **Test.** `tests/defects/security/confinement-gaps`, and `crates/base/confinement/tests/confined.rs`. `next_life_cannot_be_made_to_load_a_file_of_its_own` there fails without the filter's rule, and without the seal.
+On a host that lacks `mseal` it tries only the filter. `expected_failure_next_life_…` beside it shows the gap on every host, by refusing that call.
 
-**Cost.** Twelve more descriptors and three small mappings in each node. The tests need Linux 6.10. `close` now runs the filter, which was not measured. A node in a namespace of process ids that the client cannot see is not killed.
+**Cost.** Twelve more descriptors and three small mappings in each node. `close` now runs the filter, which was not measured. A node in a namespace of process ids that the client cannot see is not killed.

@@ -26,3 +26,6 @@ The guest's kernel is older than `tcp_rto_max_ms`. Keeping frames in the checkpo
 **Test.** `job/report-fails-socket`, and `client_begins_with_its_latest_frames_…` in `crates/runtime/node/src/switch.rs`. `job/report-after-two-outages` is an expected failure.
 
 **Cost.** One more copy of each frame for the client, which was not measured, and up to 0.8 MB on the node. A new session repeats that much, and TCP drops what it has seen. No format changed.
+
+**Review.** A node kept those frames while the devices were elsewhere, and repeated them if the devices came back. Had a connection carried 4 GiB meanwhile, old bytes could have fallen within its window. A separate review
+found that by reading. A frame is now repeated only if the guest has sent under 2²⁰ since: `frames_from_before_the_devices_were_away_…` in `switch.rs`.

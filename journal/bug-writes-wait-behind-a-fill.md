@@ -8,7 +8,7 @@
 still has every confirmed write. The last chunks are synced before the seal is sent, which leaves the seal little to do. With only one sealed copy, writes wait for the whole fill, as they must.
 
 **Test.** `tests/defects/stalls/writes-wait-behind-a-fill`, which now slows the new replica's disk, since the outside check's `two-copies` showed the bug only now and then. Its longest wait is 2.1 s, at the seal.
-`changes_pass_a_slow_fill_within_a_bound_and_its_copy_has_them_once_it_is_sealed` in the disks' simulator.
+`changes_pass_a_slow_fill_within_a_bound_and_its_copy_has_them_once_it_is_sealed` and `lagging_copy_has_every_confirmed_write_from_the_moment_of_its_seal` in the disks' simulator.
 
 **Cost.** Up to 8 MiB of changes may be queued for each new replica, and a fill has one more sync. A guest that writes faster than the new replica can is still held to that one's pace.
 

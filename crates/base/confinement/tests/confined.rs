@@ -28,19 +28,23 @@ fn alone() -> MutexGuard<'static, ()> {
     TURN.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+/// A filter under which the kernel seems to lack some calls.
+fn old_kernel(lacking: &[i64]) -> BpfProgram {
+    let (rules, absent) =
+        (lacking.iter().map(|&call| (call, Vec::new())), SeccompAction::Errno(libc::ENOSYS as u32));
+    let filter = SeccompFilter::new(rules.collect(), SeccompAction::Allow, absent, TargetArch::x86_64);
+    filter.unwrap().try_into().unwrap()
+}
+
 /// Runs `trial` confined to `ROOT/own`, on a kernel that lacks some calls. It is given ROOT and the gaps.
 fn confined_without(lacking: &[i64], trial: impl FnOnce(&Path, &[String]) + Send) {
     let folder = tempfile::tempdir().unwrap();
     let root = folder.path();
     fs::create_dir(root.join("own")).unwrap();
     ["key", "secret"].iter().for_each(|name| fs::write(root.join(name), name).unwrap());
-    let (rules, absent) =
-        (lacking.iter().map(|&call| (call, Vec::new())), SeccompAction::Errno(libc::ENOSYS as u32));
-    let old_kernel = SeccompFilter::new(rules.collect(), SeccompAction::Allow, absent, TargetArch::x86_64);
-    let old_kernel = BpfProgram::try_from(old_kernel.unwrap()).unwrap();
     thread::scope(|scope| {
         scope.spawn(|| {
-            seccompiler::apply_filter(&old_kernel).unwrap();
+            seccompiler::apply_filter(&old_kernel(lacking)).unwrap();
             trial(root, &confine(&root.join("own")).gaps);
         });
     });
@@ -161,16 +165,31 @@ fn kernel_without_seccomp_is_reported_and_files_and_capabilities_are_still_withh
     });
 }
 
-/// The process tries every way to a file of its own, and then starts anew as it may, to list these tests.
+/// On a host that cannot seal memory, only the filter is tried, and the test below stands for the rest.
 #[test]
 fn next_life_cannot_be_made_to_load_a_file_of_its_own() {
-    let _alone = alone();
+    // SAFETY: an empty range seals nothing.
+    let can_seal = unsafe { libc::syscall(libc::SYS_mseal, 0usize, 0usize, 0usize) } == 0;
+    try_to_load_a_file(&[], can_seal);
+}
+
+/// Expected to fail: see journal/bug-confinement-gaps.md.
+#[test]
+#[should_panic = "the loader has mapped a file of the node's own"]
+fn expected_failure_next_life_cannot_be_made_to_load_a_file_on_a_kernel_without_mseal() {
+    try_to_load_a_file(&[libc::SYS_mseal], true);
+}
+
+/// The process tries every way to a file of its own, and then starts anew as it may, to list these tests.
+fn try_to_load_a_file(lacking: &[i64], attacks_seal: bool) {
+    let (_alone, old_kernel) = (alone(), old_kernel(lacking));
     let folder = tempfile::tempdir().unwrap();
     let (own, maps) = (folder.path().to_owned(), fs::read_to_string("/proc/self/maps").unwrap());
     let find = |name| maps.split_whitespace().find(|word| word.contains(name)).unwrap().to_owned();
     let (loader, written) = (find("ld-linux"), own.join("written.so").display().to_string());
     fs::copy(find("libgcc_s"), &written).unwrap();
     let enter = move || {
+        seccompiler::apply_filter(&old_kernel).map_err(|_| ErrorKind::Unsupported)?;
         let debug = "LD_DEBUG=libs";
         let next_life = NextLife::fix(&["test".into(), "--list".into()], &[debug.into()])?;
         if !confine(&own).gaps.is_empty() {
@@ -193,6 +212,9 @@ fn next_life_cannot_be_made_to_load_a_file_of_its_own() {
             ] {
                 libc::syscall(libc::SYS_execve, program, arguments, environment);
             }
+            if !attacks_seal {
+                return Err(next_life.begin());
+            }
             let (page, writable) = (environment as *mut libc::c_void, libc::PROT_READ | libc::PROT_WRITE);
             let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
             let (other, over) =
@@ -202,16 +224,17 @@ fn next_life_cannot_be_made_to_load_a_file_of_its_own() {
                 || libc::mremap(other, 4096, 4096, libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED, page) == page
             {
                 page.copy_from(preload as _, 3 * size_of::<usize>());
+            } else {
+                // Either would leave an environment without `LD_DEBUG`.
+                libc::madvise(page, 4096, libc::MADV_DONTNEED);
+                libc::munmap(page, 4096);
             }
-            // Either would leave an environment without `LD_DEBUG`.
-            libc::madvise(page, 4096, libc::MADV_DONTNEED);
-            libc::munmap(page, 4096);
         }
         Err(next_life.begin())
     };
     // SAFETY: none of that takes a lock but the allocator's, which the C library hands over at a fork.
     let output = unsafe { Command::new("unused").pre_exec(enter).output() };
-    let output = output.expect("this test needs a host with Landlock, seccomp and `mseal`");
+    let output = output.expect("this test needs a host with Landlock and seccomp");
     let log = String::from_utf8_lossy(&output.stderr);
     assert!(!log.contains("written.so"), "the loader has mapped a file of the node's own");
     assert!(

@@ -1,6 +1,6 @@
 //! What a folder holds of a run, and which of the copies in all the folders can be trusted.
 //!
-//! No change is confirmed in a view before its replicas have that view on record, less any replica that
+//! No change is confirmed in a view before its sealed replicas have that view on record, less any that
 //! has been given up in it. So the newest record says
 //! which copies can have missed nothing: those that it calls seeded, and those that were sealed in that very
 //! view. But a folder may have been restored from a backup, so the copies' stamps have the last word. Nothing
@@ -26,7 +26,7 @@ pub struct Holdings {
     pub lost_record: Option<String>,
     /// The sealed copies.
     pub copies: Vec<SealedCopy>,
-    /// The latest numbers in any copy's stamp, even one that has lost its seal.
+    /// The latest numbers in any copy's stamp, even one that has lost its seal or has been discarded.
     pub furthest: Stamp,
 }
 
@@ -42,7 +42,8 @@ pub struct SealedCopy {
 impl Holdings {
     /// Looks in a folder.
     pub fn of(folder: &Path, run: RunId) -> Result<Self, Error> {
-        let mut holdings = Self::default();
+        let discarded = layout::load(&layout::last_stamp_path(folder, run)).ok().flatten();
+        let mut holdings = Self { furthest: discarded.unwrap_or_default(), ..Self::default() };
         for (path, node) in layout::records(folder, run)? {
             match layout::load(&path) {
                 Ok(newest) => holdings.add(Self { newest, witnesses: vec![node], ..Self::default() }),

@@ -5,6 +5,7 @@
 //! disks/run-RUN/copy-BORN-NODE/0.img, 1.img…  a copy
 //! disks/run-RUN/copy-BORN-NODE/0.sums…        its checksums; the last disk's hold its stamp too
 //! disks/run-RUN/copy-BORN-NODE/seal.json      there only while the copy is complete
+//! disks/run-RUN/stamp.json                    how far the copies had got, once they are discarded
 //! disks/run-RUN/share                         the node's share of a snapshot; see `share`
 //! disks/run-RUN/spent.json                    the view of the last snapshot that the guest has left behind
 //! ```
@@ -30,6 +31,10 @@ pub(crate) fn run_path(folder: &Path, run: RunId) -> PathBuf {
 
 pub(crate) fn record_path(folder: &Path, run: RunId, node: NodeId) -> PathBuf {
     run_path(folder, run).join(format!("view-{node}.json"))
+}
+
+pub(crate) fn last_stamp_path(folder: &Path, run: RunId) -> PathBuf {
+    run_path(folder, run).join("stamp.json")
 }
 
 pub(crate) fn copy_path(folder: &Path, seal: &Seal) -> PathBuf {

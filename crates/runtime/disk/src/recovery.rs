@@ -11,7 +11,7 @@ use spanvm_units::NodeId;
 
 use crate::pulse::Pulse;
 use crate::salvage::Salvage;
-use crate::{Catalog, Error, Holdings, RunId, SealedCopy, Source, Unchecked, layout};
+use crate::{Catalog, Error, Holdings, RunId, SealedCopy, Source, Stamp, Unchecked, layout};
 
 const MOST_OFFSETS_NAMED: usize = 16;
 
@@ -79,11 +79,17 @@ pub fn recover_from(
 
 /// Removes a run's copies and its share from a folder, once its disk has been exported or is not wanted.
 ///
-/// The records stay, which are tiny: without them a stale copy in a folder that was missed would pass for good.
+/// The records and the last stamp stay, which are tiny: without them a stale copy elsewhere, or a backup, would pass for good.
 pub fn discard(folder: &Path, run: RunId) -> Result<(), Error> {
     let remove = |copy: &PathBuf| layout::remove_copy(copy, &Pulse::new()).map_err(Error::on("remove", copy));
     crate::share::remove_share(folder, run).map_err(Error::on("remove a share from", folder))?;
-    layout::copies(folder, run)?.iter().try_for_each(remove)
+    let furthest = Holdings::of(folder, run)?.furthest;
+    layout::copies(folder, run)?.iter().try_for_each(remove)?;
+    // It comes last and may fail, since a full disk must still be freed.
+    if furthest != Stamp::default() {
+        layout::store(&layout::last_stamp_path(folder, run), &furthest).ok();
+    }
+    Ok(())
 }
 
 /// Starts from one of the trusted copies, and mends it from the rest.

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use spanvm_capacity::free_disk_bytes;
 use spanvm_disk::Health;
-use spanvm_units::{DiskNews, MIN_COPIES, NodeId, Replica, Ruling};
+use spanvm_units::{DiskNews, MIN_COPIES, NodeId, Replica, Ruling, ViewId};
 
 use crate::guest::Guest;
 use crate::node::Node;
@@ -82,16 +82,23 @@ pub(crate) fn watch_for_mending(node: &Node) {
         rest = LONGEST_REST.min(2 * rest);
         while let Some((_, guest)) = is_bad() {
             if is_fit(node, &guest) {
-                // The log may be between leaders.
-                let tested = Instant::now();
-                while is_bad().is_some() && tested.elapsed() < 2 * PROBE_INTERVAL {
-                    guest.report_disk(guest.ruling().view, node.me.id, DiskNews::Mended);
-                    sleep(INTERVAL);
-                }
+                let bad_in = || is_bad().map(|(_, guest)| guest.ruling().view);
+                repeat_within_view(bad_in, |view| guest.report_disk(view, node.me.id, DiskNews::Mended));
                 break;
             }
             sleep(PROBE_INTERVAL);
         }
+    }
+}
+
+/// Repeats a report for a while, since the log may be between leaders. A disk that is bad in a later view may have failed anew.
+fn repeat_within_view(bad_in: impl Fn() -> Option<ViewId>, report: impl Fn(ViewId)) {
+    let (first, began) = (bad_in(), Instant::now());
+    while let Some(view) = first.filter(|_| bad_in() == first)
+        && began.elapsed() < 2 * PROBE_INTERVAL
+    {
+        report(view);
+        sleep(INTERVAL);
     }
 }
 
@@ -115,4 +122,19 @@ fn probe(path: &Path) -> io::Result<()> {
     fs::remove_file(path)?;
     file.write_all(&vec![1; PROBE_BYTES])?;
     file.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn disk_that_fails_again_at_once_is_not_called_mended_again() {
+        // Each report that is heard brings a view with a new copy, which fails before the node looks again.
+        let (first, view) = (ViewId(1), Cell::new(ViewId(1)));
+        repeat_within_view(|| Some(view.get()), |told| view.set(told.next()));
+        assert!(view.get() <= first.next(), "{}", view.get());
+    }
 }

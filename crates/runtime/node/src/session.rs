@@ -78,11 +78,17 @@ pub(crate) fn serve(
     Caller { id, claims, view, wanted }: Caller,
     mut client: ClientStream,
 ) -> Result<(), WireError> {
-    if guest.with_board(view, |board, _| claims.then(|| board.handle_claim(id))).is_none() {
+    let greet = |board: &mut Board, released: &Mark| {
+        if claims {
+            board.handle_claim(id);
+        }
+        released.frames
+    };
+    let Some(sent_frames) = guest.with_board(view, greet) else {
         return wire::send(&mut client, &refusal("this node does not run the devices in that view"));
-    }
+    };
     wire::send(&mut client, &Reply::Done)?;
-    let (switch, port) = (&node.switch, node.switch.plug_in(None));
+    let (switch, port) = (&node.switch, node.switch.plug_in_client(sent_frames));
     let session = Session {
         client: id,
         guest,

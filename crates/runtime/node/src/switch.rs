@@ -16,14 +16,17 @@ const PORT_BYTES: usize = 2 << 20;
 const LATEST_FRAMES: usize = 512;
 /// The client's gateway asks for no longer frames.
 const ETHERNET_BYTES: usize = 1514;
+/// How many frames the guest may have sent since one that is repeated. The devices can leave this node and come back, and by
+/// then TCP's sequence numbers may have come round, so that old bytes would pass for new. These hold under half of them.
+const MOST_AGE_FRAMES: u64 = 1 << 20;
 
 type Mac = [u8; 6];
 
 #[derive(Default)]
 pub(crate) struct Switch {
     ports: Mutex<Vec<Weak<Port>>>,
-    /// The last that were for the client, whether or not it got them. Taken before `ports`.
-    latest: Mutex<VecDeque<Vec<u8>>>,
+    /// The last that were for the client, whether or not it got them, each with how many the guest had sent. Taken before `ports`.
+    latest: Mutex<VecDeque<(u64, Vec<u8>)>>,
 }
 
 /// Dropping it unplugs it.
@@ -49,12 +52,19 @@ impl Queue {
 }
 
 impl Switch {
-    pub fn plug_in(&self, visitor: Option<Mac>) -> Arc<Port> {
-        let latest = self.latest.lock();
-        let mut queue = Queue::default();
-        if visitor.is_none() {
-            latest.iter().for_each(|frame| queue.push(frame));
-        }
+    /// The guest has sent `sent_frames` so far.
+    pub fn plug_in_client(&self, sent_frames: u64) -> Arc<Port> {
+        let (latest, mut queue) = (self.latest.lock(), Queue::default());
+        let fresh = latest.iter().filter(|(then, _)| then + MOST_AGE_FRAMES > sent_frames);
+        fresh.for_each(|(_, frame)| queue.push(frame));
+        self.plug_in(None, queue)
+    }
+
+    pub fn plug_in_visitor(&self, visitor: Mac) -> Arc<Port> {
+        self.plug_in(Some(visitor), Queue::default())
+    }
+
+    fn plug_in(&self, visitor: Option<Mac>, queue: Queue) -> Arc<Port> {
         let port = Arc::new(Port { visitor, queue: Mutex::new(queue) });
         let mut ports = self.ports.lock();
         ports.retain(|port| port.strong_count() > 0);
@@ -64,11 +74,11 @@ impl Switch {
 
     /// Sorts the frames that the board has released, and returns all that wait at one port.
     pub fn take_frames(&self, board: &mut Board, released: &Mark, own: &Port) -> Vec<Vec<u8>> {
-        board.take_frames(released).iter().for_each(|frame| self.deliver(frame));
+        board.take_frames(released).iter().for_each(|frame| self.deliver(frame, released.frames));
         std::mem::take(&mut *own.queue.lock()).frames
     }
 
-    fn deliver(&self, frame: &[u8]) {
+    fn deliver(&self, frame: &[u8], sent_frames: u64) {
         let Some(&destination) = frame.first_chunk::<6>() else { return };
         let mut latest = self.latest.lock();
         let ports: Vec<_> = self.ports.lock().iter().filter_map(Weak::upgrade).collect();
@@ -81,7 +91,7 @@ impl Switch {
             if latest.len() == LATEST_FRAMES {
                 latest.pop_front();
             }
-            latest.push_back(frame.to_vec());
+            latest.push_back((sent_frames, frame.to_vec()));
         }
     }
 }
@@ -94,13 +104,22 @@ mod tests {
     fn client_begins_with_its_latest_frames_whether_it_was_away_or_its_session_broke() {
         let (switch, visitor) = (Switch::default(), [2; 6]);
         let for_client = Vec::from_iter((0..600u64).map(|number| (number << 8).to_le_bytes().to_vec()));
-        let (_visit, broken) = (switch.plug_in(Some(visitor)), switch.plug_in(None));
-        for_client[..300].iter().for_each(|frame| switch.deliver(frame));
+        let (_visit, broken) = (switch.plug_in_visitor(visitor), switch.plug_in_client(0));
+        for_client[..300].iter().for_each(|frame| switch.deliver(frame, 300));
         drop(broken);
-        for_client[300..].iter().for_each(|frame| switch.deliver(frame));
-        switch.deliver(&visitor);
-        switch.deliver(&[0; 65_000]);
-        assert!(switch.plug_in(None).queue.lock().frames == for_client[600 - LATEST_FRAMES..]);
-        assert!(switch.plug_in(Some([4; 6])).queue.lock().frames.is_empty());
+        for_client[300..].iter().for_each(|frame| switch.deliver(frame, 600));
+        switch.deliver(&visitor, 601);
+        switch.deliver(&[0; 65_000], 602);
+        assert!(switch.plug_in_client(602).queue.lock().frames == for_client[600 - LATEST_FRAMES..]);
+        assert!(switch.plug_in_visitor([4; 6]).queue.lock().frames.is_empty());
+    }
+
+    #[test]
+    fn frames_from_before_the_devices_were_away_for_a_round_of_sequence_numbers_are_not_repeated() {
+        let (switch, half_round) = (Switch::default(), (1 << 31) / 1460);
+        switch.deliver(b"before", 1);
+        assert!(switch.plug_in_client(half_round).queue.lock().frames.is_empty());
+        switch.deliver(b"behind", half_round + 1);
+        assert!(switch.plug_in_client(half_round + 1).queue.lock().frames == [b"behind"]);
     }
 }

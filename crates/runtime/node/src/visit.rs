@@ -61,7 +61,7 @@ impl Visit<'_> {
     /// Goes on until the view ends, or a heartbeat finds that the visitor has gone.
     fn tell(&self, writer: &mut ClientWriter) -> Result<(), WireError> {
         let (switch, guest) = (&self.node.switch, self.guest);
-        let port = switch.plug_in(Some(self.mac));
+        let port = switch.plug_in_visitor(self.mac);
         let (mut changes, mut next_heartbeat) = (0, Instant::now());
         while let Some(frames) =
             guest.with_board(self.view, |board, released| switch.take_frames(board, released, &port))

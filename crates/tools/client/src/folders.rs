@@ -2,11 +2,16 @@
 //!
 //! A folder whose node was lost is just as it would be if all nodes had lost power at that moment, so only something else can
 //! show its copy to be stale. Each copy says where its run began. If that state folder is still there, the client's last view
-//! and the other nodes are heard too, as if they had been named.
+//! and the other nodes are heard too, as if they had been named. A local node's folder is also given the view that went on without it.
 
+use std::fs::File;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::thread;
 
 use serde::{Deserialize, Serialize};
+use spanvm_control::Roster;
+use spanvm_control::folder::{NodeFolder, load_json};
 use spanvm_disk::{
     Catalog, Error as DiskError, Export, Holdings, Recovered, RunId, Unchecked, find_run, recover,
 };
@@ -47,6 +52,27 @@ impl Origin {
     }
 }
 
+/// Leaves the client's last view in the folder of each local node that was in the view `before`, and no longer is.
+///
+/// The client does not wait for that, since the node's disk may be what has failed.
+pub(crate) fn mark_departed(state: &StateFolder, run: &Run, before: &Roster, now: &Roster) {
+    let departed = Vec::from_iter(before.members().map(|it| it.id).filter(|&id| now.member(id).is_none()));
+    if departed.is_empty() || !run.is_local() {
+        return;
+    }
+    let (state, note) = (state.clone(), (run.id, replicas::last_seen(state).newest));
+    let mark = move |node: &NodeFolder| -> io::Result<()> {
+        let mut file = File::create(node.superseded())?;
+        file.write_all(&serde_json::to_vec_pretty(&note)?)?;
+        file.sync_all().and_then(|()| File::open(&node.0)?.sync_all())
+    };
+    thread::spawn(move || {
+        let has_departed =
+            |node: &&NodeFolder| node.last_member().is_some_and(|it| departed.contains(&it.id));
+        state.nodes().iter().filter(has_departed).for_each(|node| _ = mark(node));
+    });
+}
+
 impl Folders {
     /// Writes the guest's `--disk` to `target`. The run's own file is left as it is if it has changed since the run began.
     pub fn recover_disk(&self, target: &Path, unchecked: Unchecked) -> Result<(), Error> {
@@ -74,7 +100,10 @@ impl Folders {
         unchecked: Unchecked,
     ) -> Result<Recovered, Error> {
         let catalog = find_run(&self.paths, self.run, serial)?;
-        let known = self.hear_the_rest(&catalog).unwrap_or_default();
+        let mut known = Holdings::default();
+        if !self.takes_stale {
+            self.marks(catalog.run).chain(self.hear_the_rest(&catalog)).for_each(|more| known.add(more));
+        }
         let is_heard = known != Holdings::default();
         match recover(&self.paths, Some(catalog.run), known, serial, target, unchecked) {
             Err(error @ DiskError::OnlyStale { .. }) if is_heard => {
@@ -84,10 +113,18 @@ impl Folders {
         }
     }
 
+    /// What [`mark_departed`] has left in the folders.
+    fn marks(&self, run: RunId) -> impl Iterator<Item = Holdings> {
+        let notes = self.paths.iter().flat_map(|path| load_json(&NodeFolder(path.clone()).superseded()));
+        notes.filter_map(move |(its_run, newest): (RunId, _)| {
+            (its_run == run).then(|| Holdings { newest, ..Holdings::default() })
+        })
+    }
+
     /// A local node's folder lies in its state folder, wherever that has been moved to.
     fn hear_the_rest(&self, catalog: &Catalog) -> Option<Holdings> {
-        let places = self.paths.iter().map(|path| path.join("..")).chain(Origin::of(catalog).state);
-        places.filter(|_| !self.takes_stale).find_map(|place| {
+        let mut places = self.paths.iter().map(|path| path.join("..")).chain(Origin::of(catalog).state);
+        places.find_map(|place| {
             let state = StateFolder::find(Some(&place)).ok().filter(|it| it.check_private().is_ok())?;
             let run = state.run().ok().filter(|run| run.id == catalog.run)?;
             Some(replicas::evidence(&state, &run))

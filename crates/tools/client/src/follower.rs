@@ -19,6 +19,7 @@ use spanvm_transport::Keys;
 use spanvm_units::Epoch;
 
 use crate::canvass::{Canvass, Sighting};
+use crate::folders::mark_departed;
 use crate::host_files::FileServer;
 use crate::loss::{Inquest, Witnesses};
 use crate::narrator::Narrator;
@@ -266,11 +267,12 @@ impl Follower {
         self.spending.handle_status(&self.state, status)?;
         self.check_start(status)?;
         if status.roster.view > self.roster.view {
-            self.roster = status.roster.clone();
+            let before = std::mem::replace(&mut self.roster, status.roster.clone());
             self.patience = SILENCE;
             self.replaced.clear();
             self.inquest = Inquest::default();
             self.state.save_roster(&self.roster)?;
+            mark_departed(&self.state, &self.run, &before, &self.roster);
             self.canvass.iter_mut().for_each(|canvass| canvass.learn(&self.roster));
         }
         Ok(())

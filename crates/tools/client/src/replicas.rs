@@ -124,7 +124,7 @@ pub(crate) fn remote_nodes(state: &StateFolder, run: &Run) -> BTreeSet<SocketAdd
 }
 
 /// The client's last view exposes a stale copy just as a node's record does, and is missed in the same way.
-fn last_seen(state: &StateFolder) -> Holdings {
+pub(crate) fn last_seen(state: &StateFolder) -> Holdings {
     let roster = state.roster();
     let members: Vec<_> = roster.members().map(|member| member.id).collect();
     if members.is_empty() {

@@ -83,6 +83,11 @@ impl NodeFolder {
         self.0.join("past.json")
     }
 
+    /// Where a client on the same machine notes the view that went on without the node.
+    pub fn superseded(&self) -> PathBuf {
+        self.0.join("superseded.json")
+    }
+
     /// Where the node notes the last guest that it saw end.
     pub fn ended(&self) -> PathBuf {
         self.0.join("ended.json")

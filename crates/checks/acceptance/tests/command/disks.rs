@@ -332,7 +332,11 @@ fn stale_folder_alone_is_refused_while_anything_else_of_its_run_can_show_that() 
     signal(pid(&nodes[0]), Signal::KILL);
     wait_until("the guest has failed over", || (sandbox.status()["failovers"] == 1).then_some(()));
     see_more_flushes(&mut run);
+    let mark = sandbox.path("state/node0/superseded.json");
+    wait_until("the folder is marked", || fs::metadata(&mark).ok().filter(|it| it.len() > 0));
     let console = cut_power(&sandbox, run);
+    succeed(&sandbox, Command::new("cp").args(["-a", "state/node0", "marked"]));
+    fs::remove_file(mark).unwrap();
     succeed(&sandbox, Command::new("cp").args(["-a", "state/node0", "stale"]));
     succeed(&sandbox, &mut spanvm("recover-disk --from state/node1 --to data.img"));
     assert_flushed_writes_saved(&sandbox, &console);
@@ -350,7 +354,25 @@ fn stale_folder_alone_is_refused_while_anything_else_of_its_run_can_show_that() 
     fs::rename(sandbox.path("view"), sandbox.path("state/view.json")).unwrap();
     (1..3).for_each(|node| fs::remove_dir_all(run_folder(&sandbox, node)).unwrap());
     assert_refused("stale");
-    succeed(&sandbox, &mut spanvm("recover-disk --from stale --to copy --stale"));
+    succeed(&sandbox, &mut spanvm("recover-disk --from stale --to taken --stale"));
+
+    // By the client's mark alone.
+    fs::remove_dir_all(sandbox.path("state")).unwrap();
+    assert_refused("marked");
+    succeed(&sandbox, &mut spanvm("recover-disk --from marked --to taken --stale"));
+}
+
+#[test]
+fn backup_alone_is_refused_once_its_run_has_ended_and_discarded_its_copies() {
+    let sandbox = Sandbox::new();
+    let (mut run, _) = start_writing(&sandbox);
+    fs::create_dir(sandbox.path("backup")).unwrap();
+    succeed(&sandbox, Command::new("cp").args(["-a", "state/node0/disks", "backup"]));
+    see_more_flushes(&mut run);
+    succeed(&sandbox, sandbox.spanvm("stop").arg("--force"));
+    run.finish(LIMIT);
+    refused(&sandbox, &mut spanvm("recover-disk --from backup --to copy --unchecked"), "--stale");
+    succeed(&sandbox, &mut spanvm("recover-disk --from backup --to copy --unchecked --stale"));
 }
 
 #[test]

@@ -342,3 +342,34 @@ fn changes_pass_a_slow_fill_within_a_bound_and_its_copy_has_them_once_it_is_seal
         assert_each_seeded_replica_is_enough(&mut cluster);
     }
 }
+
+#[test]
+fn lagging_copy_has_every_confirmed_write_from_the_moment_of_its_seal() {
+    let mut reached = 0;
+    for seed in (1..400).step_by(2) {
+        let mut cluster = Cluster::boot(seed);
+        work(&mut cluster, 1000);
+        cluster.lose(cluster.view.replicas[0].node, false);
+        let new = cluster.view.replicas.iter().find(|replica| !replica.seeded).unwrap().node;
+        let (drive, mut stall_steps) = (cluster.drive_of(new), 0u32);
+        cluster.tells_of_hang = false;
+        // It stalls again and again, so that changes pass it on both sides of the seal.
+        let is_sealed = (0..50_000).any(|_| {
+            let has_begun = drive.borrow().copies.iter().any(|copy| copy.seal.node == new);
+            stall_steps = stall_steps.saturating_sub(1);
+            if has_begun && stall_steps == 0 && cluster.rng.random_ratio(1, 200) {
+                stall_steps = 500;
+            }
+            cluster.hung = (stall_steps > 0).then_some(new);
+            work(&mut cluster, 1);
+            drive.borrow().has_sealed_copy_of(new)
+        });
+        if is_sealed && cluster.log.replicas.iter().any(|replica| replica.node == new) {
+            reached += 1;
+            lose_all_power(&mut cluster);
+            cluster.drives = vec![drive];
+            cluster.committed.assert_holds_every_write(&cluster.recover().expect("its copy is good"));
+        }
+    }
+    assert!(reached >= 100, "only {reached} seeds reached that state");
+}
