@@ -180,6 +180,44 @@ for file in [os.open(path, os.O_RDWR) for path in paths]:
         sleep 15; before=$(resident); sleep 20; after=$(resident); [ $((after - before)) -lt 4096 ] || no "the nodes grew from $before pages to $after" """),
 ]
 
+ENDINGS = [
+    ("late-writers", r"""for job in '(sleep 3; seq 9999 >out/f)' '(sleep 2; sleep 2; seq 9999 >t; sleep 2; mv t out/f)' 'setsid sh -c "sleep 4; seq 9999 >out/f"' \
+                '(for i in $(seq 9999); do echo $i; done >t; read -t 3 <> <(:); cp t out/f)' 'mkfifo p; (read go <p; seq 9999 >out/f) & (sleep 3; echo >p)'; do
+            rm -rf o; spanvm run $three --out o -- bash -c "exec &>/dev/null </dev/null; $job &"; is "$? $(wc -l <o/f) from $job" "0 9999 from $job"
+        done
+        truncate -s 1M d; spanvm run $three --disk d -- bash -c '(sleep 3; echo late >/dev/vdb) &>/dev/null &'; is "$? $(head -c 4 d)" '0 late'"""),
+    ("late-writers", r"""spanvm run $three --grace 4 --out o -- bash -c '(sleep 20; echo x >out/f) &>/dev/null &' 2>err; is "$? $(grep -c -m1 spanvm: err)" '125 1'
+        for job in 'tail -f /dev/null' 'sleep infinity' 'while sleep .5; do :; done &>/dev/null' 'setsid sh -c "while :; do :; done" &>/dev/null'; do
+            timeout 40 spanvm run $three --grace 4 --out o -- bash -c "$job &"; is "$? from $job" "0 from $job"; done
+        spanvm run --state s $three --out p -- bash -c '(sleep 6; echo x >out/f) &>/dev/null & echo up' >log & client=$!; await grep -q up log
+        kill -KILL $(holder devices); wait $client; is "$? $(cat p/f)" '0 x'"""),
+    ("whole-output", r"""spanvm run $three --grace 4 --out o -- bash -c '(for _ in {1..15}; do sleep 1; done; echo x >out/f) &>/dev/null &'; right_or_failed $? "$(cat o/f)" x"""),
+    ("digest", r"""for harm in 'printf x | dd of=$draft bs=1 seek=999 conv=notrunc' 'truncate -s 1M $draft; truncate -s 200M $draft' 'rm $draft; { echo other; tail -c +7 right; } >o/f' 'rm $draft'; do
+            rm -rf o s kept; yes 0123456789 | head -c 200M >right
+            spanvm run --state s $three --out o -- sh -c 'yes 0123456789 | head -c 200M >out/f' & client=$!
+            until draft=$(find o -name '.spanvm-partial-*' -size +40M 2>/dev/null | grep .); do kill -0 $client || no "no draft was seen"; sleep .005; done
+            kill -KILL $client; wait $client; eval "$harm"
+            spanvm attach --state s; status=$?; [ $status != 0 ] || { cmp right o/f || no "status 0 after $harm"; continue; }
+            is $status 125; spanvm cp --state s /job/out kept; cmp right kept/f || no "cp gave no result after $harm"; spanvm stop --force --state s
+        done; true"""),
+    ("sigterm-spares", r"""cluster 3; begin $on --no-protect --memory 128M -- sh -c 'echo up; sleep 20; echo on'
+        kill -TERM ${pid[2]}; wait $client; is "$? $(xargs <log)" '0 up on'"""),
+    ("sigterm-spares", r"""cluster 3; begin $on --memory 128M -- sh -c 'echo up; sleep 25; echo on'; kill -KILL ${pid[3]}; await says failovers 1
+        kill -TERM ${pid[2]}; sleep 3; up 3; wait $client; is "$? $(xargs <log)" '0 up on'; wait ${pid[2]}; is $? 0"""),
+    ("connection", r"""begin --nodes 4 --cpus 2 --memory 128M --forward 7001:7001 --in ../errand -- ./errand echo 7001
+        victim=$(field "[n['pid'] for n in s['nodes'] if 'devices' not in n['roles']][0]")
+        python3 -c 'import os, socket, threading, time
+link, data, got = socket.create_connection(("127.0.0.1", 7001), 40), os.urandom(12000000), bytearray()
+def send():
+    for at in range(0, len(data), 30000): link.sendall(data[at:at + 30000]); time.sleep(0.01)
+    link.shutdown(socket.SHUT_WR)
+threading.Thread(target=send, daemon=True).start()
+while piece := link.recv(99999): got += piece
+assert got == data, len(got)' & caller=$!
+        sleep 2; kill -STOP $client; kill -KILL $victim; sleep 14; kill -CONT $client; wait $caller || exit 1; wait -f $client; is $? 0"""),
+    ("starts", r"""timeout -s KILL 60 spanvm run $three --append 'mem=16M loglevel=0' -- true; status=$?; [ $status != 137 ] || no "a kernel that panicked in silence was waited for"; true"""),
+]
+
 ESCAPES = [
     ("no-escape", r"""cluster 1; cp lab/cluster.toml before; key=$(cat lab/keys/* | md5sum); name=$(cd lab/keys; ls | head -1)
         begin $on --memory 128M -- sh -c "mkdir -p out/lab/keys out/s; echo evil | tee out/lab/cluster.toml out/lab/keys/$name out/s/run.json; echo up; sleep 999"
@@ -227,4 +265,4 @@ def settle(setting, cases):
         list(pool.map(lambda number: one(number, seeds[number]), setting.cases or range(len(cases))))
 
 
-answers, mishaps, escapes = (lambda setting, cases=cases: settle(setting, cases) for cases in (ANSWERS, MISHAPS, ESCAPES))
+answers, mishaps, endings, escapes = (lambda setting, cases=cases: settle(setting, cases) for cases in (ANSWERS, MISHAPS, ENDINGS, ESCAPES))
