@@ -192,14 +192,11 @@ ENDINGS = [
         spanvm run --state s $three --out p -- bash -c '(sleep 6; echo x >out/f) &>/dev/null & echo up' >log & client=$!; await grep -q up log
         kill -KILL $(holder devices); wait $client; is "$? $(cat p/f)" '0 x'"""),
     ("whole-output", r"""spanvm run $three --grace 4 --out o -- bash -c '(for _ in {1..15}; do sleep 1; done; echo x >out/f) &>/dev/null &'; right_or_failed $? "$(cat o/f)" x"""),
-    ("digest", r"""for harm in 'printf x | dd of=$draft bs=1 seek=999 conv=notrunc' 'truncate -s 1M $draft; truncate -s 200M $draft' 'rm $draft; { echo other; tail -c +7 right; } >o/f' 'rm $draft'; do
-            rm -rf o s kept; yes 0123456789 | head -c 200M >right
-            spanvm run --state s $three --out o -- sh -c 'yes 0123456789 | head -c 200M >out/f' & client=$!
-            until draft=$(find o -name '.spanvm-partial-*' -size +40M 2>/dev/null | grep .); do kill -0 $client || no "no draft was seen"; sleep .005; done
-            kill -KILL $client; wait $client; eval "$harm"
-            spanvm attach --state s; status=$?; [ $status != 0 ] || { cmp right o/f || no "status 0 after $harm"; continue; }
-            is $status 125; spanvm cp --state s /job/out kept; cmp right kept/f || no "cp gave no result after $harm"; spanvm stop --force --state s
-        done; true"""),
+    *[("digest", r"""yes 0123456789 | head -c 48M >right; spanvm run --state s $three --out o -- sh -c 'yes 0123456789 | head -c 48M >out/f' & client=$!
+        until draft=$(find o -name '.spanvm-partial-*' -size +8M 2>/dev/null | grep .); do kill -0 $client || no "no draft was seen"; sleep .01; done
+        kill -KILL $client; wait $client; """ + harm + r"""
+        spanvm attach --state s && { cmp right o/f; exit; }; is $? 125; spanvm cp --state s /job/out kept && cmp right kept/f""")
+      for harm in ["printf x | dd of=$draft bs=1 seek=999 conv=notrunc", "truncate -s 1M $draft; truncate -s 48M $draft", "rm $draft; { echo other; tail -c +7 right; } >o/f", "rm $draft"]],
     ("sigterm-spares", r"""cluster 3; begin $on --no-protect --memory 128M -- sh -c 'echo up; sleep 20; echo on'
         kill -TERM ${pid[2]}; wait $client; is "$? $(xargs <log)" '0 up on'"""),
     ("sigterm-spares", r"""cluster 3; begin $on --memory 128M -- sh -c 'echo up; sleep 25; echo on'; kill -KILL ${pid[3]}; await says failovers 1
