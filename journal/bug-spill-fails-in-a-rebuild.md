@@ -11,4 +11,4 @@ evicted if the guest can spare it, and otherwise the guest is frozen until the d
 
 **Cost.** Such a node is given up about 1.3 s later than one that exits.
 
-**What is left.** A page that comes back damaged is lost, and its node exits. That includes a write which the host took and could not carry out. During a rebuild it is a true second loss.
+**What is left.** A page that comes back damaged is lost, and its node exits. During a rebuild that is [a true second loss](bug-damaged-spill-in-a-rebuild.md).

@@ -10,4 +10,4 @@
 
 **Cost.** As in that account.
 
-**What is left.** A node that has pages on a disk, or has met its claim, still hangs with it. If the guest cannot spare that node, it is frozen until the disk answers.
+**What is left.** A node that has pages on a disk, or has met its claim, still hangs with it. If the guest cannot spare that node, it is [frozen until the disk answers](bug-hung-disk-with-spilled-pages.md).

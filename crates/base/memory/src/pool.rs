@@ -82,6 +82,11 @@ impl Pool {
         self.spill.failures.are_waited_out.store(true, Relaxed);
     }
 
+    /// Checks some pages of the file, and [stops](Self::stopping_with) if one is damaged and it may. Returns the next page.
+    pub fn scrub(&self, first_page: usize, pages: usize, may_stop: impl Fn() -> bool) -> usize {
+        self.spill.scrub(first_page, pages, may_stop)
+    }
+
     /// Divides the budget, before any frame is taken. Later calls change nothing.
     pub fn divide(&self, lasting_pages: usize, working_pages: usize) -> io::Result<()> {
         if self.division.get().is_none() {

@@ -96,6 +96,24 @@ fn flipped_bit_is_never_read() {
 }
 
 #[test]
+fn scrub_finds_damage_that_nothing_reads_and_stops_only_if_it_may() {
+    let test = || {
+        let file = tempfile::tempfile().unwrap();
+        let (pool, _frames) = spill(&file);
+        let scrub_all = |may_stop| {
+            let next = |&page: &usize| Some(pool.scrub(page, 100, || may_stop)).filter(|&next| next > 0);
+            std::iter::successors(Some(0), next).count()
+        };
+        scrub_all(true);
+        file.write_all_at(&[0xff; 64], 707 * PAGE).unwrap();
+        scrub_all(false);
+        file.write_all_at(&[0xff; 64], 507 * PAGE).unwrap();
+        scrub_all(true);
+    };
+    assert_stops(test, "page 507 of the spill file is damaged");
+}
+
+#[test]
 fn write_that_the_disk_lost_is_noticed_even_by_a_store() {
     let test = || {
         let file = tempfile::tempfile().unwrap();

@@ -56,7 +56,7 @@ pub struct Status {
     pub joining: Vec<NodeId>,
     /// The member that is being drained.
     pub draining: Option<NodeId>,
-    /// The member that may stop as if by a crash, and is about to.
+    /// The member that may stop as if by a crash, if the guest can still spare it.
     pub excused: Option<NodeId>,
     /// Whether a join or a drain still has things to move.
     pub moving: bool,
@@ -101,7 +101,7 @@ impl Membership {
             silent,
             joining: ledger.iter().flat_map(|ledger| &ledger.applicants).map(|a| a.member.id).collect(),
             draining: ledger.and_then(|ledger| ledger.planner.leaving),
-            excused: ledger.and_then(|ledger| ledger.excused),
+            excused: ledger.and_then(|ledger| ledger.excused.filter(|&node| ledger.can_spare(node))),
             moving: ledger.is_some_and(|ledger| ledger.unsettled),
             lacks_room: ledger.is_some_and(|ledger| ledger.lacks_room() && !ledger.unsettled),
             replicas,
@@ -180,9 +180,9 @@ impl Membership {
                 };
                 let links = self.describe_broken_links();
                 Some(format!(
-                    "The guest is frozen: {reason}, and {cause}. {links}Resume or reconnect the nodes, and it goes \
-                     on unharmed. If they are gone for good, so is its memory: stop it, and recover its disk, which \
-                     has every confirmed write, from a replica."
+                    "The guest is frozen: {reason}, and {cause}. {links}Resume or reconnect the nodes, or mend \
+                     a disk that one of them waits for, and it goes on unharmed. If they are gone for good, \
+                     so is its memory: stop it, and recover its disk, which has every confirmed write, from a replica."
                 ))
             }
             (State::Recovering, Some(reason), _) => {

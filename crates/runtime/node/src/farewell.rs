@@ -2,7 +2,8 @@
 //!
 //! To just exit would be a crash. That costs a rollback, and during a rebuild it costs the guest. A node that cannot be
 //! drained goes only once the log has *excused* it, which that does for one member at a time, and only if the guest can
-//! spare it. Otherwise it has the guest suspended, or stays and says why. A second SIGTERM ends it at once.
+//! spare it. Otherwise it has the guest suspended, or stays and says why. It is then *resigned*, and goes when
+//! all the others are too, since nobody is left to run the guest. A second SIGTERM ends it at once.
 //!
 //! A client reads the disks only once the guest has ended, from the node's next life. So the signal is handed on to that
 //! life, and an idle node stays while its copy is wanted. It takes no other guest meanwhile.
@@ -21,7 +22,7 @@ use nix::sys::signal::{SigSet, Signal, raise};
 use parking_lot::Mutex;
 use signal_hook::consts::SIGTERM;
 use signal_hook::flag;
-use spanvm_control::{GuestState, GuestStatus};
+use spanvm_control::{Description, GuestState, GuestStatus};
 use spanvm_membership::{DrainRefused, Member, State, Suspension, SuspensionStep};
 use spanvm_units::MIN_PROTECTED_MEMBERS;
 
@@ -42,6 +43,7 @@ const CLIENT_PATIENCE: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Farewell {
     is_told: Arc<AtomicBool>,
+    is_resigned: AtomicBool,
     /// When a client was last known to want the copy of the disks in the folder.
     copy_wanted_at: Mutex<Option<Instant>>,
 }
@@ -49,6 +51,10 @@ pub(crate) struct Farewell {
 impl Farewell {
     pub fn is_told(&self) -> bool {
         self.is_told.load(SeqCst)
+    }
+
+    pub fn is_resigned(&self) -> bool {
+        self.is_resigned.load(SeqCst)
     }
 
     /// A client is reading the copy, or is about to.
@@ -137,7 +143,8 @@ fn stay_while_guest_needs_it(node: &Node) {
     };
     while let Some(status) = account::status(run, &guest) {
         let (has_halted, membership) = (status.state == GuestState::Stopped, guest.membership());
-        if membership.excused == Some(node.me.id) {
+        // A member that is late may be dead, and this node would be the second loss.
+        if membership.excused == Some(node.me.id) && !guest.expects_loss() {
             return tracing::warn!(
                 "leaving as if by a crash, which the guest survives, since it cannot be drained"
             );
@@ -153,8 +160,17 @@ fn stay_while_guest_needs_it(node: &Node) {
         // One try is enough, since each stops the guest.
         let may_suspend =
             !matches!(status.suspension, Suspension::Failed(..)) || status.suspension == earlier_suspension;
-        match guest.drain(node.me.id) {
+        let drain = guest.drain(node.me.id);
+        let has_tried_all = drain == Err(DrainRefused::Unprotected)
+            || drain.is_err() && !may_suspend && membership.joining.is_empty();
+        node.farewell.is_resigned.store(has_tried_all && !awaits_end, SeqCst);
+        match drain {
             _ if awaits_end => {}
+            _ if has_tried_all && are_all_resigned(node, &status) => {
+                return tracing::warn!(
+                    "leaving a guest that cannot be saved, since all its nodes are told to stop"
+                );
+            }
             _ if ran_at.elapsed() > PATIENCE && is_lost(node, &status) => {
                 return tracing::warn!("leaving a guest that has lost nodes which it cannot do without");
             }
@@ -177,11 +193,20 @@ fn stay_while_guest_needs_it(node: &Node) {
 
 /// Whether every member that the guest waits for is known to be dead, and not only silent.
 fn is_lost(node: &Node, status: &GuestStatus) -> bool {
-    let is_dead = |member: &Member| match lookout::call(node, member.address).and_then(|mut it| it.describe())
-    {
-        Ok(found) => found.member.id != member.id,
+    let mut awaited = status.roster.members().filter(|it| status.awaited.contains(&it.id));
+    !status.awaited.is_empty() && awaited.all(|member| is_dead_or(node, member, |_| false))
+}
+
+/// Whether no member is left that would go on with the guest.
+fn are_all_resigned(node: &Node, status: &GuestStatus) -> bool {
+    let mut others = status.roster.members().filter(|it| it.id != node.me.id);
+    others.all(|member| is_dead_or(node, member, |found| found.is_resigned))
+}
+
+/// Whether a member is known to be dead, or gives a certain answer.
+fn is_dead_or(node: &Node, member: &Member, says: fn(&Description) -> bool) -> bool {
+    match lookout::call(node, member.address).and_then(|mut it| it.describe()) {
+        Ok(found) => found.member.id != member.id || says(&found),
         Err(error) => error.is_nobody_there(),
-    };
-    !status.awaited.is_empty()
-        && status.roster.members().filter(|it| status.awaited.contains(&it.id)).all(is_dead)
+    }
 }

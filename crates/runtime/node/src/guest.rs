@@ -118,6 +118,10 @@ impl Guest {
         engine_for_disks.get_or_init(|| engine.clone());
         let (room, watched) = (host.setup.spill_room.clone(), engine.clone());
         thread::Builder::new().name("spill room".into()).spawn(move || room.watch(&watched, &claimed))?;
+        let scrubbed = engine.clone();
+        thread::Builder::new()
+            .name("spill scrub".into())
+            .spawn(move || crate::spill_scrub::run(&scrubbed))?;
         workers::start(&host.workers, &engine, host.started);
         Ok(Arc::new(Self { timesheet: Timesheet::start(engine.clone()), engine, host }))
     }

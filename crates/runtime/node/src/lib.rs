@@ -24,6 +24,7 @@ mod sampler;
 mod session;
 mod spending;
 mod spill_room;
+mod spill_scrub;
 mod suspending;
 mod switch;
 mod visit;

@@ -204,7 +204,8 @@ impl Node {
         };
         let usage =
             Usage { backlog: *self.backlog.lock(), ..account::usage(guest.as_deref(), &self.options.build) };
-        Description { member: self.me, activity, ended, past: self.past.guests.clone(), usage }
+        let (past, is_resigned) = (self.past.guests.clone(), self.farewell.is_resigned());
+        Description { member: self.me, activity, ended, past, is_resigned, usage }
     }
 
     /// Where to dial to reach a peer.

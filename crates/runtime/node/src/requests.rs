@@ -22,6 +22,8 @@ use crate::session::Caller;
 use crate::visit::Visit;
 use crate::{loading, resuming, session};
 
+const HUNG: &str = "it hangs, as when its disk is full, failing or hung under memory that it has spilled";
+
 const PROBE_INTERVAL: Duration = Duration::from_secs(15);
 const MOST_UNANSWERED_PROBES: u32 = 8;
 
@@ -49,6 +51,10 @@ fn keep_alive(socket: &TcpStream) -> rustix::io::Result<()> {
 fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
     loop {
         let reply = match wire::receive(&mut client)? {
+            // A description would wait for the locks that the worker holds.
+            Request::Describe if node.guest().is_some_and(|(_, guest)| guest.has_hung_worker()) => {
+                Reply::Refused(HUNG.into())
+            }
             Request::Describe => Reply::Description(Box::new(node.describe())),
             Request::Room => Reply::Room(spanvm_capacity::free_disk_bytes(&node.folder.0)),
             Request::Load(plan) => return loading::serve(node, &mut client, *plan),

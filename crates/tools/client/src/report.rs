@@ -45,6 +45,8 @@ pub(crate) struct Survey {
     usages: HashMap<NodeId, Usage>,
     /// What each member whose disk has stalled says of that.
     stalls: HashMap<NodeId, String>,
+    /// A node that cannot describe itself, and its reason.
+    hung: Option<(SocketAddr, String)>,
     /// Whose the streams are, in the newest view whose devices have answered.
     client: Option<(ViewId, ClientId)>,
     is_loading: bool,
@@ -156,6 +158,9 @@ impl Survey {
             if let Some(best) = &survey.best {
                 // Only that node knows of a halt, or of output that waits.
                 best.roster.member(best.roster.devices).map(|devices| canvass.ask(devices.address));
+                // Only a node that hangs knows why it is silent.
+                let awaited = best.awaited.iter().filter_map(|&node| best.roster.member(node));
+                awaited.for_each(|member| _ = canvass.ask(member.address));
                 deadline = deadline.min(Instant::now() + SECOND_OPINION);
             }
         }
@@ -301,6 +306,7 @@ impl Survey {
             CallError::Connect(ConnectionError::WrongKey | ConnectionError::WrongVersion { .. }) => {
                 self.wrong_peer = Some((address, error));
             }
+            CallError::Refused(why) => (self.hung, self.has_silence) = (Some((address, why.clone())), true),
             _ => self.has_silence = true,
         }
     }
@@ -312,7 +318,7 @@ impl Survey {
         };
         // A member of a view that has only just begun may have answered before it entered it.
         let is_member = last_known.member(self.witness).is_some();
-        match self.best.take() {
+        let mut report = match self.best.take() {
             Some(status) if status.roster.view >= last_known.view || is_member => self.report_of(status),
             Some(_) => {
                 frozen("only nodes that are behind the times answer: check the members and the network")
@@ -325,7 +331,13 @@ impl Survey {
                 frozen("no member of a guest answers: check that the nodes run, and the network to them")
             }
             None => stopped(),
+        };
+        if let (GuestState::Frozen, Some((address, why))) = (report.state, self.hung) {
+            let rest = report.detail.unwrap_or_default();
+            report.detail =
+                Some(format!("The node at {address} is alive, but {why}. Do not restart it. {rest}"));
         }
+        report
     }
 
     fn report_of(&self, status: GuestStatus) -> Report {
@@ -417,8 +429,14 @@ mod tests {
                 client: None,
             };
             let (member, activity) = (member(id), Activity::Member(status));
-            let node =
-                Description { member, activity, ended: None, past: Vec::new(), usage: Usage::default() };
+            let node = Description {
+                member,
+                activity,
+                ended: None,
+                past: Vec::new(),
+                is_resigned: false,
+                usage: Usage::default(),
+            };
             survey.handle_answer(member.address, node, None);
         }
         survey.report(last_known).state

@@ -148,6 +148,10 @@ impl Spill {
         self.pager.get().inspect(|pager| pager.read_ahead(frame));
     }
 
+    pub fn scrub(&self, first_page: usize, pages: usize, may_stop: impl Fn() -> bool) -> usize {
+        self.pager.get().map_or(0, |pager| pager.scrub(first_page, pages, may_stop))
+    }
+
     /// How many frames are in use, and the most that have been.
     pub fn usage(&self) -> (usize, usize) {
         let state = self.state.lock();

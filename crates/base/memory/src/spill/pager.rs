@@ -5,7 +5,8 @@
 //! it matches its checksum, so no damaged, misplaced or outdated page is ever seen. One that does not match stops the process.
 //!
 //! Frames leave RAM in the order in which they came. A frame is write-protected before it is copied out, so a store
-//! either comes before the copy, or faults and waits for the shard's lock.
+//! either comes before the copy, or faults and waits for the shard's lock. It leaves only once the disk has taken it, since
+//! the host forgets a page whose write-back has failed.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -13,6 +14,8 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::{Mutex, RwLock};
 use spanvm_units::{Access, PAGE_BYTES};
@@ -25,6 +28,8 @@ use crate::{Frame, PageBytes};
 const SHARDS: usize = 64;
 /// An instruction can need several frames at once, and so can that of every other thread.
 const LEAST_RESIDENT_PER_SHARD: usize = 16;
+/// So many frames may share one wait for the disk.
+const MOST_CLEANED_AT_ONCE: usize = 32;
 
 pub(super) struct Pager {
     file: Arc<File>,
@@ -35,6 +40,9 @@ pub(super) struct Pager {
     /// Page `n` of the file belongs to shard `n % SHARDS`. No absent frame is touched under a shard's lock.
     shards: [Mutex<Shard>; SHARDS],
     most_resident_per_shard: usize,
+    /// The host reports a failed write-back once, to any thread that waits. So one waits at a time, and counts them for all.
+    write_back: Mutex<()>,
+    failed_write_backs: AtomicU64,
 }
 
 /// The frames for a stretch of the file.
@@ -84,6 +92,8 @@ impl Pager {
             extents: RwLock::default(),
             shards: std::array::from_fn(|_| Mutex::default()),
             most_resident_per_shard: LEAST_RESIDENT_PER_SHARD.max(cache_pages / SHARDS),
+            write_back: Mutex::default(),
+            failed_write_backs: AtomicU64::default(),
         }));
         signal::send_faults_to(pager, pager.traps.signal());
         pager
@@ -91,7 +101,7 @@ impl Pager {
 
     /// More frames. Their blocks are allocated now, so that a disk which fills up later need not stop the node.
     pub fn grow(&self, pages: usize) -> io::Result<Region> {
-        let first_page = self.extents.read().last().map_or(0, |last| last.first_page + last.region.pages());
+        let first_page = self.pages();
         let [offset, bytes] = [first_page, pages].map(|pages| (pages * PAGE_BYTES) as libc::off_t);
         // SAFETY: a plain system call on a descriptor that is open.
         match unsafe { libc::posix_fallocate(self.file.as_raw_fd(), offset, bytes) } {
@@ -131,6 +141,30 @@ impl Pager {
         unsafe { libc::posix_fadvise(descriptor, offset, PAGE_BYTES as _, libc::POSIX_FADV_WILLNEED) };
     }
 
+    /// Stops the process if one of some pages is damaged, and if it may. Returns the page to go on from.
+    pub fn scrub(&self, first_page: usize, pages: usize, may_stop: impl Fn() -> bool) -> usize {
+        let end = self.pages().min(first_page + pages);
+        let mut bytes = vec![0; end.saturating_sub(first_page) * PAGE_BYTES];
+        // No lock is held meanwhile, since the disk may hang. One that fails has lost nothing yet.
+        if self.file.read_exact_at(&mut bytes, (first_page * PAGE_BYTES) as u64).is_ok() && may_stop() {
+            for (page, bytes) in (first_page..).zip(bytes.chunks(PAGE_BYTES)) {
+                let (found, shard) = (crc32fast::hash(bytes), self.shards[page % SHARDS].lock());
+                // It may have been written since.
+                if let State::Stored { checksum } = shard.states[page / SHARDS]
+                    && checksum != found
+                    && let Err(error @ SpillError::Damaged(_)) = self.read(page, checksum)
+                {
+                    (self.failures.stop)(error);
+                }
+            }
+        }
+        if end == self.pages() { 0 } else { end }
+    }
+
+    fn pages(&self) -> usize {
+        self.extents.read().last().map_or(0, |last| last.first_page + last.region.pages())
+    }
+
     fn slot_at(&self, address: usize) -> Option<Slot> {
         self.extents.read().iter().rev().find_map(|Extent { region, first_page }| {
             let index = region.index_of(address)?;
@@ -142,8 +176,8 @@ impl Pager {
     fn make_present(&self, shard: &mut Shard, slot: Slot, writes: bool) -> Result<(), SpillError> {
         let (bytes, state) = match *shard.state_of(slot) {
             State::Unused => ([0; PAGE_BYTES], State::Dirty),
-            State::Stored { checksum } if writes => (self.read(slot, checksum)?, State::Dirty),
-            State::Stored { checksum } => (self.read(slot, checksum)?, State::Clean { checksum }),
+            State::Stored { checksum } if writes => (self.read(slot.page, checksum)?, State::Dirty),
+            State::Stored { checksum } => (self.read(slot.page, checksum)?, State::Clean { checksum }),
             State::Clean { .. } if writes => {
                 *shard.state_of(slot) = State::Dirty;
                 return self.traps.allow(slot.frame, Access::Write).map_err(SpillError::Map);
@@ -163,20 +197,51 @@ impl Pager {
 
     fn evict_oldest(&self, shard: &mut Shard) -> Result<(), SpillError> {
         let slot = *shard.resident.front().expect("a full shard has a frame");
-        let checksum = match *shard.state_of(slot) {
-            State::Clean { checksum } => checksum,
-            State::Dirty => self.write(slot)?,
-            State::Unused | State::Stored { .. } => unreachable!("the frame is resident"),
-        };
+        if matches!(shard.state_of(slot), State::Dirty) {
+            self.clean_oldest(shard)?;
+        }
+        let State::Clean { checksum } = *shard.state_of(slot) else { unreachable!("the frame is resident") };
         shard.resident.pop_front();
         *shard.state_of(slot) = State::Stored { checksum };
         self.traps.empty(slot.frame).map_err(SpillError::Map)
     }
 
-    fn read(&self, slot: Slot, checksum: u32) -> Result<PageBytes, SpillError> {
+    /// The newest frames are left out, since they are likely to be written again.
+    fn clean_oldest(&self, shard: &mut Shard) -> Result<(), SpillError> {
+        let oldest = shard.resident.iter().take(MOST_CLEANED_AT_ONCE.min(shard.resident.len() * 3 / 4));
+        let mut slots = Vec::from_iter(oldest.copied());
+        slots.retain(|&slot| matches!(shard.state_of(slot), State::Dirty));
+        let failed_before = self.failed_write_backs.load(SeqCst);
+        let checksums = slots.iter().map(|&slot| self.write(slot)).collect::<Result<Vec<_>, _>>()?;
+        self.await_write_back(failed_before).map_err(|why| SpillError::Write(slots[0].page, why))?;
+        for (slot, checksum) in slots.into_iter().zip(checksums) {
+            *shard.state_of(slot) = State::Clean { checksum };
+        }
+        Ok(())
+    }
+
+    /// The file does not outlive the process, so this asks for no journal entry and no flush of the disk's cache.
+    fn await_write_back(&self, failed_before: u64) -> io::Result<()> {
+        use libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE};
+        let flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+        let _alone = self.write_back.lock();
+        // SAFETY: a plain system call on a descriptor that is open.
+        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } != 0 {
+            let error = io::Error::last_os_error();
+            let outcome =
+                if error.kind() == io::ErrorKind::Unsupported { self.file.sync_data() } else { Err(error) };
+            outcome.inspect_err(|_| _ = self.failed_write_backs.fetch_add(1, SeqCst))?;
+        }
+        let is_good = self.failed_write_backs.load(SeqCst) == failed_before;
+        is_good.then_some(()).ok_or_else(|| io::Error::other("a write-back has failed meanwhile"))
+    }
+
+    fn read(&self, page: usize, checksum: u32) -> Result<PageBytes, SpillError> {
         let mut bytes = [0; PAGE_BYTES];
-        self.file.read_exact_at(&mut bytes, slot.offset()).map_err(|why| SpillError::Read(slot.page, why))?;
-        if crc32fast::hash(&bytes) == checksum { Ok(bytes) } else { Err(SpillError::Damaged(slot.page)) }
+        self.file
+            .read_exact_at(&mut bytes, (page * PAGE_BYTES) as u64)
+            .map_err(|why| SpillError::Read(page, why))?;
+        if crc32fast::hash(&bytes) == checksum { Ok(bytes) } else { Err(SpillError::Damaged(page)) }
     }
 
     /// Returns the checksum.

@@ -1,0 +1,21 @@
+//! Looking for damage in the spill file while the guest can spare this node.
+//!
+//! A damaged page ends its node. A rebuild reads every page, so damage that had lain unread would then be a second loss.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use spanvm_engine::Engine;
+
+const INTERVAL: Duration = Duration::from_millis(250);
+/// 2.5 MiB/s, as for a replica.
+const PAGES_AT_ONCE: usize = 160;
+
+/// Runs for as long as the process, and may hang with the disk.
+pub(crate) fn run(engine: &Engine) {
+    let (mut next_page, can_be_spared) = (0, || engine.is_protected() && !engine.expects_loss());
+    loop {
+        sleep(INTERVAL);
+        next_page = engine.pool().scrub(next_page, PAGES_AT_ONCE, can_be_spared);
+    }
+}

@@ -1,0 +1,10 @@
+# A loss beside a disk that hangs under spilled pages freezes the guest
+
+**How it showed.** A node had pages in its spill file, its file system was frozen, and another node was killed. The guest stayed frozen until that file system answered, and then went on unharmed.
+
+**Cause.** The rebuild needs what every other node holds, and part of that is on the hung disk. With one parity for each stripe, the dead node and those pages are two losses.
+
+**Tried.** A [claim](bug-spill-onto-a-hung-disk.md) keeps new parity off such a disk, but cannot bring back pages that are there already. If a worker touches the disk about 3 s or more before the loss, the node is given up first, and rebuilt.
+Nothing but a second parity covers the rest, and [that does not fit](bug-stdout-on-two-nodes.md). `status` [now names the node and the cause](bug-status-blind-to-a-hung-disk.md).
+
+**Test.** `tests/defects/stalls/hung-disk-with-spilled-pages`, which is expected to fail.
