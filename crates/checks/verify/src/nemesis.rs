@@ -31,8 +31,10 @@ const STATUS_POLL: Duration = Duration::from_millis(200);
 /// Long enough for a failover that must not happen to show.
 const FREEZE_MS: Range<u64> = 6000..7000;
 const LONG_FREEZE_MS: Range<u64> = 60_000..61_000;
-/// From when a failover's view is seen until a small guest, whose output is held meanwhile, is protected again.
-const REPAIR_MS: Range<u64> = 0..60;
+/// On slow links a repair takes at least three times as long as this.
+const REPAIR_STEP_MS: u64 = 90;
+/// From a kill until its failover has ended.
+const FAILOVER_MS: Range<u64> = 0..1800;
 /// Long enough for a stall to show, if it begins some seconds after its fault.
 const STALL_MS: Range<u64> = 9000..10_000;
 /// Longer than a client looks for its guest before it might give up.
@@ -50,6 +52,8 @@ pub(crate) struct Nemesis {
     pub recoveries: Vec<Recovery>,
     /// The node that has good cause to stop by itself.
     pub may_stop: Option<usize>,
+    /// How many repairs have been aimed at.
+    pub repairs: u64,
 }
 
 impl Nemesis {
@@ -212,7 +216,11 @@ impl Nemesis {
             Reset => self.reset_repeatedly(victim),
             ResetInRecovery => self.reset_repeatedly(other).and_then(|()| self.await_work()),
             SecondFault => self.strike_during_recovery(other),
-            ResetInRebuild => self.await_rebuild().and_then(|()| self.reset_repeatedly(other)),
+            ResetInRebuild => {
+                self.await_rebuild()?;
+                self.reset(other);
+                self.reset_repeatedly(other)
+            }
             FaultInRebuild => self.await_rebuild().and_then(|()| self.stop_or_cut_off(other)),
             Drain => self.drain(victim),
             KillClient => {
@@ -257,38 +265,47 @@ impl Nemesis {
     fn reset_repeatedly(&mut self, node: usize) -> Result<()> {
         for _ in 0..5 {
             self.linger(100..600)?;
-            let everyone: bool = self.random.random();
-            self.cluster.did(if everyone {
-                "reset all links".into()
-            } else {
-                format!("reset node{node}'s links")
-            });
-            self.cluster.network.reset(|from, to| everyone || touches(node)(from, to));
+            self.reset(node);
         }
         Ok(())
+    }
+
+    fn reset(&mut self, node: usize) {
+        let everyone: bool = self.random.random();
+        self.cluster.did(if everyone {
+            "reset all links".into()
+        } else {
+            format!("reset node{node}'s links")
+        });
+        self.cluster.network.reset(|from, to| everyone || touches(node)(from, to));
     }
 
     /// Either at a random moment of the failover, or as soon as the guest runs again.
     fn strike_during_recovery(&mut self, node: usize) -> Result<()> {
         if self.random.random() {
-            self.linger(0..2500)?
+            self.linger(FAILOVER_MS)?
         } else {
-            self.await_failover()?
+            self.await_failover(0..1)?
         }
         self.stop_or_cut_off(node)
     }
 
-    /// Output does not show when the guest runs again, since it waits for the repair.
-    fn await_failover(&mut self) -> Result<()> {
+    /// Waits until so long after `status` names the new view, since output waits for the repair. The links are slow
+    /// meanwhile, or a small guest would be protected again before a fault could strike.
+    fn await_failover(&mut self, milliseconds: Range<u64>) -> Result<()> {
+        self.cluster.network.slow_down();
         self.wait("a failover", PATIENCE, |it| {
             Ok(it.cluster.unrecorded_status()?.nodes.len() < it.cluster.size())
-        })
+        })?;
+        self.linger(milliseconds)?;
+        self.cluster.network.heal();
+        Ok(())
     }
 
-    /// The background rebuild and the seeding begin within a few epochs.
+    /// The first aim is early enough to be sure. Later ones reach further, to the end of the seeding.
     fn await_rebuild(&mut self) -> Result<()> {
-        self.await_failover()?;
-        self.linger(REPAIR_MS)
+        self.repairs += 1;
+        self.await_failover(0..self.repairs * REPAIR_STEP_MS)
     }
 
     fn stop_or_cut_off(&mut self, node: usize) -> Result<()> {

@@ -62,6 +62,7 @@ pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> 
         aims_at_gathered: scenario.paths.contains(&"gathered"),
         recoveries: Vec::new(),
         may_stop: None,
+        repairs: 0,
     };
     let played = play(&mut nemesis, command, scenario.workload, &plan, seed);
     if let Err(error) = &played {

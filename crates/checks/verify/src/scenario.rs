@@ -304,8 +304,9 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("zombies", MEMORY, STRIPED, Listed(&[Isolate, LongPause, Isolate, LongPause])),
         scenario("links", INTERRUPTS, STRIPED, Listed(&[Reset, SlowLinks, SlowLoss, ResetInRecovery])),
         scenario("second-fault", MEMORY, STRIPED, Listed(&[SecondFault, SecondFault, SecondFault])),
-        scenario("rebuild", MUCH_MEMORY, STRIPED, Listed(IN_REBUILD)),
-        scenario("spread-rebuild", MUCH_MEMORY, spread(STRIPED), Listed(IN_REBUILD)),
+        scenario("rebuild", MUCH_MEMORY, STRIPED, Listed(IN_REBUILD)).reaching(&["unprotected"]),
+        scenario("spread-rebuild", MUCH_MEMORY, spread(STRIPED), Listed(IN_REBUILD))
+            .reaching(&["unprotected"]),
         scenario("three-nodes", RACE, THREE, Listed(&[Kill, LongPause, CutLink, Isolate])),
         scenario("power-loss", ToyDisk, MIRRORED, Against("disk", &[Wipe, Wipe, PowerLoss])),
         scenario("litmus", LITMUS, MIRRORED, Mixed(4)).reaching(&["gatherings", "credited_writes"]),

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use super::{Evidence, Ruling, episodes, operation::statuses};
+use super::{Episode, Evidence, Ruling, episodes, operation::statuses};
+use crate::fault::Kind::{FaultInRebuild, SecondFault};
 use crate::history::Status;
 
 /// The counts that tell of a path of their own.
@@ -32,7 +33,7 @@ const COUNTS: &[&str] = &[
 ];
 
 /// How often each path was taken. Beside the nodes' counts, it has the faults that struck soon after `status` showed
-/// the vCPUs `spread` or `gathered`, and a `hub`.
+/// the vCPUs `spread` or `gathered`, and a `hub`, and the second faults that found the guest `unprotected`.
 #[derive(Debug, Clone, Default)]
 pub struct Reach(BTreeMap<&'static str, u64>);
 
@@ -48,6 +49,8 @@ impl Reach {
             reach.add(if status.is_gathered() { "gathered" } else { "spread" }, 1);
             reach.add("hub", has_hub(status).into());
         }
+        let count = episodes(evidence).filter(has_struck_unprotected).count();
+        reach.add("unprotected", count as u64);
         reach
     }
 
@@ -74,6 +77,15 @@ impl fmt::Display for Reach {
             self.0.iter().filter(|&(_, &times)| times > 0).map(|(path, times)| format!("{path}={times}"));
         out.write_str(&taken.collect::<Vec<_>>().join(" "))
     }
+}
+
+/// Whether the guest was still in the view of the first loss, and unprotected, some seconds after the second fault.
+fn has_struck_unprotected(episode: &Episode) -> bool {
+    let (before, after) = (statuses(episode.before).next_back(), statuses(episode.unhealed()).next_back());
+    matches!(episode.fault.kind, SecondFault | FaultInRebuild)
+        && before
+            .zip(after)
+            .is_some_and(|(before, after)| !after.protected && after.nodes.len() + 1 == before.nodes.len())
 }
 
 fn has_hub(status: &Status) -> bool {
