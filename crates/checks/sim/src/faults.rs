@@ -12,7 +12,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
-use spanvm_engine::Engine;
+use spanvm_engine::{Engine, Status};
 use spanvm_membership::{MIN_PROTECTED_MEMBERS, Member, View};
 use spanvm_units::{Epoch, NodeId};
 
@@ -44,8 +44,8 @@ pub(crate) enum Fault {
 pub(crate) struct Nemesis {
     faults_left: u32,
     last_id: NodeId,
-    /// Until when some pause or cut may matter.
-    pub disturbed_until: Duration,
+    /// Until when each pause or cut may matter, and the node that it silences, if it is to others as a crash is.
+    disturbances: Vec<(Duration, Option<NodeId>)>,
     pub last_fault_at: Duration,
     pub may_have_lost_two: bool,
 }
@@ -57,14 +57,20 @@ impl Nemesis {
             Faults::All | Faults::Survivable => rng.random_range(1..=6),
             Faults::Late => rng.random_range(2..=8),
         };
-        let (disturbed_until, last_fault_at, may_have_lost_two) = Default::default();
+        let (disturbances, last_fault_at, may_have_lost_two) = Default::default();
         Self {
             faults_left,
             last_id: NodeId(first.members.len() as u32),
-            disturbed_until,
+            disturbances,
             last_fault_at,
             may_have_lost_two,
         }
+    }
+
+    /// Whether no pause or cut has mattered since then, but of nodes that this view is rid of.
+    pub fn was_calm_since(&self, time: Duration, view: &View) -> bool {
+        let is_gone = |node| view.member(node).is_none();
+        self.disturbances.iter().all(|&(until, silenced)| until <= time || silenced.is_some_and(is_gone))
     }
 }
 
@@ -117,6 +123,7 @@ impl World {
     fn strike(&mut self) {
         self.nemesis.faults_left -= 1;
         self.coverage.faults += 1;
+        self.coverage.faults_in_repair += u64::from(self.is_in_repair());
         if self.scenario.setup.faults == Faults::Late && self.can_survive_a_crash() {
             // The failover draws the next fault.
             return self.crash();
@@ -134,11 +141,11 @@ impl World {
                 self.crash();
             }
             7..10 => self.pause(victim),
-            10..12 => self.cut(others.iter().flat_map(both_ways).collect()),
-            12 => self.cut(both_ways(&other).into()),
-            13 => self.cut(vec![(victim, other)]),
-            14 => self.cut(others.iter().map(|&other| (victim, other)).collect()),
-            15 => self.cut(others.iter().map(|&other| (other, victim)).collect()),
+            10..12 => self.cut(others.iter().flat_map(both_ways).collect(), Some(victim)),
+            12 => self.cut(both_ways(&other).into(), None),
+            13 => self.cut(vec![(victim, other)], None),
+            14 => self.cut(others.iter().map(|&other| (victim, other)).collect(), None),
+            15 => self.cut(others.iter().map(|&other| (other, victim)).collect(), None),
             16..18 => self.join(member(
                 victim,
                 100 + self.nemesis.last_id.0 as u16,
@@ -162,13 +169,24 @@ impl World {
         self.view.members.len() >= MIN_PROTECTED_MEMBERS && self.view.covers_all(&self.view.stripes)
     }
 
+    /// Whether a failover's view has committed, and is not protected yet.
+    fn is_in_repair(&self) -> bool {
+        let is_repairing = |node: &Node| {
+            let Status { membership, rollback, .. } = node.engine.status();
+            rollback.is_some_and(|it| it.view == self.view.id && it.epoch < membership.epoch)
+                && !membership.protected
+        };
+        self.can_be_protected() && self.nodes.get(&self.view.devices).is_some_and(is_repairing)
+    }
+
     fn can_survive_a_crash(&self) -> bool {
         let is_protected = |node: &Node| {
             let status = node.engine.status().membership;
             status.protected && status.view == self.view.id
         };
         let mut members = self.view.members.iter().map(|member| self.nodes.get(&member.id));
-        self.now > self.nemesis.disturbed_until && members.all(|node| node.is_some_and(is_protected))
+        self.nemesis.disturbances.iter().all(|&(until, _)| until < self.now)
+            && members.all(|node| node.is_some_and(is_protected))
     }
 
     fn crash(&mut self) {
@@ -210,7 +228,7 @@ impl World {
     }
 
     fn pause(&mut self, id: NodeId) {
-        let until = self.disturb();
+        let until = self.disturb(Some(id));
         self.note(format!("node {id} is paused until {until:.3?}"));
         self.nodes.get_mut(&id).expect("the victim is running").paused = true;
         self.plan(until, Event::Fault(Fault::Resume(id)));
@@ -226,8 +244,8 @@ impl World {
     }
 
     /// The links heal one by one.
-    fn cut(&mut self, links: Vec<(NodeId, NodeId)>) {
-        let until = self.disturb();
+    fn cut(&mut self, links: Vec<(NodeId, NodeId)>, silenced: Option<NodeId>) {
+        let until = self.disturb(silenced);
         let names: Vec<String> = links.iter().map(|(from, to)| format!("{from}>{to}")).collect();
         self.note(format!("links {} are cut until {until:.3?}", names.join(" ")));
         for (from, to) in links {
@@ -238,9 +256,9 @@ impl World {
     }
 
     /// Starts a pause or a cut, and says when it ends.
-    fn disturb(&mut self) -> Duration {
+    fn disturb(&mut self, silenced: Option<NodeId>) -> Duration {
         let until = self.now + self.outage();
-        self.nemesis.disturbed_until = self.nemesis.disturbed_until.max(until + AFTERMATH);
+        self.nemesis.disturbances.push((until + AFTERMATH, silenced));
         until
     }
 

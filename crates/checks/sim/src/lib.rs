@@ -67,6 +67,8 @@ pub struct Coverage {
     pub views_without_parity: u64,
     /// And the ones whose new parity was given up, since a node had not the room that it had reported.
     pub failed_claims: u64,
+    /// Faults that struck between a failover's first commit and the end of its repair.
+    pub faults_in_repair: u64,
     /// Times that output left after a failover which had the time to protect the guest first.
     pub outputs_after_repair: u64,
     /// Times that all vCPUs moved to one node.
@@ -135,6 +137,7 @@ impl std::ops::AddAssign for Coverage {
         self.rebuilds += other.rebuilds;
         self.views_without_parity += other.views_without_parity;
         self.failed_claims += other.failed_claims;
+        self.faults_in_repair += other.faults_in_repair;
         self.outputs_after_repair += other.outputs_after_repair;
         self.gatherings += other.gatherings;
         self.groupings += other.groupings;

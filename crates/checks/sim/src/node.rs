@@ -88,16 +88,12 @@ impl Node {
         }
     }
 
-    /// Among fickle disks, one in three is full or hung in every other view.
     pub fn claim_room(&mut self, frames: Frames) {
         let Some(view) = self.engine.view().filter(|view| view.id > self.claimed) else { return };
         self.claimed = view.id;
-        if view.claimants().contains(&self.member.id) {
-            match (view.id.0 % 2, (view.id.0 / 2 + self.member.id.0) % 6) {
-                (0, 0) if frames == Frames::FickleDisk => {}
-                (0, 3) if frames == Frames::FickleDisk => self.engine.handle_claim(view.id, false),
-                _ => self.engine.handle_claim(view.id, true),
-            }
+        let id = self.member.id;
+        if let Some(is_met) = frames.claim(view.id, id).filter(|_| view.claimants().contains(&id)) {
+            self.engine.handle_claim(view.id, is_met);
         }
     }
 

@@ -11,7 +11,7 @@ use spanvm_board::Config;
 use spanvm_board::boot::Segment;
 use spanvm_engine::{BootSpec, Switches};
 use spanvm_membership::{Member, Shape, first_view};
-use spanvm_units::{GuestTime, NodeId, PAGE_BYTES, PageNumber};
+use spanvm_units::{GuestTime, NodeId, PAGE_BYTES, PageNumber, ViewId};
 
 const GUEST_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/guest.bin"));
 const SWEEPING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/sweeping.bin"));
@@ -105,6 +105,15 @@ impl Frames {
             Self::NoDisk => node.0 % 3 * SLAB_PAGES,
             Self::FickleDisk => ROOMY_BUDGET_PAGES,
             Self::Plenty | Self::Few => u32::MAX,
+        }
+    }
+
+    /// Whether a node's claim of room is met, unless it hangs. Among fickle disks, one in three is full or hung in every other view.
+    pub(crate) fn claim(self, view: ViewId, node: NodeId) -> Option<bool> {
+        match (self, view.0 % 2, (view.0 / 2 + node.0) % 6) {
+            (Self::FickleDisk, 0, 0) => None,
+            (Self::FickleDisk, 0, 3) => Some(false),
+            _ => Some(true),
         }
     }
 }

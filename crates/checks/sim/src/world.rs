@@ -253,8 +253,11 @@ impl World {
     /// Where a repair is quick and nothing else is wrong, a failover's view releases nothing until it is protected.
     fn judge_new_output(&mut self, id: NodeId) -> Result<(), Violation> {
         let (engine, view) = (&self.nodes[&id].engine, &self.view);
-        let was_calm = self.nemesis.disturbed_until <= self.entered_at.saturating_sub(HEALING_GRACE);
-        let has_room = self.scenario.setup.frames != Frames::FickleDisk;
+        let was_calm = self.nemesis.was_calm_since(self.entered_at.saturating_sub(HEALING_GRACE), view);
+        let has_room = view
+            .claimants()
+            .iter()
+            .all(|&node| self.scenario.setup.frames.claim(view.id, node) == Some(true));
         let is_quick = self.scenario.latency <= FAST_LINK && was_calm && has_room;
         let is_failovers = || {
             let status = engine.status();

@@ -34,7 +34,7 @@ fn on_any_network(work: Work, cores: Cores) -> Coverage {
 fn through_all_faults(work: Work, cores: Cores) -> Coverage {
     let coverage = run_all(0..200, Faults::All, work, cores);
     assert!(coverage.faults > 200 && coverage.views > 200 && coverage.rebuilds > 20);
-    assert!(coverage.outputs_after_repair > 20, "{coverage:?}");
+    assert!(coverage.outputs_after_repair > 50, "{coverage:?}");
     assert!(coverage.gatherings > 20 && coverage.credited_writes > 100);
     assert!(coverage.working_set_pages > 100, "{coverage:?}");
     // The faults' own dice excuse 6% of the runs, and any change to the engine casts them anew. Fewer seeds could not tell that from a tenth.
@@ -90,6 +90,7 @@ fn the_guest_outlives_faults_in_the_rebuild_and_the_seeding() {
     for (work, cores) in [(Work::Mixed, Cores::Many), (Work::Sweeping, Cores::One)] {
         let coverage = run_all(0..220, Faults::Late, work, cores);
         assert!(coverage.faults > 200 && coverage.views > 100 && coverage.rebuilds > 20);
+        assert!(coverage.faults_in_repair > 150 && coverage.outputs_after_repair > 60, "{coverage:?}");
         // A second crash is more often a second loss here.
         assert!(220 - coverage.frozen_for_good > 180, "too many runs were excused from finishing");
     }
