@@ -1,7 +1,8 @@
 # Output leaves unprotected where protection cannot be back in five seconds (open)
 
 **How it showed.** One of three nodes is lost, the guest answers, and the loss of a second takes the state behind the answer. The same holds for a guest that
-is too large to repair in about two seconds, for one with no room for its parity, and after a failover that has itself used up the time.
+is too large to repair in about two seconds, for one with no room for its parity, and after a failover that has itself used up the time. A freeze during a hold uses it up too, since no node can tell
+how long ago the fault was healed.
 
 **Cause.** Two promises meet. Output must survive one more loss, and must come within five seconds of this one. [It is held](bug-stdout-while-unprotected.md) wherever both can be kept.
 

@@ -20,7 +20,8 @@ Nor are reads of a shared folder, which change nothing. A guest that has halted 
 
 Where protection cannot be back in time, the bug remains: see [stdout-on-two-nodes](bug-stdout-on-two-nodes.md).
 
-**Test.** `tests/defects/cluster/stdout-while-unprotected`. The simulator checks every release that follows a failover on fast links. `protection/tests/hold.rs` has the limits, and `policy/tests/grace.rs` the hurry.
+**Test.** `tests/defects/cluster/stdout-while-unprotected`. The simulator checks every release that follows a failover on fast links, unless a member that stays was paused or cut off about then,
+or a claim of room hung or failed. `protection/tests/hold.rs` has the limits, and `policy/tests/grace.rs` the hurry.
 
 **Cost.** A longer pause for a guest of a few GiB, and a new protocol version. These are seconds from a kill, one run each, with five nodes on four cores of a machine with a load of 30 to 90:
 
@@ -32,3 +33,8 @@ Where protection cannot be back in time, the bug remains: see [stdout-on-two-nod
 | 4 GiB | 1.6 | 4.5 | 3.0 | 3.0 | 4.3 |
 | 8 GiB | 1.6 | 5.1 | 3.4, unprotected | 3.7 | 3.7 |
 | 16 GiB | 1.7 | 7.2 | 1.7, unprotected | 6.9 | 5.4 |
+
+A separate review timed exchanges too, with up to 4 GiB written, threads that keep writing, and other work on the four cores. Output stopped for at most 3.5 s, a synced record for 4.0 s,
+one on a new connection for 4.2 s, and `exec` after `exec` for 4.7 s. That is about 1.3 s more than without a hold, and leaves little room for an exchange of many round trips.
+
+A repair now begins at once, so `spanvm-verify` slows the links until its second fault strikes, and `rebuild` fails unless one has found the guest unprotected.
