@@ -1,13 +1,17 @@
-# A file on stderr keeps zeros in the place of a notice
+# A file on stderr kept zeros in the place of a notice
 
-**This bug is still open.**
-
-**How it showed.** It is known from reading, and the test puts the zeros there by hand. If power is lost inside the write of one of the client's
-own notices, the file can have its new size without the bytes. `attach` leaves those zeros, and exits 0. The job's bytes are whole.
+**How it showed.** It was found by reading. If power is lost inside the write of one of the client's own notices, the file can have its new size
+without the bytes. `attach` left those zeros, and exited 0. The job's bytes were whole.
 
 **Cause.** A notice is synced by its own write, but [no ledger](bug-stdout-after-power-loss.md) names its place, so the zeros could be another writer's.
 
-**Fix.** None was tried. A record in the state folder ahead of each notice would let a hung folder hold up the very messages that report it.
-A record in an extended attribute of the file would not, where the file system has those.
+**Fix.** While a notice is being written, an extended attribute of the file has its position and its text (`client/src/outlet/notice.rs`). The file
+system's journal has that before it has the size. The next client writes the notice again, if its place holds only its bytes and zeros. A record in
+the state folder would let a hung folder hold up the very messages that report it. The attribute does not outlast the write, since a file that
+is emptied keeps its attributes, and may later have true zeros in that place.
 
-**Test.** `tests/defects/job/zeros-in-a-notice`, which is expected to fail.
+That leaves [file systems without such attributes](bug-zeros-without-attributes.md).
+
+**Test.** `tests/defects/job/zeros-in-a-notice`. It kills the client as that enters the write, and gives the file its size by hand.
+
+**Cost.** Three more system calls for each notice that goes to a file.

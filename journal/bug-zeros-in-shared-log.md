@@ -8,8 +8,7 @@ the job's bytes, which the guest still has.
 
 **Fix.** A notice that goes to a file is written with `RWF_DSYNC`, so the one call also puts it on the disk.
 
-Zeros can still be left if the power fails during that call, just after another sync has committed the size. No byte of the job's
-is lost then. Nor can a client restore what another program wrote to the file and did not sync.
+A loss of power during that call has [its own mend](bug-zeros-in-a-notice.md). No client can restore what another program wrote to the file and did not sync.
 
 **Test.** `tests/defects/job/zeros-in-shared-log`.
 

@@ -5,6 +5,16 @@ Each account says how the bug showed, its cause, its fix, its test and what the 
 Together the fixes cost the main job no time that could be measured. `idba_ud` on H. pylori, on ten nodes, in alternate runs of the whole benchmark on a quiet machine, took 92.1, 90.2 and 86.5 s before them,
 and 90.0, 89.7 and 87.3 s after, with contigs that passed its check each time. The largest node's memory beyond its cap grew, from 122, 128 and 136 MiB to 162, 145 and 154.
 
+The pauses below are in seconds, from alternate runs on a quiet machine of 32 cores. Only the two cells of a row can be compared.
+
+| | Before | After |
+|---|---|---|
+| The first fixes (`3f948eb`): 256 nodes | 5.12, 3.32, 3.08 | 3.94, 3.41, 3.60 |
+| The same: the storm, with the pages on the victim | 2.13, 2.40, 2.11 | 2.16, 2.05, 1.90 |
+| [Held output](bug-stdout-while-unprotected.md) and claimed room (`354fcbe`): 256 nodes | 4.19, 3.42, 3.60 | 3.53, 3.47, 3.60 |
+| The same: Linux with 384 vCPUs and 32 GiB, of which 2 are written | 2.63, 2.64, 2.40 | **4.13, 3.55, 3.53** |
+| That guest's longest wait with no fault | 3.15, 4.15, 2.66 | 4.74, 2.86, 1.99 |
+
 ## Guests, disks and snapshots
 
 | | | |

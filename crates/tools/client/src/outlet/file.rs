@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl};
 
 use super::ledger::{Extent, FileId, Ledger};
+use super::notice;
 use super::ordering::{has_warned, mount_of, orders_data};
 
 /// The least that a disk writes.
@@ -83,6 +84,9 @@ impl OutputFile {
                 Ledger::new(id, path, offset, size)
             }
         };
+        if can_repair {
+            notice::finish_last(&own)?;
+        }
         ledger.note_mount(mount_of(&own));
         let (store, offset) = (ledger.create(place)?, ledger.first().offset);
         let (has_failed, ledger) = (Mutex::new(false), Mutex::new(ledger));

@@ -9,10 +9,11 @@
 
 mod file;
 mod ledger;
+mod notice;
 mod ordering;
 
 use std::fs::{self, File};
-use std::io::{self, IoSlice, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -21,9 +22,10 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 pub use file::OutputFile;
 use memmap2::MmapMut;
+pub(crate) use notice::write_own;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
-use rustix::io::{Errno, ReadWriteFlags, pwritev2};
+use rustix::io::Errno;
 
 use self::ledger::Ledger;
 use crate::watch::progress;
@@ -137,22 +139,6 @@ impl Outlet {
     fn record(&mut self) -> &mut Record {
         bytemuck::from_bytes_mut(&mut self.mapping)
     }
-}
-
-/// Writes a message of our own to stderr. No client can write it again, so in a file it is synced by the write itself.
-/// Otherwise a loss of power could leave zeros in its place, in the middle of a stream.
-pub(crate) fn write_own(mut bytes: &[u8]) -> io::Result<()> {
-    const LINK: &str = "/proc/self/fd/2";
-    const AT_POSITION: u64 = u64::MAX;
-    let mut stderr = io::stderr().lock();
-    // A file that cannot be opened anew is synced through this descriptor, whose errors must be left to its outlet.
-    if fs::metadata(LINK).is_ok_and(|it| it.is_file()) && File::open(LINK).is_ok() {
-        match pwritev2(&stderr, &[IoSlice::new(bytes)], AT_POSITION, ReadWriteFlags::DSYNC) {
-            Err(Errno::NOSYS | Errno::OPNOTSUPP | Errno::INTR) => {}
-            written => bytes = &bytes[written?..],
-        }
-    }
-    stderr.write_all(bytes)
 }
 
 /// How much of the file that an outlet with this `record` writes to is sure to need no repair.
