@@ -34,4 +34,6 @@ the ticks that it counts on. No guest of 384 vCPUs was booted with these changes
 **Test.** `tests/defects/stalls/lockups-at-boot`, `a_tick_is_held_back_for_only_a_few_times_as_long_as_the_last_took`, `quick_ticks_of_a_boot_are_on_time_even_after_a_slow_one` and `policy/tests/backoff.rs`.
 
 **Cost.** A spread guest takes more ticks. The script took 127 to 132 s, against 123 and 132 s with only the first mend, and 98 s before that on a calmer machine. A vCPU's saved state and the tally have grown, which changes the protocol.
+A spread guest that never runs a program counts as booting for ever. In a separate review, 16 such vCPUs with ticks queued for one lock: with backing off, those
+that were sampled stood still for up to 0.45 s and had a tick up to 1 s late, against 0.03 and 0.3 s without it. `SPANVM_WITHOUT=backoff` switches it off.
 Gathered vCPUs never back off. [The account of heavy writers](bug-writers-stall-the-guest.md) has the first mend's figures for the main job, which was not timed again.

@@ -29,7 +29,7 @@ The machine's load was 35 to 95, on 32 cores.
 The wait of 10.4 s was the first `exec`. It began with the load, before that had been noticed, and met a trial of spreading, two moves and the loss of the gathered node.
 Copies that outlive a view were not built: cold pages were the smaller part of the misses.
 
-**Test.** `tests/defects/stalls/stall-on-loaded-host`, which is an expected failure, and `policy/tests/host_load.rs`.
+**Test.** `tests/defects/stalls/stall-on-loaded-host`, which is an expected failure, `policy/tests/host_load.rs`, and the tests in `node/src/workers/{pool,host_scheduler}.rs`.
 
 **Cost.** Each worker reads a file in `/proc` twenty times a second. Nodes that share their cores with each other may take that for a load, and then sleep where they polled. What that, or the
 shorter time slice, costs a job was not measured.

@@ -30,3 +30,34 @@ pub(super) fn core_time() -> Option<CoreTime> {
     let mut times = text.split(' ').map_while(|nanos| nanos.parse().ok()).map(Duration::from_nanos);
     Some(CoreTime { running: times.next()?, waiting: times.next()? })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use rustix::process::{getpriority_process, nice};
+
+    use super::*;
+
+    /// None if it cannot be asked for, as before Linux 6.12 or under another policy, or if the kernel does not show it.
+    fn own_slice() -> Option<Duration> {
+        let release = fs::read_to_string("/proc/sys/kernel/osrelease").ok()?;
+        let version: Vec<u32> = release.split(['.', '-']).map_while(|part| part.parse().ok()).collect();
+        let text = fs::read_to_string("/proc/thread-self/sched").ok()?;
+        let field = |name| text.lines().find(|line| line.starts_with(name))?.rsplit(' ').next()?.parse().ok();
+        let can_ask = version >= vec![6, 12] && field("policy") == Some(SCHED_OTHER as u64);
+        field("se.slice").filter(|_| can_ask).map(Duration::from_nanos)
+    }
+
+    #[test]
+    fn later_threads_have_short_slices_and_the_priority_that_the_node_was_given() {
+        let node = thread::spawn(|| {
+            let priority = nice(1).unwrap();
+            ask_for_short_slices();
+            let worker = thread::spawn(|| (own_slice(), getpriority_process(None).unwrap()));
+            let (slice, workers_priority) = worker.join().unwrap();
+            assert_eq!((slice.unwrap_or(TIME_SLICE), workers_priority), (TIME_SLICE, priority));
+        });
+        node.join().unwrap();
+    }
+}

@@ -185,3 +185,26 @@ impl WorkerPool {
             && self.uses(Heuristic::DedicatedPoller)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use spanvm_policy::workers::{CoreTime, LoadLook};
+    use spanvm_transport::Keys;
+
+    use super::*;
+
+    #[test]
+    fn idle_workers_sleep_on_a_loaded_host_and_poll_again_when_the_load_has_passed() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let transport = Transport::new(NodeId(1), listener, &Keys::generate(), drop).unwrap();
+        let (pool, now) = (WorkerPool::new(Arc::new(transport), Switches::default()), Duration::from_secs(6));
+        assert!(pool.may_poll(now) && !pool.is_starved(now));
+
+        let time = CoreTime { running: now / 6, waiting: now * 5 / 6 };
+        pool.host_load.on_time(&mut LoadLook::default(), now, || time);
+        assert!(!pool.may_poll(now) && pool.is_starved(now));
+        assert!(pool.may_poll(now * 2) && !pool.is_starved(now * 2));
+    }
+}
