@@ -27,8 +27,9 @@ pub(crate) fn ask_for_short_slices() {
 /// This thread's times, if the kernel keeps them.
 pub(super) fn core_time() -> Option<CoreTime> {
     let text = fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    let mut times = text.split(' ').map_while(|nanos| nanos.parse().ok()).map(Duration::from_nanos);
-    Some(CoreTime { running: times.next()?, waiting: times.next()? })
+    let mut counts = text.split_whitespace().map_while(|count| count.parse().ok());
+    let mut time = || counts.next().map(Duration::from_nanos);
+    Some(CoreTime { running: time()?, waiting: time()?, turns: counts.next()? })
 }
 
 #[cfg(test)]

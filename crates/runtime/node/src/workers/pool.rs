@@ -202,7 +202,7 @@ mod tests {
         let (pool, now) = (WorkerPool::new(Arc::new(transport), Switches::default()), Duration::from_secs(6));
         assert!(pool.may_poll(now) && !pool.is_starved(now));
 
-        let time = CoreTime { running: now / 6, waiting: now * 5 / 6 };
+        let time = CoreTime { running: now / 6, waiting: now * 5 / 6, turns: 1000 };
         pool.host_load.on_time(&mut LoadLook::default(), now, || time);
         assert!(!pool.may_poll(now) && pool.is_starved(now));
         assert!(pool.may_poll(now * 2) && !pool.is_starved(now * 2));
