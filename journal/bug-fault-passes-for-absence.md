@@ -28,4 +28,4 @@ lists of secrets and the test for an unpacked container in `--in` too.
 
 **Cost.** Such a fault now stops the command with 125. The tests need `strace`.
 
-**Left as they are.** A `view.json` that cannot be read counts as lost, which every reader allows for. A lock that cannot be tested counts as free, and a later step then fails. `list` leaves out a run that it cannot read, and shows it again when it can. `--summary` leaves out a member that does not answer.
+**Left as they are.** A `view.json` that cannot be read counts as lost, which every reader allows for. A lock that cannot be tested counts as free, and a later step then fails. `--summary` leaves out a member that does not answer.

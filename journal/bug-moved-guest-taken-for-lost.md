@@ -11,6 +11,9 @@ name different views. Without that proof `status` says `frozen`, and `stop`, `at
 
 **Test.** `tests/defects/job/moved-guest-taken-for-lost`, and `guest_that_has_moved_is_not_lost_on_the_word_of_nodes_that_were_drained_or_know_nothing`, in which the old folders come back.
 
+**Review.** A separate review found that the fix hid a snapshot. If a guest was suspended without its state folder, and its nodes had since forgotten it, `status` and `attach` advised `stop --force`, which
+discards the snapshot. Both now look for one first. The test is `suspended_guest_is_not_taken_for_one_that_has_moved_once_its_nodes_have_forgotten_it`.
+
 **Cost.** A loss needs `stop --force` if all but one of the members' folders are gone too, or if ten other guests have run there since, or if the nodes died within 50 ms of a view that the client had not seen. Each
 node writes and syncs one sector for each view, on a thread of its own, and a dropped node waits for the write for at most a second. A node's description has a new field, so the protocol has a new version.
 

@@ -192,7 +192,13 @@ pub enum Command {
     },
     /// Free what is kept of a run that has ended
     #[command(after_help = examples::RM)]
-    Rm(State),
+    Rm {
+        #[command(flatten)]
+        state: State,
+        /// Give up a --disk that has not been written back, and discard any replica of it
+        #[arg(long)]
+        force: bool,
+    },
     /// Start one more node on this machine, which joins the guest
     #[command(after_help = examples::ADD_NODE)]
     AddNode {

@@ -63,7 +63,7 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
             return Ok(client::exec(&target(state, cluster)?, &options)?);
         }
         Command::Logs { state, follow, console } => client::logs(&find(state)?, console, follow)?,
-        Command::List { json } => print(&client::list(), json)?,
+        Command::List { json } => print(&client::list()?, json)?,
         Command::Status { state, cluster, json } => status(&subject(state, cluster)?, json)?,
         Command::Top { state, cluster } => client::top(subject(state, cluster)?)?,
         Command::Metrics { state, cluster, print: true, .. } => {
@@ -99,7 +99,7 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
         Command::Resume { state, cluster: Cluster { cluster, keys } } => {
             return Ok(client::resume(&find(state)?, keys.map(|keys| (cluster, keys)))?);
         }
-        Command::Rm(state) => client::remove(&find(state)?)?,
+        Command::Rm { state, force } => client::remove(&find(state)?, force)?,
         Command::AddNode { state, node_memory } => {
             writeln!(io::stdout(), "{}", client::add_node(&find(state)?, node_memory)?)?;
         }

@@ -81,7 +81,7 @@ pub enum Error {
     Displaced,
     #[error("a guest still lives in {0}: use `spanvm attach --state {0}`, `spanvm stop --state {0}`, or another folder", .folder.display())]
     GuestLives { folder: PathBuf },
-    #[error("the replicas in {0} hold a --disk that was never written back: run `spanvm recover-disk --state {0}`, or remove the folder", .folder.display())]
+    #[error("the replicas in {0} hold a --disk that was never written back: run `spanvm recover-disk --state {0}`, or give it up with `spanvm rm --force --state {0}`", .folder.display())]
     UnsavedDisk { folder: PathBuf },
     #[error("{} exists already: keep it, or name another folder", .0.display())]
     KeysExist(PathBuf),
@@ -159,6 +159,8 @@ pub enum Error {
     Panicked { quote: String, log: PathBuf },
     #[error("the guest in {0} has not ended: `spanvm stop --state {0}` ends it", .folder.display())]
     NotEnded { folder: PathBuf },
+    #[error("the run's --disk has not been written back: `spanvm recover-disk --state {0}` does that, and `spanvm rm --force --state {0}` gives it up for good", .folder.display())]
+    DiskAwaited { folder: PathBuf },
     #[error("the guest has ended, and its disk was not kept")]
     NoRemains,
     #[error("{0} of the guest's files could not be read, since it had not synced them; the rest are saved")]
@@ -206,7 +208,7 @@ pub enum Error {
     #[error("the disk has already been written back to {}", .0.display())]
     DiskSaved(PathBuf),
     #[error(
-        "no node that answers has an up-to-date copy of the disk: start the others on their folders, and run `spanvm recover-disk`"
+        "no node that answers has an up-to-date copy of the disk: start the others on their folders, and run `spanvm recover-disk`; if every copy is gone for good, `spanvm rm --force` gives the disk up"
     )]
     NoReplica,
 

@@ -110,7 +110,9 @@ impl Follower {
     pub fn follow(mut self) -> Result<Halt, Error> {
         let outcome = self.carry();
         let is_saved = match &outcome {
-            Err(error) if error.means_nodes_are_lost() => Snapshot::exists(&self.state, &self.run)?,
+            Err(error) if error.means_nodes_are_lost() || matches!(error, Error::InDoubt(_)) => {
+                Snapshot::exists(&self.state, &self.run)?
+            }
             outcome => matches!(outcome, Err(Error::Suspended(_))),
         };
         if !is_saved {

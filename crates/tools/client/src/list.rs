@@ -5,16 +5,21 @@
 
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
-use std::{fmt, fs, thread};
+use std::{fmt, fs, io, thread};
 
 use serde::Serialize;
 use spanvm_control::folder;
+use spanvm_disk::RunId;
+use spanvm_job::if_present;
 
 use crate::fanout::fan_out;
 use crate::state::{Run, temporary_homes};
-use crate::{StateFolder, Subject, status};
+use crate::{Error, StateFolder, Subject, say, status};
 
 const LINKS: &str = "named";
+
+/// A run's folder, and its record or why that cannot be read.
+type Found = (RunId, StateFolder, Result<Run, Error>);
 
 /// The answer, oldest run first. It is displayed for people and serialized for scripts.
 #[derive(Debug, Serialize)]
@@ -22,13 +27,14 @@ pub struct Listing {
     runs: Vec<Entry>,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 struct Entry {
     id: String,
     /// As `status` has it, or `suspended`, or `unknown`.
     state: String,
     exit_status: Option<u8>,
-    keeps_disk: bool,
+    /// `None` if the run's record cannot be read. The texts that come from it are then empty.
+    keeps_disk: Option<bool>,
     began: String,
     folder: String,
     command: String,
@@ -52,40 +58,54 @@ pub(crate) fn unregister(run: &Run) {
 }
 
 /// Finds the runs, and asks each one's nodes how it stands.
-pub fn list() -> Listing {
-    let mut runs = runs();
-    runs.sort_by_key(|(_, run)| run.began);
-    Listing { runs: fan_out(runs, |(state, run)| Entry::new(state, run)) }
+pub fn list() -> Result<Listing, Error> {
+    let mut runs = runs()?;
+    runs.sort_by_key(|(_, _, run)| run.as_ref().ok().map(|run| run.began));
+    Ok(Listing { runs: fan_out(runs, Entry::new) })
 }
 
-fn runs() -> Vec<(StateFolder, Run)> {
-    let places = temporary_homes().flat_map(|home| [home.join(LINKS), home]);
-    places.flat_map(fs::read_dir).flatten().flatten().filter_map(|entry| run_at(&entry)).collect()
+fn runs() -> Result<Vec<Found>, Error> {
+    let mut runs = Vec::new();
+    for place in temporary_homes().flat_map(|home| [home.join(LINKS), home]) {
+        let entries = fs::read_dir(&place).and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        runs.extend(
+            if_present(entries).map_err(Error::file("read", &place))?.iter().flatten().filter_map(run_at),
+        );
+    }
+    Ok(runs)
 }
 
 /// A link whose folder has gone, or has been used again, is removed.
-fn run_at(entry: &fs::DirEntry) -> Option<(StateFolder, Run)> {
+fn run_at(entry: &fs::DirEntry) -> Option<Found> {
+    let id: RunId = entry.file_name().to_str()?.parse().ok()?;
     let target = fs::read_link(entry.path()).ok();
     let state = StateFolder::find(Some(target.as_ref().unwrap_or(&entry.path()))).ok()?;
-    let run = state.look_for_run().ok()?.filter(|run| entry.file_name() == *run.id.to_string());
+    let run = match state.run_if_any() {
+        Err(Error::File { reason, .. }) if reason.kind() == io::ErrorKind::NotADirectory => None,
+        run => run.map(|run| run.filter(|run| run.id == id)).transpose(),
+    };
     if run.is_none() && target.is_some() {
         let _ = fs::remove_file(entry.path());
     }
-    run.map(|run| (state, run))
+    run.map(|run| (id, state, run))
 }
 
 impl Entry {
-    fn new(state: StateFolder, run: Run) -> Self {
+    fn new((id, state, run): Found) -> Self {
+        let (id, folder) = (id.to_string(), state.path().display().to_string());
+        let Ok(run) = run.map_err(say) else {
+            return Self { id, folder, state: "unknown".into(), ..Self::default() };
+        };
         let has_ended = run.has_ended();
         Self {
-            id: run.id.to_string(),
-            folder: state.path().display().to_string(),
+            id,
+            folder,
             state: status(&Subject::State(state)).map_or("unknown".into(), |report| match report.suspended {
                 true => "suspended".into(),
                 false => report.state.to_string(),
             }),
             exit_status: run.exit_status.filter(|_| has_ended && !run.has_unsaved_disk()),
-            keeps_disk: has_ended && (run.holds_results || run.has_unsaved_disk()),
+            keeps_disk: Some(has_ended && (run.holds_results || run.has_unsaved_disk())),
             began: humantime::format_rfc3339_seconds(run.began).to_string(),
             command: run.command,
         }
@@ -93,7 +113,7 @@ impl Entry {
 
     fn cells(&self) -> [String; 4] {
         let state = self.exit_status.map_or(self.state.clone(), |status| format!("exited with {status}"));
-        let kept = if self.keeps_disk { ", disk kept" } else { "" };
+        let kept = if self.keeps_disk == Some(true) { ", disk kept" } else { "" };
         [state + kept, self.began.clone(), self.folder.clone(), self.command.clone()]
     }
 }

@@ -8,8 +8,10 @@ use std::path::Path;
 
 use spanvm_job::{RESULTS_PATH, Results, salvage};
 
+use crate::ending::Grounds;
+use crate::local::LocalNodes;
 use crate::state::{Run, Stage};
-use crate::{Error, OWN_ERROR, StateFolder, list, replicas, say};
+use crate::{Error, OWN_ERROR, StateFolder, ending, list, replicas, say};
 
 /// How to get at a root disk that was kept.
 pub(crate) fn advice(state: &StateFolder) -> String {
@@ -39,15 +41,29 @@ pub(crate) fn fetch(
 }
 
 /// Frees all that a run which has ended still holds, and removes its state folder unless the user named that.
-pub fn remove(state: &StateFolder) -> Result<(), Error> {
-    let run = state.run()?;
-    if run.stage != Stage::Ended && !run.disk_has_changed {
-        return Err(Error::NotEnded { folder: state.path().to_owned() });
-    }
+///
+/// A replica that cannot be found may only be out of reach, so it takes `force` to give up a disk that awaits its writing back.
+pub fn remove(state: &StateFolder, force: bool) -> Result<(), Error> {
+    let removable = || {
+        let (run, folder) = (state.run()?, state.path().to_owned());
+        match run.stage {
+            Stage::Ended => Ok(run),
+            Stage::Ending(_) if force || run.disk_has_changed => Ok(run),
+            Stage::Ending(_) if run.has_unsaved_disk() => Err(Error::DiskAwaited { folder }),
+            _ => Err(Error::NotEnded { folder }),
+        }
+    };
+    removable()?;
     let _lock = state.lock()?;
-    let run = state.run()?;
-    let exit_status = if run.has_unsaved_disk() { Some(OWN_ERROR) } else { run.exit_status };
-    state.save_run(&Run { stage: Stage::Ended, holds_results: false, exit_status, ..run.clone() })?;
+    let mut run = removable()?;
+    if run.stage != Stage::Ended && !run.disk_has_changed {
+        // Its client may have been killed before the nodes had heard of the end.
+        ending::stop_nodes(state, &mut LocalNodes::of(state), OWN_ERROR, Grounds::Force)?;
+    }
+    if run.has_unsaved_disk() {
+        (run.exit_status, run.disk_has_changed) = (Some(OWN_ERROR), true);
+    }
+    state.save_run(&Run { stage: Stage::Ended, holds_results: false, ..run.clone() })?;
     replicas::discard(state, &run);
     list::unregister(&run);
     if run.temporary {

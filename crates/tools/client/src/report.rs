@@ -58,6 +58,8 @@ pub(crate) struct Survey {
     /// Whether those may hide a guest, or the nodes that answer know too little of it.
     pub is_shut_out: bool,
     witnesses: Witnesses,
+    /// Whether the guest would count as lost, if the nodes knew more of it.
+    may_have_moved: bool,
     /// Addresses at which a node answered that gives another as its own.
     redirected: Vec<SocketAddr>,
     /// The guests that some node was told are over.
@@ -108,7 +110,7 @@ impl Subject {
                 let is_lost = survey.has_lost(run.id)
                     && state.run().is_ok_and(|run| run.stage == Stage::Started || run.is_lost);
                 match is_lost {
-                    true if Snapshot::exists(state, &run)? => suspended(),
+                    _ if (is_lost || survey.may_have_moved) && Snapshot::exists(state, &run)? => suspended(),
                     true => lost(),
                     false => survey.report(&state.roster()),
                 }
@@ -190,9 +192,9 @@ impl Survey {
 
     /// Counts as silence the answers of new nodes that know nothing of a guest which has started.
     pub fn doubting(mut self, run: RunId, last_known: &Roster) -> Self {
-        let may_have_moved = self.has_lost(run) && !self.witnesses.rule_out_a_move(last_known);
-        self.is_shut_out |= may_have_moved;
-        self.has_silence |= may_have_moved;
+        self.may_have_moved |= self.has_lost(run) && !self.witnesses.rule_out_a_move(last_known);
+        self.is_shut_out |= self.may_have_moved;
+        self.has_silence |= self.may_have_moved;
         self
     }
 

@@ -57,8 +57,8 @@ pub(crate) struct Run {
     /// What that file held when the run began.
     #[serde(default)]
     pub disk_digest: Option<Digest>,
-    /// Whether the run has ended but for writing it back, which would undo somebody else's writes. It stays set if the
-    /// user discards the disk.
+    /// Whether the run has ended but for writing it back, which would undo somebody else's writes. It is also set once the
+    /// user has discarded the disk.
     #[serde(default)]
     pub disk_has_changed: bool,
     pub forwards: Vec<Forward>,

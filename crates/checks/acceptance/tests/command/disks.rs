@@ -309,6 +309,32 @@ fn disk_that_has_changed_is_not_replaced_by_being_named_nor_reported_as_saved() 
 }
 
 #[test]
+fn disk_whose_replicas_cannot_be_found_is_given_up_only_by_force() {
+    for is_gone_for_good in [true, false] {
+        let sandbox = Sandbox::new();
+        let (run, _) = start_writing(&sandbox);
+        cut_power(&sandbox, run);
+        refused(&sandbox, sandbox.spanvm("rm").arg("--force"), "has not ended");
+        let places = [0, 1, 2].map(|it| ["state/node", "away"].map(|at| sandbox.path(&format!("{at}{it}"))));
+        places.iter().for_each(|[home, away]| fs::rename(home, away).unwrap());
+        let finished = sandbox.start(sandbox.spanvm("stop").arg("--force")).finish(LIMIT);
+        assert!(finished.code == Some(125) && finished.stderr.contains("rm --force"), "{finished}");
+        if !is_gone_for_good {
+            places.iter().for_each(|[home, away]| fs::rename(away, home).unwrap());
+        }
+        refused(&sandbox, &mut sandbox.spanvm("rm"), "rm --force");
+        refused(&sandbox, &mut toy(&sandbox, "", "test=hello"), "rm --force");
+        if !is_gone_for_good {
+            succeed(&sandbox, sandbox.spanvm("recover-disk").args(["--to", "copy"]));
+        }
+        succeed(&sandbox, sandbox.spanvm("rm").arg("--force"));
+        refused(&sandbox, &mut sandbox.spanvm("recover-disk"), "not kept");
+        assert!(fs::read(sandbox.path("data.img")).unwrap().iter().all(|&byte| byte == 0));
+        succeed(&sandbox, &mut toy(&sandbox, "", "test=hello"));
+    }
+}
+
+#[test]
 fn job_whose_disk_was_not_written_back_has_not_succeeded() {
     let sandbox = Sandbox::new();
     blank_disk(&sandbox);

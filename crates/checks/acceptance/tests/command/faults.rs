@@ -216,7 +216,17 @@ fn list_does_not_forget_a_run_that_it_could_not_read() {
     run.wait_for("progress 1 ", LIMIT);
     sweep(&sandbox, "state/run.json", "openat", &at_home(spanvm("list")), |it| {
         assert!(succeed(&sandbox, &mut at_home(spanvm("list"))).stdout.contains("/state"), "{it}");
+        assert!(it.stdout.contains("/state"), "{it}");
     });
+    sweep(&sandbox, "home/spanvm/named", "getdents64", &at_home(spanvm("list")), |it| {
+        assert!(it.stdout.contains("/state") || it.code == Some(125), "{it}");
+    });
+    let record = read(&sandbox, "state/run.json");
+    fs::write(sandbox.path("state/run.json"), "damaged").unwrap();
+    let it = succeed(&sandbox, &mut at_home(spanvm("list")));
+    assert!(it.stdout.contains("unknown") && it.stderr.contains("run.json"), "{it}");
+    fs::write(sandbox.path("state/run.json"), record).unwrap();
+    assert!(succeed(&sandbox, &mut at_home(spanvm("list"))).stdout.contains("/state"));
 }
 
 /// The test stands for a client that gives up.

@@ -128,6 +128,26 @@ fn guest_that_has_moved_is_not_lost_on_the_word_of_nodes_that_were_drained_or_kn
     succeed(&sandbox, sandbox.spanvm("stop").arg("--force"));
 }
 
+/// A node's note of a guest gives way to those of later guests, and its share does not.
+#[test]
+fn suspended_guest_is_not_taken_for_one_that_has_moved_once_its_nodes_have_forgotten_it() {
+    let sandbox = Sandbox::new();
+    let mut cluster = Cluster::of_three(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, &cluster.flags(), ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    protected_on(&sandbox, 3);
+    drop(run);
+    succeed(&sandbox, &mut spanvm(&format!("suspend {}", cluster.flags())));
+    cluster.nodes.clear();
+    for (rank, address) in std::mem::take(&mut cluster.addresses).iter().enumerate() {
+        std::fs::write(sandbox.path(&format!("server{rank}/past.json")), "[]").unwrap();
+        cluster.add(&sandbox, address, "--node-memory 128M");
+    }
+    wait_until("it is called suspended", || (sandbox.status()["suspended"] == true).then_some(()));
+    let finished = sandbox.start(&mut sandbox.spanvm("attach")).finish(LIMIT);
+    assert!(finished.code == Some(75) && finished.stderr.contains("spanvm resume"), "{finished}");
+}
+
 /// The first client sleeps through the takeover and a failover, and wakes with an order to end the guest.
 #[test]
 fn client_that_was_displaced_fails_and_ends_nothing() {
