@@ -5,6 +5,7 @@
 **Cause.** A frame left RAM as soon as `write` returned, which says nothing of the disk.
 
 **Fix.** Dirty frames are written in batches, and leave RAM only once the host has reported their write-back as good. An error is [waited out](bug-spill-fails-in-a-rebuild.md), with the frames still in RAM.
+A separate review found that this [did nothing on overlayfs](bug-failed-write-back-under-overlay.md).
 
 **Test.** `tests/defects/cluster/failed-write-back-loses-pages`.
 

@@ -9,6 +9,7 @@ The machine's load was 45 to 80 on 32 cores. Each scenario had four of them, whi
 | bc9fecb | The sixth | 73825 | 13, about data | 47 | P4 |
 | 7f2dc02 | This one | 105997 | 48 of 52 | 179 | P4, P8, P20, P75, P94, P124, P140 |
 | 085065a | This one | 71857 | all 52 | 196 | P4, P8, P12, P20, P40, P75, P94, P124, P138, P140 |
+| 20a05ef | This one | 39760 | 10 of 52 | 54 | P4, P20, P94, P138, P140 |
 
 The first check also reported P53, because it waits for a node with a hung disk to leave, and P73, because it was started under `nohup`, so that its client ignored SIGHUP.
 
@@ -41,6 +42,16 @@ The second run had a higher load, and the four scenarios with slow links or crow
 and in none of 9 at 085065a, where protection was back only after 5 to 9 s. There the older build broke P8 and P20, with 5.8 and 10.4 s, and the newer did not.
 
 A second node was struck at the first line after a loss 20 times since output is held, and the guest outlived each.
+
+### At 20a05ef
+
+One run of `default`, `at-output`, `spilled`, `spill-fills`, `spill-hangs`, `sigterm`, `power`, `two-lost`, `detached` and `errors`, with `--minutes 0`, at a load of 73 to 90. Other tests shared its cores.
+47 promises held, 5 were broken, and 85 were not reached. P8 held, with waits of up to 3.9 s.
+
+- P140, P94 and P20 broke only in `spill-hangs`, as above. The guest stood still for up to 17.9 s, and `status` named the node that hung.
+- P138 broke once, in `default`: output came after 2.5 s, and protection after 2.9 s.
+- P4: output waited for protection in 2 losses of 21, and 2 more were on two nodes. In `default` it waited in 1 of 10, and the longest wait was 3.8 s.
+  So on a host this loaded, the narrower test for load does not bring the hold back.
 
 ## What was added
 

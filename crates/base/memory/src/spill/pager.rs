@@ -33,6 +33,7 @@ const MOST_CLEANED_AT_ONCE: usize = 32;
 
 pub(super) struct Pager {
     file: Arc<File>,
+    is_on_overlay: bool,
     traps: Box<dyn Traps>,
     failures: Arc<Failures>,
     /// In the order of the file.
@@ -86,6 +87,7 @@ impl Pager {
         let traps = traps::best();
         let cache_pages = cache_pages.min(traps.most_present_pages());
         let pager = Box::leak(Box::new(Self {
+            is_on_overlay: is_on_overlay(&file),
             file,
             traps,
             failures,
@@ -220,20 +222,27 @@ impl Pager {
         Ok(())
     }
 
-    /// The file does not outlive the process, so this asks for no journal entry and no flush of the disk's cache.
     fn await_write_back(&self, failed_before: u64) -> io::Result<()> {
-        use libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE};
-        let flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
         let _alone = self.write_back.lock();
-        // SAFETY: a plain system call on a descriptor that is open.
-        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } != 0 {
-            let error = io::Error::last_os_error();
-            let outcome =
-                if error.kind() == io::ErrorKind::Unsupported { self.file.sync_data() } else { Err(error) };
-            outcome.inspect_err(|_| _ = self.failed_write_backs.fetch_add(1, SeqCst))?;
-        }
+        self.write_back().inspect_err(|_| _ = self.failed_write_backs.fetch_add(1, SeqCst))?;
         let is_good = self.failed_write_backs.load(SeqCst) == failed_before;
         is_good.then_some(()).ok_or_else(|| io::Error::other("a write-back has failed meanwhile"))
+    }
+
+    /// The file does not outlive the process, so where it can this asks for no journal entry and no flush of the disk's cache.
+    fn write_back(&self) -> io::Result<()> {
+        use libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE};
+        // overlayfs reports the cheaper call as done, and does not pass it on.
+        if self.is_on_overlay {
+            return self.file.sync_data();
+        }
+        let flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+        // SAFETY: a plain system call on a descriptor that is open.
+        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } == 0 {
+            return Ok(());
+        }
+        let error = io::Error::last_os_error();
+        if error.kind() == io::ErrorKind::Unsupported { self.file.sync_data() } else { Err(error) }
     }
 
     fn read(&self, page: usize, checksum: u32) -> Result<PageBytes, SpillError> {
@@ -262,5 +271,13 @@ impl Shard {
 impl Slot {
     fn offset(self) -> u64 {
         (self.page * PAGE_BYTES) as u64
+    }
+}
+
+fn is_on_overlay(file: &File) -> bool {
+    // SAFETY: the structure holds only integers, and the call writes only to it.
+    unsafe {
+        let mut about: libc::statfs = std::mem::zeroed();
+        libc::fstatfs(file.as_raw_fd(), &mut about) == 0 && about.f_type == libc::OVERLAYFS_SUPER_MAGIC
     }
 }
