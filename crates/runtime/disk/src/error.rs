@@ -51,7 +51,7 @@ pub enum Error {
     /// The only complete copies had been left behind by the guest.
     #[error(
         "the copy of node {stale} may lack confirmed writes: in view {view} the disk was kept by node {nodes}; \
-         add the folder of one of those"
+         add the folder of one of those as it is now, and not an older copy of it"
     )]
     OnlyStale {
         /// Who kept the best of the copies that were found.

@@ -372,7 +372,7 @@ impl Entry {
     /// Data with no draft is a repeat if the file has been closed. An earlier run's file must not pass for that.
     fn check_repeat(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let mut present = vec![0; data.len()];
-        self.open(&self.leaf, OFlags::RDONLY)?.read_exact_at(&mut present, offset)?;
+        self.open_closed()?.read_exact_at(&mut present, offset)?;
         if present == data { Ok(()) } else { Err(io::Error::other(DRAFT_GONE)) }
     }
 
@@ -384,7 +384,7 @@ impl Entry {
             if is_right { file.sync_all() } else { Err(io::Error::other(DRAFT_GONE)) }
         };
         let Some(draft) = self.open_draft(OFlags::RDONLY)? else {
-            return check(&self.open(&self.leaf, OFlags::RDONLY)?);
+            return check(&self.open_closed()?);
         };
         draft.set_permissions(usable(mode, 0o400))?;
         check(&draft)?;
@@ -395,7 +395,15 @@ impl Entry {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.open_draft(OFlags::RDONLY)?.map_or_else(|| self.open(&self.leaf, OFlags::RDONLY), Ok)?.sync_all()
+        self.open_draft(OFlags::RDONLY)?.map_or_else(|| self.open_closed(), Ok)?.sync_all()
+    }
+
+    /// Opens what has no draft, and so must be under its own name.
+    fn open_closed(&self) -> io::Result<File> {
+        self.open(&self.leaf, OFlags::RDONLY).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => io::Error::other(DRAFT_GONE),
+            _ => error,
+        })
     }
 
     fn is_folder(&self) -> io::Result<bool> {

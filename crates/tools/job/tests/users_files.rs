@@ -76,6 +76,12 @@ fn earlier_file_does_not_pass_for_a_result_whose_draft_is_gone() {
 }
 
 #[test]
+fn result_whose_draft_is_gone_is_left_to_cp() {
+    let error = Host::new().hear(&[(Data, "missing", "new")]).unwrap_err();
+    assert!(format!("{error:?}").contains("spanvm cp"), "{error:?}");
+}
+
+#[test]
 fn only_a_new_folder_takes_the_guests_mode() {
     let host = Host::new();
     host.hear(&[(Folder, "private", ""), (Close, "private", ""), (Folder, "new", ""), (Close, "new", "")])
