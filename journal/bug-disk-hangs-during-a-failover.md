@@ -1,11 +1,15 @@
-# Writes stand still for 13 s, if the devices' next disk hangs during the failover
-
-**This bug is open.** Nothing is lost.
+# Writes stood still for 13 s when the devices' next disk hung during the failover
 
 **How it showed.** By reading the limits of [an earlier fix](bug-devices-move-to-a-hung-disk.md). A replica that hangs with no loss may hold writes up for 30 s (P53, which `hung-disk` and `spanvm-verify hung-replica` test), and takes 11.
-But a loss beside a hung disk may cost only 5 s (P54, P139). That holds if the disk hung before its test, or belongs to another replica and hangs before its first answer. It does not hold if the disk that inherits the devices hangs after its test.
+But a loss beside a hung disk may cost only 5 s (P54, P139). That held if the disk hung before its test, or belonged to another replica. If the disk that inherited the devices hung after its test, no write completed for 11.6 to 13.2 s.
 
-**Cause.** The primary judges the other replicas, on the thread that works on its own files. When that hangs, only its node can say so, which takes 11 s, since it cannot tell a hung disk from a slow one sooner.
-The devices then need a view, [which waits for whole memory](bug-disk-fills-after-a-failover.md).
+**Cause.** The primary judges the other replicas, on the thread that works on its own files. When that hung, only its node could say so, which took 11 s. The view that moves the devices then also waited for the recovery grace, which puts planned views off for 3 s.
 
-**Test.** `tests/defects/stalls/disk-hangs-during-a-failover`, an expected failure. No write completes for 11.6 to 13.2 s. With no hung disk the wait is 1.8 s.
+**Fix.** The node that has the devices after a loss calls its own disk bad if its thread has neither taken up that view nor finished anything for a second and a half, and another sealed copy exists (`Disks::holds_up_failover`). That alone gave 5.0 s.
+And a planned view is not put off while the devices are beside a bad disk (`Event::Hurry`). What a write needs is unchanged: the log keeps a bad copy until two others are good.
+
+**Test.** `tests/defects/stalls/disk-hangs-during-a-failover`, where writes go on after 3.7 s. With no hung disk the wait is 1.8 s. `disk_holds_up_a_failover_only_if_it_inherits_the_devices_and_hangs` in the disks' tests.
+
+**Cost.** A sound disk that takes a second and a half over one step just then loses its replica, which costs a view and a fill. The early view empties the caches while they are being warmed. Neither was measured. No format has changed.
+
+**Limits.** The devices still move only once memory is whole, so a larger guest waits longer: that is [an open bug](bug-disk-fills-after-a-failover.md). A disk that hangs after it has recorded the new view costs what any hung replica does.

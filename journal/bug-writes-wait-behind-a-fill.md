@@ -14,3 +14,7 @@ still has every confirmed write. The last chunks are synced before the seal is s
 
 **What this does not mend.** `two-copies` at seed 210 is still close to the limit: its worst wait was 4.0 s in one run before the fix, and 4.9 s in one after. That wait ended just after the failover, early in the fill. On those links a
 file's create, write and two syncs take up to 2.5 s with no fault at all, since each waits for commits in turn, and a failover in the middle adds its own time. That is [the stall on slow links](bug-stall-on-slow-links.md).
+
+At seed 1, on a machine with a load of 80 on 32 cores, the file stream waited 6.8 s across a kill, and a synced write 5.8 s. Writes were not queued behind the fill: output was back after 3.0 s, and while the fill ran the other writes took what they had
+before the loss (medians of 0.76 s against 0.66 unflushed, and 0.85 against 0.89 synced). A file took 1.7 s with no fault, and 4.0 at worst. So the wait is the failover and then a file's commits, both stretched by the load.
+The same seed at a load of 65 gave 5.02 s, again with output back after 3.0 s. It has not been run on a quiet machine, so the load is not shown to be all that takes it over 5 s.

@@ -29,6 +29,8 @@ pub enum Event {
     DropUnseeded,
     /// A planned view is coming: stop the guest's work, and stage an epoch as `quiesced`.
     Quiesce,
+    /// Follows that if the devices are beside a bad disk. The guest's writes wait for the view, so nothing should put it off.
+    Hurry,
     /// Stop the vCPUs.
     Freeze(FreezeReason),
     /// Run again. It ends a `Freeze`, and cancels a `Quiesce`.

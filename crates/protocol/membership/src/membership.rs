@@ -48,6 +48,7 @@ pub struct Membership {
     /// What the node has been told.
     is_frozen: bool,
     is_quiescing: bool,
+    is_hurried: bool,
     out: Outbox,
 }
 
@@ -103,6 +104,7 @@ impl Membership {
             next_beat_at: now,
             is_frozen: false,
             is_quiescing: false,
+            is_hurried: false,
             out: Outbox::default(),
         }
     }
@@ -476,7 +478,12 @@ impl Membership {
             self.out.emit(Event::Thaw);
         }
         if should_quiesce && !std::mem::replace(&mut self.is_quiescing, true) {
+            self.is_hurried = false;
             self.out.emit(Event::Quiesce);
+        }
+        let is_urgent = self.ledger().is_some_and(|it| it.planner.bad_disks.contains(&it.view.devices));
+        if should_quiesce && is_urgent && !std::mem::replace(&mut self.is_hurried, true) {
+            self.out.emit(Event::Hurry);
         }
     }
 }

@@ -23,6 +23,8 @@ const IDLE: Duration = Duration::from_millis(100);
 const STALLED: Duration = Duration::from_secs(10);
 /// How long the host may take over a test before its disk is in doubt.
 const TEST_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a node that has the devices after a loss may get nowhere with that view. Its replicas have as long for an answer.
+const FAILOVER_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// A node's handle on the guest's disks. Every node has one, whether or not it is a replica.
 ///
@@ -31,6 +33,8 @@ pub struct Disks {
     me: NodeId,
     /// The last word on the replicas, which a thread that is stuck has not seen.
     ruling: Mutex<Ruling>,
+    /// The last view, and when it came if it has lost a member and has the devices here.
+    view: Mutex<(ViewRecord, Option<Instant>)>,
     events: Sender<Event>,
     status: Arc<Mutex<Status>>,
     test: Arc<Mutex<Test>>,
@@ -93,7 +97,7 @@ impl Disks {
         };
         let thread = std::thread::Builder::new().name("disks".into());
         thread.spawn(move || driver.run(&queue)).expect("the host can start a thread");
-        Self { me, ruling: Mutex::default(), events, status, test, pulse }
+        Self { me, ruling: Mutex::default(), view: Mutex::default(), events, status, test, pulse }
     }
 
     /// Forgets every request of the view before. The caller submits again those that its checkpoint holds.
@@ -102,7 +106,10 @@ impl Disks {
     pub fn enter_view(&self, view: &View) {
         let mut last = self.ruling.lock();
         *last = Ruling { view: view.id, replicas: view.replicas.clone(), bad_disks: Vec::new() };
-        self.post(Event::View(view.into()));
+        let (record, mut before) = (ViewRecord::from(view), self.view.lock());
+        let is_urgent = record.primary == self.me && record.follows_loss(&before.0);
+        *before = (record.clone(), is_urgent.then(Instant::now));
+        self.post(Event::View(record));
     }
 
     /// Takes what the log has made of the current view's replicas. It may be repeated.
@@ -136,6 +143,16 @@ impl Disks {
         let is_replica = self.ruling.lock().replicas.iter().any(|replica| replica.node == self.me);
         let stall = Some(self.pulse.silence()).filter(|&silence| is_replica && silence > STALLED);
         stall.map_or_else(|| self.status.lock().health.clone(), Health::Stalled)
+    }
+
+    /// Whether a failover has left the devices here, and the disk has hung before the thread could record that view.
+    /// The primary judges the other replicas then, and nobody else can judge the primary.
+    pub fn holds_up_failover(&self) -> bool {
+        let taken_up = self.status.lock().news.0;
+        let (view, urgent_since) = &*self.view.lock();
+        let has_successor = view.replicas.iter().any(|it| it.seeded && it.node != self.me);
+        let waited = urgent_since.map_or(Duration::ZERO, |since| since.elapsed().min(self.pulse.silence()));
+        taken_up < view.id && has_successor && waited > FAILOVER_PATIENCE
     }
 
     /// Whether the thread has finished something within its last two ticks.

@@ -62,7 +62,7 @@ impl<S: Storage> Replication<S> {
         if view.id <= self.keeper.view.id {
             return;
         }
-        let follows_loss = self.keeper.view.members.iter().any(|member| !view.members.contains(member));
+        let follows_loss = view.follows_loss(&self.keeper.view);
         self.primary = (view.primary == self.keeper.me).then(|| Primary::new(&view, follows_loss));
         self.keeper.enter_view(view);
         self.spread_record(out);

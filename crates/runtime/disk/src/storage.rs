@@ -26,6 +26,10 @@ pub struct ViewRecord {
 }
 
 impl ViewRecord {
+    pub(crate) fn follows_loss(&self, before: &Self) -> bool {
+        before.members.iter().any(|member| !self.members.contains(member))
+    }
+
     /// A node's place among the replicas.
     pub fn replica(&self, node: NodeId) -> Option<Replica> {
         self.replicas.iter().copied().find(|replica| replica.node == node)

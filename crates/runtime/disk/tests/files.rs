@@ -264,6 +264,25 @@ fn fill_restarts_cleanly_while_a_change_is_tried_again() {
 }
 
 #[test]
+fn disk_holds_up_a_failover_only_if_it_inherits_the_devices_and_hangs() {
+    let [a, b, c] = folders();
+    let mut cluster = Cluster::boot(a.path(), b.path());
+    cluster.start(3, c.path());
+    cluster.enter_view(&[(1, SEEDED), (2, SEEDED), (3, UNSEEDED)]);
+    cluster.run_until(Cluster::is_whole);
+    cluster.write(0, b"written!").unwrap();
+    let draft = |folder: &Path, node| folder.join(format!("disks/run-{RUN}/view-{node}.new"));
+    let drafts = [draft(b.path(), 2), draft(c.path(), 3)];
+    assert!(std::process::Command::new("mkfifo").args(&drafts).status().unwrap().success());
+    cluster.kill(1);
+    cluster.enter_view(&[(2, SEEDED), (3, SEEDED)]);
+    cluster.run_until(|cluster| cluster.nodes[&2].holds_up_failover());
+    assert!(!cluster.nodes[&3].holds_up_failover());
+    drafts.iter().for_each(|draft| drop(fs::read(draft).unwrap()));
+    cluster.run_until(|cluster| !cluster.nodes[&2].holds_up_failover());
+}
+
+#[test]
 fn disk_that_fails_its_test_or_hangs_in_it_is_in_doubt_and_keeps_its_record() {
     let [a, b] = folders();
     let mut cluster = Cluster::boot(a.path(), b.path());

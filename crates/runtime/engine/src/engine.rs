@@ -349,6 +349,7 @@ impl Engine {
                 self.with_guest(Dispatcher::drop_unseeded);
             }
             Event::Quiesce => self.set_quiescing(true),
+            Event::Hurry => self.stop_world().guest.iter_mut().for_each(Dispatcher::hurry_view),
             Event::Freeze(reason) => {
                 tracing::warn!("freezing: {reason}");
                 self.set_frozen(true);

@@ -40,9 +40,9 @@ pub(crate) fn relay(node: &Node) {
         let (ruling, disks) = (guest.ruling(), guest.disks());
         let is_stalled = matches!(disks.health(), Health::Stalled(_));
         stalled_since = stalled_since.or(Some(Instant::now())).filter(|_| is_stalled);
-        if stalled_since.is_some_and(|since| since.elapsed() > NOTICE)
-            && !ruling.bad_disks.contains(&node.me.id)
-        {
+        let is_hung =
+            stalled_since.is_some_and(|since| since.elapsed() > NOTICE) || disks.holds_up_failover();
+        if is_hung && !ruling.bad_disks.contains(&node.me.id) {
             guest.report_disk(ruling.view, node.me.id, DiskNews::Failed);
         }
         let expects_loss = guest.expects_loss();

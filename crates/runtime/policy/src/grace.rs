@@ -10,7 +10,8 @@
 //! But while output is held until the repair is done, the pause lasts as long as that. So the repair then does not wait.
 //! On a slow link a second is too little for a request that waits for ten commits. So exchanges there prolong it, to three at the most.
 //!
-//! A planned view would empty the caches again, and protects nothing. So it waits until even a slow host's pause is over.
+//! A planned view would empty the caches again, and protects nothing. So it waits until even a slow host's pause is over,
+//! unless it takes the devices off a bad disk.
 //!
 //! Afterwards repair takes whatever the cores and the links can give. If that stalls a vCPU, in any view, repair waits for
 //! another second, and so does the planned view that follows it. Repair still has half of the time. Every node has the
@@ -67,6 +68,11 @@ impl RecoveryGrace {
     /// Whether a planned view should wait.
     pub fn defers_views(self) -> bool {
         self.views_wait_until.is_some()
+    }
+
+    /// Lets a planned view come at once.
+    pub fn admit_views(&mut self) {
+        self.views_wait_until = None;
     }
 
     /// Whether this is the grace that a failover begins with.

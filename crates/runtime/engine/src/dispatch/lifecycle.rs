@@ -247,6 +247,11 @@ impl Dispatcher {
         }
     }
 
+    /// The guest's writes wait for the planned view, so a grace would only prolong their pause.
+    pub fn hurry_view(&mut self) {
+        self.node.policy.grace.admit_views();
+    }
+
     /// How long the guest had run since the last commit's cut when it stopped, unless it stopped for a planned
     /// view. A node can be lost while the others are stopped for one, and then they are frozen too.
     pub(super) fn uncommitted_work(&self, frozen_at: Option<Duration>) -> Option<Duration> {

@@ -50,6 +50,7 @@ impl Engine {
             }
             Event::Enter(view) => self.enter(view),
             Event::Seed | Event::DropUnseeded => assert!(std::mem::take(&mut self.is_seeding_held)),
+            Event::Hurry => assert!(self.is_quiescing),
             Event::Quiesce => assert!(!std::mem::replace(&mut self.is_quiescing, true)),
             Event::Freeze(_) => {
                 assert!(!std::mem::replace(&mut self.is_frozen, true));
