@@ -21,3 +21,6 @@ Gathering is worse: 50 busy vCPUs then share a fifth of one core. So the bound s
 **Test.** `tests/defects/stalls/spread-on-a-busy-host`, which is an expected failure.
 
 **Cost.** None of its own.
+
+**A relative.** `spanvm-verify spread-line-counter` once paused for 10.0 s, on two cores that it probably shared with the boot of 52 spread vCPUs. Beside such a boot it failed four times of four, with stalls of 14 to 35 s.
+Without one it passed 108 runs, with up to four at once on two cores, and six more beside four busy loops for each core. There `3f948eb` failed three times of three.

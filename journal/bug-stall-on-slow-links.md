@@ -38,7 +38,5 @@ In four runs of the script in a row, the longest waits were 3.5, 3.3, 3.8 and 3.
 
 A cluster whose nodes have unequal cores can still move the vCPUs away from the devices.
 
-**A test that this made fail now and then.** A separate review ran `spanvm-verify thrashing-lines` on four crowded cores. It failed, since it reached almost no lines, and it did so without `host-load` too.
-The tree from before this round's mends passed there. A busy host counts as a slow link, and a node fetches no lines on one. Why it now does so more often was not found.
-So that scenario now runs without `working-set`, which is what times the round trips. Its faults, limits and required paths are the same, and it then passed on those cores with over 100,000 lines each time.
-`thrashing` and `overflowing` still have every heuristic. The cost to users stays: on a busy host, a guest that thrashes may get whole pages only. The failed runs took 77 s, against 45.
+**A further cost.** A busy host counts as a slow link, where a node fetches no lines, and it now does so more often. Why was not found. `spanvm-verify thrashing-lines` passed six times of six on four cores of its own,
+in 34 to 56 s. With two runs on the same four cores it failed four times of four, in 83 to 91 s, since it reached almost no lines. The tree from before these mends passed its one run on crowded cores.

@@ -20,12 +20,16 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | | | |
 |---|---|---|
 | [completed-write-lost](bug-completed-write-lost.md) | Completed disk writes were gone after a power cut | mended |
+| [damaged-spill-in-a-rebuild](bug-damaged-spill-in-a-rebuild.md) | A spilled page that is found damaged during a rebuild loses the guest | **open** |
+| [damaged-spill-then-one-loss](bug-damaged-spill-then-one-loss.md) | Damage lay unread in a spill file, and the next loss ended the guest | mended |
 | [declined-replica-never-moves](bug-declined-replica-never-moves.md) | Protection never returned after a node had no room for a replica | mended |
-| [disk-fills-before-its-claim](bug-disk-fills-before-its-claim.md) | A disk that fills just before a failover loses the guest | **open** |
+| [disk-fills-before-its-claim](bug-disk-fills-before-its-claim.md) | A disk that fills just before a failover loses the guest | mended |
 | [dropped-node-captures-idle-cluster](bug-dropped-node-captures-idle-cluster.md) | A node that came back late kept the whole cluster busy | mended |
 | [dropped-node-outlives-its-guest](bug-dropped-node-outlives-its-guest.md) | A node that came back after its guest was forgotten kept the cluster busy | mended |
+| [failed-write-back-loses-pages](bug-failed-write-back-loses-pages.md) | A disk that failed writes for a while lost spilled pages | mended |
+| [failed-write-back-under-overlay](bug-failed-write-back-under-overlay.md) | On overlayfs, a disk that failed writes still lost spilled pages | mended |
 | [flapping-node-freezes](bug-flapping-node-freezes.md) | One server that kept crashing froze the guest for good | mended |
-| [full-disk-exceeds-node-memory](bug-full-disk-exceeds-node-memory.md) | On a full disk, a node holds more than its `--node-memory` | **open** |
+| [full-disk-exceeds-node-memory](bug-full-disk-exceeds-node-memory.md) | On a full disk, a node holds more than its `--node-memory` | mended |
 | [full-disk-then-one-loss](bug-full-disk-then-one-loss.md) | A full disk and one loss cost the guest | mended |
 | [join-without-spill-room](bug-join-without-spill-room.md) | A healthy node joined, and the guest was lost | mended |
 | [large-devices-checkpoint](bug-large-devices-checkpoint.md) | One death ended a protected guest whose output was waiting | mended |
@@ -38,11 +42,18 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | [resume-after-client-power-loss](bug-resume-after-client-power-loss.md) | After the client lost power in a resume, the snapshot was called damaged | mended |
 | [resume-behind-confirmed-writes](bug-resume-behind-confirmed-writes.md) | A guest was resumed from before writes that it had seen confirmed | mended |
 | [rolling-restart-of-three](bug-rolling-restart-of-three.md) | Restarting three nodes one after the other lost the guest | mended |
+| [shared-room-looks-separate](bug-shared-room-looks-separate.md) | Folders with device numbers of their own counted the same room twice | mended |
+| [sigterm-beside-a-kill](bug-sigterm-beside-a-kill.md) | A node that was told to stop left just after another had died | mended |
+| [sigterm-ends-unprotected-guest](bug-sigterm-ends-unprotected-guest.md) | SIGTERM to its nodes ended a guest | mended |
+| [sigterm-without-room](bug-sigterm-without-room.md) | SIGTERM to a node ended a guest that had no room for its parity | mended |
 | [snapshot-spoiled-by-input](bug-snapshot-spoiled-by-input.md) | One line of stdin made the only snapshot stale | mended |
+| [spill-fails-in-a-rebuild](bug-spill-fails-in-a-rebuild.md) | A spill file that failed for a moment during a rebuild lost the guest | mended |
 | [spill-room-counted-twice](bug-spill-room-counted-twice.md) | Nodes on one disk each counted on all of its room | mended |
+| [stale-folder-alone](bug-stale-folder-alone.md) | `recover-disk --from` gave a lost node's old disk, and exited 0 | **open** |
 | [stale-replica-blocks-protection](bug-stale-replica-blocks-protection.md) | A restarted node needed twice the room for its replica | mended |
 | [stale-snapshot-after-exec](bug-stale-snapshot-after-exec.md) | A snapshot was resumed although `exec` had seen the guest go further | mended |
-| [stdout-while-unprotected](bug-stdout-while-unprotected.md) | Stdout and packets leave while one more loss would take the guest | **open** |
+| [stdout-on-two-nodes](bug-stdout-on-two-nodes.md) | Output leaves unprotected where protection cannot be back in five seconds | **open** |
+| [stdout-while-unprotected](bug-stdout-while-unprotected.md) | Stdout and packets left while one more loss would take the guest | mended |
 | [stopping-node-leaves-with-the-disk](bug-stopping-node-leaves-with-the-disk.md) | A job that had succeeded ended with 125, and its disk was not written back | mended |
 | [write-confirmed-on-one-node](bug-write-confirmed-on-one-node.md) | A confirmed write was lost with one node | mended |
 
@@ -51,38 +62,55 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | | | |
 |---|---|---|
 | [attach-out-of-descriptors](bug-attach-out-of-descriptors.md) | Callers of a forwarded port made a job read part of a shared file | mended |
+| [brief-writer-killed](bug-brief-writer-killed.md) | A file on `--disk` or a result was cut short with status 0, while a loop kept adding to it | mended |
 | [client-power-cut-repeats-output](bug-client-power-cut-repeats-output.md) | Output was in a file twice after a power cut early in a run | mended |
 | [disk-under-another-name-not-synced](bug-disk-under-another-name-not-synced.md) | Files were missing from a disk that the job had mounted by another name | mended |
 | [exec-cuts-nonblocking-stdin](bug-exec-cuts-nonblocking-stdin.md) | `exec` cut a non-blocking stdin at its first pause | mended |
 | [failed-sync-of-stdout-forgotten](bug-failed-sync-of-stdout-forgotten.md) | A file on stdout had a hole after its sync had failed | mended |
+| [failed-write-back-beside-a-writer](bug-failed-write-back-beside-a-writer.md) | A log kept old blocks after a failed write-back, and `attach` exited 0 | mended |
 | [faulty-link-in-input](bug-faulty-link-in-input.md) | A file server's fault made a link among the inputs lead nowhere | mended |
 | [faulty-link-passes-for-dangling](bug-faulty-link-passes-for-dangling.md) | A file server's fault made a shared link lead nowhere | mended |
 | [forwarded-tail-lost-at-exit](bug-forwarded-tail-lost-at-exit.md) | The caller of a forwarded port got a reset in place of the end of its file | mended |
 | [full-state-folder-drops-stdin](bug-full-state-folder-drops-stdin.md) | A piece of stdin was lost when the state folder filled | mended |
 | [grown-disk-cannot-be-read](bug-grown-disk-cannot-be-read.md) | `spanvm cp` called a disk damaged that had just grown | mended |
 | [kept-disk-gives-wrong-bytes](bug-kept-disk-gives-wrong-bytes.md) | `spanvm cp` exited 0 and gave another file's bytes | mended |
-| [late-opener-killed](bug-late-opener-killed.md) | A result was missing, because its writer had not opened it yet | **open** |
+| [killed-client-beside-a-writer](bug-killed-client-beside-a-writer.md) | `attach` asked for a sound log to be cut, although no power had been lost | **partly open** |
+| [late-opener-killed](bug-late-opener-killed.md) | A result was missing, because its writer had not opened it yet | mended |
 | [left-out-link-deletes-input](bug-left-out-link-deletes-input.md) | A run exited 0, and had deleted its own input | mended |
 | [lingering-writer-killed](bug-lingering-writer-killed.md) | A result was cut short, because its writer outlived the command | mended |
 | [link-hides-stale-file](bug-link-hides-stale-file.md) | A job that opened a changed file through a link got an error, and nobody was told | mended |
+| [looping-opener-killed](bug-looping-opener-killed.md) | A result is missing, because its writer looked like a daemon for as long as it was watched | **open** |
+| [moved-folder-stops-client](bug-moved-folder-stops-client.md) | Testing a name in a shared folder that has been moved stops the client | **open** |
+| [moved-guest-taken-for-lost](bug-moved-guest-taken-for-lost.md) | A guest that had moved wholly to other servers, with no client, was taken for lost | mended |
+| [notice-over-true-zeros](bug-notice-over-true-zeros.md) | A notice was written over another writer's zeros | mended |
+| [old-blocks-after-a-remount](bug-old-blocks-after-a-remount.md) | A log keeps old blocks after a failed write-back and a new mount | **open** |
 | [old-ledger-mixes-versions](bug-old-ledger-mixes-versions.md) | A job read two versions of a shared file after the state folder was put back from a backup | mended |
 | [older-run-overwrites-disk](bug-older-run-overwrites-disk.md) | Ending an older run undid a newer run's writes to `--disk` | mended |
 | [one-bad-entry-cuts-listing](bug-one-bad-entry-cuts-listing.md) | A dead mount in a shared folder hid its neighbours | mended |
 | [output-not-synced-at-exit](bug-output-not-synced-at-exit.md) | A job's last output was lost in a power cut just after it had ended | mended |
+| [polling-server-fails-the-run](bug-polling-server-fails-the-run.md) | A job that leaves a polling server with its output exits 125 | **open** |
+| [polling-writer-killed](bug-polling-writer-killed.md) | Output was cut short with status 0, because its writer listened on a socket | mended |
+| [refused-attribute-fails-the-run](bug-refused-attribute-fails-the-run.md) | No job could write to a file whose attributes were refused with an unusual error | mended |
 | [refused-calls-end-a-live-run](bug-refused-calls-end-a-live-run.md) | `stop` recorded a live run as ended | mended |
 | [removed-share-looks-empty](bug-removed-share-looks-empty.md) | A shared folder that was removed and made again looked empty | mended |
-| [report-fails-socket](bug-report-fails-socket.md) | A guest's TCP socket with `IP_RECVERR` got "No route to host" after an outage | **partly open** |
+| [report-after-two-outages](bug-report-after-two-outages.md) | A socket with `IP_RECVERR` still fails if a node dies while the client is away | **open** |
+| [report-fails-socket](bug-report-fails-socket.md) | A guest's TCP socket with `IP_RECVERR` got "No route to host" after an outage (partly open) | **partly open** |
 | [share-listing-cut-short](bug-share-listing-cut-short.md) | A job saw part of a shared folder, and exited 0 | mended |
 | [shared-file-mixes-versions](bug-shared-file-mixes-versions.md) | A job read the start of one file and the rest of another | mended |
 | [shared-file-stays-stale](bug-shared-file-stays-stale.md) | A single shared file could not be opened once it had been touched | mended |
 | [shared-log-after-power-loss](bug-shared-log-after-power-loss.md) | A file that several writers share was wrong after a loss of power | mended |
-| [stale-blocks-in-log](bug-stale-blocks-in-log.md) | A file on stdout had old blocks in it after a loss of power | **open** |
+| [stale-blocks-beside-a-writer](bug-stale-blocks-beside-a-writer.md) | Old blocks stayed in a file on stdout to which a script had added a line | mended |
+| [stale-blocks-in-log](bug-stale-blocks-in-log.md) | A file on stdout had old blocks in it after a loss of power | mended |
 | [stdin-error-passes-for-its-end](bug-stdin-error-passes-for-its-end.md) | A failed read of stdin gave the answer for a part of the input | mended |
 | [stdout-after-power-loss](bug-stdout-after-power-loss.md) | A file on stdout had zeros or repeated lines after a loss of power | mended |
 | [stopped-client-cuts-power](bug-stopped-client-cuts-power.md) | One SIGTERM to a client that had been stopped cut the power | mended |
 | [timed-writer-killed](bug-timed-writer-killed.md) | A writer that waited for a timer was killed, and the run exited 0 | mended |
+| [true-zeros-after-a-remount](bug-true-zeros-after-a-remount.md) | After a new mount, a notice can be written over another writer's zeros | **open** |
 | [two-clients-split-the-results](bug-two-clients-split-the-results.md) | Two clients shared one guest, and one exited with 0 without all the results | mended |
+| [unread-stdin-stops-client](bug-unread-stdin-stops-client.md) | A stdin that could not be read stopped the client, even if COMMAND never read it | mended |
+| [zeros-in-a-notice](bug-zeros-in-a-notice.md) | A file on stderr kept zeros in the place of a notice | mended |
 | [zeros-in-shared-log](bug-zeros-in-shared-log.md) | A log had zeros where the client's notice had been | mended |
+| [zeros-without-attributes](bug-zeros-without-attributes.md) | Where a file has no extended attributes, zeros can stay in the place of a notice | **open** |
 
 ## Hangs
 
@@ -95,7 +123,9 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | [node-lost-while-loading-hangs](bug-node-lost-while-loading-hangs.md) | `run` waited for ever after a node died during loading | mended |
 | [rolling-upgrade-hangs](bug-rolling-upgrade-hangs.md) | A rolling upgrade hung when the replica came round again | mended |
 | [same-key-copied-again](bug-same-key-copied-again.md) | Every node exited after the same key was copied in again | mended |
-| [silenced-panic-never-ends](bug-silenced-panic-never-ends.md) | A silenced kernel that panics early leaves the run waiting | **open** |
+| [sigterm-lost-between-lives](bug-sigterm-lost-between-lives.md) | A node ignored a SIGTERM that came as its guest ended | mended |
+| [sigterm-to-all-never-ends](bug-sigterm-to-all-never-ends.md) | SIGTERM to all nodes of a guest that cannot be suspended ended none | mended |
+| [silenced-panic-never-ends](bug-silenced-panic-never-ends.md) | A silenced kernel that panicked early left the run waiting | mended |
 | [spin-loses-timer](bug-spin-loses-timer.md) | A program that spun until a signal came hung for good | mended |
 | [unlisted-node-outlives-stop](bug-unlisted-node-outlives-stop.md) | `stop` killed no node where the kernel lists no locks | mended |
 
@@ -103,11 +133,10 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 
 | | | |
 |---|---|---|
-| [confinement-gaps](bug-confinement-gaps.md) | A confined node could listen, map its own files as code, and have another process killed | mended; **partly open** before Linux 6.10 |
+| [confinement-gaps](bug-confinement-gaps.md) | A confined node could listen, map its own files as code, and have another process killed | **partly open** |
 | [cp-replaces-cluster-file](bug-cp-replaces-cluster-file.md) | `spanvm cp` let a guest replace the cluster file | mended |
 | [flood-locks-out-far-caller](bug-flood-locks-out-far-caller.md) | A flood of strangers locked out a far caller that had the key | mended |
 | [folder-open-by-acl](bug-folder-open-by-acl.md) | A state folder that another user could write in passed for private | mended |
-| [frames-fill-client](bug-frames-fill-client.md) | A guest could make the client hold 750 MB of frames | mended |
 | [huge-link-aborts-cp](bug-huge-link-aborts-cp.md) | `spanvm cp` ran out of memory on a link | mended |
 | [init-in-strangers-folder](bug-init-in-strangers-folder.md) | Another user put their own key in a new cluster's folder | mended |
 | [key-copied-in](bug-key-copied-in.md) | `--in .` gave the guest the cluster's key | mended |
@@ -121,38 +150,55 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 
 | | | |
 |---|---|---|
-| [devices-move-to-a-hung-disk](bug-devices-move-to-a-hung-disk.md) | Writes stand still for 13 s when the devices move to a hung disk | **open** |
+| [devices-move-to-a-hung-disk](bug-devices-move-to-a-hung-disk.md) | Writes stood still for 13 s when the devices moved to a hung disk | mended |
+| [disk-fills-after-a-failover](bug-disk-fills-after-a-failover.md) | Writes stand still until memory is repaired, if the devices' disk fills after a failover | **open** |
+| [disk-hangs-during-a-failover](bug-disk-hangs-during-a-failover.md) | Writes stood still for 13 s when the devices' next disk hung during the failover | mended |
 | [drain-of-leader-delays-failover](bug-drain-of-leader-delays-failover.md) | A drain of the leader delayed a failover beyond five seconds | mended |
 | [eleven-nodes-fail-over-late](bug-eleven-nodes-fail-over-late.md) | Among eleven nodes, the loss of large packets to one paused the guest for 7 s | mended |
-| [lockups-at-boot](bug-lockups-at-boot.md) | A large guest reported a lockup on every CPU while it booted | **open** |
+| [hot-page-starves-a-vcpu](bug-hot-page-starves-a-vcpu.md) | One of 128 vCPUs on a hot page stands still for over five seconds | **open** |
+| [hung-disk-with-spilled-pages](bug-hung-disk-with-spilled-pages.md) | A loss beside a disk that hangs under spilled pages freezes the guest | **open** |
+| [lockups-at-boot](bug-lockups-at-boot.md) | A large guest reported a lockup on every CPU while it booted | mended |
 | [long-lived-nodes-fail-over-late](bug-long-lived-nodes-fail-over-late.md) | After thirty joins, four nodes failed over as slowly as a large cluster | mended |
 | [loss-beside-a-hung-disk](bug-loss-beside-a-hung-disk.md) | Writes stood still for 25 s after a loss beside a hung disk | mended |
 | [make-test-fails-now-and-then](bug-make-test-fails-now-and-then.md) | `make test` failed now and then, on a right system | mended |
-| [planted-line-undo-escapes](bug-planted-line-undo-escapes.md) | The planted bug `skipped-line-undo` was caught only now and then | mended |
-| [recovery-test-compares-unlike-copies](bug-recovery-test-compares-unlike-copies.md) | A test of `recover-disk` failed now and then, on a right system | mended |
 | [slow-thaw](bug-slow-thaw.md) | A guest stayed frozen for too long after the mending | mended |
-| [spill-onto-a-hung-disk](bug-spill-onto-a-hung-disk.md) | A loss beside a hung disk freezes a guest that must spill | **open** |
+| [spill-onto-a-hung-disk](bug-spill-onto-a-hung-disk.md) | A loss beside a hung disk freezes a guest that must spill | mended |
 | [spread-on-a-busy-host](bug-spread-on-a-busy-host.md) | With over 48 vCPUs for each core, on a busy host, Linux stands still for over 5 s | **open** |
 | [spread-on-slow-links](bug-spread-on-slow-links.md) | A Linux that may not be gathered stands still on slow links | **open** |
+| [stall-behind-held-output](bug-stall-behind-held-output.md) | Held output can stretch a slow guest's wait beyond five seconds | **open** |
 | [stall-on-loaded-host](bug-stall-on-loaded-host.md) | On a host with five busy loops for each core, a stream stands still for over 5 s | **open** |
-| [stall-on-slow-links](bug-stall-on-slow-links.md) | On slow links, a guest stands still for over 5 s around a loss or a rejoin | **open** |
+| [stall-on-slow-links](bug-stall-on-slow-links.md) | On slow links, a guest stood still for over 5 s around a loss or a rejoin | mended |
 | [stall-spread-on-slow-links](bug-stall-spread-on-slow-links.md) | A spread Linux stands still on slow, narrow links | **open** |
+| [status-blind-to-a-hung-disk](bug-status-blind-to-a-hung-disk.md) | `status` said to reconnect a node whose disk had hung | mended |
 | [streams-wait-out-backoff](bug-streams-wait-out-backoff.md) | `exec` streams and forwarded connections stood still although the guest ran again | mended |
 | [writers-stall-the-guest](bug-writers-stall-the-guest.md) | Threads that wrote much stopped everything else, with no fault at all | mended |
-| [writes-wait-behind-a-fill](bug-writes-wait-behind-a-fill.md) | A synced write waits behind the filling of a new replica | **open** |
+| [writes-wait-behind-a-fill](bug-writes-wait-behind-a-fill.md) | A synced write waited behind the filling of a new replica | mended |
 
 ## With their tests among those of the crates
 
 | | | |
 |---|---|---|
 | [early-data-panics-client](bug-early-data-panics-client.md) | A guest could make the client panic through a forwarded port | mended |
+| [fault-passes-for-absence](bug-fault-passes-for-absence.md) | A fault of the client's file server passed for an absence, or for a success | mended |
 | [fed-writer-killed](bug-fed-writer-killed.md) | A writer that waited for another session was killed, and the run exited 0 | mended |
 | [fin-drops-last-byte](bug-fin-drops-last-byte.md) | A forwarded stream could end cleanly without its last byte | mended |
+| [frames-fill-client](bug-frames-fill-client.md) | A guest could make the client hold 750 MB of frames | mended |
 | [full-size-probe](bug-full-size-probe.md) | The full-size benchmark reported pauses that the guest did not have | mended |
+| [link-moves-users-link](bug-link-moves-users-link.md) | A result made a link of the user's lead out of `--out` | mended |
+| [list-hides-unreadable-run](bug-list-hides-unreadable-run.md) | `list` left out a run that it could not read | mended |
+| [majority-speaks-for-a-shrunk-guest](bug-majority-speaks-for-a-shrunk-guest.md) | `stop` could end a run whose guest had shrunk to two nodes that it could not reach | mended |
 | [one-frozen-member-ends-a-live-run](bug-one-frozen-member-ends-a-live-run.md) | `stop` ended a run on the word of one member that was cut off | mended |
+| [other-file-passes-for-result](bug-other-file-passes-for-result.md) | A run exited 0 with another file, or a mixture, in the place of a result | mended |
 | [overtaken-resume-kills-the-guest](bug-overtaken-resume-kills-the-guest.md) | A `resume` from a copy of the state folder killed the guest that another had just resumed | mended |
 | [page-walk-fuzzer](bug-page-walk-fuzzer.md) | The fuzzer of page walks stopped at once | mended |
+| [planted-line-undo-escapes](bug-planted-line-undo-escapes.md) | The planted bug `skipped-line-undo` was caught only now and then | mended |
+| [recovery-test-compares-unlike-copies](bug-recovery-test-compares-unlike-copies.md) | A test of `recover-disk` failed now and then, on a right system | mended |
+| [refusals-raise-lost](bug-refusals-raise-lost.md) | `top` and `metrics` called a guest lost when every call was refused | mended |
+| [removed-folder-stops-client](bug-removed-folder-stops-client.md) | Testing a name in a shared folder that had been removed stopped the client | mended |
+| [rollback-mixes-versions](bug-rollback-mixes-versions.md) | A job could read two versions of a single shared file through one descriptor | mended |
 | [slow-reader-test-hangs](bug-slow-reader-test-hangs.md) | The gateway's test of slow readers hung now and then | mended |
+| [views-for-a-failing-disk](bug-views-for-a-failing-disk.md) | A disk that only seemed mended cost thirty views in a row | mended |
+| [wiped-replicas-keep-the-folder](bug-wiped-replicas-keep-the-folder.md) | A run whose replicas were all gone could not be removed | mended |
 
 ## Earlier hangs, stalls and deaths that the fault tests found
 
