@@ -2,7 +2,8 @@
 //!
 //! Epochs follow each other closely, so a fault at a random moment hits every step of cut, stage and commit.
 //! A new view often draws the next fault at once, to hit restoring and moving. After a failover, rebuilding and
-//! seeding begin with the third epoch if output is held for them, and else wait for the recovery grace. [`Faults::Late`] aims at that.
+//! seeding begin with the third epoch if output is held for them, and else wait for the recovery grace.
+//! [`Faults::InRepair`] aims at that epoch, and [`Faults::Late`] at the end of the grace.
 //!
 //! Pauses and cuts always end, so the guest must finish after any number of them. Most crashes wait until
 //! they can be survived. The rest may be a second loss, after which the guest need only do nothing wrong.
@@ -55,7 +56,7 @@ impl Nemesis {
         let faults_left = match faults {
             Faults::Network => 0,
             Faults::All | Faults::Survivable => rng.random_range(1..=6),
-            Faults::Late => rng.random_range(2..=8),
+            Faults::Late | Faults::InRepair => rng.random_range(2..=8),
         };
         let (disturbances, last_fault_at, may_have_lost_two) = Default::default();
         Self {
@@ -81,12 +82,15 @@ impl World {
     }
 
     pub fn handle_new_view(&mut self, has_lost_member: bool) {
-        let is_late = self.scenario.setup.faults == Faults::Late;
-        if let Some(resume) =
-            self.view.resume.as_ref().filter(|_| is_late && has_lost_member && self.can_be_protected())
+        let faults = self.scenario.setup.faults;
+        if let Some(resume) = self
+            .view
+            .resume
+            .as_ref()
+            .filter(|_| faults == Faults::InRepair && has_lost_member && self.can_be_protected())
         {
             self.plan(self.now, Event::Fault(Fault::NextAfter(resume.epoch.next().next())));
-        } else if is_late {
+        } else if faults.follow_views() {
             // Each node ends it by its own clock, which may be 5% off.
             let grace = RECOVERY_GRACE.mul_f64(self.rng.random_range(0.95..1.05));
             let delay = grace + self.scenario.latency.mul_f64(self.rng.random_range(0.0..40.0));
@@ -124,7 +128,8 @@ impl World {
         self.nemesis.faults_left -= 1;
         self.coverage.faults += 1;
         self.coverage.faults_in_repair += u64::from(self.is_in_repair());
-        if self.scenario.setup.faults == Faults::Late && self.can_survive_a_crash() {
+        self.coverage.faults_at_end_of_grace += u64::from(self.is_at_end_of_grace());
+        if self.scenario.setup.faults.follow_views() && self.can_survive_a_crash() {
             // The failover draws the next fault.
             return self.crash();
         }
@@ -177,6 +182,14 @@ impl World {
                 && !membership.protected
         };
         self.can_be_protected() && self.nodes.get(&self.view.devices).is_some_and(is_repairing)
+    }
+
+    /// Whether the newest view is a failover's, and about as old as its recovery grace is long.
+    fn is_at_end_of_grace(&self) -> bool {
+        let has_rolled_back =
+            |node: &Node| node.engine.status().rollback.is_some_and(|it| it.view == self.view.id);
+        (self.now - self.entered_at).abs_diff(RECOVERY_GRACE) <= RECOVERY_GRACE / 5
+            && self.nodes.values().any(has_rolled_back)
     }
 
     fn can_survive_a_crash(&self) -> bool {

@@ -69,6 +69,8 @@ pub struct Coverage {
     pub failed_claims: u64,
     /// Faults that struck between a failover's first commit and the end of its repair.
     pub faults_in_repair: u64,
+    /// Those that struck about when a failover's recovery grace ended.
+    pub faults_at_end_of_grace: u64,
     /// Times that output left after a failover which had the time to protect the guest first.
     pub outputs_after_repair: u64,
     /// Times that all vCPUs moved to one node.
@@ -138,6 +140,7 @@ impl std::ops::AddAssign for Coverage {
         self.views_without_parity += other.views_without_parity;
         self.failed_claims += other.failed_claims;
         self.faults_in_repair += other.faults_in_repair;
+        self.faults_at_end_of_grace += other.faults_at_end_of_grace;
         self.outputs_after_repair += other.outputs_after_repair;
         self.gatherings += other.gatherings;
         self.groupings += other.groupings;

@@ -43,10 +43,19 @@ pub enum Faults {
     Network,
     /// Also crashes, restarts, pauses, cuts, joins and drains, with protection.
     All,
-    /// The same, with faults aimed at the rebuild and the seeding that follow a failover.
+    /// The same, with faults aimed at the end of a failover's recovery grace.
     Late,
+    /// The same, with faults aimed at the rebuild and the seeding that output is held for.
+    InRepair,
     /// As `all`, but every crash waits until it can be survived, so that no run is excused from finishing.
     Survivable,
+}
+
+impl Faults {
+    /// Whether each new view draws the next fault.
+    pub(crate) fn follow_views(self) -> bool {
+        matches!(self, Self::Late | Self::InRepair)
+    }
 }
 
 /// What the guest does.
@@ -145,7 +154,7 @@ impl Scenario {
         let Setup { faults, work, .. } = setup;
         let (nodes, protect, seconds) = match faults {
             Faults::Network => (rng.random_range(1..=6), rng.random(), 1),
-            Faults::All | Faults::Late | Faults::Survivable => {
+            Faults::All | Faults::Late | Faults::InRepair | Faults::Survivable => {
                 (rng.random_range(3..=6), true, rng.random_range(2..=8))
             }
         };

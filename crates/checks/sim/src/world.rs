@@ -49,7 +49,7 @@ pub(crate) struct World {
     pub held: Vec<Packet>,
     /// The newest view that any node has entered.
     pub view: View,
-    entered_at: Duration,
+    pub entered_at: Duration,
     ledger: Ledger,
     client: Client,
     fingerprint: u64,

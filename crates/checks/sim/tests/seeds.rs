@@ -85,14 +85,27 @@ fn the_guest_outlives_crashes_pauses_cuts_joins_and_drains() {
     through_all_faults(Work::Mixed, Cores::Many);
 }
 
-#[test]
-fn the_guest_outlives_faults_in_the_rebuild_and_the_seeding() {
-    for (work, cores) in [(Work::Mixed, Cores::Many), (Work::Sweeping, Cores::One)] {
-        let coverage = run_all(0..220, Faults::Late, work, cores);
+fn after_failovers(faults: Faults) -> [Coverage; 2] {
+    [(Work::Mixed, Cores::Many), (Work::Sweeping, Cores::One)].map(|(work, cores)| {
+        let coverage = run_all(0..220, faults, work, cores);
         assert!(coverage.faults > 200 && coverage.views > 100 && coverage.rebuilds > 20);
-        assert!(coverage.faults_in_repair > 150 && coverage.outputs_after_repair > 60, "{coverage:?}");
         // A second crash is more often a second loss here.
         assert!(220 - coverage.frozen_for_good > 180, "too many runs were excused from finishing");
+        coverage
+    })
+}
+
+#[test]
+fn the_guest_outlives_faults_in_the_rebuild_and_the_seeding() {
+    for coverage in after_failovers(Faults::InRepair) {
+        assert!(coverage.faults_in_repair > 150 && coverage.outputs_after_repair > 60, "{coverage:?}");
+    }
+}
+
+#[test]
+fn the_guest_outlives_faults_at_the_end_of_the_recovery_grace() {
+    for coverage in after_failovers(Faults::Late) {
+        assert!(coverage.faults_at_end_of_grace > 300, "{coverage:?}");
     }
 }
 
@@ -103,12 +116,14 @@ fn the_guest_outlives_faults_where_folders_have_no_room_for_parity() {
 
 #[test]
 fn the_guest_outlives_faults_where_a_view_finds_less_room_than_was_reported() {
-    for faults in [Faults::Survivable, Faults::Late] {
+    for faults in [Faults::Survivable, Faults::Late, Faults::InRepair] {
         let setup = Setup { faults, work: Work::Mixed, cores: Cores::Many, frames: Frames::FickleDisk };
         let mut coverage = Coverage::default();
         (0..150).for_each(|seed| coverage += run_one(seed, setup));
         println!("{setup:?}: {coverage:?}");
-        assert!(coverage.failed_claims > 15 && (faults == Faults::Late || coverage.frozen_for_good == 0));
+        assert!(
+            coverage.failed_claims > 15 && (faults != Faults::Survivable || coverage.frozen_for_good == 0)
+        );
     }
 }
 
@@ -199,15 +214,18 @@ fn with_few_frames(lines: LineUse) -> Coverage {
 fn by_lines(seeds: Range<u64>, lines: LineUse, work: Work, cores: Cores, frames: Frames) -> Coverage {
     let (mut coverage, mut switches) = (Coverage::default(), Switches::default());
     switches.lines = lines;
-    for (seed, faults) in
-        seeds.flat_map(|seed| [Faults::Network, Faults::All, Faults::Late].map(|faults| (seed, faults)))
-    {
+    for (seed, faults) in seeds.flat_map(|seed| {
+        [Faults::Network, Faults::All, Faults::Late, Faults::InRepair].map(|faults| (seed, faults))
+    }) {
         let report = run_with(seed, Setup { faults, work, cores, frames }, switches);
         assert!(
             report.violation.is_none(),
             "{lines:?}, {work:?}, {cores:?}, {frames:?}, {faults:?}\n{report}"
         );
-        coverage += report.coverage;
+        // The limits are for three kinds of fault.
+        if faults != Faults::InRepair {
+            coverage += report.coverage;
+        }
     }
     assert!(coverage.views > 40 && coverage.rebuilds > 10 && coverage.gatherings > 10, "{coverage:?}");
     coverage

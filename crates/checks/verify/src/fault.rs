@@ -53,10 +53,10 @@ pub enum Kind {
     ResetInRecovery,
     /// It is killed, and a second node is stopped or cut off for a while during the recovery.
     SecondFault,
+    /// The same, at a given moment of the recovery.
+    SecondFaultAt(Moment),
     /// It is killed, and connections are reset from about when the rebuild and the seeding begin.
     ResetInRebuild,
-    /// It is killed, and a second node is stopped or cut off for a while, about when they begin.
-    FaultInRebuild,
     /// `spanvm drain`, and a restart.
     Drain,
     /// The client is killed, and `spanvm attach` takes over.
@@ -109,6 +109,36 @@ pub enum Kind {
     KillTwo,
     /// All nodes and the client are killed together. It ends a run.
     PowerLoss,
+}
+
+/// When a second fault strikes, in the recovery from a kill.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub enum Moment {
+    /// At random, within two and a half seconds of the kill.
+    Soon,
+    /// As soon as `status` names the new view.
+    NewView,
+    /// At random, in the rebuild or the seeding.
+    Repair,
+    /// When three quarters of the repair are done.
+    EndOfSeeding,
+    /// As soon as new work of every vCPU has been seen.
+    FirstOutput,
+    /// About a second later, when the recovery grace ends.
+    EndOfGrace,
+}
+
+impl Moment {
+    /// The state that it is meant to [reach](crate::judge::Reach), if that shows from outside.
+    pub fn aim(self) -> Option<&'static str> {
+        match self {
+            Self::Soon => Some("old_view"),
+            Self::NewView | Self::Repair => Some("unprotected"),
+            Self::EndOfSeeding => Some("end_of_seeding"),
+            Self::FirstOutput => Some("first_output"),
+            Self::EndOfGrace => None,
+        }
+    }
 }
 
 /// How far a suspension, and the resume after it, have got.
@@ -195,7 +225,7 @@ impl Kind {
             }
             PowerLossAt(_) => Outcome::Either,
             // A node whose links all fail one way cannot keep a connection up, and then looks like one cut off.
-            Mute | Deafen | SecondFault | FaultInRebuild | FullDisk | PowerLoss => Outcome::Either,
+            Mute | Deafen | SecondFault | SecondFaultAt(_) | FullDisk | PowerLoss => Outcome::Either,
         }
     }
 

@@ -27,6 +27,8 @@ pub enum Event {
     Booted,
     /// A fault is about to be injected. Its episode lasts until the next one.
     Fault(Fault),
+    /// A second node is about to be struck, in the same episode.
+    SecondFault,
     /// The fault is about to be lifted.
     Healing,
     /// One thing that we did to a process or a link, in words.
@@ -81,6 +83,11 @@ impl Status {
     pub fn is_gathered(&self) -> bool {
         self.nodes.iter().filter(|member| member.vcpus_now > 0).count() == 1
     }
+
+    /// How much is left to rebuild and to seed, if every member has said.
+    pub fn rebuild_bytes(&self) -> Option<u64> {
+        self.nodes.iter().map(|member| Some(member.dials.as_ref()?.rebuild_bytes)).sum()
+    }
 }
 
 /// One of [`Status::nodes`].
@@ -108,6 +115,8 @@ impl Member {
 pub struct Dials {
     /// How much of the guest's memory it keeps on its disk.
     pub spilled_bytes: u64,
+    /// How much it has yet to rebuild or to seed.
+    pub rebuild_bytes: u64,
     /// Its events so far, by name.
     pub counts: BTreeMap<String, u64>,
 }

@@ -18,9 +18,9 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
 
-use crate::fault::{Fault, Kind, Outcome, Target};
+use crate::fault::{Fault, Kind, Moment, Outcome, Target};
 use crate::history::{Event, Member, Recorder, Status};
-use crate::judge::Recovery;
+use crate::judge::{Recovery, is_end_of_repair};
 use crate::rig::{CLIENT_FOLDER, Client, Cluster, Ledger, Monitor, Process, files};
 
 const PATIENCE: Duration = Duration::from_secs(40);
@@ -33,8 +33,10 @@ const FREEZE_MS: Range<u64> = 6000..7000;
 const LONG_FREEZE_MS: Range<u64> = 60_000..61_000;
 /// On slow links a repair takes at least three times as long as this.
 const REPAIR_STEP_MS: u64 = 90;
-/// From a kill until its failover has ended.
-const FAILOVER_MS: Range<u64> = 0..1800;
+/// From a kill until well after its failover has ended.
+const FAILOVER_MS: Range<u64> = 0..2500;
+/// From the guest's first work after a failover until the end of its one-second recovery grace, and a little beyond.
+const RECOVERY_GRACE_MS: Range<u64> = 600..1400;
 /// Long enough for a stall to show, if it begins some seconds after its fault.
 const STALL_MS: Range<u64> = 9000..10_000;
 /// Longer than a client looks for its guest before it might give up.
@@ -141,7 +143,7 @@ impl Nemesis {
         let pair = [victim, other];
         cluster.did(format!("choose node{victim}, and node{other} if a second is needed"));
         match kind {
-            Kill | Wipe | Bounce | ResetInRecovery | SecondFault | ResetInRebuild | FaultInRebuild => {
+            Kill | Wipe | Bounce | ResetInRecovery | SecondFault | SecondFaultAt(_) | ResetInRebuild => {
                 cluster.kill(&[victim])?
             }
             Silence | ShortPause | LongPause => cluster.pause(&[victim])?,
@@ -215,13 +217,17 @@ impl Nemesis {
             SlowLinks => self.await_work().and_then(|()| self.hold(2000..4000)),
             Reset => self.reset_repeatedly(victim),
             ResetInRecovery => self.reset_repeatedly(other).and_then(|()| self.await_work()),
-            SecondFault => self.strike_during_recovery(other),
+            SecondFault => {
+                let moments = [Moment::Soon, Moment::NewView, Moment::FirstOutput];
+                let moment = moments[self.random.random_range(0..moments.len())];
+                self.strike_during_recovery(moment, other)
+            }
+            SecondFaultAt(moment) => self.strike_during_recovery(moment, other),
             ResetInRebuild => {
                 self.await_rebuild()?;
                 self.reset(other);
                 self.reset_repeatedly(other)
             }
-            FaultInRebuild => self.await_rebuild().and_then(|()| self.stop_or_cut_off(other)),
             Drain => self.drain(victim),
             KillClient => {
                 self.linger(0..500)?;
@@ -280,13 +286,16 @@ impl Nemesis {
         self.cluster.network.reset(|from, to| everyone || touches(node)(from, to));
     }
 
-    /// Either at a random moment of the failover, or as soon as the guest runs again.
-    fn strike_during_recovery(&mut self, node: usize) -> Result<()> {
-        if self.random.random() {
-            self.linger(FAILOVER_MS)?
-        } else {
-            self.await_failover(0..1)?
-        }
+    fn strike_during_recovery(&mut self, moment: Moment, node: usize) -> Result<()> {
+        match moment {
+            Moment::Soon => self.linger(FAILOVER_MS),
+            Moment::NewView => self.await_failover(0..1),
+            Moment::Repair => self.await_rebuild(),
+            Moment::EndOfSeeding => self.await_end_of_seeding(),
+            Moment::FirstOutput => self.await_work(),
+            Moment::EndOfGrace => self.await_work().and_then(|()| self.linger(RECOVERY_GRACE_MS)),
+        }?;
+        self.recorder.record(Event::SecondFault);
         self.stop_or_cut_off(node)
     }
 
@@ -302,10 +311,25 @@ impl Nemesis {
         Ok(())
     }
 
-    /// The first aim is early enough to be sure. Later ones reach further, to the end of the seeding.
+    /// The first aim is early enough to be sure. Later ones reach further.
     fn await_rebuild(&mut self) -> Result<()> {
         self.repairs += 1;
         self.await_failover(0..self.repairs * REPAIR_STEP_MS)
+    }
+
+    /// The links are slow meanwhile, as above. If the end passes unseen, this waits only until the guest is protected.
+    fn await_end_of_seeding(&mut self) -> Result<()> {
+        self.cluster.network.slow_down();
+        let mut most_bytes = 0;
+        self.wait("the end of the seeding", PATIENCE, |it| {
+            let status = it.cluster.status()?;
+            let left = status.rebuild_bytes();
+            most_bytes = most_bytes.max(left.unwrap_or(0));
+            let is_whole = status.protected && status.nodes.len() < it.cluster.size();
+            Ok(is_whole || left.is_some_and(|left| is_end_of_repair(left, most_bytes)))
+        })?;
+        self.cluster.network.heal();
+        Ok(())
     }
 
     fn stop_or_cut_off(&mut self, node: usize) -> Result<()> {

@@ -3,8 +3,8 @@
 use std::fs::{self, File};
 use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{iter, thread};
 
 use anyhow::Result;
 use rand::{RngCore, SeedableRng};
@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::fault::{Fault, Kind};
 use crate::history::{self, Entry, Event, Recorder};
-use crate::judge::{self, Evidence, Results, Verdict, audit};
+use crate::judge::{self, Evidence, Reach, Results, Verdict, audit};
 use crate::nemesis::Nemesis;
 use crate::rig::{CLIENT_FOLDER, Client, Cluster, Ledger, Subject};
 use crate::scenario::Scenario;
@@ -20,6 +20,8 @@ use crate::seal::digest;
 use crate::workload::{DISK_BYTES, OUT_FOLDER, READS_BYTES, READS_FILE, Workload};
 
 pub(crate) const DISK_FILE: &str = "disk.img";
+/// How many faults may follow a plan, to reach the states that its own have missed.
+const MOST_FURTHER_AIMS: usize = 12;
 
 /// Plays and judges. `folder` is removed afterwards unless a promise was broken. An error is our own failure.
 pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> Result<Verdict> {
@@ -64,7 +66,7 @@ pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> 
         may_stop: None,
         repairs: 0,
     };
-    let played = play(&mut nemesis, command, scenario.workload, &plan, seed);
+    let played = play(&mut nemesis, command, scenario, &plan, seed);
     if let Err(error) = &played {
         recorder.record(Event::GaveUp(format!("{error:#}")));
         // For the timeline alone, so it may fail.
@@ -107,20 +109,22 @@ pub fn run(subject: &Subject, scenario: &Scenario, seed: u64, folder: &Path) -> 
 fn play(
     nemesis: &mut Nemesis,
     command: std::process::Command,
-    workload: Workload,
+    scenario: &Scenario,
     plan: &[Fault],
     seed: u64,
 ) -> Result<()> {
     nemesis.await_nodes()?;
     nemesis.client.start(command)?;
     nemesis.await_boot()?;
-    if workload.is_linux() {
+    if scenario.workload.is_linux() {
         nemesis.ledger = Some(Ledger::start(nemesis.cluster.forwarded_port, &nemesis.recorder));
     }
-    for (turn, &fault) in (seed % 2..).zip(plan) {
+    let recorder = nemesis.recorder.clone();
+    let further = iter::from_fn(|| missed_aim(scenario, plan, &recorder.entries())).take(MOST_FURTHER_AIMS);
+    for (turn, fault) in (seed % 2..).zip(plan.iter().copied().chain(further)) {
         // Input that keeps coming would shake loose a byte that a fault has left stuck, so every other fault goes
         // without it. Busy loops are there to be interrupted, and so always get it.
-        nemesis.client.leaves_beacons_alone = turn % 2 == 0 && workload != Workload::BusyLinux;
+        nemesis.client.leaves_beacons_alone = turn % 2 == 0 && scenario.workload != Workload::BusyLinux;
         nemesis.inflict(fault)?;
     }
     if plan.last().is_some_and(|fault| fault.kind.is_fatal() || fault.kind.ends_the_job()) {
@@ -128,6 +132,14 @@ fn play(
     } else {
         nemesis.finish()
     }
+}
+
+/// A fault of the plan that has yet to find the guest in a state that the scenario must reach. Those last only a moment.
+fn missed_aim(scenario: &Scenario, plan: &[Fault], entries: &[Entry]) -> Option<Fault> {
+    let reach = Reach::of(&Evidence { cpus: scenario.shape.cpus, entries, ..Evidence::default() });
+    let is_missed = |state| scenario.paths.contains(&state) && !reach.has(state);
+    let has_missed = |fault: &Fault| matches!(fault.kind, Kind::SecondFaultAt(moment) if moment.aim().is_some_and(is_missed));
+    plan.iter().copied().find(has_missed)
 }
 
 /// A run that is forced to end, or ends in spanvm's own error, need not write `--disk` back.

@@ -4,6 +4,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::fault::Kind::{self, *};
+use crate::fault::Moment::*;
 use crate::fault::Stage::*;
 use crate::fault::{Fault, Target};
 use crate::workload::Workload::{self, *};
@@ -116,7 +117,22 @@ const LINES_FOUGHT_OVER: &[&str] =
 const LINES_GATHERED: &[&str] = &["line_requests", "line_write_backs", "runahead_instructions", "gatherings"];
 
 const DEVICES: Target = Target::Role("devices");
-const IN_REBUILD: &[Kind] = &[FaultInRebuild, ResetInRebuild, FaultInRebuild, FaultInRebuild];
+const IN_RECOVERY: &[Kind] = &[
+    SecondFaultAt(Soon),
+    SecondFaultAt(FirstOutput),
+    SecondFaultAt(NewView),
+    SecondFaultAt(FirstOutput),
+    SecondFaultAt(Soon),
+    SecondFaultAt(NewView),
+];
+const IN_REBUILD: &[Kind] = &[
+    SecondFaultAt(Repair),
+    ResetInRebuild,
+    SecondFaultAt(Repair),
+    SecondFaultAt(Repair),
+    SecondFaultAt(EndOfSeeding),
+    SecondFaultAt(EndOfGrace),
+];
 const IN_RESUME: &[Kind] = &[
     PowerLossAt(Loading),
     PowerLossAt(Adopted),
@@ -303,10 +319,15 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("pauses", RACE, MIRRORED, Listed(&[ShortPause, LongPause, PauseTwo, ShortPause, LongPause])),
         scenario("zombies", MEMORY, STRIPED, Listed(&[Isolate, LongPause, Isolate, LongPause])),
         scenario("links", INTERRUPTS, STRIPED, Listed(&[Reset, SlowLinks, SlowLoss, ResetInRecovery])),
-        scenario("second-fault", MEMORY, STRIPED, Listed(&[SecondFault, SecondFault, SecondFault])),
-        scenario("rebuild", MUCH_MEMORY, STRIPED, Listed(IN_REBUILD)).reaching(&["unprotected"]),
+        scenario("second-fault", MEMORY, STRIPED, Listed(IN_RECOVERY)).reaching(&[
+            "old_view",
+            "unprotected",
+            "first_output",
+        ]),
+        scenario("rebuild", MUCH_MEMORY, STRIPED, Listed(IN_REBUILD))
+            .reaching(&["unprotected", "end_of_seeding"]),
         scenario("spread-rebuild", MUCH_MEMORY, spread(STRIPED), Listed(IN_REBUILD))
-            .reaching(&["unprotected"]),
+            .reaching(&["unprotected", "end_of_seeding"]),
         scenario("three-nodes", RACE, THREE, Listed(&[Kill, LongPause, CutLink, Isolate])),
         scenario("power-loss", ToyDisk, MIRRORED, Against("disk", &[Wipe, Wipe, PowerLoss])),
         scenario("litmus", LITMUS, MIRRORED, Mixed(4)).reaching(&["gatherings", "credited_writes"]),

@@ -19,6 +19,11 @@ pub(super) fn pause(episode: &Episode, cpus: usize) -> Option<Duration> {
     if episode.fault.kind.outcome() != Outcome::Survives {
         return None;
     }
+    Some(back_at_work(episode, cpus)? - episode.at)
+}
+
+/// When every vCPU's new work had been seen.
+pub(super) fn back_at_work(episode: &Episode, cpus: usize) -> Option<Duration> {
     let (input_before, mut working) = (episode.input_before(), vec![false; cpus]);
     let last = episode.after.iter().find(|entry| {
         let cpu = entry.sealed().filter(|line| line.heard > input_before).and_then(|line| line.cpu());
@@ -27,7 +32,7 @@ pub(super) fn pause(episode: &Episode, cpus: usize) -> Option<Duration> {
         }
         !working.contains(&false)
     })?;
-    Some(last.at - episode.at)
+    Some(last.at)
 }
 
 pub fn pauses_are_short(evidence: &Evidence) -> Ruling {

@@ -17,6 +17,7 @@ use std::time::Duration;
 pub use self::durability::Recovery;
 pub use self::progress::Stall;
 pub use self::reach::Reach;
+pub(crate) use self::reach::is_end_of_repair;
 pub use self::results::Results;
 use crate::fault::{Fault, Kind};
 use crate::history::{Entry, Event};

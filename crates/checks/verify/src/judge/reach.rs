@@ -5,10 +5,14 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
+use super::availability::back_at_work;
 use super::{Episode, Evidence, Ruling, episodes, operation::statuses};
-use crate::fault::Kind::{FaultInRebuild, SecondFault};
-use crate::history::Status;
+use crate::history::{Event, Status};
+
+/// A second fault counts as striking at the first output if it comes no later than this.
+const PROMPTLY: Duration = Duration::from_millis(150);
 
 /// The counts that tell of a path of their own.
 const COUNTS: &[&str] = &[
@@ -33,12 +37,12 @@ const COUNTS: &[&str] = &[
 ];
 
 /// How often each path was taken. Beside the nodes' counts, it has the faults that struck soon after `status` showed
-/// the vCPUs `spread` or `gathered`, and a `hub`, and the second faults that found the guest `unprotected`.
+/// the vCPUs `spread` or `gathered`, and a `hub`, and the states in which second faults found the guest.
 #[derive(Debug, Clone, Default)]
 pub struct Reach(BTreeMap<&'static str, u64>);
 
 impl Reach {
-    pub(super) fn of(evidence: &Evidence) -> Self {
+    pub(crate) fn of(evidence: &Evidence) -> Self {
         // A count only grows, and no member's id is used twice.
         let members = statuses(evidence.entries).flat_map(|status| &status.nodes);
         let latest: BTreeMap<_, _> =
@@ -49,8 +53,9 @@ impl Reach {
             reach.add(if status.is_gathered() { "gathered" } else { "spread" }, 1);
             reach.add("hub", has_hub(status).into());
         }
-        let count = episodes(evidence).filter(has_struck_unprotected).count();
-        reach.add("unprotected", count as u64);
+        for states in episodes(evidence).filter_map(|episode| second_faults_states(&episode, evidence.cpus)) {
+            states.into_iter().for_each(|(state, is_so)| reach.add(state, is_so.into()));
+        }
         reach
     }
 
@@ -59,8 +64,12 @@ impl Reach {
         other.0.iter().for_each(|(&path, &times)| self.add(path, times));
     }
 
+    pub(crate) fn has(&self, path: &str) -> bool {
+        self.0.get(path).is_some_and(|&times| times > 0)
+    }
+
     pub(super) fn covers(&self, paths: &[&str]) -> Ruling {
-        match paths.iter().find(|&path| self.0.get(path).is_none_or(|&times| times == 0)) {
+        match paths.iter().find(|path| !self.has(path)) {
             Some(path) => Err(format!("the run did not reach `{path}`, only: {self}")),
             None => Ok(()),
         }
@@ -79,13 +88,29 @@ impl fmt::Display for Reach {
     }
 }
 
-/// Whether the guest was still in the view of the first loss, and unprotected, some seconds after the second fault.
-fn has_struck_unprotected(episode: &Episode) -> bool {
-    let (before, after) = (statuses(episode.before).next_back(), statuses(episode.unhealed()).next_back());
-    matches!(episode.fault.kind, SecondFault | FaultInRebuild)
-        && before
-            .zip(after)
-            .is_some_and(|(before, after)| !after.protected && after.nodes.len() + 1 == before.nodes.len())
+/// How far the recovery had got at the episode's second fault, if it has one. That fault stops the recovery where it is,
+/// so the last `status` before the healing still shows it.
+fn second_faults_states(episode: &Episode, cpus: usize) -> Option<[(&'static str, bool); 4]> {
+    let unhealed = episode.unhealed();
+    let (until_struck, rest) =
+        unhealed.split_at(unhealed.iter().position(|it| it.event == Event::SecondFault)?);
+    let (before, after) = (statuses(episode.before).next_back()?, statuses(rest).next_back()?);
+    let is_unprotected = !after.protected && after.nodes.len() + 1 == before.nodes.len();
+    let left = Vec::from_iter(statuses(until_struck).filter_map(Status::rebuild_bytes));
+    let is_nearly_whole =
+        left.last().zip(left.iter().max()).is_some_and(|(&last, &most)| is_end_of_repair(last, most));
+    let since_output = back_at_work(episode, cpus).and_then(|at| rest[0].at.checked_sub(at));
+    Some([
+        ("old_view", after.view == before.view),
+        ("unprotected", is_unprotected),
+        ("end_of_seeding", is_unprotected && is_nearly_whole),
+        ("first_output", since_output.is_some_and(|time| time <= PROMPTLY)),
+    ])
+}
+
+/// Whether no more than a quarter of a repair is left.
+pub(crate) fn is_end_of_repair(bytes_left: u64, most_bytes: u64) -> bool {
+    most_bytes > 0 && bytes_left <= most_bytes / 4
 }
 
 fn has_hub(status: &Status) -> bool {

@@ -115,6 +115,34 @@ fn a_run_that_misses_a_path_of_its_scenario_fails() {
 }
 
 #[test]
+fn a_second_fault_counts_only_for_the_states_that_it_has_found() {
+    let status = |view, members, protected, rebuild_bytes| {
+        let member = Member { dials: Some(Dials { rebuild_bytes, ..Dials::default() }), ..Member::default() };
+        Event::Status(Status { view, protected, nodes: vec![member; members], ..Status::default() })
+    };
+    let found = |until_struck: &dyn Fn(&mut Story) -> &mut Story, after| {
+        let mut story = Story::default();
+        until_struck(story.then(status(1, 5, true, 0)).suffers(Kind::SecondFault));
+        story.then(Event::SecondFault).then(after).then(Event::Healing);
+        let reach = judge(&Evidence { cpus: 2, entries: &story.entries, ..Evidence::default() }).reach;
+        reach.to_string().replace("spread=1", "").trim().replace("  ", " ")
+    };
+    assert_eq!(found(&|story| story, status(1, 5, false, 0)), "old_view=1");
+    for (left, states) in [(26, "unprotected=1"), (25, "end_of_seeding=1 unprotected=1")] {
+        let repair: &dyn Fn(&mut Story) -> &mut Story =
+            &|story| story.then(status(2, 4, false, 100)).then(status(2, 4, false, left));
+        assert_eq!(found(repair, status(2, 4, false, 0)), states);
+        assert_eq!(found(repair, status(3, 3, false, 0)), "", "it was protected, and has failed over again");
+    }
+    for (delay_ms, states) in [(100, "first_output=1"), (200, "")] {
+        assert_eq!(
+            found(&|story| story.hears(b'A').all_work().after_ms(delay_ms), status(3, 3, true, 0)),
+            states
+        );
+    }
+}
+
+#[test]
 fn every_planted_bug_is_hunted_in_a_real_scenario() {
     let documented = include_str!("../../../../../docs/planted-bugs.md").lines();
     let documented: Vec<_> =
