@@ -8,4 +8,4 @@
 
 **Test.** `metrics_of_a_cluster_tell_a_lost_guest_from_one_that_ended`, which used to expect the wrong answer. It now expects `frozen` until new nodes answer, and `lost` then.
 
-**Cost.** The death of a whole cluster raises the alert for `frozen`. With `--config` alone, `lost` may never show, since a client that waits ends the run as soon as new nodes answer.
+**Cost.** The death of a whole cluster raises the alert for `frozen`. See also [lost-hidden-by-its-client](bug-lost-hidden-by-its-client.md).

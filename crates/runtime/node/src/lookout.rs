@@ -119,8 +119,8 @@ impl Lookout<'_> {
             return;
         }
         let peers: Vec<_> = self.ask_some().into_iter().flatten().collect();
-        if peers.iter().any(|peer| peer.ended == Some(run)) {
-            self.node.handle_end_of(run);
+        if let Some(peer) = peers.iter().find(|peer| peer.ended == Some(run)) {
+            self.node.handle_end_of(run, peer.was_lost);
             self.node.part(Parting::GuestEnded);
         } else if let Some(ours) = ours {
             if peers.iter().any(|peer| self.knows_of_view_without_us(peer, &ours)) {

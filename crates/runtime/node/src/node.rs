@@ -46,8 +46,8 @@ pub(crate) struct Node {
 
 struct State {
     phase: Phase,
-    /// The last guest that this node was told is over, in this life or an earlier one.
-    ended: Option<RunId>,
+    /// The last guest that this node was told is over, in this life or an earlier one, and whether it was lost.
+    ended: Option<(RunId, bool)>,
 }
 
 #[derive(Clone)]
@@ -118,8 +118,8 @@ impl Node {
     /// Sets an idle node aside for a guest that has not ended, and says whether it could.
     pub fn reserve(&self, run: RunId) -> bool {
         let mut state = self.state.lock();
-        let is_free =
-            matches!(state.phase, Phase::Idle) && state.ended != Some(run) && !self.farewell.is_told();
+        let has_ended = state.ended.is_some_and(|(ended, _)| ended == run);
+        let is_free = matches!(state.phase, Phase::Idle) && !has_ended && !self.farewell.is_told();
         if is_free {
             state.phase = Phase::Reserved(run);
         }
@@ -150,10 +150,10 @@ impl Node {
     }
 
     /// Notes that a guest is over, and says whether this node has a part in it.
-    pub fn handle_end_of(&self, run: RunId) -> bool {
+    pub fn handle_end_of(&self, run: RunId, is_lost: bool) -> bool {
         let mut state = self.state.lock();
-        state.ended = Some(run);
-        if let Err(error) = save_json(&self.folder.ended(), &run) {
+        let ended = state.ended.insert((run, is_lost));
+        if let Err(error) = save_json(&self.folder.ended(), ended) {
             tracing::warn!("cannot note the end of run {run}: {error}");
         }
         let is_ours = matches!(state.phase, Phase::Reserved(ours) | Phase::Guest(ours, _) if ours == run);
@@ -205,7 +205,8 @@ impl Node {
         let usage =
             Usage { backlog: *self.backlog.lock(), ..account::usage(guest.as_deref(), &self.options.build) };
         let (past, is_resigned) = (self.past.guests.clone(), self.farewell.is_resigned());
-        Description { member: self.me, activity, ended, past, is_resigned, usage }
+        let (ended, was_lost) = (ended.map(|(run, _)| run), matches!(ended, Some((_, true))));
+        Description { member: self.me, activity, ended, was_lost, past, is_resigned, usage }
     }
 
     /// Where to dial to reach a peer.

@@ -71,13 +71,13 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
             Request::Drain { run, node: leaver } => reply(
                 guest_of(node, run).and_then(|guest| guest.drain(leaver).map_err(|why| why.to_string())),
             ),
-            Request::Stop(run) if node.handle_end_of(run) => {
+            Request::Stop { run, is_lost } if node.handle_end_of(run, is_lost) => {
                 let sent = wire::send(&mut client, &Reply::Done);
                 node.part(Parting::GuestEnded);
                 sent?;
                 continue;
             }
-            Request::Stop(_) => Reply::Done,
+            Request::Stop { .. } => Reply::Done,
             Request::Holdings(run) => Holdings::of(&node.folder.0, run).map_or_else(refusal, Reply::Holdings),
             Request::ReadCopy { seal, serial, range } => send_copy(node, &mut client, &seal, &serial, range),
             Request::Discard(run) if guest_of(node, run).is_ok() => refusal("the guest has not ended"),

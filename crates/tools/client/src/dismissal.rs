@@ -70,9 +70,9 @@ impl<'a> Dismissal<'a> {
     }
 
     /// Tells every node that has answered, waits until they have left the guest, and says whether enough of them have.
-    pub fn carry_out(&self, names_the_silent: bool) -> bool {
+    pub fn carry_out(&self, is_lost: bool, names_the_silent: bool) -> bool {
         let outcomes = fan_out(&self.answers, |(address, answer)| match answer {
-            Ok(node) => dismiss(*address, self.keys, self.run).ok().map(|()| Some((*address, node))),
+            Ok(node) => dismiss(*address, self.keys, self.run, is_lost).ok().map(|()| Some((*address, node))),
             Err(error) => error.is_nobody_there().then_some(None),
         });
         for ((address, _), _) in
@@ -127,8 +127,8 @@ fn describe(address: SocketAddr, keys: &Keys, patience: Duration) -> Result<Desc
     Connection::open(address, keys, patience)?.describe()
 }
 
-fn dismiss(address: SocketAddr, keys: &Keys, run: RunId) -> Result<(), CallError> {
-    Connection::open(address, keys, PATIENCE)?.order(&Request::Stop(run))?;
+fn dismiss(address: SocketAddr, keys: &Keys, run: RunId, is_lost: bool) -> Result<(), CallError> {
+    Connection::open(address, keys, PATIENCE)?.order(&Request::Stop { run, is_lost })?;
     let mut waited = Stopwatch::start();
     loop {
         match describe(address, keys, LEAVING_PATIENCE) {

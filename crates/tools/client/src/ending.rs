@@ -74,7 +74,7 @@ pub(crate) fn fail(state: &StateFolder, nodes: &mut LocalNodes, error: Error) ->
         return Err(error);
     }
     if matches!(error, Error::AllNodesLost | Error::Unprotected(_)) {
-        // This is only for `status`, so a failure to note it must not hide the error.
+        // This is only for `status` and the metrics, so a failure to note it must not hide the error.
         let _ = state.run().and_then(|run| state.save_run(&Run { is_lost: true, ..run }));
     }
     let path = state.path().display();
@@ -161,7 +161,7 @@ fn dismiss_all(
     if !is_certain && !dismissal.is_enough() {
         return Err(dismissal.into_other_build().unwrap_or(doubt));
     }
-    match dismissal.carry_out(run.stage == Stage::Started) {
+    match dismissal.carry_out(run.is_lost, run.stage == Stage::Started) {
         false if !is_certain => return Err(doubt),
         false if grounds == Grounds::Force && !run.is_local() && run.stage == Stage::Started => say(TOO_FEW),
         _ => {}

@@ -64,6 +64,8 @@ pub(crate) struct Survey {
     redirected: Vec<SocketAddr>,
     /// The guests that some node was told are over.
     ended: HashSet<RunId>,
+    /// Those of them whose nodes had died.
+    lost: HashSet<RunId>,
     /// Whether some node may be a member, but did not say.
     pub has_silence: bool,
     wrong_peer: Option<(SocketAddr, CallError)>,
@@ -266,6 +268,10 @@ impl Survey {
         self.ended.contains(&run)
     }
 
+    pub fn has_seen_loss_of(&self, run: RunId) -> bool {
+        self.lost.contains(&run)
+    }
+
     pub fn handle_answer(&mut self, address: SocketAddr, node: Description, run: Option<RunId>) {
         if node.member.address != address {
             self.redirected.push(address);
@@ -273,6 +279,7 @@ impl Survey {
             self.answered.insert(address);
         }
         self.ended.extend(node.ended);
+        self.lost.extend(node.ended.filter(|_| node.was_lost));
         run.inspect(|&run| self.witnesses.handle_answer(&node, run));
         match node.activity {
             activity if run.is_some() && activity.run() != run => {}
@@ -435,6 +442,7 @@ mod tests {
                 member,
                 activity,
                 ended: None,
+                was_lost: false,
                 past: Vec::new(),
                 is_resigned: false,
                 usage: Usage::default(),

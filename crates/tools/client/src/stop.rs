@@ -99,7 +99,7 @@ fn stop_on_cluster(target: &mut Target, force: bool) -> Result<(), Error> {
         let advice = "if the others are gone for good, --force frees those that answer";
         return Err(Error::OutOfReach.with_advice(advice.into()));
     }
-    match dismissal.carry_out(true) {
+    match dismissal.carry_out(false, true) {
         false if force => say(TOO_FEW),
         false => return Err(Error::OutOfReach),
         true => {}

@@ -48,8 +48,8 @@ pub enum Request {
     Visit { run: RunId, view: ViewId, mac: [u8; 6] },
     /// Begins to take a member out.
     Drain { run: RunId, node: NodeId },
-    /// The guest is over. The node leaves it, if it is in it, and never joins it.
-    Stop(RunId),
+    /// The guest is over. The node leaves it, if it is in it, and never joins it. It tells watchers whether it `is_lost`.
+    Stop { run: RunId, is_lost: bool },
     /// What does your folder hold of a run's disks? The reply is [`Reply::Holdings`].
     Holdings(RunId),
     /// The replies are the [`Reply::Piece`]s of a range of one disk in a sealed copy, and then `Done`.

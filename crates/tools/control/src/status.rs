@@ -22,6 +22,8 @@ pub struct Description {
     pub activity: Activity,
     /// The last guest that it was told is over.
     pub ended: Option<RunId>,
+    /// Whether that guest's nodes had died.
+    pub was_lost: bool,
     /// The latest guests that an earlier node in its folder was a member of to the last, each with its last view.
     pub past: Vec<(RunId, ViewId)>,
     /// Whether it has been told to stop, and has tried all that could save its guest.

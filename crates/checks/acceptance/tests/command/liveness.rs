@@ -131,19 +131,27 @@ fn metrics_of_a_cluster_tell_a_lost_guest_from_one_that_ended() {
     run.finish(LIMIT);
     assert!(page_with(&address, "spanvm_state{state=\"stopped\"} 1").contains("spanvm_lost 0.0"));
 
-    let run = start(&sandbox, &cluster.flags());
-    page_with(&address, "spanvm_protected 1.0");
-    // A firewall would look the same, until new nodes answer. A client would tell those that the guest is over.
-    drop(run);
-    cluster.nodes.clear();
-    for _ in 0..10 {
-        assert!(page_with(&address, "spanvm_state{state=\"frozen\"} 1").contains("spanvm_lost 0.0"));
-        std::thread::sleep(Duration::from_millis(500));
+    for has_client in [false, true] {
+        let run = start(&sandbox, &cluster.flags());
+        page_with(&address, "spanvm_protected 1.0");
+        let client = has_client.then_some(run);
+        // A firewall would look the same, until new nodes answer.
+        cluster.nodes.clear();
+        for _ in 0..10 {
+            assert!(page_with(&address, "spanvm_state{state=\"frozen\"} 1").contains("spanvm_lost 0.0"));
+            std::thread::sleep(Duration::from_millis(500));
+        }
+        let top = succeed(&sandbox, &mut spanvm(&format!("top {}", cluster.flags())));
+        assert!(top.stdout.contains("frozen"), "{top}");
+        for listen in std::mem::take(&mut cluster.addresses) {
+            cluster.add(&sandbox, &listen, "--node-memory 128M");
+        }
+        let is_lost = || page_with(&address, "spanvm_state{state=\"stopped\"} 1").contains("spanvm_lost 1.0");
+        assert!(is_lost());
+        // The client tells the new nodes that the guest is over.
+        let client = client.unwrap_or_else(|| sandbox.start(&mut sandbox.spanvm("attach")));
+        assert_eq!(client.finish(LIMIT).code, Some(125));
+        std::thread::sleep(Duration::from_secs(3));
+        assert!(is_lost(), "the alert has ended with the run");
     }
-    let top = succeed(&sandbox, &mut spanvm(&format!("top {}", cluster.flags())));
-    assert!(top.stdout.contains("frozen"), "{top}");
-    for listen in std::mem::take(&mut cluster.addresses) {
-        cluster.add(&sandbox, &listen, "--node-memory 128M");
-    }
-    assert!(page_with(&address, "spanvm_state{state=\"stopped\"} 1").contains("spanvm_lost 1.0"));
 }

@@ -28,7 +28,7 @@ pub(super) struct Monitor {
     /// A node's thread ends soon after its post has gone.
     posts: HashMap<SocketAddr, Arc<Mutex<Post>>>,
     members: Vec<SocketAddr>,
-    /// The last guest that was seen, unless it has ended. Without a state folder, nothing else tells a loss from an end.
+    /// The last guest that was seen, unless it has ended in good order. Without a state folder, nothing else tells a loss from an end.
     unended: Option<RunId>,
 }
 
@@ -64,8 +64,11 @@ impl Monitor {
                 survey.weigh_refusals(&Roster::default());
             }
             let latest = survey.best.as_ref().map(|status| status.run).or(self.unended);
-            self.unended = latest.filter(|&latest| !survey.has_seen_end_of(latest));
-            is_lost = run.is_none() && self.unended.is_some_and(|unended| survey.has_lost(unended));
+            self.unended = latest.filter(|&it| !survey.has_seen_end_of(it) || survey.has_seen_loss_of(it));
+            is_lost = run.is_none()
+                && self.unended.is_some()
+                && survey.best.is_none()
+                && !survey.may_have_members();
             survey
         });
         let report = match report {
