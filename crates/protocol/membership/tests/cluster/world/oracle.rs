@@ -74,7 +74,10 @@ impl Oracle {
         let (was_protected, was_whole, then) = (self.is_memory_protected(), self.is_whole(), then.clone());
         let &(last_view, last) = self.commits.last().unwrap();
         let may_be_planned = was_whole && last_view == before.id && last.quiesced;
-        let could_spare = self.survives_loss_of(|home| gone.contains(&home));
+        // Only where parity has no room may a guest that is not protected lose a node, whose own slabs have parity.
+        let is_cramped =
+            self.given_up.contains(&before.id) || before.members.iter().any(|it| it.spill_pages != u32::MAX);
+        let could_spare = self.survives_loss_of(|home| gone.contains(&home) || !is_cramped);
         let keeps_copies = copies.len() >= before.replicas.iter().filter(|it| it.seeded).count().min(2);
         assert!(keeps_copies || !gone.is_empty(), "a copy was given up that the guest needs");
         self.views.push(view.clone());
