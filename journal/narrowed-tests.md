@@ -27,3 +27,15 @@ first, the guest hangs. It escaped its four seeds in `memory`. On an 8-core mach
 
 We expected `spread-hub`, with 32 times the data, to bury the barriers, and it did not. The bug is now hunted in `hot-page`. Counting a hang as
 a catch was the other way, and would have shown nothing about the guest's checks.
+
+## Second faults that had lost their aim
+
+When output came to be held for the repair, the faults that follow a failover were aimed anew, and their old aims were dropped. Both kinds now run.
+
+| What had happened | Now |
+|---|---|
+| `second-fault` struck within 1.8 s of the kill, not 2.5 s, and never at the first output. | It strikes twice in each of three ways: within 2.5 s, at the new view, and at the first output. It fails unless it has found the guest in each state. |
+| Nothing showed that `rebuild` ever hit the end of the seeding, and it no longer struck as the recovery grace ends. | One fault waits until `status` shows three quarters of the repair done, and must find the guest unprotected. Another strikes at the end of the grace. |
+| The simulator's `late` struck at the third epoch of a failover's view. | `late` aims at the end of the grace again, and `in-repair` at that epoch. The tests count the hits of each. |
+
+Such a state lasts for a moment, which a busy host can miss. So the fault is aimed again, up to twelve times in a run, and every try is judged.
