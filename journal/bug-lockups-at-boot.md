@@ -13,7 +13,7 @@ and it reports a lockup if that takes 20 s. So it needs 20 ticks a second. A tra
 **Fix.**
 
 1. A hart times each tick, from the interrupt to the return from it (`machine/cpu/src/tick.rs`). The next is held for at most three times as long, or for 10 ms.
-2. From the fifth second of a spread boot until any vCPU runs a program, a vCPU that has kept a tick waiting while it spun *backs off* (`policy/src/backoff.rs`). It rests for 32 times as long,
+2. From the fifth second of a spread boot until any vCPU runs a program, and for half an hour at most, a vCPU that has kept a tick waiting while it spun *backs off* (`policy/src/backoff.rs`). It rests for 32 times as long,
    and for a second at most, once it has unmasked its interrupts. vCPU 0 never does, and an interrupt from another vCPU or a device ends the rest. The queues are then short, and the locks as busy.
 3. Until a hart has run a program, a tick of under 30 ms earns a hold of half its length, between 1 and 10 ms, and only several slow ticks in a row earn a long one.
 
@@ -34,6 +34,6 @@ the ticks that it counts on. No guest of 384 vCPUs was booted with these changes
 **Test.** `tests/defects/stalls/lockups-at-boot`, `a_tick_is_held_back_for_only_a_few_times_as_long_as_the_last_took`, `quick_ticks_of_a_boot_are_on_time_even_after_a_slow_one` and `policy/tests/backoff.rs`.
 
 **Cost.** A spread guest takes more ticks. The script took 127 to 132 s, against 123 and 132 s with only the first mend, and 98 s before that on a calmer machine. A vCPU's saved state and the tally have grown, which changes the protocol.
-A spread guest that never runs a program counts as booting for ever. In a separate review, 16 such vCPUs with ticks queued for one lock: with backing off, those
+A spread guest that never runs a program backs off for all of that half hour, which is twice the longest boot that is expected. In a separate review, 16 such vCPUs with ticks queued for one lock: with backing off, those
 that were sampled stood still for up to 0.45 s and had a tick up to 1 s late, against 0.03 and 0.3 s without it. `SPANVM_WITHOUT=backoff` switches it off.
 Gathered vCPUs never back off. [The account of heavy writers](bug-writers-stall-the-guest.md) has the first mend's figures for the main job, which was not timed again.

@@ -11,6 +11,8 @@ use crate::Cpu;
 
 /// A boot that is over by now has not lost enough time to matter. Linux reports a lockup after 20 s.
 const SHORT_BOOT: GuestTime = GuestTime(4 * GuestTime::TICKS_PER_SECOND);
+/// A guest that has run no program by now is taken to have none. The largest Linux is expected to boot in half this time.
+const LONGEST_BOOT: GuestTime = GuestTime(30 * 60 * GuestTime::TICKS_PER_SECOND);
 const REST_PER_WAIT: u64 = 32;
 const LONGEST_REST_TICKS: u64 = GuestTime::TICKS_PER_SECOND;
 /// A wait is forgotten in this many times its length, if the vCPU does not unmask its interrupts first.
@@ -33,7 +35,8 @@ impl Backoff {
     /// Returns the most instructions that the slice should have, if the vCPU owes a rest.
     pub fn begin_slice(&mut self, cpu: Cpu, now: GuestTime) -> Option<u64> {
         let since = std::mem::replace(&mut self.began_at, now);
-        if cpu.id == VcpuId(0) || now < SHORT_BOOT {
+        if cpu.id == VcpuId(0) || !(SHORT_BOOT..LONGEST_BOOT).contains(&now) {
+            self.rests_until = None;
             return None;
         }
         self.rests_until.take_if(|until| *until <= now);

@@ -38,6 +38,7 @@ fn no_other_vcpu_backs_off() {
     assert!(!rests(wait(&policy, 0, LONG_BOOT_MS, Ending::Spinning, false)), "it counts the ticks");
     assert!(!rests(wait(&policy, 1, LONG_BOOT_MS, Ending::Preempted, false)), "it was at work");
     assert!(!rests(wait(&policy, 1, 1000, Ending::Spinning, false)), "the boot is short");
+    assert!(!rests(wait(&policy, 1, 3_600_000, Ending::Spinning, false)), "the guest has no programs");
     assert!(!rests(wait(&policy, 1, LONG_BOOT_MS, Ending::Spinning, true)), "they are gathered");
     policy.on_tally(&Tally { has_booted: true, ..Tally::default() });
     assert!(!rests(wait(&policy, 1, LONG_BOOT_MS, Ending::Spinning, false)), "another node ran a program");
