@@ -15,8 +15,8 @@ A separate review went through every unchecked call and dropped error in `guest/
 | A command's streams | If `dup2` or `fcntl` failed, the output went to the console. A failed `read` was the end of the output of `exec`. | They are errors. |
 | Making `/job/out` | A failure passed for a job without results. | It is an error. |
 
-`listing_that_fails_is_not_taken_for_an_empty_folder` shows the first, and `tests/defects/job/timed-writer-killed` the fourth. The
-others were found by reading, and have no test.
+`listing_that_fails_is_not_taken_for_an_empty_folder` shows the first, and `tests/defects/job/timed-writer-killed` the fourth. For the
+others, `tests/defects/job/runner-drops-errors` builds the runner for the host, and injects an error into each call.
 
 ## Those that stay
 

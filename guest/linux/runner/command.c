@@ -233,6 +233,8 @@ static int wait_for_leftovers(void) {
     if (was_stopped)
         wait_for_group();
     enum verdict verdict = wait_for_verdict();
+    if (verdict == SETTLED && leftovers.can_add && end_idle_sleeps(&leftovers))
+        verdict = wait_for_verdict();
     if (verdict == SETTLED && leftovers.can_add && end_daemons(&leftovers))
         verdict = wait_for_verdict();
     if (has_grace_run_out)

@@ -150,6 +150,12 @@ void send_tree(const char *path) {
     }
 }
 
+// One of the inputs may have that name already.
+void make_results_folder(void) {
+    if (mkdir(RESULTS, 0755) != 0 && errno != EEXIST)
+        fail("create", RESULTS);
+}
+
 // A command may have removed /job/out, or put a link or a single file in its place.
 void send_results(void) {
     if (access(RESULTS, F_OK) == 0 || errno != ENOENT)

@@ -4,9 +4,9 @@
 // is the only proof that it will add nothing.
 //
 // A *writer* holds the command's stdout or stderr, or has a result or a file on a data disk open for writing. A filter
-// that goes on after its input has ended counts as one too. While there is a writer, its session and the command's are
-// *watched*: they are waited for until they are at rest. So is every session, if a job's writer is fed through a pipe
-// or a connection. If the job's files are kept, any process may yet open one, so all are waited for.
+// that goes on after its input has ended counts as one too. While there is a writer, its session and the command's are *watched*,
+// with their descendants: they are waited for until they are at rest. So is every session, if a job's writer is fed
+// through a pipe or a connection. If the job's files are kept, any process may yet open one, so all are waited for.
 //
 // The wait has a bound. Time in which the host's reader is behind does not count, and a writer's work on an input that
 // has ended, as the sort's in `command > >(sort)`, has a larger bound of its own. To reach a bound is an error, unless
@@ -48,16 +48,28 @@ struct look {
     uint64_t switches;  // changes whenever a thread has run
 };
 
-// Whatever feeds a writer is likely to be in its session, which is therefore watched from then on.
-static bool is_watched(struct leftovers *left, pid_t session, bool writes) {
+static bool is_session_watched(const struct leftovers *left, pid_t session) {
     for (size_t i = 0; i < left->session_count; i++)
         if (left->sessions[i] == session)
             return true;
-    if (writes && left->session_count < MOST_SESSIONS) {
-        left->sessions[left->session_count++] = session;
-        left->was_calm = false;
-    }
-    return writes || left->has_fed_writer || left->session_count == MOST_SESSIONS;
+    return session == left->command || left->watches_all;
+}
+
+// A process may be waiting for its child, even if that is in another session.
+static bool is_watched(const struct leftovers *left, struct process process) {
+    while (!is_session_watched(left, process.session))
+        if (process.parent <= 1 || !find_process(process.parent, &process))
+            return false;
+    return true;
+}
+
+// Whatever feeds a writer is likely to be in its session, which is therefore watched from then on.
+static void watch_around(struct leftovers *left, const struct process *writer) {
+    bool is_new = !is_session_watched(left, writer->session);
+    if (is_new)
+        left->sessions[left->session_count++] = writer->session;
+    left->watches_all = left->session_count == MOST_SESSIONS || (left->ends_guest && is_fed(left, writer->thread));
+    left->was_calm &= !is_new && !left->watches_all;
 }
 
 // Whether it has been asleep for half of the patience at a time, and has woken since or is yet to.
@@ -80,11 +92,9 @@ static bool has_slept_long(struct leftovers *left, pid_t id, uint64_t switches, 
 static void look_at_process(struct leftovers *left, const struct process *process, bool is_alarm_set, struct look *look) {
     pid_t id = process->thread;
     bool writes = is_writer(left, id);
-    if (writes && left->ends_guest && !left->has_fed_writer && is_fed(left, id)) {
-        left->has_fed_writer = true;
-        left->was_calm = false;
-    }
-    bool watches = process->session == left->command || is_watched(left, process->session, writes);
+    if (writes && !left->watches_all)
+        watch_around(left, process);
+    bool watches = is_watched(left, *process);
     if (!watches && !left->keeps_files)
         return;
     uint64_t switches = 0;
@@ -94,7 +104,7 @@ static void look_at_process(struct leftovers *left, const struct process *proces
     if (!watches)
         return;
     // When its time is up, a `timeout` that nothing waits for only ends its child, which is judged by itself.
-    bool is_server = is_listening(id) || (process->parent == 1 && strcmp(process->name, "timeout") == 0);
+    bool is_server = is_listening(left, id) || (process->parent == 1 && strcmp(process->name, "timeout") == 0);
     bool is_awake = activity != AT_REST, is_finishing = is_awake && has_ended_input(left, id);
     bool only_serves = is_server && activity != WAITING, is_slow = has_slept_long(left, process->id, switches, is_awake);
     if (is_awake && (writes || !look->is_awake))
@@ -199,6 +209,19 @@ enum verdict judge_leftovers(struct leftovers *left, bool is_held_up) {
     left->waited_ms += step_ms;
     left->busy_ms = look.is_working ? MIN(left->busy_ms + step_ms, MOST_BUSY_MS) : MAX(left->busy_ms - step_ms, 0);
     return judge_time(left, &look, is_sending);
+}
+
+// A process may be at rest only because an idle `sleep` holds a pipe open. This kills those, and says whether there were any.
+bool end_idle_sleeps(struct leftovers *left) {
+    bool has_any = false;
+    DIR *processes = opendir("/proc");
+    for (struct process process; next_process(processes, &process);)
+        if (is_idle_sleep(left, &process)) {
+            end_process(process.id);
+            has_any = true;
+        }
+    left->was_calm = false;
+    return has_any;
 }
 
 // A filter may be at rest only because a daemon holds its input open. So this kills all but the filters, and says

@@ -10,7 +10,6 @@
 #include <string.h>
 #include <sys/mount.h>
 #include <sys/reboot.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include "runner.h"
@@ -97,8 +96,7 @@ static void run_job(void) {
         fail("enter", "/job");
     struct request request = receive_request();
     bool has_data_disks = find_data_disks();
-    if (mkdir("out", 0755) != 0 && errno != EEXIST)  // One of the inputs may have that name already.
-        fail("create", RESULTS);
+    make_results_folder();
 
     send_record((struct header){.kind = START}, "", "");
     enter_stage(RUNNING);

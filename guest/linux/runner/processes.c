@@ -18,6 +18,7 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/time.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include "runner.h"
@@ -71,7 +72,7 @@ static pid_t find_last_thread(pid_t id) {
     return last;
 }
 
-static bool find_process(pid_t id, struct process *process) {
+bool find_process(pid_t id, struct process *process) {
     char text[256], state, *name, *rest;
     if (!read_text(text, sizeof text, "/proc/%d/stat", id) || !(name = strchr(text, '(')) || !(rest = strrchr(text, ')')))
         return false;
@@ -112,17 +113,24 @@ static bool is_kept_file(const char *path, const struct statx *file) {
     return strncmp(target, results, count) == 0 && (target[count] == '/' || target[count] == 0);
 }
 
-bool is_writer(const struct leftovers *left, pid_t id) {
-    bool writes = false;
+static bool is_output(const struct leftovers *left, pid_t id, int fd) {
+    char path[64];
+    struct stat link;
+    struct statx file = describe(id, fd, path);
+    return lstat(path, &link) == 0 && link.st_mode & S_IWUSR &&
+           (is_stream(left, &file, 1) || is_stream(left, &file, 2) || (left->ends_guest && is_kept_file(path, &file)));
+}
+
+static bool holds_any(const struct leftovers *left, pid_t id, bool is_wanted(const struct leftovers *, pid_t, int fd)) {
+    bool is_found = false;
     DIR *descriptors = open_part(id, "fd");
-    for (int fd; (fd = next_number(descriptors)) >= 0;) {
-        char path[64];
-        struct stat link;
-        struct statx file = describe(id, fd, path);
-        if (!writes && lstat(path, &link) == 0 && link.st_mode & S_IWUSR)
-            writes = is_stream(left, &file, 1) || is_stream(left, &file, 2) || (left->ends_guest && is_kept_file(path, &file));
-    }
-    return writes;
+    for (int fd; (fd = next_number(descriptors)) >= 0;)
+        is_found = is_found || is_wanted(left, id, fd);
+    return is_found;
+}
+
+bool is_writer(const struct leftovers *left, pid_t id) {
+    return holds_any(left, id, is_output);
 }
 
 // Whether its stdin is a pipe from another process.
@@ -140,52 +148,53 @@ static int open_process(pid_t id) {
     return process;
 }
 
-enum socket_state { UNUSED, LISTENING, CONNECTED };
+// It is all false for anything but a socket.
+struct socket_state {
+    bool listens, has_peer, has_time_limit;
+};
 
-static enum socket_state judge_socket(pid_t id, int fd) {
+static struct socket_state judge_socket(pid_t id, int fd) {
+    char path[64];
+    if (!S_ISSOCK(describe(id, fd, path).stx_mode))
+        return (struct socket_state){0};
     struct sockaddr_storage peer;
+    struct timeval limit = {0};
     int listens = 0, process = open_process(id), socket = syscall(SYS_pidfd_getfd, process, fd, 0);
     if (socket < 0)
         fail_if_short();
     bool has_peer = getpeername(socket, (struct sockaddr *)&peer, &(socklen_t){sizeof peer}) == 0;
     getsockopt(socket, SOL_SOCKET, SO_ACCEPTCONN, &listens, &(socklen_t){sizeof listens});
+    getsockopt(socket, SOL_SOCKET, SO_RCVTIMEO, &limit, &(socklen_t){sizeof limit});
     close(socket);
     close(process);
-    return has_peer ? CONNECTED : listens ? LISTENING : UNUSED;
+    return (struct socket_state){listens, has_peer, timerisset(&limit)};
 }
 
-bool is_listening(pid_t id) {
-    bool listens = false;
-    DIR *descriptors = open_part(id, "fd");
-    for (int fd; (fd = next_number(descriptors)) >= 0;) {
-        char path[64];
-        listens |= S_ISSOCK(describe(id, fd, path).stx_mode) && judge_socket(id, fd) == LISTENING;
-    }
-    return listens;
+static bool is_listener(const struct leftovers *left, pid_t id, int fd) {
+    (void)left;
+    return judge_socket(id, fd).listens;
+}
+
+bool is_listening(const struct leftovers *left, pid_t id) {
+    return holds_any(left, id, is_listener);
+}
+
+static bool is_feed(const struct leftovers *left, pid_t id, int fd) {
+    (void)left;
+    char path[64], first;
+    return S_ISFIFO(describe(id, fd, path).stx_mode) ? readlink(path, &first, 1) == 1 && first == '/' : judge_socket(id, fd).has_peer;
 }
 
 // Whether a process of any session may be sending it something: to its stdin, by a named pipe or on a connection.
 bool is_fed(const struct leftovers *left, pid_t id) {
-    char path[64], first;
-    bool has_feed = is_filter(left, id);
-    DIR *descriptors = open_part(id, "fd");
-    for (int fd; (fd = next_number(descriptors)) >= 0;) {
-        mode_t mode = describe(id, fd, path).stx_mode;
-        has_feed |= S_ISFIFO(mode) ? readlink(path, &first, 1) == 1 && first == '/' : S_ISSOCK(mode) && judge_socket(id, fd) == CONNECTED;
-    }
-    return has_feed;
+    return is_filter(left, id) || holds_any(left, id, is_feed);
 }
 
-// Whether it holds a timerfd that is running. Only those have this field.
-static bool has_timer(pid_t id) {
-    bool is_running = false;
-    DIR *descriptors = open_part(id, "fdinfo");
-    for (int fd; (fd = next_number(descriptors)) >= 0;) {
-        char text[512];
-        is_running |= read_text(text, sizeof text, "/proc/%d/fdinfo/%d", id, fd) && strstr(text, "\nit_value: (") &&
-                      !strstr(text, "\nit_value: (0, 0)");
-    }
-    return is_running;
+// Only a timerfd has this field.
+static bool is_running_timer(const struct leftovers *left, pid_t id, int fd) {
+    (void)left;
+    char text[512];
+    return read_text(text, sizeof text, "/proc/%d/fdinfo/%d", id, fd) && strstr(text, "\nit_value: (") && !strstr(text, "\nit_value: (0, 0)");
 }
 
 bool has_ended_input(const struct leftovers *left, pid_t id) {
@@ -266,6 +275,27 @@ static bool follows_nothing(pid_t id) {
     return count - start == sizeof idiom && memcmp(text + start, idiom, sizeof idiom) == 0;
 }
 
+static bool read_memory(pid_t thread, unsigned long address, void *buffer, size_t count) {
+    return process_vm_readv(thread, &(struct iovec){buffer, count}, 1, &(struct iovec){(void *)address, count}, 1, 0) > 0;
+}
+
+// Whether a thread's call to poll, select or epoll waits for its stdin, and that is the command's input, which may yet come.
+static bool polls_input(const struct leftovers *left, pid_t thread, long call, const unsigned long arguments[]) {
+    char text[4096];
+    struct pollfd polled;
+    struct statx input = describe(thread, STDIN_FILENO, text);
+    if (!is_stream(left, &input, 0))
+        return false;
+    if (call == SYS_epoll_pwait)
+        return read_text(text, sizeof text, "/proc/%d/fdinfo/%d", thread, (int)arguments[0]) && strstr(text, "\ntfd:        0 ");
+    if (call == SYS_pselect6)
+        return arguments[0] > 0 && read_memory(thread, arguments[1], text, 1) && text[0] & 1;
+    for (size_t i = 0; i < arguments[1]; i++)
+        if (read_memory(thread, arguments[0] + i * sizeof polled, &polled, sizeof polled) && polled.fd == STDIN_FILENO)
+            return true;
+    return false;
+}
+
 // A thread that sleeps is judged by its system call.
 static enum activity judge_sleeper(const struct leftovers *left, pid_t id, pid_t thread) {
     char text[256], path[64];
@@ -276,17 +306,19 @@ static enum activity judge_sleeper(const struct leftovers *left, pid_t id, pid_t
         return WAITING;
     switch (number) {
     case SYS_read:
-    case SYS_readv: {
+    case SYS_readv:
+    case SYS_accept:
+    case SYS_accept4:
+    case SYS_recvfrom:
+    case SYS_recvmsg: {
         struct statx file = describe(id, arguments[0], path);
+        if (S_ISSOCK(file.stx_mode))
+            return judge_socket(id, arguments[0]).has_time_limit ? POLLING : AT_REST;
         return S_ISREG(file.stx_mode) ? WORKING : is_stream(left, &file, 0) ? WAITING : AT_REST;
     }
     case SYS_write:
     case SYS_writev:
         return WORKING;
-    case SYS_accept:
-    case SYS_accept4:
-    case SYS_recvfrom:
-    case SYS_recvmsg:
     case SYS_wait4:
     case SYS_waitid:
     case SYS_rt_sigsuspend:
@@ -296,11 +328,11 @@ static enum activity judge_sleeper(const struct leftovers *left, pid_t id, pid_t
     case SYS_futex:
         return arguments[3] ? WAITING : AT_REST;
     case SYS_ppoll:
-        return arguments[2] ? POLLING : AT_REST;
     case SYS_epoll_pwait:
-        return (int)arguments[3] >= 0 ? POLLING : AT_REST;
-    case SYS_pselect6:
-        return arguments[4] ? POLLING : AT_REST;
+    case SYS_pselect6: {
+        bool has_time_limit = number == SYS_ppoll ? arguments[2] != 0 : number == SYS_pselect6 ? arguments[4] != 0 : (int)arguments[3] >= 0;
+        return polls_input(left, thread, number, arguments) ? WAITING : has_time_limit ? POLLING : AT_REST;
+    }
     default:
         return WAITING;
     }
@@ -328,5 +360,5 @@ enum activity judge_threads(const struct leftovers *left, pid_t id, bool is_alar
         while ((field = strstr(field + 1, "ctxt_switches:")))
             *switches += strtoull(field + strlen("ctxt_switches:"), NULL, 10);
     }
-    return most == AT_REST && has_timer(id) ? POLLING : most;
+    return most == AT_REST && holds_any(left, id, is_running_timer) ? POLLING : most;
 }

@@ -37,7 +37,7 @@ struct leftovers {
     char name[NAME_BYTES];  // of one that is still at work
     uint64_t waited_ms, finishing_ms, switches;
     int busy_ms, awake_looks, working_looks;
-    bool was_calm, can_add, has_fed_writer;
+    bool was_calm, can_add, watches_all;
     struct sighting *sightings;
     size_t sighting_count;
     pid_t sessions[MOST_SESSIONS];  // of writers
@@ -75,6 +75,7 @@ _Noreturn void fail(const char *action, const char *subject);
 void make_parents(const char *path);
 void receive_entry(struct record record);
 void send_tree(const char *path);
+void make_results_folder(void);
 void send_results(void);
 bool has_results(void);
 
@@ -87,12 +88,13 @@ struct unsent count_unsent(void);
 bool drain_connections(void);
 
 // processes.c
+bool find_process(pid_t id, struct process *process);
 bool next_process(DIR *processes, struct process *process);
 void end_process(pid_t id);
 bool is_writer(const struct leftovers *left, pid_t id);
 bool is_filter(const struct leftovers *left, pid_t id);
 bool is_fed(const struct leftovers *left, pid_t id);
-bool is_listening(pid_t id);
+bool is_listening(const struct leftovers *left, pid_t id);
 bool has_ended_input(const struct leftovers *left, pid_t id);
 bool is_idle_sleep(const struct leftovers *left, const struct process *process);
 bool is_any_alarm_set(void);
@@ -101,6 +103,7 @@ enum activity judge_threads(const struct leftovers *left, pid_t id, bool is_alar
 // leftovers.c
 void note_streams(struct leftovers *left, const int standard[3]);
 enum verdict judge_leftovers(struct leftovers *left, bool is_held_up);
+bool end_idle_sleeps(struct leftovers *left);
 bool end_daemons(struct leftovers *left);
 
 // mounts.c

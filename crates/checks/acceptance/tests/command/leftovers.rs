@@ -84,6 +84,18 @@ fn writer_that_another_session_feeds_is_waited_for() {
 }
 
 #[test]
+fn writer_that_waits_for_a_child_in_another_session_or_for_an_orphan_is_waited_for() {
+    for job in [
+        "(setsid sleep 3 &>/dev/null; echo late) & sleep 1",
+        "(word=$(sleep 3 2>&1 & echo late); echo $word) &",
+        "({ sleep 3 & } 2>&1 | cat; echo late) &",
+    ] {
+        let sandbox = Sandbox::new();
+        assert_eq!(succeed(&sandbox, &mut script(&sandbox, "", job)).stdout, "late\n", "{job}");
+    }
+}
+
+#[test]
 fn work_on_an_input_that_has_ended_is_not_bound_by_the_grace() {
     let sandbox = Sandbox::new();
     let job = "echo 42 > >(read n; SECONDS=0; while ((SECONDS < 4)); do :; done; echo $n >out/n)";
