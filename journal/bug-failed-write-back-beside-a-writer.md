@@ -6,7 +6,7 @@ the error and added a line. `attach` left the old blocks, appended the output, a
 **Cause.** The file system orders its data, so [strange bytes](bug-stale-blocks-in-log.md) were taken for another writer's.
 
 **Fix.** ext4 counts a warning for each failed write-back, which no program can take away. If it has any, `attach` fails and says where
-to cut the file. [A new mount](bug-old-blocks-after-a-remount.md) forgets the count.
+to cut the file. A new mount forgets the count, and has [its own mend](bug-old-blocks-after-a-remount.md).
 
 **Test.** `tests/defects/job/failed-write-back-beside-a-writer`.
 

@@ -13,5 +13,4 @@ The same trial now gives an exact log on those three too.
 **Test.** `tests/defects/job/killed-client-beside-a-writer`.
 
 **Cost.** The ledger has 16 more bytes after its path. One without them is read as before. Before Linux 6.8 a mount has no number of its own,
-so there `attach` still fails in this case, and the test does nothing. On overlayfs, [a failed write-back](bug-old-blocks-after-a-remount.md) is no
-longer caught by this check.
+so there [`attach` can still fail](bug-killed-client-on-an-old-kernel.md).

@@ -4,8 +4,7 @@
 
 **Cause.** [The notice's record](bug-zeros-in-a-notice.md) named a place that the notice never took, and any zeros there passed for a loss of power.
 
-**Fix.** The record names the file's mount too. Under the same mount no power was lost, so nothing is written. Where the mount is another, or before Linux 6.8, the two cases still look alike.
-It takes a kill between two system calls, and zeros as the very next bytes of the log.
+**Fix.** The record names the file's mount too. Under the same mount no power was lost, so nothing is written. Where the mount is another, or before Linux 6.8, [the length of the zeros](bug-true-zeros-after-a-remount.md) decides.
 
 **Test.** `tests/defects/job/notice-over-true-zeros`.
 

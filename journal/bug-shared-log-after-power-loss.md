@@ -8,4 +8,4 @@
 
 **Test.** `tests/defects/job/shared-log-after-power-loss`, which also cuts the power under a detached job's logs.
 
-**Cost.** A file in which two streams alternate is synced after every 20 pieces.
+**Cost.** A file is synced after every 19 writes of a stream.

@@ -22,5 +22,4 @@ that is not known to order its data, such as NFS, `attach` fails where another w
 
 A separate review found that this [failed after a mere kill](bug-killed-client-beside-a-writer.md), and missed
 [a failed write-back](bug-failed-write-back-beside-a-writer.md).
-
-**What is left.** [Old blocks after a new mount](bug-old-blocks-after-a-remount.md), and [zeros in a notice](bug-zeros-without-attributes.md).
+[The account of the last such case](bug-old-blocks-after-a-remount.md) has the rules as they are now.

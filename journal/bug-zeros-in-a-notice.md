@@ -10,7 +10,7 @@ system's journal has that before it has the size. The next client writes the not
 the state folder would let a hung folder hold up the very messages that report it. The attribute does not outlast the write, since a file that
 is emptied keeps its attributes, and may later have true zeros in that place.
 
-That leaves [file systems without such attributes](bug-zeros-without-attributes.md).
+[File systems without such attributes](bug-zeros-without-attributes.md) have a mend of their own.
 
 **Test.** `tests/defects/job/zeros-in-a-notice`. It kills the client as that enters the write, gives the file its size by hand, and mounts it anew.
 A separate review also cut the power of an ext4 at that point, once: the zeros were there, and `attach` replaced them.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 use spanvm_client::outlet::Outlet;
 use tempfile::TempDir;
@@ -51,6 +51,11 @@ impl Scene {
 
     fn read(&self, name: &str) -> String {
         fs::read_to_string(self.0.path().join(name)).unwrap()
+    }
+
+    /// The ledger ends with the mount's number, and the offset from which that holds.
+    fn remount(&self) {
+        self.overwrite("out.ledger", self.append_to("out.ledger").metadata().unwrap().len() - 16, &[0; 8]);
     }
 
     /// The ledger has the file's size at a failed sync after the file's identity.
@@ -136,6 +141,42 @@ fn old_blocks_are_overwritten_if_nobody_has_written_since() {
     scene.overwrite("log", SYNCED as u64 + 2, b"stale");
     log.set_modified(written).unwrap();
     assert_eq!(scene.attach("log").as_bytes(), STREAM);
+}
+
+#[test]
+fn another_writer_keeps_its_bytes_although_the_first_attach_got_nowhere() {
+    let scene = Scene(tempfile::tempdir().unwrap());
+    scene.open("out", "log").pass(0, STREAM).unwrap();
+    scene.append_to("log").set_len(0).and_then(|()| scene.append_to("log").write_all(b"[again]")).unwrap();
+    scene.remount();
+    drop(scene.open("out", "log"));
+    assert_eq!(scene.attach("log"), "[again]synced, and not yet");
+}
+
+#[test]
+fn short_write_that_begins_a_block_is_synced_at_once() {
+    let scene = Scene(tempfile::tempdir().unwrap());
+    let block_bytes = scene.append_to("log").metadata().unwrap().blksize();
+    scene.append_to("log").set_len(block_bytes - 2).unwrap();
+    scene.open("out", "log").pass(0, STREAM).unwrap();
+    assert_eq!(scene.open("out", "log").offset(), STREAM.len() as u64);
+}
+
+#[test]
+fn copy_of_the_folder_goes_on_beside_another_writer() {
+    let (scene, stream) = (Scene(tempfile::tempdir().unwrap()), STREAM.repeat(1000));
+    // Not every host can show that a mount has lost nothing, even to a client with the folder itself.
+    scene.open("first", "trial").pass(0, STREAM).unwrap();
+    fs::write(scene.0.path().join("trial"), [b'!'; 100]).unwrap();
+    if scene.open("first", "trial").pass(0, STREAM).is_err() {
+        return;
+    }
+    let mut outlet = scene.open("out", "log");
+    fs::copy(scene.0.path().join("out.ledger"), scene.0.path().join("copy.ledger")).unwrap();
+    outlet.pass(0, &stream[..10_000]).unwrap();
+    scene.append_to("log").write_all(b"[again]").unwrap();
+    scene.open("copy", "log").pass(SYNCED as u64, &stream[SYNCED..]).unwrap();
+    assert_eq!(scene.read("log").as_bytes(), [&stream[..10_000], b"[again]", &stream[10_000..]].concat());
 }
 
 #[test]

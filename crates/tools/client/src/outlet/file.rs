@@ -22,10 +22,7 @@ use rustix::fs::{OFlags, fcntl_getfl};
 
 use super::ledger::{Extent, FileId, Ledger};
 use super::notice;
-use super::ordering::{has_warned, mount_of, orders_data};
-
-/// The least that a disk writes.
-const SECTOR_BYTES: u64 = 512;
+use super::ordering::{PAGE_BYTES, SECTOR_BYTES, may_have_failed, mount_of, orders_data};
 
 /// The thread that writes to the file shares this with the one that syncs it.
 pub struct OutputFile {
@@ -33,8 +30,11 @@ pub struct OutputFile {
     own: File,
     can_repair: bool,
     appends: bool,
+    /// Whether the last client that this folder knows of may have had another mount of the file.
+    is_mount_new: bool,
     /// Nothing beyond this is an earlier client's.
     inherited_size: u64,
+    block_bytes: u64,
     /// Whether a sync has failed. A second try could succeed although the data is lost. Held during a sync, and taken first.
     has_failed: Mutex<bool>,
     ledger: Mutex<Ledger>,
@@ -56,6 +56,12 @@ impl OutputFile {
         let reopened = File::options().read(true).write(true).open(&link);
         let can_repair = reopened.is_ok();
         let own = reopened.or_else(|_| File::open(&link)).or_else(|_| target.try_clone())?;
+        if can_repair {
+            // The inode is enough for a notice, which must fit its place, and a new mount may have changed the path.
+            let kept = earlier.as_ref().filter(|ledger| ledger.file[0] == id[0]);
+            kept.map_or(Ok(()), |ledger| notice::finish(&own, &ledger.notice))?;
+            notice::finish_last(&own)?;
+        }
         // A shell's `>` empties the file on purpose.
         let is_same = |ledger: &Ledger| ledger.file == id && (appends || size > 0);
         let mut ledger = match earlier {
@@ -84,13 +90,23 @@ impl OutputFile {
                 Ledger::new(id, path, offset, size)
             }
         };
-        if can_repair {
-            notice::finish_last(&own)?;
-        }
-        ledger.note_mount(mount_of(&own));
+        let is_mount_new = ledger.note_mount(mount_of(&own));
         let (store, offset) = (ledger.create(place)?, ledger.first().offset);
+        notice::offer_ledger(&own, place)?;
+        let block_bytes = own.metadata()?.blksize().max(SECTOR_BYTES);
         let (has_failed, ledger) = (Mutex::new(false), Mutex::new(ledger));
-        Ok((Self { own, can_repair, appends, inherited_size: size, has_failed, ledger, store }, offset))
+        let file = Self {
+            own,
+            can_repair,
+            appends,
+            is_mount_new,
+            inherited_size: size,
+            block_bytes,
+            has_failed,
+            ledger,
+            store,
+        };
+        Ok((file, offset))
     }
 
     /// Puts the stream on the disk up to `offset`, which has been written.
@@ -102,11 +118,15 @@ impl OutputFile {
         if offset <= self.ledger.lock().first().offset {
             return Ok(());
         }
+        let size = self.own.metadata()?.len();
         let outcome = sync_data(&self.own);
         *has_failed = outcome.is_err();
         let mut ledger = self.ledger.lock();
         match outcome {
-            Ok(()) => ledger.forget_before(offset),
+            Ok(()) => {
+                ledger.forget_before(offset);
+                ledger.synced_size = size;
+            }
             Err(_) => ledger.failed_size = self.own.metadata().map_or(u64::MAX, |file| file.len().max(1)),
         }
         outcome.and(ledger.save(&self.store).and_then(|()| self.store.sync_data()))
@@ -121,8 +141,10 @@ impl OutputFile {
         if is_unknown && self.can_repair {
             let first = ledger.first();
             ledger.enter(Extent { length: self.inherited_size.saturating_sub(first.position), ..first });
-            ledger.failed_size = 0;
-            ledger.note_mount(None);
+            (ledger.failed_size, ledger.synced_size) = (0, first.position);
+            if self.is_mount_new {
+                ledger.note_mount(None);
+            }
             ledger.doubt();
         }
     }
@@ -148,11 +170,19 @@ impl OutputFile {
         self.own.write_all_at(&bytes[..count], position).map(|()| count)
     }
 
-    /// Fails unless the strange byte at `position` is sure to be another writer's. A sector that was synced is not an old one.
+    /// Fails unless the strange byte at `position` is sure to be another writer's.
     fn check_other_writer(&self, ledger: &Ledger, offset: u64, position: u64) -> io::Result<()> {
-        let was_synced = position - position % SECTOR_BYTES < ledger.first().position;
-        let is_safe_from_outage = offset >= ledger.mount.from || orders_data(&self.own)?;
-        if was_synced || (is_safe_from_outage && !has_warned(&self.own)?) {
+        let was_synced = |unit_bytes: u64| position - position % unit_bytes < ledger.synced_size;
+        // Had the stream's write given the file this byte, the file would reach the end of that write or of this page.
+        let is_beyond_the_end = (ledger.last().position..ledger.short_size).contains(&position)
+            && position / PAGE_BYTES == ledger.short_size / PAGE_BYTES;
+        if was_synced(SECTOR_BYTES) || is_beyond_the_end {
+            return Ok(());
+        }
+        let is_same_mount = offset >= ledger.mount.from;
+        if (is_same_mount || orders_data(&self.own)?)
+            && (was_synced(self.block_bytes) || !may_have_failed(&self.own, is_same_mount)?)
+        {
             return Ok(());
         }
         Err(io::Error::other(format!(
@@ -200,7 +230,13 @@ impl OutputFile {
         if position != expected || expected < first_position {
             ledger.sure_from = ledger.sure_from.max(offset + count as u64);
         }
-        enter(&mut ledger, if self.appends { position } else { expected }, count).and(written).map(drop)
+        enter(&mut ledger, if self.appends { position } else { expected }, count).and(written)?;
+        // A short write that begins a block is synced at once, since only that would tell a later line there from old bytes.
+        let is_due = count < SECTOR_BYTES as usize
+            && (position + count as u64).div_ceil(self.block_bytes)
+                > ledger.synced_size.div_ceil(self.block_bytes).max(1);
+        drop(ledger);
+        if is_due { self.sync(offset + count as u64) } else { Ok(()) }
     }
 }
 

@@ -14,10 +14,12 @@ use std::path::{Path, PathBuf};
 
 use bytemuck::{Pod, Zeroable};
 
-/// As many as fit in a sector. A file with one writer needs one.
-const MOST_EXTENTS: usize = 20;
+/// As many as fit in a sector.
+const MOST_EXTENTS: usize = 19;
+/// Where the ledger's file may have the record of a [notice](super::notice). No path reaches this far.
+const NOTICE_POSITION: usize = 8192;
 
-/// A run of the stream that is in one piece in the file.
+/// One write of the stream, or the rest of one.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
 pub(super) struct Extent {
@@ -47,11 +49,17 @@ pub(super) struct Ledger {
     pub path: PathBuf,
     /// The file's size when a sync of it failed, or zero. Below that, the extents may hold anything.
     pub failed_size: u64,
+    /// How much of the file, whoever wrote it, is known to have been synced.
+    pub synced_size: u64,
+    /// The file's size, if it was found to end inside the write that is now the last extent, or else zero.
+    pub short_size: u64,
     /// The file's stamp just after the last write, or zero while a write is under way. It is not saved while a place is in doubt.
     pub stamp: u32,
     /// From this offset on, no other writer can be in the places. Only `stamp` tells the next client.
     pub sure_from: u64,
     pub mount: Mount,
+    /// What [`keep_notice`] had left when the ledger was loaded.
+    pub notice: Vec<u8>,
     /// Each follows the last in the stream. There is always one, and the stream is synced up to its start.
     extents: Vec<Extent>,
 }
@@ -65,6 +73,9 @@ struct Sector {
     count: u32,
     stamp: u32,
     extents: [Extent; MOST_EXTENTS],
+    synced_size: u64,
+    short_size: u64,
+    unused: u64,
 }
 
 impl Extent {
@@ -84,9 +95,12 @@ impl Ledger {
             file,
             path,
             failed_size: 0,
+            synced_size: 0,
+            short_size: 0,
             stamp: 0,
             sure_from: 0,
             mount: Mount::default(),
+            notice: Vec::new(),
             extents: vec![Extent { offset, position, length: 0 }],
         }
     }
@@ -98,7 +112,8 @@ impl Ledger {
         };
         // One that is not whole was being made, and so no write has followed it.
         let Some((sector, rest)) = bytes.split_at_checked(size_of::<Sector>()) else { return Ok(None) };
-        let Sector { file, failed_size, count, stamp, extents } = bytemuck::pod_read_unaligned(sector);
+        let Sector { file, failed_size, count, stamp, extents, synced_size, short_size, .. } =
+            bytemuck::pod_read_unaligned(sector);
         let is_small = |it: &Extent| (it.offset | it.position | it.length) < 1 << 62;
         let is_sound = |all: &&[Extent]| {
             all.iter().all(is_small) && all.windows(2).all(|pair| pair[0].end() == pair[1].offset)
@@ -111,9 +126,12 @@ impl Ledger {
             file,
             path,
             failed_size,
+            synced_size,
+            short_size,
             stamp,
             sure_from: 0,
             mount: mount.map(bytemuck::pod_read_unaligned).unwrap_or_default(),
+            notice: bytes.get(NOTICE_POSITION..).unwrap_or_default().to_vec(),
             extents: extents.to_vec(),
         }))
     }
@@ -122,8 +140,7 @@ impl Ledger {
     pub fn create(&self, place: &Path) -> io::Result<File> {
         let store = File::options().write(true).create(true).truncate(false).mode(0o600).open(place)?;
         let (path, mount) = (self.path.as_os_str().as_bytes(), bytemuck::bytes_of(&self.mount));
-        store.write_all_at(&[bytemuck::bytes_of(&self.sector()), path, &[0], mount].concat(), 0)?;
-        store.sync_data()?;
+        replace_from(&store, 0, &[bytemuck::bytes_of(&self.sector()), path, &[0], mount].concat())?;
         sync_folder_of(place).map(|()| store)
     }
 
@@ -150,11 +167,13 @@ impl Ledger {
         self.sure_from = self.sure_from.max(self.last().end());
     }
 
-    /// Says which mount the file is open through, if that is known.
-    pub fn note_mount(&mut self, id: Option<u64>) {
-        if id != Some(self.mount.id) {
+    /// Says which mount the file is open through, if that is known. Returns whether it may be a new one.
+    pub fn note_mount(&mut self, id: Option<u64>) -> bool {
+        let is_new = id != Some(self.mount.id);
+        if is_new {
             self.mount = Mount { id: id.unwrap_or(0), from: self.last().end() };
         }
+        is_new
     }
 
     /// The rest of the extent that has the byte at `offset`.
@@ -173,12 +192,12 @@ impl Ledger {
         if let Some(last) = self.extents.last_mut() {
             assert!(extent.offset <= last.end(), "a ledger has no gaps");
             last.length = extent.offset - last.offset;
-            if last.end_position() == extent.position || extent.length == 0 {
-                last.length += extent.length;
-                return;
-            }
         }
-        self.extents.push(extent);
+        if extent.length > 0 || self.extents.is_empty() {
+            self.extents.push(extent);
+        }
+        self.synced_size = self.synced_size.min(extent.position);
+        self.short_size = 0;
     }
 
     /// The stream is on the disk up to `offset`. If the ledger ends before that, the file is taken to go on as it ends.
@@ -201,7 +220,9 @@ impl Ledger {
     pub fn fit(&mut self, size: u64) {
         if let Some(&cut) = self.extents.iter().find(|it| it.end_position() > size) {
             self.enter(Extent { length: size.saturating_sub(cut.position), ..cut });
+            self.short_size = if size > cut.position { size } else { 0 };
         }
+        self.synced_size = self.synced_size.min(size);
         if size < self.failed_size {
             self.failed_size = 0;
         }
@@ -210,10 +231,22 @@ impl Ledger {
     fn sector(&self) -> Sector {
         let mut extents = [Extent::zeroed(); MOST_EXTENTS];
         extents[..self.extents.len()].copy_from_slice(&self.extents);
-        let Self { file, failed_size, .. } = *self;
+        let Self { file, failed_size, synced_size, short_size, .. } = *self;
         let stamp = if self.first().offset < self.sure_from { 0 } else { self.stamp };
-        Sector { file, failed_size, count: self.extents.len() as u32, stamp, extents }
+        let count = self.extents.len() as u32;
+        Sector { file, failed_size, count, stamp, extents, synced_size, short_size, unused: 0 }
     }
+}
+
+/// Has the ledger at `place` keep the record of a notice, until the next one or the next client.
+pub(super) fn keep_notice(place: &Path, record: &[u8]) -> io::Result<()> {
+    replace_from(&File::options().write(true).open(place)?, NOTICE_POSITION as u64, record)
+}
+
+fn replace_from(store: &File, position: u64, bytes: &[u8]) -> io::Result<()> {
+    store.write_all_at(bytes, position)?;
+    store.set_len(position + bytes.len() as u64)?;
+    store.sync_data()
 }
 
 /// Removes the ledger at `place` for good, if there is one.

@@ -3,12 +3,21 @@
 //! One that does not can show, after a loss of power, whatever its disk held before in the place of what was not synced.
 //! So can an ext4 that does, if its disk has refused a write.
 
-use std::fs::{self, File};
+use std::fs::{self, DirEntry, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 
-use rustix::fs::{AtFlags, StatxFlags, major, minor, statx};
+use rustix::fs::{AtFlags, FsWord, StatxFlags, fstatfs, major, minor, statx};
+
+/// The least that a disk writes.
+pub(super) const SECTOR_BYTES: u64 = 512;
+/// A write makes a file longer in steps, each of which ends with a page or with the write. No disk gets another size.
+pub(super) const PAGE_BYTES: u64 = 4096;
+
+/// These are from statfs(2).
+const EXT4_MAGIC: FsWord = 0xef53;
+const OVERLAY_MAGIC: FsWord = 0x794c_7630;
 
 /// They show zeros or a shorter file, or leave nothing at all. Any other is not trusted.
 const ORDERED_TYPES: [&str; 9] =
@@ -24,9 +33,16 @@ pub(super) fn mount_of(file: &File) -> Option<u64> {
     (about.stx_mask & UNIQUE_MOUNT.bits() != 0).then(|| about.stx_mnt_id ^ super::this_boot())
 }
 
-/// Whether a write-back may have failed. Another program may have taken the error, but ext4 counts a warning too.
-pub(super) fn has_warned(file: &File) -> io::Result<bool> {
-    Ok(ask_ext4(file, "warning_count")?.is_some_and(|count| count != "0"))
+/// Whether a failed write-back may have left old blocks. Another program may have taken the error, but ext4 counts a warning
+/// too, for as long as it is mounted. Any ext4 may lie under an overlay.
+pub(super) fn may_have_failed(file: &File, is_same_mount: bool) -> io::Result<bool> {
+    let has_warned =
+        |disk: DirEntry| fs::read(disk.path().join("warning_count")).is_ok_and(|count| count != b"0\n");
+    Ok(match fstatfs(file)?.f_type {
+        EXT4_MAGIC => !is_same_mount || ask_ext4(file, "warning_count")?.is_none_or(|count| count != "0"),
+        OVERLAY_MAGIC => fs::read_dir("/sys/fs/ext4").is_ok_and(|disks| disks.flatten().any(has_warned)),
+        _ => false,
+    })
 }
 
 /// Whether a loss of power is sure to leave no old blocks in `file`.
