@@ -10,4 +10,4 @@
 
 **Cost.** In `--json`, such a run has `null` for `keeps_disk`, and its `began` and `command` are empty.
 
-**Left.** A state folder on a file system that is not mounted looks like one that was deleted, and loses its link.
+A state folder on a file system that is not mounted [lost its link too](bug-unmounted-folder-forgotten.md).

@@ -8,6 +8,8 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
+use rustix::io::Errno;
 use spanvm_units::{NodeId, ViewId};
 use tempfile::NamedTempFile;
 
@@ -66,7 +68,7 @@ pub struct Export {
 }
 
 impl Export {
-    /// Makes a file of `bytes` zeros beside the target. A link is followed, and the owner and mode are kept.
+    /// Makes a file of `bytes` zeros beside the target. A link is followed, and the owner and the rights are kept.
     pub fn begin(target: &Path, bytes: u64) -> Result<Self, Error> {
         layout::survive_file_size_limit();
         Self::try_begin(target, bytes).map_err(Error::on("replace", target))
@@ -83,9 +85,10 @@ impl Export {
         draft.as_file().set_len(bytes)?;
         if let Some(old) = old {
             // A rename would get around a file's being read-only.
-            File::options().write(true).open(&target)?;
+            let file = File::options().write(true).open(&target)?;
             // Only root may give a file away, and for anyone else the content matters more.
             let _ = fchown(draft.as_file(), Some(old.uid()), Some(old.gid()));
+            copy_acl(&file, draft.as_file())?;
             draft.as_file().set_permissions(old.permissions())?;
         }
         Ok(Self { target, draft, bytes })
@@ -114,5 +117,21 @@ impl Export {
             layout::sync_parent(&target)
         };
         replace().map_err(Error::on("replace", &target))
+    }
+}
+
+/// With an access control list, the mode's bits for the group are the most that anyone on the list may do. So the mode alone would open
+/// the file to its group, and a list that the draft has from its folder would open it to others.
+fn copy_acl(from: &File, to: &File) -> io::Result<()> {
+    const ACL: &str = "system.posix_acl_access";
+    let mut list = vec![0; 64 << 10];
+    match fgetxattr(from, ACL, &mut list[..]) {
+        Ok(length) => Ok(fsetxattr(to, ACL, &list[..length], XattrFlags::empty())?),
+        Err(Errno::NODATA) if fgetxattr(to, ACL, &mut list[..]).is_ok() => Ok(fremovexattr(to, ACL)?),
+        // A file system or a filter may refuse attributes altogether.
+        Err(Errno::NODATA | Errno::OPNOTSUPP | Errno::NOSYS | Errno::ACCESS | Errno::PERM | Errno::INVAL) => {
+            Ok(())
+        }
+        Err(errno) => Err(errno.into()),
     }
 }

@@ -5,26 +5,29 @@
 //! spare it. Otherwise it has the guest suspended, or stays and says why. It is then *resigned*, and goes when
 //! all the others are too, since nobody is left to run the guest. A second SIGTERM ends it at once.
 //!
+//! A refused call does not show that a member is gone, since a firewall can fake it. So a resigned node lingers until the others have heard it.
+//!
 //! A client reads the disks only once the guest has ended, from the node's next life. So the signal is handed on to that
 //! life, and an idle node stays while its copy is wanted. It takes no other guest meanwhile.
 //!
 //! One thread takes the signal, and ends before the life does. A signal that comes later stays pending for the next.
 
-use std::io;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use nix::sys::signal::{SigSet, Signal, raise};
 use parking_lot::Mutex;
 use signal_hook::consts::SIGTERM;
 use signal_hook::flag;
-use spanvm_control::{Description, GuestState, GuestStatus};
+use spanvm_control::{GuestState, GuestStatus};
 use spanvm_membership::{DrainRefused, Member, State, Suspension, SuspensionStep};
-use spanvm_units::MIN_PROTECTED_MEMBERS;
+use spanvm_units::{MIN_PROTECTED_MEMBERS, NodeId};
 
 use crate::node::{Node, Parting};
 use crate::{account, lookout};
@@ -133,6 +136,7 @@ fn stay_while_guest_needs_it(node: &Node) {
     );
     let (mut ran_at, mut hoped_at, mut halted_at) = (Instant::now(), Instant::now(), None);
     let (mut said, earlier_suspension) = (String::new(), guest.membership().suspension);
+    let mut others = Others { node, resigned: HashSet::new() };
     let mut stay = |why: String| {
         if why != said {
             tracing::warn!(
@@ -166,12 +170,13 @@ fn stay_while_guest_needs_it(node: &Node) {
         node.farewell.is_resigned.store(has_tried_all && !awaits_end, SeqCst);
         match drain {
             _ if awaits_end => {}
-            _ if has_tried_all && are_all_resigned(node, &status) => {
+            _ if has_tried_all && others.are_all_resigned(&status) => {
+                thread::sleep(DOUBT);
                 return tracing::warn!(
                     "leaving a guest that cannot be saved, since all its nodes are told to stop"
                 );
             }
-            _ if ran_at.elapsed() > PATIENCE && is_lost(node, &status) => {
+            _ if ran_at.elapsed() > PATIENCE && others.are_awaited_in_vain(&status) => {
                 return tracing::warn!("leaving a guest that has lost nodes which it cannot do without");
             }
             _ if ran_at.elapsed() > PATIENCE => stay("the guest does not run, and may yet go on".into()),
@@ -191,22 +196,47 @@ fn stay_while_guest_needs_it(node: &Node) {
     }
 }
 
-/// Whether every member that the guest waits for is known to be dead, and not only silent.
-fn is_lost(node: &Node, status: &GuestStatus) -> bool {
-    let mut awaited = status.roster.members().filter(|it| status.awaited.contains(&it.id));
-    !status.awaited.is_empty() && awaited.all(|member| is_dead_or(node, member, |_| false))
+/// What this node learns of the other members by calling them.
+struct Others<'a> {
+    node: &'a Node,
+    /// Those whose last word was that they are resigned.
+    resigned: HashSet<NodeId>,
 }
 
-/// Whether no member is left that would go on with the guest.
-fn are_all_resigned(node: &Node, status: &GuestStatus) -> bool {
-    let mut others = status.roster.members().filter(|it| it.id != node.me.id);
-    others.all(|member| is_dead_or(node, member, |found| found.is_resigned))
-}
+impl Others<'_> {
+    /// Whether every member that the guest waits for is known to be gone, and not only silent.
+    fn are_awaited_in_vain(&mut self, status: &GuestStatus) -> bool {
+        let mut awaited = status.roster.members().filter(|it| status.awaited.contains(&it.id));
+        !status.awaited.is_empty() && awaited.all(|member| self.is_gone(member))
+    }
 
-/// Whether a member is known to be dead, or gives a certain answer.
-fn is_dead_or(node: &Node, member: &Member, says: fn(&Description) -> bool) -> bool {
-    match lookout::call(node, member.address).and_then(|mut it| it.describe()) {
-        Ok(found) => found.member.id != member.id || says(&found),
-        Err(error) => error.is_nobody_there(),
+    /// Whether no member is left that would go on with the guest.
+    fn are_all_resigned(&mut self, status: &GuestStatus) -> bool {
+        let me = self.node.me.id;
+        let mut others = status.roster.members().filter(|it| it.id != me);
+        others.all(|member| self.is_gone(member) || self.resigned.contains(&member.id))
+    }
+
+    /// Only the address that a node gives as its own counts, since the network can lead any call to any node.
+    fn is_gone(&mut self, member: &Member) -> bool {
+        match lookout::call(self.node, member.address).and_then(|mut it| it.describe()) {
+            Ok(found) if found.member.id == member.id => {
+                self.resigned.remove(&member.id);
+                self.resigned.extend(found.is_resigned.then_some(member.id));
+                false
+            }
+            Ok(found) => found.member.address == member.address,
+            Err(error) => {
+                error.is_nobody_there() && (self.resigned.contains(&member.id) || self.has_died_here(member))
+            }
+        }
+    }
+
+    /// Whether it ran on this machine, and its process is gone.
+    fn has_died_here(&self, member: &Member) -> bool {
+        let ran_here = member.address.ip().is_loopback() || member.file_system == self.node.me.file_system;
+        // A zombie has no memory left.
+        let status = fs::read_to_string(format!("/proc/{}/status", member.pid));
+        ran_here && status.map_or_else(|it| it.kind() == io::ErrorKind::NotFound, |it| !it.contains("VmSize"))
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Names are looked up once, here, so that every server reads the same addresses. It never replaces a file.
 
+use std::fs::File;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 
@@ -22,6 +23,10 @@ pub fn init(folder: &Path, addresses: &[SocketAddr], node_memory: Option<Size>) 
     }
     spanvm_client::keygen(&folder.join("keys"))?;
     crate::write_file(&path, &text(&addresses, node_memory))?;
+    for written in [&path, folder] {
+        let synced = File::open(written).and_then(|it| it.sync_all());
+        synced.with_context(|| format!("cannot sync {}", written.display()))?;
+    }
     Ok(path)
 }
 

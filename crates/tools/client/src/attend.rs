@@ -14,11 +14,11 @@ use std::time::{Duration, Instant};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use spanvm_board::Halt;
-use spanvm_control::key_file;
 use spanvm_forward::Forwarder;
 use spanvm_job::Job;
 use spanvm_transport::VERSION;
 
+use crate::backup::catch_up;
 use crate::data_disk::claim_disk;
 use crate::ending::Grounds;
 use crate::follower::{Follower, Ports};
@@ -26,7 +26,6 @@ use crate::host_files::{FileServer, pass_read_errors};
 use crate::launch::Launch;
 use crate::local::LocalNodes;
 use crate::notice::{Notice, Notifier};
-use crate::report::Survey;
 use crate::session::Outbound;
 use crate::snapshot::Snapshot;
 use crate::state::{Run, Stage};
@@ -118,25 +117,12 @@ pub(crate) fn stop_as_client(state: &StateFolder, request: StopRequest) -> Resul
     client.takes_stdin = false;
     client.notifier.send(Notice::Signal(request.signal));
     client.resume(&Run { forwards: Vec::new(), ..run })?;
-    let was_suspended = state.run().is_ok_and(|run| run.stage == Stage::Suspended);
-    if was_suspended { stop_as_client(state, request) } else { Ok(()) }
-}
-
-/// A folder from a backup may not know that its guest has started, so only the nodes can say that it has not.
-pub(crate) fn catch_up(state: &StateFolder, run: Run) -> Result<Run, Error> {
-    // Before there are keys, no node has been called.
-    if run.stage != Stage::Loading
-        || !key_file(&run.keys).try_exists().map_err(Error::file("read", &run.keys))?
-    {
-        return Ok(run);
+    match state.run_if_any()?.map(|run| run.stage) {
+        Some(Stage::Suspended) => stop_as_client(state, request),
+        // A hangup has detached this client.
+        Some(Stage::Started) => Err(Error::NotEnded { folder: state.path().to_owned() }),
+        _ => Ok(()),
     }
-    let survey = Survey::of(state, &run)?;
-    if survey.best.is_some() {
-        state.enter_stage(Stage::Started)?;
-    } else if survey.has_silence && !state.roster().assignments.is_empty() {
-        return Err(Error::InDoubt(state.path().to_owned()));
-    }
-    state.run()
 }
 
 impl Client {
@@ -223,6 +209,8 @@ impl Client {
                     say("the command left files in /job/out, and no --out was given to put them in");
                 }
                 let summary = summary::give(state, run);
+                // Whoever attaches to a detached job learns only what is on record.
+                let status = if summary.is_err() && status == 0 { ending::OWN_ERROR } else { status };
                 ending::end(state, nodes, status, Grounds::Proof).and(summary).map(|()| status)
             }
             Ok(Outcome::Stopped(status)) => {

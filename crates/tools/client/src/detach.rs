@@ -68,6 +68,8 @@ pub fn attend_in_background(state: &StateFolder) -> Result<u8, Error> {
                 | Error::Job(JobError::Busy)
                 | Error::Forward(_),
             ) if Instant::now() < deadline => sleep(INTERVAL),
+            // The last one ended the run while this one was being started.
+            Err(Error::Ended) => return Ok(0),
             outcome => return outcome,
         }
     }

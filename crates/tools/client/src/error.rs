@@ -41,6 +41,8 @@ pub enum Error {
         Bytes(*.job_bytes), Bytes(*.most_bytes)
     )]
     ImageTooSmall { job_bytes: u64, most_bytes: u64 },
+    #[error("--summary would replace {}, which the run reads or writes: name another file", .0.display())]
+    SummaryInUse(PathBuf),
     #[error("a COMMAND, --in and --scratch need an image: give --image")]
     NeedsImage,
     #[error(
@@ -67,6 +69,12 @@ pub enum Error {
     Host { action: &'static str, reason: io::Error },
     #[error("{} holds no run: give the --state folder of a `spanvm run`", .0.display())]
     NoRun(PathBuf),
+    #[error("{} is on a file system that is not mounted: if that is gone for good, remove {}", folder.display(), link.display())]
+    NotMounted { folder: PathBuf, link: PathBuf },
+    #[error(
+        "{} is a copy of a state folder, and the guest's nodes run in the original: give that one as --state", .0.display()
+    )]
+    CopiedFolder(PathBuf),
     #[error("there is no folder of this user's to keep the run's state in: name one with --state")]
     NoHome,
     #[error("found no guest: if it was started with --state, give the same here")]
@@ -188,6 +196,8 @@ pub enum Error {
     StaleSnapshot,
     #[error("the snapshot is damaged beyond repair, and is left as it is: {}", .0.join("; "))]
     BrokenSnapshot(Vec<String>),
+    #[error("the snapshot is damaged beyond repair unless a folder is put back, and is left as it is: {}", .0.join("; "))]
+    SnapshotLacksFolders(Vec<String>),
     #[error("too few nodes can take the snapshot up now, so try again when they run and are idle: {}", .0.join("; "))]
     SnapshotOutOfReach(Vec<String>),
     #[error("another build of spanvm, with another protocol, made the snapshot: resume with that one")]

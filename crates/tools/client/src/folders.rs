@@ -4,14 +4,13 @@
 //! show its copy to be stale. Each copy says where its run began. If that state folder is still there, the client's last view
 //! and the other nodes are heard too, as if they had been named. A local node's folder is also given the view that went on without it.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::thread;
 
 use serde::{Deserialize, Serialize};
 use spanvm_control::Roster;
-use spanvm_control::folder::{NodeFolder, load_json};
+use spanvm_control::folder::{NodeFolder, load_json, save_json_durably};
 use spanvm_disk::{
     Catalog, Error as DiskError, Export, Holdings, Recovered, RunId, Unchecked, find_run, recover,
 };
@@ -21,6 +20,8 @@ use crate::data_disk::{Digest, claim_disk, would_undo_writes};
 use crate::machine::DATA_SERIAL;
 use crate::state::Run;
 use crate::{Error, StateFolder, replicas};
+
+const STALE: &str = "--stale takes the copy as it is";
 
 /// Some nodes' folders.
 pub struct Folders {
@@ -61,15 +62,14 @@ pub(crate) fn mark_departed(state: &StateFolder, run: &Run, before: &Roster, now
         return;
     }
     let (state, note) = (state.clone(), (run.id, replicas::last_seen(state).newest));
-    let mark = move |node: &NodeFolder| -> io::Result<()> {
-        let mut file = File::create(node.superseded())?;
-        file.write_all(&serde_json::to_vec_pretty(&note)?)?;
-        file.sync_all().and_then(|()| File::open(&node.0)?.sync_all())
-    };
     thread::spawn(move || {
         let has_departed =
             |node: &&NodeFolder| node.last_member().is_some_and(|it| departed.contains(&it.id));
-        state.nodes().iter().filter(has_departed).for_each(|node| _ = mark(node));
+        state
+            .nodes()
+            .iter()
+            .filter(has_departed)
+            .for_each(|node| _ = save_json_durably(&node.superseded(), &note));
     });
 }
 
@@ -102,32 +102,45 @@ impl Folders {
         let catalog = find_run(&self.paths, self.run, serial)?;
         let mut known = Holdings::default();
         if !self.takes_stale {
-            self.marks(catalog.run).chain(self.hear_the_rest(&catalog)).for_each(|more| known.add(more));
+            let heard =
+                self.hear_marks(catalog.run, &mut known).and(self.hear_the_rest(&catalog, &mut known));
+            heard.map_err(|error| error.with_advice(STALE.into()))?;
         }
         let is_heard = known != Holdings::default();
         match recover(&self.paths, Some(catalog.run), known, serial, target, unchecked) {
             Err(error @ DiskError::OnlyStale { .. }) if is_heard => {
-                Err(Error::from(error).with_advice("--stale takes the copy as it is".into()))
+                Err(Error::from(error).with_advice(STALE.into()))
             }
             outcome => Ok(outcome?),
         }
     }
 
-    /// What [`mark_departed`] has left in the folders.
-    fn marks(&self, run: RunId) -> impl Iterator<Item = Holdings> {
-        let notes = self.paths.iter().flat_map(|path| load_json(&NodeFolder(path.clone()).superseded()));
-        notes.filter_map(move |(its_run, newest): (RunId, _)| {
-            (its_run == run).then(|| Holdings { newest, ..Holdings::default() })
-        })
+    /// Adds what [`mark_departed`] has left in the folders.
+    fn hear_marks(&self, run: RunId, known: &mut Holdings) -> Result<(), Error> {
+        for path in self.paths.iter().map(|path| NodeFolder(path.clone()).superseded()) {
+            match load_json::<(RunId, _)>(&path) {
+                Ok((its_run, newest)) if its_run == run => {
+                    known.add(Holdings { newest, ..Holdings::default() })
+                }
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    return Err(Error::file("read", &path)(error));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// A local node's folder lies in its state folder, wherever that has been moved to.
-    fn hear_the_rest(&self, catalog: &Catalog) -> Option<Holdings> {
-        let mut places = self.paths.iter().map(|path| path.join("..")).chain(Origin::of(catalog).state);
-        places.find_map(|place| {
-            let state = StateFolder::find(Some(&place)).ok().filter(|it| it.check_private().is_ok())?;
-            let run = state.run().ok().filter(|run| run.id == catalog.run)?;
-            Some(replicas::evidence(&state, &run))
-        })
+    fn hear_the_rest(&self, catalog: &Catalog, known: &mut Holdings) -> Result<(), Error> {
+        for place in self.paths.iter().map(|path| path.join("..")).chain(Origin::of(catalog).state) {
+            let state = StateFolder::find(Some(&place))?;
+            let run = state.look_for_run()?.filter(|run| run.id == catalog.run);
+            if let Some(run) = run.filter(|_| state.check_private().is_ok()) {
+                known.add(replicas::evidence(&state, &run));
+                break;
+            }
+        }
+        Ok(())
     }
 }

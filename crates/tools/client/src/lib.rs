@@ -13,6 +13,7 @@
 //! Other commands find a `target`, and some then `visit` the guest's runner, whether or not there is a client.
 
 mod attend;
+mod backup;
 mod canvass;
 mod console;
 mod copy;

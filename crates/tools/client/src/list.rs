@@ -2,11 +2,16 @@
 //!
 //! A folder that the user did not name is found where spanvm put it. One that they named has a link there. The links are
 //! only a convenience, so a run does not fail for want of one.
+//!
+//! A folder on a file system that is not mounted looks like one that was deleted. So a link has `/./` after the mount point.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::symlink;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fmt, fs, io, thread};
 
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use serde::Serialize;
 use spanvm_control::folder;
 use spanvm_disk::RunId;
@@ -41,10 +46,13 @@ struct Entry {
 }
 
 pub(crate) fn register(state: &StateFolder, run: &Run) {
+    let path = state.path();
+    let mount_point = path.ancestors().find(|it| is_mount_point(it)).unwrap_or("/".as_ref());
+    let target = mount_point.join(".").join(path.strip_prefix(mount_point).unwrap_or(path));
     let link = |home: PathBuf| {
         folder::create_private(&home)?;
         folder::create_private(&home.join(LINKS))?;
-        symlink(state.path(), home.join(LINKS).join(run.id.to_string()))
+        symlink(&target, home.join(LINKS).join(run.id.to_string()))
     };
     if !run.temporary {
         temporary_homes().map(link).find(Result::is_ok);
@@ -79,8 +87,12 @@ fn runs() -> Result<Vec<Found>, Error> {
 fn run_at(entry: &fs::DirEntry) -> Option<Found> {
     let id: RunId = entry.file_name().to_str()?.parse().ok()?;
     let target = fs::read_link(entry.path()).ok();
-    let state = StateFolder::find(Some(target.as_ref().unwrap_or(&entry.path()))).ok()?;
+    let path = PathBuf::from_iter(target.as_ref().unwrap_or(&entry.path()).components());
+    let state = StateFolder::find(Some(&path)).ok()?;
     let run = match state.run_if_any() {
+        Ok(None) if target.as_deref().is_some_and(awaits_its_mount) => {
+            Some(Err(Error::NotMounted { folder: path, link: entry.path() }))
+        }
         Err(Error::File { reason, .. }) if reason.kind() == io::ErrorKind::NotADirectory => None,
         run => run.map(|run| run.filter(|run| run.id == id)).transpose(),
     };
@@ -88,6 +100,23 @@ fn run_at(entry: &fs::DirEntry) -> Option<Found> {
         let _ = fs::remove_file(entry.path());
     }
     run.map(|run| (id, state, run))
+}
+
+/// Whether a link's target lay on a file system that is not there now. An automounter may remove the mount point, but not its parent.
+fn awaits_its_mount(target: &Path) -> bool {
+    let bytes = target.as_os_str().as_bytes();
+    let end = bytes.windows(3).position(|it| it == b"/./").unwrap_or(0);
+    let mount_point = Path::new(OsStr::from_bytes(&bytes[..end]));
+    mount_point.parent().is_some_and(Path::exists) && !is_mount_point(mount_point)
+}
+
+/// A link to another file system counts as one.
+fn is_mount_point(path: &Path) -> bool {
+    let mount = |path: &Path| {
+        let found = statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID).ok()?;
+        Some((found.stx_dev_major, found.stx_dev_minor, found.stx_mnt_id))
+    };
+    mount(path).is_some_and(|own| path.parent().and_then(mount) != Some(own))
 }
 
 impl Entry {

@@ -6,6 +6,7 @@ use spanvm_control::GuestState::{Frozen, Stopped};
 use spanvm_disk::Unchecked;
 use spanvm_job::resolve;
 
+use crate::backup::catch_up;
 use crate::data_disk::{claim_disk, write_back};
 use crate::ending::Grounds;
 use crate::local::LocalNodes;
@@ -26,6 +27,7 @@ pub fn recover_disk(
 ) -> Result<PathBuf, Error> {
     let run = state.run()?;
     let disk = run.disk.clone().ok_or(Error::NoDisk)?;
+    let run = if state.has_client() { run } else { catch_up(state, run)? };
     if !matches!(status(&Subject::State(state.clone()))?.state, Frozen | Stopped) {
         return Err(Error::GuestLives { folder: state.path().to_owned() });
     }

@@ -251,6 +251,11 @@ impl Survey {
         backlog().is_some_and(|backlog| backlog.awaits_files && !backlog.has_client)
     }
 
+    /// Whether a node has answered as a member.
+    pub fn has_heard(&self, node: NodeId) -> bool {
+        self.usages.contains_key(&node)
+    }
+
     pub fn is_loading(&self) -> bool {
         self.is_loading
     }

@@ -16,6 +16,7 @@ use spanvm_membership::{Suspension, View, view_after_suspension};
 use spanvm_transport::{Keys, VERSION};
 use spanvm_units::NodeId;
 
+use crate::backup::catch_up;
 use crate::data_disk::claim_disk;
 use crate::fanout::fan_out;
 use crate::local::LocalNodes;
@@ -44,10 +45,8 @@ pub fn resume(state: &StateFolder, cluster: Option<(Vec<SocketAddr>, PathBuf)>) 
     if let Some((addresses, keys)) = cluster {
         (run.nodes, run.keys) =
             (Nodes::Cluster(addresses), path::absolute(&keys).map_err(Error::file("use", &keys))?);
-    } else if run.is_local() {
-        // The folder may have been moved.
-        run.keys = state.keys();
     }
+    run.stage = catch_up(state, run.clone())?.stage;
     if let Some(snapshot) = snapshot_to_go_on_from(state, &run)? {
         let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
         let mut nodes = LocalNodes::of(state);

@@ -4,6 +4,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -15,7 +16,8 @@ use spanvm_job::{Job, Request, Setup, Unreadable, printable, resolve};
 use spanvm_membership::Shape;
 use spanvm_units::MIN_COPIES;
 
-use crate::attend::{Client, catch_up, heed_signals};
+use crate::attend::{Client, heed_signals};
+use crate::backup::catch_up;
 use crate::data_disk::{Digest, claim_disk};
 use crate::follower::Follower;
 use crate::launch::Launch;
@@ -75,7 +77,7 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     let signals = heed_signals()?;
     let machine = Machine::check(&options.machine, &options.request)?;
     if let Some(summary) = &options.summary {
-        drop(Export::begin(&resolve(summary).map_err(Error::file("use", summary))?, 0)?);
+        options.check_summary(summary)?;
     }
     let _disk = options.machine.disk.as_deref().map(claim_disk).transpose()?;
     let id = RunId::random();
@@ -172,6 +174,21 @@ fn create_job(state: &StateFolder, request: &Request) -> Result<Job, Error> {
 }
 
 impl RunOptions {
+    /// Checks that the summary can be written, and would not take the place of the disk, an input or the job's output.
+    fn check_summary(&self, summary: &Path) -> Result<(), Error> {
+        drop(Export::begin(&resolve(summary).map_err(Error::file("use", summary))?, 0)?);
+        let identity = |path: &Path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+        let streams = ["/proc/self/fd/0", "/proc/self/fd/1", "/proc/self/fd/2"].map(Path::new);
+        let mut used =
+            self.request.given_paths()?.into_iter().chain(self.machine.disk.as_deref()).chain(streams);
+        match identity(summary) {
+            Some(own) if used.any(|path| identity(path) == Some(own)) => {
+                Err(Error::SummaryInUse(summary.to_owned()))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Checks that local nodes would have what they need. A server checks for itself when it is loaded.
     fn check_this_machine(&self, folder: &Path, machine: &Machine) -> Result<(), Error> {
         let NodeOptions::Local { count: nodes, memory: cap, .. } = self.nodes else { return Ok(()) };

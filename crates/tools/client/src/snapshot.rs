@@ -63,7 +63,7 @@ impl Snapshot {
     pub fn exists(state: &StateFolder, run: &Run) -> Result<bool, Error> {
         match Self::find(state, run) {
             Err(error @ (Error::File { .. } | Error::Keys(_))) => Err(error),
-            found => Ok(found.is_ok()),
+            found => Ok(matches!(found, Ok(_) | Err(Error::SnapshotLacksFolders(_)))),
         }
     }
 
@@ -74,6 +74,7 @@ impl Snapshot {
         }
         match Self::find(state, run) {
             Ok(_) | Err(Error::SnapshotOutOfReach(_) | Error::SnapshotOfAnotherBuild) => Ok(true),
+            Err(Error::SnapshotLacksFolders(_)) => Ok(true),
             Err(Error::NoSnapshot | Error::StaleSnapshot | Error::BrokenSnapshot(_)) => Ok(false),
             Err(error) => Err(error),
         }
@@ -112,7 +113,15 @@ impl Snapshot {
         } else if newest.version != VERSION {
             return Err(Error::SnapshotOfAnotherBuild);
         }
-        snapshot.lost_member(&[]).map(|_| snapshot)
+        // A folder that is gone or empty may be put back. One that has the held view on record and no share never finished its own.
+        let unfinished =
+            reports.iter().filter(|(it, _)| it.manifest.is_none() && it.last_view >= newest.view.id).count();
+        match snapshot.lost_member(&[]) {
+            Err(Error::BrokenSnapshot(reasons)) if unfinished < 2 => {
+                Err(Error::SnapshotLacksFolders(reasons))
+            }
+            lost => lost.map(|_| snapshot),
+        }
     }
 
     /// Notes in the state folder that this snapshot has replaced all before it.

@@ -207,10 +207,12 @@ impl StateFolder {
 
     pub(crate) fn run(&self) -> Result<Run, Error> {
         let path = self.path.join("run.json");
-        folder::load_json(&path).map_err(|error| match error.kind() {
+        let run: Run = folder::load_json(&path).map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => Error::NoRun(self.path.clone()),
             _ => Error::file("read", &path)(error),
-        })
+        })?;
+        // The folder may have been moved, with the key in it.
+        Ok(if run.is_local() { Run { keys: self.keys(), ..run } } else { run })
     }
 
     pub(crate) fn run_if_any(&self) -> Result<Option<Run>, Error> {
@@ -337,11 +339,10 @@ impl StateFolder {
             _ => Ok(()),
         };
         let nodes = self.list_nodes().map_err(Error::file("read", &self.path))?;
-        for path in
-            nodes.into_iter().filter(|_| earlier.is_local()).map(|node| node.0).chain([self.streams()])
-        {
-            removed(&path, fs::remove_dir_all(&path))?;
+        for node in nodes.iter().filter(|_| earlier.is_local()) {
+            removed(&node.0, node.clear())?;
         }
+        removed(&self.streams(), fs::remove_dir_all(self.streams()))?;
         let logs: &[_] = if earlier.detached { &["stdout.log", "stderr.log"] } else { &[] };
         for path in
             logs.iter().chain(&["console.log", "view.json", "run.json"]).map(|name| self.path.join(name))

@@ -68,6 +68,24 @@ impl NodeFolder {
         load_json(&self.0.join("node.json")).ok()
     }
 
+    /// Removes all that nodes have left in the folder, and the folder too unless it holds something else or is a mount point.
+    pub fn clear(&self) -> io::Result<()> {
+        const RECORDS: [&str; 5] = ["node", "peers", "past", "superseded", "ended"];
+        for entry in fs::read_dir(&self.0)? {
+            let entry = entry?;
+            let name = entry.file_name();
+            match name.to_string_lossy().rsplit_once('.').unwrap_or((name.to_str().unwrap_or_default(), "")) {
+                ("disks", "") => fs::remove_dir_all(entry.path())?,
+                ("lock" | "probe" | "spill", "") | ("node", "log") => fs::remove_file(entry.path())?,
+                (stem, "json" | "draft") if RECORDS.contains(&stem) => fs::remove_file(entry.path())?,
+                (stem, "log") if stem.starts_with("audit-") => fs::remove_file(entry.path())?,
+                _ => {}
+            }
+        }
+        let _ = fs::remove_dir(&self.0);
+        Ok(())
+    }
+
     /// The node's log.
     pub fn log(&self) -> PathBuf {
         self.0.join("node.log")

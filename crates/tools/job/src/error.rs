@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use crate::printable;
+
 /// Why a job cannot start or go on.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -21,6 +23,11 @@ pub enum JobError {
     Command,
     #[error("cannot write {}: choose a writable --out", path.display())]
     Output { path: PathBuf, source: io::Error },
+    #[error(
+        "results that had arrived are gone, such as {}: put them back, or fetch /job/out again with `spanvm cp`, and then attach",
+        printable(.0.as_os_str().as_encoded_bytes())
+    )]
+    ResultsGone(PathBuf),
     #[error("cannot look at {}, which no result may replace", path.display())]
     Protect { path: PathBuf, source: io::Error },
     #[error("cannot read {path} on the guest's root disk: {reason}")]

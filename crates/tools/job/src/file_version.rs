@@ -30,8 +30,14 @@ pub(crate) struct FileVersion {
 impl FileVersion {
     /// Reads the whole file, of which `listed` was found earlier.
     pub fn of(path: &Path, listed: &Metadata) -> Result<Self, JobError> {
-        let digest = File::open(path).and_then(|file| digest(&file, listed.len()));
-        let digest = digest.map_err(JobError::input(path))?;
+        let read = |file: File| Ok((digest(&file, listed.len())?, file.read_at(&mut [0], listed.len())?));
+        let (digest, more) = File::open(path).and_then(read).map_err(JobError::input(path))?;
+        // A file that is made as it is read, as in /proc, has no true size.
+        if more > 0 {
+            return Err(JobError::input(path)(io::Error::other(
+                "it is longer than its size: give a copy of it",
+            )));
+        }
         Ok(Self { bytes: listed.len(), digest, stamp: stamp(listed).into() })
     }
 

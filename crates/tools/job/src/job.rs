@@ -9,10 +9,12 @@
 //! Every method takes `&self`, and each stream has a lock of its own, so a slow reader of standard output holds
 //! up nothing else.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, Read, Write};
 use std::os::fd::BorrowedFd;
-use std::path::Path;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
@@ -21,16 +23,19 @@ use crate::progress::{Progress, ProgressFile, Stop};
 use crate::record::{self, Kind, Record};
 use crate::request::{SavedRequest, Script};
 use crate::stdin::{self, Spool};
-use crate::{JobError, Phase, Remark, Request, Results, Stream, printable};
+use crate::{JobError, Phase, Remark, Request, Results, Stream, if_present, printable};
 
 const REQUEST_FILE: &str = "request";
 const PROGRESS_FILE: &str = "progress";
 const STDIN_FILE: &str = "stdin";
+/// Has the path of one result that the guest has forgotten, by which the next client knows that the folder still holds such results.
+const DELIVERED_FILE: &str = "delivered";
 /// Half of the least that the guest can hold back, so that it goes on sending during a sync.
 const UNSYNCED_BYTES: u64 = 512 << 10;
 
 /// A job, and the only client of it.
 pub struct Job {
+    folder: PathBuf,
     script: Script,
     results: Option<Results>,
     /// What there is to say about the inputs, until that is taken.
@@ -51,6 +56,8 @@ struct State {
     synced: u64,
     /// Whether the next client may begin after the record that made the current file.
     replays_within_file: bool,
+    /// The name of the first result that this client has closed, and whether that is on record.
+    first_result: Option<(Vec<u8>, bool)>,
     stdin_acknowledged: u64,
     changes: u64,
 }
@@ -91,9 +98,37 @@ impl Job {
             })
             .map_err(JobError::state(folder))?;
         let job = Self::open(folder, request, file, progress)?;
+        job.check_delivered()?;
         // A kill may have left the count behind the spool, and a loss of power ahead of it.
         job.count_stdin(job.spool.len()?)?;
         Ok(job)
+    }
+
+    /// The folder may have been emptied, or lie on a file system that is not mounted. The rest of the results would then pass for all.
+    fn check_delivered(&self) -> Result<(), JobError> {
+        let Some(results) = self.results.as_ref().filter(|_| self.progress().announced == Phase::Running)
+        else {
+            return Ok(());
+        };
+        let note = self.folder.join(DELIVERED_FILE);
+        match if_present(fs::read(&note)).map_err(JobError::state(&note))? {
+            Some(name) if !name.is_empty() && !results.has(&name)? => {
+                Err(JobError::ResultsGone(results.path().join(OsStr::from_bytes(&name))))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// To be called when the results that have been closed are synced.
+    fn note_delivered(&self) -> Result<(), JobError> {
+        let mut state = self.state.lock();
+        let Some((name, is_noted @ false)) = &mut state.first_result else { return Ok(()) };
+        let note = self.folder.join(DELIVERED_FILE);
+        let write = |mut file: fs::File| file.write_all(name).and_then(|()| file.sync_all());
+        let written = fs::File::create(&note).and_then(write);
+        written.and_then(|()| fs::File::open(&self.folder)?.sync_all()).map_err(JobError::state(&note))?;
+        *is_noted = true;
+        Ok(())
     }
 
     fn open(
@@ -108,10 +143,12 @@ impl Job {
             received: progress.settled,
             synced: 0,
             replays_within_file: true,
+            first_result: None,
             stdin_acknowledged: 0,
             changes: 0,
         };
         Ok(Self {
+            folder: folder.to_owned(),
             script: request.script,
             results: request.out.as_ref().map(Results::open).transpose()?,
             remarks: Mutex::default(),
@@ -331,6 +368,9 @@ impl Job {
                 results.lock();
                 self.sync_if_due(results, record, following_bytes)?;
                 results.apply(record)?;
+                if record.kind == Kind::Close {
+                    self.state.lock().first_result.get_or_insert_with(|| (record.name.to_vec(), false));
+                }
             }
             (Phase::Running, Kind::Unsent, None) => {}
             (Phase::Running, Kind::End, _) => {
@@ -369,6 +409,7 @@ impl Job {
         };
         if is_due {
             results.sync_before(next)?;
+            self.note_delivered()?;
             self.update(|progress| progress.replay_from = offset)?;
             let mut state = self.state.lock();
             state.file.sync()?;

@@ -172,6 +172,13 @@ impl Results {
         sync().map_err(self.error_at(record.name))
     }
 
+    /// Whether anything is in the place of the result with a name.
+    pub(crate) fn has(&self, name: &[u8]) -> Result<bool, JobError> {
+        let (parents, leaf) = split(name)?;
+        let kind = self.walk(&parents).and_then(|(parent, _)| self.entry(parent, leaf)?.kind());
+        Ok(if_present(kind).map_err(self.error_at(name))?.flatten().is_some())
+    }
+
     /// Adds a hole to a file that has been made and not closed, so that it has so many bytes.
     pub(crate) fn extend(&self, name: &[u8], bytes: u64) -> Result<(), JobError> {
         let (parents, leaf) = split(name)?;

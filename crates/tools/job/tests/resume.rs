@@ -299,3 +299,28 @@ fn second_writer_of_a_draft_makes_no_mixture_pass_for_the_result() {
     other.apply(&Record { name: b"a/b", data: &[7; MAX_DATA_BYTES], ..Record::new(Kind::Data) }).unwrap();
     assert!(job.handle_output(Stream::Job, 0, &bytes, &mut sink()).is_err() && !out.join("a/b").exists());
 }
+
+#[test]
+fn rest_of_the_results_does_not_pass_for_all_once_the_first_are_gone() {
+    let root = tempdir().unwrap();
+    let (folder, out, data) = (root.path().join("job"), root.path().join("out"), pattern(MAX_DATA_BYTES));
+    let file =
+        |name: &str| [entry(Kind::File, name, &[]), entry(Kind::Data, name, &data), closing(name, &data)];
+    let records = [started()].into_iter().chain((0..200).flat_map(|name| file(&name.to_string())));
+    let job = Job::create(&folder, &request(root.path())).unwrap();
+    for record in records.take(400) {
+        job.handle_output(Stream::Job, job.received(Stream::Job), &record, &mut sink()).unwrap();
+    }
+    drop(job);
+    fs::rename(&out, root.path().join("away")).unwrap();
+    assert!(matches!(Job::resume(&folder), Err(JobError::ResultsGone(_))));
+    fs::rename(root.path().join("away"), &out).unwrap();
+    Job::resume(&folder).unwrap();
+}
+
+#[test]
+fn input_that_is_longer_than_its_size_is_not_sent_as_empty() {
+    let root = tempdir().unwrap();
+    let request = Request { inputs: vec!["/proc/version".into()], ..request(root.path()) };
+    assert!(matches!(Job::create(&root.path().join("job"), &request), Err(JobError::Input { .. })));
+}

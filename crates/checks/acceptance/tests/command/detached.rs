@@ -91,3 +91,22 @@ fn list_has_named_and_unnamed_runs_until_they_are_removed() {
     at_home(&mut spanvm("rm"));
     assert_eq!(runs(), Value::Array(Vec::new()));
 }
+
+/// The test stands for a client in the background that ends the run just as `attach` looks for it.
+#[test]
+fn client_that_comes_too_late_adds_nothing_to_the_log() {
+    let sandbox = Sandbox::new();
+    succeed(&sandbox, &mut script(&sandbox, "--detach", "true"));
+    succeed(&sandbox, &mut sandbox.spanvm("attach"));
+    assert_eq!(succeed(&sandbox, sandbox.spanvm("attach").arg("--in-background")).stderr, "");
+}
+
+#[test]
+fn job_whose_summary_could_not_be_written_has_not_succeeded() {
+    let sandbox = Sandbox::new();
+    succeed(&sandbox, &mut script(&sandbox, "--detach --summary summary.json", AWAIT_WORD));
+    std::fs::create_dir(sandbox.path("summary.json")).unwrap();
+    sandbox.start(sandbox.spanvm("exec").args(["--", "touch", "word"])).finish(LIMIT);
+    let finished = sandbox.start(&mut sandbox.spanvm("attach")).finish(LIMIT);
+    assert!(finished.code == Some(125) && finished.stderr.contains("summary.json"), "{finished}");
+}

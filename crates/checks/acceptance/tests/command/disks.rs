@@ -385,6 +385,8 @@ fn stale_folder_alone_is_refused_while_anything_else_of_its_run_can_show_that() 
     // By the client's mark alone.
     fs::remove_dir_all(sandbox.path("state")).unwrap();
     assert_refused("marked");
+    fs::write(sandbox.path("marked/superseded.json"), "damaged").unwrap();
+    assert_refused("marked");
     succeed(&sandbox, &mut spanvm("recover-disk --from marked --to taken --stale"));
 }
 

@@ -256,3 +256,15 @@ fn client_waits_for_a_node_that_is_paused_and_ends_once_the_guest_is_lost_for_go
     fetch(&sandbox, "out");
     assert_eq!(read(&sandbox, "saved/k31"), "k31\n");
 }
+
+#[test]
+fn stop_that_is_hung_up_on_has_not_succeeded() {
+    let sandbox = Sandbox::new();
+    let job = "trap 'echo told' TERM; echo ready; while :; do sleep 0.1 || :; done";
+    drop(crate::start(&sandbox, "--grace 600", job));
+    let mut stop = sandbox.start(&mut sandbox.spanvm("stop"));
+    stop.wait_for("told", LIMIT);
+    signal(stop.id(), Signal::HUP);
+    let finished = stop.finish(LIMIT);
+    assert!(finished.code == Some(125) && finished.stderr.contains("has not ended"), "{finished}");
+}

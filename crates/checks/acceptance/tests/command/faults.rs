@@ -281,3 +281,55 @@ fn stdin_that_can_never_be_read_fails_only_a_command_that_reads_it() {
         }
     }
 }
+
+/// The command runs in a shell, with a redirection after it.
+fn redirected(command: &Command, redirection: &str) -> Command {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &format!(r#"exec "$@" {redirection}"#), "-"]);
+    shell.arg(command.get_program()).args(command.get_args());
+    shell
+}
+
+#[test]
+fn exec_has_not_succeeded_until_its_output_is_written_and_synced() {
+    let sandbox = Sandbox::new();
+    let _run = crate::start(&sandbox, "", "echo ready; sleep infinity");
+    let mut exec = sandbox.spanvm("exec");
+    exec.args(["--", "echo", "answer"]);
+    succeed(&sandbox, &mut redirected(&exec, ">log"));
+    assert_eq!(read(&sandbox, "log"), "answer\n");
+    is_refused(sandbox.start(&mut redirected(&exec, "1<log")).finish(LIMIT));
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-o", "strace.log", "-e", "trace=fdatasync", "-e", "inject=fdatasync:error=EIO"]);
+    strace.arg(exec.get_program()).args(exec.get_args());
+    is_refused(sandbox.start(&mut redirected(&strace, ">log")).finish(LIMIT));
+}
+
+#[test]
+fn summary_and_cluster_file_are_synced() {
+    let sandbox = Sandbox::new();
+    for (path, command) in [
+        ("summary.json", toy(&sandbox, "--summary summary.json", "test=hello")),
+        ("lab/cluster.toml", spanvm("init lab --cluster 127.0.0.1:7100")),
+    ] {
+        is_refused(sandbox.start(&mut faulty(&sandbox, path, "fsync", "1", &command)).finish(LIMIT));
+        assert!(has_failed(&sandbox), "{path}");
+    }
+}
+
+#[test]
+fn summary_replaces_neither_the_disk_nor_an_input_nor_the_output() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    for (flags, redirection) in [
+        ("--summary data.img --disk data.img", ""),
+        ("--summary data.img --in data.img", ""),
+        ("--summary /dev/stdout", ">log"),
+    ] {
+        crate::refused(
+            &sandbox,
+            &mut redirected(&script(&sandbox, flags, "echo answer"), redirection),
+            "would replace",
+        );
+    }
+}

@@ -5,7 +5,11 @@ use std::process::Command;
 
 use spanvm_acceptance::{Process, Sandbox, Signal, signal};
 
-use crate::{LIMIT, noise, script, succeed, wait_until};
+use crate::cluster::Cluster;
+use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
+use crate::{
+    ENDLESS, LIMIT, blank_disk, noise, protected_on, read, refused, script, spanvm, succeed, toy, wait_until,
+};
 
 fn shell(sandbox: &Sandbox, line: &str) {
     succeed(sandbox, Command::new("sh").args(["-ec", line]));
@@ -91,4 +95,107 @@ fn job_is_not_over_before_its_stdout_though_the_guest_has_forgotten_results() {
     let mut slow = Command::new("bash");
     slow.args(["-c", r#""$@" | { sleep 2; tail -1; }"#, "-"]).arg(attach.get_program());
     assert_eq!(succeed(&sandbox, slow.args(attach.get_args())).stdout, "100000\n");
+}
+
+fn forget_start(sandbox: &Sandbox) {
+    shell(sandbox, "sed -i 's/Started/Loading/; s/Suspended/Loading/' state/run.json");
+}
+
+#[test]
+fn folder_from_before_the_start_gives_up_neither_a_guest_nor_its_writes() {
+    for verb in ["recover-disk", "stop"] {
+        let sandbox = Sandbox::new();
+        let mut cluster = Cluster::of_three(&sandbox);
+        blank_disk(&sandbox);
+        let flags = format!("{} --disk data.img", cluster.flags());
+        let mut run = sandbox.start(&mut toy(&sandbox, &flags, ENDLESS_WRITES));
+        run.wait_for("flushed version=3\n", LIMIT);
+        signal(run.id(), Signal::KILL);
+        let console = run.finish(LIMIT).stdout;
+        if verb == "recover-disk" {
+            forget_start(&sandbox);
+            refused(&sandbox, &mut sandbox.spanvm(verb), "still lives");
+        }
+        cluster.nodes.clear();
+        for address in std::mem::take(&mut cluster.addresses) {
+            cluster.add(&sandbox, &address, "--node-memory 128M");
+        }
+        forget_start(&sandbox);
+        succeed(&sandbox, &mut sandbox.spanvm(verb));
+        assert_flushed_writes_saved(&sandbox, &console);
+    }
+}
+
+#[test]
+fn folder_from_before_the_start_resumes_a_snapshot() {
+    let sandbox = Sandbox::new();
+    let cluster = Cluster::of_three(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, &cluster.flags(), ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    succeed(&sandbox, &mut sandbox.spanvm("suspend"));
+    assert_eq!(run.finish(LIMIT).code, Some(75));
+    forget_start(&sandbox);
+    sandbox.start(&mut sandbox.spanvm("resume")).wait_for("progress", LIMIT);
+}
+
+#[test]
+fn copy_of_a_local_folder_does_not_take_the_nodes_for_dead() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 3 --disk data.img", ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    protected_on(&sandbox, 3);
+    signal(run.id(), Signal::KILL);
+    let console = run.finish(LIMIT).stdout;
+    shell(&sandbox, "cp -a state backup");
+    for verb in ["stop", "stop --force", "attach", "resume"] {
+        refused(&sandbox, &mut spanvm(&format!("{verb} --state backup")), "is a copy");
+    }
+    assert!(read(&sandbox, "data.img").bytes().all(|byte| byte == 0));
+    succeed(&sandbox, &mut sandbox.spanvm("stop"));
+    assert_flushed_writes_saved(&sandbox, &console);
+}
+
+#[test]
+fn moved_folder_still_gives_its_disk_back() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 3 --disk data.img", ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    succeed(&sandbox, &mut sandbox.spanvm("suspend"));
+    let console = run.finish(LIMIT).stdout;
+    shell(&sandbox, "mv state moved");
+    succeed(&sandbox, &mut spanvm("stop --state moved"));
+    assert_flushed_writes_saved(&sandbox, &console);
+}
+
+/// The folder does not know of the snapshot, as when the nodes made it on SIGTERM.
+#[test]
+fn snapshot_outlives_the_absence_of_two_folders() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 4 --disk data.img", ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    succeed(&sandbox, &mut sandbox.spanvm("suspend"));
+    run.finish(LIMIT);
+    shell(&sandbox, "sed -i s/Suspended/Started/ state/run.json; mv state/node1 state/node2 .");
+    refused(&sandbox, &mut sandbox.spanvm("recover-disk"), "suspended");
+    refused(&sandbox, &mut toy(&sandbox, "", "test=hello"), "suspended");
+    assert_eq!(sandbox.start(&mut sandbox.spanvm("attach")).finish(LIMIT).code, Some(75));
+    refused(&sandbox, &mut sandbox.spanvm("resume"), "put back");
+    shell(&sandbox, "mv node1 node2 state");
+    sandbox.start(&mut sandbox.spanvm("resume")).wait_for("progress", LIMIT);
+}
+
+#[test]
+fn next_run_removes_no_file_of_the_users_from_a_folder_that_is_named_like_a_nodes() {
+    let sandbox = Sandbox::new();
+    shell(
+        &sandbox,
+        "umask 77; mkdir -p state/node0 state/node7; echo mine | tee state/node0/notes >state/node7/notes",
+    );
+    succeed(&sandbox, &mut toy(&sandbox, "--nodes 2", "test=hello"));
+    succeed(&sandbox, &mut toy(&sandbox, "", "test=hello"));
+    assert_eq!(read(&sandbox, "state/node0/notes") + &read(&sandbox, "state/node7/notes"), "mine\nmine\n");
+    assert!(!sandbox.path("state/node1").exists());
 }

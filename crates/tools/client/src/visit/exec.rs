@@ -4,13 +4,16 @@
 
 use std::ffi::OsString;
 use std::io::{self, IsTerminal, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::{env, thread};
 
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::fdatasync;
+use rustix::io::{Errno, write};
 use signal_hook::consts::{SIGHUP, SIGPIPE, SIGWINCH};
 use spanvm_job::record::{Kind, MAX_DATA_BYTES, Record};
 use spanvm_job::{JobError, Stream, Unreadable, encode_command, read_input};
@@ -43,6 +46,12 @@ enum Event {
 /// The way to the command, on which only whole records go.
 #[derive(Clone)]
 struct Input(Arc<Mutex<UnixStream>>);
+
+/// Where one of the command's streams ends up. The standard library would drop its bytes if that cannot be written.
+struct Output<'a> {
+    target: BorrowedFd<'a>,
+    is_used: bool,
+}
 
 /// Runs a command in a guest, and returns its exit status.
 pub fn exec(subject: &Subject, options: &ExecOptions) -> Result<u8, Error> {
@@ -116,6 +125,9 @@ impl ExecOptions {
 fn converse(target: &Target, request: &[u8], events: &Sender<Event>) -> Result<u8, Error> {
     let mut visit = Visit::open(target, None)?;
     let input = Input(Arc::new(Mutex::new(duplicate(&visit.socket)?)));
+    let streams = (io::stdout(), io::stderr());
+    let [mut stdout, mut stderr] =
+        [streams.0.as_fd(), streams.1.as_fd()].map(|target| Output { target, is_used: false });
     visit.send(request);
     loop {
         let Record { kind, mode, number, data, .. } = visit.receive()?;
@@ -124,9 +136,12 @@ fn converse(target: &Target, request: &[u8], events: &Sender<Event>) -> Result<u
                 let _ = events.send(Event::Started { process: number, input: input.clone() });
                 continue;
             }
-            Kind::Data if mode == u32::from(Stream::Stderr.port()) => io::stderr().write_all(data),
-            Kind::Data => io::stdout().write_all(data).and_then(|()| io::stdout().flush()),
-            Kind::Exit => return Ok(mode.try_into().unwrap_or(u8::MAX)),
+            Kind::Data if mode == u32::from(Stream::Stderr.port()) => stderr.pass(data),
+            Kind::Data => stdout.pass(data),
+            Kind::Exit => {
+                stdout.sync().and(stderr.sync()).map_err(Error::host("sync the command's output"))?;
+                return Ok(mode.try_into().unwrap_or(u8::MAX));
+            }
             _ => return Err(JobError::Protocol("a record out of turn").into()),
         };
         match written {
@@ -142,6 +157,28 @@ fn send_signal(target: &Target, process: u64, signal: i32) -> Result<u8, Error> 
     let request = Record { mode: signal as u32, number: process, ..Record::new(Kind::Signal) };
     let had_ended = Visit::open(target, None)?.ask(&request.encode())? != 0;
     Ok(if had_ended { signal_status(signal) } else { 0 })
+}
+
+impl Output<'_> {
+    fn pass(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        self.is_used = true;
+        while !bytes.is_empty() {
+            match write(self.target, bytes) {
+                Err(Errno::INTR) => {}
+                Err(Errno::AGAIN) => drop(poll(&mut [PollFd::new(&self.target, PollFlags::OUT)], None)),
+                written => bytes = &bytes[written?..],
+            }
+        }
+        Ok(())
+    }
+
+    /// A disk may tell of a failed write only now. Pipes, sockets and terminals have nothing to sync.
+    fn sync(&self) -> io::Result<()> {
+        match self.is_used.then(|| fdatasync(self.target)) {
+            None | Some(Err(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP)) => Ok(()),
+            Some(synced) => Ok(synced?),
+        }
+    }
 }
 
 impl Input {

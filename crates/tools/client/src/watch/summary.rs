@@ -39,7 +39,11 @@ fn write_resolved(path: &Path, text: &str) -> io::Result<()> {
     let (folder, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::IsADirectory)?;
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::NOFOLLOW | OFlags::CLOEXEC;
     let mut file = File::from(openat(open_resolved(folder)?, name, flags, Mode::from_raw_mode(0o666))?);
-    file.write_all(text.as_bytes()).and_then(|()| close_written(file))
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    close_written(file)?;
+    // The folder may be one that takes new names and cannot be read.
+    File::open(folder).map_or(Ok(()), |folder| folder.sync_all())
 }
 
 fn gather(state: &StateFolder, run: &Run) -> Result<Summary, Error> {

@@ -1,0 +1,50 @@
+//! A state folder may be a copy, or from a backup. Whoever would end its run first holds it against what the nodes say.
+
+use spanvm_control::key_file;
+use spanvm_disk::Stamp;
+
+use crate::report::Survey;
+use crate::snapshot::Snapshot;
+use crate::state::{Run, Stage};
+use crate::{Error, StateFolder, replicas};
+
+/// Returns the run as it truly stands.
+pub(crate) fn catch_up(state: &StateFolder, run: Run) -> Result<Run, Error> {
+    // Before there are keys, no node has been called.
+    if !matches!(run.stage, Stage::Loading | Stage::Started)
+        || !key_file(&run.keys).try_exists().map_err(Error::file("read", &run.keys))?
+    {
+        return Ok(run);
+    }
+    check_nodes_are_here(state, &run)?;
+    if run.stage == Stage::Loading && has_started(state, &run)? {
+        state.check_private()?;
+        state.enter_stage(Stage::Started)?;
+    }
+    state.run()
+}
+
+/// In a copy of a local run's folder the nodes' locks are free, as if they had died, and their replicas are old.
+fn check_nodes_are_here(state: &StateFolder, run: &Run) -> Result<(), Error> {
+    if !run.is_local() || !state.census().is_ok_and(|live| live.is_empty()) {
+        return Ok(());
+    }
+    let mut own = state.nodes().into_iter().filter_map(|node| node.last_member());
+    let is_copy = Survey::of(state, run).is_ok_and(|survey| own.any(|member| survey.has_heard(member.id)));
+    if is_copy { Err(Error::CopiedFolder(state.path().to_owned())) } else { Ok(()) }
+}
+
+/// A guest that no longer runs may have left writes to its disks, or a snapshot.
+fn has_started(state: &StateFolder, run: &Run) -> Result<bool, Error> {
+    let (survey, started) = (Survey::of(state, run)?, Run { stage: Stage::Started, ..run.clone() });
+    if survey.best.is_some()
+        || replicas::evidence(state, &started).furthest != Stamp::default()
+        || Snapshot::find(state, &started).is_ok()
+    {
+        Ok(true)
+    } else if survey.has_silence && !state.roster().assignments.is_empty() {
+        Err(Error::InDoubt(state.path().to_owned()))
+    } else {
+        Ok(false)
+    }
+}
