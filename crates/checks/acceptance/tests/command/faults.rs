@@ -153,7 +153,11 @@ fn one_of_two_unnamed_runs_is_not_taken_for_the_only_one() {
     }
     let mut status = spanvm("status");
     status.env("XDG_STATE_HOME", sandbox.path("home")).env("TMPDIR", sandbox.path("home"));
-    sweep(&sandbox, "home/spanvm/first/run.json", "openat", &status, is_refused);
+    sweep(&sandbox, "home/spanvm/first/run.json", "openat", &status, |it| {
+        // Such a folder alone is refused too, for want of nodes.
+        assert!(it.stderr.contains("spanvm/first"), "{it}");
+        is_refused(it)
+    });
 }
 
 #[test]
