@@ -39,3 +39,16 @@ When output came to be held for the repair, the faults that follow a failover we
 | The simulator's `late` struck at the third epoch of a failover's view. | `late` aims at the end of the grace again, and `in-repair` at that epoch. The tests count the hits of each. |
 
 Such a state lasts for a moment, which a busy host can miss. So the fault is aimed again, up to twelve times in a run, and every try is judged.
+
+Two more tests had been eased, and are as they were: the [metrics of a lost guest](bug-lost-hidden-by-its-client.md) with its client alive, which hid a bug, and the membership
+oracle's rule that a failover needs protection, which now gives way only where parity has no room. One cannot be put back. Three of `spanvm-verify`'s Linux workloads
+kill their background loops after the last fault, since [a run that leaves one exits 125](bug-polling-server-fails-the-run.md).
+
+## Fresh seeds that were too slow
+
+No fresh seed gave a wrong answer or broke an invariant. Ten missed a time limit, and each of them finishes when it is given longer. Neither cause is mended.
+
+- Nine runs of `spanvm-sim --frames few` took over 240 s, eight of them with `--without all`. A node that has 8 to 48 frames thrashes, and runs a few instructions for each miss.
+  The one with heuristics is `--work scattering --frames few --lines eager --seed 500235`.
+- Seed 74072 of the membership's `nodes_whose_folders_fill_and_empty_go_on_once_random_faults_end` needs a little more than its 60 s. One member has no room on its disk,
+  so a move takes 33 batches, all but the first of one or two slabs. The guest is protected meanwhile.
