@@ -101,7 +101,8 @@ fn second_faults_states(episode: &Episode, cpus: usize) -> Option<[(&'static str
         left.last().zip(left.iter().max()).is_some_and(|(&last, &most)| is_end_of_repair(last, most));
     let since_output = back_at_work(episode, cpus).and_then(|at| rest[0].at.checked_sub(at));
     Some([
-        ("old_view", after.view == before.view),
+        // The view's number would not tell, since a join's last views may come between a `status` and the kill.
+        ("old_view", after.nodes.len() == before.nodes.len()),
         ("unprotected", is_unprotected),
         ("end_of_seeding", is_unprotected && is_nearly_whole),
         ("first_output", since_output.is_some_and(|time| time <= PROMPTLY)),

@@ -127,7 +127,9 @@ fn a_second_fault_counts_only_for_the_states_that_it_has_found() {
         let reach = judge(&Evidence { cpus: 2, entries: &story.entries, ..Evidence::default() }).reach;
         reach.to_string().replace("spread=1", "").trim().replace("  ", " ")
     };
-    assert_eq!(found(&|story| story, status(1, 5, false, 0)), "old_view=1");
+    for view in [1, 3] {
+        assert_eq!(found(&|story| story, status(view, 5, false, 0)), "old_view=1");
+    }
     for (left, states) in [(26, "unprotected=1"), (25, "end_of_seeding=1 unprotected=1")] {
         let repair: &dyn Fn(&mut Story) -> &mut Story =
             &|story| story.then(status(2, 4, false, 100)).then(status(2, 4, false, left));
