@@ -17,7 +17,16 @@ idle() { begin "$@" -- sh -c 'echo up; sleep 999'; }
 says() { [ "$(field "s['$1']")" = "$2" ]; }
 holder() { field "' '.join(str(n['pid']) for n in s['nodes'] if '$1' in n['roles'])"; }
 small() { mkdir $1 && mount -t tmpfs -o size=$2,mode=700 none $1; }
-toy=$SPANVM_IMAGE/../toy.elf on='--config lab/cluster.toml' three='""" + SMALL + "'\n"
+spill() { mkfifo go
+    spanvm run $on --state s --memory 224M -- sh -c 'mount -t tmpfs -o size=90% x /mnt; head -c 150M /dev/urandom | tee /mnt/f | md5sum; echo up; read go; md5sum </mnt/f' <>go >log & client=$!
+    await grep -q up log || await grep -q up log; sleep 2; }
+spoil_spill() { victim=$(field 'max(s["nodes"], key=lambda n: n["dials"]["spilled_bytes"])["pid"]')
+    python3 -c 'import glob, os, sys
+paths = [path for path in glob.glob(f"/proc/{sys.argv[1]}/fd/*") if "/n" in (to := os.readlink(path)) and to.startswith(os.getcwd()) and to.endswith("(deleted)")]
+assert paths, "no spill file"
+for file in [os.open(path, os.O_RDWR) for path in paths]:
+    for at in range(100, os.fstat(file).st_size, 4096): os.pwrite(file, bytes([os.pread(file, 1, at)[0] ^ 1]), at)' $victim || exit 1; }
+mark='echo kept | dd of=/dev/vdb conv=fsync status=none' toy=$SPANVM_IMAGE/../toy.elf on='--config lab/cluster.toml' three='""" + SMALL + "'\n"
 
 ANSWERS = [
     ("input-errors", r"""idle $three; mkdir folder
@@ -160,14 +169,7 @@ MISHAPS = [
         from=$(printf -- '--from %s ' ?/node?); spanvm recover-disk $from --to d 2>err; is $? 125; grep -q -- --run err && [ ! -e d ]"""),
     ("replaced-folder", r"""cluster 4; idle $on --memory 128M; kill -STOP ${pid[4]}; await says failovers 1; mv n4 old; mkdir -m 700 n4; kill -CONT ${pid[4]}
         for _ in $(seq 300); do kill -0 ${pid[4]} 2>/dev/null || { wait ${pid[4]}; is $? 125; exit; }; [ $(field 'len(s["nodes"])') = 4 ] && [ -e n4/node.json ] && exit; sleep .1; done; no "it neither left nor joined" """),
-    ("damaged-spill", r"""cluster 4 64M; mkfifo go
-        spanvm run $on --state s --memory 224M -- sh -c 'mount -t tmpfs -o size=90% x /mnt; head -c 150M /dev/urandom | tee /mnt/f | md5sum; echo up; read go; md5sum </mnt/f' <>go >log & client=$!
-        await grep -q up log || await grep -q up log; sleep 2; victim=$(field 'max(s["nodes"], key=lambda n: n["dials"]["spilled_bytes"])["pid"]')
-        python3 -c 'import glob, os, sys
-paths = [path for path in glob.glob(f"/proc/{sys.argv[1]}/fd/*") if "/n" in (to := os.readlink(path)) and to.startswith(os.getcwd()) and to.endswith("(deleted)")]
-assert paths, "no spill file"
-for file in [os.open(path, os.O_RDWR) for path in paths]:
-    for at in range(100, os.fstat(file).st_size, 4096): os.pwrite(file, bytes([os.pread(file, 1, at)[0] ^ 1]), at)' $victim || exit 1
+    ("damaged-spill", r"""cluster 4 64M; spill; spoil_spill
         echo >go; wait $client; is "$? $(tail -1 log)" "0 $(head -1 log)"; kill -0 $victim || { wait $victim; is $? 1; }"""),
     ("slurm", r"""mkdir bin scratch; PATH=$PWD/bin:$PATH; export SLURM_JOB_ID=1 SLURM_JOB_NODELIST=all SLURM_MEM_PER_NODE=1024 SPANVM_SCRATCH=$PWD/scratch
         echo 'case $2 in hostnames) seq 4;; node) echo NodeAddr=127.0.1.$3;; *) exit 1;; esac' >bin/scontrol
@@ -213,6 +215,54 @@ while piece := link.recv(99999): got += piece
 assert got == data, len(got)' & caller=$!
         sleep 2; kill -STOP $client; kill -KILL $victim; sleep 14; kill -CONT $client; wait $caller || exit 1; wait -f $client; is $? 0"""),
     ("starts", r"""timeout -s KILL 60 spanvm run $three --append 'mem=16M loglevel=0' -- true; status=$?; [ $status != 137 ] || no "a kernel that panicked in silence was waited for"; true"""),
+]
+
+REMAINS = [
+    ("given-up", r"""cluster 3; head -c 1M /dev/urandom >d; cp d was; begin $on --memory 128M --disk d -- sh -c "$mark; echo up; sleep 999"
+        kill -KILL $client ${pid[@]}; wait; rm -r n?/disks; up 1 2 3
+        for command in 'stop --force --state s' 'rm --state s' "run $on --state s --memory 128M -- true"; do spanvm $command; is "$? $command" "125 $command"; done
+        spanvm rm --force --state s; is $? 0; cmp d was || exit 1; spanvm recover-disk --state s; is $? 125; cmp d was && spanvm run $on --state s --memory 128M --disk d -- true"""),
+    ("given-up", r"""cluster 3; truncate -s 1M d; begin $on --memory 128M --disk d -- sh -c "$mark; echo up; sleep 999"
+        refused() { timeout 40 spanvm rm $2 --state s; is "$? $1" "125 $1"; }
+        refused 'with a client' --force; kill -KILL $client; wait $client; refused 'with none' --force
+        nft 'add table ip t; add chain ip t c { type filter hook input priority 0; }; add rule ip t c tcp dport 7100 tcp flags syn reject'
+        refused 'out of reach' --force; nft flush ruleset; is $(field 's["state"]') running
+        kill -KILL ${pid[@]}; wait; spanvm stop --force --state s; refused 'with its nodes down'
+        up 1 2 3; spanvm recover-disk --state s; is "$? $(head -c 4 d)" '0 kept'"""),
+    ("snapshot-kept", r"""truncate -s 1M d; begin $three --disk d -- sh -c 'echo up; sleep 5; echo on'; kill -KILL $client; wait $client; spanvm suspend --state s; is $? 0
+        for flag in '' --force; do spanvm rm $flag --state s; is "$? $flag" "125 $flag"; done; is "$(spanvm resume --state s; echo $?)" $'on\n0'"""),
+    ("listed", r"""export XDG_STATE_HOME=$PWD/home; listed() { spanvm list --json | python3 -c "import json, sys; print(*[run['$1'] for run in json.load(sys.stdin)['runs']])"; }
+        spanvm run --state done --memory 64M -- true; idle $three; is "$(listed folder) $(listed state)" "$PWD/s running"
+        kill -KILL $client; wait $client; cp -p s/run.json record
+        for harm in ': >s/run.json' 'head -c 99 record >s/run.json' 'rm s/run.json; mkdir s/run.json'; do
+            eval "$harm"; is "$(listed state 2>err) $(listed folder) after $harm" "unknown $PWD/s after $harm"; [ -s err ] || no "no reason was given"
+        done
+        rmdir s/run.json; cp -p record s/run.json; is "$(listed state)" running
+        spanvm stop --force --state s; is "$(listed keeps_disk)" True; spanvm rm --state s; is "$(listed folder)" ''"""),
+    ("stale-folder", r"""cluster 3; truncate -s 1M d; mkfifo go
+        spanvm run $on --state s --memory 128M --disk d -- sh -c 'for age in old new; do echo $age | tee out/f | dd of=/dev/vdb conv=fsync status=none; sync; echo $age; read go; done' <>go >log & client=$!
+        await grep -q old log; kill -KILL ${pid[3]}; await says failovers 1; echo >go; await grep -q new log; kill -KILL $client ${pid[@]}; wait; up 1 2
+        spanvm cp --from n3 /job/out refused; is $? 125
+        spanvm cp --from n3 --stale /job/out asked && spanvm recover-disk --from n3 --stale --to asked.img; is "$? $(cat asked/f) $(head -c 3 asked.img)" '0 old old'
+        cmp -n 3 d /dev/zero || exit 1; spanvm recover-disk --from n3 --from n2 --stale --to both.img; is "$? $(head -c 3 both.img)" '0 new'
+        spanvm recover-disk --state s; is "$? $(head -c 3 d)" '0 new'"""),
+    ("all-told", r"""cluster 3; truncate -s 1M d; begin $on --no-protect --memory 128M --disk d -- sh -c "$mark; echo up; sleep 999"
+        kill -TERM ${pid[1]} ${pid[2]}; sleep 15; is $(field 's["state"], len(s["nodes"])' | tr -d ' ') running3
+        kill -TERM ${pid[3]}; for i in 1 2 3; do await bash -c "! kill -0 ${pid[$i]}"; done
+        up 1 2 3; wait $client; is $? 125; spanvm recover-disk --state s; is "$? $(head -c 4 d)" '0 kept'"""),
+    ("spill-scrub", r"""cluster 5 52M; spill; spoil_spill
+        await bash -c "! kill -0 $victim" ; wait $victim; is $? 1; await says failovers 1; await says protected True
+        kill -KILL $(holder devices); echo >go; wait $client; is "$? $(tail -1 log)" "0 $(head -1 log)" """),
+    ("service", r"""spanvm init lab --cluster $(seq -s, -f 127.0.1.%g:7100 4) --node-memory 256M &>/dev/null; mkdir bin; cp $(which spanvm) bin
+        setting() { sed -n "s/^$1=//p" $tree/deploy/spanvm-node.service; }; is "$(setting Restart) $(setting KillSignal)$(setting ExecStop)$(setting SuccessExitStatus)" 'on-failure '
+        serve() { until $(setting ExecStart | sed "s,/usr/local/,,; s,/etc/spanvm,lab,; s,/var/lib/spanvm,n$1,") --listen 127.0.1.$1:7100 2>/dev/null; do sleep $(setting RestartSec); done; touch ended$1; }
+        whole() { [ "$(field 's["protected"], len(s["nodes"]), s["failovers"]')" = "True $1 $2" ]; }; process() { sed 's/.*"pid": *\([0-9]*\).*/\1/;t;d' n$1/node.json; }
+        for i in 1 2 3 4; do serve $i & await bash -c ": </dev/tcp/127.0.1.$i/7100"; done; idle $on --memory 128M; await whole 4 0
+        printf '#!/bin/sh\necho $* >>%s/asked\n' $PWD >bin/systemctl; ln -s /bin/true bin/getent; chmod +x bin/systemctl; touch rootfs.ext4
+        PATH=$PWD/bin:$PATH unshare -m sh -ec 'mount -t tmpfs none /run; mount -t tmpfs none /usr/share; mkdir -p /run/systemd/system /usr/share/spanvm/image
+            tar -cf /usr/share/spanvm/rootfs.tar rootfs.ext4; sh $tree/deploy/debian/prerm upgrade 2; sh $tree/deploy/debian/postinst configure 1'; is "$? $(cat asked)" '0 daemon-reload'
+        cp bin/spanvm bin/next; mv bin/next bin/spanvm; was=$(process 1); kill -STOP $was; await whole 3 1; kill -CONT $was; await whole 4 1; is $(process 1) $was
+        kill -KILL $(process 2); await whole 4 2; kill -TERM $(process 3); await test -e ended3; await whole 3 2"""),
 ]
 
 ESCAPES = [
@@ -262,4 +312,4 @@ def settle(setting, cases):
         list(pool.map(lambda number: one(number, seeds[number]), setting.cases or range(len(cases))))
 
 
-answers, mishaps, endings, escapes = (lambda setting, cases=cases: settle(setting, cases) for cases in (ANSWERS, MISHAPS, ENDINGS, ESCAPES))
+answers, mishaps, endings, remains, escapes = (lambda setting, cases=cases: settle(setting, cases) for cases in (ANSWERS, MISHAPS, ENDINGS, REMAINS, ESCAPES))
