@@ -246,6 +246,10 @@ REMAINS = [
         spanvm cp --from n3 --stale /job/out asked && spanvm recover-disk --from n3 --stale --to asked.img; is "$? $(cat asked/f) $(head -c 3 asked.img)" '0 old old'
         cmp -n 3 d /dev/zero || exit 1; spanvm recover-disk --from n3 --from n2 --stale --to both.img; is "$? $(head -c 3 both.img)" '0 new'
         spanvm recover-disk --state s; is "$? $(head -c 3 d)" '0 new'"""),
+    ("watching", r"""cluster 3; spanvm metrics $on & shows() { python3 -c 'import http.client as h; c = h.HTTPConnection("127.0.0.1:9464"); c.request("GET", "/metrics"); print(c.getresponse().read().decode())' | grep -q "^spanvm_$1"; }
+        begin $on --memory 128M -- sh -c 'echo up; sleep 4'; await shows 'protected 1'; wait $client; await shows 'state{state="stopped"} 1'; shows 'lost 0' || no "a guest that ended is called lost"
+        rm log; idle $on --memory 128M; await shows 'protected 1'; kill -KILL ${pid[@]}; await shows 'state{state="frozen"} 1'
+        up 1 2 3; wait $client; is $? 125; sleep 3; shows 'lost 1' || no "a lost guest is not called lost" """),
     ("all-told", r"""cluster 3; truncate -s 1M d; begin $on --no-protect --memory 128M --disk d -- sh -c "$mark; echo up; sleep 999"
         kill -TERM ${pid[1]} ${pid[2]}; sleep 15; is $(field 's["state"], len(s["nodes"])' | tr -d ' ') running3
         kill -TERM ${pid[3]}; for i in 1 2 3; do await bash -c "! kill -0 ${pid[$i]}"; done
