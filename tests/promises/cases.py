@@ -19,7 +19,7 @@ holder() { field "' '.join(str(n['pid']) for n in s['nodes'] if '$1' in n['roles
 small() { mkdir $1 && mount -t tmpfs -o size=$2,mode=700 none $1; }
 spill() { mkfifo go
     spanvm run $on --state s --memory 224M -- sh -c 'mount -t tmpfs -o size=90% x /mnt; head -c 150M /dev/urandom | tee /mnt/f | md5sum; echo up; read go; md5sum </mnt/f' <>go >log & client=$!
-    await grep -q up log || await grep -q up log; sleep 2; }
+    (await grep -q up log) || await grep -q up log; sleep 2; }
 spoil_spill() { victim=$(field 'max(s["nodes"], key=lambda n: n["dials"]["spilled_bytes"])["pid"]')
     python3 -c 'import glob, os, sys
 paths = [path for path in glob.glob(f"/proc/{sys.argv[1]}/fd/*") if "/n" in (to := os.readlink(path)) and to.startswith(os.getcwd()) and to.endswith("(deleted)")]
