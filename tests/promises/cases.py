@@ -250,6 +250,13 @@ REMAINS = [
         begin $on --memory 128M -- sh -c 'echo up; sleep 4'; await shows 'protected 1'; wait $client; await shows 'state{state="stopped"} 1'; shows 'lost 0' || no "a guest that ended is called lost"
         rm log; idle $on --memory 128M; await shows 'protected 1'; kill -KILL ${pid[@]}; await shows 'state{state="frozen"} 1'
         up 1 2 3; wait $client; is $? 125; sleep 3; shows 'lost 1' || no "a lost guest is not called lost" """),
+    ("results", r"""spanvm run --state s $three --out o -- sh -c 'for name in a b c d; do yes $name | head -c 24M >out/$name; done' & client=$!
+        until ls o/? &>/dev/null; do kill -0 $client || no "no result was seen"; sleep .01; done; kill -KILL $client; wait $client; mv o moved; mkdir o
+        spanvm attach --state s || { is $? 125; rmdir o; mv moved o; spanvm attach --state s; is $? 0; }
+        for name in a b c d; do yes $name | head -c 24M | cmp - o/$name || exit 1; done"""),
+    ("one-client", r"""begin $three --out o -- sh -c 'echo up; sleep 8; echo a >out/a; echo on'; cp -a --sparse=always s backup
+        for verb in attach 'rm --force'; do timeout 20 spanvm $verb --state backup; is "$? $verb" "125 $verb"; done
+        wait $client; is "$? $(xargs <log) $(cat o/a)" '0 up on a'"""),
     ("all-told", r"""cluster 3; truncate -s 1M d; begin $on --no-protect --memory 128M --disk d -- sh -c "$mark; echo up; sleep 999"
         kill -TERM ${pid[1]} ${pid[2]}; sleep 15; is $(field 's["state"], len(s["nodes"])' | tr -d ' ') running3
         kill -TERM ${pid[3]}; for i in 1 2 3; do await bash -c "! kill -0 ${pid[$i]}"; done
