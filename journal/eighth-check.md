@@ -10,6 +10,8 @@ So a wait that was too long says little, and one that was short enough says more
 | b9d9b6c | The first, unchanged | 718456 | all but `slow-spread` | 83 | P4, P8, P13, P14, P20 |
 | b9d9b6c | This one | 344556 | the 7 about commands and files that the first lacks | 10 | P75, P124 |
 | 7fea2aa | This one | 344556 | the other 25 that it lacks, and `default`, `freezes` and `power` | 100 | P4, P8, P20, P21, P94, P138 to P140 |
+| 36f64a8 | This one | 344556 | `endings`, `answers`, `detached`, `errors` and `old-blocks` | 16 | P75, P124 |
+| 4cc81e9 | This one | 344556 | `remains` | 0 | |
 
 The first check also reported P53 both times, because it waits for a node with a hung disk to leave, and so it did not reach P55 or P56. At seed 718456 it reported P24, and ended `spread` after two faults,
 because it [never reaps a thread that it has held](seventh-check.md#what-was-added).
@@ -39,3 +41,6 @@ The list has 150 promises. P146 to P150 are new, and held, P146 with a wait of 4
 P114 is now judged, with a stand-in for systemd, and held. P15, P16 and P18 need a whole machine, P113 a fresh one, and `make test` runs a part of P116.
 
 The new case for [the alert on a lost guest](bug-lost-hidden-by-its-client.md) fails at b9d9b6c and holds at 7fea2aa. The case for P150 once gave up on its guest before the fault, after 30 s where it meant to wait for 60.
+
+`prove` caught 33 of its 35 faults as it expects to. The planted `early-output` showed as a garbled line, P30, at which the judge stops reading, and so not as P3. The guest's own skipped remapping
+was missed twice: on these cores it came and went while the workers were still filling their table. It now waits until they look, is as brief as before, and was caught in 2 runs of 2.
