@@ -113,11 +113,19 @@ static bool is_kept_file(const char *path, const struct statx *file) {
     return strncmp(target, results, count) == 0 && (target[count] == '/' || target[count] == 0);
 }
 
+// A descriptor's link has the permissions with which it was opened.
+static bool is_open_for(const char *path, mode_t access) {
+    struct stat link;
+    if (lstat(path, &link) == 0)
+        return link.st_mode & access;
+    fail_if_short();
+    return false;
+}
+
 static bool is_output(const struct leftovers *left, pid_t id, int fd) {
     char path[64];
-    struct stat link;
     struct statx file = describe(id, fd, path);
-    return lstat(path, &link) == 0 && link.st_mode & S_IWUSR &&
+    return is_open_for(path, S_IWUSR) &&
            (is_stream(left, &file, 1) || is_stream(left, &file, 2) || (left->ends_guest && is_kept_file(path, &file)));
 }
 
@@ -180,14 +188,14 @@ bool is_listening(const struct leftovers *left, pid_t id) {
 }
 
 static bool is_feed(const struct leftovers *left, pid_t id, int fd) {
-    (void)left;
-    char path[64], first;
-    return S_ISFIFO(describe(id, fd, path).stx_mode) ? readlink(path, &first, 1) == 1 && first == '/' : judge_socket(id, fd).has_peer;
+    char path[64];
+    struct statx file = describe(id, fd, path);
+    return S_ISFIFO(file.stx_mode) ? is_open_for(path, S_IRUSR) && !is_stream(left, &file, 0) : judge_socket(id, fd).has_peer;
 }
 
-// Whether a process of any session may be sending it something: to its stdin, by a named pipe or on a connection.
+// Whether a process of any session may be sending it something, by a pipe or on a connection.
 bool is_fed(const struct leftovers *left, pid_t id) {
-    return is_filter(left, id) || holds_any(left, id, is_feed);
+    return holds_any(left, id, is_feed);
 }
 
 // Only a timerfd has this field.

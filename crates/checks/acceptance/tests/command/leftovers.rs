@@ -88,6 +88,7 @@ fn writer_that_waits_for_a_child_in_another_session_or_for_an_orphan_is_waited_f
     for job in [
         "(setsid sleep 3 &>/dev/null; echo late) & sleep 1",
         "(word=$(sleep 3 2>&1 & echo late); echo $word) &",
+        "exec 3< <(exec setsid sh -c 'sleep 3; echo late' 2>/dev/null); cat /dev/fd/3 &",
         "({ sleep 3 & } 2>&1 | cat; echo late) &",
     ] {
         let sandbox = Sandbox::new();
