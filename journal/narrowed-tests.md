@@ -46,9 +46,9 @@ kill their background loops after the last fault, since [a run that leaves one e
 
 ## Fresh seeds that were too slow
 
-No fresh seed gave a wrong answer or broke an invariant. Ten missed a time limit, and each of them finishes when it is given longer. Neither cause is mended.
+No fresh seed gave a wrong answer or broke an invariant: 5,400 of `spanvm-sim` in random modes, 21,000 of the disks' and 4,000 of the membership's. Twelve missed a time limit, and each of them finishes when it is given longer. Neither cause is mended.
 
-- Nine runs of `spanvm-sim --frames few` took over 240 s, eight of them with `--without all`. A node that has 8 to 48 frames thrashes, and runs a few instructions for each miss.
-  The one with heuristics is `--work scattering --frames few --lines eager --seed 500235`.
+- Eleven runs of `spanvm-sim` took over 240 s, nine of them with `--without all`. In the ten with `--frames few`, a node that has a few dozen frames or less seems to thrash: those whose counts were
+  read ran a few instructions for each miss. One with heuristics is `--work scattering --frames few --lines eager --seed 500235`.
 - Seed 74072 of the membership's `nodes_whose_folders_fill_and_empty_go_on_once_random_faults_end` needs a little more than its 60 s. One member has no room on its disk,
   so a move takes 33 batches, all but the first of one or two slabs. The guest is protected meanwhile.
