@@ -4,6 +4,8 @@
 is too large to repair in about two seconds, for one with no room for its parity, and after a failover that has itself used up the time. A freeze during a hold uses it up too, since no node can tell
 how long ago the fault was healed.
 
+On a busy host a small guest is slow to repair too: [the eighth check](eighth-check.md) lost one of 192 MiB in this way.
+
 **Cause.** Two promises meet. Output must survive one more loss, and must come within five seconds of this one. [It is held](bug-stdout-while-unprotected.md) wherever both can be kept.
 
 **Fix.** None is possible with one parity, and a second does not fit.
