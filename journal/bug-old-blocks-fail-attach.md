@@ -1,14 +1,8 @@
 # After a power cut, `attach` asks for a log to be cut although nobody else wrote to it
 
-**This bug is open.** Nothing is lost: after the cut that it asks for, the log is exact.
+**This bug is open.** It is [power-cut-inside-a-write](bug-power-cut-inside-a-write.md), which has the cause. Nothing is lost.
 
-**How it showed.** In the outside check's `old-blocks`, in [the seventh check](seventh-check.md) and [the eighth](eighth-check.md). The state folder and the log were on one ext4 with
-`data=writeback,nodelalloc`. After each of three power cuts that left old blocks in the log, `attach` exited with 125. P75 promises an exact file.
+**How it showed.** In `old-blocks`, in [the seventh check](seventh-check.md) and [the eighth](eighth-check.md). With the state folder on the log's own disk, the power need not go inside a write. At b9d9b6c,
+`attach` failed after each of three cuts that left old blocks in the log, and at 36f64a8 after four cuts of six.
 
-**Cause.** Not traced in the code. [Old blocks are overwritten](bug-stale-blocks-in-log.md) only if the ledger's stamp shows that nobody has written since. The stamp is taken after
-the write, so the same loss of power most likely takes it too. The test of that fix keeps its state folder on a disk that loses nothing.
-
-**What was tried.** That fix turned a wrong file into this error, and nothing more has been tried. A stamp that is synced would narrow the case, at one more sync for each write. It would not close it,
-since power can go between the write and its stamp.
-
-**Test.** `tests/defects/job/old-blocks-fail-attach`, an expected failure.
+**Test.** `tests/defects/job/old-blocks-fail-attach`, an expected failure. It really cuts the power of both.

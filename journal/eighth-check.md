@@ -11,7 +11,7 @@ So a wait that was too long says little, and one that was short enough says more
 | b9d9b6c | This one | 344556 | the 7 about commands and files that the first lacks | 10 | P75, P124 |
 | 7fea2aa | This one | 344556 | the other 25 that it lacks, and `default`, `freezes` and `power` | 100 | P4, P8, P20, P21, P94, P138 to P140 |
 | 36f64a8 | This one | 344556 | `endings`, `answers`, `detached`, `errors` and `old-blocks` | 16 | P75, P124 |
-| 4cc81e9 | This one | 344556 | `remains` | 0 | |
+| 4cc81e9 | This one | 344556 | `remains`, `mishaps` and `escapes` | 0 | |
 
 The first check also reported P53 both times, because it waits for a node with a hung disk to leave, and so it did not reach P55 or P56. At seed 718456 it reported P24, and ended `spread` after two faults,
 because it [never reaps a thread that it has held](seventh-check.md#what-was-added).
