@@ -17,8 +17,10 @@ use crate::{PROTECTED, strike_devices, succeed, toy, wait_until, with_role};
 
 /// It rewrites and checks all of its memory for ever, and prints numbered lines.
 const BUSY: &str = "test=memory bytes=2M seconds=100000 progress=200";
-/// It fills some memory, does nothing until it is sent a line, and then checks that memory.
-const QUIET: &str = "cd /dev/shm; head -c 24M /dev/urandom >noise; cksum noise >sum; sync; echo ready
+/// It fills some memory, does nothing until it is sent a line, and then checks that memory. On a busy host its kernel would warn of a
+/// slow timer, and that is output, which spends a snapshot.
+const QUIET: &str = "echo 4 >/proc/sys/kernel/printk
+    cd /dev/shm; head -c 24M /dev/urandom >noise; cksum noise >sum; sync; echo ready
     read; cksum noise | cmp - sum; echo intact";
 const FOUR: &str = "--nodes 4 --cpus 4";
 
