@@ -77,12 +77,12 @@ impl Pool {
         self
     }
 
-    /// From now on only damage stops it. A thread that finds the file full or failing waits until that has passed.
+    /// From now on only damage that it cannot mend stops it. A thread that finds the file full or failing waits until that has passed.
     pub fn wait_out_failures(&self) {
         self.spill.failures.are_waited_out.store(true, Relaxed);
     }
 
-    /// Checks some pages of the file, and [stops](Self::stopping_with) if one is damaged and it may. Returns the next page.
+    /// Mends some pages of the file, and [stops](Self::stopping_with) if it cannot and it may. Returns the next page.
     pub fn scrub(&self, first_page: usize, pages: usize, may_stop: impl Fn() -> bool) -> usize {
         self.spill.scrub(first_page, pages, may_stop)
     }

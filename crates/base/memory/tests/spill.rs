@@ -12,6 +12,8 @@ use spanvm_units::PAGE_BYTES;
 /// Several times what a small pool keeps in RAM.
 const SPILLED: usize = 4000;
 const PAGE: u64 = PAGE_BYTES as u64;
+/// Pages that are so far apart in the file are in one group.
+const SHARDS: u64 = 64;
 
 thread_local!(static STOPS: RefCell<Option<Sender<SpillError>>> = const { RefCell::new(None) });
 
@@ -79,6 +81,10 @@ fn page_of(file: &File, page: u64) -> [u8; PAGE_BYTES] {
     bytes
 }
 
+fn damage_beyond_repair(file: &File, page: u64) {
+    [page, page + SHARDS].iter().for_each(|page| file.write_all_at(&[0xff; 64], page * PAGE).unwrap());
+}
+
 fn assert_stops(test: fn(), reason: &str) {
     let stops = on_both_hosts(test);
     assert!(stops.len() == 2 && stops.iter().all(|stop| stop.contains(reason)), "{stops:?}");
@@ -90,9 +96,47 @@ fn flipped_bit_is_never_read() {
         let file = tempfile::tempfile().unwrap();
         let (_pool, frames) = spill(&file);
         file.write_all_at(&[7 ^ 16], 7 * PAGE + 8).unwrap();
+        // The same bit, so that the two flips cancel in their group's XOR.
+        file.write_all_at(&[(7 + SHARDS as u8) ^ 16], (7 + SHARDS) * PAGE + 8).unwrap();
         check(&frames);
     };
     assert_stops(test, "page 7 of the spill file is damaged");
+}
+
+#[test]
+fn damage_to_one_page_of_each_group_is_mended_again_and_again() {
+    let test = || {
+        let file = tempfile::tempfile().unwrap();
+        let (pool, mut frames) = spill(&file);
+        for round in 0..8 {
+            for number in (round..SPILLED).step_by(7) {
+                pool.free(frames[number]);
+                frames[number] = pool.allocate_zeroed();
+                frames[number].store::<8>(8, number as u64);
+            }
+            check(&frames);
+            // Some of these pages are in RAM, and leave it as if the file had them.
+            let first_page = (SPILLED - 100 - 500 * round) as u64;
+            file.write_all_at(&vec![0xff; (SHARDS * PAGE) as usize], first_page * PAGE).unwrap();
+            check(&frames);
+            check(&frames);
+        }
+    };
+    assert_eq!(on_both_hosts(test), [""; 0]);
+}
+
+#[test]
+fn scrub_mends_damage_before_it_adds_up() {
+    let test = || {
+        let file = tempfile::tempfile().unwrap();
+        let (pool, frames) = spill(&file);
+        for (page, may_stop) in [(7, true), (7 + SHARDS, false), (7 + 2 * SHARDS, true)] {
+            file.write_all_at(&[0xff; 64], page * PAGE).unwrap();
+            pool.scrub(0, SPILLED, || may_stop);
+        }
+        check(&frames);
+    };
+    assert_eq!(on_both_hosts(test), [""; 0]);
 }
 
 #[test]
@@ -105,9 +149,9 @@ fn scrub_finds_damage_that_nothing_reads_and_stops_only_if_it_may() {
             std::iter::successors(Some(0), next).count()
         };
         scrub_all(true);
-        file.write_all_at(&[0xff; 64], 707 * PAGE).unwrap();
+        damage_beyond_repair(&file, 707);
         scrub_all(false);
-        file.write_all_at(&[0xff; 64], 507 * PAGE).unwrap();
+        damage_beyond_repair(&file, 507);
         scrub_all(true);
     };
     assert_stops(test, "page 507 of the spill file is damaged");
@@ -118,10 +162,10 @@ fn write_that_the_disk_lost_is_noticed_even_by_a_store() {
     let test = || {
         let file = tempfile::tempfile().unwrap();
         let (_pool, frames) = spill(&file);
-        let old = page_of(&file, 7);
-        frames[7].store::<8>(16, 1);
+        let old = [7, 7 + SHARDS].map(|page| (page, page_of(&file, page)));
+        old.iter().for_each(|&(page, _)| frames[page as usize].store::<8>(16, 1));
         check(&frames);
-        file.write_all_at(&old, 7 * PAGE).unwrap();
+        old.iter().for_each(|(page, bytes)| file.write_all_at(bytes, page * PAGE).unwrap());
         frames[7].store::<1>(0, 1);
     };
     assert_stops(test, "page 7 of the spill file is damaged");
@@ -160,8 +204,35 @@ fn damage_to_a_free_frame_harms_nothing() {
         let file = tempfile::tempfile().unwrap();
         let (pool, frames) = spill(&file);
         pool.free(frames[7]);
-        file.write_all_at(&[0xff; 64], 7 * PAGE).unwrap();
+        damage_beyond_repair(&file, 7);
         assert!(pool.allocate_zeroed().is_blank());
+    };
+    assert_eq!(on_both_hosts(test), [""; 0]);
+}
+
+#[test]
+fn damage_to_frames_that_were_freed_in_ram_harms_nothing() {
+    let test = || {
+        let file = tempfile::tempfile().unwrap();
+        let (pool, frames) = spill(&file);
+        let (kept, freed) = frames.split_at(SPILLED - 500);
+        freed.iter().for_each(|&frame| pool.free(frame));
+        check(kept);
+        file.write_all_at(&vec![0xff; freed.len() * PAGE_BYTES], kept.len() as u64 * PAGE).unwrap();
+        assert!(freed.iter().all(|_| pool.allocate_zeroed().is_blank()));
+        check(kept);
+    };
+    assert_eq!(on_both_hosts(test), [""; 0]);
+}
+
+#[test]
+fn one_page_that_cannot_be_read_is_worked_out() {
+    let test = || {
+        let file = tempfile::tempfile().unwrap();
+        let (_pool, frames) = spill(&file);
+        check(&frames[..SPILLED / 2]);
+        file.set_len((SPILLED as u64 - 1) * PAGE).unwrap();
+        check(&frames);
     };
     assert_eq!(on_both_hosts(test), [""; 0]);
 }

@@ -1,6 +1,7 @@
-//! Looking for damage in the spill file while the guest can spare this node.
+//! Looking for damage in the spill file before it adds up.
 //!
-//! A damaged page ends its node. A rebuild reads every page, so damage that had lain unread would then be a second loss.
+//! Damage that cannot be mended ends its node. A rebuild reads every page, so any that had lain unread would then be a second loss.
+//! So the node stops for it sooner, while the guest can spare it.
 
 use std::thread::sleep;
 use std::time::Duration;

@@ -109,8 +109,7 @@ impl Spill {
     pub fn allocate(&self, cache_pages: usize, bank: &Bank) -> Frame {
         let take = || self.take(cache_pages).or_else(|error| bank.take().ok_or(SpillError::Grow(error)));
         let frame = self.failures.outlast(take);
-        // It is about to be written, so this saves a fault.
-        self.pager.get().inspect(|pager| _ = pager.page_in(frame.as_ptr().addr(), true));
+        self.pager.get().inspect(|pager| pager.reuse(frame));
         frame
     }
 
@@ -140,7 +139,6 @@ impl Spill {
     }
 
     pub fn free(&self, frame: Frame) {
-        self.pager.get().inspect(|pager| pager.discard(frame));
         self.state.lock().free.push(frame);
     }
 

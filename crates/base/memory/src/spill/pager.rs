@@ -2,7 +2,10 @@
 //!
 //! The host could page a mapped file by itself, but would then hand over whatever the disk returned. Here a frame that
 //! is not in RAM is [absent](super::traps), and the thread that touches it reads it back. It becomes present only once
-//! it matches its checksum, so no damaged, misplaced or outdated page is ever seen. One that does not match stops the process.
+//! it matches its checksum, so no damaged, misplaced or outdated page is ever seen.
+//!
+//! The other nodes cannot give a page back while one of them is lost. So absent frames form *groups*, whose XOR stays in RAM, and
+//! a page that is damaged or unreadable is worked out from the rest of its group. Two damaged pages in one group stop the process.
 //!
 //! Frames leave RAM in the order in which they came. A frame is write-protected before it is copied out, so a store
 //! either comes before the copy, or faults and waits for the shard's lock. It leaves only once the disk has taken it, since
@@ -30,6 +33,8 @@ const SHARDS: usize = 64;
 const LEAST_RESIDENT_PER_SHARD: usize = 16;
 /// So many frames may share one wait for the disk.
 const MOST_CLEANED_AT_ONCE: usize = 32;
+/// A group is so many consecutive pages of a shard, so neighbours in the file are in different groups.
+const GROUP_PAGES: usize = 1024;
 
 pub(super) struct Pager {
     file: Arc<File>,
@@ -62,6 +67,8 @@ struct Slot {
 #[derive(Default)]
 struct Shard {
     states: Vec<State>,
+    /// For each group, the XOR of its stored pages. What it yields counts only if that matches the page's checksum.
+    parities: Vec<PageBytes>,
     /// The oldest first.
     resident: VecDeque<Slot>,
 }
@@ -113,7 +120,10 @@ impl Pager {
         let region = Region::for_paging(pages)?;
         self.traps.watch(region.frame(0), pages)?;
         let states = (first_page + pages).div_ceil(SHARDS);
-        self.shards.iter().for_each(|shard| shard.lock().states.resize(states, State::Unused));
+        for mut shard in self.shards.iter().map(Mutex::lock) {
+            shard.states.resize(states, State::Unused);
+            shard.parities.resize(states.div_ceil(GROUP_PAGES), [0; PAGE_BYTES]);
+        }
         self.extents.write().push(Extent { region: region.alias(), first_page });
         Ok(region)
     }
@@ -126,13 +136,17 @@ impl Pager {
         true
     }
 
-    /// The frame's content is no longer needed, and so need not be read back.
-    pub fn discard(&self, frame: Frame) {
+    /// Makes a free frame writable. Its old content is read only to take it out of its group, so the loss of that stops nothing.
+    pub fn reuse(&self, frame: Frame) {
         let Some(slot) = self.slot_at(frame.as_ptr().addr()) else { return };
         let shard = &mut *self.shards[slot.page % SHARDS].lock();
-        if let state @ State::Stored { .. } = shard.state_of(slot) {
-            *state = State::Unused;
+        if let State::Stored { checksum } = *shard.state_of(slot) {
+            if let Ok((bytes, _)) = self.load(shard, slot.page, checksum) {
+                xor(shard.parity_of(slot.page), &bytes);
+            }
+            *shard.state_of(slot) = State::Unused;
         }
+        self.failures.outlast(|| self.make_present(shard, slot, true));
     }
 
     /// Has the host start to read a frame's page, and does not wait for it.
@@ -143,24 +157,35 @@ impl Pager {
         unsafe { libc::posix_fadvise(descriptor, offset, PAGE_BYTES as _, libc::POSIX_FADV_WILLNEED) };
     }
 
-    /// Stops the process if one of some pages is damaged, and if it may. Returns the page to go on from.
+    /// Mends what is damaged among some pages, or else stops the process if it may. Returns the page to go on from.
     pub fn scrub(&self, first_page: usize, pages: usize, may_stop: impl Fn() -> bool) -> usize {
         let end = self.pages().min(first_page + pages);
         let mut bytes = vec![0; end.saturating_sub(first_page) * PAGE_BYTES];
         // No lock is held meanwhile, since the disk may hang. One that fails has lost nothing yet.
-        if self.file.read_exact_at(&mut bytes, (first_page * PAGE_BYTES) as u64).is_ok() && may_stop() {
+        if self.file.read_exact_at(&mut bytes, (first_page * PAGE_BYTES) as u64).is_ok() {
+            let may_stop = may_stop();
             for (page, bytes) in (first_page..).zip(bytes.chunks(PAGE_BYTES)) {
-                let (found, shard) = (crc32fast::hash(bytes), self.shards[page % SHARDS].lock());
-                // It may have been written since.
-                if let State::Stored { checksum } = shard.states[page / SHARDS]
-                    && checksum != found
-                    && let Err(error @ SpillError::Damaged(_)) = self.read(page, checksum)
+                if let Err(error @ SpillError::Damaged(_)) = self.mend(page, crc32fast::hash(bytes))
+                    && may_stop
                 {
                     (self.failures.stop)(error);
                 }
             }
         }
         if end == self.pages() { 0 } else { end }
+    }
+
+    /// Takes the checksum that a page was found to have. It may have been written since.
+    fn mend(&self, page: usize, found: u32) -> Result<(), SpillError> {
+        let shard = self.shards[page % SHARDS].lock();
+        if let State::Stored { checksum } = shard.states[page / SHARDS]
+            && checksum != found
+            && let (bytes, State::Dirty) = self.load(&shard, page, checksum)?
+        {
+            let offset = (page * PAGE_BYTES) as u64;
+            self.file.write_all_at(&bytes, offset).map_err(|why| SpillError::Write(page, why))?;
+        }
+        Ok(())
     }
 
     fn pages(&self) -> usize {
@@ -178,8 +203,10 @@ impl Pager {
     fn make_present(&self, shard: &mut Shard, slot: Slot, writes: bool) -> Result<(), SpillError> {
         let (bytes, state) = match *shard.state_of(slot) {
             State::Unused => ([0; PAGE_BYTES], State::Dirty),
-            State::Stored { checksum } if writes => (self.read(slot.page, checksum)?, State::Dirty),
-            State::Stored { checksum } => (self.read(slot.page, checksum)?, State::Clean { checksum }),
+            State::Stored { checksum } => match self.load(shard, slot.page, checksum)? {
+                (bytes, _) if writes => (bytes, State::Dirty),
+                loaded => loaded,
+            },
             State::Clean { .. } if writes => {
                 *shard.state_of(slot) = State::Dirty;
                 return self.traps.allow(slot.frame, Access::Write).map_err(SpillError::Map);
@@ -192,9 +219,38 @@ impl Pager {
         }
         let access = if matches!(state, State::Dirty) { Access::Write } else { Access::Read };
         self.traps.fill(slot.frame, &bytes, access).map_err(SpillError::Map)?;
-        *shard.state_of(slot) = state;
+        if let State::Stored { .. } = std::mem::replace(shard.state_of(slot), state) {
+            xor(shard.parity_of(slot.page), &bytes);
+        }
         shard.resident.push_back(slot);
         Ok(())
+    }
+
+    /// A stored page, which is dirty if the file has not given it back.
+    fn load(&self, shard: &Shard, page: usize, checksum: u32) -> Result<(PageBytes, State), SpillError> {
+        let error = match self.read(page, checksum) {
+            Ok(bytes) => return Ok((bytes, State::Clean { checksum })),
+            Err(error) => error,
+        };
+        let Some(bytes) = self.work_out(shard, page).filter(|bytes| crc32fast::hash(bytes) == checksum) else {
+            return Err(error);
+        };
+        tracing::warn!("{error}; it has been worked out from others");
+        Ok((bytes, State::Dirty))
+    }
+
+    /// A stored page, from the others of its group.
+    fn work_out(&self, shard: &Shard, page: usize) -> Option<PageBytes> {
+        let group = page / SHARDS / GROUP_PAGES;
+        let mut bytes = shard.parities[group];
+        for (index, state) in shard.states.iter().enumerate().skip(group * GROUP_PAGES).take(GROUP_PAGES) {
+            if let State::Stored { checksum } = *state
+                && index != page / SHARDS
+            {
+                xor(&mut bytes, &self.read(index * SHARDS + page % SHARDS, checksum).ok()?);
+            }
+        }
+        Some(bytes)
     }
 
     fn evict_oldest(&self, shard: &mut Shard) -> Result<(), SpillError> {
@@ -205,6 +261,7 @@ impl Pager {
         let State::Clean { checksum } = *shard.state_of(slot) else { unreachable!("the frame is resident") };
         shard.resident.pop_front();
         *shard.state_of(slot) = State::Stored { checksum };
+        xor(shard.parity_of(slot.page), &slot.frame.to_bytes());
         self.traps.empty(slot.frame).map_err(SpillError::Map)
     }
 
@@ -266,12 +323,20 @@ impl Shard {
     fn state_of(&mut self, slot: Slot) -> &mut State {
         &mut self.states[slot.page / SHARDS]
     }
+
+    fn parity_of(&mut self, page: usize) -> &mut PageBytes {
+        &mut self.parities[page / SHARDS / GROUP_PAGES]
+    }
 }
 
 impl Slot {
     fn offset(self) -> u64 {
         (self.page * PAGE_BYTES) as u64
     }
+}
+
+fn xor(sum: &mut PageBytes, term: &PageBytes) {
+    sum.iter_mut().zip(term).for_each(|(sum, term)| *sum ^= term);
 }
 
 fn is_on_overlay(file: &File) -> bool {
