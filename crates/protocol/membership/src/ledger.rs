@@ -361,7 +361,9 @@ impl Ledger {
             }
             DiskNews::Failed | DiskNews::Mended => return,
         }
-        self.planner.give_up_bad_replicas(&mut self.replicas, self.view.devices);
+        // The devices move only with a view, which needs memory to be whole. Until then they do without a copy beside them.
+        let kept = self.whole.then_some(self.view.devices);
+        self.planner.give_up_bad_replicas(&mut self.replicas, kept);
         self.review();
     }
 
@@ -478,12 +480,14 @@ impl Ledger {
         }
     }
 
-    /// The view that changes only the replicas, if one is due. Only devices beside a bad disk do not wait for a fill.
+    /// The view that changes only the replicas, if one is due. Only devices with no good copy beside them do not wait for a fill.
     fn view_with_other_replicas(&self) -> Option<View> {
         let mut view = (self.whole && !self.view.is_held()).then(|| self.successor())?;
         self.planner.arrange_replicas(&mut view, &[]);
-        let is_urgent =
-            view.devices != self.view.devices && self.planner.bad_disks.contains(&self.view.devices);
+        let devices = self.view.devices;
+        let lacks_copy =
+            self.planner.bad_disks.contains(&devices) || self.replicas.iter().all(|it| it.node != devices);
+        let is_urgent = view.devices != devices && lacks_copy;
         (is_urgent || (self.is_repaired() && view.replicas != self.replicas)).then_some(view)
     }
 

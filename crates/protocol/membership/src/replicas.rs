@@ -37,14 +37,14 @@ impl Planner {
         let fresh = Vec::from_iter(wanted.iter().filter(|node| copy_on(node).is_none()));
         replicas.retain(|it| wanted.contains(&it.node) || (it.seeded && !is_done));
         replicas.extend(fresh.into_iter().map(|&node| Replica { node, seeded: false }));
-        self.give_up_bad_replicas(replicas, view.devices);
+        self.give_up_bad_replicas(replicas, Some(view.devices));
     }
 
-    /// Takes away every replica on a bad disk that the guest can do without. The devices move only with a view.
-    pub(crate) fn give_up_bad_replicas(&self, replicas: &mut Vec<Replica>, devices: NodeId) {
+    /// Takes away every replica on a bad disk that the guest can do without, but for that of `kept`.
+    pub(crate) fn give_up_bad_replicas(&self, replicas: &mut Vec<Replica>, kept: Option<NodeId>) {
         let has_enough = self.good_copies(replicas) >= MIN_COPIES;
         replicas.retain(|it| {
-            !self.bad_disks.contains(&it.node) || it.node == devices || (it.seeded && !has_enough)
+            !self.bad_disks.contains(&it.node) || Some(it.node) == kept || (it.seeded && !has_enough)
         });
     }
 

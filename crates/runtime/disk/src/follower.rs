@@ -7,7 +7,7 @@ use spanvm_units::{NodeId, Replica, ViewId};
 use crate::fill::Fill;
 use crate::keeper::Keeper;
 use crate::message::{Body, Message, Order, Outcome};
-use crate::{Outside, Stamp, Storage};
+use crate::{Outside, Span, Stamp, Storage};
 
 /// How many of a fill's orders may be unanswered. It bounds what checkpoints can queue behind on the lane.
 const FILL_WINDOW: usize = 8;
@@ -18,6 +18,8 @@ pub(crate) struct Follower {
     pub node: NodeId,
     copy: CopyState,
     unanswered: VecDeque<Sent>,
+    /// The guest's reads that it has yet to answer, by their ids.
+    pub reads: VecDeque<(u64, Span)>,
     /// For how many ticks it has had a change to make, until its first answer.
     unheard_ticks: Option<u32>,
     /// Why the primary's copy cannot be read for the fill, and for how many ticks that has been so.
@@ -51,6 +53,7 @@ impl Follower {
             node: replica.node,
             copy,
             unanswered: VecDeque::new(),
+            reads: VecDeque::new(),
             unheard_ticks: Some(0),
             source_failure: None,
         }
@@ -83,6 +86,11 @@ impl Follower {
     pub fn send(&mut self, view: ViewId, order: Order, purpose: Sent, out: &mut impl Outside) {
         self.unanswered.push_back(purpose);
         out.send(self.node, Message { view, body: Body::Order(order) });
+    }
+
+    pub fn send_read(&mut self, view: ViewId, id: u64, span: Span, out: &mut impl Outside) {
+        self.reads.push_back((id, span));
+        out.send(self.node, Message { view, body: Body::Fetch(span) });
     }
 
     /// Says whether the change must wait for the answer. It must if the copy may have a seal, which recovery would trust.

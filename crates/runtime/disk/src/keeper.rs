@@ -7,11 +7,11 @@
 
 use std::io;
 
+use spanvm_board::MAX_PENDING_DISK_BYTES;
 use spanvm_units::{NodeId, Replica};
 
 use crate::cursor::Cursor;
 use crate::message::{Order, Outcome};
-use crate::sparse::CHUNK_BYTES;
 use crate::{Catalog, Damage, Edit, RunId, Seal, Span, Stamp, Storage, ViewRecord};
 
 pub(crate) struct Keeper<S> {
@@ -51,7 +51,7 @@ impl<S: Storage> Keeper<S> {
     pub fn keep_replicas(&mut self, replicas: &[Replica]) {
         self.view_recorded &= replicas.len() == self.view.replicas.len();
         self.view.replicas = replicas.to_vec();
-        if self.view.replica(self.me).is_none() {
+        if !self.is_replica() {
             self.abandon_fill();
             self.sealed = false;
         }
@@ -65,9 +65,13 @@ impl<S: Storage> Keeper<S> {
         }
     }
 
+    pub fn is_replica(&self) -> bool {
+        self.view.replica(self.me).is_some()
+    }
+
     /// Whether this node has all that the view asks of it.
     pub fn is_whole(&self) -> bool {
-        self.sealed || self.view.replica(self.me).is_none()
+        self.sealed || !self.is_replica()
     }
 
     pub fn witness(&mut self, run: RunId) -> io::Result<()> {
@@ -104,7 +108,7 @@ impl<S: Storage> Keeper<S> {
 
     /// Reads what another copy has lost. Damage here is not taken to be mended, since that copy cannot.
     pub fn read_for_peer(&mut self, span: Span) -> Result<Vec<u8>, String> {
-        if !self.sealed || span.bytes > CHUNK_BYTES {
+        if !self.sealed || span.bytes > MAX_PENDING_DISK_BYTES as u64 {
             return Err("it has no such blocks to give".into());
         }
         self.try_read(span).map_err(|error| error.to_string())

@@ -26,7 +26,7 @@ pub(crate) enum Body {
     Damaged(Span),
     /// To the primary: my copy cannot be read, and not for damage that a write would mend.
     Unreadable(String),
-    /// To a replica: these blocks of the primary's copy are damaged.
+    /// To a replica: these blocks of the primary's copy are damaged, or it has no copy.
     Fetch(Span),
     /// To the primary: the reply to that.
     Fetched(Result<serde_bytes::ByteBuf, String>),

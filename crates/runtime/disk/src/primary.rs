@@ -11,13 +11,16 @@
 //! again at each tick. The primary never goes on without a replica by itself: it tells the log, which gives the replica up.
 //! The rest then record that, and make every waiting change again.
 //!
+//! The log may give up the primary's own copy too, while the devices cannot move. It then only orders the changes, and another
+//! replica reads for it. Such a read travels in the stream of orders, so it finds every earlier change.
+//!
 //! Damaged blocks in any copy are written again from another. A copy that cannot be mended has failed.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind;
 
 use spanvm_board::{DiskError, DiskOp, DiskRequest};
-use spanvm_units::{DiskNews, MIN_COPIES, NodeId, Ruling};
+use spanvm_units::{DiskNews, MIN_COPIES, NodeId, Ruling, ViewId};
 
 use crate::fetch::{Fetch, Unmended};
 use crate::follower::{Follower, Sent};
@@ -37,7 +40,7 @@ pub(crate) struct Primary {
     changes: VecDeque<Change>,
     /// The last change that was ordered, and the last that was reported done.
     stamp: Stamp,
-    /// Reads that this node's copy failed, by their ids. They wait until it is mended, or another node has the devices.
+    /// Reads that a copy failed, by their ids. They wait until it is mended, or another can be read.
     failed_reads: Vec<(u64, Span)>,
     fetch: Option<Fetch>,
     /// The members whose disks the log knows to be bad, and the replicas that it has yet to be told of.
@@ -94,14 +97,18 @@ impl Primary {
         }
     }
 
-    /// Takes the log's word. If it has given a replica up, the others must have been sent the new record by now.
-    pub fn handle_ruling(&mut self, ruling: &Ruling, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
+    /// Takes the log's word.
+    pub fn handle_ruling(&mut self, ruling: &Ruling, view: &ViewRecord) {
         self.bad_disks.clone_from(&ruling.bad_disks);
-        self.failed.retain(|node| own.view.replica(*node).is_some() && !ruling.bad_disks.contains(node));
-        if self.others.extract_if(.., |other| own.view.replica(other.node).is_none()).count() > 0 {
-            self.fetch.take_if(|fetch| own.view.replica(fetch.from).is_none());
-            self.repeat_changes(own, out);
-        }
+        self.failed.retain(|node| view.replica(*node).is_some() && !ruling.bad_disks.contains(node));
+    }
+
+    /// The log has given replicas up, and the rest have been sent the new record.
+    pub fn go_on_with_fewer(&mut self, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
+        let gone = self.others.extract_if(.., |other| own.view.replica(other.node).is_none());
+        self.failed_reads.extend(gone.flat_map(|other| other.reads));
+        self.fetch.take_if(|fetch| own.view.replica(fetch.from).is_none());
+        self.repeat_changes(own, out);
     }
 
     /// Makes one change of all but the reads.
@@ -146,6 +153,9 @@ impl Primary {
             Body::Damaged(span) => self.mend_other(from, span, own, out),
             Body::Unreadable(why) if self.others.iter().any(|other| other.node == from) => {
                 self.handle_bad_disk(from, &why)
+            }
+            Body::Fetched(reply) if self.fetch.is_none() => {
+                self.handle_read(from, reply.map(|data| data.into_vec()), own.view.id, out)
             }
             Body::Fetched(reply) => self.handle_fetched(from, reply.map(|data| data.into_vec()), own, out),
             Body::Unreadable(_) | Body::Order(_) | Body::Witness { .. } | Body::Fetch(_) => {}
@@ -252,6 +262,13 @@ impl Primary {
     }
 
     fn read(&mut self, id: u64, span: Span, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
+        if !own.is_replica() {
+            // Replies have no numbers, so one that was to mend this node's copy must have come.
+            return match self.others.iter_mut().find(|other| other.is_sealed() && self.fetch.is_none()) {
+                Some(other) => other.send_read(own.view.id, id, span, out),
+                None => self.failed_reads.push((id, span)),
+            };
+        }
         let error = match own.read(span) {
             Ok(data) => return out.done(own.view.id, id, Ok(data)),
             Err(error) => error,
@@ -263,6 +280,25 @@ impl Primary {
         } else {
             self.guest_error = Some(error.to_string());
             out.done(own.view.id, id, Err(DiskError));
+        }
+    }
+
+    /// A replica that fails a read is asked last from then on.
+    fn handle_read(
+        &mut self,
+        from: NodeId,
+        reply: Result<Vec<u8>, String>,
+        view: ViewId,
+        out: &mut impl Outside,
+    ) {
+        let Some(at) = self.others.iter().position(|other| other.node == from) else { return };
+        let Some((id, span)) = self.others[at].reads.pop_front() else { return };
+        match reply.ok().filter(|data| data.len() as u64 == span.bytes) {
+            Some(data) => out.done(view, id, Ok(data)),
+            None => {
+                self.others[at..].rotate_left(1);
+                self.failed_reads.push((id, span));
+            }
         }
     }
 
@@ -351,8 +387,10 @@ impl Primary {
         for other in self.others.iter_mut().filter(|other| other.takes_changes()) {
             change.unanswered += usize::from(other.send_change(own.view.id, id, change.order.clone(), out));
         }
-        let outcome = own.carry_out(&change.order);
-        change.count(own.me, outcome);
+        if own.is_replica() {
+            let outcome = own.carry_out(&change.order);
+            change.count(own.me, outcome);
+        }
         self.changes.push_back(change);
     }
 

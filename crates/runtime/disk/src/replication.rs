@@ -90,10 +90,11 @@ impl<S: Storage> Replication<S> {
         }
         let has_given_up = ruling.replicas.len() < self.keeper.view.replicas.len();
         self.keeper.keep_replicas(&ruling.replicas);
+        self.primary.iter_mut().for_each(|primary| primary.handle_ruling(ruling, &self.keeper.view));
         if has_given_up {
             self.spread_record(out);
+            self.primary.iter_mut().for_each(|primary| primary.go_on_with_fewer(&mut self.keeper, out));
         }
-        self.primary.iter_mut().for_each(|primary| primary.handle_ruling(ruling, &mut self.keeper, out));
         self.advance(out);
     }
 
@@ -143,15 +144,14 @@ impl<S: Storage> Replication<S> {
 
     /// The storage, if its open copy has every change that has been reported in the current view.
     pub fn sealed_copy(&mut self) -> Option<&mut S> {
-        let is_replica = self.keeper.view.replica(self.keeper.me).is_some();
-        (is_replica && self.keeper.is_whole()).then_some(&mut self.keeper.storage)
+        (self.keeper.is_replica() && self.keeper.is_whole()).then_some(&mut self.keeper.storage)
     }
 
     /// Syncs this node's copy and lends its storage, if it is a replica. It must still be in `view`.
     pub fn sync_copy(&mut self, view: ViewId) -> io::Result<Option<&mut S>> {
         if view != self.keeper.view.id {
             return Err(io::Error::other("the guest has gone on"));
-        } else if self.keeper.view.replica(self.keeper.me).is_none() {
+        } else if !self.keeper.is_replica() {
             return Ok(None);
         }
         self.keeper.sync_all().map(|()| Some(&mut self.keeper.storage))
@@ -206,7 +206,7 @@ impl<S: Storage> Replication<S> {
 
     /// Has every member record the view, so that recovery can tell a stale copy even without the current ones.
     fn spread_record(&mut self, out: &mut impl Outside) {
-        let (Some(_), Ok(catalog)) = (&self.primary, self.keeper.catalog()) else { return };
+        let (Some(_), Some(catalog)) = (&self.primary, self.keeper.storage.catalog()) else { return };
         let run = catalog.run;
         let (used_bytes, view) = (self.keeper.storage.used_bytes().unwrap_or(0), &self.keeper.view);
         for &member in view.members.iter().filter(|&&member| member != view.primary) {

@@ -16,7 +16,7 @@ pub struct ViewRecord {
     pub id: ViewId,
     /// The node with the devices.
     pub primary: NodeId,
-    /// The nodes that keep the disks, the primary among them. Within a view they only grow fewer.
+    /// The nodes that keep the disks, at first with the primary among them. Within a view they only grow fewer.
     pub replicas: Vec<Replica>,
     /// Every member. Each keeps this record, so that it can expose a stale copy.
     pub members: Vec<NodeId>,

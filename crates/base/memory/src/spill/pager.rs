@@ -232,7 +232,8 @@ impl Pager {
             Ok(bytes) => return Ok((bytes, State::Clean { checksum })),
             Err(error) => error,
         };
-        let Some(bytes) = self.work_out(shard, page).filter(|bytes| crc32fast::hash(bytes) == checksum) else {
+        let Some(bytes) = self.work_out(shard, page).filter(|bytes| crc32fast::hash(bytes) == checksum)
+        else {
             return Err(error);
         };
         tracing::warn!("{error}; it has been worked out from others");

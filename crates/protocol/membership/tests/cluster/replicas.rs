@@ -36,6 +36,24 @@ fn bad_disk_costs_its_replica_and_neither_a_member_nor_protection() {
 }
 
 #[test]
+fn bad_copy_beside_the_devices_is_given_up_during_a_repair_and_they_move_after_it() {
+    for seed in 0..8 {
+        let setup = Setup { budget_pages: RAM_PAGES, seeding: secs(20)..secs(21), ..Setup::new(4, seed) };
+        let mut world = World::start(setup);
+        world.settle();
+        let members = world.members();
+        world.crash(members[3]);
+        world.run_until(secs(5), |world| world.members().len() == 3);
+        let view = world.view().id;
+        world.set_disk(members[0], true);
+        world.run_until(secs(1), |world| copies(world) == members[1..3]);
+        world.set_disk(members[0], seed % 2 == 0);
+        assert_eq!((world.view().id, world.view().devices), (view, members[0]));
+        world.run_until(secs(22), |world| world.view().devices == members[1]);
+    }
+}
+
+#[test]
 fn copy_on_a_bad_disk_stays_until_two_others_are_whole() {
     let (mut world, members) = settled(3, 0);
     members[1..].iter().for_each(|&node| world.set_disk(node, true));

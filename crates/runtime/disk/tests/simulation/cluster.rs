@@ -60,6 +60,8 @@ pub struct Cluster {
     pub tells_of_hang: bool,
     /// How many requests are submitted together, if there are so many.
     pub largest_group: usize,
+    /// Whether memory is being repaired, so that the devices cannot move off a bad disk.
+    pub is_repairing: bool,
     nodes: BTreeMap<NodeId, Node>,
 }
 
@@ -78,6 +80,7 @@ impl Cluster {
             hung: None,
             tells_of_hang: true,
             largest_group: 1,
+            is_repairing: false,
             nodes,
         };
         let members: Vec<_> = (0..MEMBERS).map(|n| cluster.start_node(None, n < cluster.wanted)).collect();
@@ -168,8 +171,9 @@ impl Cluster {
         self.log.bad_disks.retain(|node| !mended.contains(node));
         let (members, mut replicas) = (self.view.members.clone(), self.log.replicas.clone());
         self.add_replicas(&members, &mut replicas, self.wanted);
-        let primary_moves = self.log.bad_disks.contains(&self.view.primary) && self.good_copies().count() > 0;
-        if primary_moves || (self.is_whole() && replicas != self.log.replicas) {
+        let primary_moves =
+            self.good_copies().all(|it| it.node != self.view.primary) && self.good_copies().count() > 0;
+        if !self.is_repairing && (primary_moves || (self.is_whole() && replicas != self.log.replicas)) {
             self.change_view(members, replicas);
         }
     }
@@ -268,7 +272,8 @@ impl Cluster {
 
     fn give_up_bad_replicas(&mut self) {
         let (has_enough, bad_disks) = (self.good_copies().count() >= 2, &self.log.bad_disks);
-        let is_needed = |it: &Replica| it.node == self.view.primary || (it.seeded && !has_enough);
+        let is_needed =
+            |it: &Replica| (it.node == self.view.primary && !self.is_repairing) || (it.seeded && !has_enough);
         self.log.replicas.retain(|it| !bad_disks.contains(&it.node) || is_needed(it));
     }
 

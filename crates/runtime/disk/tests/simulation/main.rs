@@ -373,3 +373,67 @@ fn lagging_copy_has_every_confirmed_write_from_the_moment_of_its_seal() {
     }
     assert!(reached >= 100, "only {reached} seeds reached that state");
 }
+
+/// The primary is lost, and its successor's drive fails at some moment of a long repair. Returns once that copy is given up.
+fn fail_primary_in_a_repair(seed: u64) -> Option<Cluster> {
+    let mut cluster = Cluster::boot(seed);
+    work(&mut cluster, 1000);
+    cluster.lose(cluster.view.primary, false);
+    cluster.is_repairing = true;
+    cluster.largest_group = cluster.rng.random_range(1..5);
+    let steps = cluster.rng.random_range(0..4000);
+    work(&mut cluster, steps);
+    let fault = *FAULTS.choose(&mut cluster.rng).unwrap();
+    cluster.set_fault(cluster.view.primary, fault);
+    let is_given_up =
+        |cluster: &Cluster| cluster.log.replicas.iter().all(|it| it.node != cluster.view.primary);
+    work_until(&mut cluster, is_given_up).then_some(cluster)
+}
+
+#[test]
+fn guest_reads_and_writes_while_the_primary_has_no_copy() {
+    let mut reached = 0;
+    for mut cluster in (1..400).step_by(2).filter_map(fail_primary_in_a_repair) {
+        reached += 1;
+        let (view, errors) = (cluster.view.id, cluster.guest.errors);
+        let last = cluster.guest.next_id + 30;
+        let has_gone_on =
+            |cluster: &Cluster| cluster.guest.pending.keys().next().is_some_and(|&id| id > last);
+        assert!(work_until(&mut cluster, has_gone_on), "the guest waits");
+        assert_eq!((cluster.view.id, cluster.guest.errors), (view, errors));
+        cluster.is_repairing = false;
+        settle(&mut cluster);
+    }
+    assert!(reached >= 100, "only {reached} seeds reached that state");
+}
+
+#[test]
+fn copy_that_the_primary_has_given_up_never_passes_for_current() {
+    for mut cluster in (1..800).step_by(2).filter_map(fail_primary_in_a_repair) {
+        let steps = cluster.rng.random_range(0..1500);
+        work(&mut cluster, steps);
+        assert_each_seeded_replica_is_enough(&mut cluster);
+    }
+}
+
+#[test]
+fn no_write_is_lost_and_no_read_is_wrong_through_trouble_in_repairs() {
+    for_each_seed(&[], |cluster| {
+        for _ in 0..20 {
+            cluster.is_repairing = cluster.rng.random_ratio(4, 5);
+            if cluster.rng.random_ratio(1, 4) {
+                cluster.set_fault(cluster.view.primary, Fault::Full);
+            }
+            work(cluster, 600);
+            make_trouble(cluster, &FAULTS);
+            let replicas = cluster.intact_replicas();
+            replicas.iter().for_each(|content| cluster.committed.assert_holds_every_write(content));
+        }
+        cluster.is_repairing = false;
+        if cluster.rng.random() {
+            settle(cluster);
+        }
+        lose_all_power(cluster);
+        cluster.committed.assert_holds_every_write(&cluster.recover().expect("a copy is good"));
+    });
+}

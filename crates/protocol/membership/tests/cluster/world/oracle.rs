@@ -98,13 +98,12 @@ impl Oracle {
         }
     }
 
-    /// Within a view no copy counts that was not filled, and two are never made fewer.
+    /// Within a view no copy counts that was not filled, and two are never made fewer. The devices have one beside them, or two elsewhere.
     pub fn observe_replicas(&self, view: ViewId, replicas: &[Replica]) {
         let view = &self.views[view.index() - 1];
         let copies = || replicas.iter().filter(|it| it.seeded);
-        assert!(
-            copies().all(|it| self.has_copy(view, it.node)) && copies().any(|it| it.node == view.devices)
-        );
+        assert!(copies().all(|it| self.has_copy(view, it.node)));
+        assert!(copies().any(|it| it.node == view.devices) || copies().count() >= 2);
         assert!(copies().count() >= view.replicas.iter().filter(|it| it.seeded).count().min(2));
     }
 
