@@ -4,7 +4,7 @@
 
 **Cause.** A page was checked only when it was used, and a rebuild is the first use of most parity.
 
-**Fix.** Each node checks its file in the background, as replicas are checked. It stops for damage that it finds that way only while the guest is protected and no member is late, so the others rebuild it.
+**Fix.** Each node checks its file in the background, as replicas are checked. It [mends what it can](bug-little-damage-in-a-rebuild.md), and stops for the rest only while the guest is protected and no member is late, so the others rebuild it.
 
 **Test.** `tests/defects/cluster/damaged-spill-then-one-loss`, and `scrub_finds_damage_that_nothing_reads_and_stops_only_if_it_may` in `memory`.
 

@@ -10,6 +10,11 @@ And a planned view is not put off while the devices are beside a bad disk (`Even
 
 **Test.** `tests/defects/stalls/disk-hangs-during-a-failover`, where writes go on after 3.7 s. With no hung disk the wait is 1.8 s. `disk_holds_up_a_failover_only_if_it_inherits_the_devices_and_hangs` in the disks' tests.
 
-**Cost.** A sound disk that takes a second and a half over one step just then loses its replica, which costs a view and a fill. The early view empties the caches while they are being warmed. Neither was measured. No format has changed.
+**Cost.** A sound disk that takes a second and a half over one sync just then loses its replica, which costs a view and a fill. The early view empties the caches while they are being warmed. Neither was measured. No format has changed.
 
-**Limits.** The devices still move only once memory is whole, so a larger guest waits longer: that is [an open bug](bug-disk-fills-after-a-failover.md). A disk that hangs after it has recorded the new view costs what any hung replica does.
+**A separate review** ran it on real processes, on three to five nodes, with frozen file systems and with syncs that were made slow. Every confirmed write was read back, by the guest and from the host's file.
+A hang that healed, a hang and then a second loss, and two hung disks lost nothing. Where they left one good copy, writes waited for a second.
+But the record of a view takes three syncs, and these counted as one step. With 0.6 s for a sync on every node, a sound disk was called bad, the devices moved to one as slow, and `status` asked for room.
+Each sync now counts as progress (`record_of_a_view_shows_progress_for_each_of_its_syncs`).
+
+**Limits.** The devices still move only once memory is whole, so a larger guest waits longer: that is [an open bug](bug-disk-hangs-in-a-long-repair.md). A disk that hangs after it has recorded the new view costs what any hung replica does.

@@ -11,4 +11,4 @@ evicted if the guest can spare it, and otherwise the guest is frozen until the d
 
 **Cost.** Such a node is given up about 1.3 s later than one that exits.
 
-**What is left.** A page that comes back damaged is lost, and its node exits. During a rebuild that is [a true second loss](bug-damaged-spill-in-a-rebuild.md).
+**What is left.** A page that comes back damaged, and [cannot be mended](bug-little-damage-in-a-rebuild.md), is lost, and its node exits. During a rebuild that is [a true second loss](bug-damaged-spill-in-a-rebuild.md).

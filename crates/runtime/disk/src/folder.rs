@@ -132,9 +132,12 @@ impl Storage for Folder {
     fn record_view(&mut self, run: RunId, record: &ViewRecord) -> io::Result<()> {
         self.view = record.id;
         let path = layout::record_path(&self.path, run, self.me);
-        layout::create_directory(layout::parent(&path))
-            .and_then(|()| layout::store(&path, record))
-            .map_err(at(&path))
+        // A failover has little patience, and three slow syncs must not look like one that hangs.
+        layout::create_directory(layout::parent(&path)).map_err(at(&path))?;
+        self.pulse.beat();
+        layout::store_in_steps(&path, record, &self.pulse).map_err(at(&path))?;
+        self.pulse.beat();
+        Ok(())
     }
 
     fn catalog(&self) -> Option<&Catalog> {
@@ -206,5 +209,18 @@ impl Storage for Folder {
 
     fn used_bytes(&mut self) -> io::Result<u64> {
         self.copy().images.iter().map(Image::used_bytes).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn record_of_a_view_shows_progress_for_each_of_its_syncs() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut folder = Folder::new(directory.path(), NodeId(1));
+        folder.record_view(RunId(1), &ViewRecord::default()).unwrap();
+        assert_eq!(folder.pulse.beats(), 3);
     }
 }

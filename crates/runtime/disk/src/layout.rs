@@ -88,10 +88,16 @@ pub(crate) fn records(folder: &Path, run: RunId) -> Result<Vec<(PathBuf, NodeId)
 
 /// Replaces a small file, so that a loss of power leaves either the old one or the new one.
 pub(crate) fn store(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    store_in_steps(path, value, &Pulse::new())
+}
+
+/// The same, with a beat between its two syncs.
+pub(crate) fn store_in_steps(path: &Path, value: &impl Serialize, pulse: &Pulse) -> io::Result<()> {
     let draft = path.with_extension("new");
     let mut file = File::create(&draft)?;
     file.write_all(&serde_json::to_vec_pretty(value)?)?;
     file.sync_all()?;
+    pulse.beat();
     fs::rename(&draft, path)?;
     sync_parent(path)
 }

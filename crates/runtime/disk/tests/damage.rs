@@ -267,3 +267,19 @@ fn empty_seal_of_an_old_run_does_not_concern_a_new_one() {
     assert_eq!(cluster.read(0, 3), b"new");
     assert!(recovered(&[&folder]).unwrap().0.starts_with(b"new"));
 }
+
+#[test]
+fn primary_with_no_copy_reads_from_a_replica_that_has_the_blocks() {
+    const LONGEST_READ: usize = 4 << 20;
+    let (mut cluster, [_stale, second]) = boot();
+    let third = tempdir().unwrap();
+    cluster.start(3, third.path());
+    cluster.enter_view(&[(1, SEEDED), (2, SEEDED), (3, UNSEEDED)]);
+    cluster.run_until(Cluster::is_whole);
+    cluster.give_up(1);
+    cluster.nodes[&1].handle_ruling(cluster.ruling.clone());
+    cluster.write(0, &vec![2; LONGEST_READ]).unwrap();
+    assert!(cluster.read(0, LONGEST_READ) == vec![2; LONGEST_READ]);
+    damage(&second, 3);
+    assert!(cluster.read(0, LONGEST_READ) == vec![2; LONGEST_READ]);
+}
