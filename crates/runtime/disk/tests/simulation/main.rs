@@ -413,6 +413,12 @@ fn copy_that_the_primary_has_given_up_never_passes_for_current() {
         let steps = cluster.rng.random_range(0..1500);
         work(&mut cluster, steps);
         assert_each_seeded_replica_is_enough(&mut cluster);
+        // Another replica's record must expose it, even without that replica's stamp.
+        for replica in cluster.log.replicas.clone() {
+            cluster.drive_of(replica.node).borrow_mut().copies.clear();
+            cluster.drives = [cluster.view.primary, replica.node].map(|node| cluster.drive_of(node)).into();
+            cluster.recover().inspect(|content| cluster.committed.assert_holds_every_write(content));
+        }
     }
 }
 
