@@ -17,4 +17,4 @@ In one run each, `bad-disks` waited at worst 4.7 s at seed 211 and 4.1 s at seed
 
 **Cost.** One small synced write on each node whenever a member is late. The devices may move off a busy disk in a failover that did not need to move them. Heartbeats and evictions have a new field, so the protocol has a new version.
 
-**Limits.** A disk that hangs after its test, in the last second before the eviction or later, has [an account of its own](bug-disk-hangs-during-a-failover.md). So has [one that fills then](bug-disk-fills-after-a-failover.md). With more than ten members, a node that is no relay tests its disk in time only if the lost node was one.
+**Limits.** A disk that hangs after its test, in the last second before the eviction or later, has [an account of its own](bug-disk-hangs-during-a-failover.md). One that fills then is [an open bug](bug-disk-fills-after-a-failover.md). With more than ten members, a node that is no relay tests its disk in time only if the lost node was one.

@@ -1,19 +1,21 @@
-# Writes stood still until memory was repaired, if the devices' disk filled after a failover
+# Writes wait for a new replica, if one is lost and another's disk then fills
+
+**This bug is open.** Nothing is lost.
 
 **How it showed.** In the outside check's `spill-fills` (seed 105997) the node with the devices was killed, and the disk of the node that inherited them filled 2.2 s later. A synced write waited 7.0 s.
-With 400 MB in use and 65 MB/s between all the nodes, no write completed for 12.7 to 14.0 s, against 2.5 s with no full disk.
+At seed 5 it was another replica's disk that filled, and a file's create and two syncs took 5.5 s.
 
-**Cause.** The primary could not go on without its own copy. So the devices had to move, which takes a view, and a view that loses no node needs memory to be whole. That wait grew with the guest.
+**Cause.** The two faults leave one good copy of three, and a write needs two. So writes wait until the new replica has been filled, which grows with the disk and shares the links with the repair of memory. With only two nodes left, they wait for room.
 
-**Fix.** While memory is not whole, the log gives up the primary's copy by the same rule as any other: only while two others are good, which record that before the next write completes.
-The primary then orders changes without making them, and sends each read to a sealed replica, behind the changes so far. The devices move once memory is whole, even if the disk has room again.
+**Test.** `tests/defects/stalls/disk-fills-after-a-failover`, an expected failure. With 400 MB in use and 65 MB/s between all the nodes, the wait was 2.6 s in one run, and 6.0 s in one whose cores were shared. With no full disk it is 2.5 s.
 
-**Test.** `tests/defects/stalls/disk-fills-after-a-failover`, where writes go on after FILLS. In the disks' simulation, `guest_reads_and_writes_while_the_primary_has_no_copy`, `copy_that_the_primary_has_given_up_never_passes_for_current` and
-`no_write_is_lost_and_no_read_is_wrong_through_trouble_in_repairs`; on real files, `primary_with_no_copy_reads_from_a_replica_that_has_the_blocks`; and `bad_copy_beside_the_devices_is_given_up_during_a_repair_and_they_move_after_it` in `membership`.
-The oracle of `membership` had the old rule. It now asks for a sealed copy beside the devices or two elsewhere, and each view must still begin with one beside them.
+**What was tried.**
 
-**Cost.** Until the devices move, each read crosses the bulk lane, and damage in a replica is not mended. No message has changed its form.
+| | The script's longest wait | |
+|---|---|---|
+| At first | 12.7 to 14.0 s | Writes also waited until memory was whole. |
+| No patience with a failing copy after a loss | 13.8 and 14.7 s | Not kept. |
+| The planned view [no longer waits for the recovery grace](bug-disk-hangs-during-a-failover.md) | No shorter | Kept, for a small guest. |
+| The devices [go on without their own copy](bug-disk-fills-in-a-long-repair.md) | 2.6 and 6.0 s | Kept. The wait no longer grows with the guest's memory. |
 
-**Limits.** A write still needs two good copies. A loss and a full disk can leave one, and then writes wait for a fill, which grows with the disk, or on two nodes for room. A disk that *hangs* is [an open bug](bug-disk-hangs-in-a-long-repair.md).
-
-**Also tried.** No patience with a failing copy after a loss gave 13.8 and 14.7 s, since the wait was for memory. Room set aside beforehand was not built: a replica is sparse, so a reserve of any size would only last for so many writes.
+To complete a write on one copy would put it at risk. Room that is set aside beforehand was not built: a replica is sparse, so a reserve would last only for so many writes, and would take the room that the spill file needs just then.
