@@ -1,14 +1,31 @@
-# Held output can stretch a slow guest's wait beyond five seconds
+# A spread guest's wait can span two failovers
 
-**This bug is open.**
+**This bug is open,** and narrower than it was.
 
-**How it showed.** In [the outside check](seventh-check.md), on a machine with a load of 60 to 80. A spread guest waited 6.0 s around one loss, of which 1.4 s were the hold. Where a second node was
-killed as soon as the guest was protected, one wait spanned both failovers, and took 5.3 to 5.9 s, although neither paused the output for more than 3.2. `churn` had 5.2 s, and `spilled`, which thrashes, 9.2.
+**How it showed.** In [the outside check](seventh-check.md). Where a second node was killed as soon as a spread guest was protected, one wait spanned both failovers, and took 5.2 to 5.9 s,
+although neither paused the output for more than 3.2.
 
-**Cause.** It came with [the hold](bug-stdout-while-unprotected.md). That leaves 1.4 s to catch up, which is too little for a guest that was already slow before the fault. And output now comes
-together with protection, so a second loss can follow it at once.
+**Cause.** It came with [the hold](bug-stdout-while-unprotected.md), which hurried the repair from a view's third epoch. That starved the guest's misses, so it was protected after 0.4 s, before it had answered
+anything. The second loss then emptied its caches again. No stream was full: a vCPU that seemed to stand still behind the hold really was waiting for pages.
 
-**Fix.** None yet. The hold stays, since the bug that it mends loses data. Slow links and loaded hosts already get 2.6 s to catch up. Left to try: the same for a guest whose vCPUs
-stalled before the fault, and counting a second hold from the first pause.
+Other waits were put down to the hold, in `crowd`, `spilled` and `default`. Most had begun 2 to 4 s before the fault, and have [a cause of their own](bug-kernel-waits-behind-programs.md).
 
-**Test.** `tests/defects/stalls/stall-behind-held-output`, an expected failure.
+**Fix.** In part.
+
+- The guest catches up first, behind the hold, so that protection releases its answers and a second loss begins a new wait. The repair's turn comes once the guest has hardly waited for 100 ms,
+  or when no time is to spare: it keeps a second, 16 commits, and what it would take at 15,000 pages a second. So a large repair begins at once, as does that of a kernel without programs.
+- Gathered vCPUs do not follow room in a view's first 3 s. They had often moved in the midst of a hold, to a second cold cache.
+
+| A spread guest, with a second kill as soon as it is protected | The longest wait over each pair of kills, s |
+|---|---|
+| With no hold | 2.4, 3.0, 2.6, 2.8 |
+| With the repair first | 4.7, **5.2**, **5.7**, 4.8 |
+| With the guest first | 3.1, 3.2, 3.2, **5.7** |
+
+**What is left.** A guest that fights over pages may not catch up in the 0.9 s that can be spared. Two silences, and the first hold, are then 4.5 s already, so a second hold that counted from the first pause
+would lose protection and still be late. Longer epochs during the hold were worse, and lost 7 holds of 29. The dirty limit during the grace had no such wait in four pairs, but as many guests that had not caught up.
+
+**Test.** `tests/defects/stalls/stall-behind-held-output`, an expected failure. `a_busy_guest_catches_up_first_for_as_long_as_the_repair_can_spare` and
+`gathered_vcpus_do_not_follow_room_while_a_failovers_pause_may_last` have the parts.
+
+**Cost.** After a loss, a small and busy Linux shows its first output, and is protected, about 0.6 s later, and an idle one 0.1 s. A hub may get the vCPUs up to 3 s later.

@@ -15,13 +15,24 @@ forwarded ports and `exec`. New devices also hold what the last ones had committ
 - With two nodes left, or no room for parity, there is no hold.
 - A hold that runs out between two commits goes on while a member has missed two heartbeats, since that may be the second loss.
 
-While output is held, the repair does not wait for the grace, and epochs are short. Disk writes are not held, since they have [two replicas of their own](bug-write-confirmed-on-one-node.md).
+While output is held, epochs are short, and the repair waits only [for the guest to catch up](bug-stall-behind-held-output.md). Disk writes are not held, since they have [two replicas of their own](bug-write-confirmed-on-one-node.md).
 Nor are reads of a shared folder, which change nothing. A guest that has halted releases all at once: it has no state left to lose, and a hold would only let a second loss take its last words.
+
+**Holds that were given up, or kept in vain.**
+
+- One slow second made a link count as slow for as long as views kept coming, since every list of a working set said so, and was handed on. Each hold was then given up at its first commit, on loopback.
+  The gathered node now withdraws all lists after 2 s of quick round trips. In runs side by side of the outside check's `default` guest, 8 holds of 12 were given up before, and 2 of 12 with this and the other mends.
+- On shared cores the recovery itself slows round trips. Four of those end 0.85 s into the view, just when a slow link's hold is due, so even a guest of 192 MiB spoke unprotected, and a second loss ended it.
+  A link now counts as slow only if that was known at the view's first commit.
+- A repair's rate was expected to grow fourfold. So 104 vCPUs with 240,000 pages to repair, at 80,000 a second, were held to the end in vain. Beside a busy guest it may now only double. It may always grow by
+  30,000 pages a second, so that a small repair outlasts a slow claim of room. Judging every guest so, or sooner, gave up an idle one of 3 GiB that can be held.
+  The 104 vCPUs' hold ended after 0.85 s, where it was 1.8, and their pause was 3.2 s, where it was 3.5, in one run each. No guest of 384 was run again.
+- Where a loss leaves three nodes that must spill, that guest's repair takes 3 to 5 s, and both promises cannot be kept. On shared cores, a link that has really been slow within the last seconds still ends a hold early.
 
 Where protection cannot be back in time, the bug remains: see [stdout-on-two-nodes](bug-stdout-on-two-nodes.md).
 
 **Test.** `tests/defects/cluster/stdout-while-unprotected`. The simulator checks every release that follows a failover on fast links, unless a member that stays was paused or cut off about then,
-or a claim of room hung or failed. `protection/tests/hold.rs` has the limits, and `policy/tests/grace.rs` the hurry.
+or a claim of room hung or failed. `protection/tests/hold.rs` has the limits, `policy/tests/grace.rs` the hurry, and `policy/tests/working_set.rs` the withdrawal.
 
 **Cost.** A longer pause for a guest of a few GiB, and a new protocol version. These are seconds from a kill, one run each, with five nodes on four cores of a machine with a load of 30 to 90:
 

@@ -157,6 +157,7 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | [eleven-nodes-fail-over-late](bug-eleven-nodes-fail-over-late.md) | Among eleven nodes, the loss of large packets to one paused the guest for 7 s | mended |
 | [hot-page-starves-a-vcpu](bug-hot-page-starves-a-vcpu.md) | One of 128 vCPUs on a hot page stands still for over five seconds | **open** |
 | [hung-disk-with-spilled-pages](bug-hung-disk-with-spilled-pages.md) | A loss beside a disk that hangs under spilled pages freezes the guest | **open** |
+| [kernel-waits-behind-programs](bug-kernel-waits-behind-programs.md) | A gathered guest that thrashed took seconds to answer, and over five around a loss | mended |
 | [lockups-at-boot](bug-lockups-at-boot.md) | A large guest reported a lockup on every CPU while it booted | mended |
 | [long-lived-nodes-fail-over-late](bug-long-lived-nodes-fail-over-late.md) | After thirty joins, four nodes failed over as slowly as a large cluster | mended |
 | [loss-beside-a-hung-disk](bug-loss-beside-a-hung-disk.md) | Writes stood still for 25 s after a loss beside a hung disk | mended |
@@ -165,7 +166,7 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | [spill-onto-a-hung-disk](bug-spill-onto-a-hung-disk.md) | A loss beside a hung disk freezes a guest that must spill | mended |
 | [spread-on-a-busy-host](bug-spread-on-a-busy-host.md) | With over 48 vCPUs for each core, on a busy host, Linux stands still for over 5 s | **open** |
 | [spread-on-slow-links](bug-spread-on-slow-links.md) | A Linux that may not be gathered stands still on slow links | **open** |
-| [stall-behind-held-output](bug-stall-behind-held-output.md) | Held output can stretch a slow guest's wait beyond five seconds | **open** |
+| [stall-behind-held-output](bug-stall-behind-held-output.md) | A spread guest's wait can span two failovers | **open** |
 | [stall-on-loaded-host](bug-stall-on-loaded-host.md) | On a host with five busy loops for each core, a stream stands still for over 5 s | **open** |
 | [stall-on-slow-links](bug-stall-on-slow-links.md) | On slow links, a guest stood still for over 5 s around a loss or a rejoin | mended |
 | [stall-spread-on-slow-links](bug-stall-spread-on-slow-links.md) | A spread Linux stands still on slow, narrow links | **open** |

@@ -113,7 +113,7 @@ impl Devices {
 
     /// Whether output is held for a repair that is worth hurrying.
     pub fn awaits_repair(&mut self) -> bool {
-        self.state.get_mut().hold.is_some_and(|hold| hold.is_promising())
+        self.state.get_mut().hold.is_some_and(|hold| hold.awaits_repair())
     }
 
     /// Lends the board, with the mark up to which its output is released.
@@ -187,11 +187,14 @@ impl Devices {
         let state = &mut *self.state.lock();
         state.pressure.on_commit(epoch, node.now());
         if node.is_protected() {
-            let pages_left = || node.policy.placer.last_tally().repair_pages;
-            if let Some(hold) = state.hold.as_mut().filter(|_| node.policy.placer.last_tally().is_link_slow) {
-                hold.handle_slow_link();
-            }
-            if state.hold.take_if(|hold| !hold.handle_commit(pages_left(), node.host_time())).is_some() {
+            let is_in_vain = |hold: &mut Hold| {
+                let tally = node.policy.placer.last_tally();
+                if tally.is_link_slow {
+                    hold.handle_slow_link();
+                }
+                !hold.handle_commit(tally.repair_pages, tally.has_waits(), node.host_time())
+            };
+            if state.hold.take_if(is_in_vain).is_some() {
                 tracing::info!("protection will not be back in time, so output leaves without it");
             }
             state.committed = state.at_cut.clone();

@@ -7,7 +7,7 @@
 //! - nothing is seeded, since staging runs before the guest, and commits wait for it;
 //! - load control is off.
 //!
-//! But while output is held until the repair is done, the pause lasts as long as that. So the repair then does not wait.
+//! But while output is held until the repair is done, the pause lasts as long as that. So the repair then waits only as long as the hold says.
 //! On a slow link a second is too little for a request that waits for ten commits. So exchanges there prolong it, to three at the most.
 //!
 //! A planned view would empty the caches again, and protects nothing. So it waits until even a slow host's pause is over,

@@ -75,6 +75,8 @@ pub struct History {
     shares: [WriteShare; 2],
     timesheet: Timesheet,
     was_spinning: bool,
+    /// Whether its kernel resumes before programs, where it runs now.
+    is_kernel_first: bool,
     /// Counts its hits on lines that have been reported.
     pub line_hits: u8,
     /// The count of retired instructions at its last miss, and how often it has missed there.
@@ -207,6 +209,7 @@ impl Policy {
         pinned_instructions: Option<u64>,
         is_gathered: bool,
     ) -> SliceAdvice {
+        history.is_kernel_first = is_gathered && self.uses(Heuristic::KernelFirst);
         history.timesheet.vote(cpu.space);
         let contested_ticks = history.timesheet.begin_slice(now);
         let holds_timer = contested_ticks > 0 && !cpu.is_user && self.uses(Heuristic::TimerHold);
@@ -460,6 +463,11 @@ impl History {
     /// Whether others are likely to be waiting for the vCPU.
     pub fn is_boosted(&self, cpu: Cpu) -> bool {
         self.boost.instructions_left(cpu).is_some()
+    }
+
+    /// Whether it should [resume its quantum](Quantum) before any program does.
+    pub fn resumes_first(&self, cpu: Cpu) -> bool {
+        self.is_kernel_first && !cpu.is_user && self.quantum.was_cut_short() && !self.quantum.is_spent()
     }
 
     /// It has missed a page that it would write. Says whether that is within its [share](WriteShare).

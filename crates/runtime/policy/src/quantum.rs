@@ -4,6 +4,9 @@
 //! It is measured in work done, and outlives a slice that ends early, as one does at every device access and change of
 //! address space. Such a vCPU resumes ahead of those that await a new quantum: were it to wait a round each time, it
 //! would run a few instructions to the others' millions. This is virtual round robin.
+//!
+//! Where the gathered vCPUs' programs miss all the time, every vCPU resumes so, and each miss waits for a round of short slices.
+//! A kernel would then take seconds over its interrupts, or to start a process. So a vCPU that is in its kernel resumes first.
 
 /// Some tens of milliseconds.
 const ROUND_INSTRUCTIONS: u64 = 40_000_000;

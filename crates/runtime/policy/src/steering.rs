@@ -44,6 +44,9 @@ const MOST_SAVINGS: u64 = 8000 * MILLISECOND;
 const STAY_IN_NEW_VIEW: u64 = 6000 * MILLISECOND;
 /// Nor does it while parity is being made. The planned view that often follows comes within this time.
 const STAY_AFTER_REPAIR: u64 = 3000 * MILLISECOND;
+/// A failover's pause is not over before this, and a second move would empty the cache again. Room says little then, since
+/// it changes all through a repair.
+const STAY_ON_FIRST_NODE: u64 = 3000 * MILLISECOND;
 const LONGEST_GAP_IN_EXCHANGE: u64 = 3000 * MILLISECOND;
 /// Long enough for the node that the vCPUs move to to time its own round trips.
 const SLOW_LINK_MEMORY: u64 = 2000 * MILLISECOND;
@@ -76,7 +79,7 @@ pub struct Tally {
     pub is_repairing: bool,
     /// The most pages that one node has yet to rebuild and seed.
     pub repair_pages: u64,
-    /// Whether output is held until that is done.
+    /// Whether output is held until that is done, and the guest has had its turn to catch up.
     pub is_repair_awaited: bool,
     /// Whether the output waits for one commit after another.
     pub is_output_pressing: bool,
@@ -194,6 +197,11 @@ impl Tally {
     /// Whether misses have all but stopped some vCPU.
     pub fn has_stall(&self) -> bool {
         self.longest_stall >= crate::timesheet::LONGEST_STALL_TICKS
+    }
+
+    /// Whether the vCPUs have spent a good part of the time waiting for pages or cores.
+    pub fn has_waits(&self) -> bool {
+        self.active.saturating_sub(self.running) > self.elapsed / 4
     }
 
     /// Adds the next epoch.
@@ -340,12 +348,13 @@ impl Steering {
             None if self.best_gathered_speed > 0 && window.speed() > self.best_gathered_speed => false,
             None => (has_stayed || has_collapsed) && (window.is_thrashing() || window.only_waits_for_lines()),
         };
+        let may_follow_room = self.now >= STAY_ON_FIRST_NODE && !window.is_host_loaded;
         if is_promising {
             let stay = self.winner.filter(|_| window.relies_on_lines).map_or(0, |winner| winner.stay);
             let patience = (stay / (STAY_PER_TRIAL * SHORTEST_TRIAL)).clamp(1, MOST_PATIENCE);
             self.trial = Some(Trial { began: self.now, rival_speed: self.best_speed, patience });
             self.switch(window);
-        } else if self.placement.is_some() && (window.is_link_slow || !window.is_host_loaded) {
+        } else if self.placement.is_some() && (window.is_link_slow || may_follow_room) {
             self.placement = window.offer.map(|offer| offer.node);
         }
     }

@@ -46,6 +46,7 @@ heuristics! {
     ShedFrames "shed-frames" "A new home page that holds only zeros gives its frame back",
     LoadControl "load-control" "When the cache thrashes, each worker prefers one vCPU",
     Quantum "quantum" "A vCPU that runs a program keeps its core for many slices",
+    KernelFirst "kernel-first" "A gathered vCPU that has waited in its kernel resumes before those that run programs",
     WorkerQueues "worker-queues" "Each worker has a run queue of its own",
     SharedTlbs "shared-tlbs" "vCPUs in one address space share TLBs",
     BackgroundWork "background-work" "Staging is left to idle cores where it can be",

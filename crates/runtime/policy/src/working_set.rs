@@ -6,6 +6,8 @@
 //! - a copy that it has written often lately stays writable through epochs that leave it alone;
 //! - it tells its backup its *working set* now and then. Whichever node the vCPUs are gathered on next, be it in a
 //!   later view, is given that list, and prefetches all of it at once.
+//!
+//! Whoever has a list takes the link for slow, and passes that on with it. So the lists are withdrawn once round trips are quick again.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -28,6 +30,7 @@ const KEPT_AFTER_HANDOVER: Duration = Duration::from_secs(5);
 /// A link is slow if so many round trips in a row have taken this long.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(1);
 const SLOW_IN_A_ROW: u32 = 4;
+const QUICK_BEFORE_WITHDRAWAL: u32 = 8;
 /// Each epoch that writes a page has it remembered for so many more, which are several seconds.
 const EPOCHS_PER_WRITE: u16 = 128;
 const EXPECTED_EPOCHS: u16 = 3 * EPOCHS_PER_WRITE;
@@ -54,6 +57,8 @@ pub enum WorkingSetAdvice {
     Prefetch(Vec<Guess>),
     /// List the working set, give it to [`WorkingSet::on_list`], and send it to this node.
     List(NodeId),
+    /// Send every other node an empty list.
+    Withdraw,
 }
 
 /// A node's side of this.
@@ -66,6 +71,8 @@ pub struct WorkingSet {
 #[derive(Default)]
 struct State {
     slow_in_a_row: u32,
+    /// How many quick round trips it still takes, if the link has been slow.
+    quick_to_withdrawal: u32,
     pinged_at: Duration,
     listed_at: Duration,
     /// The latest list that this node has made or been sent.
@@ -154,6 +161,13 @@ impl WorkingSet {
             Hint::Echo(at) => {
                 let is_slow = has_vcpus && (is_host_loaded || now.saturating_sub(at) >= SLOW_ROUND_TRIP);
                 self.set_slow_in_a_row(state, if is_slow { state.slow_in_a_row + 1 } else { 0 });
+                if has_vcpus && !is_slow && state.quick_to_withdrawal > 0 {
+                    state.quick_to_withdrawal -= 1;
+                    if state.quick_to_withdrawal == 0 {
+                        state.pages = Vec::new();
+                        return Some(WorkingSetAdvice::Withdraw);
+                    }
+                }
             }
             Hint::WorkingSet(pages) if has_vcpus => return Some(self.prefetch(state, pages)),
             Hint::WorkingSet(pages) => (state.pages, state.handed_over_at) = (pages, None),
@@ -176,6 +190,9 @@ impl WorkingSet {
     fn set_slow_in_a_row(&self, state: &mut State, count: u32) {
         state.slow_in_a_row = count.min(SLOW_IN_A_ROW);
         self.is_link_slow.store(count >= SLOW_IN_A_ROW, Relaxed);
+        if count >= SLOW_IN_A_ROW {
+            state.quick_to_withdrawal = QUICK_BEFORE_WITHDRAWAL;
+        }
     }
 }
 

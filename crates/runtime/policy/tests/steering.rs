@@ -137,3 +137,14 @@ fn vcpus_that_stalled_while_spread_stay_with_the_devices_until_the_link_is_known
     };
     assert_eq!([after(15, false), after(15, true), after(1, false)], [DEVICES, DEVICES, HUB].map(Some));
 }
+
+#[test]
+fn gathered_vcpus_do_not_follow_room_while_a_failovers_pause_may_last() {
+    const ROOMIER: NodeId = NodeId(1);
+    let steering = &mut Steering::default();
+    assert_eq!(steering.handle_tally(window(20, 1, 18, 10)), Some(HUB));
+    let offer = Some(Offer { cores: CORES, room_pages: 2000, node: ROOMIER });
+    let gathered = Tally { offer, ..window(3, 3, 0, 300) };
+    let mut after = |windows| (0..windows).fold(None, |_, _| steering.handle_tally(gathered));
+    assert_eq!([after(28), after(1)], [HUB, ROOMIER].map(Some));
+}

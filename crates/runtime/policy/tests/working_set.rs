@@ -76,3 +76,17 @@ fn page_that_is_written_now_and_then_keeps_its_place_among_many_that_are_written
     recent.age(0);
     assert!(!recent.contains(PageNumber(7)));
 }
+
+#[test]
+fn lists_are_withdrawn_once_a_link_that_seemed_slow_has_been_quick_for_two_seconds() {
+    let policy = Policy::default();
+    let withdrawals = |echoes, round_trip_ms| {
+        let now = Duration::from_millis(round_trip_ms);
+        let echo = |_| policy.working_set.on_hint(now, OTHER, Hint::Echo(Duration::ZERO), true, false);
+        (0..echoes).filter_map(echo).filter(|advice| matches!(advice, WorkingSetAdvice::Withdraw)).count()
+    };
+    assert_eq!([withdrawals(20, 0), withdrawals(20, 3)], [0, 0]);
+    policy.working_set.on_list(vec![(PageNumber(7), Access::Write)]);
+    assert_eq!([withdrawals(7, 0), withdrawals(1, 0), withdrawals(20, 0)], [0, 1, 0]);
+    assert!(!policy.working_set.knows_of_slow_link());
+}

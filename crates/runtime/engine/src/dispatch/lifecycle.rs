@@ -146,7 +146,9 @@ impl Dispatcher {
         policy.on_view(time, offer, paused_at.map(|_| now));
         let can_be_protected =
             || view.members.len() >= MIN_PROTECTED_MEMBERS && view.covers_all(&view.stripes);
-        let hold = paused_at.filter(|_| can_be_protected()).map(|paused_at| Hold::new(paused_at, now));
+        let hold = paused_at
+            .filter(|_| can_be_protected())
+            .map(|paused_at| Hold::new(paused_at, policy.has_booted(), now));
         policy.placer.learn_hosts(&view);
         let (frames, ram_pages) = (cx.pool.budget_pages(), view.shape.ram_pages as usize);
         let was_renting = policy.grains.renting.is_on();

@@ -136,6 +136,10 @@ fn follow(guest: &Dispatcher, advice: WorkingSetAdvice) {
     let node = &guest.node;
     match advice {
         WorkingSetAdvice::Send(to, hint) => node.send(to, Message::Hint(hint)),
+        WorkingSetAdvice::Withdraw => {
+            let withdraw = |peer| node.send(peer, Message::Hint(Hint::WorkingSet(Vec::new())));
+            node.view.peers_of(node.id).for_each(withdraw)
+        }
         WorkingSetAdvice::List(backup) => {
             let pages = guest.memory(|memory| memory.list_working_set());
             node.policy.working_set.on_list(pages.clone());

@@ -252,7 +252,7 @@ impl VcpuState {
         let cpu = self.cpu();
         match () {
             _ if self.history.was_spinning() && !cpu.is_interrupt_due => Rank::Spinning,
-            _ if self.history.is_boosted(cpu) => Rank::Boosted,
+            _ if self.history.is_boosted(cpu) || self.history.resumes_first(cpu) => Rank::Boosted,
             _ if !self.pins.is_empty() => Rank::Pinning,
             _ if self.history.quantum.is_spent() => Rank::Ordinary,
             _ if self.history.quantum.was_cut_short() => Rank::Resuming,
