@@ -15,8 +15,10 @@
 | [Nodes that take turns](bug-spread-on-slow-links.md) of 200 ms, with 300 pages requested once in each | **5.9** | **5.7** | **7.3** | **6.6** |
 | Turns of 267 ms, with 1,000 pages requested after every cut | 4.4 | 3.6 | 4.3 | **5.4** |
 | The same with turns of 160 ms, and only where a contested page takes a millisecond | **7.0** | 4.4 | **7.1** | **16.8** |
+| Turns that are passed on in a message, in which a kernel that is late runs on | **5.5** | **5.5** | **7.2** | **7.1** |
+| The same as they are now, in which it is stopped | **14.2** | **14.2** | **26.6** | **18.3** |
 
-Gathering is worse: 50 busy vCPUs then share a fifth of one core. So the bound stays. The runs with turns were on a machine of 32 cores with a load of 45 to 70. None held the 5 s, so turns were left out.
+Gathering is worse: 50 busy vCPUs then share a fifth of one core. So the bound stays. The first three runs with turns were on a machine of 32 cores with a load of 45 to 70. None held the 5 s. The last two rows are from quiet cores of a busy machine, and are why a guest with more than 16 vCPUs takes no turns.
 
 **Test.** `tests/defects/stalls/spread-on-a-busy-host`, which is an expected failure.
 

@@ -8,9 +8,12 @@
 
 It still failed with timely ticks and hurried commits, in its one run. One of its stalls was 12.1 s.
 
-With nodes that took turns, a trace of one run had vCPU 0 out of its program for 33 and 38 s at a stretch. The devices are on another node, so one interrupt is six device accesses and a dozen misses, or about 50 ms.
-Every source was ready again when the node's turn came, since [their rests](starvation.md) go by the clock, and so the handlers took all of it. Turns would need those rests to count only the time in which the vCPU may run.
+With nodes that took turns by the clock, a trace of one run had vCPU 0 out of its program for 33 and 38 s at a stretch. The devices are on another node, so one interrupt is six device accesses and a dozen misses, or about 50 ms.
+Every source was ready again when the node's turn came, and so the handlers took all of it. A turn now goes on until the vCPUs have had 30 ms out of their kernel, or for 150 ms.
+
+With the present turns, one run had two stalls, and neither was a vCPU's. An unflushed stream stood still for 14.6 s, and an `exec` stream for 77 s. A run with an earlier form had the same two, of 13.5 and 77 s,
+and a vCPU's of 6.8 s. Those streams were not traced.
 
 **Test.** `tests/defects/stalls/stall-spread-on-slow-links`, which is an expected failure.
 
-**Cost.** None of its own.
+**Cost.** That of [the turns](bug-spread-on-slow-links.md).

@@ -8,6 +8,7 @@
 use spanvm_units::{GuestTime, VcpuId};
 
 use crate::Cpu;
+use crate::slices::OWING_SLICE_INSTRUCTIONS;
 
 /// A boot that is over by now has not lost enough time to matter. Linux reports a lockup after 20 s.
 const SHORT_BOOT: GuestTime = GuestTime(4 * GuestTime::TICKS_PER_SECOND);
@@ -17,8 +18,6 @@ const REST_PER_WAIT: u64 = 32;
 const LONGEST_REST_TICKS: u64 = GuestTime::TICKS_PER_SECOND;
 /// A wait is forgotten in this many times its length, if the vCPU does not unmask its interrupts first.
 const MEMORY_PER_WAIT: u64 = 4;
-/// One that owes a rest is looked at this often, until it has unmasked its interrupts.
-const OWING_SLICE_INSTRUCTIONS: u64 = 1_000;
 
 /// What one vCPU owes.
 #[derive(Default)]

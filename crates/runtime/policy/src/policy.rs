@@ -17,10 +17,11 @@ use crate::runahead::Accounts;
 use crate::slices::SPINNERS_SLICE_INSTRUCTIONS;
 use crate::time_slicing::{HotPages, WriteStreak};
 use crate::timesheet::{Between, Timesheet};
+use crate::turns::Taker;
 use crate::write_predictor::{RecentLoads, WritePredictor};
 use crate::{
     Account, Cpu, Ending, Grain, Grains, Guess, Heuristic, LineUse, Offer, PinHold, Placer, Quantum,
-    RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, WorkingSet, WriteShare,
+    RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, Turns, WorkingSet, WriteShare,
 };
 
 /// An instruction may need two lines, and only one is kept for it. So one that has missed so often asks for pages.
@@ -44,6 +45,8 @@ pub struct Policy {
     pub grace: RecoveryGrace,
     /// Which pages should be served by the line.
     pub grains: Grains,
+    /// When this node's vCPUs should run, if not all the time.
+    pub turns: Turns,
     write_predictor: WritePredictor,
     delegation: Scores,
     hot_pages: HotPages,
@@ -74,6 +77,7 @@ pub struct History {
     /// Its kernel's, and its programs'.
     shares: [WriteShare; 2],
     timesheet: Timesheet,
+    taker: Taker,
     was_spinning: bool,
     /// Whether its kernel resumes before programs, where it runs now.
     is_kernel_first: bool,
@@ -171,6 +175,8 @@ impl Policy {
     pub fn on_tally(&self, tally: &Tally) {
         self.limits_dirtying.store(tally.is_output_pressing && !tally.is_repairing, Relaxed);
         self.has_booted.fetch_or(tally.has_booted, Relaxed);
+        // A boot passes its work from one vCPU to another, each of which would wait for its turn.
+        self.turns.allow(tally.offer.is_none() && tally.has_booted && self.uses(Heuristic::Turns));
     }
 
     /// Whether any vCPU is known to have run a program.
@@ -223,14 +229,21 @@ impl Policy {
         }
         let backs_off = !self.has_booted() && !is_gathered && self.uses(Heuristic::Backoff);
         let before_rest = backs_off.then(|| history.backoff.begin_slice(cpu, now)).flatten();
+        let out_of_turn = self.turns.begin_slice(&mut history.taker, cpu, now);
         SliceAdvice {
-            limit: usual.into_iter().chain(before_rest).min(),
-            // Looking runs a few more instructions, which may mask its interrupts again.
+            limit: usual.into_iter().chain(before_rest).chain(out_of_turn).min(),
+            // Looking runs a few more instructions, which may take it from where it may rest.
             looks_for_spin: self.uses(Heuristic::SpinDetection)
+                && out_of_turn != Some(1)
                 && history.backs_off_until(cpu).is_none_or(|until| until <= now),
             timer_hold: holds_timer.then(|| TimerHold::after(contested_ticks)),
             waited_instructions: if resumes_program { INSTRUCTIONS_PER_MISS } else { 0 },
         }
+    }
+
+    /// Until when a vCPU should rest for the sake of the [turns](Turns).
+    pub fn rests_for_turn(&self, history: &History, cpu: Cpu, is_idle: bool) -> Option<GuestTime> {
+        self.turns.rests_until(&history.taker, cpu, is_idle)
     }
 
     /// How many instructions a wait for a line is worth, if a vCPU may run ahead to avoid some.
@@ -250,6 +263,7 @@ impl Policy {
         };
         history.was_spinning = ending == Ending::Spinning;
         history.backoff.has_spun = history.was_spinning;
+        self.turns.end_slice(&mut history.taker, history.was_spinning, now);
         history.timesheet.end_slice(now, (!history.was_spinning).then_some(instructions), between);
         if let Some(sheet) = history.timesheet.poll_full() {
             self.placer.on_timesheet(sheet);
@@ -309,10 +323,12 @@ impl Policy {
         if miss.line.is_some() && (self.grains.is_split(page) || self.may_split(page, cpu, situation)) {
             self.grains.splits.handle_miss(page, situation.now, situation.vcpus);
         }
+        self.turns.handle_miss(&mut history.taker, miss, is_remote, situation.now);
         // Only pages are pinned, and served in turn. And on a slow link a line takes as long as its page.
         let may_rent = history.misses_at.1 <= MOST_LINE_MISSES
             && (!history.is_boosted(cpu) || self.grains.is_split(page))
             && !history.timesheet.is_stalled()
+            && !self.turns.are_taken()
             && !self.working_set.is_link_slow();
         if let Some((line, words)) = miss.line.filter(|_| may_rent) {
             self.grains.on_miss(line);
@@ -324,6 +340,10 @@ impl Policy {
             Some(pc) => self.write_predictor.handle_load_miss(&mut history.recent_loads, page, pc),
             None => miss.access,
         };
+        // No rival is running, so the page will stay.
+        if self.turns.are_taken() {
+            return Advice::FetchPage(access);
+        }
         if history.was_spinning {
             self.delegation.handle_wait(page);
         }
@@ -500,6 +520,7 @@ impl History {
         if has_waited {
             self.timesheet.handle_spinning_elsewhere();
             self.backoff.has_spun = true;
+            self.taker.lag.handle_spinning_elsewhere();
         }
         self.was_delegated_in_vain = instructions == 0;
     }

@@ -6,6 +6,8 @@ use crate::Space;
 
 /// A vCPU that was spinning is likely to be so still.
 pub(crate) const SPINNERS_SLICE_INSTRUCTIONS: u64 = 200;
+/// One that owes a rest is looked at this often, until it comes to where it may rest.
+pub(crate) const OWING_SLICE_INSTRUCTIONS: u64 = 1_000;
 
 const HELD_INSTRUCTIONS_PER_NANO: u64 = 16;
 const HELD_TIME_PER_WAIT: u64 = 8;

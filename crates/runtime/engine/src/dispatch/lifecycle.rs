@@ -150,6 +150,7 @@ impl Dispatcher {
             .filter(|_| can_be_protected())
             .map(|paused_at| Hold::new(paused_at, policy.has_booted(), now));
         policy.placer.learn_hosts(&view);
+        policy.turns.enter_view(cx.me, &view.hosts);
         let (frames, ram_pages) = (cx.pool.budget_pages(), view.shape.ram_pages as usize);
         let was_renting = policy.grains.renting.is_on();
         policy.grains = Grains::new(cx.switches.lines, ram_pages, frames, room.working_pages as usize);
@@ -224,6 +225,9 @@ impl Dispatcher {
     pub(super) fn start(&mut self) {
         std::mem::take(&mut self.restoring.undelivered).into_iter().for_each(|message| self.send(message));
         let pages = std::mem::take(&mut self.restoring.busiest_copies);
+        for (newcomer, hint) in self.node.policy.turns.welcomes(&pages, self.node.now()) {
+            self.node.send(newcomer, Message::Turn(hint));
+        }
         self.memory(|memory| pages.into_iter().for_each(|page| memory.refetch(page)));
         self.vcpus.start(&self.node);
         self.with_board(|_, _| ());

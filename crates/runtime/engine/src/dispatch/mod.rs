@@ -6,6 +6,7 @@
 //! | [`effects`] | What one owner needs of another. |
 //! | [`slice`], [`prefetch`] | A running vCPU's dealings with memory. |
 //! | [`scouts`] | Remote runahead. |
+//! | [`turns`] | Nodes that run one at a time. |
 //! | [`lifecycle`] | Cuts and views, which concern every owner at once. |
 //! | [`inbox`] | Messages that belong to another view or epoch. |
 //! | [`share`] | What every owner keeps from view to view, into a snapshot and out of one. |
@@ -18,6 +19,7 @@ mod prefetch;
 mod scouts;
 mod share;
 mod slice;
+mod turns;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -130,6 +132,7 @@ impl Dispatcher {
             Message::Arrival(vcpu, saved) => self.handle_arrival(vcpu, postcard::from_bytes(saved)?),
             Message::Checkpoint(part, offset, piece) => self.checkpoints.keep_piece(part, offset, piece),
             Message::Hint(hint) => prefetch::handle_hint(self, from, hint),
+            Message::Turn(hint) => turns::handle_hint(self, hint),
             // A move ends every trip.
             Message::Scout(..) if crossing == Crossing::Move => Ok(()),
             Message::Scout(trip, message) => scouts::handle_message(self, from, trip, message),
@@ -199,6 +202,7 @@ impl Dispatcher {
         node.policy.grains.renting.on_time(now, node.is_gathered());
         prefetch::keep_working_set(self, now);
         scouts::handle_time(self, now);
+        turns::handle_time(self);
         next.into_iter().chain(due_at).for_each(|time| node.cx.alarm.ring_by(time));
         due_at.is_some_and(|due| due <= now)
     }

@@ -7,7 +7,7 @@ use spanvm_policy::{Advice, Cpu, Effort, Ending, Grain, History, Miss};
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
-use super::{Dispatcher, Worked, Worker, prefetch};
+use super::{Dispatcher, Worked, Worker, prefetch, turns};
 use crate::backend::{Ahead, Backend, Depth, GuestMemory, Lead, Run, Stop};
 use crate::memory::{Requester, TemporaryFrames, WantedLines};
 use crate::scheduler::Rank;
@@ -42,6 +42,9 @@ impl Slice<'_> {
         let (guest, slot, before) = (self.guest, self.slot, self.state.cpu());
         if self.state.rank() == Rank::Ordinary {
             self.state.history.quantum = guest.node.scheduler.new_quantum(&self.worker.runner);
+        }
+        if guest.node.policy.turns.are_taken() {
+            turns::request_pages(guest);
         }
         let (mut stop, missed_line, awaits_scout) = self.execute(before);
         let (exit, cpu) = (stop.exit, self.state.cpu());
@@ -218,6 +221,9 @@ impl GuestMemory for SliceMemory<'_> {
         let (guest, node) = (self.guest, &self.guest.node);
         if !node.is_ram(page) {
             return Lookup::NotRam;
+        }
+        if node.policy.turns.are_taken() {
+            node.policy.turns.on_use((page, access), node.now());
         }
         if node.policy.on_tlb_fill(self.history, page, access, node.is_gathered()) {
             prefetch::follow_stride(guest, self.history);

@@ -12,6 +12,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use spanvm_policy::Bustle;
 use spanvm_profile::Doing;
 use spanvm_sync::{Mutex, MutexGuard};
 use spanvm_units::{PageNumber, VcpuId};
@@ -92,11 +93,25 @@ impl Vcpus {
         Ok(())
     }
 
-    /// Gives a task to each vCPU that can run, at the start of a view.
+    /// Gives a task to each vCPU that can run, at the start of a view or of a turn.
     pub fn start(&self, node: &LocalNode) {
         for (number, slot) in self.slots.iter().enumerate() {
             slot.schedule_if_runnable(&mut SlotDriver::new(node, number, None));
         }
+    }
+
+    /// What the busiest vCPU is doing.
+    pub fn bustle(&self) -> Bustle {
+        let of_waiting = |state: &VcpuState| match state.wait() {
+            Wait::Interrupt => Bustle::Still,
+            _ if state.cpu().is_user => Bustle::Calm,
+            _ => Bustle::Busy,
+        };
+        self.slots
+            .iter()
+            .map(|slot| slot.look_if_waiting(of_waiting).unwrap_or(Bustle::Busy))
+            .max()
+            .unwrap_or_default()
     }
 
     /// Gives a task to each vCPU that has rested until the cut which has just been made.

@@ -84,6 +84,12 @@ impl<V, R> Slot<V, R> {
         state.deliver(request, driver);
     }
 
+    /// Looks at the vCPU, if it waits.
+    pub fn look_if_waiting<T>(&self, look: impl FnOnce(&V) -> T) -> Option<T> {
+        let state = self.0.lock();
+        state.vcpu.as_deref().filter(|_| !state.is_scheduled).map(look)
+    }
+
     pub fn schedule_if_runnable(&self, driver: &mut impl Driver<Vcpu = V, Request = R>) {
         self.0.lock().schedule_if_runnable(driver);
     }

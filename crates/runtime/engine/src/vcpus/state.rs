@@ -245,7 +245,8 @@ impl VcpuState {
     /// One that has pinned a page must use it first.
     fn rests_until(&self, node: &LocalNode) -> Option<GuestTime> {
         let cpu = (self.parked.is_none() && self.pins.is_empty()).then(|| self.cpu())?;
-        self.history.rests_until(node.epoch, cpu).or(self.history.backs_off_until(cpu))
+        let for_turn = node.policy.rests_for_turn(&self.history, cpu, self.vcpu.is_idle());
+        for_turn.or(self.history.rests_until(node.epoch, cpu)).or(self.history.backs_off_until(cpu))
     }
 
     pub fn rank(&self) -> Rank {
