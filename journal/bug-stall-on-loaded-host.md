@@ -1,6 +1,6 @@
 # On a host with five busy loops for each core, a stream stands still for over 5 s
 
-**This bug is much milder, but still open.** Most runs now hold, but the last change has had only three, and it does not touch the worst wait that was seen.
+**This bug is much milder, but still open.** Many runs hold. With seed 105775, on a busy machine, the first `exec` takes about 10 s every time.
 
 **How it showed.** Around a loss or a rejoin, `exec` or a synced file waited for 5 to 18 s, long after the new view ran.
 
@@ -26,7 +26,24 @@ The machine's load was 35 to 95, on 32 cores.
 | And no load control | 3.5, 3.7, 4.7 |
 
 **What is left.** The gathered node now uses nearly all of its share, which is a sixth of a core for each worker, and no one thing takes much of that. So the margin goes when the cores themselves are slower.
-The wait of 10.4 s was the first `exec`. It began with the load, before that had been noticed, and met a trial of spreading, two moves and the loss of the gathered node.
+The longest wait is the first `exec`, and a trace of every slice shows where it goes. The load is noticed within a second, and the moves take a few tenths. The rest is want of cores:
+
+- The gathered node's two workers get 0.28 of a core together. A third of their time is in slices, and the rest goes to messages, cuts and deltas. So each of eight vCPUs runs for about 1% of a core.
+- Meanwhile the guest clears and fills its table, which takes 20,000 misses and lasts until the 15th second. Three visits start at once, and each shares a vCPU with that work.
+- A visit's own process has only 200 slices and 100 misses. It waits 6 ms for a worker before each slice, and spends as long again in the guest's run queue.
+
+So it needs about 7 s of the guest's time, where a failover leaves it 3. These were tried on that seed, one run each at a machine load of about 100, and none was kept.
+
+| | The first `exec`, s |
+|---|---|
+| As it is | 11.1, 9.9 |
+| vCPUs that have just missed run last, and spinners take ordinary turns | 8.7 |
+| One queue for all, and a load counts as a slow link at once | 9.4 |
+| The first, and programs rest after writing 16 pages | 9.3 |
+| Eight workers for two cores, which takes a larger share of the host | 8.0 |
+| Nodes that are told of eight cores | 3.8, before the loss; but a synced file took 5.2 |
+
+Left to try: more workers only while the host is loaded, together with a higher priority for visits inside the guest.
 Copies that outlive a view were not built: cold pages were the smaller part of the misses.
 
 **Test.** `tests/defects/stalls/stall-on-loaded-host`, which is an expected failure, `policy/tests/host_load.rs`, and the tests in `node/src/workers/{pool,host_scheduler}.rs`.

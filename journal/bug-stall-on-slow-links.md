@@ -38,5 +38,4 @@ In four runs of the script in a row, the longest waits were 3.5, 3.3, 3.8 and 3.
 
 A cluster whose nodes have unequal cores can still move the vCPUs away from the devices.
 
-**A further cost.** A busy host counts as a slow link, where a node fetches no lines, and it now does so more often. Why was not found. `spanvm-verify thrashing-lines` passed six times of six on four cores of its own,
-in 34 to 56 s. With two runs on the same four cores it failed four times of four, in 83 to 91 s, since it reached almost no lines. The tree from before these mends passed its one run on crowded cores.
+**A further cost.** A loaded host counts as a slow link, and now and then [one whose cores are merely shared does too](bug-shared-cores-taken-for-a-slow-link.md).

@@ -96,9 +96,6 @@ impl Geometry {
 }
 
 impl LineCache {
-    /// What room for one line costs.
-    pub const WAY_BYTES: usize = LINE_BYTES + size_of::<u64>() + size_of::<u32>();
-
     /// An empty cache, with room for at least so many lines.
     pub fn new(lines: usize) -> io::Result<Self> {
         let sets = lines.div_ceil(WAYS).max(1);

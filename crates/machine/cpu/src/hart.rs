@@ -52,6 +52,8 @@ pub struct Hart {
     /// The last deadline that was seen from [afar](DISTANT_TIMER).
     distant_deadline: GuestTime,
     pub(crate) tick: Tick,
+    /// When it last ran for more than a poll. Only whoever schedules it uses this.
+    pub headway_at: GuestTime,
     id: VcpuId,
 }
 
@@ -107,6 +109,7 @@ impl Hart {
             reservation: Reservation::NONE,
             waiting: None,
             retired: 0,
+            headway_at: GuestTime(0),
             timer_spacing: 0,
             timer_spaced_until: 0,
             timer_held_until: 0,

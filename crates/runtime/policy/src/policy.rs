@@ -14,6 +14,7 @@ use crate::delegation::Scores;
 use crate::dirty_limit::Dirtying;
 use crate::recent_pages::{RecentPages, RecentRequests};
 use crate::runahead::Accounts;
+use crate::seniority::{FEW_VCPUS, Polling};
 use crate::slices::SPINNERS_SLICE_INSTRUCTIONS;
 use crate::time_slicing::{HotPages, WriteStreak};
 use crate::timesheet::{Between, Timesheet};
@@ -73,6 +74,7 @@ pub struct History {
     write_streak: WriteStreak,
     boost: Boost,
     backoff: Backoff,
+    polling: Polling,
     dirtying: Dirtying,
     /// Its kernel's, and its programs'.
     shares: [WriteShare; 2],
@@ -344,6 +346,11 @@ impl Policy {
         if self.turns.are_taken() {
             return Advice::FetchPage(access);
         }
+        let is_starving = miss.is_load
+            && self.heeds_seniority(situation.vcpus, situation.is_gathered)
+            && self.is_contested(page)
+            && history.polling.handle_miss(cpu, page, situation.now);
+        let access = if is_starving { Access::Write } else { access };
         if history.was_spinning {
             self.delegation.handle_wait(page);
         }
@@ -358,6 +365,11 @@ impl Policy {
             && !situation.is_gathered
             && is_remote;
         if delegates { Advice::Delegate(access) } else { Advice::FetchPage(access) }
+    }
+
+    /// Whether [seniority](crate::seniority) counts, on a node that runs so many vCPUs.
+    pub fn heeds_seniority(&self, vcpus: usize, is_gathered: bool) -> bool {
+        vcpus > FEW_VCPUS && !is_gathered && self.uses(Heuristic::Seniority)
     }
 
     /// The devices have missed a page that they would write. Says whether it is within their [share](WriteShare).

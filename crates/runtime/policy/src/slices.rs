@@ -28,6 +28,8 @@ pub struct Cpu {
     pub is_called: bool,
     /// The deadline of its timer.
     pub timer: Option<GuestTime>,
+    /// When it last made [headway](crate::HEADWAY_INSTRUCTIONS).
+    pub headway_at: GuestTime,
 }
 
 /// How to run a slice.

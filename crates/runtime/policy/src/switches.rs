@@ -33,6 +33,7 @@ heuristics! {
     Delegation "delegation" "A vCPU that misses a lock's page runs a few instructions at its home",
     TimeSlicing "time-slicing" "A page that several nodes write all the time stays on each for a while",
     PinHold "pin-hold" "A page that was granted for writing stays for a thousand instructions",
+    Seniority "seniority" "The vCPU that has polled a lock for longest gets the best chance at it",
     Boost "boost" "A vCPU that others wait for runs first",
     SpinDetection "spin-detection" "A vCPU that spins without saying so gets short slices",
     TimerHold "timer-hold" "Ticks come less often while the kernel's pages are fought over",

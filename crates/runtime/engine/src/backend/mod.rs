@@ -185,5 +185,6 @@ fn observe_hart(hart: &Hart) -> Cpu {
         are_interrupts_masked: hart.are_interrupts_masked(),
         is_called: hart.is_called(),
         timer: hart.timer_deadline(),
+        headway_at: hart.headway_at,
     }
 }

@@ -4,6 +4,7 @@
 //! effects after that owner's locks are free. No effect outlives the caller's hold on the stop-the-world lock, so a cut
 //! never finds one pending.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -30,7 +31,10 @@ use crate::wire::{Claim, Message, Outcome, Refused, Step};
 /// Calling the owners.
 impl Dispatcher {
     pub(super) fn memory<R>(&self, call: impl FnOnce(&mut Call) -> R) -> R {
-        let (result, wakes) = self.memory.call(&self.node, call);
+        let (result, mut wakes) = self.memory.call(&self.node, call);
+        if wakes.len() > 1 && self.node.policy.heeds_seniority(self.vcpus.len(), self.node.is_gathered()) {
+            self.put_seniors_first(&mut wakes);
+        }
         for &wake in &wakes {
             match wake {
                 Wake::Page(Requester::Slot(slot), _) => self.request(slot, Request::Granted),
@@ -46,6 +50,14 @@ impl Dispatcher {
             }
         }
         result
+    }
+
+    fn put_seniors_first(&self, wakes: &mut [Wake]) {
+        let now = self.node.now();
+        wakes.sort_by_cached_key(|wake| match *wake {
+            Wake::Page(Requester::Slot(slot), _) => Some(Reverse(self.vcpus.seniority_ticks(slot, now))),
+            _ => None,
+        });
     }
 
     pub(super) fn request(&self, slot: usize, request: Request) {

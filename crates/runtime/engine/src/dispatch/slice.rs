@@ -3,7 +3,7 @@
 use spanvm_coherence::TlbId;
 use spanvm_cpu::{Delegation, Exit, Hart, Lookup};
 use spanvm_memory::Frame;
-use spanvm_policy::{Advice, Cpu, Effort, Ending, Grain, History, Miss};
+use spanvm_policy::{Advice, Cpu, Effort, Ending, Grain, HEADWAY_INSTRUCTIONS, History, Miss};
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
@@ -145,7 +145,11 @@ impl Slice<'_> {
             Exit::Device(_) => Ending::Device,
             _ => Ending::Other,
         };
-        node.policy.on_slice_end(&mut self.state.history, node.now(), retired, ending);
+        let now = node.now();
+        node.policy.on_slice_end(&mut self.state.history, now, retired, ending);
+        if retired >= HEADWAY_INSTRUCTIONS {
+            self.state.vcpu.hart.headway_at = now;
+        }
     }
 
     fn update_pins(&mut self, exit: Exit, cpu: Cpu, awaits_line: bool) {

@@ -15,7 +15,7 @@ use std::time::Duration;
 use spanvm_policy::Bustle;
 use spanvm_profile::Doing;
 use spanvm_sync::{Mutex, MutexGuard};
-use spanvm_units::{PageNumber, VcpuId};
+use spanvm_units::{GuestTime, PageNumber, VcpuId};
 use spanvm_vcpu::{Fences, Vcpu, VcpuMessage};
 
 use self::arrivals::Arrivals;
@@ -144,6 +144,11 @@ impl Vcpus {
         let mut driver = SlotDriver::new(node, slot, None);
         self.slots[slot].request(request, &mut driver);
         driver.effects
+    }
+
+    /// A vCPU that is still out has only just begun to wait.
+    pub fn seniority_ticks(&self, slot: usize, now: GuestTime) -> Option<u64> {
+        self.slots[slot].look_if_waiting(|state| state.cpu().seniority_ticks(now))
     }
 
     /// Probes every vCPU. If the guest `is_held`, those that have anything to do are waiting for that to end.

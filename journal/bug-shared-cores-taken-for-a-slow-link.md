@@ -1,0 +1,24 @@
+# `thrashing-lines` reaches no scout when two runs share four cores
+
+**This is open.** It breaks no promise: every such run had the right answers, and no stall over 3.4 s. But the scenario fails, since it has not reached the paths that it is for. On cores of its own it passes.
+
+**How it showed.** Two runs of `spanvm-verify thrashing-lines` on the same four cores failed four times of four, with almost no lines fetched.
+
+**Cause.** It is a race, and slow links are the smaller part of it. The nodes' counts are last read soon after the third fault, about 22 s into the run. The guest needs some 450 million instructions to prepare its
+input before the counter begins to thrash, and the node must then see a round of refetches within one view. On shared cores the guest has got through 400 to 480 million by then.
+
+The link counts as slow for 3 to 4.5 s of those 22, in which the guest runs at a third of its speed. Without `host-load` that is 0.3 s, and one run got through 520 million. An echo counts as slow if it is late *or* the host is loaded.
+On shared cores each of those comes and goes, so four in a row are common, and the list that a slow link leaves behind makes each new view begin as slow.
+
+**What was tried,** with two runs each, at a machine load of about 100.
+
+| | Runs that passed |
+|---|---|
+| As it is | 0 |
+| Without `host-load` | 1 |
+| Only four late echoes in a row, or four loaded ones, make a link slow | 0 |
+| A stalled program fetches lines again once it has had 64 pages in an epoch | 0 |
+
+None was kept. The last was aimed at what follows the faults: for a minute some vCPU is always stalled, so it takes whole pages, and commits are hurried down to 512 pages an epoch.
+
+**Test.** None of its own. `make test` gives each scenario cores of its own.
