@@ -35,6 +35,8 @@ pub struct OutputFile {
     /// Nothing beyond this is an earlier client's.
     inherited_size: u64,
     block_bytes: u64,
+    /// Whether a loss of power may leave old blocks, so that the stamp must outlive it.
+    is_unordered: bool,
     /// Whether a sync has failed. A second try could succeed although the data is lost. Held during a sync, and taken first.
     has_failed: Mutex<bool>,
     ledger: Mutex<Ledger>,
@@ -94,6 +96,7 @@ impl OutputFile {
         let (store, offset) = (ledger.create(place)?, ledger.first().offset);
         notice::offer_ledger(&own, place)?;
         let block_bytes = own.metadata()?.blksize().max(SECTOR_BYTES);
+        let is_unordered = !orders_data(&own).unwrap_or(false);
         let (has_failed, ledger) = (Mutex::new(false), Mutex::new(ledger));
         let file = Self {
             own,
@@ -102,6 +105,7 @@ impl OutputFile {
             is_mount_new,
             inherited_size: size,
             block_bytes,
+            is_unordered,
             has_failed,
             ledger,
             store,
@@ -217,7 +221,6 @@ impl OutputFile {
         if first_position < ledger.last().end_position() {
             ledger.doubt();
         }
-        ledger.stamp = 0;
         enter(&mut ledger, first_position, length)?;
         self.store.sync_data()?;
         // Another writer may have come first meanwhile, and may yet.
@@ -231,6 +234,9 @@ impl OutputFile {
             ledger.sure_from = ledger.sure_from.max(offset + count as u64);
         }
         enter(&mut ledger, if self.appends { position } else { expected }, count).and(written)?;
+        if self.is_unordered {
+            self.store.sync_data()?;
+        }
         // A short write that begins a block is synced at once, since only that would tell a later line there from old bytes.
         let is_due = count < SECTOR_BYTES as usize
             && (position + count as u64).div_ceil(self.block_bytes)

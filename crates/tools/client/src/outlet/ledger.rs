@@ -53,7 +53,7 @@ pub(super) struct Ledger {
     pub synced_size: u64,
     /// The file's size, if it was found to end inside the write that is now the last extent, or else zero.
     pub short_size: u64,
-    /// The file's stamp just after the last write, or zero while a write is under way. It is not saved while a place is in doubt.
+    /// The file's stamp just after the last write that ended, which a later write spoils by itself. It is not saved while a place is in doubt.
     pub stamp: u32,
     /// From this offset on, no other writer can be in the places. Only `stamp` tells the next client.
     pub sure_from: u64,
