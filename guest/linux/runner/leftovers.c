@@ -15,7 +15,9 @@
 // - listens on a socket, and sleeps only where a caller could wake it; or
 // - has kept waking from short sleeps, to do little.
 
+#include <errno.h>
 #include <ftw.h>
+#include <limits.h>
 #include <mntent.h>
 #include <stdlib.h>
 #include <string.h>
@@ -137,6 +139,12 @@ static int is_changed_disk(const char *path, const struct stat *file, int kind, 
     return is_changed(path, file, kind, place) && S_ISBLK(file->st_mode);
 }
 
+// It follows a link at `top`. What cannot be walked may have changed.
+static bool has_tree_changed(const char *top, int judge(const char *, const struct stat *, int, struct FTW *), int flags) {
+    char path[PATH_MAX];
+    return realpath(top, path) ? nftw(path, judge, 16, FTW_PHYS | flags) != 0 : errno != ENOENT;
+}
+
 // A process that opens a kept file only for a moment, again and again, is seldom seen to be a writer.
 static bool have_kept_files_changed(unsigned within_s) {
     struct stat root, top;
@@ -144,10 +152,10 @@ static bool have_kept_files_changed(unsigned within_s) {
     if (!mounts || stat("/", &root) != 0)
         fail("read", "/proc/self/mounts");
     still_since = time(NULL) - within_s;
-    bool has_changed = nftw(RESULTS "/", is_changed, 16, FTW_PHYS) > 0 || nftw("/dev", is_changed_disk, 16, FTW_PHYS) > 0;
+    bool has_changed = has_tree_changed(RESULTS, is_changed, 0) || has_tree_changed("/dev", is_changed_disk, FTW_MOUNT);
     for (struct mntent *mount; !has_changed && (mount = getmntent(mounts));)
         if (strncmp(mount->mnt_fsname, "/dev/", 5) == 0 && stat(mount->mnt_dir, &top) == 0 && top.st_dev != root.st_dev)
-            has_changed = nftw(mount->mnt_dir, is_changed, 16, FTW_PHYS | FTW_MOUNT) > 0;
+            has_changed = has_tree_changed(mount->mnt_dir, is_changed, FTW_MOUNT);
     endmntent(mounts);
     return has_changed;
 }

@@ -187,10 +187,31 @@ bool is_listening(const struct leftovers *left, pid_t id) {
     return holds_any(left, id, is_listener);
 }
 
+// Anyone may yet open a pipe that has a name. One that has none, and no other holder, only lets a process wake itself.
+static bool is_private_pipe(pid_t id, const char *link, const struct statx *pipe) {
+    char first, path[64];
+    if (readlink(link, &first, 1) != 1 || first == '/')
+        return false;
+    bool is_shared = false;
+    DIR *processes = opendir("/proc");
+    for (struct process other; next_process(processes, &other);) {
+        if (is_shared || other.thread == id)
+            continue;
+        DIR *descriptors = open_part(other.thread, "fd");
+        for (int fd; (fd = next_number(descriptors)) >= 0;) {
+            struct statx file = describe(other.thread, fd, path);
+            is_shared |= S_ISFIFO(file.stx_mode) && file.stx_ino == pipe->stx_ino;
+        }
+    }
+    return !is_shared;
+}
+
 static bool is_feed(const struct leftovers *left, pid_t id, int fd) {
     char path[64];
     struct statx file = describe(id, fd, path);
-    return S_ISFIFO(file.stx_mode) ? is_open_for(path, S_IRUSR) && !is_stream(left, &file, 0) : judge_socket(id, fd).has_peer;
+    if (!S_ISFIFO(file.stx_mode))
+        return judge_socket(id, fd).has_peer;
+    return is_open_for(path, S_IRUSR) && !is_stream(left, &file, 0) && (fd == STDIN_FILENO || !is_private_pipe(id, path, &file));
 }
 
 // Whether a process of any session may be sending it something, by a pipe or on a connection.

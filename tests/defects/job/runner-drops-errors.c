@@ -1,5 +1,6 @@
 // Makes one call into the guest's runner, built for the host, and exits 125 if that has reported an error or has taken the safe side.
 
+#include "leftovers.c"
 #include "visit.c"
 
 enum { REPORTED = 125 };
@@ -15,6 +16,8 @@ int main(int, char **arguments) {
         return 2;
     if (strcmp(call, "has_results") == 0)
         return has_results() ? REPORTED : 0;
+    else if (strcmp(call, "results_have_changed") == 0)
+        return have_kept_files_changed(0) ? REPORTED : 0;
     else if (strcmp(call, "make_results_folder") == 0)
         make_results_folder();
     else if (strcmp(call, "is_writer") == 0)
