@@ -9,4 +9,7 @@ a guest whose nodes all died went from `frozen` to `stopped`, and `spanvm_lost` 
 
 **Test.** `metrics_of_a_cluster_tell_a_lost_guest_from_one_that_ended`, with a client that waits and with one that attaches later.
 
-**Cost.** A new protocol version. An older node's `ended.json` is not read, so after an upgrade a node does not know which guest it last saw end.
+**Cost.** A new protocol version.
+
+A separate review found two more faults. A guest that was lost for good while some of its nodes lived counted as one that had ended, in `status` too. And an older node's `ended.json`
+was passed over in silence. `client_waits_for_a_node_that_is_paused_and_ends_once_the_guest_is_lost_for_good` and `end_that_an_older_build_noted_is_still_known` show them.

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use spanvm_control::folder::{NodeFolder, load_json, save_json};
+use spanvm_control::folder::{NodeFolder, save_json};
 use spanvm_control::{Activity, Backlog, Description, Usage};
 use spanvm_disk::RunId;
 use spanvm_membership::{Departure, Member};
@@ -93,7 +93,7 @@ impl Node {
             Transport::new(me.id, listener, &keys, move |client| requests::serve(server.wait(), client))?
                 .with_added_round_trip(options.added_round_trip);
         let folder = NodeFolder(options.state.clone());
-        let state = Mutex::new(State { phase: Phase::Idle, ended: load_json(&folder.ended()).ok() });
+        let state = Mutex::new(State { phase: Phase::Idle, ended: folder.load_ended() });
         let (transport, sessions) = (Arc::new(transport), AtomicU64::new(0));
         let node = Self {
             me,

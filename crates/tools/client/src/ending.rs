@@ -73,7 +73,7 @@ pub(crate) fn fail(state: &StateFolder, nodes: &mut LocalNodes, error: Error) ->
         let _ = end(state, nodes, OWN_ERROR, Grounds::Proof);
         return Err(error);
     }
-    if matches!(error, Error::AllNodesLost | Error::Unprotected(_)) {
+    if error.means_nodes_are_lost() || matches!(error, Error::Unprotected(_)) {
         // This is only for `status` and the metrics, so a failure to note it must not hide the error.
         let _ = state.run().and_then(|run| state.save_run(&Run { is_lost: true, ..run }));
     }

@@ -14,6 +14,7 @@ use rustix::io::Errno;
 use rustix::process::{getegid, geteuid};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use spanvm_disk::RunId;
 use spanvm_membership::Member;
 
 /// How long a lock may seem taken because someone is only looking at it, or is about to let it go.
@@ -109,6 +110,11 @@ impl NodeFolder {
     /// Where the node notes the last guest that it saw end.
     pub fn ended(&self) -> PathBuf {
         self.0.join("ended.json")
+    }
+
+    /// That guest, and whether it was lost, which an older build did not note.
+    pub fn load_ended(&self) -> Option<(RunId, bool)> {
+        load_json(&self.ended()).or_else(|_| load_json(&self.ended()).map(|run| (run, false))).ok()
     }
 }
 

@@ -252,6 +252,7 @@ fn client_waits_for_a_node_that_is_paused_and_ends_once_the_guest_is_lost_for_go
     signal(pid(others[0]), Signal::KILL);
     let finished = run.finish(LIMIT);
     assert!(finished.code == Some(125) && finished.stderr.contains("lost for good"), "{finished}");
+    assert_eq!(sandbox.status()["lost"], true);
     assert_eq!(sandbox.processes(), [0; 0]);
     fetch(&sandbox, "out");
     assert_eq!(read(&sandbox, "saved/k31"), "k31\n");
