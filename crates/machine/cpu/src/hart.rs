@@ -18,7 +18,7 @@ use crate::walk::Satp;
 const A0: usize = 10;
 const A1: usize = 11;
 
-/// How late a timer may ever be.
+/// How late a timer may be, unless it is thinned.
 const LATEST_TIMER: u64 = GuestTime::TICKS_PER_SECOND;
 /// How late any hold may make it, if the last [tick](Tick) was slow enough. A kernel gives a task that has woken its turn
 /// at a tick, so whoever awaits an answer from a busy guest waits this long, and perhaps twice.
@@ -254,10 +254,28 @@ impl Hart {
         }
     }
 
-    /// When the timer will end a `wfi`, if it ever will.
+    /// Says whether its ticks are [thinned](Tick).
+    pub fn thin_ticks(&mut self, is_thinned: bool) {
+        self.tick.is_thinned = is_thinned;
+    }
+
+    /// When the guest has asked for its timer, if it has.
     pub fn timer_deadline(&self) -> Option<GuestTime> {
         let is_enabled = self.csrs.sie & Line::Timer.bit() != 0;
         (is_enabled && self.csrs.stimecmp != Csrs::NEVER).then_some(self.csrs.stimecmp)
+    }
+
+    /// When the timer will end a `wfi`, if it ever will.
+    pub fn alarm(&self) -> Option<GuestTime> {
+        self.timer_deadline().map(|deadline| GuestTime(deadline.0.saturating_add(self.timer_delay(0))))
+    }
+
+    /// How late the timer is, if its holds ask for so long.
+    fn timer_delay(&self, held_ticks: u64) -> u64 {
+        if self.csrs.timer_pending || self.csrs.stimecmp == self.distant_deadline {
+            return 0;
+        }
+        held_ticks.min(self.tick.longest_hold_ticks()).max(self.tick.thinning_ticks(self.id))
     }
 
     /// Whether another hart or a device has raised a line that is enabled.
@@ -267,23 +285,21 @@ impl Hart {
 
     /// Whether a `wfi` would end now.
     pub fn has_wakeup(&self, now: GuestTime) -> bool {
-        self.is_called() || self.timer_deadline().is_some_and(|deadline| deadline <= now)
+        self.is_called() || self.alarm().is_some_and(|alarm| alarm <= now)
     }
 
     pub(crate) fn observe_time(&mut self, now: GuestTime) {
         if self.csrs.stimecmp.0.saturating_sub(now.0) >= DISTANT_TIMER {
             self.distant_deadline = self.csrs.stimecmp;
         }
-        let delay = match self.retired {
-            _ if self.csrs.timer_pending || self.csrs.stimecmp == self.distant_deadline => 0,
+        let held_ticks = match self.retired {
             retired if retired < self.timer_spaced_until => LATEST_TIMER,
             retired if retired < self.timer_held_until => {
                 self.timer_held_ticks.clamp(SHORTEST_HOLD, LATEST_TIMER)
             }
             _ => 0,
         };
-        let delay = delay.min(self.tick.longest_hold_ticks());
-        self.csrs.timer_pending = self.csrs.stimecmp.0.saturating_add(delay) <= now.0;
+        self.csrs.timer_pending = self.csrs.stimecmp.0.saturating_add(self.timer_delay(held_ticks)) <= now.0;
         self.tick.handle_time(now, self.csrs.timer_pending);
     }
 

@@ -3,9 +3,14 @@
 //! Ticks are held so that a hart which misses a lot does something besides handling them. But a kernel tells the time by
 //! counting them until it has a clock source, and gives its tasks their turns by them. So a tick is never later than a few
 //! times as long as the last one took. Only misses make a tick slow, so the time that was read last is exact enough.
+//!
+//! Only the first hart's ticks are counted, yet such a kernel has every hart tick, even an idle one. Hundreds of them leave
+//! it no time to boot. So the others' can be *thinned*: the nth hart's come 2n times as late as its last one took, which
+//! leaves only a few harts in a tick at once, however many there are. A hart that has just been given work may sleep on a timer,
+//! so that delay starts afresh at any other interrupt, and at most doubles with each tick.
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::GuestTime;
+use spanvm_units::{GuestTime, VcpuId};
 
 /// So ticks take no more than about a quarter of a hart's time.
 const HOLD_PER_HANDLING: u64 = 3;
@@ -14,6 +19,11 @@ const LEAST_HOLD_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 100;
 /// Until a hart has run a program its kernel may be counting, so this much of a tick earns only a short hold.
 const BOOT_ALLOWANCE_TICKS: u64 = GuestTime::TICKS_PER_SECOND * 3 / 100;
 const LEAST_BOOT_HOLD_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 1000;
+const THINNING_PER_HART: u64 = 2;
+/// A small part of the 20 s in which Linux expects to hear from a CPU.
+const LONGEST_THINNING_TICKS: u64 = GuestTime::TICKS_PER_SECOND / 2;
+/// But a tick that has taken seconds was queueing for a lock, and that queue would never end if the next came at once.
+const LONGEST_DRAINING_TICKS: u64 = GuestTime::TICKS_PER_SECOND * 5;
 
 /// The last timer interrupt that a hart took.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +35,8 @@ pub(crate) struct Tick {
     /// The instruction that it interrupted, until its handler is done.
     resumes_at: Option<u64>,
     has_run_program: bool,
+    pub is_thinned: bool,
+    most_thinning_ticks: u64,
 }
 
 impl Tick {
@@ -44,7 +56,14 @@ impl Tick {
             self.most_counted_ticks = counted
                 .map_or(u64::MAX, |counted| counted.saturating_mul(2).saturating_add(LEAST_HOLD_TICKS));
             (self.took_ticks, self.resumes_at) = (Some(0), Some(pc));
+            self.most_thinning_ticks =
+                (2 * self.most_thinning_ticks).clamp(LEAST_BOOT_HOLD_TICKS, LONGEST_THINNING_TICKS);
         }
+    }
+
+    /// Another hart or a device interrupts this one.
+    pub fn handle_call(&mut self) {
+        self.most_thinning_ticks = 0;
     }
 
     /// A handler returns to `pc`. It may be one that has interrupted the tick's.
@@ -58,7 +77,15 @@ impl Tick {
         self.resumes_at = None;
     }
 
-    /// How late the next may be.
+    /// How late the next should be, even if the hart is idle.
+    pub fn thinning_ticks(&self, hart: VcpuId) -> u64 {
+        let took = self.took_ticks.filter(|_| self.is_thinned).unwrap_or(0);
+        let thinning = took.saturating_mul(THINNING_PER_HART * u64::from(hart.0));
+        let draining = took.saturating_mul(HOLD_PER_HANDLING).min(LONGEST_DRAINING_TICKS);
+        thinning.min(self.most_thinning_ticks.max(draining))
+    }
+
+    /// How late the next may be otherwise.
     pub fn longest_hold_ticks(&self) -> u64 {
         let Some(took) = self.took_ticks else { return u64::MAX };
         if self.has_run_program {

@@ -105,6 +105,8 @@ impl Hart {
             if matches!(line, Line::Timer) {
                 self.reset_timer_holds(self.timer_spacing);
                 self.tick.begin(self.csrs.sepc);
+            } else {
+                self.tick.handle_call();
             }
             let is_vectored = self.csrs.stvec & 1 != 0;
             if is_vectored {

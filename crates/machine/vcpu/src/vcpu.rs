@@ -81,7 +81,7 @@ impl Vcpu {
 
     /// When its timer will end its idleness.
     pub fn alarm(&self) -> Option<GuestTime> {
-        self.hart.timer_deadline().filter(|_| self.activity == Activity::Idle)
+        self.hart.alarm().filter(|_| self.activity == Activity::Idle)
     }
 
     /// Whether it has translated an address and not yet finished the access, which a fence must wait for.

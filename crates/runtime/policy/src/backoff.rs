@@ -4,6 +4,7 @@
 //! is late. That CPU takes none while it queues for a lock with its interrupts masked, and a lock whose holders miss has a long
 //! queue. So any other vCPU that has kept a tick waiting in such a queue *backs off*: it rests for many times as long. That
 //! shortens the queue until ticks are nearly on time, and a lock that still has a queue is no less busy for it.
+//! Their ticks, which nobody counts, are thinned out meanwhile.
 
 use spanvm_units::{GuestTime, VcpuId};
 
@@ -31,13 +32,14 @@ pub(crate) struct Backoff {
 }
 
 impl Backoff {
+    /// Whether a vCPU should make way for the first, if the guest has run no program yet.
+    pub fn applies(vcpu: VcpuId, now: GuestTime) -> bool {
+        vcpu != VcpuId(0) && (SHORT_BOOT..LONGEST_BOOT).contains(&now)
+    }
+
     /// Returns the most instructions that the slice should have, if the vCPU owes a rest.
     pub fn begin_slice(&mut self, cpu: Cpu, now: GuestTime) -> Option<u64> {
         let since = std::mem::replace(&mut self.began_at, now);
-        if cpu.id == VcpuId(0) || !(SHORT_BOOT..LONGEST_BOOT).contains(&now) {
-            self.rests_until = None;
-            return None;
-        }
         self.rests_until.take_if(|until| *until <= now);
         if cpu.are_interrupts_masked && self.has_spun {
             self.waited_ticks += cpu.timer.map_or(0, |due| now.0.saturating_sub(due.max(since).0));

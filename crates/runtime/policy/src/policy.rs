@@ -229,7 +229,10 @@ impl Policy {
         if cpu.is_user && !self.has_booted() {
             self.has_booted.store(true, Relaxed);
         }
-        let backs_off = !self.has_booted() && !is_gathered && self.uses(Heuristic::Backoff);
+        let backs_off = !self.has_booted()
+            && !is_gathered
+            && self.uses(Heuristic::Backoff)
+            && Backoff::applies(cpu.id, now);
         let before_rest = backs_off.then(|| history.backoff.begin_slice(cpu, now)).flatten();
         let out_of_turn = self.turns.begin_slice(&mut history.taker, cpu, now);
         SliceAdvice {
@@ -238,6 +241,7 @@ impl Policy {
             looks_for_spin: self.uses(Heuristic::SpinDetection)
                 && out_of_turn != Some(1)
                 && history.backs_off_until(cpu).is_none_or(|until| until <= now),
+            thins_ticks: backs_off,
             timer_hold: holds_timer.then(|| TimerHold::after(contested_ticks)),
             waited_instructions: if resumes_program { INSTRUCTIONS_PER_MISS } else { 0 },
         }

@@ -43,6 +43,8 @@ pub struct SliceAdvice {
     pub timer_hold: Option<TimerHold>,
     /// How many instructions the wait before the slice stands for, in the spacing of timer interrupts.
     pub waited_instructions: u64,
+    /// Whether its ticks should be rare, since the boot is long and nobody counts them.
+    pub thins_ticks: bool,
 }
 
 /// Why a slice has ended.

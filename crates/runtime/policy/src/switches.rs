@@ -37,7 +37,7 @@ heuristics! {
     Boost "boost" "A vCPU that others wait for runs first",
     SpinDetection "spin-detection" "A vCPU that spins without saying so gets short slices",
     TimerHold "timer-hold" "Ticks come less often while the kernel's pages are fought over",
-    Backoff "backoff" "In a long boot, a vCPU that has kept a tick waiting while it queued for a lock rests",
+    Backoff "backoff" "In a long boot, a vCPU that has kept a tick waiting while it queued for a lock rests, and only the first ticks often",
     Turns "turns" "Where slow misses have stalled a vCPU and the vCPUs cannot be gathered, one node runs at a time",
     Gathering "gathering" "All vCPUs move to one node when that is faster",
     Grouping "grouping" "The vCPUs of a program whose threads fight move to one node, apart from the rest",

@@ -32,6 +32,19 @@ fn vcpu_that_queued_for_a_lock_in_a_long_boot_rests_where_it_holds_up_nobody() {
 }
 
 #[test]
+fn only_ticks_that_nobody_counts_in_a_long_spread_boot_are_thinned() {
+    let policy = Policy::default();
+    let thins = |id, now_ms, is_gathered| {
+        let cpu = Cpu { id: VcpuId(id), ..Cpu::default() };
+        policy.on_slice_start(&mut History::default(), cpu, ms(now_ms), None, is_gathered).thins_ticks
+    };
+    assert!(thins(1, LONG_BOOT_MS, false));
+    assert!(!thins(0, LONG_BOOT_MS, false) && !thins(1, 1000, false) && !thins(1, LONG_BOOT_MS, true));
+    policy.on_tally(&Tally { has_booted: true, ..Tally::default() });
+    assert!(!thins(1, LONG_BOOT_MS, false));
+}
+
+#[test]
 fn no_other_vcpu_backs_off() {
     let rests = |(history, cpu): (History, Cpu)| history.backs_off_until(cpu).is_some();
     let policy = Policy::default();

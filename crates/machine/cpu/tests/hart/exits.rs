@@ -2,8 +2,8 @@
 
 use std::sync::atomic::AtomicBool;
 
-use spanvm_cpu::{AccessFault, DeviceAccess, Exit, run, run_to_lock};
-use spanvm_units::{Access, GuestTime, RAM_BASE};
+use spanvm_cpu::{AccessFault, DeviceAccess, Exit, Hart, Interrupt, run, run_to_lock};
+use spanvm_units::{Access, GuestTime, RAM_BASE, VcpuId};
 
 use crate::machine::{Machine, page};
 
@@ -105,6 +105,55 @@ fn quick_ticks_of_a_boot_are_on_time_even_after_a_slow_one() {
         quick >= 750 && mixed >= 380,
         "{quick} quick ticks came, and {mixed} of which every eighth was slow"
     );
+}
+
+/// A hart of a booting kernel, with its ticks thinned. It idles between them, and handles each as above, in so many slices.
+fn idler(id: u16, handler_slices: u64) -> Machine {
+    let mut machine = Machine::with_program(&format!(
+        "la t0, 2f; csrw stvec, t0; li t0, 34; csrw sie, t0; csrw 0x14d, zero; csrsi sstatus, 2
+         1: wfi; j 1b
+         .balign 4; 2: csrci sip, 2; addi a0, a0, 1; rdtime t0; li t1, 100000; add t0, t0, t1; csrw 0x14d, t0
+         li t0, 5 * {handler_slices}; 3: addi t0, t0, -1; bnez t0, 3b; sret"
+    ));
+    let entry = machine.hart.pc;
+    machine.hart = Hart::new(VcpuId(id));
+    machine.hart.start(entry, 0);
+    machine.hart.thin_ticks(true);
+    machine
+}
+
+/// Says how many interrupts it handles in so many milliseconds.
+fn idle_for(machine: &mut Machine, millis: u64) -> u64 {
+    let (before, mut is_idle) = (machine.hart.x[10], false);
+    for _ in 0..millis {
+        machine.ram.now.0 += GuestTime::TICKS_PER_SECOND / 1000;
+        if !is_idle || machine.hart.has_wakeup(machine.ram.now) {
+            is_idle = machine.run_for(10) == Exit::Idle;
+        }
+    }
+    machine.hart.x[10] - before
+}
+
+#[test]
+fn all_ticks_of_a_boot_but_the_first_harts_are_thinned() {
+    let [first, tenth, last] = [0, 10, 383].map(|id| idle_for(&mut idler(id, 1), 10_000));
+    assert!(first >= 900, "the hart that counts them had {first} ticks");
+    assert!((100..400).contains(&tenth) && (19..40).contains(&last), "others had {tenth} and {last}");
+}
+
+#[test]
+fn a_thinned_hart_that_is_called_has_its_next_ticks_on_time() {
+    let mut machine = idler(383, 1);
+    idle_for(&mut machine, 5_000);
+    machine.hart.interrupts.push(VcpuId(0), Interrupt::Software);
+    let handled = idle_for(&mut machine, 100);
+    assert!(handled >= 5, "it handled {handled} interrupts");
+}
+
+#[test]
+fn thinned_ticks_that_take_a_second_leave_most_of_the_time_free() {
+    let ticks = idle_for(&mut idler(383, 1000), 40_000);
+    assert!((10..16).contains(&ticks), "{ticks} came");
 }
 
 #[test]

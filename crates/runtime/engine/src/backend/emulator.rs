@@ -94,6 +94,7 @@ impl Backend for Emulator {
         if let Some(hold) = advice.timer_hold {
             vcpu.hart.hold_timer(hold.instructions, hold.most_instructions, hold.ticks);
         }
+        vcpu.hart.thin_ticks(advice.thins_ticks);
         vcpu.hart.count_wait(advice.waited_instructions);
         let (id, mut tlb) = self.tlbs.lend(slot, &vcpu.hart, fenced, worker.tlb);
         let mut core = Core {
