@@ -9,10 +9,13 @@ One unreadable sector froze the guest for good.
 A group has every 64th page, so any 64 neighbouring pages, which is 256 KiB, can be mended. This needs no other node, and so covers slabs, parity, undo and copies alike. The scrub mends too, so damage does not add up.
 A node no longer stops for what it has mended, nor for a free frame that it uses again.
 
+A separate review found that this could give the guest wrong bytes. A free frame that could not be read stayed in its group's XOR, and only the checksum stood between that and the guest.
+But a CRC is linear: two lost pages that each end with their own CRC-32 change none. A group that loses a free frame now has no parity, and mends nothing more.
+
 **Test.** `tests/defects/cluster/little-damage-in-a-rebuild`, where the guest finds its memory unchanged after 192 damaged pages. In `memory`: `damage_to_one_page_of_each_group_is_mended_again_and_again`, `scrub_mends_damage_before_it_adds_up`,
-`one_page_that_cannot_be_read_is_worked_out` and `damage_to_frames_that_were_freed_in_ram_harms_nothing`. The older tests of a pool that must stop now damage two pages of one group.
+`one_page_that_cannot_be_read_is_worked_out`, `parity_that_has_lost_free_frames_is_not_trusted` and `damage_to_frames_that_were_freed_in_ram_harms_nothing`. The older tests of a pool that must stop now damage two pages of one group.
 
 **Cost.** Four bytes of RAM for each page of the file, and at least 256 KiB. One XOR as a page comes or goes, and one read when a free frame in the file is used again. That was not timed.
 To mend a page takes up to 1,023 reads. No format has changed.
 
-**Limits.** Two damaged pages in one group are [still a second loss](bug-damaged-spill-in-a-rebuild.md).
+**Limits.** Two damaged pages in one group are [still a second loss](bug-damaged-spill-in-a-rebuild.md). A free frame in the file counts as one of them.

@@ -225,6 +225,28 @@ fn damage_to_frames_that_were_freed_in_ram_harms_nothing() {
     assert_eq!(on_both_hosts(test), [""; 0]);
 }
 
+/// The XOR of two pages that end with their own CRC changes no CRC, so a parity that still had them would pass the check.
+#[test]
+fn parity_that_has_lost_free_frames_is_not_trusted() {
+    let test = || {
+        let file = tempfile::tempfile().unwrap();
+        let (pool, frames) = spill(&file);
+        let lost = [7, 7 + SHARDS as usize].map(|page| frames[page]);
+        for frame in lost {
+            let crc = crc32fast::hash(&frame.to_bytes()[..PAGE_BYTES - 4]);
+            frame.store::<4>(PAGE_BYTES - 4, crc.into());
+        }
+        check(&frames);
+        lost.iter().for_each(|&frame| pool.free(frame));
+        damage_beyond_repair(&file, 7);
+        assert!(lost.iter().all(|_| pool.allocate_zeroed().is_blank()));
+        let page = 7 + 2 * SHARDS;
+        file.write_all_at(&[0xff; 64], page * PAGE).unwrap();
+        assert_eq!(frames[page as usize].load::<8>(8), page);
+    };
+    assert_stops(test, "page 135 of the spill file is damaged");
+}
+
 #[test]
 fn one_page_that_cannot_be_read_is_worked_out() {
     let test = || {
