@@ -11,6 +11,8 @@ The primary then orders changes without making them, and sends each read to a se
 **Test.** `tests/defects/stalls/disk-fills-in-a-long-repair`, where reads and writes go on after 1.0 and 1.8 s. Without the fix they waited 6.5 s, until the repair was over. In the disks' simulation, `guest_reads_and_writes_while_the_primary_has_no_copy`, `copy_that_the_primary_has_given_up_never_passes_for_current` and
 `no_write_is_lost_and_no_read_is_wrong_through_trouble_in_repairs`; on real files, `primary_with_no_copy_reads_from_a_replica_that_has_the_blocks`; and `bad_copy_beside_the_devices_is_given_up_during_a_repair_and_they_move_after_it` in `membership`.
 The oracle of `membership` had the old rule. It now asks for a sealed copy beside the devices or two elsewhere, and each view must still begin with one beside them.
+A separate review added `no_read_is_wrong_or_left_waiting_if_the_primary_loses_its_copy_while_it_mends_or_fills`, and planted five faults, which the simulation caught: a read from the stale copy, replies taken out of order,
+a change that skips a replica, changes confirmed as the copy is given up, and no new record.
 
 **Cost.** Until the devices move, each read crosses the bulk lane, and damage in a replica is not mended. The log has a new rule, so the protocol has a new version.
 

@@ -423,6 +423,28 @@ fn copy_that_the_primary_has_given_up_never_passes_for_current() {
 }
 
 #[test]
+fn no_read_is_wrong_or_left_waiting_if_the_primary_loses_its_copy_while_it_mends_or_fills() {
+    for seed in (1..800).step_by(2) {
+        let mut cluster = Cluster::boot(seed);
+        work(&mut cluster, 300);
+        cluster.rearrange();
+        let fills_a_fourth = !cluster.is_whole();
+        cluster.is_repairing = true;
+        for _ in 0..cluster.rng.random_range(1..12) {
+            work(&mut cluster, 50);
+            if !fills_a_fourth {
+                cluster.damage_a_sector();
+            }
+        }
+        cluster.note(cluster.view.primary, DiskNews::Failed);
+        let last = cluster.guest.next_id + 30;
+        let has_gone_on =
+            |cluster: &Cluster| cluster.guest.pending.keys().next().is_some_and(|&id| id > last);
+        assert!(work_until(&mut cluster, has_gone_on) && cluster.guest.errors == 0, "seed {seed}");
+    }
+}
+
+#[test]
 fn no_write_is_lost_and_no_read_is_wrong_through_trouble_in_repairs() {
     for_each_seed(&[], |cluster| {
         for _ in 0..20 {
