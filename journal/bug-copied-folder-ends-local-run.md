@@ -4,8 +4,8 @@
 
 **Cause.** A local node counts as dead if its folder's lock is free, and in a copy every lock is.
 
-**Fix.** If no lock is held, the client calls the nodes before it acts. If one of them answers as a member, the folder is refused as a copy.
+**Fix.** If no lock is held, the client calls the nodes before it acts. If one of them answers as a member, the folder is refused as a copy. So it is if they hold their locks in the folder where the record was last saved, since a node that is paused does not answer.
 
 **Test.** `copy_of_a_local_folder_does_not_take_the_nodes_for_dead`.
 
-**Cost.** One round of calls, when all local nodes are dead. Nodes that are paused do not answer, and are still taken for dead in a copy.
+**Cost.** One round of calls, when all local nodes are dead. Paused nodes are still taken for dead in a copy if the original has been moved too.

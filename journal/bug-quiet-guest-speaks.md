@@ -7,6 +7,6 @@ With four copies of the case on two cores, the snapshot was spent in 16 runs of 
 
 **Fix.** The tests' quiet guest keeps its kernel's warnings off the console. Errors still go there, and no check has changed.
 
-**Test.** That test, and the others that use the quiet guest.
+**Test.** That test, the others that use the quiet guest, and `filling_a_new_replica_leaves_the_snapshot_current_and_a_write_to_the_disks_does_not`, whose guest must be silent too.
 
 **Cost.** None.

@@ -47,6 +47,8 @@ pub struct Manifest {
 pub struct ShareReport {
     /// The share that it has, unless not even its start can be read.
     pub manifest: Option<Manifest>,
+    /// Why the host could not read a share that is there. Unlike damage, that may pass.
+    pub fault: Option<String>,
     /// Whether something has left the guest since.
     pub is_spent: bool,
     /// The snapshots of this view and all before it are spent, whether or not the folder had a share of them.
@@ -73,12 +75,19 @@ pub struct ShareReader {
 impl ShareReport {
     /// Looks in a folder, and changes nothing.
     pub fn of(folder: &Path, run: RunId) -> Self {
-        let read = |name| ShareReader::open_file(path(folder, run, name)).ok().map(|(manifest, _)| manifest);
-        let (current, spent) = (read(CURRENT), read(SPENT));
+        let read = |name| ShareReader::open_file(path(folder, run, name)).map(|(manifest, _)| manifest);
+        let (current, spent) = (read(CURRENT), read(SPENT).ok());
+        let fault = match &current {
+            Err(error @ Error::File { path, reason, .. }) if reason.raw_os_error().is_some() => {
+                path.exists().then(|| error.to_string())
+            }
+            _ => None,
+        };
         let newest = Holdings::of(folder, run).ok().and_then(|holdings| holdings.newest);
         Self {
-            is_spent: current.is_none() && spent.is_some(),
-            manifest: current.or(spent),
+            is_spent: current.is_err() && spent.is_some(),
+            manifest: current.ok().or(spent),
+            fault,
             spent_through: layout::load(&path(folder, run, NOTE)).ok().flatten().unwrap_or_default(),
             last_view: newest.map(|view| view.id).unwrap_or_default(),
         }

@@ -8,10 +8,13 @@ use std::time::{Duration, Instant};
 
 use spanvm_board::{Board, Mark, StreamId};
 use spanvm_control::Backlog;
+use spanvm_units::ViewId;
 
 use crate::node::Node;
 
 const INTERVAL: Duration = Duration::from_millis(250);
+const CLIENT_PATIENCE: Duration = Duration::from_secs(2);
+const FIRST_VIEW: ViewId = ViewId(1);
 /// The console is not among them, since it drops what nobody takes.
 const JOB_STREAMS: [StreamId; 3] = [StreamId::Job, StreamId::Stdio, StreamId::Stderr];
 
@@ -21,20 +24,38 @@ struct Watch {
     full: [Option<(u64, Instant)>; JOB_STREAMS.len()],
 }
 
+/// A session ends with its view, and the client then opens another.
+#[derive(Default)]
+struct Arrival {
+    view: ViewId,
+    due: Option<Instant>,
+}
+
 /// Keeps the node's account up to date, for as long as the process lasts.
 pub(crate) fn watch(node: &Node) {
-    let mut watch = Watch::default();
+    let (mut watch, mut arrival) = (Watch::default(), Arrival::default());
     loop {
         thread::sleep(INTERVAL);
-        let backlog = node.guest().and_then(|(_, guest)| {
-            guest.with_board(guest.view()?.id, |board, released| {
-                watch.look(board, released, node.has_session())
-            })
+        let seen = node.guest().and_then(|(_, guest)| {
+            let view = guest.view()?.id;
+            guest.with_board(view, |board, released| (view, watch.look(board, released, node.has_session())))
         });
-        if backlog.is_none() {
+        if seen.is_none() {
             watch = Watch::default();
         }
-        *node.backlog.lock() = backlog;
+        let known = seen.filter(|&(view, it)| !arrival.is_awaited(view, it.has_client, Instant::now()));
+        *node.backlog.lock() = known.map(|(_, backlog)| backlog);
+    }
+}
+
+impl Arrival {
+    /// Whether it is too early to say that there is no client.
+    fn is_awaited(&mut self, view: ViewId, has_session: bool, now: Instant) -> bool {
+        if view > self.view.max(FIRST_VIEW) {
+            (self.view, self.due) = (view, Some(now + CLIENT_PATIENCE));
+        }
+        self.due.take_if(|&mut due| has_session || now > due);
+        self.due.is_some()
     }
 }
 
@@ -55,5 +76,21 @@ impl Watch {
             backlog.blocked = backlog.blocked.max(full.map_or(Duration::ZERO, |(_, since)| since.elapsed()));
         }
         backlog
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn client_is_not_missed_while_it_moves_to_a_new_view() {
+        let (mut arrival, start) = (Arrival::default(), Instant::now());
+        let mut look = |view, has_session, seconds| {
+            arrival.is_awaited(ViewId(view), has_session, start + Duration::from_secs(seconds))
+        };
+        assert!(!look(1, false, 0));
+        assert!(look(2, false, 1) && !look(2, true, 1) && !look(2, false, 1));
+        assert!(look(3, false, 2) && look(3, false, 3) && !look(3, false, 5));
     }
 }

@@ -195,7 +195,7 @@ pub enum Command {
     Rm {
         #[command(flatten)]
         state: State,
-        /// Give up a --disk that has not been written back, and discard any replica of it
+        /// Give up a --disk that has not been written back, and any replica that cannot be reached
         #[arg(long)]
         force: bool,
     },

@@ -380,7 +380,7 @@ impl Client {
         let dead = roster.members().find(|member| !live.iter().any(|node| node.id == member.id));
         match dead {
             Some(member) if !roster.protect => Err(Error::Unprotected(member.id)),
-            Some(_) if live.is_empty() => Snapshot::exists(&self.state, run)?
+            Some(_) if live.is_empty() => Snapshot::exists(&self.state, run, true)?
                 .then(|| streams.handle_suspension())
                 .ok_or(Error::AllNodesLost),
             _ => Ok(()),

@@ -29,8 +29,11 @@ fn check_nodes_are_here(state: &StateFolder, run: &Run) -> Result<(), Error> {
     if !run.is_local() || !state.census().is_ok_and(|live| live.is_empty()) {
         return Ok(());
     }
-    let mut own = state.nodes().into_iter().filter_map(|node| node.last_member());
-    let is_copy = Survey::of(state, run).is_ok_and(|survey| own.any(|member| survey.has_heard(member.id)));
+    let own = Vec::from_iter(state.nodes().iter().filter_map(|node| Some(node.last_member()?.id)));
+    // A node that is paused does not answer, and the original may have been moved.
+    let is_copy =
+        state.original().is_some_and(|it| it.live_nodes().iter().any(|node| own.contains(&node.id)))
+            || Survey::of(state, run).is_ok_and(|survey| own.iter().any(|&id| survey.has_heard(id)));
     if is_copy { Err(Error::CopiedFolder(state.path().to_owned())) } else { Ok(()) }
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
 
-use spanvm_control::GuestState;
+use spanvm_control::{GuestState, key_file};
 use spanvm_disk::Unchecked;
 
 use crate::dismissal::{Dismissal, TOO_FEW};
@@ -150,6 +150,11 @@ fn dismiss_all(
     addresses: BTreeSet<SocketAddr>,
     grounds: Grounds,
 ) -> Result<(), Error> {
+    // Without its key, no node can be reached.
+    if grounds == Grounds::Force && key_file(&run.keys).try_exists().is_ok_and(|exists| !exists) {
+        say(format_args!("there is no key in {}, so {TOO_FEW}", run.keys.display()));
+        return Ok(());
+    }
     let keys = load_keys(&run.keys)?;
     let dismissal = Dismissal::prepare(addresses, &keys, run.id, &state.roster());
     // A folder that says `Suspended` may be a copy, whose guest has been resumed.

@@ -169,6 +169,10 @@ pub enum Error {
     NotEnded { folder: PathBuf },
     #[error("the run's --disk has not been written back: `spanvm recover-disk --state {0}` does that, and `spanvm rm --force --state {0}` gives it up for good", .folder.display())]
     DiskAwaited { folder: PathBuf },
+    #[error(
+        "the node at {0} keeps a replica and cannot be reached, so nothing is freed: try again when it runs, or leave that replica with --force"
+    )]
+    ReplicaOutOfReach(SocketAddr),
     #[error("the guest has ended, and its disk was not kept")]
     NoRemains,
     #[error("{0} of the guest's files could not be read, since it had not synced them; the rest are saved")]

@@ -111,6 +111,15 @@ impl Folders {
             Err(error @ DiskError::OnlyStale { .. }) if is_heard => {
                 Err(Error::from(error).with_advice(STALE.into()))
             }
+            Ok(mut recovered) if self.takes_stale && recovered.unread.is_some() => {
+                // The last warning vouches for a copy that nothing has shown to be stale, and nothing was asked.
+                recovered.warnings.pop();
+                let node = recovered.node;
+                recovered
+                    .warnings
+                    .push(format!("the disk is that of node {node}, and may lack confirmed writes"));
+                Ok(recovered)
+            }
             outcome => Ok(outcome?),
         }
     }

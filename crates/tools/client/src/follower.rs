@@ -111,7 +111,7 @@ impl Follower {
         let outcome = self.carry();
         let is_saved = match &outcome {
             Err(error) if error.means_nodes_are_lost() || matches!(error, Error::InDoubt(_)) => {
-                Snapshot::exists(&self.state, &self.run)?
+                Snapshot::exists(&self.state, &self.run, error.means_nodes_are_lost())?
             }
             outcome => matches!(outcome, Err(Error::Suspended(_))),
         };

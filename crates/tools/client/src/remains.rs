@@ -42,7 +42,8 @@ pub(crate) fn fetch(
 
 /// Frees all that a run which has ended still holds, and removes its state folder unless the user named that.
 ///
-/// A replica that cannot be found may only be out of reach, so it takes `force` to give up a disk that awaits its writing back.
+/// A replica that cannot be found may only be out of reach, so it takes `force` to give up a disk that awaits its writing back, or
+/// to forget a run whose replicas cannot be freed.
 pub fn remove(state: &StateFolder, force: bool) -> Result<(), Error> {
     let removable = || {
         let (run, folder) = (state.run()?, state.path().to_owned());
@@ -56,6 +57,17 @@ pub fn remove(state: &StateFolder, force: bool) -> Result<(), Error> {
     removable()?;
     let _lock = state.lock()?;
     let mut run = removable()?;
+    if run.holds_results || run.has_unsaved_disk() {
+        match replicas::out_of_reach(state, &run) {
+            missed if missed.is_empty() => {}
+            missed if force => missed.iter().for_each(|address| {
+                say(format_args!(
+                    "the node at {address} cannot be reached, so its replica stays in its folder"
+                ))
+            }),
+            missed => return Err(Error::ReplicaOutOfReach(missed[0])),
+        }
+    }
     if run.stage != Stage::Ended && !run.disk_has_changed {
         // Its client may have been killed before the nodes had heard of the end.
         ending::stop_nodes(state, &mut LocalNodes::of(state), OWN_ERROR, Grounds::Force)?;

@@ -78,6 +78,16 @@ pub(crate) fn discard(state: &StateFolder, run: &Run) {
     }
 }
 
+/// The servers that kept a replica in the last view, and that [`discard`] would miss now.
+pub(crate) fn out_of_reach(state: &StateFolder, run: &Run) -> Vec<SocketAddr> {
+    let (roster, remote, keys) = (state.roster(), remote_nodes(state, run), load_keys(&run.keys).ok());
+    let keepers = roster.replicas.iter().filter_map(|replica| Some(roster.member(replica.node)?.address));
+    let is_silent =
+        |address| keys.as_ref().is_none_or(|keys| Connection::open(address, keys, PATIENCE).is_err());
+    let silent = fan_out(keepers.filter(|it| remote.contains(it)), |it| is_silent(it).then_some(it));
+    silent.into_iter().flatten().collect()
+}
+
 /// Where a copy can be read.
 enum Place<'a> {
     Folder(PathBuf),

@@ -112,7 +112,9 @@ impl Subject {
                 let is_lost = survey.has_lost(run.id)
                     && state.run().is_ok_and(|run| run.stage == Stage::Started || run.is_lost);
                 match is_lost {
-                    _ if (is_lost || survey.may_have_moved) && Snapshot::exists(state, &run)? => suspended(),
+                    _ if (is_lost || survey.may_have_moved) && Snapshot::exists(state, &run, is_lost)? => {
+                        suspended()
+                    }
                     true => lost(),
                     false => survey.report(&state.roster()),
                 }

@@ -60,10 +60,13 @@ impl Snapshot {
     }
 
     /// Whether a guest whose nodes are gone has one. A fault of this machine's says nothing about that.
-    pub fn exists(state: &StateFolder, run: &Run) -> Result<bool, Error> {
+    ///
+    /// A part of one counts only if they are known to have died. Otherwise the guest may run on elsewhere, and only the missing folders know.
+    pub fn exists(state: &StateFolder, run: &Run, have_died: bool) -> Result<bool, Error> {
         match Self::find(state, run) {
             Err(error @ (Error::File { .. } | Error::Keys(_))) => Err(error),
-            found => Ok(matches!(found, Ok(_) | Err(Error::SnapshotLacksFolders(_)))),
+            Err(Error::SnapshotLacksFolders(_) | Error::SnapshotOutOfReach(_)) => Ok(have_died),
+            found => Ok(found.is_ok()),
         }
     }
 
@@ -93,7 +96,14 @@ impl Snapshot {
         has_silence: bool,
     ) -> Result<Self, Error> {
         let manifests = reports.iter().filter_map(|(report, _)| report.manifest.as_ref());
-        let newest = manifests.max_by_key(|manifest| manifest.view.id).ok_or(Error::NoSnapshot)?;
+        let faults = Vec::from_iter(reports.iter().filter_map(|(report, _)| report.fault.clone()));
+        let Some(newest) = manifests.max_by_key(|manifest| manifest.view.id) else {
+            return Err(if faults.is_empty() {
+                Error::NoSnapshot
+            } else {
+                Error::SnapshotOutOfReach(faults)
+            });
+        };
         let last_view = reports.iter().map(|(report, _)| report.last_view).fold(newest.view.id, ViewId::max);
         let mut snapshot = Self { held: newest.view.clone(), shares: Vec::new(), last_view, has_silence };
         let mut is_stale = spent_through >= newest.view.id;
@@ -113,13 +123,17 @@ impl Snapshot {
         } else if newest.version != VERSION {
             return Err(Error::SnapshotOfAnotherBuild);
         }
-        // A folder that is gone or empty may be put back. One that has the held view on record and no share never finished its own.
-        let unfinished =
-            reports.iter().filter(|(it, _)| it.manifest.is_none() && it.last_view >= newest.view.id).count();
+        // A folder that is gone or empty may be put back. One that has the held view on record and no share of it never finished its own.
+        let is_unfinished = |it: &ShareReport| {
+            let has_share = it.manifest.as_ref().is_some_and(|manifest| manifest.view == newest.view);
+            !has_share && it.fault.is_none() && it.last_view >= newest.view.id
+        };
+        let unfinished = reports.iter().filter(|(report, _)| is_unfinished(report)).count();
         match snapshot.lost_member(&[]) {
-            Err(Error::BrokenSnapshot(reasons)) if unfinished < 2 => {
-                Err(Error::SnapshotLacksFolders(reasons))
-            }
+            Err(Error::BrokenSnapshot(reasons)) if unfinished < 2 => Err(match faults.is_empty() {
+                true => Error::SnapshotLacksFolders(reasons),
+                false => Error::SnapshotOutOfReach(faults),
+            }),
             lost => lost.map(|_| snapshot),
         }
     }

@@ -226,6 +226,11 @@ impl StateFolder {
         Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
     }
 
+    /// Where the record of a local run was last saved, by the path of the keys in it.
+    pub(crate) fn original(&self) -> Option<Self> {
+        Some(Self { path: self.look_for_run().ok()??.keys.parent()?.to_owned() })
+    }
+
     pub(crate) fn save_run(&self, run: &Run) -> Result<(), Error> {
         let path = self.path.join("run.json");
         folder::save_json_durably(&path, run).map_err(Error::file("write", &path))

@@ -12,6 +12,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
 use std::time::Duration;
 
+use cap_std::fs::FileExt;
 use fuse_backend_rs::abi::fuse_abi::{Attr, stat64};
 use fuse_backend_rs::api::filesystem::{
     Context, DirEntry, Entry, FileSystem, FsOptions, OpenOptions, ZeroCopyWriter,
@@ -102,7 +103,14 @@ impl Request<'_> {
     fn open_file(&self, node: u64) -> io::Result<u64> {
         // This lets a share by itself move on. Any failure shows again below.
         let _ = self.files.find(node);
-        let (path, _, version) = self.files.open_file(node)?;
+        let (path, file, version) = self.files.open_file(node)?;
+        // A file that is made as it is read, as in /proc, has no true size, and Linux would not even ask for its bytes.
+        if version.bytes == 0
+            && file.read_at(&mut [0], 0)? > 0
+            && Version::of(&path, &file.metadata()?) == version
+        {
+            return Err(io::Error::other("it is longer than its size, so only a copy of it can be shared"));
+        }
         let mut ledger = self.files.ledger.lock();
         if ledger.number(node) != version.number {
             return Err(error(libc::ESTALE));

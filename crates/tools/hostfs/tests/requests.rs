@@ -413,3 +413,15 @@ fn folder_that_was_removed_has_no_names_for_a_thread_that_comes_back() {
     fs::remove_dir_all(root.path().join("shared")).unwrap();
     assert!((0..2).all(|_| guest.look_up(lane, "reads").is_err()) && guest.faults() == 1);
 }
+
+#[test]
+fn file_that_is_longer_than_its_size_does_not_pass_for_an_empty_one() {
+    let root = host();
+    fs::write(root.path().join("single"), "").unwrap();
+    let places = [root.path().join("single"), "/proc/version".into()];
+    let (places, faults) = (places.map(|path| Place::parse("--share", &path).unwrap()), Faults::default());
+    let files = HostFiles::new(places.into(), &[], &root.path().join("names"), faults.clone()).unwrap();
+    let guest = Guest(files, faults);
+    assert!(guest.open(Opcode::Open, guest.walk("0").unwrap()).is_ok());
+    assert_eq!((guest.open(Opcode::Open, guest.walk("1").unwrap()), guest.faults()), (Err(libc::EIO), 1));
+}

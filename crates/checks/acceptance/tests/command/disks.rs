@@ -380,7 +380,8 @@ fn stale_folder_alone_is_refused_while_anything_else_of_its_run_can_show_that() 
     fs::rename(sandbox.path("view"), sandbox.path("state/view.json")).unwrap();
     (1..3).for_each(|node| fs::remove_dir_all(run_folder(&sandbox, node)).unwrap());
     assert_refused("stale");
-    succeed(&sandbox, &mut spanvm("recover-disk --from stale --to taken --stale"));
+    let said = succeed(&sandbox, &mut spanvm("recover-disk --from stale --to taken --stale")).stderr;
+    assert!(said.contains("may lack confirmed writes") && !said.contains("every confirmed"), "{said}");
 
     // By the client's mark alone.
     fs::remove_dir_all(sandbox.path("state")).unwrap();

@@ -151,6 +151,9 @@ fn copy_of_a_local_folder_does_not_take_the_nodes_for_dead() {
     for verb in ["stop", "stop --force", "attach", "resume"] {
         refused(&sandbox, &mut spanvm(&format!("{verb} --state backup")), "is a copy");
     }
+    sandbox.processes().into_iter().for_each(|node| signal(node, Signal::STOP));
+    refused(&sandbox, &mut spanvm("stop --state backup"), "is a copy");
+    sandbox.processes().into_iter().for_each(|node| signal(node, Signal::CONT));
     assert!(read(&sandbox, "data.img").bytes().all(|byte| byte == 0));
     succeed(&sandbox, &mut sandbox.spanvm("stop"));
     assert_flushed_writes_saved(&sandbox, &console);
@@ -174,11 +177,8 @@ fn moved_folder_still_gives_its_disk_back() {
 fn snapshot_outlives_the_absence_of_two_folders() {
     let sandbox = Sandbox::new();
     blank_disk(&sandbox);
-    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 4 --disk data.img", ENDLESS));
-    run.wait_for("progress 1 ", LIMIT);
-    succeed(&sandbox, &mut sandbox.spanvm("suspend"));
-    run.finish(LIMIT);
-    shell(&sandbox, "sed -i s/Suspended/Started/ state/run.json; mv state/node1 state/node2 .");
+    suspend_unnoted(&sandbox, sandbox.start(&mut toy(&sandbox, "--nodes 4 --disk data.img", ENDLESS)));
+    shell(&sandbox, "mv state/node1 state/node2 .");
     refused(&sandbox, &mut sandbox.spanvm("recover-disk"), "suspended");
     refused(&sandbox, &mut toy(&sandbox, "", "test=hello"), "suspended");
     assert_eq!(sandbox.start(&mut sandbox.spanvm("attach")).finish(LIMIT).code, Some(75));
@@ -198,4 +198,95 @@ fn next_run_removes_no_file_of_the_users_from_a_folder_that_is_named_like_a_node
     succeed(&sandbox, &mut toy(&sandbox, "", "test=hello"));
     assert_eq!(read(&sandbox, "state/node0/notes") + &read(&sandbox, "state/node7/notes"), "mine\nmine\n");
     assert!(!sandbox.path("state/node1").exists());
+}
+
+/// Leaves a suspended guest whose folder does not know of the snapshot.
+fn suspend_unnoted(sandbox: &Sandbox, mut run: Process) {
+    run.wait_for("progress", LIMIT);
+    succeed(sandbox, &mut sandbox.spanvm("suspend"));
+    run.finish(LIMIT);
+    shell(sandbox, "sed -i s/Suspended/Started/ state/run.json");
+}
+
+/// A folder in the place of a share can be opened, and the host refuses to read it.
+#[test]
+fn snapshot_outlives_errors_in_reading_its_shares() {
+    let sandbox = Sandbox::new();
+    suspend_unnoted(&sandbox, sandbox.start(&mut toy(&sandbox, "--nodes 3", ENDLESS)));
+    for nodes in ["[01]", "2"] {
+        shell(
+            &sandbox,
+            &format!("for it in state/node{nodes}/disks/*/share; do mv $it $it.away; mkdir $it; done"),
+        );
+        refused(&sandbox, &mut toy(&sandbox, "", "test=hello"), "suspended");
+        refused(&sandbox, &mut sandbox.spanvm("resume"), "try again");
+    }
+    assert_eq!(sandbox.start(&mut sandbox.spanvm("attach")).finish(LIMIT).code, Some(75));
+    shell(&sandbox, "for it in state/node?/disks/*/share; do rmdir $it; mv $it.away $it; done");
+    sandbox.start(&mut sandbox.spanvm("resume")).wait_for("progress", LIMIT);
+}
+
+/// Two of the three would have said if the guest had gone on from it.
+#[test]
+fn one_share_does_not_show_that_a_guest_which_may_have_moved_is_suspended() {
+    let sandbox = Sandbox::new();
+    let mut cluster = Cluster::of_three(&sandbox);
+    suspend_unnoted(&sandbox, sandbox.start(&mut toy(&sandbox, &cluster.flags(), ENDLESS)));
+    cluster.nodes.clear();
+    shell(&sandbox, "rm -r server0 server1");
+    for address in std::mem::take(&mut cluster.addresses) {
+        cluster.add(&sandbox, &address, "--node-memory 128M");
+    }
+    assert_eq!(sandbox.status()["state"], "frozen");
+    let finished = sandbox.start(&mut sandbox.spanvm("attach")).finish(LIMIT);
+    assert!(finished.code == Some(125) && finished.stderr.contains("cannot tell"), "{finished}");
+}
+
+/// The folders are as after a loss of power when only one node had begun its second share.
+#[test]
+fn shares_of_an_earlier_snapshot_do_not_make_an_unfinished_one_pass_for_a_suspension() {
+    let sandbox = Sandbox::new();
+    suspend_unnoted(&sandbox, sandbox.start(&mut toy(&sandbox, "--nodes 3", ENDLESS)));
+    shell(&sandbox, "for it in state/node[01]/disks/*; do cp $it/share $it/first; done");
+    suspend_unnoted(&sandbox, sandbox.start(&mut sandbox.spanvm("resume")));
+    shell(&sandbox, "for it in state/node[01]/disks/*; do rm $it/share; mv $it/first $it/share.spent; done");
+    assert_eq!(sandbox.status()["lost"], true);
+}
+
+/// Leaves a job on a cluster with no client.
+fn leave_job(sandbox: &Sandbox) -> Cluster {
+    let cluster = Cluster::of_three(sandbox);
+    let run =
+        crate::start(sandbox, &format!("{} --memory 128M", cluster.flags()), "echo ready; sleep infinity");
+    signal(run.id(), Signal::KILL);
+    run.finish(LIMIT);
+    cluster
+}
+
+#[test]
+fn run_is_not_forgotten_while_its_replicas_cannot_be_freed() {
+    let sandbox = Sandbox::new();
+    let mut cluster = leave_job(&sandbox);
+    succeed(&sandbox, sandbox.spanvm("stop").arg("--force"));
+    cluster.nodes.clear();
+    refused(&sandbox, &mut sandbox.spanvm("rm"), "cannot be reached");
+    for address in std::mem::take(&mut cluster.addresses) {
+        cluster.add(&sandbox, &address, "--node-memory 128M");
+    }
+    shell(&sandbox, "find server? -name '*.img' | grep -q .");
+    succeed(&sandbox, &mut sandbox.spanvm("rm"));
+    shell(&sandbox, "! find server? -name '*.img' | grep .");
+}
+
+#[test]
+fn force_ends_a_run_whose_cluster_and_key_are_gone() {
+    let sandbox = Sandbox::new();
+    drop(leave_job(&sandbox));
+    shell(&sandbox, "rm -r keys");
+    refused(&sandbox, &mut sandbox.spanvm("stop"), "cluster.key");
+    for verb in ["stop", "rm"] {
+        let finished = succeed(&sandbox, sandbox.spanvm(verb).arg("--force"));
+        assert!(finished.stderr.contains("be reached"), "{finished}");
+    }
+    succeed(&sandbox, &mut toy(&sandbox, "", "test=hello"));
 }

@@ -17,10 +17,10 @@ use crate::{PROTECTED, strike_devices, succeed, toy, wait_until, with_role};
 
 /// It rewrites and checks all of its memory for ever, and prints numbered lines.
 const BUSY: &str = "test=memory bytes=2M seconds=100000 progress=200";
-/// It fills some memory, does nothing until it is sent a line, and then checks that memory. On a busy host its kernel would warn of a
-/// slow timer, and that is output, which spends a snapshot.
-const QUIET: &str = "echo 4 >/proc/sys/kernel/printk
-    cd /dev/shm; head -c 24M /dev/urandom >noise; cksum noise >sum; sync; echo ready
+/// On a busy host a guest's kernel would warn of a slow timer, and that is output, which spends a snapshot.
+const NO_WARNINGS: &str = "echo 4 >/proc/sys/kernel/printk";
+/// It fills some memory, does nothing until it is sent a line, and then checks that memory.
+const QUIET: &str = "cd /dev/shm; head -c 24M /dev/urandom >noise; cksum noise >sum; sync; echo ready
     read; cksum noise | cmp - sum; echo intact";
 const FOUR: &str = "--nodes 4 --cpus 4";
 
@@ -48,7 +48,12 @@ impl<'a> Guest<'a> {
     }
 
     fn start_quiet(sandbox: &'a Sandbox) -> Self {
-        Self { sandbox, client: Some(start(sandbox, PROTECTED, QUIET)), output: String::new() }
+        Self::start_without_warnings(sandbox, QUIET)
+    }
+
+    fn start_without_warnings(sandbox: &'a Sandbox, text: &str) -> Self {
+        let client = start(sandbox, PROTECTED, &format!("{NO_WARNINGS}; {text}"));
+        Self { sandbox, client: Some(client), output: String::new() }
     }
 
     fn client(&mut self) -> &mut Process {
@@ -456,8 +461,7 @@ fn power_cut_at_any_stage_of_a_resume_leaves_the_snapshot() {
 fn filling_a_new_replica_leaves_the_snapshot_current_and_a_write_to_the_disks_does_not() {
     let sandbox = Sandbox::new();
     let text = "sync; echo ready; read; date >written; sync; sleep 1000";
-    let mut guest =
-        Guest { sandbox: &sandbox, client: Some(start(&sandbox, PROTECTED, text)), output: String::new() };
+    let mut guest = Guest::start_without_warnings(&sandbox, text);
     guest.suspend();
     copy(&sandbox, "state/streams", "then");
     fs::remove_dir_all(sandbox.path("state/node0")).unwrap();
