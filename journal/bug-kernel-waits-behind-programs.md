@@ -16,7 +16,8 @@ miss. Interrupts, a sync or a new process have hundreds in a row. vCPU 0 takes e
 
 On that seed the longest waits around a loss were then 4.9 and 3.8 s in `crowd`, 4.2 and 4.0 s in `spilled`, and 3.8 s in `default`. Holding ticks back for longer, and switching off `hurry`, `write-share` or `host-load`, had changed nothing.
 
-**What is left.** Such a guest is still slow. The first `exec` beside 64 thrashing vCPUs on two cores, which is many exchanges and finds nothing cached, took 10 to 15 s, where it was over 30. The script judges the median of seven.
+**What is left.** Such a guest is still slow. The first `exec` beside 64 thrashing vCPUs on two cores, which is many exchanges and finds nothing cached, took 10 to 15 s, where it was over 30. The script judges only the median of seven, which is less than is promised.
+The single waits of over 5 s are [an open bug](bug-crowded-kernel-stands-still.md).
 
 **Test.** `tests/defects/stalls/kernel-waits-behind-programs` and `gathered_kernel_resumes_before_programs_until_its_quantum_is_spent`.
 
