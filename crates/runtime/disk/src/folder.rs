@@ -158,6 +158,15 @@ impl Storage for Folder {
         layout::sync_parent(&path).and_then(|()| layout::store(&path, &copy.seal)).map_err(at(&path))
     }
 
+    fn unseal_copy(&mut self) {
+        let Some(copy) = &self.copy else { return };
+        if !may_have_share(&self.path, copy.seal.catalog.run)
+            && let Err(error) = layout::remove_seal(&copy.path)
+        {
+            tracing::warn!("a stale copy of the disks keeps its seal: {error}");
+        }
+    }
+
     fn free_copies(&mut self, run: RunId) {
         self.copy = None;
         if !may_have_share(&self.path, run)

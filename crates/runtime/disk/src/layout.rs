@@ -119,13 +119,17 @@ fn unless_denied(error: io::Error) -> io::Result<()> {
 
 /// Removes a copy. The seal goes first, so that what a loss of power leaves is not taken for a complete copy.
 pub(crate) fn remove_copy(copy: &Path, pulse: &Pulse) -> io::Result<()> {
-    let seal = seal_path(copy);
-    if_present(fs::remove_file(&seal).and_then(|()| sync_parent(&seal)))?;
+    remove_seal(copy)?;
     for entry in fs::read_dir(copy).into_iter().flatten().flatten() {
         // Whatever this leaves is removed below.
         let _ = shrink(&entry, pulse);
     }
     if_present(fs::remove_dir_all(copy)).map(drop)
+}
+
+pub(crate) fn remove_seal(copy: &Path) -> io::Result<()> {
+    let seal = seal_path(copy);
+    if_present(fs::remove_file(&seal).and_then(|()| sync_parent(&seal))).map(drop)
 }
 
 /// Frees a file's room in steps, since freeing a terabyte at once would look like a hung disk.

@@ -213,6 +213,10 @@ impl<S: Storage> Replication<S> {
             let body = Body::Witness { run, replicas: view.replicas.clone(), used_bytes };
             out.send(member, Message { view: view.id, body });
         }
+        // A full disk cannot record that its copy is stale, and to free that would hold the guest's changes up.
+        if !self.keeper.is_replica() {
+            self.keeper.storage.unseal_copy();
+        }
         self.witness(run, used_bytes);
     }
 

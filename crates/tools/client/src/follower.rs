@@ -276,6 +276,12 @@ impl Follower {
             self.state.save_roster(&self.roster)?;
             mark_departed(&self.state, &self.run, &before, &self.roster);
             self.canvass.iter_mut().for_each(|canvass| canvass.learn(&self.roster));
+        } else if status.roster.view == self.roster.view
+            && status.roster.replicas.len() < self.roster.replicas.len()
+        {
+            // It exposes a copy that was given up. The disk that has filled may be this one too, which must not end the client.
+            self.roster.replicas.clone_from(&status.roster.replicas);
+            self.state.save_roster(&self.roster).ok();
         }
         Ok(())
     }

@@ -124,6 +124,12 @@ impl Storage for Mount {
         Ok(())
     }
 
+    /// Any fault refuses it, so that the others' records must expose the copy.
+    fn unseal_copy(&mut self) {
+        let has_fault = self.drive.borrow().fault != Fault::None;
+        self.with_copy(|copy| copy.sealed &= has_fault);
+    }
+
     fn free_copies(&mut self, _: RunId) {
         self.open = None;
         self.drive.borrow_mut().copies.clear();
