@@ -26,10 +26,20 @@ An earlier attempt had turns of 80 or 160 ms by the guest's clock, which stopped
 | But not for 3,000 instructions after a spin | 3.8, 3.5, 4.0, three more passes, 6.5 | The same, more seldom. |
 | Nor until they have left the kernel | 5.01, 3.6, 3.6, 3.8 | Not traced. The first was after a loss, and shared its cores with another test. |
 
+Turns also begin on loopback, after a loss or on a loaded host. A separate review tried to keep them to links on which 16 pings in a row take a millisecond, and to hosts that are not loaded.
+That stopped them on loopback and made no wait shorter, so it was not kept. These are the worst waits of a Linux with four spread vCPUs, on five nodes that share four cores of a busy machine:
+
+| | As it is, s | With no turns, s |
+|---|---|---|
+| Two losses, beside two busy loops for each core | 13.5, 7.2, 19.0 | 19.1, 16.4, 21.4 |
+| The outside check's `spread`, beside builds at idle priority | 4.9 | 6.0 |
+| `spanvm-verify spread-linux` | 2.95 | 2.96 |
+
 **What is left.** The margin is small, so the script stays among the open ones. Work that passes from one vCPU to another waits half a round each time: a record that comes by TCP and is synced takes up to 3 s,
 and so can the last of five threads that sleep on one mutex. More than five nodes or [16 vCPUs](bug-spread-on-a-busy-host.md) never take turns, and nor does a guest that boots.
 
-**Test.** `tests/defects/stalls/spread-on-slow-links`, which is an expected failure, and `policy/tests/turns.rs`. The simulator's guests seldom stall so: 80 runs without gathering had 17 turns, and no violation.
+**Test.** `tests/defects/stalls/spread-on-slow-links`, which is an expected failure, and `policy/tests/turns.rs`. The simulator's guests seldom stall so, and
+`all_of_that_holds_while_the_nodes_take_turns` forces turns on them, as `spanvm-sim --without gathering --turns` does.
 
 **Cost.** While turns last, the guest has one node's cores at a time, even for programs that share nothing. They last while the link is slow, and for up to 5 s more, or 5 s from a new view that comes within those.
 The cold caches after a failover can begin them on a fast link too. A guest that can be gathered never takes them, so the main job is as it was, and was not timed again. One that cannot, and is that small, notes each miss in a table.

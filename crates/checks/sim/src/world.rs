@@ -123,6 +123,7 @@ impl World {
             self.coverage.delegation_waits += counts.get(Count::DelegationWaits);
             self.coverage.crossing_delegations += counts.get(Count::CrossingDelegations);
             self.coverage.time_slices += counts.get(Count::TimeSlices);
+            self.coverage.turns += counts.get(Count::Turns);
             self.coverage.line_recalls += counts.get(Count::LineRecalls);
             self.coverage.line_write_backs += counts.get(Count::LineWriteBacks);
             self.coverage.scout_trips += counts.get(Count::ScoutTrips);

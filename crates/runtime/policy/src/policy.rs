@@ -177,6 +177,9 @@ impl Policy {
     pub fn on_tally(&self, tally: &Tally) {
         self.limits_dirtying.store(tally.is_output_pressing && !tally.is_repairing, Relaxed);
         self.has_booted.fetch_or(tally.has_booted, Relaxed);
+        if self.switches.forces_turns && tally.offer.is_none() {
+            return self.turns.force();
+        }
         // A boot passes its work from one vCPU to another, each of which would wait for its turn.
         self.turns.allow(tally.offer.is_none() && tally.has_booted && self.uses(Heuristic::Turns));
     }

@@ -74,6 +74,8 @@ pub struct Switches {
     pub lines: LineUse,
     /// Whether the vCPUs keep moving to any nodes, as groups might have them. This is for tests.
     pub shuffles: bool,
+    /// Whether nodes that cannot gather take turns with no stall. This is for the simulator.
+    pub forces_turns: bool,
 }
 
 /// A name that is not in [`Heuristic::ALL`].
@@ -87,7 +89,8 @@ fn names() -> String {
 
 impl Switches {
     /// No heuristic at all.
-    pub const ALL_OFF: Self = Self { off: u64::MAX, lines: LineUse::Never, shuffles: false };
+    pub const ALL_OFF: Self =
+        Self { off: u64::MAX, lines: LineUse::Never, shuffles: false, forces_turns: false };
 
     /// All but those that `SPANVM_WITHOUT` names.
     pub fn from_environment() -> Result<Self, UnknownHeuristic> {

@@ -19,6 +19,7 @@ const COUNTS: &[&str] = &[
     "gatherings",
     "delegations",
     "time_slices",
+    "turns",
     "write_backs",
     "credited_writes",
     "evictions",

@@ -163,6 +163,12 @@ impl Turns {
         }
     }
 
+    /// Asks for turns, as if a vCPU had stalled.
+    pub(crate) fn force(&self) {
+        self.allow(true);
+        self.are_wanted.store(true, Relaxed);
+    }
+
     /// A vCPU has missed a page, whose home `is_remote` or not. Pages are noted before turns begin, for the sake of the first.
     pub(crate) fn handle_miss(&self, taker: &mut Taker, miss: Miss, is_remote: bool, now: GuestTime) {
         if self.may_begin.load(Relaxed) {
