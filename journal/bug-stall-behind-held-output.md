@@ -28,4 +28,7 @@ would lose protection and still be late. Longer epochs during the hold were wors
 **Test.** `tests/defects/stalls/stall-behind-held-output`, an expected failure. `a_busy_guest_catches_up_first_for_as_long_as_the_repair_can_spare` and
 `gathered_vcpus_do_not_follow_room_while_a_failovers_pause_may_last` have the parts.
 
+**A separate review** asked whether the shorter repair lets output go unprotected more often. It ran a guest of 192 MiB beside one on an older build, on the same cores. With three such guests on four cores,
+3 holds of 24 were given up before, and none of 24 after. With two guests and four busy loops on two cores, it was 24 of 35 before, and 27 of 36 after, most of them within 2.7 s of the loss.
+
 **Cost.** After a loss, a small and busy Linux shows its first output, and is protected, about 0.6 s later, and an idle one 0.1 s. A hub may get the vCPUs up to 3 s later.

@@ -55,11 +55,12 @@ fn no_hold_leaves_the_guest_less_than_three_commits_or_a_second_to_catch_up() {
 
 #[test]
 fn a_repair_is_hurried_only_once_its_size_is_known() {
-    let mut hold = Hold::new(Duration::ZERO, true, Duration::from_millis(FAILOVER_MS));
-    assert!(!hold.awaits_repair());
-    assert!(
-        hold.handle_commit(50_000, true, Duration::from_millis(FAILOVER_MS + 10)) && hold.awaits_repair()
-    );
+    for (pages, has_programs) in [(1000, false), (50_000, true)] {
+        let mut hold = Hold::new(Duration::ZERO, has_programs, Duration::from_millis(FAILOVER_MS));
+        assert!(!hold.awaits_repair());
+        assert!(hold.handle_commit(pages, true, Duration::from_millis(FAILOVER_MS + 10)));
+        assert!(hold.awaits_repair());
+    }
 }
 
 #[test]
