@@ -23,6 +23,9 @@ For a while it was worse still, since the nodes took each other for [a loaded ho
 About 1.8 s of each is the failover. This is ageing, and not a proof: the hypervisor cannot see a guest's lock, and a vCPU that wakes from a nap while its node has the page can still take it out of turn.
 Asking to write after 10 or 150 ms was worse than after 500, since then nearly all do.
 
+A separate review made one run of each with more vCPUs, through one loss on a busy machine. With 256 the longest wait was 5.2 s, which is still too long, against 9.2 s with `SPANVM_WITHOUT=seniority`.
+For a spread Linux with 45 it was 4.6 s against 6.7.
+
 **Test.** `tests/defects/stalls/hot-page-starves-a-vcpu` and `policy/tests/seniority.rs`. The order of waking has only the script.
 
 **Cost.** A new protocol version, since a checkpoint has one more number. Gathered vCPUs pay one comparison for each slice. Spread ones are sorted when a grant wakes several. With 128 vCPUs on a busy machine, the toy made 18 to 33 million atomic

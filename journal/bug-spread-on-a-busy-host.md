@@ -18,7 +18,7 @@
 | Turns that are passed on in a message, in which a kernel that is late runs on | **5.5** | **5.5** | **7.2** | **7.1** |
 | The same as they are now, in which it is stopped | **14.2** | **14.2** | **26.6** | **18.3** |
 
-Gathering is worse: 50 busy vCPUs then share a fifth of one core. So the bound stays. The first three runs with turns were on a machine of 32 cores with a load of 45 to 70. None held the 5 s. The last two rows are from quiet cores of a busy machine, and are why a guest with more than 16 vCPUs takes no turns.
+Gathering is worse: 50 busy vCPUs then share a fifth of one core. So the bound stays. The first three runs with turns were on a machine of 32 cores with a load of 45 to 70. None held the 5 s. The last two rows are from quiet cores of a busy machine, and are why a guest with many vCPUs takes no turns.
 
 **Test.** `tests/defects/stalls/spread-on-a-busy-host`, which is an expected failure.
 

@@ -35,8 +35,11 @@ That stopped them on loopback and made no wait shorter, so it was not kept. Thes
 | The outside check's `spread`, beside builds at idle priority | 4.9 | 6.0 |
 | `spanvm-verify spread-linux` | 2.95 | 2.96 |
 
+With 16 vCPUs, which at first took turns too, they did harm on loopback. Through two losses the worst waits were 9.0, 10.3 and 5.6 s, all of streams, against 3.9, 6.4 and 3.2 s with `SPANVM_WITHOUT=turns`. With eight it was 5.9 against 3.1.
+So only guests of up to five vCPUs take them, the size at which they were seen to help (`guest_with_many_vcpus_takes_no_turns`). Larger ones stall on slow links as they did before.
+
 **What is left.** The margin is small, so the script stays among the open ones. Work that passes from one vCPU to another waits half a round each time: a record that comes by TCP and is synced takes up to 3 s,
-and so can the last of five threads that sleep on one mutex. More than five nodes or [16 vCPUs](bug-spread-on-a-busy-host.md) never take turns, and nor does a guest that boots.
+and so can the last of five threads that sleep on one mutex. More than [five vCPUs](bug-spread-on-a-busy-host.md) never take turns, and nor does a guest that boots.
 
 **Test.** `tests/defects/stalls/spread-on-slow-links`, which is an expected failure, and `policy/tests/turns.rs`. The simulator's guests seldom stall so, and
 `all_of_that_holds_while_the_nodes_take_turns` forces turns on them, as `spanvm-sim --without gathering --turns` does.

@@ -138,7 +138,7 @@ fn turns_are_the_last_resort() {
 #[test]
 fn guest_with_many_vcpus_takes_no_turns() {
     let mut node = Policy::default();
-    node.turns.enter_view(NodeId(0), &[NodeId(0), NodeId(1)].repeat(25));
+    node.turns.enter_view(NodeId(0), &[NodeId(0), NodeId(1)].repeat(3));
     node.turns.on_hint(TurnHint::Wanted, GuestTime(0));
     assert!(!node.turns.are_taken());
 }

@@ -27,10 +27,8 @@ use crate::slices::OWING_SLICE_INSTRUCTIONS;
 use crate::{Cpu, Guess, Miss};
 
 const MILLISECOND: u64 = GuestTime::TICKS_PER_SECOND / 1000;
-/// With more nodes, work that passes from one vCPU to another would wait too long for their turns.
-const MOST_NODES: usize = 5;
-/// With more vCPUs, a turn may be over before each of a node's has had a core.
-const MOST_VCPUS: usize = 16;
+/// With more, work that passes from one vCPU to another would wait too long for their nodes' turns, or for a core in them.
+const MOST_VCPUS: usize = 5;
 /// The turns last so long after a node has asked for them, and it asks again when so little of that is left.
 const STAY_TICKS: u64 = 5000 * MILLISECOND;
 const RENEWAL_TICKS: u64 = 3000 * MILLISECOND;
@@ -135,8 +133,7 @@ impl Turns {
         let (vcpus, mut hosts) = (hosts.len(), hosts.to_vec());
         hosts.sort_unstable();
         hosts.dedup();
-        let place =
-            hosts.binary_search(&me).ok().filter(|_| hosts.len() <= MOST_NODES && vcpus <= MOST_VCPUS);
+        let place = hosts.binary_search(&me).ok().filter(|_| vcpus <= MOST_VCPUS);
         let others = place.map_or(Vec::new(), |place| [&hosts[place + 1..], &hosts[..place]].concat());
         self.newcomers = others.iter().copied().filter(|other| !self.others.contains(other)).collect();
         self.others = others;
