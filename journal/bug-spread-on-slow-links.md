@@ -27,7 +27,7 @@ An earlier attempt had turns of 80 or 160 ms by the guest's clock, which stopped
 | Nor until they have left the kernel | 5.01, 3.6, 3.6, 3.8 | Not traced. The first was after a loss, and shared its cores with another test. |
 
 Turns also begin on loopback, after a loss or on a loaded host. A separate review tried to keep them to links on which 16 pings in a row take a millisecond, and to hosts that are not loaded.
-That stopped them on loopback and made no wait shorter, so it was not kept. These are the worst waits of a Linux with four spread vCPUs, on five nodes that share four cores of a busy machine:
+That stopped them on loopback and made waits on a loaded host longer, so it was not kept. These are the worst waits of a Linux with four spread vCPUs, on five nodes that share four cores of a busy machine:
 
 | | As it is, s | With no turns, s |
 |---|---|---|
@@ -37,6 +37,7 @@ That stopped them on loopback and made no wait shorter, so it was not kept. Thes
 
 With 16 vCPUs, which at first took turns too, they did harm on loopback. Through two losses the worst waits were 9.0, 10.3 and 5.6 s, all of streams, against 3.9, 6.4 and 3.2 s with `SPANVM_WITHOUT=turns`. With eight it was 5.9 against 3.1.
 So only guests of up to five vCPUs take them, the size at which they were seen to help (`guest_with_many_vcpus_takes_no_turns`). Larger ones stall on slow links as they did before.
+With five vCPUs and a table of 200 MiB, the same two losses on loopback still cost 4.8 s with turns and 3.6 without, in one run of each.
 
 **What is left.** The margin is small, so the script stays among the open ones. Work that passes from one vCPU to another waits half a round each time: a record that comes by TCP and is synced takes up to 3 s,
 and so can the last of five threads that sleep on one mutex. More than [five vCPUs](bug-spread-on-a-busy-host.md) never take turns, and nor does a guest that boots.
