@@ -248,6 +248,24 @@ fn parity_that_has_lost_free_frames_is_not_trusted() {
 }
 
 #[test]
+fn outdated_page_is_noticed_even_if_each_version_holds_its_own_crc() {
+    let test = || {
+        let file = tempfile::tempfile().unwrap();
+        let (_pool, frames) = spill(&file);
+        let [old, new] = [1, 2].map(|version| {
+            frames[7].store::<8>(16, version);
+            let crc = crc32fast::hash(&frames[7].to_bytes()[..PAGE_BYTES - 4]);
+            frames[7].store::<4>(PAGE_BYTES - 4, crc.into());
+            frames[7].to_bytes()
+        });
+        check(&frames);
+        file.write_all_at(&old, 7 * PAGE).unwrap();
+        assert!(frames[7].to_bytes() == new);
+    };
+    assert_eq!(on_both_hosts(test), [""; 0]);
+}
+
+#[test]
 fn one_page_that_cannot_be_read_is_worked_out() {
     let test = || {
         let file = tempfile::tempfile().unwrap();

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Stamp;
 use crate::intent::Intent;
@@ -28,11 +29,28 @@ const SUM_BYTES: u64 = 4;
 
 pub(crate) type Sum = [u8; SUM_BYTES as usize];
 
-/// CRC-32 without its inversions, so that zeros sum to zero, and the table is as sparse as the image.
-pub(crate) fn sum_of(block: &[u8]) -> Sum {
-    let mut hasher = crc32fast::Hasher::new_with_initial(!0);
-    hasher.update(block);
-    (!hasher.finalize()).to_le_bytes()
+/// How a file's checksums are made. Zeros sum to zero, so that the table is as sparse as the image.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Digest {
+    /// That of a header from an older build, which has a zero here. All blocks that hold their own CRC have the same one.
+    Crc32,
+    #[default]
+    Xxh3,
+}
+
+impl Digest {
+    pub fn sum_of(self, block: &[u8]) -> Sum {
+        let sum = match self {
+            Self::Crc32 => {
+                let mut hasher = crc32fast::Hasher::new_with_initial(!0);
+                hasher.update(block);
+                !hasher.finalize()
+            }
+            Self::Xxh3 if block.iter().fold(0, |all, byte| all | byte) == 0 => 0,
+            Self::Xxh3 => (xxh3_64(block) as u32).max(1),
+        };
+        sum.to_le_bytes()
+    }
 }
 
 /// Its methods take ranges of the disk, in bytes, that start on a block.
@@ -49,6 +67,7 @@ struct Header {
     stamp: Stamp,
     /// The CRC of an intent whose data may be yet to reach the disk. The header can get there before that intent does.
     under_way: Option<u32>,
+    digest: Digest,
 }
 
 /// The stamp in a file of checksums, unless its header is damaged.
@@ -71,6 +90,10 @@ impl Checksums {
             sums.header = Header::decode(&sector).unwrap_or_default();
         }
         Ok(sums)
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.header.digest
     }
 
     pub fn read(&self, range: &Range<u64>) -> io::Result<Vec<Sum>> {
@@ -167,4 +190,18 @@ impl Header {
 /// Where the checksums of the disk's first so many bytes end.
 fn end_in_table(bytes: u64) -> u64 {
     TABLE_OFFSET + bytes.div_ceil(BLOCK_BYTES) * SUM_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn header_of_an_older_build_keeps_its_crcs() {
+        let mut sector = [0; HEADER_BYTES];
+        let (sum, body) = sector.split_at_mut(size_of::<Sum>());
+        postcard::to_slice(&(Stamp::default(), Some(u32::MAX)), body).unwrap();
+        sum.copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+        assert_eq!(Header::decode(&sector).unwrap().digest, Digest::Crc32);
+    }
 }

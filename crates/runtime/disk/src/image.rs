@@ -10,7 +10,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::checksums::{Checksums, Sum, sum_of};
+use crate::checksums::{Checksums, Sum};
 use crate::intent::Intent;
 use crate::paced_file::{Access, PacedFile};
 use crate::pulse::Pulse;
@@ -139,7 +139,7 @@ impl Image {
         let matches = self.read_and_compare(start, &mut chunk)?;
         let mut pieces = Vec::new();
         for ((offset, block), matches) in (start..).step_by(BLOCK).zip(chunk.chunks_mut(BLOCK)).zip(matches) {
-            if !matches && !intent.settle(offset, block) {
+            if !matches && !intent.settle(offset, block, self.sums.digest()) {
                 pieces.push(Piece::Damaged(Extent { offset, data: block.to_vec() }));
                 block.fill(0);
             }
@@ -156,12 +156,17 @@ impl Image {
     fn read_and_compare(&self, offset: u64, blocks: &mut [u8]) -> io::Result<Vec<bool>> {
         self.data.read(offset, blocks)?;
         let sums = self.sums.read(&(offset..offset + blocks.len() as u64))?;
-        Ok(blocks.chunks(BLOCK).zip(sums).map(|(block, sum)| sum_of(block) == sum).collect())
+        Ok(blocks
+            .chunks(BLOCK)
+            .zip(sums)
+            .map(|(block, sum)| self.sums.digest().sum_of(block) == sum)
+            .collect())
     }
 
     /// The checksums go first, so that a disk with no room for them fails before any data has changed.
     fn write_blocks(&mut self, range: &Range<u64>, blocks: &[u8]) -> io::Result<()> {
-        let (old, new) = (self.sums.read(range)?, Vec::from_iter(blocks.chunks(BLOCK).map(sum_of)));
+        let old = self.sums.read(range)?;
+        let new = Vec::from_iter(blocks.chunks(BLOCK).map(|block| self.sums.digest().sum_of(block)));
         let outcome = self.sums.write(range.start, &new).and_then(|()| self.data.write(range.start, blocks));
         // If this fails too, the blocks count as damaged, which is safe.
         outcome.inspect_err(|_| drop(self.restore_sums(range, old)))
@@ -198,7 +203,7 @@ impl Draft<'_> {
                 Entry::Occupied(block) => block.into_mut(),
                 Entry::Vacant(block) if self.intent.has_hole_at(start) => block.insert(vec![0; old.len()]),
                 Entry::Vacant(block) if is_sound => {
-                    self.intent.add_version(start, old);
+                    self.intent.add_version(start, old, self.image.sums.digest());
                     block.insert(old.to_vec())
                 }
                 Entry::Vacant(block) if to - from == old.len() as u64 => block.insert(old.to_vec()),
@@ -207,7 +212,7 @@ impl Draft<'_> {
             };
             block[(from - start) as usize..(to - start) as usize]
                 .copy_from_slice(&data[(from - offset) as usize..(to - offset) as usize]);
-            self.intent.add_version(start, block);
+            self.intent.add_version(start, block, self.image.sums.digest());
         }
     }
 

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::checksums::{Sum, sum_of};
+use crate::checksums::{Digest, Sum};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -28,8 +28,8 @@ pub(crate) struct Intent {
 }
 
 impl Intent {
-    pub fn add_version(&mut self, offset: u64, block: &[u8]) {
-        self.blocks.entry(offset).or_default().push(version_of(block));
+    pub fn add_version(&mut self, offset: u64, block: &[u8], digest: Digest) {
+        self.blocks.entry(offset).or_default().push(version_of(block, digest));
     }
 
     pub fn add_hole(&mut self, hole: Range<u64>) {
@@ -44,11 +44,11 @@ impl Intent {
     }
 
     /// Checks a block that does not match the table, and says whether it is sound. A hole that was begun is finished.
-    pub fn settle(&self, offset: u64, block: &mut [u8]) -> bool {
+    pub fn settle(&self, offset: u64, block: &mut [u8], digest: Digest) -> bool {
         let all = self.blocks.get(&offset).map_or(&[][..], Vec::as_slice);
         let possible = if self.is_carried_out { &all[all.len().saturating_sub(1)..] } else { all };
         let is_possible = |(sector, sum)| possible.iter().any(|version| version.get(sector) == Some(&sum));
-        if version_of(block).into_iter().enumerate().all(is_possible) {
+        if version_of(block, digest).into_iter().enumerate().all(is_possible) {
             return true;
         }
         let may_be_hole = self.has_hole_at(offset) && (all.is_empty() || !self.is_carried_out);
@@ -59,6 +59,6 @@ impl Intent {
     }
 }
 
-fn version_of(block: &[u8]) -> Version {
-    block.chunks(SECTOR_BYTES).map(sum_of).collect()
+fn version_of(block: &[u8], digest: Digest) -> Version {
+    block.chunks(SECTOR_BYTES).map(|sector| digest.sum_of(sector)).collect()
 }

@@ -90,6 +90,18 @@ fn read_of_a_damaged_block_gets_the_other_replicas() {
 }
 
 #[test]
+fn lost_write_is_noticed_even_if_each_version_of_its_block_holds_its_own_crc() {
+    let [old, new] = [2, 3].map(|value| {
+        let body = [value; BLOCK - 4];
+        [&body[..], &crc32fast::hash(&body).to_le_bytes()].concat()
+    });
+    let (mut cluster, [a, _b]) = boot();
+    cluster.write(0, &new).unwrap();
+    overwrite(file(&a, "0.img"), 0, &old);
+    assert!(cluster.read(0, BLOCK) == new);
+}
+
+#[test]
 fn damage_that_nobody_reads_is_found_and_mended_on_either_replica() {
     let (mut cluster, [a, b]) = boot();
     damage(&a, 1);

@@ -166,7 +166,7 @@ impl Pager {
         if self.file.read_exact_at(&mut bytes, (first_page * PAGE_BYTES) as u64).is_ok() {
             let may_stop = may_stop();
             for (page, bytes) in (first_page..).zip(bytes.chunks(PAGE_BYTES)) {
-                if let Err(error @ SpillError::Damaged(_)) = self.mend(page, crc32fast::hash(bytes))
+                if let Err(error @ SpillError::Damaged(_)) = self.mend(page, checksum_of(bytes))
                     && may_stop
                 {
                     (self.failures.stop)(error);
@@ -233,8 +233,7 @@ impl Pager {
             Ok(bytes) => return Ok((bytes, State::Clean { checksum })),
             Err(error) => error,
         };
-        let Some(bytes) = self.work_out(shard, page).filter(|bytes| crc32fast::hash(bytes) == checksum)
-        else {
+        let Some(bytes) = self.work_out(shard, page).filter(|bytes| checksum_of(bytes) == checksum) else {
             return Err(error);
         };
         tracing::warn!("{error}; it has been worked out from others");
@@ -309,7 +308,7 @@ impl Pager {
         self.file
             .read_exact_at(&mut bytes, (page * PAGE_BYTES) as u64)
             .map_err(|why| SpillError::Read(page, why))?;
-        if crc32fast::hash(&bytes) == checksum { Ok(bytes) } else { Err(SpillError::Damaged(page)) }
+        if checksum_of(&bytes) == checksum { Ok(bytes) } else { Err(SpillError::Damaged(page)) }
     }
 
     /// Returns the checksum.
@@ -317,7 +316,7 @@ impl Pager {
         self.traps.allow(slot.frame, Access::Read).map_err(SpillError::Map)?;
         let bytes = slot.frame.to_bytes();
         self.file.write_all_at(&bytes, slot.offset()).map_err(|why| SpillError::Write(slot.page, why))?;
-        Ok(crc32fast::hash(&bytes))
+        Ok(checksum_of(&bytes))
     }
 }
 
@@ -340,6 +339,11 @@ impl Slot {
     fn offset(self) -> u64 {
         (self.page * PAGE_BYTES) as u64
     }
+}
+
+/// A CRC would not do: all pages that hold their own CRC have the same one, so an outdated page could pass.
+fn checksum_of(bytes: &[u8]) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(bytes) as u32
 }
 
 fn xor(sum: &mut PageBytes, term: &PageBytes) {
