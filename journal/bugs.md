@@ -2,8 +2,18 @@
 
 Each account says how the bug showed, its cause, its fix, its test and what the fix cost. The open ones are the [known issues](../README.md#known-issues).
 
-Together the fixes cost the main job no time that could be measured. `idba_ud` on H. pylori, on ten nodes, in alternate runs of the whole benchmark on a quiet machine, took 92.1, 90.2 and 86.5 s before them,
-and 90.0, 89.7 and 87.3 s after, with contigs that passed its check each time. The largest node's memory beyond its cap grew, from 122, 128 and 136 MiB to 162, 145 and 154.
+These are seconds of `idba_ud` on H. pylori, on ten nodes, in alternate runs of `648de4d` and of three stages of the fixes. Every run's contigs passed the benchmark's check. Only the cells of one row can be compared.
+
+| | Before | After | The largest node's MiB beyond its cap: before | After |
+|---|---|---|---|---|
+| `3f948eb` | 92.1, 90.2, 86.5 | 90.0, 89.7, 87.3 | 122, 128, 136 | 162, 145, 154 |
+| `b9d9b6c` | 83.4, 86.8, 90.4 | 88.0, 81.1, 87.3 | 126, 136, 132 | 152, 159, 153 |
+| `b40ad0e` | 124.8, 79.8, 86.3 | **131.6**, 78.5, **132.2** | 120, 132, 136 | 153, 164, 158 |
+| QEMU, just before each of those | 75.3, 49.7, 48.8 | 79.5, 47.8, 52.3 | | |
+| How long the machine's cores waited for their host in each | 22, 2, 1 | 46, 0, 209 | | |
+
+The first two stages cost no time that could be measured. The third has only one pair of runs on a quiet host, which shows none either. It has [kernel-first](bug-kernel-waits-behind-programs.md), which was
+slower in three of four short pairs on a loaded machine, so a cost is not ruled out. Its 31-mers were exactly QEMU's in each run.
 
 The pauses below are in seconds, from alternate runs on a quiet machine of 32 cores. Only the two cells of a row can be compared.
 
@@ -15,12 +25,14 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | The same: Linux with 384 vCPUs and 32 GiB, of which 2 are written | 2.63, 2.64, 2.40 | **4.13, 3.55, 3.53** |
 | That guest's longest wait with no fault | 3.15, 4.15, 2.66 | 4.74, 2.86, 1.99 |
 
+At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and waited 1.7 s with no fault, in one run.
+
 ## Guests, disks and snapshots
 
 | | | |
 |---|---|---|
 | [completed-write-lost](bug-completed-write-lost.md) | Completed disk writes were gone after a power cut | mended |
-| [damaged-spill-in-a-rebuild](bug-damaged-spill-in-a-rebuild.md) | A spilled page that is found damaged during a rebuild loses the guest | **open** |
+| [damaged-spill-in-a-rebuild](bug-damaged-spill-in-a-rebuild.md) | A spill file that is overwritten during a rebuild loses the guest | **open** |
 | [damaged-spill-then-one-loss](bug-damaged-spill-then-one-loss.md) | Damage lay unread in a spill file, and the next loss ended the guest | mended |
 | [declined-replica-never-moves](bug-declined-replica-never-moves.md) | Protection never returned after a node had no room for a replica | mended |
 | [disk-fills-before-its-claim](bug-disk-fills-before-its-claim.md) | A disk that fills just before a failover loses the guest | mended |
@@ -31,8 +43,10 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | [flapping-node-freezes](bug-flapping-node-freezes.md) | One server that kept crashing froze the guest for good | mended |
 | [full-disk-exceeds-node-memory](bug-full-disk-exceeds-node-memory.md) | On a full disk, a node holds more than its `--node-memory` | mended |
 | [full-disk-then-one-loss](bug-full-disk-then-one-loss.md) | A full disk and one loss cost the guest | mended |
+| [given-up-copy-alone](bug-given-up-copy-alone.md) | `recover-disk --from` gave the copy that the devices' node had given up, and exited 0 | mended |
 | [join-without-spill-room](bug-join-without-spill-room.md) | A healthy node joined, and the guest was lost | mended |
 | [large-devices-checkpoint](bug-large-devices-checkpoint.md) | One death ended a protected guest whose output was waiting | mended |
+| [little-damage-in-a-rebuild](bug-little-damage-in-a-rebuild.md) | One damaged page of a spill file lost the guest during a rebuild | mended |
 | [older-snapshot-resumed](bug-older-snapshot-resumed.md) | The first of two snapshots was resumed | mended |
 | [one-loss-without-spill-room](bug-one-loss-without-spill-room.md) | After one loss, the other nodes exited one by one | mended |
 | [output-while-unprotected](bug-output-while-unprotected.md) | A write was confirmed while the guest was unprotected, and the next loss took it | mended |
@@ -43,6 +57,7 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | [resume-behind-confirmed-writes](bug-resume-behind-confirmed-writes.md) | A guest was resumed from before writes that it had seen confirmed | mended |
 | [rolling-restart-of-three](bug-rolling-restart-of-three.md) | Restarting three nodes one after the other lost the guest | mended |
 | [shared-room-looks-separate](bug-shared-room-looks-separate.md) | Folders with device numbers of their own counted the same room twice | mended |
+| [sigterm-behind-a-firewall](bug-sigterm-behind-a-firewall.md) | SIGTERM to one node lost a guest while a firewall refused the calls between its nodes | mended |
 | [sigterm-beside-a-kill](bug-sigterm-beside-a-kill.md) | A node that was told to stop left just after another had died | mended |
 | [sigterm-ends-unprotected-guest](bug-sigterm-ends-unprotected-guest.md) | SIGTERM to its nodes ended a guest | mended |
 | [sigterm-without-room](bug-sigterm-without-room.md) | SIGTERM to a node ended a guest that had no room for its parity | mended |
@@ -54,6 +69,7 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | [stale-snapshot-after-exec](bug-stale-snapshot-after-exec.md) | A snapshot was resumed although `exec` had seen the guest go further | mended |
 | [stdout-on-two-nodes](bug-stdout-on-two-nodes.md) | Output leaves unprotected where protection cannot be back in five seconds | **open** |
 | [stdout-while-unprotected](bug-stdout-while-unprotected.md) | Stdout and packets left while one more loss would take the guest | mended |
+| [stopped-guest-called-dead](bug-stopped-guest-called-dead.md) | `attach` says that the nodes of a guest have died, though it was stopped | **open** |
 | [stopping-node-leaves-with-the-disk](bug-stopping-node-leaves-with-the-disk.md) | A job that had succeeded ended with 125, and its disk was not written back | mended |
 | [write-confirmed-on-one-node](bug-write-confirmed-on-one-node.md) | A confirmed write was lost with one node | mended |
 
@@ -63,6 +79,7 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 |---|---|---|
 | [attach-out-of-descriptors](bug-attach-out-of-descriptors.md) | Callers of a forwarded port made a job read part of a shared file | mended |
 | [brief-writer-killed](bug-brief-writer-killed.md) | A file on `--disk` or a result was cut short with status 0, while a loop kept adding to it | mended |
+| [changes-behind-a-link](bug-changes-behind-a-link.md) | Results that a daemon was still changing were cut short, and the run exited 0 | mended |
 | [client-power-cut-repeats-output](bug-client-power-cut-repeats-output.md) | Output was in a file twice after a power cut early in a run | mended |
 | [disk-under-another-name-not-synced](bug-disk-under-another-name-not-synced.md) | Files were missing from a disk that the job had mounted by another name | mended |
 | [exec-cuts-nonblocking-stdin](bug-exec-cuts-nonblocking-stdin.md) | `exec` cut a non-blocking stdin at its first pause | mended |
@@ -74,7 +91,8 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | [full-state-folder-drops-stdin](bug-full-state-folder-drops-stdin.md) | A piece of stdin was lost when the state folder filled | mended |
 | [grown-disk-cannot-be-read](bug-grown-disk-cannot-be-read.md) | `spanvm cp` called a disk damaged that had just grown | mended |
 | [kept-disk-gives-wrong-bytes](bug-kept-disk-gives-wrong-bytes.md) | `spanvm cp` exited 0 and gave another file's bytes | mended |
-| [killed-client-beside-a-writer](bug-killed-client-beside-a-writer.md) | `attach` asked for a sound log to be cut, although no power had been lost | **partly open** |
+| [killed-client-beside-a-writer](bug-killed-client-beside-a-writer.md) | `attach` asked for a sound log to be cut, although no power had been lost | mended |
+| [killed-client-on-an-old-kernel](bug-killed-client-on-an-old-kernel.md) | Before Linux 6.8, `attach` can ask for a sound log to be cut | **open** |
 | [late-opener-killed](bug-late-opener-killed.md) | A result was missing, because its writer had not opened it yet | mended |
 | [left-out-link-deletes-input](bug-left-out-link-deletes-input.md) | A run exited 0, and had deleted its own input | mended |
 | [lingering-writer-killed](bug-lingering-writer-killed.md) | A result was cut short, because its writer outlived the command | mended |
@@ -83,18 +101,24 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | [moved-folder-stops-client](bug-moved-folder-stops-client.md) | Testing a name in a shared folder that has been moved stops the client | **open** |
 | [moved-guest-taken-for-lost](bug-moved-guest-taken-for-lost.md) | A guest that had moved wholly to other servers, with no client, was taken for lost | mended |
 | [notice-over-true-zeros](bug-notice-over-true-zeros.md) | A notice was written over another writer's zeros | mended |
-| [old-blocks-after-a-remount](bug-old-blocks-after-a-remount.md) | A log keeps old blocks after a failed write-back and a new mount | **open** |
+| [old-blocks-after-a-remount](bug-old-blocks-after-a-remount.md) | A log kept old blocks after a failed write-back and a new mount | mended |
+| [old-blocks-fail-attach](bug-old-blocks-fail-attach.md) | After a power cut, `attach` asked for a log to be cut although nobody else wrote to it | mended |
+| [old-blocks-in-other-logs](bug-old-blocks-in-other-logs.md) | Old blocks stayed in a log that had a heading, or lay under overlayfs | mended |
 | [old-ledger-mixes-versions](bug-old-ledger-mixes-versions.md) | A job read two versions of a shared file after the state folder was put back from a backup | mended |
 | [older-run-overwrites-disk](bug-older-run-overwrites-disk.md) | Ending an older run undid a newer run's writes to `--disk` | mended |
 | [one-bad-entry-cuts-listing](bug-one-bad-entry-cuts-listing.md) | A dead mount in a shared folder hid its neighbours | mended |
 | [output-not-synced-at-exit](bug-output-not-synced-at-exit.md) | A job's last output was lost in a power cut just after it had ended | mended |
 | [polling-server-fails-the-run](bug-polling-server-fails-the-run.md) | A job that leaves a polling server with its output exits 125 | **open** |
 | [polling-writer-killed](bug-polling-writer-killed.md) | Output was cut short with status 0, because its writer listened on a socket | mended |
+| [power-cut-inside-a-write](bug-power-cut-inside-a-write.md) | `attach` can ask for a log to be cut, although nobody else has written to it | **open** |
 | [refused-attribute-fails-the-run](bug-refused-attribute-fails-the-run.md) | No job could write to a file whose attributes were refused with an unusual error | mended |
 | [refused-calls-end-a-live-run](bug-refused-calls-end-a-live-run.md) | `stop` recorded a live run as ended | mended |
 | [removed-share-looks-empty](bug-removed-share-looks-empty.md) | A shared folder that was removed and made again looked empty | mended |
 | [report-after-two-outages](bug-report-after-two-outages.md) | A socket with `IP_RECVERR` still fails if a node dies while the client is away | **open** |
 | [report-fails-socket](bug-report-fails-socket.md) | A guest's TCP socket with `IP_RECVERR` got "No route to host" after an outage (partly open) | **partly open** |
+| [resting-writer-killed](bug-resting-writer-killed.md) | A writer that seemed to be at rest was killed, and the run exited 0 | mended |
+| [runner-drops-errors](bug-runner-drops-errors.md) | The guest's runner took errors for answers | mended |
+| [self-pipe-fails-the-run](bug-self-pipe-fails-the-run.md) | A job that left two harmless daemons exited 125 | mended |
 | [share-listing-cut-short](bug-share-listing-cut-short.md) | A job saw part of a shared folder, and exited 0 | mended |
 | [shared-file-mixes-versions](bug-shared-file-mixes-versions.md) | A job read the start of one file and the rest of another | mended |
 | [shared-file-stays-stale](bug-shared-file-stays-stale.md) | A single shared file could not be opened once it had been touched | mended |
@@ -105,12 +129,14 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | [stdout-after-power-loss](bug-stdout-after-power-loss.md) | A file on stdout had zeros or repeated lines after a loss of power | mended |
 | [stopped-client-cuts-power](bug-stopped-client-cuts-power.md) | One SIGTERM to a client that had been stopped cut the power | mended |
 | [timed-writer-killed](bug-timed-writer-killed.md) | A writer that waited for a timer was killed, and the run exited 0 | mended |
-| [true-zeros-after-a-remount](bug-true-zeros-after-a-remount.md) | After a new mount, a notice can be written over another writer's zeros | **open** |
+| [true-zeros-after-a-remount](bug-true-zeros-after-a-remount.md) | After a new mount, a notice was written over another writer's zeros | mended |
+| [true-zeros-of-a-notices-length](bug-true-zeros-of-a-notices-length.md) | A notice can be written over another writer's zeros, if they have its very length | **open** |
 | [two-clients-split-the-results](bug-two-clients-split-the-results.md) | Two clients shared one guest, and one exited with 0 without all the results | mended |
+| [unmounted-folder-forgotten](bug-unmounted-folder-forgotten.md) | `list` forgot a run whose file system was not mounted | mended |
 | [unread-stdin-stops-client](bug-unread-stdin-stops-client.md) | A stdin that could not be read stopped the client, even if COMMAND never read it | mended |
 | [zeros-in-a-notice](bug-zeros-in-a-notice.md) | A file on stderr kept zeros in the place of a notice | mended |
 | [zeros-in-shared-log](bug-zeros-in-shared-log.md) | A log had zeros where the client's notice had been | mended |
-| [zeros-without-attributes](bug-zeros-without-attributes.md) | Where a file has no extended attributes, zeros can stay in the place of a notice | **open** |
+| [zeros-without-attributes](bug-zeros-without-attributes.md) | Where a file had no extended attributes, zeros stayed in the place of a notice | mended |
 
 ## Hangs
 
@@ -145,17 +171,21 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | [shared-file-swapped](bug-shared-file-swapped.md) | A job read files that were never shared | mended |
 | [summary-led-astray](bug-summary-led-astray.md) | A job had `--summary` written over a file outside `--out` | mended |
 | [symbols-fill-memory](bug-symbols-fill-memory.md) | A small program made `profile` ask for 30 GB | mended |
+| [written-back-disk-is-opened](bug-written-back-disk-is-opened.md) | A `--disk` with an access control list was opened to its group | mended |
 
 ## Stalls
 
 | | | |
 |---|---|---|
+| [crowded-kernel-stands-still](bug-crowded-kernel-stands-still.md) | Among many busy vCPUs for each core, threads that start processes stand still | **open** |
 | [devices-move-to-a-hung-disk](bug-devices-move-to-a-hung-disk.md) | Writes stood still for 13 s when the devices moved to a hung disk | mended |
-| [disk-fills-after-a-failover](bug-disk-fills-after-a-failover.md) | Writes stand still until memory is repaired, if the devices' disk fills after a failover | **open** |
+| [disk-fills-after-a-failover](bug-disk-fills-after-a-failover.md) | Writes wait for a new replica, if one is lost and another's disk then fills | **open** |
+| [disk-fills-in-a-long-repair](bug-disk-fills-in-a-long-repair.md) | Writes stood still until memory was repaired, if the devices' disk filled meanwhile | mended |
 | [disk-hangs-during-a-failover](bug-disk-hangs-during-a-failover.md) | Writes stood still for 13 s when the devices' next disk hung during the failover | mended |
+| [disk-hangs-in-a-long-repair](bug-disk-hangs-in-a-long-repair.md) | Writes stand still until memory is repaired, if the devices' disk hangs after a failover | **open** |
 | [drain-of-leader-delays-failover](bug-drain-of-leader-delays-failover.md) | A drain of the leader delayed a failover beyond five seconds | mended |
 | [eleven-nodes-fail-over-late](bug-eleven-nodes-fail-over-late.md) | Among eleven nodes, the loss of large packets to one paused the guest for 7 s | mended |
-| [hot-page-starves-a-vcpu](bug-hot-page-starves-a-vcpu.md) | One of 128 vCPUs on a hot page stands still for over five seconds | **open** |
+| [hot-page-starves-a-vcpu](bug-hot-page-starves-a-vcpu.md) | One of 128 vCPUs on a hot page stood still for over five seconds | mended |
 | [hung-disk-with-spilled-pages](bug-hung-disk-with-spilled-pages.md) | A loss beside a disk that hangs under spilled pages freezes the guest | **open** |
 | [kernel-waits-behind-programs](bug-kernel-waits-behind-programs.md) | A gathered guest that thrashed took seconds to answer, and over five around a loss | mended |
 | [lockups-at-boot](bug-lockups-at-boot.md) | A large guest reported a lockup on every CPU while it booted | mended |
@@ -179,25 +209,47 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 
 | | | |
 |---|---|---|
+| [absent-folders-end-a-snapshot](bug-absent-folders-end-a-snapshot.md) | `attach` threw a suspended guest away while two of its folders were absent | mended |
+| [client-missed-after-a-view](bug-client-missed-after-a-view.md) | `status` said that a job had no client while one was attached | mended |
+| [copied-folder-ends-local-run](bug-copied-folder-ends-local-run.md) | `stop` in a copy of a local run's folder wrote an old disk back, and exited 0 | mended |
+| [crc-passes-an-old-block](bug-crc-passes-an-old-block.md) | A block whose write a disk had lost could pass its checksum | mended |
 | [early-data-panics-client](bug-early-data-panics-client.md) | A guest could make the client panic through a forwarded port | mended |
+| [emptied-out-passes-for-whole](bug-emptied-out-passes-for-whole.md) | A run exited 0 with only the later part of its results | mended |
+| [exec-output-not-synced](bug-exec-output-not-synced.md) | `exec` exited 0 although its output had not reached its file | mended |
 | [fault-passes-for-absence](bug-fault-passes-for-absence.md) | A fault of the client's file server passed for an absence, or for a success | mended |
 | [fed-writer-killed](bug-fed-writer-killed.md) | A writer that waited for another session was killed, and the run exited 0 | mended |
 | [fin-drops-last-byte](bug-fin-drops-last-byte.md) | A forwarded stream could end cleanly without its last byte | mended |
 | [frames-fill-client](bug-frames-fill-client.md) | A guest could make the client hold 750 MB of frames | mended |
 | [full-size-probe](bug-full-size-probe.md) | The full-size benchmark reported pauses that the guest did not have | mended |
+| [hung-up-stop-succeeds](bug-hung-up-stop-succeeds.md) | `stop` exited 0 while its guest ran on | mended |
+| [late-client-speaks-in-log](bug-late-client-speaks-in-log.md) | `attach` could add an error to the log of a detached job that had ended well | mended |
 | [link-moves-users-link](bug-link-moves-users-link.md) | A result made a link of the user's lead out of `--out` | mended |
 | [list-hides-unreadable-run](bug-list-hides-unreadable-run.md) | `list` left out a run that it could not read | mended |
+| [lockups-at-full-size](bug-lockups-at-full-size.md) | With 384 vCPUs, Linux still reported hundreds of lockups while it booted | mended |
+| [lost-hidden-by-its-client](bug-lost-hidden-by-its-client.md) | The metrics of a cluster showed a lost guest as one that had ended | mended |
 | [majority-speaks-for-a-shrunk-guest](bug-majority-speaks-for-a-shrunk-guest.md) | `stop` could end a run whose guest had shrunk to two nodes that it could not reach | mended |
+| [moved-folder-keeps-its-disk](bug-moved-folder-keeps-its-disk.md) | The `--disk` of a local run could not be saved once its state folder had been moved | mended |
+| [old-folder-discards-writes](bug-old-folder-discards-writes.md) | With a state folder from before the start, `recover-disk` ended a live guest and discarded its writes | mended |
 | [one-frozen-member-ends-a-live-run](bug-one-frozen-member-ends-a-live-run.md) | `stop` ended a run on the word of one member that was cut off | mended |
 | [other-file-passes-for-result](bug-other-file-passes-for-result.md) | A run exited 0 with another file, or a mixture, in the place of a result | mended |
 | [overtaken-resume-kills-the-guest](bug-overtaken-resume-kills-the-guest.md) | A `resume` from a copy of the state folder killed the guest that another had just resumed | mended |
 | [page-walk-fuzzer](bug-page-walk-fuzzer.md) | The fuzzer of page walks stopped at once | mended |
 | [planted-line-undo-escapes](bug-planted-line-undo-escapes.md) | The planted bug `skipped-line-undo` was caught only now and then | mended |
+| [quiet-guest-speaks](bug-quiet-guest-speaks.md) | A test of snapshots failed now and then, on a right system | mended |
 | [recovery-test-compares-unlike-copies](bug-recovery-test-compares-unlike-copies.md) | A test of `recover-disk` failed now and then, on a right system | mended |
 | [refusals-raise-lost](bug-refusals-raise-lost.md) | `top` and `metrics` called a guest lost when every call was refused | mended |
 | [removed-folder-stops-client](bug-removed-folder-stops-client.md) | Testing a name in a shared folder that had been removed stopped the client | mended |
+| [rm-leaves-replicas](bug-rm-leaves-replicas.md) | `rm` exited 0 and forgot a run whose replicas it had not freed | mended |
 | [rollback-mixes-versions](bug-rollback-mixes-versions.md) | A job could read two versions of a single shared file through one descriptor | mended |
+| [run-outlives-its-key](bug-run-outlives-its-key.md) | No command could end a run whose cluster's key was gone | mended |
+| [run-removes-users-folder](bug-run-removes-users-folder.md) | A second run removed a folder of the user's from the state folder | mended |
+| [shared-cores-taken-for-a-slow-link](bug-shared-cores-taken-for-a-slow-link.md) | `thrashing-lines` reaches no scout when two runs share four cores | mended |
+| [sizeless-input-is-empty](bug-sizeless-input-is-empty.md) | An `--in` file with no true size arrived empty | mended |
 | [slow-reader-test-hangs](bug-slow-reader-test-hangs.md) | The gateway's test of slow readers hung now and then | mended |
+| [stale-copy-vouched-for](bug-stale-copy-vouched-for.md) | `--stale` said that a stale copy had every confirmed write | mended |
+| [summary-replaces-output](bug-summary-replaces-output.md) | `--summary` was written over the job's output, an input or `--disk` | mended |
+| [unread-mark-passes-for-none](bug-unread-mark-passes-for-none.md) | `recover-disk --from` gave a stale disk when it could not read what showed that | mended |
+| [unread-shares-pass-for-none](bug-unread-shares-pass-for-none.md) | Errors in reading the shares of a snapshot threw a suspended guest away | mended |
 | [views-for-a-failing-disk](bug-views-for-a-failing-disk.md) | A disk that only seemed mended cost thirty views in a row | mended |
 | [wiped-replicas-keep-the-folder](bug-wiped-replicas-keep-the-folder.md) | A run whose replicas were all gone could not be removed | mended |
 
