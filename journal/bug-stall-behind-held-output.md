@@ -32,3 +32,5 @@ would lose protection and still be late. Longer epochs during the hold were wors
 3 holds of 24 were given up before, and none of 24 after. With two guests and four busy loops on two cores, it was 24 of 35 before, and 27 of 36 after, most of them within 2.7 s of the loss.
 
 **Cost.** After a loss, a small and busy Linux shows its first output, and is protected, about 0.6 s later, and an idle one 0.1 s. A hub may get the vCPUs up to 3 s later.
+
+**It is wider than its script.** [A later check](eighth-check.md#after-the-fixes-that-followed) had a gathered guest wait 6.4 s over two losses, and a spread one 5 to 15 s around single faults. Those were not traced.

@@ -44,3 +44,18 @@ The new case for [the alert on a lost guest](bug-lost-hidden-by-its-client.md) f
 
 `prove` caught 33 of its 35 faults as it expects to. The planted `early-output` showed as a garbled line, P30, at which the judge stops reading, and so not as P3. The guest's own skipped remapping
 was missed twice: on these cores it came and went while the workers were still filling their table. It now waits until they look, is as brief as before, and was caught in 2 runs of 2.
+
+## After the fixes that followed
+
+The original check ran whole at `45b7f0b`, on seed 178141, with 97 faults, and eight scenarios at once on four cores each. No confirmed write and no byte of input or output was lost or repeated.
+
+| Broken | |
+|---|---|
+| P4 | In 24 of 59 spells, which is no better than at `b9d9b6c`. Some are in `default`, whose guest is small. |
+| P8, P20 | 5.3 and 6.4 s in `default`, over two losses. Up to 7.7 s in `spread`, and one stall in `spilled`. `crowd` held. |
+| P12, P13 | 90 s and 9.8 s. |
+| P55 | Its step expects a node with a full disk to leave, which now costs only its replica. |
+
+`spread` was then run seven times at once on that seed. Its worst waits were 7.0, 6.3 and 5.3 s, and without [turns](bug-spread-on-slow-links.md) 6.8, 7.4 and 15.4 s. At `b9d9b6c` it was 6.4 s, in a run that ended after four faults.
+
+In a separate review, on a build that was not kept, a node with a stopped worker was once not dropped within 60 s (P23), though the guest went on. That was not traced.
