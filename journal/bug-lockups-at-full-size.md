@@ -23,5 +23,5 @@ With both, that model's two runs had no report. Earlier forms had 0 to 204. It h
 
 **Test.** `all_ticks_of_a_boot_but_the_first_harts_are_thinned` and the two after it in `cpu/tests/hart/exits.rs`, and `policy/tests/backoff.rs`. The whole case needs 30 cores and 80 GB, so only the benchmark has it.
 
-**Cost.** Starting the CPUs took 27 s where it had taken 18. A spread guest that runs no program has late timers on all vCPUs but the first, for its first half hour, unless they are set a fifth of a second ahead.
+**Cost.** Starting the CPUs took 27 s where it had taken 18. A guest that is not gathered, even one on a single node, and runs no program has late timers on all vCPUs but the first, for its first half hour, unless they are set a fifth of a second ahead.
 A vCPU's saved state has grown, which changes the protocol. `SPANVM_WITHOUT=backoff` switches it off.

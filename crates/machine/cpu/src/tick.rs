@@ -34,6 +34,8 @@ pub(crate) struct Tick {
     most_counted_ticks: u64,
     /// The instruction that it interrupted, until its handler is done.
     resumes_at: Option<u64>,
+    /// Whether its handler has been trapped in turn, so that the next return may not be its own.
+    is_nested: bool,
     has_run_program: bool,
     pub is_thinned: bool,
     most_thinning_ticks: u64,
@@ -66,10 +68,15 @@ impl Tick {
         self.most_thinning_ticks = 0;
     }
 
-    /// A handler returns to `pc`. It may be one that has interrupted the tick's.
+    /// A handler is entered, for any cause.
+    pub fn handle_trap(&mut self) {
+        self.is_nested = self.resumes_at.is_some();
+    }
+
+    /// A handler returns to `pc`. The tick's own may go to another thread.
     pub fn handle_return(&mut self, pc: u64, is_user: bool) {
         self.has_run_program |= is_user;
-        self.resumes_at.take_if(|&mut resumes_at| is_user || resumes_at == pc);
+        self.resumes_at.take_if(|&mut resumes_at| is_user || !self.is_nested || resumes_at == pc);
     }
 
     /// The hart has nothing left to do.

@@ -121,6 +121,7 @@ impl Hart {
     }
 
     fn enter_handler(&mut self, cause: u64, value: u64) {
+        self.tick.handle_trap();
         let csrs = &mut self.csrs;
         (csrs.sepc, csrs.scause, csrs.stval) = (self.pc, cause, value);
         csrs.set_status(status::SPP, self.privilege == Privilege::Supervisor);

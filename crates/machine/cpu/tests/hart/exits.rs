@@ -157,6 +157,23 @@ fn thinned_ticks_that_take_a_second_leave_most_of_the_time_free() {
 }
 
 #[test]
+fn thinned_tick_ends_when_its_handler_returns_to_another_thread() {
+    let mut machine = Machine::with_program(
+        "la t0, 3f; csrw stvec, t0; la s1, 2f; li t0, 32; csrw sie, t0; csrw 0x14d, zero; csrsi sstatus, 2
+         1: j 1b
+         2: j 2b
+         .balign 4; 3: addi a0, a0, 1; rdtime t0; li t1, 100000; add t0, t0, t1; csrw 0x14d, t0
+         csrrw s1, sepc, s1; sret",
+    );
+    let entry = machine.hart.pc;
+    machine.hart = Hart::new(VcpuId(1));
+    machine.hart.start(entry, 0);
+    machine.hart.thin_ticks(true);
+    let ticks = idle_for(&mut machine, 10_000);
+    assert!(ticks >= 700, "{ticks} came");
+}
+
+#[test]
 fn attention_ends_an_endless_loop() {
     for source in ["1: j 1b", "1: beqz zero, 1b", "csrw stvec, zero; ebreak"] {
         let Machine { hart, tlb, ram } = &mut Machine::with_program(source);
