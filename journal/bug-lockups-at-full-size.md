@@ -6,7 +6,7 @@ took 304 s to boot, and so ran out of the benchmark's 600 s.
 **Cause.** These lockups were real. Until it has a clock source, Linux has every CPU tick, even an idle one, and each tick misses pages that all share. 384 CPUs at up to 100 ticks a second used up the links and the cores.
 So it took 0.13 s to create a thread. When every CPU then needed a worker, their timers and their queue for one lock kept them busy for 80 s, and stopping all CPUs to change the clock source took 23 s more.
 
-**Fix.** Only the first CPU's ticks are counted. So from the fifth second of a spread boot until a program runs, the others' are *thinned* (`machine/cpu/src/tick.rs`): the nth hart's come 2n times as late as its last one took, for up to half a second.
+**Fix.** Only the first CPU's ticks are counted. So from the fifth second of a boot that is not gathered until a program runs, the others' are *thinned* (`machine/cpu/src/tick.rs`): the nth hart's come 2n times as late as its last one took, for up to half a second.
 The kernel's options, its watchdog and its clock are as they were.
 
 Two limits came from a harsher model, with 384 vCPUs and 32 GiB on twelve shared cores. It had 248 reports in 150 s without thinning.

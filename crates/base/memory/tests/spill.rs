@@ -225,7 +225,7 @@ fn damage_to_frames_that_were_freed_in_ram_harms_nothing() {
     assert_eq!(on_both_hosts(test), [""; 0]);
 }
 
-/// The XOR of two pages that end with their own CRC changes no CRC, so a parity that still had them would pass the check.
+/// The XOR of two pages that end with their own CRC changes no CRC. So this needs a better checksum, or their group to lose its parity.
 #[test]
 fn parity_that_has_lost_free_frames_is_not_trusted() {
     let test = || {

@@ -67,7 +67,7 @@ struct Slot {
 #[derive(Default)]
 struct Shard {
     states: Vec<State>,
-    /// For each group, the XOR of its stored pages, until one has left it unread. A CRC is linear, so it may pass a wrong XOR.
+    /// For each group, the XOR of its stored pages, until one has left it unread.
     parities: Vec<Option<PageBytes>>,
     /// The oldest first.
     resident: VecDeque<Slot>,
