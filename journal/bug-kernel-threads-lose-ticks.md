@@ -6,6 +6,6 @@
 
 **Fix.** A tick is also over at the first return, wherever that goes, if no other trap has come in between. Nothing changes for a kernel that returns to where it was, as the bundled Linux does.
 
-**Test.** `thinned_tick_ends_when_its_handler_returns_to_another_thread`.
+**Test.** `thinned_tick_ends_when_its_handler_returns_to_another_thread`, and for what is left, `expected_failure_thinned_tick_ends_when_its_handler_jumps_to_another_thread`.
 
 **Cost.** A vCPU's saved state has grown, which changes the protocol. A handler that leaves for another thread with no `sret`, or only after a second trap, is still taken for slow until a program runs. `SPANVM_WITHOUT=backoff` avoids that.

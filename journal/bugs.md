@@ -226,7 +226,7 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [link-moves-users-link](bug-link-moves-users-link.md) | A result made a link of the user's lead out of `--out` | mended |
 | [list-hides-unreadable-run](bug-list-hides-unreadable-run.md) | `list` left out a run that it could not read | mended |
 | [lockups-at-full-size](bug-lockups-at-full-size.md) | With 384 vCPUs, Linux still reported hundreds of lockups while it booted | mended |
-| [kernel-threads-lose-ticks](bug-kernel-threads-lose-ticks.md) | A kernel that switches its own threads at each tick had a tick only every five seconds | mended |
+| [kernel-threads-lose-ticks](bug-kernel-threads-lose-ticks.md) | A kernel that switches its own threads at each tick had a tick only every five seconds | **partly open** |
 | [lost-hidden-by-its-client](bug-lost-hidden-by-its-client.md) | The metrics of a cluster showed a lost guest as one that had ended | mended |
 | [majority-speaks-for-a-shrunk-guest](bug-majority-speaks-for-a-shrunk-guest.md) | `stop` could end a run whose guest had shrunk to two nodes that it could not reach | mended |
 | [moved-folder-keeps-its-disk](bug-moved-folder-keeps-its-disk.md) | The `--disk` of a local run could not be saved once its state folder had been moved | mended |

@@ -156,21 +156,33 @@ fn thinned_ticks_that_take_a_second_leave_most_of_the_time_free() {
     assert!((10..16).contains(&ticks), "{ticks} came");
 }
 
-#[test]
-fn thinned_tick_ends_when_its_handler_returns_to_another_thread() {
-    let mut machine = Machine::with_program(
+/// Each tick leaves for the other of two threads, whose address is in `s1`.
+fn assert_switcher_has_its_ticks(switch: &str) {
+    let mut machine = Machine::with_program(&format!(
         "la t0, 3f; csrw stvec, t0; la s1, 2f; li t0, 32; csrw sie, t0; csrw 0x14d, zero; csrsi sstatus, 2
          1: j 1b
          2: j 2b
          .balign 4; 3: addi a0, a0, 1; rdtime t0; li t1, 100000; add t0, t0, t1; csrw 0x14d, t0
-         csrrw s1, sepc, s1; sret",
-    );
+         {switch}"
+    ));
     let entry = machine.hart.pc;
     machine.hart = Hart::new(VcpuId(1));
     machine.hart.start(entry, 0);
     machine.hart.thin_ticks(true);
     let ticks = idle_for(&mut machine, 10_000);
-    assert!(ticks >= 700, "{ticks} came");
+    assert!(ticks >= 700, "too few ticks came: {ticks}");
+}
+
+#[test]
+fn thinned_tick_ends_when_its_handler_returns_to_another_thread() {
+    assert_switcher_has_its_ticks("csrrw s1, sepc, s1; sret");
+}
+
+/// Expected to fail: see journal/bug-kernel-threads-lose-ticks.md.
+#[test]
+#[should_panic = "too few ticks came"]
+fn expected_failure_thinned_tick_ends_when_its_handler_jumps_to_another_thread() {
+    assert_switcher_has_its_ticks("mv t0, s1; csrr s1, sepc; csrsi sstatus, 2; jr t0");
 }
 
 #[test]
