@@ -88,6 +88,17 @@ fn another_writer_keeps_its_bytes_in_the_place_of_lost_ones() {
     assert_eq!(scene.attach("log"), "synced, and[again] not yet");
 }
 
+/// The ledger has the stamp at byte 28, and has none after a kill just before the first write.
+#[test]
+fn another_writer_keeps_bytes_of_just_the_lost_length() {
+    let scene = Scene::new();
+    let mut log = scene.append_to("log");
+    scene.overwrite("out.ledger", 28, &[0; 4]);
+    log.set_len(SYNCED as u64).and_then(|()| log.write_all(b"[other line]")).unwrap();
+    assert_eq!(log.metadata().unwrap().len(), STREAM.len() as u64);
+    assert_eq!(scene.attach("log"), "synced,[other line] and not yet");
+}
+
 #[test]
 fn another_writers_bytes_are_not_taken_for_the_stream() {
     let scene = Scene::new();
