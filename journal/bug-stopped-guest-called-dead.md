@@ -4,7 +4,11 @@
 
 **Cause.** A node remembers the end of only its last guest, and remembers for ten that it was their member.
 
-**Fix.** None: this is open. A node could forget that it was a member of a guest that has ended, but the client would then be in doubt, and would need `--force` to save the disk. So a node must keep more ends, in its folder and in its description. That was not tried.
+**Fix.** None: this is open. After the next guest, what a node says is the same whether this one was stopped or its nodes were killed and started again, so no change to the client alone can mend it.
+A node could forget that it was a member of a guest that has ended, but the client would then be in doubt, and would need `--force` to save the disk.
+
+**What was tried.** A node's next life marked a stopped guest in `past.json`, by the highest number of a view, and clients took that for its end. `attach` then said that the guest was stopped and exited with 143, also after restarts,
+and a guest whose nodes had been killed was still called dead. No type changes, but a value in that file and in a node's description gets a new meaning. It was not kept, since the formats were to stay as they are.
 
 **Test.** `tests/defects/cluster/stopped-guest-called-dead`, which is expected to fail.
 
