@@ -22,7 +22,7 @@ pub fn init(folder: &Path, addresses: &[SocketAddr], node_memory: Option<Size>) 
         bail!("{} exists already: edit it, or name another folder", path.display());
     }
     spanvm_client::keygen(&folder.join("keys"))?;
-    crate::write_file(&path, &text(&addresses, node_memory))?;
+    crate::write_file(&path, 0o600, &text(&addresses, node_memory))?;
     for written in [&path, folder] {
         let synced = File::open(written).and_then(|it| it.sync_all());
         synced.with_context(|| format!("cannot sync {}", written.display()))?;

@@ -13,6 +13,7 @@ mod version;
 use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::process::ExitCode;
 
@@ -76,7 +77,7 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
             let findings = client::profile(&subject(state, cluster)?, image.as_deref(), seconds, rows)?;
             print(&findings, json)?;
             if let Some(path) = flame_graph {
-                write_file(&path, &findings.flame_graph.to_string())?;
+                write_file(&path, 0o666, &findings.flame_graph.to_string())?;
             }
         }
         Command::Plan(plan) => return plan.execute(),
@@ -156,10 +157,12 @@ fn print(report: &(impl Serialize + Display), json: bool) -> Result<()> {
     }
 }
 
-fn write_file(path: &Path, text: &str) -> Result<()> {
+/// A new file gets `mode`, less the umask.
+fn write_file(path: &Path, mode: u32, text: &str) -> Result<()> {
     let write =
         |mut file: File| file.write_all(text.as_bytes()).and_then(|()| spanvm_job::close_written(file));
-    File::create(path).and_then(write).with_context(|| format!("cannot write {}", path.display()))
+    let file = File::options().write(true).create(true).truncate(true).mode(mode).open(path);
+    file.and_then(write).with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn find(State { state }: State) -> Result<StateFolder> {

@@ -59,6 +59,14 @@ fn keys_and_a_nodes_folder_are_private_and_an_exposed_key_is_pointed_out() {
 }
 
 #[test]
+fn cluster_file_is_private_in_a_folder_that_is_not() {
+    let sandbox = Sandbox::new();
+    let folder = open_folder(&sandbox, "lab");
+    succeed(&sandbox, &mut careless("init lab --cluster 127.0.0.1:0"));
+    assert_entries_are_private(&folder);
+}
+
+#[test]
 fn folder_that_others_can_write_in_is_refused() {
     let sandbox = Sandbox::new();
     let state = open_folder(&sandbox, "state");
