@@ -55,6 +55,7 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [rested-disk-ends-the-run](bug-rested-disk-ends-the-run.md) | Writes waited, and could fail, beside a disk that had room | mended |
 | [resume-after-client-power-loss](bug-resume-after-client-power-loss.md) | After the client lost power in a resume, the snapshot was called damaged | mended |
 | [resume-behind-confirmed-writes](bug-resume-behind-confirmed-writes.md) | A guest was resumed from before writes that it had seen confirmed | mended |
+| [resume-forgets-failovers](bug-resume-forgets-failovers.md) | After a resume, `--summary` and `status` count no earlier failover | **open** |
 | [rolling-restart-of-three](bug-rolling-restart-of-three.md) | Restarting three nodes one after the other lost the guest | mended |
 | [shared-room-looks-separate](bug-shared-room-looks-separate.md) | Folders with device numbers of their own counted the same room twice | mended |
 | [sigterm-behind-a-firewall](bug-sigterm-behind-a-firewall.md) | SIGTERM to one node lost a guest while a firewall refused the calls between its nodes | mended |
@@ -159,6 +160,7 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 
 | | | |
 |---|---|---|
+| [cluster-file-open-to-others](bug-cluster-file-open-to-others.md) | Other users could read a new cluster file, or with a careless umask change it | mended |
 | [confinement-gaps](bug-confinement-gaps.md) | A confined node could listen, map its own files as code, and have another process killed | **partly open** |
 | [cp-replaces-cluster-file](bug-cp-replaces-cluster-file.md) | `spanvm cp` let a guest replace the cluster file | mended |
 | [flood-locks-out-far-caller](bug-flood-locks-out-far-caller.md) | A flood of strangers locked out a far caller that had the key | mended |
