@@ -166,6 +166,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [checking-lines](checking-lines.md) | Auditing lines beside pages, and a stall that their checks found. |
 | [fuzzing](fuzzing.md) | Everything that reads input. |
 | [reach](reach.md) | Showing that the fault tests reach what they claim to. |
+| [runner-errors](runner-errors.md) | The errors that the guest's runner dropped. |
 | [narrowed-tests](narrowed-tests.md) | Tests that still passed, but had come to check less. |
 | [timing-from-outside](timing-from-outside.md) | Timing one step of a job, and the longest wait of any vCPU, by the clock of the host. |
 | [lost-data](lost-data.md) | Why a planted bug in parity hung the guest, and the scenario that makes it give a wrong answer. |

@@ -44,6 +44,12 @@ Two more tests had been eased, and are as they were: the [metrics of a lost gues
 oracle's rule that a failover needs protection, which now gives way only where parity has no room. One cannot be put back. Three of `spanvm-verify`'s Linux workloads
 kill their background loops after the last fault, since [a run that leaves one exits 125](bug-polling-server-fails-the-run.md).
 
+## A later audit
+
+A separate review read what changed from `b9d9b6c` to `f783b85` in the acceptance tests `suspend`, `disks`, `faults` and `liveness`, and found each at least as strict.
+`job/old-blocks-fail-attach` was not: it cut the power 0.3 s after the write, so a stamp that was synced late would have passed. It now cuts as soon as the client is at rest.
+Its first form could also strike [inside the write](bug-power-cut-inside-a-write.md), which has a script of its own.
+
 ## Fresh seeds that were too slow
 
 No fresh seed gave a wrong answer or broke an invariant: 5,400 of `spanvm-sim` in random modes, 21,000 of the disks' and 4,000 of the membership's. Twelve missed a time limit, and each of them finishes when it is given longer. Neither cause is mended.
