@@ -225,7 +225,24 @@ fn damage_to_frames_that_were_freed_in_ram_harms_nothing() {
     assert_eq!(on_both_hosts(test), [""; 0]);
 }
 
-/// The XOR of two pages that end with their own CRC changes no CRC. So this needs a better checksum, or their group to lose its parity.
+/// Its group needs a free frame to mend any other, so a node that could not mend one should stop while it can be spared.
+#[test]
+fn scrub_treats_a_free_frame_like_any_other() {
+    let test = || {
+        let file = tempfile::tempfile().unwrap();
+        let (pool, frames) = spill(&file);
+        [7, 7 + SHARDS, 7 + 2 * SHARDS].iter().for_each(|&page| pool.free(frames[page as usize]));
+        file.write_all_at(&[0xff; 64], 7 * PAGE).unwrap();
+        pool.scrub(0, SPILLED, || true);
+        file.write_all_at(&[0xff; 64], (7 + 3 * SHARDS) * PAGE).unwrap();
+        assert_eq!(frames[7 + 3 * SHARDS as usize].load::<8>(8), 7 + 3 * SHARDS);
+        damage_beyond_repair(&file, 7 + SHARDS);
+        pool.scrub(0, SPILLED, || true);
+    };
+    assert_stops(test, "page 71 of the spill file is damaged");
+}
+
+/// The XOR of two pages that end with their own CRC changes no CRC, so a CRC would pass what this parity yields.
 #[test]
 fn parity_that_has_lost_free_frames_is_not_trusted() {
     let test = || {

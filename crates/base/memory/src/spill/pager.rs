@@ -67,8 +67,8 @@ struct Slot {
 #[derive(Default)]
 struct Shard {
     states: Vec<State>,
-    /// For each group, the XOR of its stored pages, until one has left it unread.
-    parities: Vec<Option<PageBytes>>,
+    /// For each group, the XOR of its stored pages, unless one has left it unread. So what it yields must match the page's checksum.
+    parities: Vec<PageBytes>,
     /// The oldest first.
     resident: VecDeque<Slot>,
 }
@@ -122,7 +122,7 @@ impl Pager {
         let states = (first_page + pages).div_ceil(SHARDS);
         for mut shard in self.shards.iter().map(Mutex::lock) {
             shard.states.resize(states, State::Unused);
-            shard.parities.resize(states.div_ceil(GROUP_PAGES), Some([0; PAGE_BYTES]));
+            shard.parities.resize(states.div_ceil(GROUP_PAGES), [0; PAGE_BYTES]);
         }
         self.extents.write().push(Extent { region: region.alias(), first_page });
         Ok(region)
@@ -141,9 +141,8 @@ impl Pager {
         let Some(slot) = self.slot_at(frame.as_ptr().addr()) else { return };
         let shard = &mut *self.shards[slot.page % SHARDS].lock();
         if let State::Stored { checksum } = *shard.state_of(slot) {
-            match self.load(shard, slot.page, checksum) {
-                Ok((bytes, _)) => shard.toggle(slot.page, &bytes),
-                Err(_) => *shard.parity_of(slot.page) = None,
+            if let Ok((bytes, _)) = self.load(shard, slot.page, checksum) {
+                shard.toggle(slot.page, &bytes);
             }
             *shard.state_of(slot) = State::Unused;
         }
@@ -243,7 +242,7 @@ impl Pager {
     /// A stored page, from the others of its group.
     fn work_out(&self, shard: &Shard, page: usize) -> Option<PageBytes> {
         let group = page / SHARDS / GROUP_PAGES;
-        let mut bytes = shard.parities[group]?;
+        let mut bytes = shard.parities[group];
         for (index, state) in shard.states.iter().enumerate().skip(group * GROUP_PAGES).take(GROUP_PAGES) {
             if let State::Stored { checksum } = *state
                 && index != page / SHARDS
@@ -325,13 +324,9 @@ impl Shard {
         &mut self.states[slot.page / SHARDS]
     }
 
-    fn parity_of(&mut self, page: usize) -> &mut Option<PageBytes> {
-        &mut self.parities[page / SHARDS / GROUP_PAGES]
-    }
-
     /// Puts a page into its group, or takes it out.
     fn toggle(&mut self, page: usize, bytes: &PageBytes) {
-        self.parity_of(page).iter_mut().for_each(|parity| xor(parity, bytes));
+        xor(&mut self.parities[page / SHARDS / GROUP_PAGES], bytes);
     }
 }
 
