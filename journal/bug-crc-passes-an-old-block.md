@@ -8,4 +8,15 @@
 
 **Test.** `lost_write_is_noticed_even_if_each_version_of_its_block_holds_its_own_crc` in `disk`, `outdated_page_is_noticed_even_if_each_version_holds_its_own_crc` in `memory`, and `header_of_an_older_build_keeps_its_crcs`.
 
-**Cost.** An older build takes a new replica for damaged, as this one does an old replica whose header is damaged. The speed was not measured.
+**Cost.** An older build takes a new replica for damaged, as this one does an old replica whose header is damaged. The hash is three to four times slower than the CRC, for which the processor has an instruction.
+In a loop over warm blocks on one core, the median for 4 KiB was:
+
+| | CRC-32 | XXH3 |
+|---|---|---|
+| A spilled page | 70 ns | 210 to 240 ns |
+| A replica's block, with the test for zeros | 70 ns | 250 to 290 ns |
+| The same as eight sectors, for an intent | 130 to 140 ns | 310 to 330 ns |
+
+That is about 0.05 s more for each GiB that is read or spilled, and 0.2 s for each GiB that is written to a replica.
+
+The fix at first made [some older replicas unreadable](bug-older-replica-called-damaged.md).

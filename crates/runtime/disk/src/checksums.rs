@@ -183,7 +183,10 @@ impl Header {
 
     fn decode(sector: &[u8; HEADER_BYTES]) -> Option<Self> {
         let (sum, body) = sector.split_at(size_of::<Sum>());
-        (sum == crc32fast::hash(body).to_le_bytes()).then(|| postcard::from_bytes(body).ok())?
+        // The oldest builds list ranges after the stamp, and those do not parse.
+        let oldest = |stamp| Self { stamp, under_way: None, digest: Digest::Crc32 };
+        let parse = || postcard::from_bytes(body).or_else(|_| postcard::from_bytes(body).map(oldest)).ok();
+        (sum == crc32fast::hash(body).to_le_bytes()).then(parse)?
     }
 }
 

@@ -9,7 +9,7 @@ use std::process::Command;
 
 use common::{Cluster, RUN, SEEDED, UNSEEDED, import};
 use spanvm_board::{DiskError, DiskOp};
-use spanvm_disk::{Error, Health, Recovered, RunId, Unchecked, recover};
+use spanvm_disk::{Error, Health, Holdings, Recovered, RunId, Stamp, Unchecked, recover};
 use tempfile::{TempDir, tempdir};
 
 const BLOCK: usize = 4096;
@@ -20,6 +20,14 @@ fn boot() -> (Cluster, [TempDir; 2]) {
     let mut cluster = Cluster::boot(folders[0].path(), folders[1].path());
     save(&mut cluster, 1);
     (cluster, folders)
+}
+
+fn boot_three() -> (Cluster, [TempDir; 3]) {
+    let ((mut cluster, [a, b]), c) = (boot(), tempdir().unwrap());
+    cluster.start(3, c.path());
+    cluster.enter_view(&[(1, SEEDED), (2, SEEDED), (3, UNSEEDED)]);
+    cluster.run_until(Cluster::is_whole);
+    (cluster, [a, b, c])
 }
 
 fn save(cluster: &mut Cluster, value: u8) {
@@ -126,10 +134,7 @@ fn block_that_is_damaged_everywhere_is_an_error_and_never_data() {
 
 #[test]
 fn block_that_two_of_three_copies_have_lost_is_read_from_the_third() {
-    let ((mut cluster, [a, b]), c) = (boot(), tempdir().unwrap());
-    cluster.start(3, c.path());
-    cluster.enter_view(&[(1, SEEDED), (2, SEEDED), (3, UNSEEDED)]);
-    cluster.run_until(Cluster::is_whole);
+    let (mut cluster, [a, b, _c]) = boot_three();
     damage(&a, 3);
     damage(&b, 3);
     assert!(cluster.read(0, 8 * BLOCK) == [1; 8 * BLOCK]);
@@ -283,15 +288,47 @@ fn empty_seal_of_an_old_run_does_not_concern_a_new_one() {
 #[test]
 fn primary_with_no_copy_reads_from_a_replica_that_has_the_blocks() {
     const LONGEST_READ: usize = 4 << 20;
-    let (mut cluster, [_stale, second]) = boot();
-    let third = tempdir().unwrap();
-    cluster.start(3, third.path());
-    cluster.enter_view(&[(1, SEEDED), (2, SEEDED), (3, UNSEEDED)]);
-    cluster.run_until(Cluster::is_whole);
+    let (mut cluster, [_stale, second, _third]) = boot_three();
     cluster.give_up(1);
     cluster.nodes[&1].handle_ruling(cluster.ruling.clone());
     cluster.write(0, &vec![2; LONGEST_READ]).unwrap();
     assert!(cluster.read(0, LONGEST_READ) == vec![2; LONGEST_READ]);
     damage(&second, 3);
     assert!(cluster.read(0, LONGEST_READ) == vec![2; LONGEST_READ]);
+}
+
+/// The second replica cannot mend the block, so the third is asked while the second's next reply would be on its way.
+#[test]
+fn reads_get_their_own_replies_if_the_primary_loses_its_copy_while_it_mends_it() {
+    let (mut cluster, [a, b, _c]) = boot_three();
+    damage(&a, 3);
+    damage(&b, 3);
+    let read = |block| DiskOp::Read { offset: (block * BLOCK) as u64, len: BLOCK as u32 };
+    let damaged = cluster.submit(read(3));
+    cluster.give_up(1);
+    cluster.nodes[&1].handle_ruling(cluster.ruling.clone());
+    let [ones, zeros] = [0, 9].map(|block| cluster.submit(read(block)));
+    for (id, value) in [(damaged, 1), (ones, 1), (zeros, 0)] {
+        cluster.run_until(|cluster| cluster.outcomes.contains_key(&id));
+        assert!(cluster.outcomes[&id] == Ok(vec![value; BLOCK]), "read {id}");
+    }
+}
+
+/// An older build's header listed, after the stamp, the ranges that had been written since a flush.
+#[test]
+fn replica_that_an_older_build_left_between_flushes_is_recovered() {
+    for windows in [&[][..], &[(0, 64 << 10)], &[(0, 64 << 10), (1 << 20, 2 << 20)]] {
+        let (cluster, [a, _b]) = boot();
+        stop(cluster);
+        let stamps = || Vec::from_iter(Holdings::of(a.path(), RUN).unwrap().copies.iter().map(|it| it.stamp));
+        let (stamp, mut header) = (stamps()[0].unwrap(), [0; 508]);
+        postcard::to_slice::<(Stamp, &[(u64, u64)])>(&(stamp, windows), &mut header).unwrap();
+        let mut crc = crc32fast::Hasher::new_with_initial(!0);
+        crc.update(&[1; BLOCK]);
+        File::create(file(&a, "0.sums")).unwrap().set_len(4096 + common::DISK_BYTES / 1024).unwrap();
+        overwrite(file(&a, "0.sums"), 0, &[&crc32fast::hash(&header).to_le_bytes()[..], &header].concat());
+        overwrite(file(&a, "0.sums"), 4096, &(!crc.finalize()).to_le_bytes().repeat(8));
+        assert_recovers(&[&a], 1);
+        assert_eq!(stamps(), [Some(stamp)]);
+    }
 }
