@@ -13,6 +13,7 @@ The primary then orders changes without making them, and sends each read to a se
 The oracle of `membership` had the old rule. It now asks for a sealed copy beside the devices or two elsewhere, and each view must still begin with one beside them.
 A separate review added `no_read_is_wrong_or_left_waiting_if_the_primary_loses_its_copy_while_it_mends_or_fills`, and planted five faults, which the simulation caught: a read from the stale copy, replies taken out of order,
 a change that skips a replica, changes confirmed as the copy is given up, and no new record.
+`reads_get_their_own_replies_if_the_primary_loses_its_copy_while_it_mends_it` shows why reads wait for a mend that is under way: without that, two were never answered. A fill that was under way [was blamed on its target](bug-good-disk-blamed-for-a-fill.md).
 
 **Cost.** Until the devices move, each read crosses the bulk lane, and damage in a replica is not mended. The log has a new rule, so the protocol has a new version.
 

@@ -133,6 +133,11 @@ impl Follower {
     }
 
     pub fn continue_fill(&mut self, own: &mut Keeper<impl Storage>, stamp: Stamp, out: &mut impl Outside) {
+        // A primary with no copy leaves the fill to the next view, so its failure is no reason to give anything up.
+        if !own.is_replica() {
+            self.source_failure = None;
+            return;
+        }
         // A seal that is on its way must be heard out, whatever happens to the source meanwhile.
         while let CopyState::Filling(fill) = &mut self.copy
             && !self.unanswered.contains(&Sent::Seal)

@@ -444,6 +444,35 @@ fn no_read_is_wrong_or_left_waiting_if_the_primary_loses_its_copy_while_it_mends
     }
 }
 
+/// The repair outlasts the primary's patience with a fill. If a replica fills up too, writes must wait for the devices to move.
+#[test]
+fn fill_that_has_lost_its_source_costs_no_good_disk_and_no_write() {
+    let mut reached = 0;
+    for seed in (1..80).step_by(2) {
+        let mut cluster = Cluster::boot(seed);
+        cluster.rearrange();
+        let Some(fourth) = cluster.log.replicas.iter().find(|it| !it.seeded).map(|it| it.node) else {
+            continue;
+        };
+        let primary = cluster.view.primary;
+        let other = cluster.log.replicas.iter().find(|it| it.node != primary).unwrap().node;
+        cluster.is_repairing = true;
+        cluster.note(primary, DiskNews::Failed);
+        if !work_until(&mut cluster, |cluster| cluster.committed.next_id > 20) || cluster.is_whole() {
+            continue;
+        }
+        reached += 1;
+        if seed % 4 == 1 {
+            cluster.set_fault(other, Fault::Full);
+        }
+        work(&mut cluster, 30_000);
+        assert!(!cluster.log.bad_disks.contains(&fourth) && cluster.guest.errors == 0, "seed {seed}");
+        cluster.is_repairing = false;
+        settle(&mut cluster);
+    }
+    assert!(reached >= 10, "only {reached} seeds reached that state");
+}
+
 #[test]
 fn no_write_is_lost_and_no_read_is_wrong_through_trouble_in_repairs() {
     for_each_seed(&[], |cluster| {
