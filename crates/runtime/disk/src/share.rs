@@ -47,7 +47,7 @@ pub struct Manifest {
 pub struct ShareReport {
     /// The share that it has, unless not even its start can be read.
     pub manifest: Option<Manifest>,
-    /// Why the host could not read a share that is there. Unlike damage, that may pass.
+    /// Why the host, or this build, could not read a share that is there. Unlike damage, that may pass.
     pub fault: Option<String>,
     /// Whether something has left the guest since.
     pub is_spent: bool,
@@ -78,7 +78,9 @@ impl ShareReport {
         let read = |name| ShareReader::open_file(path(folder, run, name)).map(|(manifest, _)| manifest);
         let (current, spent) = (read(CURRENT), read(SPENT).ok());
         let fault = match &current {
-            Err(error @ Error::File { path, reason, .. }) if reason.raw_os_error().is_some() => {
+            Err(error @ Error::File { path, reason, .. })
+                if reason.raw_os_error().is_some() || reason.kind() == io::ErrorKind::Unsupported =>
+            {
                 path.exists().then(|| error.to_string())
             }
             _ => None,
@@ -174,7 +176,8 @@ impl ShareReader {
         match manifest.filter(is_sound) {
             Some(manifest) => Ok((manifest, reader)),
             None => {
-                Err(Error::on("use", &reader.path)(io::Error::other("it is not a share of this version")))
+                let reason = io::Error::new(io::ErrorKind::Unsupported, "it is not a share of this version");
+                Err(Error::on("use", &reader.path)(reason))
             }
         }
     }

@@ -66,6 +66,7 @@ impl Snapshot {
         match Self::find(state, run) {
             Err(error @ (Error::File { .. } | Error::Keys(_))) => Err(error),
             Err(Error::SnapshotLacksFolders(_) | Error::SnapshotOutOfReach(_)) => Ok(have_died),
+            Err(Error::SnapshotOfAnotherBuild) => Ok(have_died),
             found => Ok(found.is_ok()),
         }
     }

@@ -14,7 +14,7 @@ use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use spanvm_acceptance::{Process, Sandbox, Signal, program, signal};
 use spanvm_transport::VERSION;
 
-use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
+use crate::members::{assert_flushed_writes_saved, leave_writer};
 use crate::{ENDLESS, LIMIT, assert_progress_is_whole, blank_disk, noise, protected_on, refused, succeed};
 use crate::{toy, wait_until, with_role};
 
@@ -44,6 +44,14 @@ impl Cluster {
         let note = wait_until("the node listens", || fs::read(folder.join("node.json")).ok());
         let note: serde_json::Value = serde_json::from_slice(&note).unwrap();
         self.addresses.push(note["address"].as_str().unwrap().to_owned());
+    }
+
+    /// Starts a new node on each address and folder. The old ones have been killed.
+    pub fn restart(&mut self, sandbox: &Sandbox) {
+        assert!(self.nodes.is_empty());
+        for address in std::mem::take(&mut self.addresses) {
+            self.add(sandbox, &address, "--node-memory 128M");
+        }
     }
 
     pub fn flags(&self) -> String {
@@ -197,12 +205,7 @@ fn node_that_slept_through_the_end_of_its_guest_becomes_idle() {
 fn disk_is_recovered_through_nodes_that_were_started_again() {
     let sandbox = Sandbox::new();
     let mut cluster = Cluster::of_three(&sandbox);
-    blank_disk(&sandbox);
-    let mut run =
-        sandbox.start(&mut toy(&sandbox, &format!("{} --disk data.img", cluster.flags()), ENDLESS_WRITES));
-    run.wait_for("flushed version=3\n", LIMIT);
-    signal(run.id(), Signal::KILL);
-    let console = run.finish(LIMIT).stdout;
+    let console = leave_writer(&sandbox, &cluster.flags());
     cluster.nodes.clear();
     refused(&sandbox, sandbox.spanvm("recover-disk").args(["--to", "early"]), "start the others");
 

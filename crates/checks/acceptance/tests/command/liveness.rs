@@ -143,9 +143,7 @@ fn metrics_of_a_cluster_tell_a_lost_guest_from_one_that_ended() {
         }
         let top = succeed(&sandbox, &mut spanvm(&format!("top {}", cluster.flags())));
         assert!(top.stdout.contains("frozen"), "{top}");
-        for listen in std::mem::take(&mut cluster.addresses) {
-            cluster.add(&sandbox, &listen, "--node-memory 128M");
-        }
+        cluster.restart(&sandbox);
         let is_lost = || page_with(&address, "spanvm_state{state=\"stopped\"} 1").contains("spanvm_lost 1.0");
         assert!(is_lost());
         // The client tells the new nodes that the guest is over.

@@ -12,6 +12,15 @@ use crate::{wait_until, with_role};
 
 pub const ENDLESS_WRITES: &str = "test=disk seconds=100000 announce=1";
 
+/// Leaves a guest that writes to its disk for ever, with no client. Returns its console so far.
+pub fn leave_writer(sandbox: &Sandbox, flags: &str) -> String {
+    blank_disk(sandbox);
+    let mut run = sandbox.start(&mut toy(sandbox, &format!("{flags} --disk data.img"), ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    signal(run.id(), Signal::KILL);
+    run.finish(LIMIT).stdout
+}
+
 fn start(sandbox: &Sandbox, nodes: usize) -> (Process, Vec<Value>) {
     let mut run = sandbox.start(&mut toy(sandbox, &format!("--nodes {nodes}"), ENDLESS));
     run.wait_for("progress 1 ", LIMIT);

@@ -6,7 +6,7 @@ use std::process::Command;
 use spanvm_acceptance::{Process, Sandbox, Signal, signal};
 
 use crate::cluster::Cluster;
-use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
+use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved, leave_writer};
 use crate::{
     ENDLESS, LIMIT, blank_disk, noise, protected_on, read, refused, script, spanvm, succeed, toy, wait_until,
 };
@@ -106,20 +106,13 @@ fn folder_from_before_the_start_gives_up_neither_a_guest_nor_its_writes() {
     for verb in ["recover-disk", "stop"] {
         let sandbox = Sandbox::new();
         let mut cluster = Cluster::of_three(&sandbox);
-        blank_disk(&sandbox);
-        let flags = format!("{} --disk data.img", cluster.flags());
-        let mut run = sandbox.start(&mut toy(&sandbox, &flags, ENDLESS_WRITES));
-        run.wait_for("flushed version=3\n", LIMIT);
-        signal(run.id(), Signal::KILL);
-        let console = run.finish(LIMIT).stdout;
+        let console = leave_writer(&sandbox, &cluster.flags());
         if verb == "recover-disk" {
             forget_start(&sandbox);
             refused(&sandbox, &mut sandbox.spanvm(verb), "still lives");
         }
         cluster.nodes.clear();
-        for address in std::mem::take(&mut cluster.addresses) {
-            cluster.add(&sandbox, &address, "--node-memory 128M");
-        }
+        cluster.restart(&sandbox);
         forget_start(&sandbox);
         succeed(&sandbox, &mut sandbox.spanvm(verb));
         assert_flushed_writes_saved(&sandbox, &console);
@@ -226,6 +219,29 @@ fn snapshot_outlives_errors_in_reading_its_shares() {
     sandbox.start(&mut sandbox.spanvm("resume")).wait_for("progress", LIMIT);
 }
 
+/// A share begins with its manifest's length, the manifest, and a CRC of both. A manifest begins with its version.
+#[test]
+fn snapshot_of_another_protocol_is_not_taken_for_a_lost_guest() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    suspend_unnoted(&sandbox, sandbox.start(&mut toy(&sandbox, "--nodes 3 --disk data.img", ENDLESS)));
+    let found = succeed(&sandbox, Command::new("find").args(["state", "-name", "share"])).stdout;
+    let shares =
+        Vec::from_iter(found.lines().map(|it| (sandbox.path(it), fs::read(sandbox.path(it)).unwrap())));
+    for has_other_form in [false, true] {
+        for (path, share) in &shares {
+            let length = if has_other_form { 1 } else { u32::from_le_bytes(share[..4].try_into().unwrap()) };
+            let mut start = [&length.to_le_bytes(), &share[4..][..length as usize]].concat();
+            start[4] ^= 1;
+            fs::write(path, [&start[..], &crc32fast::hash(&start).to_le_bytes()].concat()).unwrap();
+        }
+        assert_eq!(sandbox.status()["suspended"], true);
+        refused(&sandbox, &mut sandbox.spanvm("recover-disk"), "suspended");
+    }
+    shares.iter().for_each(|(path, share)| fs::write(path, share).unwrap());
+    sandbox.start(&mut sandbox.spanvm("resume")).wait_for("progress", LIMIT);
+}
+
 /// Two of the three would have said if the guest had gone on from it.
 #[test]
 fn one_share_does_not_show_that_a_guest_which_may_have_moved_is_suspended() {
@@ -234,9 +250,7 @@ fn one_share_does_not_show_that_a_guest_which_may_have_moved_is_suspended() {
     suspend_unnoted(&sandbox, sandbox.start(&mut toy(&sandbox, &cluster.flags(), ENDLESS)));
     cluster.nodes.clear();
     shell(&sandbox, "rm -r server0 server1");
-    for address in std::mem::take(&mut cluster.addresses) {
-        cluster.add(&sandbox, &address, "--node-memory 128M");
-    }
+    cluster.restart(&sandbox);
     assert_eq!(sandbox.status()["state"], "frozen");
     let finished = sandbox.start(&mut sandbox.spanvm("attach")).finish(LIMIT);
     assert!(finished.code == Some(125) && finished.stderr.contains("cannot tell"), "{finished}");
@@ -270,9 +284,7 @@ fn run_is_not_forgotten_while_its_replicas_cannot_be_freed() {
     succeed(&sandbox, sandbox.spanvm("stop").arg("--force"));
     cluster.nodes.clear();
     refused(&sandbox, &mut sandbox.spanvm("rm"), "cannot be reached");
-    for address in std::mem::take(&mut cluster.addresses) {
-        cluster.add(&sandbox, &address, "--node-memory 128M");
-    }
+    cluster.restart(&sandbox);
     shell(&sandbox, "find server? -name '*.img' | grep -q .");
     succeed(&sandbox, &mut sandbox.spanvm("rm"));
     shell(&sandbox, "! find server? -name '*.img' | grep .");

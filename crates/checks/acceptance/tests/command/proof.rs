@@ -8,7 +8,7 @@ use std::time::Duration;
 use spanvm_acceptance::{Sandbox, Signal, signal};
 
 use crate::cluster::Cluster;
-use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
+use crate::members::{assert_flushed_writes_saved, leave_writer};
 use crate::{
     ENDLESS, LIMIT, blank_disk, protected_on, read, refused, spanvm, start, strike_devices, succeed, toy,
     wait_until,
@@ -39,12 +39,7 @@ fn run_whose_nodes_refuse_every_call_is_ended_only_by_force() {
 fn one_frozen_member_ends_a_run_only_by_force() {
     let sandbox = Sandbox::new();
     let mut cluster = Cluster::of_three(&sandbox);
-    blank_disk(&sandbox);
-    let flags = format!("{} --disk data.img", cluster.flags());
-    let mut run = sandbox.start(&mut toy(&sandbox, &flags, ENDLESS_WRITES));
-    run.wait_for("flushed version=3\n", LIMIT);
-    signal(run.id(), Signal::KILL);
-    let console = run.finish(LIMIT).stdout;
+    let console = leave_writer(&sandbox, &cluster.flags());
     let tell_others = |what| cluster.nodes[1..].iter().for_each(|node| signal(node.id(), what));
     let says_frozen = || sandbox.status()["detail"].to_string().contains("The guest is frozen").then_some(());
     protected_on(&sandbox, 3);
@@ -139,10 +134,10 @@ fn suspended_guest_is_not_taken_for_one_that_has_moved_once_its_nodes_have_forgo
     drop(run);
     succeed(&sandbox, &mut spanvm(&format!("suspend {}", cluster.flags())));
     cluster.nodes.clear();
-    for (rank, address) in std::mem::take(&mut cluster.addresses).iter().enumerate() {
+    for rank in 0..3 {
         std::fs::write(sandbox.path(&format!("server{rank}/past.json")), "[]").unwrap();
-        cluster.add(&sandbox, address, "--node-memory 128M");
     }
+    cluster.restart(&sandbox);
     wait_until("it is called suspended", || (sandbox.status()["suspended"] == true).then_some(()));
     let finished = sandbox.start(&mut sandbox.spanvm("attach")).finish(LIMIT);
     assert!(finished.code == Some(75) && finished.stderr.contains("spanvm resume"), "{finished}");
