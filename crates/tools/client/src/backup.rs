@@ -2,11 +2,12 @@
 
 use spanvm_control::key_file;
 use spanvm_disk::Stamp;
+use spanvm_units::Member;
 
 use crate::report::Survey;
 use crate::snapshot::Snapshot;
 use crate::state::{Run, Stage};
-use crate::{Error, StateFolder, replicas};
+use crate::{Error, StateFolder, local, replicas};
 
 /// Returns the run as it truly stands.
 pub(crate) fn catch_up(state: &StateFolder, run: Run) -> Result<Run, Error> {
@@ -29,11 +30,14 @@ fn check_nodes_are_here(state: &StateFolder, run: &Run) -> Result<(), Error> {
     if !run.is_local() || !state.census().is_ok_and(|live| live.is_empty()) {
         return Ok(());
     }
-    let own = Vec::from_iter(state.nodes().iter().filter_map(|node| Some(node.last_member()?.id)));
+    let own = Vec::from_iter(state.nodes().iter().filter_map(|node| node.last_member()));
+    let is_own = |node: &Member| own.iter().any(|it| it.id == node.id);
     // A node that is paused does not answer, and the original may have been moved.
-    let is_copy =
-        state.original().is_some_and(|it| it.live_nodes().iter().any(|node| own.contains(&node.id)))
-            || Survey::of(state, run).is_ok_and(|survey| own.iter().any(|&id| survey.has_heard(id)));
+    let is_there = |survey: Survey| {
+        own.iter().any(|node| survey.has_heard(node.id) || survey.has_silence && local::has_process(node))
+    };
+    let is_copy = state.original().is_some_and(|it| it.live_nodes().iter().any(is_own))
+        || Survey::of(state, run).is_ok_and(is_there);
     if is_copy { Err(Error::CopiedFolder(state.path().to_owned())) } else { Ok(()) }
 }
 

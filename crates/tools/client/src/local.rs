@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity};
 use spanvm_control::folder::{self, NodeFolder};
+use spanvm_units::Member;
 
 use crate::state::LocalSettings;
 use crate::{Error, StateFolder};
@@ -163,6 +164,12 @@ fn listen() -> Result<(TcpListener, SocketAddr), Error> {
 fn usable_cores(pid: Option<Pid>) -> Vec<usize> {
     let set = sched_getaffinity(pid).unwrap_or_default();
     (0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect()
+}
+
+/// Whether a local node's process is still there. Its id may be another's by now, so its address must be among the arguments.
+pub(crate) fn has_process(node: &Member) -> bool {
+    let arguments = fs::read_to_string(format!("/proc/{}/cmdline", node.pid));
+    arguments.is_ok_and(|arguments| arguments.contains(&format!("\0--listen\0{}\0", node.address)))
 }
 
 /// A zombie has no program any more. Collecting it is up to its parent, which may not be us.

@@ -153,6 +153,23 @@ fn copy_of_a_local_folder_does_not_take_the_nodes_for_dead() {
 }
 
 #[test]
+fn copy_does_not_take_paused_nodes_for_dead_once_their_folder_has_moved() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 3 --disk data.img", ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    protected_on(&sandbox, 3);
+    signal(run.id(), Signal::KILL);
+    let console = run.finish(LIMIT).stdout;
+    sandbox.processes().into_iter().for_each(|node| signal(node, Signal::STOP));
+    shell(&sandbox, "cp -a state backup; mv state moved");
+    refused(&sandbox, &mut spanvm("stop --state backup"), "is a copy");
+    assert!(read(&sandbox, "data.img").bytes().all(|byte| byte == 0));
+    succeed(&sandbox, &mut spanvm("stop --force --state moved"));
+    assert_flushed_writes_saved(&sandbox, &console);
+}
+
+#[test]
 fn moved_folder_still_gives_its_disk_back() {
     let sandbox = Sandbox::new();
     blank_disk(&sandbox);
