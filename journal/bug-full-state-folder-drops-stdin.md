@@ -7,7 +7,7 @@ taken.
 
 **Fix.** [The one reader of stdin](bug-stdin-error-passes-for-its-end.md) falls back only if the kernel cannot move such bytes at
 all. It peeks at a socket, and takes only what it has written. Before it reads a terminal or a device, it reserves the room. On a
-file system that cannot reserve, such a source can still lose one read.
+file system that cannot reserve, such a source can [still lose one read](bug-stdin-lost-without-reservations.md).
 
 **Test.** `tests/defects/job/full-state-folder-drops-stdin`, and `source_keeps_what_the_spool_cannot_take` in
 `job/tests/siphon.rs`.

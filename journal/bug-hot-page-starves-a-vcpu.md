@@ -8,7 +8,7 @@ With no fault at all, some vCPU lost that lottery for 3.6 s out of four. No heur
 
 For a while it was worse still, since the nodes took each other for [a loaded host](bug-stall-on-loaded-host.md). A host now counts as loaded only if a worker waits a millisecond for each turn on a core.
 
-**Fix.** `policy/seniority.rs`. A vCPU's *seniority* is how long it has gone without a slice of 512 instructions. It counts on a node with more than eight spread vCPUs.
+**Fix.** `policy/src/seniority.rs`. A vCPU's *seniority* is how long it has gone without a slice of 512 instructions. It counts on a node with more than eight spread vCPUs.
 
 - Of a node's vCPUs that wait for one page, the most senior is woken first.
 - One that has polled a contested page for 0.7 s asks to write it, so it takes a free lock before the readers on other nodes can.
@@ -23,7 +23,7 @@ For a while it was worse still, since the nodes took each other for [a loaded ho
 About 1.8 s of each is the failover. This is ageing, and not a proof: the hypervisor cannot see a guest's lock, and a vCPU that wakes from a nap while its node has the page can still take it out of turn.
 Asking to write after 10 or 150 ms was worse than after 500, since then nearly all do.
 
-A separate review made one run of each with more vCPUs, through one loss on a busy machine. With 256 the longest wait was 5.2 s, which is still too long, against 9.2 s with `SPANVM_WITHOUT=seniority`.
+A separate review made one run of each with more vCPUs, through one loss on a busy machine. With 256 the longest wait was 5.2 s, against 9.2 s with `SPANVM_WITHOUT=seniority`. That is [an open bug](bug-lock-starves-among-hundreds.md).
 For a spread Linux with 45 it was 4.6 s against 6.7.
 
 **Test.** `tests/defects/stalls/hot-page-starves-a-vcpu` and `policy/tests/seniority.rs`. The order of waking has only the script.

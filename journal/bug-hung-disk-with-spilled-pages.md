@@ -12,4 +12,6 @@ The [parity in RAM](bug-little-damage-in-a-rebuild.md) is no help, since it need
 The script's frozen file system still answers reads, but that is not enough. A lost slab is rebuilt in the place of its parity, so each spilled page of that parity is changed and must be written, as must each that the guest changes.
 The node's RAM is full, or it would not have spilled. To go on would break `--node-memory`, and to send those pages elsewhere takes a view, which cannot come during a rebuild. So it waits, and loses nothing.
 
+A disk that [fails](bug-spill-fails-in-a-rebuild.md) under spilled pages, or is [too full for a burst](bug-full-disk-exceeds-node-memory.md), has its node wait in the same way.
+
 **Test.** `tests/defects/stalls/hung-disk-with-spilled-pages`, which is expected to fail.

@@ -19,6 +19,8 @@ any one replica is promised to be enough (P45, P46), and the outside check's `po
 has lost power writes none. The same goes for `--state`, if the client died before the node did and no other node can be read. Refusing every lone folder would close this, and break that promise. So the disk is
 given with a warning that names both possibilities, and no replica is deleted.
 
+The same lack of anything newer lets `resume` [take a spent snapshot](bug-resume-behind-confirmed-writes.md), and `stop` [take a guest that has moved for lost](bug-moved-guest-taken-for-lost.md), if the nodes' folders come from a backup and the state folder knows no better.
+
 **Test.** `stale_folder_alone_is_refused_while_anything_else_of_its_run_can_show_that` and the two `backup_alone_is_refused_…` among the acceptance tests.
 `tests/defects/cluster/stale-folder-alone` shows what is left, on a cluster, and is an expected failure. With local nodes it passes.
 

@@ -190,6 +190,7 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [hot-page-starves-a-vcpu](bug-hot-page-starves-a-vcpu.md) | One of 128 vCPUs on a hot page stood still for over five seconds | mended |
 | [hung-disk-with-spilled-pages](bug-hung-disk-with-spilled-pages.md) | A loss beside a disk that hangs under spilled pages freezes the guest | **open** |
 | [kernel-waits-behind-programs](bug-kernel-waits-behind-programs.md) | A gathered guest that thrashed took seconds to answer, and over five around a loss | mended |
+| [lock-starves-among-hundreds](bug-lock-starves-among-hundreds.md) | Among hundreds of vCPUs, some wait for a test-and-set lock for over five seconds | **open** |
 | [lockups-at-boot](bug-lockups-at-boot.md) | A large guest reported a lockup on every CPU while it booted | mended |
 | [long-lived-nodes-fail-over-late](bug-long-lived-nodes-fail-over-late.md) | After thirty joins, four nodes failed over as slowly as a large cluster | mended |
 | [loss-beside-a-hung-disk](bug-loss-beside-a-hung-disk.md) | Writes stood still for 25 s after a loss beside a hung disk | mended |
@@ -214,6 +215,7 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [absent-folders-end-a-snapshot](bug-absent-folders-end-a-snapshot.md) | `attach` threw a suspended guest away while two of its folders were absent | mended |
 | [client-missed-after-a-view](bug-client-missed-after-a-view.md) | `status` said that a job had no client while one was attached | mended |
 | [copied-folder-ends-local-run](bug-copied-folder-ends-local-run.md) | `stop` in a copy of a local run's folder wrote an old disk back, and exited 0 | mended |
+| [copy-beside-a-moved-folder](bug-copy-beside-a-moved-folder.md) | `stop` in a copy wrote an old disk back, if the nodes were paused and their folder had moved | mended |
 | [crc-passes-an-old-block](bug-crc-passes-an-old-block.md) | A block whose write a disk had lost could pass its checksum | mended |
 | [early-data-panics-client](bug-early-data-panics-client.md) | A guest could make the client panic through a forwarded port | mended |
 | [emptied-out-passes-for-whole](bug-emptied-out-passes-for-whole.md) | A run exited 0 with only the later part of its results | mended |
@@ -246,10 +248,11 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [rollback-mixes-versions](bug-rollback-mixes-versions.md) | A job could read two versions of a single shared file through one descriptor | mended |
 | [run-outlives-its-key](bug-run-outlives-its-key.md) | No command could end a run whose cluster's key was gone | mended |
 | [run-removes-users-folder](bug-run-removes-users-folder.md) | A second run removed a folder of the user's from the state folder | mended |
-| [shared-cores-taken-for-a-slow-link](bug-shared-cores-taken-for-a-slow-link.md) | `thrashing-lines` reaches no scout when two runs share four cores | mended |
+| [shared-cores-taken-for-a-slow-link](bug-shared-cores-taken-for-a-slow-link.md) | `thrashing-lines` reaches no scout when two runs share four cores | **open** |
 | [sizeless-input-is-empty](bug-sizeless-input-is-empty.md) | An `--in` file with no true size arrived empty | mended |
 | [slow-reader-test-hangs](bug-slow-reader-test-hangs.md) | The gateway's test of slow readers hung now and then | mended |
 | [stale-copy-vouched-for](bug-stale-copy-vouched-for.md) | `--stale` said that a stale copy had every confirmed write | mended |
+| [stdin-lost-without-reservations](bug-stdin-lost-without-reservations.md) | A piece of stdin that comes from a terminal or a device can be lost | **open** |
 | [summary-replaces-output](bug-summary-replaces-output.md) | `--summary` was written over the job's output, an input or `--disk` | mended |
 | [unread-mark-passes-for-none](bug-unread-mark-passes-for-none.md) | `recover-disk --from` gave a stale disk when it could not read what showed that | mended |
 | [unread-shares-pass-for-none](bug-unread-shares-pass-for-none.md) | Errors in reading the shares of a snapshot threw a suspended guest away | mended |

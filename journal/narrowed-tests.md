@@ -52,9 +52,19 @@ Its first form could also strike [inside the write](bug-power-cut-inside-a-write
 
 ## Fresh seeds that were too slow
 
-No fresh seed gave a wrong answer or broke an invariant: 5,400 of `spanvm-sim` in random modes, 21,000 of the disks' and 4,000 of the membership's. Twelve missed a time limit, and each of them finishes when it is given longer. Neither cause is mended.
+No fresh seed gave a wrong answer or broke an invariant: 5,400 of `spanvm-sim` in random modes, 21,000 of the disks' and 4,000 of the membership's. Twelve missed a time limit, and each of them finishes when it is given longer. No limit was raised, so those seeds still miss theirs.
 
-- Eleven runs of `spanvm-sim` took over 240 s, nine of them with `--without all`. In the ten with `--frames few`, a node that has a few dozen frames or less seems to thrash: those whose counts were
-  read ran a few instructions for each miss. One with heuristics is `--work scattering --frames few --lines eager --seed 500235`.
+- Eleven runs of `spanvm-sim` took over 240 s, nine of them with `--without all`. Those that were traced have more work than the limit allows for, and no vCPU starves.
+  One with heuristics is `--work scattering --frames few --lines eager --seed 500235`, which was traced:
+
+  | | Seconds | Instructions | Misses |
+  |---|---|---|---|
+  | As it is | 264 | 2.03 million | 256,000 |
+  | Without gathering | 66 | 2.03 million | 62,000 |
+  | With plenty of frames | 25 | 1.67 million | 13,000 |
+
+  Its nine vCPUs count at random in 99 pages. They are gathered on a node with 48 frames, which has over 80 pages of its own spilled, and a round trip takes 3 ms. So every eighth instruction misses. In each 20 s from the 20th
+  to the 160th, every vCPU had 2,900 to 3,600 misses and ran over 10,000 instructions. Gathering is a poor choice there, which costs only speed.
+  Fifteen more such runs were found among later seeds, all with `--without all` and round trips of 3 or 8 ms. They finished within 640 s, and after its last fault none had a vCPU wait over 3.8 s from a miss to its next instruction.
 - Seed 74072 of the membership's `nodes_whose_folders_fill_and_empty_go_on_once_random_faults_end` needs a little more than its 60 s. One member has no room on its disk,
-  so a move takes 33 batches, all but the first of one or two slabs. The guest is protected meanwhile.
+  so a move takes 33 batches, all but the first of one or two slabs. The guest runs and is protected meanwhile, and no promise bounds the time of a move.

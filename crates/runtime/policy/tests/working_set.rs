@@ -59,6 +59,18 @@ fn quick_echoes_on_a_loaded_host_say_that_the_link_is_slow() {
     assert_eq!([is_slow(true), is_slow(false)], [true, false]);
 }
 
+/// Expected to fail: see journal/bug-shared-cores-taken-for-a-slow-link.md.
+#[test]
+#[should_panic = "shared cores are taken for a slow link"]
+fn expected_failure_late_echoes_and_a_load_that_both_come_and_go_do_not_make_a_link_slow() {
+    let policy = Policy::default();
+    for (round_trip_us, is_host_loaded) in [(50, true), (2000, false), (50, true), (2000, false)] {
+        let (now, echo) = (Duration::from_micros(round_trip_us), Hint::Echo(Duration::ZERO));
+        policy.working_set.on_hint(now, OTHER, echo, true, is_host_loaded);
+    }
+    assert!(!policy.working_set.knows_of_slow_link(), "shared cores are taken for a slow link");
+}
+
 #[test]
 fn page_that_is_written_now_and_then_keeps_its_place_among_many_that_are_written_once() {
     const MOST: usize = 20;
