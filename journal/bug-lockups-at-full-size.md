@@ -20,6 +20,7 @@ With both, that model's two runs had no report. Earlier forms had 0 to 204. It h
 |---|---|---|---|---|
 | Before | 231 | 304 | 137 | out of time |
 | After | 0 | 214 | 106 | 1.7 and 3.1 |
+| Later, at `f783b85` | 0 | 155 | 133 | 1.5 and 3.2 |
 
 **Test.** `all_ticks_of_a_boot_but_the_first_harts_are_thinned` and the two after it in `cpu/tests/hart/exits.rs`, and `policy/tests/backoff.rs`. The whole case needs 30 cores and 80 GB, so only the benchmark has it.
 

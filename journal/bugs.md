@@ -2,7 +2,7 @@
 
 Each account says how the bug showed, its cause, its fix, its test and what the fix cost. The open ones are the [known issues](../README.md#known-issues).
 
-These are seconds of `idba_ud` on H. pylori, on ten nodes, in alternate runs of `648de4d` and of three stages of the fixes. Every run's contigs passed the benchmark's check. Only the cells of one row can be compared.
+These are seconds of `idba_ud` on H. pylori, on ten nodes, in alternate runs of `648de4d` and of four stages of the fixes. Every run's contigs passed the benchmark's check. Only the cells of one row can be compared.
 
 | | Before | After | The largest node's MiB beyond its cap: before | After |
 |---|---|---|---|---|
@@ -11,9 +11,14 @@ These are seconds of `idba_ud` on H. pylori, on ten nodes, in alternate runs of 
 | `b40ad0e` | 124.8, 79.8, 86.3 | **131.6**, 78.5, **132.2** | 120, 132, 136 | 153, 164, 158 |
 | QEMU, just before each of those | 75.3, 49.7, 48.8 | 79.5, 47.8, 52.3 | | |
 | How long the machine's cores waited for their host in each | 22, 2, 1 | 46, 0, 209 | | |
+| `f783b85` | 100.7, 93.0, 91.4 | 94.6, 88.6, 83.5 | 135, 132, 142 | 151, **166**, 153 |
+| QEMU, just before each of those | 55.3, 53.8, 53.1 | 56.3, 56.9, 56.2 | | |
+| How long the cores waited | 33, 16, 1 | 7, 21, 1 | | |
+| `f783b85`, with abyss | 67.7, 70.1, 68.8 | 67.8, 74.2, 67.8 | 140, 155, 153 | 156, **178**, **171** |
+| QEMU, just before each of those | 45.2, 44.2, 43.8 | 51.2, 47.6, 48.0 | | |
 
-The first two stages cost no time that could be measured. The third has only one pair of runs on a quiet host, which shows none either. It has [kernel-first](bug-kernel-waits-behind-programs.md), which was
-slower in three of four short pairs on a loaded machine, so a cost is not ruled out. Its 31-mers were exactly QEMU's in each run.
+The fixes cost no time that could be measured: the two slow runs of `b40ad0e` were on a busy host. From that stage on, the 31-mers were compared with QEMU's, and were the same in each run.
+The fixes do cost the largest node about 20 MiB, which took it past the benchmark's bar of 160 in three of the last six runs.
 
 The pauses below are in seconds, from alternate runs on a quiet machine of 32 cores. Only the two cells of a row can be compared.
 
@@ -25,7 +30,7 @@ The pauses below are in seconds, from alternate runs on a quiet machine of 32 co
 | The same: Linux with 384 vCPUs and 32 GiB, of which 2 are written | 2.63, 2.64, 2.40 | **4.13, 3.55, 3.53** |
 | That guest's longest wait with no fault | 3.15, 4.15, 2.66 | 4.74, 2.86, 1.99 |
 
-At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and waited 1.7 s with no fault, in one run.
+At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and waited 1.7 s with no fault. At `f783b85` that was 3.2 and 1.5 s. Each is one run.
 
 ## Guests, disks and snapshots
 
