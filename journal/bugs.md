@@ -232,6 +232,7 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [full-size-probe](bug-full-size-probe.md) | The full-size benchmark reported pauses that the guest did not have | mended |
 | [hung-up-stop-succeeds](bug-hung-up-stop-succeeds.md) | `stop` exited 0 while its guest ran on | mended |
 | [late-client-speaks-in-log](bug-late-client-speaks-in-log.md) | `attach` could add an error to the log of a detached job that had ended well | mended |
+| [last-words-renew-the-grace](bug-last-words-renew-the-grace.md) | A guest stays frozen for over five seconds after the mending, if a node has died during the freeze | **open** |
 | [link-moves-users-link](bug-link-moves-users-link.md) | A result made a link of the user's lead out of `--out` | mended |
 | [list-hides-unreadable-run](bug-list-hides-unreadable-run.md) | `list` left out a run that it could not read | mended |
 | [lockups-at-full-size](bug-lockups-at-full-size.md) | With 384 vCPUs, Linux still reported hundreds of lockups while it booted | mended |

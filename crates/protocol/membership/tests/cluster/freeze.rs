@@ -96,6 +96,21 @@ fn member_that_stays_away_is_replaced_well_within_five_seconds_of_the_other_ones
     }
 }
 
+/// Expected to fail: see journal/bug-last-words-renew-the-grace.md.
+#[test]
+#[should_panic = "the failover is late"]
+fn expected_failure_member_that_dies_in_a_freeze_is_replaced_well_within_five_seconds_of_its_end() {
+    let mut world = World::start(Setup::new(5, 0));
+    let (dead, paused) = (world.members()[4], [world.members()[1], world.members()[2]]);
+    paused.into_iter().for_each(|node| world.pause(node));
+    world.run(secs(3));
+    world.crash(dead);
+    world.run(secs(3));
+    paused.into_iter().for_each(|node| world.resume(node));
+    let wait = world.run_until(secs(10), |world| world.oracle.evicted == [dead]);
+    assert!(wait < ms(3900), "the failover is late: it came after {wait:?}");
+}
+
 #[test]
 fn a_crash_beside_a_cut_link_waits_for_the_link() {
     let mut world = World::start(Setup::new(40, 3));
