@@ -2,7 +2,7 @@
 
 **This bug is open.** Nothing is lost.
 
-**How it showed.** In 6 of 12,000 fresh seeds of the simulator, a vCPU waited 5.1 to 5.4 s after the last fault. In the five that were read, a node had been lost while another was away, and the new view came 4.8 to 5.1 s after that one's return.
+**How it showed.** In 7 of 18,570 fresh seeds of the simulator, a vCPU waited 5.1 to 5.4 s after the last fault. In the five that were read, a node had been lost while another was away, and the new view came 4.8 to 5.1 s after that one's return.
 One is `spanvm-sim --work sweeping --cores unequal --lines eager --seed 1031163824`. [The outside check](eighth-check.md) once saw 5.1 s too, but its view came sooner.
 
 **Cause.** The node that returns reads the dead one's last heartbeats, which say that it is silent itself. It believes and relays that until the dead node has been silent to it for 1.6 s. So the trouble counts as wider for that long,

@@ -65,6 +65,6 @@ No fresh seed gave a wrong answer or broke an invariant: 5,400 of `spanvm-sim` i
 
   Its nine vCPUs count at random in 99 pages. They are gathered on a node with 48 frames, which has over 80 pages of its own spilled, and a round trip takes 3 ms. So every eighth instruction misses. In each 20 s from the 20th
   to the 160th, every vCPU had 2,900 to 3,600 misses and ran over 10,000 instructions. Gathering is a poor choice there, which costs only speed.
-  Over twenty more such runs were found among later seeds, all with round trips of 3 or 8 ms and without gathering. They finished within 710 s, and after its last fault none had a vCPU wait over 3.8 s from a miss to its next instruction.
+  Twenty-nine more such runs were found among later seeds, all with round trips of 3 or 8 ms and without gathering. They finished within 1,040 s, and after its last fault none had a vCPU wait over 3.8 s from a miss to its next instruction.
 - Seed 74072 of the membership's `nodes_whose_folders_fill_and_empty_go_on_once_random_faults_end` needs a little more than its 60 s. One member has no room on its disk,
   so a move takes 33 batches, all but the first of one or two slabs. The guest runs and is protected meanwhile, and no promise bounds the time of a move.
