@@ -34,3 +34,6 @@ would lose protection and still be late. Longer epochs during the hold were wors
 **Cost.** After a loss, a small and busy Linux shows its first output, and is protected, about 0.6 s later, and an idle one 0.1 s. A hub may get the vCPUs up to 3 s later.
 
 **It is wider than its script.** [A later check](eighth-check.md#after-the-fixes-that-followed) had a gathered guest wait 6.4 s over two losses, and a spread one 5 to 15 s around single faults. Those were not traced.
+
+A separate review saw it with one loss on a narrow link. Five nodes shared four cores and 15 MB/s on a busy machine, and the guest had spilled memory and reported each of its writes to a disk.
+Its output paused for 3.6 to 6.5 s around five losses, and for up to 7.7 s if the devices' disk filled too. With 65 MB/s and both faults, it was 3.3 to 5.0 s. Those were not traced either.
