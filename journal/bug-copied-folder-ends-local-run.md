@@ -8,4 +8,4 @@
 
 **Test.** `copy_of_a_local_folder_does_not_take_the_nodes_for_dead`.
 
-**Cost.** One round of calls, when all local nodes are dead. Paused nodes whose folder has been moved too have [an account of their own](bug-copy-beside-a-moved-folder.md).
+**Cost.** One round of calls, when all local nodes are dead. Paused nodes whose folder has been moved too have [an account of their own](bug-copy-beside-a-moved-folder.md), and so has [an original that was resumed](bug-copy-beside-a-resumed-guest.md).

@@ -8,7 +8,17 @@
 A node could forget that it was a member of a guest that has ended, but the client would then be in doubt, and would need `--force` to save the disk.
 
 **What was tried.** A node's next life marked a stopped guest in `past.json`, by the highest number of a view, and clients took that for its end. `attach` then said that the guest was stopped and exited with 143, also after restarts,
-and a guest whose nodes had been killed was still called dead. No type changes, but a value in that file and in a node's description gets a new meaning. It was not kept, since the formats were to stay as they are.
+and a guest whose nodes had been killed was still called dead. A separate review broke it, so it was not kept.
+
+One node's word that a guest was stopped does not show that it has ended. `stop --force --config` may reach one member of three, and the other two then go on. That node ran another guest, which clears its note of the end but not the mark.
+
+| Then | Without the mark | With it |
+|---|---|---|
+| The node joined the first guest again, which was running and protected. | `attach` attached. | `attach` said that the guest was stopped, ended it, and discarded its replicas. |
+| The other two were out of reach, and the state folder had not seen the failover. | `attach` waited, and left `--disk` alone. | `attach` wrote that node's copy to `--disk` and ended the run in the folder, while the guest lived on. |
+
+Until its next guest, the node's note of the end has that second effect even without a mark, with a warning, and the replicas are kept. That is why `--force` is only for nodes that are gone for good.
+A safe mark would keep the last view beside it, and count only where the nodes' word also rules a move out. That needs a new field in a node's description, and so a new protocol, under which no older snapshot can be resumed. It was not built.
 
 **Test.** `tests/defects/cluster/stopped-guest-called-dead`, which is expected to fail.
 

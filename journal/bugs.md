@@ -221,6 +221,7 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [client-missed-after-a-view](bug-client-missed-after-a-view.md) | `status` said that a job had no client while one was attached | mended |
 | [copied-folder-ends-local-run](bug-copied-folder-ends-local-run.md) | `stop` in a copy of a local run's folder wrote an old disk back, and exited 0 | mended |
 | [copy-beside-a-moved-folder](bug-copy-beside-a-moved-folder.md) | `stop` in a copy wrote an old disk back, if the nodes were paused and their folder had moved | mended |
+| [copy-beside-a-resumed-guest](bug-copy-beside-a-resumed-guest.md) | `stop` in a copy wrote an old disk back, if the original had been resumed since | mended |
 | [crc-passes-an-old-block](bug-crc-passes-an-old-block.md) | A block whose write a disk had lost could pass its checksum | mended |
 | [early-data-panics-client](bug-early-data-panics-client.md) | A guest could make the client panic through a forwarded port | mended |
 | [emptied-out-passes-for-whole](bug-emptied-out-passes-for-whole.md) | A run exited 0 with only the later part of its results | mended |

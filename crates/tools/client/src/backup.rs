@@ -2,7 +2,6 @@
 
 use spanvm_control::key_file;
 use spanvm_disk::Stamp;
-use spanvm_units::Member;
 
 use crate::report::Survey;
 use crate::snapshot::Snapshot;
@@ -12,7 +11,7 @@ use crate::{Error, StateFolder, local, replicas};
 /// Returns the run as it truly stands.
 pub(crate) fn catch_up(state: &StateFolder, run: Run) -> Result<Run, Error> {
     // Before there are keys, no node has been called.
-    if !matches!(run.stage, Stage::Loading | Stage::Started)
+    if !matches!(run.stage, Stage::Loading | Stage::Started | Stage::Suspended)
         || !key_file(&run.keys).try_exists().map_err(Error::file("read", &run.keys))?
     {
         return Ok(run);
@@ -31,13 +30,15 @@ fn check_nodes_are_here(state: &StateFolder, run: &Run) -> Result<(), Error> {
         return Ok(());
     }
     let own = Vec::from_iter(state.nodes().iter().filter_map(|node| node.last_member()));
-    let is_own = |node: &Member| own.iter().any(|it| it.id == node.id);
+    // The nodes there need not be those that the copy knows, since a resume starts new ones.
+    let has_guest = |original: StateFolder| {
+        original.run().is_ok_and(|it| it.id == run.id) && !original.live_nodes().is_empty()
+    };
     // A node that is paused does not answer, and the original may have been moved.
     let is_there = |survey: Survey| {
         own.iter().any(|node| survey.has_heard(node.id) || survey.has_silence && local::has_process(node))
     };
-    let is_copy = state.original().is_some_and(|it| it.live_nodes().iter().any(is_own))
-        || Survey::of(state, run).is_ok_and(is_there);
+    let is_copy = state.original().is_some_and(has_guest) || Survey::of(state, run).is_ok_and(is_there);
     if is_copy { Err(Error::CopiedFolder(state.path().to_owned())) } else { Ok(()) }
 }
 

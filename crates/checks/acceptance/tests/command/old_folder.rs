@@ -170,6 +170,33 @@ fn copy_does_not_take_paused_nodes_for_dead_once_their_folder_has_moved() {
 }
 
 #[test]
+fn copy_is_refused_once_the_original_has_been_resumed_on_new_nodes() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let mut run = sandbox.start(&mut toy(&sandbox, "--nodes 3 --disk data.img", ENDLESS_WRITES));
+    run.wait_for("flushed version=3\n", LIMIT);
+    protected_on(&sandbox, 3);
+    signal(run.id(), Signal::KILL);
+    run.finish(LIMIT);
+    sandbox.processes().into_iter().for_each(|node| signal(node, Signal::STOP));
+    shell(&sandbox, "cp -a state running");
+    sandbox.processes().into_iter().for_each(|node| signal(node, Signal::CONT));
+    succeed(&sandbox, &mut sandbox.spanvm("suspend"));
+    shell(&sandbox, "cp -a state suspended");
+    let mut run = sandbox.start(&mut sandbox.spanvm("resume"));
+    run.wait_for("flushed version=", LIMIT);
+    signal(run.id(), Signal::KILL);
+    run.finish(LIMIT);
+    for copy in ["running", "suspended"] {
+        for verb in ["stop", "stop --force", "attach", "resume", "recover-disk"] {
+            refused(&sandbox, &mut spanvm(&format!("{verb} --state {copy}")), "is a copy");
+        }
+    }
+    assert!(read(&sandbox, "data.img").bytes().all(|byte| byte == 0));
+    succeed(&sandbox, &mut sandbox.spanvm("stop"));
+}
+
+#[test]
 fn moved_folder_still_gives_its_disk_back() {
     let sandbox = Sandbox::new();
     blank_disk(&sandbox);
