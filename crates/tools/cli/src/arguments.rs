@@ -381,7 +381,7 @@ pub struct Run {
     /// Return once COMMAND has started, and keep its output for `spanvm logs`
     #[arg(short, long, requires = "command")]
     detach: bool,
-    /// How long COMMAND has to end after Ctrl-C or SIGTERM, before it is killed
+    /// How long to wait before killing: for COMMAND after Ctrl-C or SIGTERM, and for the processes that it leaves at work
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     grace: u32,
     /// Write the run's figures to this file, as JSON
