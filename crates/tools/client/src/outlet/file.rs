@@ -7,6 +7,9 @@
 //! A place may hold neither those bytes nor zeros. If nobody has written to the file since the stream's last write, it holds
 //! old blocks, and is overwritten. If it cannot hold old blocks, another writer has taken it after the file lost its end, and
 //! from there on the stream is appended. If neither is sure, the file is left as it is, and that is an error.
+//!
+//! Other programs may share the file's position, which `sendfile` does not lock. So a place is *reserved* by moving that position,
+//! and is then filled through a descriptor of our own.
 
 use std::fs::{self, File};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -30,6 +33,8 @@ pub struct OutputFile {
     own: File,
     can_repair: bool,
     appends: bool,
+    /// Whether its places are reserved. Otherwise only a plain `write` is safe.
+    pub(super) reserves: bool,
     /// Whether the last client that this folder knows of may have had another mount of the file.
     is_mount_new: bool,
     /// Nothing beyond this is an earlier client's.
@@ -54,7 +59,8 @@ impl OutputFile {
     ) -> io::Result<(Self, u64)> {
         let link = PathBuf::from(format!("/proc/self/fd/{}", target.as_raw_fd()));
         let (path, size) = (fs::read_link(&link).unwrap_or_default(), target.metadata()?.len());
-        let (id, appends) = (identify(target, &path)?, fcntl_getfl(target)?.contains(OFlags::APPEND));
+        let (id, flags) = (identify(target, &path)?, fcntl_getfl(target)?);
+        let appends = flags.contains(OFlags::APPEND);
         let reopened = File::options().read(true).write(true).open(&link);
         let can_repair = reopened.is_ok();
         let own = reopened.or_else(|_| File::open(&link)).or_else(|_| target.try_clone())?;
@@ -63,6 +69,13 @@ impl OutputFile {
             let kept = earlier.as_ref().filter(|ledger| ledger.file[0] == id[0]);
             kept.map_or(Ok(()), |ledger| notice::finish(&own, &ledger.notice))?;
             notice::finish_last(&own)?;
+        }
+        // A killed client may have left the position at the end of a place that it had reserved and not filled.
+        if let Some(last) = earlier.as_ref().filter(|ledger| ledger.file == id).map(Ledger::last)
+            && size < last.end_position()
+            && target.stream_position()? == last.end_position()
+        {
+            target.seek(SeekFrom::Start(size.max(last.position)))?;
         }
         // A shell's `>` empties the file on purpose.
         let is_same = |ledger: &Ledger| ledger.file == id && (appends || size > 0);
@@ -102,6 +115,7 @@ impl OutputFile {
             own,
             can_repair,
             appends,
+            reserves: can_repair && !appends && flags.intersects(OFlags::WRONLY | OFlags::RDWR),
             is_mount_new,
             inherited_size: size,
             block_bytes,
@@ -196,14 +210,15 @@ impl OutputFile {
         )))
     }
 
-    /// Has `write` add the `length` bytes at `offset` to `target`, once the ledger knows of that. It says how many it wrote.
+    /// Has `write` add the bytes at `offset` to `target`, once the ledger knows of that. It says how many it wrote.
     pub(super) fn add(
         &self,
         mut target: &File,
         offset: u64,
-        length: usize,
-        write: impl FnOnce() -> io::Result<usize>,
+        bytes: &[u8],
+        mut write: impl FnMut(&File, &[u8]) -> io::Result<usize>,
     ) -> io::Result<()> {
+        let length = bytes.len();
         if self.ledger.lock().is_full() {
             self.sync(offset)?;
         }
@@ -224,11 +239,19 @@ impl OutputFile {
         enter(&mut ledger, first_position, length)?;
         self.store.sync_data()?;
         // Another writer may have come first meanwhile, and may yet.
-        let expected = next_position(target)?;
+        let expected = match self.reserves {
+            true => target.seek(SeekFrom::Current(length as i64))?.saturating_sub(length as u64),
+            false => next_position(target)?,
+        };
         enter(&mut ledger, expected, length)?;
-        let written = write();
-        let count = *written.as_ref().unwrap_or(&0);
-        let position = target.stream_position()?.saturating_sub(count as u64);
+        let (position, count, written) = if self.reserves {
+            let (count, written) = self.fill(target, expected, bytes, write)?;
+            (expected, count, written)
+        } else {
+            let written = write(target, bytes);
+            let count = *written.as_ref().unwrap_or(&0);
+            (target.stream_position()?.saturating_sub(count as u64), count, written.map(drop))
+        };
         ledger.stamp = stamp(target)?;
         if position != expected || expected < first_position {
             ledger.sure_from = ledger.sure_from.max(offset + count as u64);
@@ -243,6 +266,26 @@ impl OutputFile {
                 > ledger.synced_size.div_ceil(self.block_bytes).max(1);
         drop(ledger);
         if is_due { self.sync(offset + count as u64) } else { Ok(()) }
+    }
+
+    /// Fills a reserved place, and says how much of it the stream keeps. What an error leaves is given back, unless another writer is beyond it.
+    fn fill(
+        &self,
+        mut target: &File,
+        position: u64,
+        bytes: &[u8],
+        mut write: impl FnMut(&File, &[u8]) -> io::Result<usize>,
+    ) -> io::Result<(usize, io::Result<()>)> {
+        (&self.own).seek(SeekFrom::Start(position))?;
+        let (mut count, mut written) = (0, Ok(()));
+        while count < bytes.len() && written.is_ok() {
+            written = write(&self.own, &bytes[count..]).map(|more| count += more);
+        }
+        if written.is_err() && target.stream_position()? == position + bytes.len() as u64 {
+            target.seek(SeekFrom::Start(position + count as u64))?;
+            return Ok((count, written));
+        }
+        Ok((bytes.len(), written))
     }
 }
 

@@ -75,7 +75,8 @@ impl Outlet {
         if file.is_none() {
             ledger::remove(&place)?;
         }
-        Ok(Self { is_terminal: target.is_terminal(), target, file, mapping, takes_sendfile: true })
+        let takes_sendfile = file.as_ref().is_none_or(|file| file.reserves);
+        Ok(Self { is_terminal: target.is_terminal(), target, file, mapping, takes_sendfile })
     }
 
     /// Syncs the target and then the record, which therefore holds after a loss of power, and on another machine.
@@ -109,7 +110,7 @@ impl Outlet {
     }
 
     fn pass_all(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        // `sendfile` does not lock a file's position, which stdout, stderr and our own messages may share.
+        // Stdout, stderr and our own messages may share a file, and none may take a place that another has entered.
         let _turn = self.file.is_some().then(|| io::stderr().lock());
         if offset > self.offset() {
             self.record().offset = offset;
@@ -127,7 +128,7 @@ impl Outlet {
         match file {
             None => write(target, bytes, offset, takes_sendfile).map(drop),
             Some(file) => match file.repair(*offset, bytes)? {
-                0 => file.add(target, *offset, bytes.len(), || write(target, bytes, offset, takes_sendfile)),
+                0 => file.add(target, *offset, bytes, |sink, rest| write(sink, rest, offset, takes_sendfile)),
                 count => {
                     *offset += count as u64;
                     Ok(())
