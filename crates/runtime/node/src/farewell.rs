@@ -13,6 +13,7 @@
 //! One thread takes the signal, and ends before the life does. A signal that comes later stays pending for the next.
 
 use std::collections::HashSet;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -227,16 +228,31 @@ impl Others<'_> {
             }
             Ok(found) => found.member.address == member.address,
             Err(error) => {
-                error.is_nobody_there() && (self.resigned.contains(&member.id) || self.has_died_here(member))
+                error.is_nobody_there() && (self.resigned.contains(&member.id) || is_vacant_here(member.address))
             }
         }
     }
 
-    /// Whether it ran on this machine, and its process is gone.
-    fn has_died_here(&self, member: &Member) -> bool {
-        let ran_here = member.address.ip().is_loopback() || member.file_system == self.node.me.file_system;
-        // A zombie has no memory left.
-        let status = fs::read_to_string(format!("/proc/{}/status", member.pid));
-        ran_here && status.map_or_else(|it| it.kind() == io::ErrorKind::NotFound, |it| !it.contains("VmSize"))
-    }
+}
+
+/// Whether an address is on loopback, and Linux lists no listener there. A process id would say nothing of a node in another container.
+fn is_vacant_here(address: SocketAddr) -> bool {
+    const LISTENS: &str = "0A";
+    let octets = match address.ip() {
+        IpAddr::V4(ip) => ip.octets().to_vec(),
+        IpAddr::V6(ip) => ip.octets().to_vec(),
+    };
+    // The tables show an address as words in the machine's own order.
+    let words = octets.as_chunks().0.iter().map(|&word| format!("{:08X}", u32::from_ne_bytes(word)));
+    let (ip, port) = (String::from_iter(words), format!(":{:04X}", address.port()));
+    let is_its_listener = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [_, local, _, LISTENS, ..] => {
+            local.strip_suffix(&port).is_some_and(|it| it.ends_with(&ip) || it.bytes().all(|digit| digit == b'0'))
+        }
+        _ => false,
+    };
+    let lists_none = |table| fs::read_to_string(table).map(|text| !text.lines().any(is_its_listener));
+    address.ip().is_loopback()
+        && lists_none("/proc/net/tcp").unwrap_or(false)
+        && lists_none("/proc/net/tcp6").unwrap_or_else(|error| error.kind() == io::ErrorKind::NotFound)
 }
