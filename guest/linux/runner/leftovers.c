@@ -5,7 +5,7 @@
 //
 // A *writer* holds the command's stdout or stderr, or has a result or a file on a data disk open for writing. A filter
 // that goes on after its input has ended counts as one too. While there is a writer, its session and the command's are *watched*,
-// with their descendants: they are waited for until they are at rest. So is every session, if a job's writer is fed
+// with their descendants: they are waited for until they are at rest. So is every session, if a job's writer or its child is fed
 // through a pipe or a connection. If the job's files are kept, any process may yet open one, so all are waited for.
 //
 // The wait has a bound. Time in which the host's reader is behind does not count, and a writer's work on an input that
@@ -65,12 +65,21 @@ static bool is_watched(const struct leftovers *left, struct process process) {
     return true;
 }
 
-// Whatever feeds a writer is likely to be in its session, which is therefore watched from then on.
-static void watch_around(struct leftovers *left, const struct process *writer) {
-    bool is_new = !is_session_watched(left, writer->session);
+static bool descends_from_writer(const struct leftovers *left, struct process process) {
+    while (process.parent > 1 && find_process(process.parent, &process))
+        if (is_writer(left, process.thread))
+            return true;
+    return false;
+}
+
+// Whatever feeds a writer is likely to be in its session, which is therefore watched from then on. A writer may be waiting
+// for its child, so what feeds that counts too.
+static void watch_around(struct leftovers *left, const struct process *process, bool writes) {
+    bool is_new = writes && !is_session_watched(left, process->session);
     if (is_new)
-        left->sessions[left->session_count++] = writer->session;
-    left->watches_all = left->session_count == MOST_SESSIONS || (left->ends_guest && is_fed(left, writer->thread));
+        left->sessions[left->session_count++] = process->session;
+    left->watches_all = left->session_count == MOST_SESSIONS ||
+                        (left->ends_guest && (writes || descends_from_writer(left, *process)) && is_fed(left, process->thread));
     left->was_calm &= !is_new && !left->watches_all;
 }
 
@@ -94,8 +103,8 @@ static bool has_slept_long(struct leftovers *left, pid_t id, uint64_t switches, 
 static void look_at_process(struct leftovers *left, const struct process *process, bool is_alarm_set, struct look *look) {
     pid_t id = process->thread;
     bool writes = is_writer(left, id);
-    if (writes && !left->watches_all)
-        watch_around(left, process);
+    if (!left->watches_all)
+        watch_around(left, process, writes);
     bool watches = is_watched(left, *process);
     if (!watches && !left->keeps_files)
         return;

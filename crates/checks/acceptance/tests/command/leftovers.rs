@@ -77,6 +77,7 @@ fn writer_that_another_session_feeds_is_waited_for() {
         "mkfifo pipe; setsid sh -c 'sleep 3; echo late' &>/dev/null >pipe & exec 3<pipe; cat /dev/fd/3 &",
         "setsid nc -l -p 81 -e sh -c 'sleep 3; echo late' &>/dev/null &
         until grep -q ':0051 ' /proc/net/tcp*; do sleep 0.1; done; exec 3</dev/tcp/127.0.0.1/81; cat <&3 &",
+        "mkfifo pipe; setsid sh -c 'sleep 4; echo late' &>/dev/null >pipe & (cat pipe &>got; cat got) & sleep 1",
     ] {
         let sandbox = Sandbox::new();
         assert_eq!(succeed(&sandbox, &mut script(&sandbox, "", job)).stdout, "late\n", "{job}");
