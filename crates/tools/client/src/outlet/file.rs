@@ -192,8 +192,10 @@ impl OutputFile {
     fn check_other_writer(&self, ledger: &Ledger, offset: u64, position: u64) -> io::Result<()> {
         let was_synced = |unit_bytes: u64| position - position % unit_bytes < ledger.synced_size;
         // Had the stream's write given the file this byte, the file would reach the end of that write or of this page.
+        // But `sendfile` also stops at the end of a page of the stream.
         let is_beyond_the_end = (ledger.last().position..ledger.short_size).contains(&position)
-            && position / PAGE_BYTES == ledger.short_size / PAGE_BYTES;
+            && position / PAGE_BYTES == ledger.short_size / PAGE_BYTES
+            && !ledger.last().end().is_multiple_of(PAGE_BYTES);
         if was_synced(SECTOR_BYTES) || is_beyond_the_end {
             return Ok(());
         }
@@ -292,10 +294,14 @@ impl OutputFile {
 /// Syncs what an earlier client wrote to a file that no longer takes the stream, and says whether that is sure to be whole.
 /// A file that has gone needs nothing.
 pub(super) fn sync_abandoned(ledger: &Ledger) -> bool {
+    ledger.failed_size == 0 && open_again(ledger).is_ok_and(|file| file.is_none_or(|it| sync_data(&it).is_ok()))
+}
+
+/// Opens a ledger's file for reading, unless it has gone from its path.
+pub(super) fn open_again(ledger: &Ledger) -> io::Result<Option<File>> {
     let file = File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(&ledger.path);
-    let sync =
-        |file: File| if identify(&file, &ledger.path)? == ledger.file { sync_data(&file) } else { Ok(()) };
-    ledger.failed_size == 0 && spanvm_job::if_present(file).and_then(|file| file.map_or(Ok(()), sync)).is_ok()
+    let Some(file) = spanvm_job::if_present(file)? else { return Ok(None) };
+    Ok((identify(&file, &ledger.path)? == ledger.file).then_some(file))
 }
 
 /// Where a file system keeps no time of birth, the path stands in for it. A device's number would not outlive a boot.

@@ -37,7 +37,7 @@ pub(super) type FileId = [u64; 2];
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
 #[repr(C)]
 pub(super) struct Mount {
-    id: u64,
+    pub id: u64,
     /// From this offset on, the places were entered while it was mounted, so no loss of power has touched them.
     pub from: u64,
 }

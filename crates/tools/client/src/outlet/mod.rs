@@ -3,11 +3,13 @@
 //! Writing and then recording the offset are two steps, and a kill can fall between them. `sendfile` does both
 //! in one: it stores the new offset before it returns, and we have it store that in a shared mapping of a file
 //! in the state folder. A terminal does not allow that, and may show one write twice.
+//! Nor does a file that is appended to, so there the next client reads the [`last_write`] back.
 //!
 //! After a loss of power that record may be ahead of the target or behind it. Then a pipe goes on from the oldest byte
 //! that the guest still has. A [`file`] does not rely on the record: it goes on from its last sync, and ends up exact.
 
 mod file;
+mod last_write;
 mod ledger;
 mod notice;
 mod ordering;
@@ -27,15 +29,20 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
 use rustix::io::Errno;
 
+use self::last_write::LastWrite;
 use self::ledger::Ledger;
 use crate::watch::progress;
 
 const ANY_BOOT: u64 = u64::MAX;
+/// What the names of the other files add to the record's.
+const LEDGER: &str = ".ledger";
+const LAST_WRITE: &str = ".last";
 
 /// Where a stream ends up, and how much of it has.
 pub struct Outlet {
     target: File,
     file: Option<Arc<OutputFile>>,
+    last_write: LastWrite,
     mapping: MmapMut,
     takes_sendfile: bool,
     is_terminal: bool,
@@ -54,20 +61,25 @@ struct Record {
 impl Outlet {
     /// Goes on from where the file `record` and the ledger beside it say, or from zero if they are new.
     pub fn open(target: OwnedFd, record: &Path) -> io::Result<Self> {
-        let (place, mut mapping) = (ledger_path(record), map(record)?);
+        let (place, copy, mut mapping) = (beside(record, LEDGER), beside(record, LAST_WRITE), map(record)?);
         let (record, boot): (&mut Record, _) = (bytemuck::from_bytes_mut(&mut mapping), this_boot());
-        let (was_durable, last) = (record.boot == ANY_BOOT, *record);
+        let (target, mut earlier) = (File::from(target), Ledger::load(&place)?);
+        let (was_durable, mut last) = (record.boot == ANY_BOOT, *record);
+        if let Some(ledger) = earlier.as_mut().filter(|_| last.boot == boot) {
+            last.offset = last_write::settle(&copy, ledger, last.offset).unwrap_or(last.offset);
+        }
         let passed = |earlier: Option<&Ledger>| {
             let is_known = (was_durable || last.boot == boot) && earlier.is_none_or(file::sync_abandoned);
             earlier.map_or(0, |ledger| ledger.first().offset).max(if is_known { last.offset } else { 0 })
         };
-        let (target, earlier) = (File::from(target), Ledger::load(&place)?);
         let (file, offset) = match target.metadata()?.is_file() {
             true => {
                 OutputFile::open(&target, &place, earlier, passed).map(|(it, at)| (Some(Arc::new(it)), at))?
             }
             false => (None, passed(earlier.as_ref())),
         };
+        // The old copy must not outlive the offset that it goes with.
+        let last_write = LastWrite::create(&copy);
         *record = Record { offset, boot };
         if was_durable {
             mapping.flush()?;
@@ -76,7 +88,7 @@ impl Outlet {
             ledger::remove(&place)?;
         }
         let takes_sendfile = file.as_ref().is_none_or(|file| file.reserves);
-        Ok(Self { is_terminal: target.is_terminal(), target, file, mapping, takes_sendfile })
+        Ok(Self { is_terminal: target.is_terminal(), target, file, last_write, mapping, takes_sendfile })
     }
 
     /// Syncs the target and then the record, which therefore holds after a loss of power, and on another machine.
@@ -123,12 +135,15 @@ impl Outlet {
     }
 
     fn pass_some(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let Self { target, file, mapping, takes_sendfile, .. } = self;
+        let Self { target, file, last_write, mapping, takes_sendfile, .. } = self;
         let Record { offset, .. } = bytemuck::from_bytes_mut(mapping);
         match file {
             None => write(target, bytes, offset, takes_sendfile).map(drop),
             Some(file) => match file.repair(*offset, bytes)? {
-                0 => file.add(target, *offset, bytes, |sink, rest| write(sink, rest, offset, takes_sendfile)),
+                0 => {
+                    last_write.keep(*offset, if *takes_sendfile { &[] } else { bytes });
+                    file.add(target, *offset, bytes, |sink, rest| write(sink, rest, offset, takes_sendfile))
+                }
                 count => {
                     *offset += count as u64;
                     Ok(())
@@ -144,7 +159,7 @@ impl Outlet {
 
 /// How much of the file that an outlet with this `record` writes to is sure to need no repair.
 pub(crate) fn sound_bytes(record: &Path) -> u64 {
-    match Ledger::load(&ledger_path(record)).map(|ledger| ledger.map(|it| it.first())) {
+    match Ledger::load(&beside(record, LEDGER)).map(|ledger| ledger.map(|it| it.first())) {
         Ok(Some(first)) if first.length > 0 => first.position,
         Ok(_) => u64::MAX,
         // It may have been read in the middle of a change.
@@ -152,9 +167,9 @@ pub(crate) fn sound_bytes(record: &Path) -> u64 {
     }
 }
 
-fn ledger_path(record: &Path) -> PathBuf {
+fn beside(record: &Path, ending: &str) -> PathBuf {
     let mut path = record.as_os_str().to_owned();
-    path.push(".ledger");
+    path.push(ending);
     path.into()
 }
 

@@ -12,7 +12,7 @@ use rustix::fs::{AtFlags, FsWord, StatxFlags, fstatfs, major, minor, statx};
 
 /// The least that a disk writes.
 pub(super) const SECTOR_BYTES: u64 = 512;
-/// A write makes a file longer in steps, each of which ends with a page or with the write. No disk gets another size.
+/// A plain write makes a file longer in steps, each of which ends with a page or with the write. No disk gets another size.
 pub(super) const PAGE_BYTES: u64 = 4096;
 
 /// These are from statfs(2).

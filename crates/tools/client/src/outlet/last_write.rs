@@ -1,0 +1,59 @@
+//! A copy of the write to a file that is under way, by which the next client learns how far a kill let it get.
+//!
+//! The file's size cannot tell, since other writers may have come before or after. The copy is not synced, so it serves only in
+//! the boot that made it.
+
+use std::fs::{self, File};
+use std::io::IoSlice;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use rustix::io::pwritev;
+
+use super::file::open_again;
+use super::ledger::{Extent, Ledger};
+use super::ordering::{PAGE_BYTES, mount_of};
+
+/// The copy's file has the write's offset in the stream, and then its bytes. It is empty once its client is done with it.
+pub(super) struct LastWrite(Option<File>);
+
+impl LastWrite {
+    /// The output matters more than its copy, so a folder that has no room for that is no error.
+    pub fn create(place: &Path) -> Self {
+        Self(File::options().write(true).create(true).truncate(true).mode(0o600).open(place).ok())
+    }
+
+    /// A write that keeps its own count, as `sendfile` does, needs no `bytes`.
+    pub fn keep(&mut self, offset: u64, bytes: &[u8]) {
+        let Some(copy) = &self.0 else { return };
+        let header = offset.to_le_bytes();
+        if pwritev(copy, &[IoSlice::new(&header), IoSlice::new(bytes)], 0) != Ok(header.len() + bytes.len()) {
+            *self = Self(None);
+        }
+    }
+}
+
+impl Drop for LastWrite {
+    fn drop(&mut self) {
+        let _ = self.0.as_ref().map(|copy| copy.set_len(0));
+    }
+}
+
+/// If a client was killed before it had `recorded` all of its last write, returns the offset up to which that was made.
+/// If another writer has taken the rest of its place, the ledger gives that up.
+pub(super) fn settle(place: &Path, ledger: &mut Ledger, recorded: u64) -> Option<u64> {
+    let last = Some(ledger.last()).filter(|it| (it.offset..it.end()).contains(&recorded))?;
+    let (copy, file) = (fs::read(place).ok()?, open_again(ledger).ok()??);
+    let bytes = copy.strip_prefix(&last.offset.to_le_bytes())?;
+    let mut found = vec![0; last.length as usize];
+    let count = file.read_at(&mut found, last.position).ok()?;
+    let same = found[..count].iter().zip(bytes).take_while(|(found, byte)| found == byte).count() as u64;
+    // A kill stops a write only at the end of a page. What looks like more of it is another writer's line that begins alike.
+    let excess = if same == last.length { 0 } else { (last.position + same) % PAGE_BYTES };
+    let length = same.saturating_sub(excess).max(recorded - last.offset);
+    // Through another mount, strange bytes may be old blocks.
+    if found[length as usize..].iter().any(|&byte| byte != 0) && mount_of(&file).is_none_or(|id| id == ledger.mount.id) {
+        ledger.enter(Extent { length, ..last });
+    }
+    Some(last.offset + length)
+}
