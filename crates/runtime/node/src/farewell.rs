@@ -228,11 +228,11 @@ impl Others<'_> {
             }
             Ok(found) => found.member.address == member.address,
             Err(error) => {
-                error.is_nobody_there() && (self.resigned.contains(&member.id) || is_vacant_here(member.address))
+                error.is_nobody_there()
+                    && (self.resigned.contains(&member.id) || is_vacant_here(member.address))
             }
         }
     }
-
 }
 
 /// Whether an address is on loopback, and Linux lists no listener there. A process id would say nothing of a node in another container.
@@ -246,9 +246,9 @@ fn is_vacant_here(address: SocketAddr) -> bool {
     let words = octets.as_chunks().0.iter().map(|&word| format!("{:08X}", u32::from_ne_bytes(word)));
     let (ip, port) = (String::from_iter(words), format!(":{:04X}", address.port()));
     let is_its_listener = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
-        [_, local, _, LISTENS, ..] => {
-            local.strip_suffix(&port).is_some_and(|it| it.ends_with(&ip) || it.bytes().all(|digit| digit == b'0'))
-        }
+        [_, local, _, LISTENS, ..] => local
+            .strip_suffix(&port)
+            .is_some_and(|it| it.ends_with(&ip) || it.bytes().all(|digit| digit == b'0')),
         _ => false,
     };
     let lists_none = |table| fs::read_to_string(table).map(|text| !text.lines().any(is_its_listener));

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::thread;
 
 use spanvm_client::outlet::Outlet;
 use tempfile::TempDir;
@@ -208,4 +209,25 @@ fn another_file_gets_again_only_what_could_not_be_synced() {
     let scene = Scene::new();
     scene.fail_sync();
     assert_eq!(scene.attach("other").as_bytes(), &STREAM[SYNCED..]);
+}
+
+#[test]
+fn nothing_is_repeated_beside_a_writer_that_shares_the_open_file() {
+    let (scene, stream) = (Scene(tempfile::tempdir().unwrap()), STREAM.repeat(50_000));
+    for round in 0..10 {
+        let (record, shared) = (format!("out{round}"), scene.append_to("log"));
+        shared.set_len(0).unwrap();
+        let mut outlet =
+            Outlet::open(shared.try_clone().unwrap().into(), &scene.0.path().join(&record)).unwrap();
+        thread::scope(|scope| {
+            let ours = scope.spawn(|| {
+                (1..=10).for_each(|part| outlet.pass(0, &stream[..stream.len() / 10 * part]).unwrap())
+            });
+            while !ours.is_finished() {
+                (&shared).write_all(b"#").unwrap();
+            }
+        });
+        scene.open(&record, "log").pass(0, &stream).unwrap();
+        assert!(scene.read("log").replace('#', "").as_bytes() == stream);
+    }
 }

@@ -31,6 +31,8 @@ use super::ordering::{PAGE_BYTES, SECTOR_BYTES, may_have_failed, mount_of, order
 pub struct OutputFile {
     /// Opened anew if that is allowed, so that it writes at any position, and no other user takes a sync's error from it.
     own: File,
+    /// Opened anew for appending, so that its position says where a write went, whoever shares the target's.
+    appender: Option<File>,
     can_repair: bool,
     appends: bool,
     /// Whether its places are reserved. Otherwise only a plain `write` is safe.
@@ -60,7 +62,8 @@ impl OutputFile {
         let link = PathBuf::from(format!("/proc/self/fd/{}", target.as_raw_fd()));
         let (path, size) = (fs::read_link(&link).unwrap_or_default(), target.metadata()?.len());
         let (id, flags) = (identify(target, &path)?, fcntl_getfl(target)?);
-        let appends = flags.contains(OFlags::APPEND);
+        let (appends, is_writable) =
+            (flags.contains(OFlags::APPEND), flags.intersects(OFlags::WRONLY | OFlags::RDWR));
         let reopened = File::options().read(true).write(true).open(&link);
         let can_repair = reopened.is_ok();
         let own = reopened.or_else(|_| File::open(&link)).or_else(|_| target.try_clone())?;
@@ -113,9 +116,12 @@ impl OutputFile {
         let (has_failed, ledger) = (Mutex::new(false), Mutex::new(ledger));
         let file = Self {
             own,
+            appender: (appends && is_writable)
+                .then(|| File::options().append(true).open(&link).ok())
+                .flatten(),
             can_repair,
             appends,
-            reserves: can_repair && !appends && flags.intersects(OFlags::WRONLY | OFlags::RDWR),
+            reserves: can_repair && !appends && is_writable,
             is_mount_new,
             inherited_size: size,
             block_bytes,
@@ -250,9 +256,10 @@ impl OutputFile {
             let (count, written) = self.fill(target, expected, bytes, write)?;
             (expected, count, written)
         } else {
-            let written = write(target, bytes);
+            let mut sink = self.appender.as_ref().unwrap_or(target);
+            let written = write(sink, bytes);
             let count = *written.as_ref().unwrap_or(&0);
-            (target.stream_position()?.saturating_sub(count as u64), count, written.map(drop))
+            (sink.stream_position()?.saturating_sub(count as u64), count, written.map(drop))
         };
         ledger.stamp = stamp(target)?;
         if position != expected || expected < first_position {
@@ -294,7 +301,8 @@ impl OutputFile {
 /// Syncs what an earlier client wrote to a file that no longer takes the stream, and says whether that is sure to be whole.
 /// A file that has gone needs nothing.
 pub(super) fn sync_abandoned(ledger: &Ledger) -> bool {
-    ledger.failed_size == 0 && open_again(ledger).is_ok_and(|file| file.is_none_or(|it| sync_data(&it).is_ok()))
+    ledger.failed_size == 0
+        && open_again(ledger).is_ok_and(|file| file.is_none_or(|it| sync_data(&it).is_ok()))
 }
 
 /// Opens a ledger's file for reading, unless it has gone from its path.

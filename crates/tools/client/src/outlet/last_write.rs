@@ -52,7 +52,9 @@ pub(super) fn settle(place: &Path, ledger: &mut Ledger, recorded: u64) -> Option
     let excess = if same == last.length { 0 } else { (last.position + same) % PAGE_BYTES };
     let length = same.saturating_sub(excess).max(recorded - last.offset);
     // Through another mount, strange bytes may be old blocks.
-    if found[length as usize..].iter().any(|&byte| byte != 0) && mount_of(&file).is_none_or(|id| id == ledger.mount.id) {
+    if found[length as usize..].iter().any(|&byte| byte != 0)
+        && mount_of(&file).is_none_or(|id| id == ledger.mount.id)
+    {
         ledger.enter(Extent { length, ..last });
     }
     Some(last.offset + length)
