@@ -9,7 +9,7 @@
 
 1. Their sector had been synced. The ledger now keeps the file's size at its last sync.
 2. The file ends inside the write that was to go there, and in the same page. A write grows a file only to its own end or a page's, so this one never reached them.
-   For that the ledger keeps each write apart, where it used to join them. This holds on any file system and any kernel.
+   For that the ledger keeps each write apart, where it used to join them. This holds on any file system and any kernel, but [not at the end of a page of the stream](bug-old-blocks-inside-a-sendfile.md).
 3. No loss of power can have left old blocks, by the mount or by the kind of file system. And their block had been synced, or no write-back can have left
    any: the file system is not ext4, or it has had no warning since before the write.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A node that is [told to stop](bug-sigterm-ends-unprotected-guest.md) leaves once the other members are dead, and took a refused call for proof of that. It did the same with an answer from another node to which the call had been led.
 
-**Fix.** A member is gone if a new node gives its address as its own. A refused call counts only if the member ran on the same machine and its process is gone, or if its last word was that it is leaving too.
+**Fix.** A member is gone if a new node gives its address as its own. A refused call counts only if [nothing listens at the member's address on loopback](bug-sigterm-in-a-container.md), or if its last word was that it is leaving too.
 A node that leaves [with all the others](bug-sigterm-to-all-never-ends.md) first lingers for 2.5 s, so that they hear that word.
 
 **Test.** `tests/defects/cluster/sigterm-behind-a-firewall`. No test has two machines, or leads the call elsewhere.

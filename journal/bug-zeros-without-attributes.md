@@ -9,7 +9,7 @@ The job's bytes were whole.
 notice waits a second for that at most, and only once if the folder hangs.
 
 The ledger does not replace the attribute, which needs no state folder: that folder may be what the notice says is hung or full, and some commands have none.
-A notice that has neither is still written, with no record.
+A notice that has neither is still written, [with no record](bug-notice-with-no-record.md).
 
 **Test.** `tests/defects/job/zeros-without-attributes`.
 
