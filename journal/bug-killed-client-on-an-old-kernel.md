@@ -7,8 +7,8 @@
 **Cause.** Each client must then take the mount for a new one.
 
 **Fix.** [A file that ends inside a write](bug-old-blocks-after-a-remount.md) needs no such number, which mends the case of a short line. So does a place in a
-sector that was synced. If another writer has added more than the write that was never made, only the mount tells, or [the copy of a write that a kill cut short](bug-line-that-begins-alike.md).
-So what is left is a file that was cut after its write had ended, which is what the script makes. The older kind of number is
+sector that was synced. If another writer has added more than the write that was never made, only the mount tells, or, on a file system that orders its data,
+[the copy of the write that was under way](bug-line-that-begins-alike.md). The older kind of number is
 used again by the next mount, so to trust it would let old blocks pass with status 0, which is worse.
 
 **Test.** `tests/defects/job/killed-client-on-an-old-kernel`, an expected failure, in which a seccomp filter refuses the number.

@@ -10,6 +10,5 @@ In 100 kills, each at a write, the output was then exact with `>` and `>>`, with
 
 **Test.** `tests/defects/job/line-that-begins-alike`.
 
-**Cost.** Output that is appended is copied once more, with no sync, and one write of it lies in the state folder while the client runs. 400 MiB took 4.1 to 4.4 s, against 4.0 to 5.3 s before.
-Before Linux 6.8 the client cannot see a new mount in the same boot, so there old blocks in the place of the very write that a kill cut short pass for another writer's.
-After a loss of power there is no copy, and a line that begins alike can still take the start of the output.
+**Cost.** Output to a file is copied once more, with no sync, and one write of it lies in the state folder while the client runs. 400 MiB took 3.1 to 4.5 s, against 2.9 to 4.2 s before, in six runs each.
+[After a loss of power there is no copy](bug-line-alike-after-a-power-cut.md).

@@ -13,4 +13,4 @@ A relative: with `>>`, the client learnt where a write had gone from the shared 
 
 **Test.** `tests/defects/job/shared-position-loses-lines` and `reserved-place-is-filled`, and `nothing_is_repeated_beside_a_writer_that_shares_the_open_file` in `client/tests/outlet.rs`.
 
-**Cost.** [A place can show as zeros until it is filled](bug-killed-client-leaves-a-hole.md). One more descriptor for a file that is appended to. 400 MiB to a file took 3.8 to 4.7 s, against 3.9 to 5.9 s before, in three runs each.
+**Cost.** [A place can show as zeros until it is filled](bug-killed-client-leaves-a-hole.md). One more descriptor for a file that is appended to. It cost no time that could be measured.

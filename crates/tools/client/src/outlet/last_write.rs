@@ -12,7 +12,7 @@ use rustix::io::pwritev;
 
 use super::file::open_again;
 use super::ledger::{Extent, Ledger};
-use super::ordering::{PAGE_BYTES, mount_of};
+use super::ordering::{PAGE_BYTES, may_have_failed, mount_of, orders_data};
 
 /// The copy's file has the write's offset in the stream, and then its bytes. It is empty once its client is done with it.
 pub(super) struct LastWrite(Option<File>);
@@ -23,7 +23,6 @@ impl LastWrite {
         Self(File::options().write(true).create(true).truncate(true).mode(0o600).open(place).ok())
     }
 
-    /// A write that keeps its own count, as `sendfile` does, needs no `bytes`.
     pub fn keep(&mut self, offset: u64, bytes: &[u8]) {
         let Some(copy) = &self.0 else { return };
         let header = offset.to_le_bytes();
@@ -51,10 +50,11 @@ pub(super) fn settle(place: &Path, ledger: &mut Ledger, recorded: u64) -> Option
     // A kill stops a write only at the end of a page. What looks like more of it is another writer's line that begins alike.
     let excess = if same == last.length { 0 } else { (last.position + same) % PAGE_BYTES };
     let length = same.saturating_sub(excess).max(recorded - last.offset);
-    // Through another mount, strange bytes may be old blocks.
-    if found[length as usize..].iter().any(|&byte| byte != 0)
-        && mount_of(&file).is_none_or(|id| id == ledger.mount.id)
-    {
+    // Strange bytes may also be old blocks, after a loss of the disk's power or a failed write-back.
+    let is_unharmed =
+        mount_of(&file).map_or_else(|| orders_data(&file).unwrap_or(false), |id| id == ledger.mount.id);
+    let is_sound = is_unharmed && !may_have_failed(&file, true).unwrap_or(true);
+    if is_sound && found[length as usize..].iter().any(|&byte| byte != 0) {
         ledger.enter(Extent { length, ..last });
     }
     Some(last.offset + length)

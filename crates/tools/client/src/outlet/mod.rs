@@ -141,7 +141,7 @@ impl Outlet {
             None => write(target, bytes, offset, takes_sendfile).map(drop),
             Some(file) => match file.repair(*offset, bytes)? {
                 0 => {
-                    last_write.keep(*offset, if *takes_sendfile { &[] } else { bytes });
+                    last_write.keep(*offset, bytes);
                     file.add(target, *offset, bytes, |sink, rest| write(sink, rest, offset, takes_sendfile))
                 }
                 count => {
