@@ -184,6 +184,8 @@ pub enum Error {
 
     #[error("the guest is suspended: `spanvm resume --state {path}` goes on with it, and `spanvm stop --state {path}` gives it up", path = .0.display())]
     Suspended(PathBuf),
+    #[error("the guest is suspended: `spanvm resume` with its state folder goes on with it")]
+    SuspendedOnCluster,
     #[error(
         "a guest without protection has no commit to stop at, so it cannot be suspended: run it on three nodes or more"
     )]

@@ -82,6 +82,7 @@ fn stop_on_cluster(target: &mut Target, force: bool) -> Result<(), Error> {
     if !force {
         match wind_down(target) {
             Ok(()) | Err(Error::Ended) => {}
+            Err(error @ Error::SuspendedOnCluster) => return Err(error),
             Err(error) => return Err(error.with_advice("--force cuts the guest's power".into())),
         }
     }

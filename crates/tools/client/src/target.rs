@@ -10,7 +10,7 @@ use spanvm_transport::Keys;
 
 use crate::machine::ROOT_SERIAL;
 use crate::report::Survey;
-use crate::snapshot::Spending;
+use crate::snapshot::{Snapshot, Spending};
 use crate::state::Stage;
 use crate::waiting::{Stopwatch, Wait};
 use crate::{Error, Subject, load_keys, replicas, say};
@@ -77,7 +77,7 @@ impl Target {
         Ok(survey)
     }
 
-    /// Waits until a member answers. A guest that has halted or is gone is an error.
+    /// Waits until a member answers. A guest that has halted, is suspended or is gone is an error.
     pub fn status(&mut self) -> Result<GuestStatus, Error> {
         let (mut wait, mut shut_out) = (Wait::begin(), Stopwatch::start());
         loop {
@@ -103,9 +103,29 @@ impl Target {
                 None if survey.may_have_members() => {
                     wait.explain("for a member of the guest to answer; Ctrl-C gives up")
                 }
-                None => return Err(Error::Ended),
+                None => return self.check_not_suspended().and(Err(Error::Ended)),
             }
             sleep(INTERVAL);
+        }
+    }
+
+    /// For a guest that has no member. Its nodes leave it before a state folder notes a suspension, if one ever does.
+    pub fn check_not_suspended(&self) -> Result<(), Error> {
+        match &self.subject {
+            Subject::State(state) => match state.run_if_any()? {
+                Some(run)
+                    if run.id == self.run && !run.has_ended() && Snapshot::exists(state, &run, true)? =>
+                {
+                    Err(Error::Suspended(state.path().to_owned()))
+                }
+                _ => Ok(()),
+            },
+            Subject::Cluster { .. } => match Snapshot::find_at(self.addresses(), &self.keys, self.run) {
+                Ok(_) | Err(Error::SnapshotLacksFolders(_) | Error::SnapshotOutOfReach(_)) => {
+                    Err(Error::SuspendedOnCluster)
+                }
+                Err(_) => Ok(()),
+            },
         }
     }
 

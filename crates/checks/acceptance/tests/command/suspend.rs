@@ -196,6 +196,29 @@ fn suspended_guest_goes_on_with_no_byte_lost_or_repeated() {
     assert_eq!(files(&sandbox.path(""), "share.spent"), [""; 0].map(PathBuf::from));
 }
 
+/// With no client, nothing notes the suspension in the state folder.
+#[test]
+fn guest_that_its_nodes_have_saved_and_left_is_not_said_to_have_ended() {
+    let sandbox = Sandbox::new();
+    let cluster = Cluster::of_three(&sandbox);
+    let client = start(&sandbox, &format!("{} --memory 128M", cluster.flags()), "echo ready; sleep 1000");
+    let visitors = [cluster.flags(), "--state state".into()].map(|guest| {
+        let mut exec = crate::spanvm(&format!("exec {guest} -- sh -c"));
+        let mut visitor = sandbox.start(exec.arg("echo in; sleep 1000"));
+        visitor.wait_for("in\n", LIMIT);
+        visitor
+    });
+    signal(client.id(), Signal::KILL);
+    client.finish(LIMIT);
+    succeed(&sandbox, &mut crate::spanvm(&format!("suspend {}", cluster.flags())));
+    for finished in visitors.map(|visitor| visitor.finish(LIMIT)) {
+        assert!(finished.code == Some(125) && finished.stderr.contains("is suspended"), "{finished}");
+    }
+    refused(&sandbox, sandbox.spanvm("cp").args(["/etc/passwd", "copy"]), "is suspended");
+    refused(&sandbox, sandbox.spanvm("drain").arg("0"), "is suspended");
+    refused(&sandbox, &mut sandbox.spanvm("profile"), "is suspended");
+}
+
 #[test]
 fn any_one_folder_may_be_gone_or_damaged() {
     let sandbox = Sandbox::new();

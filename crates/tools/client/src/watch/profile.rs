@@ -51,7 +51,9 @@ pub fn profile(
     });
     match nodes.iter().filter(|(_, outcome)| outcome.is_err()).count() {
         0 => {}
-        lost if lost == nodes.len() => say("the guest ended, or fell silent, before the profile did"),
+        lost if lost == nodes.len() => {
+            say("the guest ended, was suspended or fell silent before the profile did")
+        }
         lost => say(format_args!("{lost} of the nodes did not answer to the end")),
     }
     let nodes = nodes.into_iter().map(|(node, _)| node).collect();
@@ -67,7 +69,7 @@ fn wait_for_members(target: &mut Target) -> Result<Roster, Error> {
             survey if survey.may_have_members() => {
                 waiting.call_once(|| say("waiting for the guest to answer"))
             }
-            _ => return Err(Error::NotRunning),
+            _ => return target.check_not_suspended().and(Err(Error::NotRunning)),
         }
         thread::sleep(PIECE);
     }
