@@ -129,6 +129,8 @@ pub struct Resume {
     pub devices_source: NodeId,
     /// Whether the guest stays at that commit for the whole view, so that the members can save it.
     pub is_held: bool,
+    /// How many members the guest has lost so far. A snapshot has no ledger, so it keeps the count here.
+    pub failovers: u32,
 }
 
 /// The members, and what each of them holds.

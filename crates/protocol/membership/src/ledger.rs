@@ -166,9 +166,9 @@ impl Ledger {
 
     /// The ledger of a guest that goes on from a held view, unless it cannot do without the member that is `lost`.
     pub fn after_suspension(held: Arc<View>, lost: Option<NodeId>) -> Option<Self> {
-        let epoch = held.resume.as_ref().filter(|resume| resume.is_held)?.epoch;
+        let &Resume { epoch, failovers, .. } = held.resume.as_ref().filter(|resume| resume.is_held)?;
         let last_snapshot = Some(LastSnapshot::of(&held));
-        let mut ledger = Self { epoch, exposed: false, last_snapshot, ..Self::new(held) };
+        let mut ledger = Self { epoch, exposed: false, last_snapshot, failovers, ..Self::new(held) };
         match lost {
             Some(node) if ledger.can_spare(node) => ledger.evict(node, &[], &mut Vec::new()),
             Some(_) => return None,
@@ -543,7 +543,8 @@ impl Ledger {
         let source = |host: &NodeId| if view.member(*host).is_some() { *host } else { then.backups[host] };
         let (vcpu_sources, devices_source) = (then.hosts.iter().map(source).collect(), source(&then.devices));
         let is_held = matches!(self.suspension, Suspension::Saving(_));
-        view.resume = Some(Resume { epoch: self.epoch, vcpu_sources, devices_source, is_held });
+        let (epoch, failovers) = (self.epoch, self.failovers);
+        view.resume = Some(Resume { epoch, vcpu_sources, devices_source, is_held, failovers });
         (self.view, self.whole, self.quiescing) = (Arc::new(view), false, false);
         self.applicants.iter_mut().for_each(|applicant| applicant.admitted = false);
         (self.replicas, self.claimants) = (self.view.replicas.clone(), self.view.claimants());

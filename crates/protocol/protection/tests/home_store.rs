@@ -105,6 +105,7 @@ impl Cluster {
             vcpu_sources: Vec::new(),
             devices_source: NODES[1],
             is_held: false,
+            failovers: 1,
         };
         (self.view.id, self.view.resume, self.view.homes[0]) = (ViewId(2), Some(resume), NODES[HOLDER]);
         self.view.inheritances = vec![Inheritance { slab: SlabId(0), from }];

@@ -85,7 +85,10 @@ impl Narrator {
             say("the guest is running again");
         }
         if status.protected && status.failovers > self.failovers_made_good {
-            say("the guest is protected again");
+            // The count outlasts a suspension, and the history does not.
+            if self.told.iter().any(|line| line.contains(" was lost at ")) {
+                say("the guest is protected again");
+            }
             self.failovers_made_good = status.failovers;
         }
         if status.state == GuestState::Frozen || status.detail.is_some() {

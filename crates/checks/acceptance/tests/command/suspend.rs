@@ -196,6 +196,28 @@ fn suspended_guest_goes_on_with_no_byte_lost_or_repeated() {
     assert_eq!(files(&sandbox.path(""), "share.spent"), [""; 0].map(PathBuf::from));
 }
 
+#[test]
+fn failovers_are_counted_across_suspensions_and_told_once() {
+    let sandbox = Sandbox::new();
+    let mut guest = Guest::start(&sandbox, FOUR, BUSY);
+    strike_devices(&sandbox, Signal::KILL);
+    for (failovers, loses_share) in [(1, false), (2, true), (2, false)] {
+        protected_on(&sandbox, 3);
+        guest.suspend();
+        if loses_share {
+            flip_a_bit(&shares(&sandbox)[0]);
+        }
+        guest.resume("");
+        guest.go_on();
+        protected_on(&sandbox, 3);
+        assert_eq!(sandbox.status()["failovers"], failovers);
+        guest.go_on();
+        let mut has_told = || guest.client().stderr().contains("protected again");
+        wait_until("only a new loss is told of", || (has_told() == loses_share).then_some(()));
+    }
+    guest.end_busy();
+}
+
 /// With no client, nothing notes the suspension in the state folder.
 #[test]
 fn guest_that_its_nodes_have_saved_and_left_is_not_said_to_have_ended() {

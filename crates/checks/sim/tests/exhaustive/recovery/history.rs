@@ -44,6 +44,7 @@ impl History {
             vcpu_sources: Vec::new(),
             devices_source: view.devices,
             is_held: false,
+            failovers: self.losses() as u32,
         };
         View { resume: (self.losses() > 0).then_some(resume), ..view }
     }
