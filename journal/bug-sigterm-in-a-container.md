@@ -4,8 +4,10 @@
 
 **Cause.** A refused call counted if the member ran on the same machine and its process was gone. In another namespace, its id names no process, or a stranger.
 
-**Fix.** Process ids are no longer asked. A refused call counts if the member's address is on loopback, and Linux lists no listener there.
+**Fix.** A refused call counts only if the member's address is on loopback too, and Linux lists no listener there.
+At first that replaced the look for its process, and a separate review then lost a guest whose node was alive behind a tunnel that was down. So both signs are needed.
 
-**Test.** `tests/defects/cluster/sigterm-in-a-container`.
+**Test.** `tests/defects/cluster/sigterm-in-a-container` and `sigterm-behind-a-tunnel`.
 
 **Cost.** Nodes that share a machine and use other addresses than loopback are now like any on two machines: one whose guest is truly lost stays until the dead are started again, the run is stopped, or a second SIGTERM comes.
+So does one in a container where a stranger has a dead member's process id. A member that is both in another container and behind a broken tunnel on loopback still passes for dead.

@@ -228,14 +228,21 @@ impl Others<'_> {
             }
             Ok(found) => found.member.address == member.address,
             Err(error) => {
-                error.is_nobody_there()
-                    && (self.resigned.contains(&member.id) || is_vacant_here(member.address))
+                error.is_nobody_there() && (self.resigned.contains(&member.id) || has_died_here(member))
             }
         }
     }
 }
 
-/// Whether an address is on loopback, and Linux lists no listener there. A process id would say nothing of a node in another container.
+/// Either sign alone can be false: a node in another container has no process here, and one whose tunnel is down has no listener.
+fn has_died_here(member: &Member) -> bool {
+    // A zombie has no memory left.
+    let status = fs::read_to_string(format!("/proc/{}/status", member.pid));
+    status.map_or_else(|it| it.kind() == io::ErrorKind::NotFound, |it| !it.contains("VmSize"))
+        && is_vacant_here(member.address)
+}
+
+/// Whether an address is on loopback, and Linux lists no listener there.
 fn is_vacant_here(address: SocketAddr) -> bool {
     const LISTENS: &str = "0A";
     let octets = match address.ip() {
