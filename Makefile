@@ -94,7 +94,7 @@ test: lint all fuzzers planted
 test-tools: programs tools
 	cargo test --locked -p spanvm-acceptance --test command -- --ignored programs::
 
-# Real nodes under real power cuts and packet loss, judged against docs/promise-list.md. It needs root and half an hour, so it is
+# Real nodes under real power cuts and packet loss, judged against docs/promise-list.md. It needs root and an hour, so it is
 # apart from the other tests. CHECK takes its arguments, as in `make promises CHECK="--seed 7 power"`.
 promises: programs toy linux
 	tests/promises/check $(CHECK)

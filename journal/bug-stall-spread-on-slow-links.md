@@ -23,6 +23,8 @@ and a vCPU's of 6.8 s.
 
 The vCPUs' own waits are short because their busy threads need only one turn for a step. No change to TCP or to the gateway can help, and none to the turns was tried for this.
 
+They are not always short. In [the ninth check](ninth-check.md), through losses, three busy threads took 47 s to hear a line of input, and 25 s of that came after the fourth had heard it.
+
 **Test.** `tests/defects/stalls/stall-spread-on-slow-links`, which is an expected failure.
 
 **Cost.** That of [the turns](bug-spread-on-slow-links.md).

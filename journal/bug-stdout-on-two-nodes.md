@@ -5,6 +5,7 @@ is too large to repair in about two seconds, for one with no room for its parity
 how long ago the fault was healed.
 
 On a busy host a small guest is slow to repair too: [the eighth check](eighth-check.md) lost one of 192 MiB in this way.
+In [the ninth](ninth-check.md), guests of under 450 MiB spoke unprotected after every loss in `slow`, on links of 3 ms and 65 MB/s, and in `spilled`.
 
 **Cause.** Two promises meet. Output must survive one more loss, and must come within five seconds of this one. [It is held](bug-stdout-while-unprotected.md) wherever both can be kept.
 

@@ -158,6 +158,7 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [sigterm-lost-between-lives](bug-sigterm-lost-between-lives.md) | A node ignored a SIGTERM that came as its guest ended | mended |
 | [sigterm-to-all-never-ends](bug-sigterm-to-all-never-ends.md) | SIGTERM to all nodes of a guest that cannot be suspended ended none | mended |
 | [silenced-panic-never-ends](bug-silenced-panic-never-ends.md) | A silenced kernel that panicked early left the run waiting | mended |
+| [sleeping-worker-hangs-unseen](bug-sleeping-worker-hangs-unseen.md) | A node whose worker was stopped in its sleep is not dropped | **open** |
 | [spin-loses-timer](bug-spin-loses-timer.md) | A program that spun until a signal came hung for good | mended |
 | [unlisted-node-outlives-stop](bug-unlisted-node-outlives-stop.md) | `stop` killed no node where the kernel lists no locks | mended |
 
@@ -200,6 +201,7 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [long-lived-nodes-fail-over-late](bug-long-lived-nodes-fail-over-late.md) | After thirty joins, four nodes failed over as slowly as a large cluster | mended |
 | [loss-beside-a-hung-disk](bug-loss-beside-a-hung-disk.md) | Writes stood still for 25 s after a loss beside a hung disk | mended |
 | [make-test-fails-now-and-then](bug-make-test-fails-now-and-then.md) | `make test` failed now and then, on a right system | mended |
+| [slow-answer-spans-a-loss](bug-slow-answer-spans-a-loss.md) | In a guest that spills, one loss can make an answer take 8 s | **open** |
 | [slow-thaw](bug-slow-thaw.md) | A guest stayed frozen for too long after the mending | mended |
 | [spill-onto-a-hung-disk](bug-spill-onto-a-hung-disk.md) | A loss beside a hung disk freezes a guest that must spill | mended |
 | [spread-on-a-busy-host](bug-spread-on-a-busy-host.md) | With over 48 vCPUs for each core, on a busy host, Linux stands still for over 5 s | **open** |

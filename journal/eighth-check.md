@@ -58,4 +58,4 @@ The original check ran whole at `45b7f0b`, on seed 178141, with 97 faults, and e
 
 `spread` was then run seven times at once on that seed. Its worst waits were 7.0, 6.3 and 5.3 s, and without [turns](bug-spread-on-slow-links.md) 6.8, 7.4 and 15.4 s. At `b9d9b6c` it was 6.4 s, in a run that ended after four faults.
 
-In a separate review, on a build that was not kept, a node with a stopped worker was once not dropped within 60 s (P23), though the guest went on. That was not traced.
+In a separate review, on a build that was not kept, a node with a stopped worker was once not dropped within 60 s (P23), though the guest went on. That was [traced later](bug-sleeping-worker-hangs-unseen.md).

@@ -26,6 +26,9 @@ paths = [path for path in glob.glob(f"/proc/{sys.argv[1]}/fd/*") if "/n" in (to 
 assert paths, "no spill file"
 for file in [os.open(path, os.O_RDWR) for path in paths]:
     for at in range(100, os.fstat(file).st_size, 4096): os.pwrite(file, bytes([os.pread(file, 1, at)[0] ^ 1]), at)' $victim || exit 1; }
+spill_files() { for i; do find /proc/${pid[$i]}/fd -lname '*/spill (deleted)'; done; }
+sealed() { python3 -c 'import os, sys, zlib
+for _ in range(int(sys.argv[1]) * 256): block = os.urandom(4092); sys.stdout.buffer.write(block + zlib.crc32(block).to_bytes(4, "little"))' $1; }
 mark='echo kept | dd of=/dev/vdb conv=fsync status=none' toy=$SPANVM_IMAGE/../toy.elf on='--config lab/cluster.toml' three='""" + SMALL + "'\n"
 
 ANSWERS = [
@@ -276,6 +279,35 @@ REMAINS = [
         kill -KILL $(process 2); await whole 4 2; kill -TERM $(process 3); await test -e ended3; await whole 3 2"""),
 ]
 
+# `sealed` makes so many MiB of blocks that each end with their own CRC-32, and so all have the same one.
+BLEMISHES = [
+    *[("spill-mend", r"""cluster 4 64M; spill; await says protected True; files=$(spill_files 1 2 3); """ + loss + r"""
+        for file in $files; do dd if=""" + source + r""" of=$file bs=4k seek=$(($(cat seed) % 512)) count=64 conv=notrunc status=none || exit 1; done
+        await grep -q 'spill file is damaged' n[123]/node.log; echo >go; wait $client; is "$? $(tail -1 log) $(grep -c rollback s/events.jsonl)" "0 $(head -1 log) """ + str(len(loss[:1])) + r""""
+        kill -0 ${pid[1]} && kill -0 ${pid[2]} && kill -0 ${pid[3]}""")
+      for source, loss in [("/dev/urandom", ""), ("/dev/zero", ""), ("/dev/urandom", "kill -KILL ${pid[4]}")]],
+    *[("lost-write", r"""cluster 4 64M; mkdir d; sealed 150 >d/old; sealed 150 >d/new; mkfifo go
+        spanvm run $on --state s --memory 224M --share d -- sh -c 'mount -t tmpfs -o size=90% x /mnt
+            for age in old new; do dd if=d/$age of=/mnt/f bs=1M conv=notrunc status=none; echo $age; read go; done; md5sum </mnt/f' <>go >log & client=$!
+        (await grep -q old log) || await grep -q old log; sleep 2; victim=$(field 'max(s["nodes"], key=lambda n: n["dials"]["spilled_bytes"])["address"][8]')
+        file=$(spill_files $victim); cat $file >before || exit 1; echo >go; (await grep -q new log) || await grep -q new log; sleep 2
+        dd if=before of=$file bs=256k """ + part + r""" conv=notrunc status=none; echo >go; wait $client; is "$? $(tail -1 log)" "0 $(md5sum <d/new)"
+        grep -q 'spill file is damaged' n$victim/node.log || no "nothing was noticed" """)
+      for part in ["", "skip=8 seek=16 count=2"]],
+    ("lost-write", r"""cluster 3; sealed 1 >old; sealed 1 >new; truncate -s 1M d; mkfifo go
+        spanvm run $on --state s --memory 128M --in old --in new --disk d -- sh -c 'for age in old new; do dd if=$age of=/dev/vdb bs=1M oflag=direct conv=fsync status=none; echo $age; read go; done
+            dd if=/dev/vdb bs=1M iflag=direct status=none | md5sum; echo up; sleep 999' <>go >log & client=$!
+        await grep -q old log; echo >go; await grep -q new log; first=n$(field "[n['address'][8] for n in s['nodes'] if 'devices' in n['roles']][0]")
+        forget() { dd if=old of=$(echo $1/disks/*/copy-*/1.img) conv=notrunc,nocreat status=none || exit 1; }
+        forget $first; echo >go; await grep -q up log; is "$(sed -n 3p log)" "$(md5sum <new)"
+        kill -KILL $client ${pid[@]}; wait; forget n1; forget n2
+        spanvm recover-disk --from n1 --to alone; is $? 125; spanvm recover-disk --from n1 --from n2 --from n3 --to all && cmp all new"""),
+    ("long-boot", r"""export SPANVM_NO_GATHER=1; slow=200 cluster 4
+        spanvm run $on --state s --cpus 16 --memory 256M --in ../errand -- ./errand nap 16 >log & client=$!
+        await says state running; sleep 6; ! grep -q job_started s/events.jsonl || no "the boot was too short to show anything"
+        kill -KILL ${pid[$(($(cat seed) % 4 + 1))]}; wait $client; is "$? $(cat log)" '0 '; ! grep 'soft lockup\|detected stall' s/console.log"""),
+]
+
 ESCAPES = [
     ("no-escape", r"""cluster 1; cp lab/cluster.toml before; key=$(cat lab/keys/* | md5sum); name=$(cd lab/keys; ls | head -1)
         begin $on --memory 128M -- sh -c "mkdir -p out/lab/keys out/s; echo evil | tee out/lab/cluster.toml out/lab/keys/$name out/s/run.json; echo up; sleep 999"
@@ -323,4 +355,4 @@ def settle(setting, cases):
         list(pool.map(lambda number: one(number, seeds[number]), setting.cases or range(len(cases))))
 
 
-answers, mishaps, endings, remains, escapes = (lambda setting, cases=cases: settle(setting, cases) for cases in (ANSWERS, MISHAPS, ENDINGS, REMAINS, ESCAPES))
+answers, mishaps, endings, remains, escapes, blemishes = (lambda setting, cases=cases: settle(setting, cases) for cases in (ANSWERS, MISHAPS, ENDINGS, REMAINS, ESCAPES, BLEMISHES))

@@ -1,0 +1,49 @@
+# The ninth check: mended spill files, given-up copies, turns and ticks
+
+A separate review repeated [the outside check](../tests/promises/README.md), and extended it to the mends since [the eighth](eighth-check.md). It read the code only to trace P23 and to aim `prove`.
+No run lost or repeated a confirmed write, or a byte of input or output. Each scenario had four cores of a machine whose load was 20 to 170 on 32.
+Those of the second row that are about commands, files and power cuts shared them with one or two others, as did `blemishes` and the three of `own-copy`.
+
+| Commit | Check | Seed | Scenarios | Faults | Broken |
+|---|---|---|---|---|---|
+| f783b85 | The first, unchanged | 320027 | all 22 | 90 | P4, P8, P12, P20, P23 |
+| f783b85 | This one | 840220 | all but `spilled-start`, which came of it | 232 | P4, P8, P12, P20, P94, P124, P140 |
+| d930913 | This one | 497852 | `blemishes`, the three of `own-copy`, and six more | 14 | P4, P23, P153 |
+
+The first check also reported P55, because it waits for a node with a full disk to leave, and so it did not reach P53, P54 or P56. This one did, and they held.
+The third row also reported P114, from a copy of the check that lacked `deploy/`. From the tree that case held.
+
+## What broke
+
+| | What happened | Among the known issues? |
+|---|---|---|
+| P23 | Twice, a node with a stopped worker was not dropped in 60 s. The guest went on. Each ended its scenario early. | [New](bug-sleeping-worker-hangs-unseen.md), and traced. |
+| P8, P20 | In `spilled`, with one fault, vCPUs waited 5.1 s, and streams 6.2 and 7.7 s. | [New](bug-slow-answer-spans-a-loss.md). |
+| P153 | Writes waited 5.2 and 5.9 s for held output and then for a full disk, although two good copies were left. | New. It is in [a wider row](bug-disk-fills-after-a-failover.md), and has no script of its own. |
+| P4 | Output left before protection in 19 of 59 spells in the first check, and after 36 of 87 losses in this one. | [Yes](bug-stdout-on-two-nodes.md). The row now names slow links and spilling too. |
+| P12 | An `exec` waited 81 and 69 s, and a busy thread over 25 s. | [Yes](bug-stall-spread-on-slow-links.md). The row gave about 5 s for vCPUs, and now gives this. |
+| P8, P20 | 5.0 to 5.6 s over two losses. | [Yes](bug-stall-behind-held-output.md). |
+| P20 | A synced file waited 5.4 s when a loss and a full disk left one good replica. | [Yes](bug-disk-fills-after-a-failover.md). |
+| P94, P140 | A hung disk under spilled pages froze the guest until it answered. | [Yes](bug-hung-disk-with-spilled-pages.md). |
+| P124 | A writer that polls for longer than the grace is killed, and the run exits 0. | [Yes](bug-looping-opener-killed.md). |
+
+P13, P14, P21, P75, P138 and P139, which broke last time, held.
+
+## What was added
+
+The list has 155 promises. P151 to P155 are new, and no words of the others were dropped or softened.
+
+| Mend | What reaches it |
+|---|---|
+| The spill file's parity, and the hash | `blemishes`. Of its six cases for them, five fail at dfd2679, two of those with wrong bytes in the guest. |
+| Devices with no copy beside them | `own-copy`, `own-copy-fills` and `own-copy-fails`. A quick host can end the repair before the copy is given up, so the report counts how often it did not. At first that ended the scenario, which happened once. |
+| Turns | `turns` has a drain, a freeze, resets and a suspension, and fails if no turn was taken. |
+| The hold | `slow-spells`, `shown` and `spilled-start`. |
+| Ticks | `thin-ticks`, and a case of `blemishes`. They judge safety and waits of 5 s, and would not notice ticks that are only late. |
+| The log's stamp | `old-blocks` reached it already. |
+| A hung worker | `workers` holds six in turn. |
+
+Only `blemishes` was seen to fail on an older build.
+
+`prove` ran whole, once, at f783b85, and caught all of its 36 faults as it expects to. `early-output` had shown as P30 because a line that is printed again has another length, and so garbles the stream.
+It now runs in `shown`, whose lines are all as long, and which stops only bystanders. The judge's rules are unchanged.
