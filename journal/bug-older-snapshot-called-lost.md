@@ -10,3 +10,5 @@ If the share's manifest had another form too, that command ended the run, which 
 **Test.** `snapshot_of_another_protocol_is_not_taken_for_a_lost_guest`.
 
 **Cost.** It takes `spanvm stop` to give such a guest up. No format has changed.
+
+**Limits.** The oldest builds' nodes noted too little to rule out that the guest has moved. So on a cluster `status` calls such a guest frozen, and says that it may have. `recover-disk` and `rm` refuse it all the same.
