@@ -88,7 +88,7 @@ fn stop_on_cluster(target: &mut Target, force: bool) -> Result<(), Error> {
     }
     let survey = target.survey()?;
     if survey.best.is_none() && (survey.has_seen_end_of(target.run) || !survey.may_have_members()) {
-        return Ok(());
+        return target.check_not_suspended(&survey);
     }
     let dismissal = Dismissal::prepare(
         BTreeSet::from_iter(target.addresses()),

@@ -43,7 +43,7 @@ pub fn suspend(subject: &Subject) -> Result<(), Error> {
     };
     match have_saved(&mut target) {
         // The nodes may have left between two looks.
-        Err(Error::Ended | Error::Suspended(_) | Error::SuspendedOnCluster | Error::OutOfReach)
+        Err(Error::Suspended(_) | Error::SuspendedOnCluster | Error::OutOfReach)
             if find_snapshot(&target).is_ok() => {}
         outcome => outcome?,
     }

@@ -103,15 +103,17 @@ impl Target {
                 None if survey.may_have_members() => {
                     wait.explain("for a member of the guest to answer; Ctrl-C gives up")
                 }
-                None => return self.check_not_suspended().and(Err(Error::Ended)),
+                None => return self.check_not_suspended(&survey).and(Err(Error::Ended)),
             }
             sleep(INTERVAL);
         }
     }
 
-    /// For a guest that has no member. Its nodes leave it before a state folder notes a suspension, if one ever does.
-    pub fn check_not_suspended(&self) -> Result<(), Error> {
+    /// For a survey that found no member. The nodes leave before a state folder notes a suspension, if one ever does.
+    pub fn check_not_suspended(&self, survey: &Survey) -> Result<(), Error> {
         match &self.subject {
+            // A guest whose power was cut may leave a snapshot that is not spent.
+            _ if survey.has_seen_end_of(self.run) => Ok(()),
             Subject::State(state) => match state.run_if_any()? {
                 Some(run)
                     if run.id == self.run && !run.has_ended() && Snapshot::exists(state, &run, true)? =>

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -239,6 +240,48 @@ fn guest_that_its_nodes_have_saved_and_left_is_not_said_to_have_ended() {
     refused(&sandbox, sandbox.spanvm("cp").args(["/etc/passwd", "copy"]), "is suspended");
     refused(&sandbox, sandbox.spanvm("drain").arg("0"), "is suspended");
     refused(&sandbox, &mut sandbox.spanvm("profile"), "is suspended");
+}
+
+#[test]
+fn stopped_guest_is_not_said_to_be_suspended_because_its_old_snapshot_is_left() {
+    let sandbox = Sandbox::new();
+    let cluster = Cluster::of_three(&sandbox);
+    let job = format!("{NO_WARNINGS}; echo ready; sleep 1000");
+    let client = start(&sandbox, &format!("{} --memory 128M", cluster.flags()), &job);
+    let mut guest = Guest { sandbox: &sandbox, client: Some(client), output: String::new() };
+    guest.suspend();
+    guest.resume("");
+    protected_on(&sandbox, 3);
+    signal(guest.client().id(), Signal::KILL);
+    guest.collect();
+    succeed(&sandbox, &mut crate::spanvm(&format!("stop --force {}", cluster.flags())));
+    refused(&sandbox, &mut sandbox.spanvm("profile"), "is not running");
+    refused(&sandbox, &mut sandbox.spanvm("suspend"), "has already ended");
+    assert_eq!(sandbox.status()["suspended"], false);
+}
+
+#[test]
+fn forced_stop_does_not_succeed_and_leave_the_guest_suspended() {
+    let sandbox = Sandbox::new();
+    let cluster = Cluster::of_three(&sandbox);
+    let mut guest = Guest::start(&sandbox, &cluster.flags(), BUSY);
+    protected_on(&sandbox, 3);
+    signal(guest.client().id(), Signal::KILL);
+    guest.collect();
+    // A node that never answers draws out each of the command's looks.
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let flags =
+        cluster.flags().replace("--cluster ", &format!("--cluster {},", silent.local_addr().unwrap()));
+    let stop = sandbox.start(&mut crate::spanvm(&format!("stop --force {flags}")));
+    let call = silent.accept().unwrap();
+    std::thread::sleep(Duration::from_millis(150));
+    signal(stop.id(), Signal::STOP);
+    drop((call, silent));
+    succeed(&sandbox, &mut crate::spanvm(&format!("suspend {}", cluster.flags())));
+    signal(stop.id(), Signal::CONT);
+    // If it was paused only after its second look, it gives the snapshot up.
+    let finished = stop.finish(LIMIT);
+    assert_eq!(sandbox.status()["suspended"], finished.code != Some(0), "{finished}");
 }
 
 #[test]

@@ -69,7 +69,7 @@ fn wait_for_members(target: &mut Target) -> Result<Roster, Error> {
             survey if survey.may_have_members() => {
                 waiting.call_once(|| say("waiting for the guest to answer"))
             }
-            _ => return target.check_not_suspended().and(Err(Error::NotRunning)),
+            survey => return target.check_not_suspended(&survey).and(Err(Error::NotRunning)),
         }
         thread::sleep(PIECE);
     }
