@@ -1,14 +1,13 @@
-# A log that a client shares with other programs can show zeros
+# A killed client left zeros in a log for good
 
-**This bug is open.** No output is lost.
+**How it showed.** A client was killed inside a write, as in `{ spanvm run …; echo killed; } >log`, and the script's line came after a hole. That was so in 15 of 100 kills at the guest's full speed, with 21 MB of zeros in all.
+`attach` filled the hole only if it was given that file. SIGXFSZ, under `ulimit -f`, did the same every time.
 
-**How it showed.** A client was killed inside a write, as in `{ spanvm run …; echo killed; } >log`, and the script's line came after a hole. That was so in 13 of 100 kills at the guest's full speed.
-`attach` fills the hole if it is given that file, and otherwise the zeros stay. With three clients on one open file, `tail -f` showed zeros in one run of three, although the file was right.
-A client that detaches can exit inside a write too: a separate review saw one hole in about 480 hangups at full speed, and `attach` filled it.
+**Cause.** [A place is reserved before it is filled](bug-shared-position-loses-lines.md), and another program can write beyond it meanwhile.
 
-**Cause.** [A place is reserved before it is filled](bug-shared-position-loses-lines.md), and another program can write beyond it meanwhile. Before that, the programs wrote over each other with no fault at all, which was worse.
+**Fix.** The next client fills the hole from [the copy of the last write](bug-line-that-begins-alike.md), wherever it sends the rest. It does so only if the place was reserved, lies inside the file, and has nothing but zeros left.
+In 100 kills, 17 left a hole, and none of those outlived `attach`. [Until then the zeros can be seen](bug-shared-log-shows-zeros.md).
 
-**Fix.** None. Only a plain `write` takes a place and fills it in one step. That does not say where it went if others share the position, which in the like case of `>>` repeated 35 MB in 100 kills, and it
-leaves no record of itself if the client is killed. `>>` has no holes.
+**Test.** `tests/defects/job/killed-client-leaves-a-hole`. `reserved-place-is-filled` shows that nothing else is written.
 
-**Test.** `tests/defects/job/killed-client-leaves-a-hole`, an expected failure.
+**Cost.** `attach` can write to a log that it was not given. The copy has one more byte.

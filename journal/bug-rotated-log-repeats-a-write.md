@@ -3,7 +3,7 @@
 **This bug is open.** Nothing is lost.
 
 **How it showed.** A client was killed inside a write with `>>`, and the log was moved away before `attach`, which exited 0. It also happens if another program appends at the very moment of that write: once in 200 kills,
-beside a writer that added a word every millisecond.
+beside a writer that added a word every millisecond, and 17 times in 100 beside one that never paused.
 
 **Cause.** `sendfile` refuses such a file, so the write leaves no record of itself. [The next client reads it back](bug-line-that-begins-alike.md), and finds nothing in its place.
 

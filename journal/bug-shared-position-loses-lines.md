@@ -13,4 +13,4 @@ A relative: with `>>`, the client learnt where a write had gone from the shared 
 
 **Test.** `tests/defects/job/shared-position-loses-lines` and `reserved-place-is-filled`, and `nothing_is_repeated_beside_a_writer_that_shares_the_open_file` in `client/tests/outlet.rs`.
 
-**Cost.** [A place can show as zeros until it is filled](bug-killed-client-leaves-a-hole.md). One more descriptor for a file that is appended to. It cost no time that could be measured.
+**Cost.** [A place can show as zeros until it is filled](bug-shared-log-shows-zeros.md). One more descriptor for a file that is appended to. It cost no time that could be measured.

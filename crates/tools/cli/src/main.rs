@@ -28,10 +28,12 @@ use spanvm_control::key_file;
 use crate::arguments::{Arguments, Cluster, Command, State};
 
 fn main() -> ExitCode {
-    ExitCode::from(run().unwrap_or_else(|error| {
+    let status = run().unwrap_or_else(|error| {
         say(format!("{error:#}").replace('\n', " "));
         OWN_ERROR
-    }))
+    });
+    client::outlet::stop_writing();
+    ExitCode::from(status)
 }
 
 fn run() -> Result<u8> {

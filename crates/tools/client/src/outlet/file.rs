@@ -18,7 +18,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl};
@@ -26,6 +26,12 @@ use rustix::fs::{OFlags, fcntl_getfl};
 use super::ledger::{Extent, FileId, Ledger};
 use super::notice;
 use super::ordering::{PAGE_BYTES, SECTOR_BYTES, may_have_failed, mount_of, orders_data};
+
+/// How long the process's exit waits for a write.
+const EXIT_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Held from the moment at which a place is taken until it is filled.
+static WRITING: Mutex<()> = Mutex::new(());
 
 /// The thread that writes to the file shares this with the one that syncs it.
 pub struct OutputFile {
@@ -246,6 +252,7 @@ impl OutputFile {
         }
         enter(&mut ledger, first_position, length)?;
         self.store.sync_data()?;
+        let writing = WRITING.lock();
         // Another writer may have come first meanwhile, and may yet.
         let expected = match self.reserves {
             true => target.seek(SeekFrom::Current(length as i64))?.saturating_sub(length as u64),
@@ -261,6 +268,7 @@ impl OutputFile {
             let count = *written.as_ref().unwrap_or(&0);
             (sink.stream_position()?.saturating_sub(count as u64), count, written.map(drop))
         };
+        drop(writing);
         ledger.stamp = stamp(target)?;
         if position != expected || expected < first_position {
             ledger.sure_from = ledger.sure_from.max(offset + count as u64);
@@ -296,6 +304,11 @@ impl OutputFile {
         }
         Ok((bytes.len(), written))
     }
+}
+
+/// Lets a write to a file end, and no other begin, so that the process's exit leaves no hole. Nothing may be printed afterwards.
+pub fn stop_writing() {
+    std::mem::forget(WRITING.try_lock_for(EXIT_PATIENCE));
 }
 
 /// Syncs what an earlier client wrote to a file that no longer takes the stream, and says whether that is sure to be whole.

@@ -22,7 +22,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-pub use file::OutputFile;
+pub use file::{OutputFile, stop_writing};
 use memmap2::MmapMut;
 pub(crate) use notice::write_own;
 use rustix::event::{PollFd, PollFlags, poll};
@@ -141,7 +141,7 @@ impl Outlet {
             None => write(target, bytes, offset, takes_sendfile).map(drop),
             Some(file) => match file.repair(*offset, bytes)? {
                 0 => {
-                    last_write.keep(*offset, bytes);
+                    last_write.keep(*offset, file.reserves, bytes);
                     file.add(target, *offset, bytes, |sink, rest| write(sink, rest, offset, takes_sendfile))
                 }
                 count => {
