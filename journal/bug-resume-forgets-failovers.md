@@ -12,5 +12,4 @@ as before. The history still begins anew, so a client now says that the guest is
 **Cost.** One more byte in a view, and so a new version of the protocol. Nodes of the two versions do not mix. `resume` refuses a snapshot of the older build and leaves it as it is,
 so it needs that build. The replicas' format is the same.
 
-Only a member knows the count, so `status` and `spanvm_failovers_total` give 0 while the guest is suspended, as they do whenever no member answers. Prometheus takes that for a reset, so its `increase`
-counts the earlier failovers again after a resume. None of the documented alerts reads this metric.
+`status` still gives 0 [while the guest is suspended](bug-suspended-status-has-no-failovers.md).

@@ -17,7 +17,7 @@ One node's word that a guest was stopped does not show that it has ended. `stop 
 | The node joined the first guest again, which was running and protected. | `attach` attached. | `attach` said that the guest was stopped, ended it, and discarded its replicas. |
 | The other two were out of reach, and the state folder had not seen the failover. | `attach` waited, and left `--disk` alone. | `attach` wrote that node's copy to `--disk` and ended the run in the folder, while the guest lived on. |
 
-Until its next guest, the node's note of the end has that second effect even without a mark, with a warning, and the replicas are kept. That is why `--force` is only for nodes that are gone for good.
+Until its next guest, the node's note of the end has [that second effect](bug-forced-stop-reaches-one.md) even without a mark.
 A safe mark would keep the last view beside it, and count only where the nodes' word also rules a move out. That needs a new field in a node's description, and so a new protocol, under which no older snapshot can be resumed. It was not built.
 
 **Test.** `tests/defects/cluster/stopped-guest-called-dead`, which is expected to fail.
