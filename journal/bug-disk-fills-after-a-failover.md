@@ -18,7 +18,6 @@ At seed 5 it was another replica's disk that filled, and a file's create and two
 | The planned view [no longer waits for the recovery grace](bug-disk-hangs-during-a-failover.md) | No shorter | Kept, for a small guest. |
 | The devices [go on without their own copy](bug-disk-fills-in-a-long-repair.md) | 2.6 and 6.0 s | Kept. The wait no longer grows with the guest's memory. |
 
-**It is wider than its script.** In [the ninth check](ninth-check.md)'s `own-copy` scenarios, a node with no replica died and the devices' disk then filled, which leaves two good copies. Output was held until 3.3 s after the loss,
-and the full disk was then given 1.2 to 1.4 s before its copy was given up. So writes waited 5.0 to 5.9 s, in three runs of seven. Two scripts were tried for this, and had 2.6 to 4.9 s in six runs each, so neither was kept.
+With two good copies left, a write can [wait for held output and then for the full disk](bug-disk-fills-behind-held-output.md).
 
 To complete a write on one copy would put it at risk. Room that is set aside beforehand was not built: a replica is sparse, so a reserve would last only for so many writes, and would take the room that the spill file needs just then.

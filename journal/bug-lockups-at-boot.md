@@ -29,7 +29,7 @@ The kernel's options, its watchdog and the guest's clock are as they were. The m
 Backing off after any slow tick, whether or not the vCPU had spun, was tried first. It also slowed the one thread that creates the others, so the boot took 220 s and had 3 reports.
 
 **What is left.** Half of CPU 0's remaining delay is in the locks' queues and in writes that wait for an epoch's room. Where its ticks themselves take over 40 ms for 20 s on end, as on a slow link, Linux cannot be given
-the ticks that it counts on. With 384 vCPUs there was [another cause](bug-lockups-at-full-size.md).
+the ticks that it counts on, which is [an open bug](bug-lockups-at-boot-on-slow-links.md). With 384 vCPUs there was [another cause](bug-lockups-at-full-size.md).
 
 **Test.** `tests/defects/stalls/lockups-at-boot`, `a_tick_is_held_back_for_only_a_few_times_as_long_as_the_last_took`, `quick_ticks_of_a_boot_are_on_time_even_after_a_slow_one` and `policy/tests/backoff.rs`.
 

@@ -50,3 +50,5 @@ Copies that outlive a view were not built: cold pages were the smaller part of t
 
 **Cost.** Each worker reads a file in `/proc` twenty times a second. Nodes that share their cores with each other may take that for a load, and then sleep where they polled. What that, or the
 shorter time slice, costs a job was not measured.
+
+With 60 busy loops for each core, a sound node was dropped in each of two runs, and with 35 in neither: see [the figures](bug-sleeping-worker-hangs-unseen.md). No script has that much load.

@@ -22,7 +22,7 @@ In `stalls/slow-thaw` the answer comes after 3.5 s, where it took 4.3 to 4.5.
 Each session begins with two frames for every idle connection. No format changed.
 
 A guest's socket that has lost bytes shows `EHOSTUNREACH` as a soft error until its next acknowledgment. One that has set `IP_RECVERR` gets that error from its next call, which is now rare, but [an open bug](bug-report-fails-socket.md).
-A guest without RFC 6069 still waits for its timer, and so do connections whose frames no longer fit in the devices' queue of 1 MiB.
+A guest without RFC 6069 still waits for its timer, and so do connections whose frames no longer fit in the devices' queue of 1 MiB, which is [an open bug](bug-repeated-frames-overflow.md).
 
 **Review.** The probe's place is kept by the gateway's port, and a port could be given out again while its last connection was still in TIME-WAIT. The two then shared one record, so the probe's made-up byte
 could take its place from the wrong connection. Such a port is now passed over: `port_is_not_reused_while_its_last_connection_is_closing` in `gateway.rs`.

@@ -68,6 +68,7 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [sigterm-ends-unprotected-guest](bug-sigterm-ends-unprotected-guest.md) | SIGTERM to its nodes ended a guest | mended |
 | [sigterm-without-room](bug-sigterm-without-room.md) | SIGTERM to a node ended a guest that had no room for its parity | mended |
 | [snapshot-spoiled-by-input](bug-snapshot-spoiled-by-input.md) | One line of stdin made the only snapshot stale | mended |
+| [snapshot-waits-for-a-hung-disk](bug-snapshot-waits-for-a-hung-disk.md) | A resumed guest's first output waits for a hung disk, if only two of the snapshot's members are left | **open** |
 | [spill-fails-in-a-rebuild](bug-spill-fails-in-a-rebuild.md) | A spill file that failed for a moment during a rebuild lost the guest | mended |
 | [spill-room-counted-twice](bug-spill-room-counted-twice.md) | Nodes on one disk each counted on all of its room | mended |
 | [stale-folder-alone](bug-stale-folder-alone.md) | `recover-disk --from` gave a lost node's old disk, and exited 0 | **open** |
@@ -188,6 +189,7 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [crowded-kernel-stands-still](bug-crowded-kernel-stands-still.md) | Among many busy vCPUs for each core, threads that start processes stand still | **open** |
 | [devices-move-to-a-hung-disk](bug-devices-move-to-a-hung-disk.md) | Writes stood still for 13 s when the devices moved to a hung disk | mended |
 | [disk-fills-after-a-failover](bug-disk-fills-after-a-failover.md) | Writes wait for a new replica, if one is lost and another's disk then fills | **open** |
+| [disk-fills-behind-held-output](bug-disk-fills-behind-held-output.md) | A write waits for held output, and then for the devices' full disk | **open** |
 | [disk-fills-in-a-long-repair](bug-disk-fills-in-a-long-repair.md) | Writes stood still until memory was repaired, if the devices' disk filled meanwhile | mended |
 | [disk-hangs-during-a-failover](bug-disk-hangs-during-a-failover.md) | Writes stood still for 13 s when the devices' next disk hung during the failover | mended |
 | [disk-hangs-in-a-long-repair](bug-disk-hangs-in-a-long-repair.md) | Writes stand still until memory is repaired, if the devices' disk hangs after a failover | **open** |
@@ -198,9 +200,11 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [kernel-waits-behind-programs](bug-kernel-waits-behind-programs.md) | A gathered guest that thrashed took seconds to answer, and over five around a loss | mended |
 | [lock-starves-among-hundreds](bug-lock-starves-among-hundreds.md) | Among hundreds of vCPUs, some wait for a test-and-set lock for over five seconds | **open** |
 | [lockups-at-boot](bug-lockups-at-boot.md) | A large guest reported a lockup on every CPU while it booted | mended |
+| [lockups-at-boot-on-slow-links](bug-lockups-at-boot-on-slow-links.md) | A Linux that may not be gathered reports lockups while it boots on slow links | **open** |
 | [long-lived-nodes-fail-over-late](bug-long-lived-nodes-fail-over-late.md) | After thirty joins, four nodes failed over as slowly as a large cluster | mended |
 | [loss-beside-a-hung-disk](bug-loss-beside-a-hung-disk.md) | Writes stood still for 25 s after a loss beside a hung disk | mended |
 | [make-test-fails-now-and-then](bug-make-test-fails-now-and-then.md) | `make test` failed now and then, on a right system | mended |
+| [repeated-frames-overflow](bug-repeated-frames-overflow.md) | Beside busy connections, a quiet one still waits out TCP's back-off after an outage | **open** |
 | [slow-answer-spans-a-loss](bug-slow-answer-spans-a-loss.md) | In a guest that spills, one loss can make an answer take 8 s | **open** |
 | [slow-thaw](bug-slow-thaw.md) | A guest stayed frozen for too long after the mending | mended |
 | [spill-onto-a-hung-disk](bug-spill-onto-a-hung-disk.md) | A loss beside a hung disk freezes a guest that must spill | mended |

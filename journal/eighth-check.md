@@ -59,3 +59,6 @@ The original check ran whole at `45b7f0b`, on seed 178141, with 97 faults, and e
 `spread` was then run seven times at once on that seed. Its worst waits were 7.0, 6.3 and 5.3 s, and without [turns](bug-spread-on-slow-links.md) 6.8, 7.4 and 15.4 s. At `b9d9b6c` it was 6.4 s, in a run that ended after four faults.
 
 In a separate review, on a build that was not kept, a node with a stopped worker was once not dropped within 60 s (P23), though the guest went on. That was [traced later](bug-sleeping-worker-hangs-unseen.md).
+
+P139 did not break again, in the ninth check or in three more runs of `doubts`, one of them on seed 344556. Their twelve faults had waits of at most 4.6 s. Of the one wait of 5.8 s, 4.0 came after the loss.
+A full disk is still given its second and a half, and a loss beside a full replica leaves one good copy, which is [among the known issues](bug-disk-fills-after-a-failover.md).

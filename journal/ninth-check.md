@@ -19,7 +19,7 @@ The third row also reported P114, from a copy of the check that lacked `deploy/`
 |---|---|---|
 | P23 | Twice, a node with a stopped worker was not dropped in 60 s. The guest went on. Each ended its scenario early. | [New](bug-sleeping-worker-hangs-unseen.md), and traced. |
 | P8, P20 | In `spilled`, with one fault, vCPUs waited 5.1 s, and streams 6.2 and 7.7 s. | [New](bug-slow-answer-spans-a-loss.md). |
-| P153 | Writes waited 5.0 to 5.9 s for held output and then for a full disk, although two good copies were left. | New. It is in [a wider row](bug-disk-fills-after-a-failover.md), and has no script of its own. |
+| P153 | Writes waited 5.0 to 5.9 s for held output and then for a full disk, although two good copies were left. | [New](bug-disk-fills-behind-held-output.md). |
 | P4 | Output left before protection in 19 of 59 spells in the first check, and after 36 of 87 losses in this one. | [Yes](bug-stdout-on-two-nodes.md). The row now names slow links and spilling too. |
 | P12 | An `exec` waited 81 and 69 s, and a busy thread over 25 s. | [Yes](bug-stall-spread-on-slow-links.md). The row gave about 5 s for vCPUs, and now gives this. |
 | P8, P20 | 5.0 to 5.6 s over two losses. | [Yes](bug-stall-behind-held-output.md). |
@@ -36,7 +36,7 @@ The list has 155 promises. P151 to P155 are new, and no words of the others were
 | Mend | What reaches it |
 |---|---|
 | The spill file's parity, and the hash | `blemishes`. Of its six cases for them, five fail at dfd2679, two of those with wrong bytes in the guest. |
-| Devices with no copy beside them | `own-copy`, `own-copy-fills` and `own-copy-fails`. A quick host can end the repair before the copy is given up, so the report counts how often it did not. At first that ended the scenario, which happened once. A second run of it, on that seed, broke P153 again. |
+| Devices with no copy beside them | `own-copy`, `own-copy-fills` and `own-copy-fails`. A quick host can end the repair before the copy is given up. At first that ended the scenario, which happened once. A second run of it, on that seed, broke P153 again. For a while such a run was only counted, and a separate review saw one pass P154 as held. It can now break P153 and P154, but is no evidence for them, and the check cannot exit with 0. Of that review's three runs, two reached the case. |
 | Turns | `turns` has a drain, a freeze, resets and a suspension, and fails if no turn was taken. |
 | The hold | `slow-spells`, `shown` and `spilled-start`. |
 | Ticks | `thin-ticks`, and a case of `blemishes`. They judge safety and waits of 5 s, and would not notice ticks that are only late. |
