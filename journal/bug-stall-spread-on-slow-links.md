@@ -24,6 +24,7 @@ and a vCPU's of 6.8 s.
 The vCPUs' own waits are short because their busy threads need only one turn for a step. No change to TCP or to the gateway can help, and none to the turns was tried for this.
 
 They are not always short. In [the ninth check](ninth-check.md), through losses, three busy threads took 47 s to hear a line of input, and 25 s of that came after the fourth had heard it.
+In [its last run](ninth-check.md#after-the-last-fix), the kernel of a guest with four vCPUs reported an RCU stall. That was not traced, and the test below was not seen to show it.
 
 **Test.** `tests/defects/stalls/stall-spread-on-slow-links`, which is an expected failure.
 

@@ -47,3 +47,31 @@ Only `blemishes` was seen to fail on an older build.
 
 `prove` ran whole, once, at f783b85, and caught all of its 36 faults as it expects to. `early-output` had shown as P30 because a line that is printed again has another length, and so garbles the stream.
 It now runs in `shown`, whose lines are all as long, and which stops only bystanders. The judge's rules are unchanged.
+
+## After the last fix
+
+A separate review ran both checks once more, on new seeds, with four cores for each scenario. No run was repeated. None lost or repeated a confirmed write, or a byte of input or output.
+
+| Commit | Check | Seed | Scenarios | Faults | Broken |
+|---|---|---|---|---|---|
+| 675b24b | The first, unchanged | 881200 | all 22 | 97 | P4, P8, P12, P13, P20 |
+| 675b24b | This one | 562200 | all 64 | 224 | P4, P8, P12, P13, P20, P94, P124, P135, P140, P153 |
+
+The first check again reported P55, and did not reach P53, P54 or P56. All four held in this one, and P23 held in both.
+`own-copy` and `own-copy-fills` missed their case, since the devices had moved already. So only `own-copy-fails` speaks for P154.
+
+| | What happened | Among the known issues? |
+|---|---|---|
+| P124 | A writer that polls for longer than the grace was killed, and the run exited 0 without its result. | [Yes](bug-looping-opener-killed.md). |
+| P4 | Output left before protection in 27 of 66 spells in the first check, and in 69 of 143 in this one. | [Yes](bug-stdout-on-two-nodes.md). |
+| P135 | In `slow-spread`, the guest's kernel reported an RCU stall, once. | No row named it. [That for such links](bug-stall-spread-on-slow-links.md) now does. It was not traced, and has no test of its own. |
+| P12 | An `exec` waited 90, 83 and 52 s, a synced write 25 s, and a vCPU 15 s. | [Yes](bug-stall-spread-on-slow-links.md). |
+| P153 | A synced file waited 7.3 and 5.5 s. Each wait began about 2 s before the loss. | [Yes](bug-disk-fills-behind-held-output.md). The row gave 6 s, and now gives over 7. |
+| P20 | In `spilled-start`, an `exec` waited 8.3 s. | [Yes](bug-slow-answer-spans-a-loss.md). The row gave up to 8 s, and now gives 9. |
+| P8, P20 | In `spread`, vCPUs waited 5.1 to 7.7 s, and synced files 5.1 to 8.5 s. Two of those waits came with lost packets. | [Yes](bug-stall-behind-held-output.md). |
+| P13 | On a loaded host, an `exec` waited 15 s, and synced files 6.6 to 13 s. | [Yes](bug-stall-on-loaded-host.md). |
+| P20, P94, P140 | A hung disk under spilled pages froze the guest until it answered, once for 19 s. | [Yes](bug-hung-disk-with-spilled-pages.md). |
+
+One more case was aimed at shared logs. A job on five nodes wrote 3,000,000 numbered lines to a file opened with `>`, and another program wrote a numbered record through the same open file every millisecond.
+In each of three runs, two nodes were killed, and the client was killed and attached again 12 times, six of them just as it had taken a place in the file.
+Each run exited 0, both streams were whole and in order, and no zeros were left. These runs shared their cores with the first three minutes of the first check, and may have lengthened its waits.
