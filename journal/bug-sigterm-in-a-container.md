@@ -10,4 +10,4 @@ At first that replaced the look for its process, and a separate review then lost
 **Test.** `tests/defects/cluster/sigterm-in-a-container` and `sigterm-behind-a-tunnel`.
 
 **Cost.** Nodes that share a machine and use other addresses than loopback are now like any on two machines: one whose guest is truly lost stays until the dead are started again, the run is stopped, or a second SIGTERM comes.
-So does one in a container where a stranger has a dead member's process id. A member that is both in another container and behind a broken tunnel on loopback [still passes for dead](bug-sigterm-behind-a-far-tunnel.md).
+A member that was both in another container and behind a broken tunnel on loopback [needed one more sign](bug-sigterm-behind-a-far-tunnel.md).

@@ -12,7 +12,7 @@
 //!
 //! One thread takes the signal, and ends before the life does. A signal that comes later stays pending for the next.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -106,11 +106,13 @@ pub(crate) fn heed_sigterm(node: Arc<Node>) -> io::Result<Listener> {
     let listener = thread::spawn(move || _ = ended.recv());
     block_sigterm()?;
     thread::spawn(move || {
+        let mut others = Others { node: &node, resigned: HashSet::new(), was_here: HashMap::new() };
         while !node.farewell.is_told() {
+            others.look_for_processes();
             thread::sleep(INTERVAL);
         }
         stay_while_copy_is_wanted(&node);
-        stay_while_guest_needs_it(&node);
+        stay_while_guest_needs_it(&node, others);
         node.part(Parting::Terminated);
     });
     Ok(Listener(end, listener))
@@ -130,14 +132,13 @@ fn stay_while_copy_is_wanted(node: &Node) {
 
 /// Returns when the node can stop at no cost to the guest. A drain or a suspension that succeeds ends the process meanwhile.
 /// A request can be lost, and asking twice does no harm.
-fn stay_while_guest_needs_it(node: &Node) {
+fn stay_while_guest_needs_it(node: &Node, mut others: Others) {
     let Some((run, guest)) = node.guest() else { return };
     tracing::info!(
         "told to stop: waiting to be drained, once the guest is protected; a second SIGTERM ends this node"
     );
     let (mut ran_at, mut hoped_at, mut halted_at) = (Instant::now(), Instant::now(), None);
     let (mut said, earlier_suspension) = (String::new(), guest.membership().suspension);
-    let mut others = Others { node, resigned: HashSet::new() };
     let mut stay = |why: String| {
         if why != said {
             tracing::warn!(
@@ -147,6 +148,7 @@ fn stay_while_guest_needs_it(node: &Node) {
         }
     };
     while let Some(status) = account::status(run, &guest) {
+        others.look_for_processes();
         let (has_halted, membership) = (status.state == GuestState::Stopped, guest.membership());
         // A member that is late may be dead, and this node would be the second loss.
         if membership.excused == Some(node.me.id) && !guest.expects_loss() {
@@ -197,14 +199,23 @@ fn stay_while_guest_needs_it(node: &Node) {
     }
 }
 
-/// What this node learns of the other members by calling them.
+/// What this node learns of the other members by calling them, and from their processes.
 struct Others<'a> {
     node: &'a Node,
     /// Those whose last word was that they are resigned.
     resigned: HashSet<NodeId>,
+    /// Whether each one's process could be seen when it became a member. It cannot in another container, or on another machine.
+    was_here: HashMap<NodeId, bool>,
 }
 
 impl Others<'_> {
+    fn look_for_processes(&mut self) {
+        let Some(view) = self.node.guest().and_then(|(_, guest)| guest.view()) else { return };
+        for member in &view.members {
+            self.was_here.entry(member.id).or_insert_with(|| has_process(member).unwrap_or(false));
+        }
+    }
+
     /// Whether every member that the guest waits for is known to be gone, and not only silent.
     fn are_awaited_in_vain(&mut self, status: &GuestStatus) -> bool {
         let mut awaited = status.roster.members().filter(|it| status.awaited.contains(&it.id));
@@ -228,18 +239,27 @@ impl Others<'_> {
             }
             Ok(found) => found.member.address == member.address,
             Err(error) => {
-                error.is_nobody_there() && (self.resigned.contains(&member.id) || has_died_here(member))
+                error.is_nobody_there() && (self.resigned.contains(&member.id) || self.has_died_here(member))
             }
         }
     }
+
+    /// No sign is enough alone: a process id may have been a stranger's, and a node whose tunnel is down has no listener.
+    fn has_died_here(&self, member: &Member) -> bool {
+        self.was_here.get(&member.id) == Some(&true)
+            && !has_process(member).unwrap_or(true)
+            && is_vacant_here(member.address)
+    }
 }
 
-/// Either sign alone can be false: a node in another container has no process here, and one whose tunnel is down has no listener.
-fn has_died_here(member: &Member) -> bool {
-    // A zombie has no memory left.
-    let status = fs::read_to_string(format!("/proc/{}/status", member.pid));
-    status.map_or_else(|it| it.kind() == io::ErrorKind::NotFound, |it| !it.contains("VmSize"))
-        && is_vacant_here(member.address)
+/// Whether a member's process id names a live process with the name of this one.
+fn has_process(member: &Member) -> io::Result<bool> {
+    let name = format!("Name:\t{}", fs::read_to_string("/proc/self/comm")?);
+    match fs::read_to_string(format!("/proc/{}/status", member.pid)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        // A zombie has no memory left.
+        status => status.map(|it| it.starts_with(&name) && it.contains("VmSize")),
+    }
 }
 
 /// Whether an address is on loopback, and Linux lists no listener there.
