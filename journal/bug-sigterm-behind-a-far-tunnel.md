@@ -6,9 +6,10 @@ From reading, a member on another machine behind such a tunnel, as with `ssh -L`
 **Cause.** A refused call counted as a death if the address was on loopback, Linux listed no listener there, and the member's process id named no process. All three held of a member that lived. [Each sign alone](bug-sigterm-in-a-container.md) had lost a guest before.
 
 **Fix.** That a process is not there says nothing, unless it was there before. So a node looks for each member's process when it first sees that member, and only the end of one that it has found counts.
-To mislead it now takes another spanvm process on this machine with that very id, which then ends, and the broken tunnel too.
+To mislead it now takes another node's process on this machine with that very id, which then ends, and the broken tunnel too.
+A node's process is known by its arguments. At first it was by its name, and a separate review found that a node whose program had been replaced or renamed then no longer left.
 
-**Test.** `tests/defects/cluster/sigterm-behind-a-far-tunnel`.
+**Test.** `tests/defects/cluster/sigterm-behind-a-far-tunnel` and `sigterm-among-other-names`.
 
 `sigterm-in-a-container` had also asked that the node leave once its peer in another container was killed. From outside, that is this very case, so no node can do both. It now asks that once a new node has the peer's address, as [operating.md](../docs/operating.md) says.
 

@@ -212,7 +212,7 @@ impl Others<'_> {
     fn look_for_processes(&mut self) {
         let Some(view) = self.node.guest().and_then(|(_, guest)| guest.view()) else { return };
         for member in &view.members {
-            self.was_here.entry(member.id).or_insert_with(|| has_process(member).unwrap_or(false));
+            self.was_here.entry(member.id).or_insert_with(|| is_a_node(member.pid));
         }
     }
 
@@ -247,19 +247,22 @@ impl Others<'_> {
     /// No sign is enough alone: a process id may have been a stranger's, and a node whose tunnel is down has no listener.
     fn has_died_here(&self, member: &Member) -> bool {
         self.was_here.get(&member.id) == Some(&true)
-            && !has_process(member).unwrap_or(true)
+            && has_ended(member.pid)
             && is_vacant_here(member.address)
     }
 }
 
-/// Whether a member's process id names a live process with the name of this one.
-fn has_process(member: &Member) -> io::Result<bool> {
-    let name = format!("Name:\t{}", fs::read_to_string("/proc/self/comm")?);
-    match fs::read_to_string(format!("/proc/{}/status", member.pid)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        // A zombie has no memory left.
-        status => status.map(|it| it.starts_with(&name) && it.contains("VmSize")),
-    }
+/// Whether an id is that of a node's process, and not of one of its threads. Its name says nothing, since a program can be renamed or replaced.
+fn is_a_node(pid: u32) -> bool {
+    let read = |file| fs::read(format!("/proc/{pid}/{file}")).unwrap_or_default();
+    String::from_utf8_lossy(&read("status")).contains(&format!("\nTgid:\t{pid}\n"))
+        && String::from_utf8_lossy(&read("cmdline")).contains("\0node\0")
+}
+
+fn has_ended(pid: u32) -> bool {
+    // A zombie has no memory left.
+    let status = fs::read_to_string(format!("/proc/{pid}/status"));
+    status.map_or_else(|it| it.kind() == io::ErrorKind::NotFound, |it| !it.contains("VmSize"))
 }
 
 /// Whether an address is on loopback, and Linux lists no listener there.
