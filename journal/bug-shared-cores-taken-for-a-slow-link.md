@@ -22,6 +22,7 @@ On shared cores each of those comes and goes, so four in a row are common, and t
 None was kept. The last was aimed at what follows the faults: for a minute some vCPU is always stalled, so it takes whole pages, and commits are hurried down to 512 pages an epoch.
 
 **Later runs.** One run on four cores passed twice, in 40 and 47 s. Two at once passed too, in 62 s, but one of them with 486 findings of scouts where a run alone has over 80,000. Three at once all failed, after 170 s, and only for want of a finding.
+It also failed once in `make test`, on seed 1822318419, while other work kept the machine's load above 100. The test was left as it is.
 
 **Test.** `expected_failure_late_echoes_and_a_load_that_both_come_and_go_do_not_make_a_link_slow` in `crates/runtime/policy/tests/working_set.rs` shows the nodes' part, which is the misjudged link.
 The rest is the scenario's need of cores. Three runs of it on four cores show that, but take too long for `make test`, which has six cores for each scenario.

@@ -37,6 +37,7 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | | | |
 |---|---|---|
 | [completed-write-lost](bug-completed-write-lost.md) | Completed disk writes were gone after a power cut | mended |
+| [copy-beside-a-suspended-guest](bug-copy-beside-a-suspended-guest.md) | `stop` in the older of two local state folders writes an old disk back | **open** |
 | [damaged-spill-in-a-rebuild](bug-damaged-spill-in-a-rebuild.md) | A spill file that is overwritten during a rebuild loses the guest | **open** |
 | [damaged-spill-then-one-loss](bug-damaged-spill-then-one-loss.md) | Damage lay unread in a spill file, and the next loss ended the guest | mended |
 | [declined-replica-never-moves](bug-declined-replica-never-moves.md) | Protection never returned after a node had no room for a replica | mended |
@@ -46,6 +47,7 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [failed-write-back-loses-pages](bug-failed-write-back-loses-pages.md) | A disk that failed writes for a while lost spilled pages | mended |
 | [failed-write-back-under-overlay](bug-failed-write-back-under-overlay.md) | On overlayfs, a disk that failed writes still lost spilled pages | mended |
 | [flapping-node-freezes](bug-flapping-node-freezes.md) | One server that kept crashing froze the guest for good | mended |
+| [forced-stop-reaches-one](bug-forced-stop-reaches-one.md) | `attach` writes an old disk back, after a forced stop that reached one member of three | **open** |
 | [full-disk-exceeds-node-memory](bug-full-disk-exceeds-node-memory.md) | On a full disk, a node holds more than its `--node-memory` | mended |
 | [full-disk-then-one-loss](bug-full-disk-then-one-loss.md) | A full disk and one loss cost the guest | mended |
 | [given-up-copy-alone](bug-given-up-copy-alone.md) | `recover-disk --from` gave the copy that the devices' node had given up, and exited 0 | mended |
@@ -60,12 +62,13 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [rested-disk-ends-the-run](bug-rested-disk-ends-the-run.md) | Writes waited, and could fail, beside a disk that had room | mended |
 | [resume-after-client-power-loss](bug-resume-after-client-power-loss.md) | After the client lost power in a resume, the snapshot was called damaged | mended |
 | [resume-behind-confirmed-writes](bug-resume-behind-confirmed-writes.md) | A guest was resumed from before writes that it had seen confirmed | mended |
-| [resume-forgets-failovers](bug-resume-forgets-failovers.md) | After a resume, `--summary` and `status` count no earlier failover | **open** |
 | [rolling-restart-of-three](bug-rolling-restart-of-three.md) | Restarting three nodes one after the other lost the guest | mended |
 | [shared-room-looks-separate](bug-shared-room-looks-separate.md) | Folders with device numbers of their own counted the same room twice | mended |
+| [sigterm-behind-a-far-tunnel](bug-sigterm-behind-a-far-tunnel.md) | SIGTERM to a node lost a guest, if another member was in a container and its tunnel was down | mended |
 | [sigterm-behind-a-firewall](bug-sigterm-behind-a-firewall.md) | SIGTERM to one node lost a guest while a firewall refused the calls between its nodes | mended |
 | [sigterm-beside-a-kill](bug-sigterm-beside-a-kill.md) | A node that was told to stop left just after another had died | mended |
 | [sigterm-ends-unprotected-guest](bug-sigterm-ends-unprotected-guest.md) | SIGTERM to its nodes ended a guest | mended |
+| [sigterm-in-a-container](bug-sigterm-in-a-container.md) | SIGTERM to a node in a container lost a guest while a firewall refused its calls | mended |
 | [sigterm-without-room](bug-sigterm-without-room.md) | SIGTERM to a node ended a guest that had no room for its parity | mended |
 | [snapshot-spoiled-by-input](bug-snapshot-spoiled-by-input.md) | One line of stdin made the only snapshot stale | mended |
 | [snapshot-waits-for-a-hung-disk](bug-snapshot-waits-for-a-hung-disk.md) | A resumed guest's first output waits for a hung disk, if only two of the snapshot's members are left | **open** |
@@ -97,20 +100,26 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [forwarded-tail-lost-at-exit](bug-forwarded-tail-lost-at-exit.md) | The caller of a forwarded port got a reset in place of the end of its file | mended |
 | [full-state-folder-drops-stdin](bug-full-state-folder-drops-stdin.md) | A piece of stdin was lost when the state folder filled | mended |
 | [grown-disk-cannot-be-read](bug-grown-disk-cannot-be-read.md) | `spanvm cp` called a disk damaged that had just grown | mended |
+| [hangup-leaves-a-hole](bug-hangup-leaves-a-hole.md) | A client that detached left zeros in a script's log | mended |
 | [kept-disk-gives-wrong-bytes](bug-kept-disk-gives-wrong-bytes.md) | `spanvm cp` exited 0 and gave another file's bytes | mended |
 | [killed-client-beside-a-writer](bug-killed-client-beside-a-writer.md) | `attach` asked for a sound log to be cut, although no power had been lost | mended |
+| [killed-client-leaves-a-hole](bug-killed-client-leaves-a-hole.md) | A killed client left zeros in a log for good | mended |
 | [killed-client-on-an-old-kernel](bug-killed-client-on-an-old-kernel.md) | Before Linux 6.8, `attach` can ask for a sound log to be cut | **open** |
 | [late-opener-killed](bug-late-opener-killed.md) | A result was missing, because its writer had not opened it yet | mended |
 | [left-out-link-deletes-input](bug-left-out-link-deletes-input.md) | A run exited 0, and had deleted its own input | mended |
+| [line-alike-after-a-power-cut](bug-line-alike-after-a-power-cut.md) | After a loss of power, `attach` can leave out the start of a line | **open** |
+| [line-that-begins-alike](bug-line-that-begins-alike.md) | `attach` left out the start of a line, or repeated a write, and exited 0 | mended |
 | [lingering-writer-killed](bug-lingering-writer-killed.md) | A result was cut short, because its writer outlived the command | mended |
 | [link-hides-stale-file](bug-link-hides-stale-file.md) | A job that opened a changed file through a link got an error, and nobody was told | mended |
 | [looping-opener-killed](bug-looping-opener-killed.md) | A result is missing, because its writer looked like a daemon for as long as it was watched | **open** |
 | [moved-folder-stops-client](bug-moved-folder-stops-client.md) | Testing a name in a shared folder that has been moved stops the client | **open** |
 | [moved-guest-taken-for-lost](bug-moved-guest-taken-for-lost.md) | A guest that had moved wholly to other servers, with no client, was taken for lost | mended |
 | [notice-over-true-zeros](bug-notice-over-true-zeros.md) | A notice was written over another writer's zeros | mended |
+| [notice-with-no-record](bug-notice-with-no-record.md) | Zeros can stay in the place of a notice, if nothing could record it | **open** |
 | [old-blocks-after-a-remount](bug-old-blocks-after-a-remount.md) | A log kept old blocks after a failed write-back and a new mount | mended |
 | [old-blocks-fail-attach](bug-old-blocks-fail-attach.md) | After a power cut, `attach` asked for a log to be cut although nobody else wrote to it | mended |
 | [old-blocks-in-other-logs](bug-old-blocks-in-other-logs.md) | Old blocks stayed in a log that had a heading, or lay under overlayfs | mended |
+| [old-blocks-inside-a-sendfile](bug-old-blocks-inside-a-sendfile.md) | A log kept old blocks after a loss of power inside a large write | mended |
 | [old-ledger-mixes-versions](bug-old-ledger-mixes-versions.md) | A job read two versions of a shared file after the state folder was put back from a backup | mended |
 | [older-run-overwrites-disk](bug-older-run-overwrites-disk.md) | Ending an older run undid a newer run's writes to `--disk` | mended |
 | [one-bad-entry-cuts-listing](bug-one-bad-entry-cuts-listing.md) | A dead mount in a shared folder hid its neighbours | mended |
@@ -124,23 +133,29 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [report-after-two-outages](bug-report-after-two-outages.md) | A socket with `IP_RECVERR` still fails if a node dies while the client is away | **open** |
 | [report-fails-socket](bug-report-fails-socket.md) | A guest's TCP socket with `IP_RECVERR` got "No route to host" after an outage (partly open) | **partly open** |
 | [resting-writer-killed](bug-resting-writer-killed.md) | A writer that seemed to be at rest was killed, and the run exited 0 | mended |
+| [resume-forgets-failovers](bug-resume-forgets-failovers.md) | After a resume, `--summary` and `status` counted no earlier failover | mended |
+| [rotated-log-repeats-a-write](bug-rotated-log-repeats-a-write.md) | `attach` can repeat one write to a log that was appended to | **open** |
 | [runner-drops-errors](bug-runner-drops-errors.md) | The guest's runner took errors for answers | mended |
 | [self-pipe-fails-the-run](bug-self-pipe-fails-the-run.md) | A job that left two harmless daemons exited 125 | mended |
 | [share-listing-cut-short](bug-share-listing-cut-short.md) | A job saw part of a shared folder, and exited 0 | mended |
 | [shared-file-mixes-versions](bug-shared-file-mixes-versions.md) | A job read the start of one file and the rest of another | mended |
 | [shared-file-stays-stale](bug-shared-file-stays-stale.md) | A single shared file could not be opened once it had been touched | mended |
 | [shared-log-after-power-loss](bug-shared-log-after-power-loss.md) | A file that several writers share was wrong after a loss of power | mended |
+| [shared-log-shows-zeros](bug-shared-log-shows-zeros.md) | A log that a client shares with other programs can show zeros | **open** |
+| [shared-position-loses-lines](bug-shared-position-loses-lines.md) | Under `make -j >log`, a client wrote over other programs' lines, and all exited 0 | mended |
 | [stale-blocks-beside-a-writer](bug-stale-blocks-beside-a-writer.md) | Old blocks stayed in a file on stdout to which a script had added a line | mended |
 | [stale-blocks-in-log](bug-stale-blocks-in-log.md) | A file on stdout had old blocks in it after a loss of power | mended |
 | [stdin-error-passes-for-its-end](bug-stdin-error-passes-for-its-end.md) | A failed read of stdin gave the answer for a part of the input | mended |
 | [stdout-after-power-loss](bug-stdout-after-power-loss.md) | A file on stdout had zeros or repeated lines after a loss of power | mended |
 | [stopped-client-cuts-power](bug-stopped-client-cuts-power.md) | One SIGTERM to a client that had been stopped cut the power | mended |
+| [suspended-status-has-no-failovers](bug-suspended-status-has-no-failovers.md) | `status` counts no failover while a guest is suspended | **open** |
 | [timed-writer-killed](bug-timed-writer-killed.md) | A writer that waited for a timer was killed, and the run exited 0 | mended |
 | [true-zeros-after-a-remount](bug-true-zeros-after-a-remount.md) | After a new mount, a notice was written over another writer's zeros | mended |
 | [true-zeros-of-a-notices-length](bug-true-zeros-of-a-notices-length.md) | A notice can be written over another writer's zeros, if they have its very length | **open** |
 | [two-clients-split-the-results](bug-two-clients-split-the-results.md) | Two clients shared one guest, and one exited with 0 without all the results | mended |
 | [unmounted-folder-forgotten](bug-unmounted-folder-forgotten.md) | `list` forgot a run whose file system was not mounted | mended |
 | [unread-stdin-stops-client](bug-unread-stdin-stops-client.md) | A stdin that could not be read stopped the client, even if COMMAND never read it | mended |
+| [workers-pipe-fails-the-run](bug-workers-pipe-fails-the-run.md) | A job that leaves a server with workers, and a daemon, exits 125 | **open** |
 | [zeros-in-a-notice](bug-zeros-in-a-notice.md) | A file on stderr kept zeros in the place of a notice | mended |
 | [zeros-in-shared-log](bug-zeros-in-shared-log.md) | A log had zeros where the client's notice had been | mended |
 | [zeros-without-attributes](bug-zeros-without-attributes.md) | Where a file had no extended attributes, zeros stayed in the place of a notice | mended |
@@ -167,7 +182,6 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 
 | | | |
 |---|---|---|
-| [cluster-file-open-to-others](bug-cluster-file-open-to-others.md) | Other users could read a new cluster file, or with a careless umask change it | mended |
 | [confinement-gaps](bug-confinement-gaps.md) | A confined node could listen, map its own files as code, and have another process killed | **partly open** |
 | [cp-replaces-cluster-file](bug-cp-replaces-cluster-file.md) | `spanvm cp` let a guest replace the cluster file | mended |
 | [flood-locks-out-far-caller](bug-flood-locks-out-far-caller.md) | A flood of strangers locked out a far caller that had the key | mended |
@@ -199,8 +213,8 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [hung-disk-with-spilled-pages](bug-hung-disk-with-spilled-pages.md) | A loss beside a disk that hangs under spilled pages freezes the guest | **open** |
 | [kernel-waits-behind-programs](bug-kernel-waits-behind-programs.md) | A gathered guest that thrashed took seconds to answer, and over five around a loss | mended |
 | [lock-starves-among-hundreds](bug-lock-starves-among-hundreds.md) | Among hundreds of vCPUs, some wait for a test-and-set lock for over five seconds | **open** |
-| [lockups-at-boot](bug-lockups-at-boot.md) | A large guest reported a lockup on every CPU while it booted | mended |
 | [lockups-at-boot-on-slow-links](bug-lockups-at-boot-on-slow-links.md) | A Linux that may not be gathered reports lockups while it boots on slow links | **open** |
+| [lockups-at-boot](bug-lockups-at-boot.md) | A large guest reported a lockup on every CPU while it booted | mended |
 | [long-lived-nodes-fail-over-late](bug-long-lived-nodes-fail-over-late.md) | After thirty joins, four nodes failed over as slowly as a large cluster | mended |
 | [loss-beside-a-hung-disk](bug-loss-beside-a-hung-disk.md) | Writes stood still for 25 s after a loss beside a hung disk | mended |
 | [make-test-fails-now-and-then](bug-make-test-fails-now-and-then.md) | `make test` failed now and then, on a right system | mended |
@@ -225,6 +239,7 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 |---|---|---|
 | [absent-folders-end-a-snapshot](bug-absent-folders-end-a-snapshot.md) | `attach` threw a suspended guest away while two of its folders were absent | mended |
 | [client-missed-after-a-view](bug-client-missed-after-a-view.md) | `status` said that a job had no client while one was attached | mended |
+| [cluster-file-open-to-others](bug-cluster-file-open-to-others.md) | Other users could read a new cluster file, or with a careless umask change it | mended |
 | [copied-folder-ends-local-run](bug-copied-folder-ends-local-run.md) | `stop` in a copy of a local run's folder wrote an old disk back, and exited 0 | mended |
 | [copy-beside-a-moved-folder](bug-copy-beside-a-moved-folder.md) | `stop` in a copy wrote an old disk back, if the nodes were paused and their folder had moved | mended |
 | [copy-beside-a-resumed-guest](bug-copy-beside-a-resumed-guest.md) | `stop` in a copy wrote an old disk back, if the original had been resumed since | mended |
@@ -237,17 +252,20 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [fin-drops-last-byte](bug-fin-drops-last-byte.md) | A forwarded stream could end cleanly without its last byte | mended |
 | [frames-fill-client](bug-frames-fill-client.md) | A guest could make the client hold 750 MB of frames | mended |
 | [full-size-probe](bug-full-size-probe.md) | The full-size benchmark reported pauses that the guest did not have | mended |
+| [good-disk-blamed-for-a-fill](bug-good-disk-blamed-for-a-fill.md) | A good disk was called failing, because the replica that it was being given had lost its source | mended |
 | [hung-up-stop-succeeds](bug-hung-up-stop-succeeds.md) | `stop` exited 0 while its guest ran on | mended |
-| [late-client-speaks-in-log](bug-late-client-speaks-in-log.md) | `attach` could add an error to the log of a detached job that had ended well | mended |
+| [kernel-threads-lose-ticks](bug-kernel-threads-lose-ticks.md) | A kernel that switches its own threads at each tick had a tick only every five seconds | **partly open** |
 | [last-words-renew-the-grace](bug-last-words-renew-the-grace.md) | A guest stays frozen for over five seconds after the mending, if a node has died during the freeze | **open** |
+| [late-client-speaks-in-log](bug-late-client-speaks-in-log.md) | `attach` could add an error to the log of a detached job that had ended well | mended |
 | [link-moves-users-link](bug-link-moves-users-link.md) | A result made a link of the user's lead out of `--out` | mended |
 | [list-hides-unreadable-run](bug-list-hides-unreadable-run.md) | `list` left out a run that it could not read | mended |
 | [lockups-at-full-size](bug-lockups-at-full-size.md) | With 384 vCPUs, Linux still reported hundreds of lockups while it booted | mended |
-| [kernel-threads-lose-ticks](bug-kernel-threads-lose-ticks.md) | A kernel that switches its own threads at each tick had a tick only every five seconds | **partly open** |
 | [lost-hidden-by-its-client](bug-lost-hidden-by-its-client.md) | The metrics of a cluster showed a lost guest as one that had ended | mended |
 | [majority-speaks-for-a-shrunk-guest](bug-majority-speaks-for-a-shrunk-guest.md) | `stop` could end a run whose guest had shrunk to two nodes that it could not reach | mended |
 | [moved-folder-keeps-its-disk](bug-moved-folder-keeps-its-disk.md) | The `--disk` of a local run could not be saved once its state folder had been moved | mended |
 | [old-folder-discards-writes](bug-old-folder-discards-writes.md) | With a state folder from before the start, `recover-disk` ended a live guest and discarded its writes | mended |
+| [older-replica-called-damaged](bug-older-replica-called-damaged.md) | After an upgrade, `recover-disk` called every block of a sound disk damaged | mended |
+| [older-snapshot-called-lost](bug-older-snapshot-called-lost.md) | After an upgrade, a suspended guest was called lost, and `recover-disk` ended it | mended |
 | [one-frozen-member-ends-a-live-run](bug-one-frozen-member-ends-a-live-run.md) | `stop` ended a run on the word of one member that was cut off | mended |
 | [other-file-passes-for-result](bug-other-file-passes-for-result.md) | A run exited 0 with another file, or a mixture, in the place of a result | mended |
 | [overtaken-resume-kills-the-guest](bug-overtaken-resume-kills-the-guest.md) | A `resume` from a copy of the state folder killed the guest that another had just resumed | mended |
@@ -267,10 +285,12 @@ At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and
 | [stale-copy-vouched-for](bug-stale-copy-vouched-for.md) | `--stale` said that a stale copy had every confirmed write | mended |
 | [stdin-lost-without-reservations](bug-stdin-lost-without-reservations.md) | A piece of stdin that comes from a terminal or a device can be lost | **open** |
 | [summary-replaces-output](bug-summary-replaces-output.md) | `--summary` was written over the job's output, an input or `--disk` | mended |
+| [suspended-guest-called-ended](bug-suspended-guest-called-ended.md) | `exec` and `cp` said "the guest has already ended" of a guest that was only suspended | mended |
 | [unread-mark-passes-for-none](bug-unread-mark-passes-for-none.md) | `recover-disk --from` gave a stale disk when it could not read what showed that | mended |
 | [unread-shares-pass-for-none](bug-unread-shares-pass-for-none.md) | Errors in reading the shares of a snapshot threw a suspended guest away | mended |
 | [views-for-a-failing-disk](bug-views-for-a-failing-disk.md) | A disk that only seemed mended cost thirty views in a row | mended |
 | [wiped-replicas-keep-the-folder](bug-wiped-replicas-keep-the-folder.md) | A run whose replicas were all gone could not be removed | mended |
+| [writers-child-is-fed](bug-writers-child-is-fed.md) | A writer that waited for its child was killed, and the run exited 0 | mended |
 
 ## Earlier hangs, stalls and deaths that the fault tests found
 

@@ -51,6 +51,7 @@ It now runs in `shown`, whose lines are all as long, and which stops only bystan
 ## After the last fix
 
 A separate review ran both checks once more, on new seeds, with four cores for each scenario. No run was repeated. None lost or repeated a confirmed write, or a byte of input or output.
+Only [one mend](bug-sigterm-behind-a-far-tunnel.md) came later, which changes when a node leaves on SIGTERM.
 
 | Commit | Check | Seed | Scenarios | Faults | Broken |
 |---|---|---|---|---|---|
@@ -75,3 +76,11 @@ The first check again reported P55, and did not reach P53, P54 or P56. All four 
 One more case was aimed at shared logs. A job on five nodes wrote 3,000,000 numbered lines to a file opened with `>`, and another program wrote a numbered record through the same open file every millisecond.
 In each of three runs, two nodes were killed, and the client was killed and attached again 12 times, six of them just as it had taken a place in the file.
 Each run exited 0, both streams were whole and in order, and no zeros were left. These runs shared their cores with the first three minutes of the first check, and may have lengthened its waits.
+
+## What was left undone
+
+- **No fix was built** for [two copies of a state folder](bug-copy-beside-a-suspended-guest.md), [the slow answer](bug-slow-answer-spans-a-loss.md), [the full disk behind held output](bug-disk-fills-behind-held-output.md),
+  [the queue of frames](bug-repeated-frames-overflow.md), [the snapshot's hung disk](bug-snapshot-waits-for-a-hung-disk.md), [lockups on slow links](bug-lockups-at-boot-on-slow-links.md) or [the count of a suspended guest](bug-suspended-status-has-no-failovers.md).
+- **A fix was built and not kept,** since there was no time to prove it safe, for [the sleeping worker](bug-sleeping-worker-hangs-unseen.md) and [the late thaw](bug-last-words-renew-the-grace.md).
+- **No test of their own** shows the RCU stall above, the nodes that are dropped at sixty times a host's cores, or the pause on a link of 15 MB/s. The known issues name all three.
+- **Only read, and not attacked,** were the mends that the last reviews made themselves: [the hole in a log](bug-killed-client-leaves-a-hole.md), and how [a node's process is known](bug-sigterm-behind-a-far-tunnel.md).
