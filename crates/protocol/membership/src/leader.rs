@@ -71,7 +71,7 @@ impl Leader {
 
     /// Calls the roll on a suspect that can be spared, evicts it if all confirm, and gives up on applicants.
     pub fn watch_peers(&mut self, me: NodeId, log: &mut Log, detector: &mut Detector) {
-        let mut applicants = ledger(log).applicants.iter().map(|applicant| applicant.member.id);
+        let mut applicants = ledger(log).admission.applicants.iter().map(|applicant| applicant.member.id);
         let absent = applicants.find(|&node| detector.unheard_for(node) >= APPLICANT_PATIENCE);
         drop(applicants);
         if let Some(node) = absent {
@@ -100,7 +100,7 @@ impl Leader {
     }
 
     fn next_commit(&self, ledger: &Ledger, stagings: &Stagings) -> Option<Command> {
-        let (view, last) = self.proposed.max((ledger.view.id, ledger.epoch));
+        let (view, last) = self.proposed.max((ledger.view.id, ledger.commits.epoch));
         let staged = stagings.unanimous(&ledger.view, last.next()).filter(|_| self.voters_are_right)?;
         Some(Command::Commit { view, epoch: last.next(), staged })
     }

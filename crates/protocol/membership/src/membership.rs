@@ -151,7 +151,8 @@ impl Membership {
 
     /// Reports that this node has staged an epoch. Every epoch of a view is reported, once and in order.
     pub fn handle_staged(&mut self, view: ViewId, epoch: Epoch, staged: Staged) {
-        let is_open = self.ledger().is_some_and(|ledger| view == ledger.view.id && epoch > ledger.epoch);
+        let is_open =
+            self.ledger().is_some_and(|ledger| view == ledger.view.id && epoch > ledger.commits.epoch);
         if is_open && self.departure.is_none() {
             self.stagings.own.insert((view, epoch), staged);
             self.ask_leader(Body::Staged(view, epoch, staged));
@@ -209,7 +210,7 @@ impl Membership {
 
     /// The commit in the last snapshot, for as long as that is not spent.
     pub fn current_snapshot(&self) -> Option<Epoch> {
-        self.ledger()?.last_snapshot.as_ref().filter(|snapshot| !snapshot.is_spent).map(|it| it.epoch)
+        self.ledger()?.snapshots.last.as_ref().filter(|snapshot| !snapshot.is_spent).map(|it| it.epoch)
     }
 
     /// Whether the last commit would survive the loss of any one member.
@@ -251,7 +252,7 @@ impl Membership {
     }
 
     fn departure_of(&self, node: NodeId) -> Option<Departure> {
-        self.connections.departure_of(node).or_else(|| self.ledger()?.departed.get(&node).copied())
+        self.connections.departure_of(node).or_else(|| self.ledger()?.admission.departed.get(&node).copied())
     }
 
     /// Says whether the detector has news.
@@ -264,7 +265,8 @@ impl Membership {
                 }
             }
             Body::Staged(view, epoch, staged) => {
-                if self.ledger().is_some_and(|ledger| (view, epoch) > (ledger.view.id, ledger.epoch)) {
+                if self.ledger().is_some_and(|ledger| (view, epoch) > (ledger.view.id, ledger.commits.epoch))
+                {
                     self.stagings.record(from, view, epoch, staged);
                 }
             }
@@ -429,7 +431,7 @@ impl Membership {
         for member in ledger.followers().filter(|member| member.id != self.me.id) {
             self.connections.connect(member, &mut self.out);
         }
-        match ledger.departed.get(&self.me.id) {
+        match ledger.admission.departed.get(&self.me.id) {
             Some(&departure) => self.leave(departure),
             None => self.enter(ledger.view.clone()),
         }
@@ -456,7 +458,8 @@ impl Membership {
 
     fn follow_ledger(&mut self) {
         if let Some(ledger) = self.log.as_ref().and_then(Log::ledger) {
-            self.detector.watch(&ledger.view, ledger.applicants.iter().map(|applicant| applicant.member.id));
+            self.detector
+                .watch(&ledger.view, ledger.admission.applicants.iter().map(|applicant| applicant.member.id));
             self.leader.handle_change();
         }
     }

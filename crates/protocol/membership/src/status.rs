@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use spanvm_units::{Epoch, MIN_COPIES, MIN_PROTECTED_MEMBERS, NodeId, Replica, Ruling, ViewId};
 
 use crate::event::{Departure, FreezeReason};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Snapshots};
 use crate::log::Log;
 use crate::membership::Membership;
 use crate::suspension::{LastSnapshot, Suspension};
@@ -91,24 +91,29 @@ impl Membership {
         Status {
             state,
             protected: state == State::Running
-                && ledger.is_some_and(|it| it.is_protected() && !it.is_refilling),
+                && ledger.is_some_and(|it| it.is_protected() && !it.replicas.is_refilling),
             view,
-            epoch: ledger.map_or(Epoch(0), |ledger| ledger.epoch),
+            epoch: ledger.map_or(Epoch(0), |ledger| ledger.commits.epoch),
             leader: log.and_then(Log::leader),
             voters,
             log_entries: log.map_or(0, Log::len),
             can_spare_silent: self.can_spare(&silent),
             silent,
-            joining: ledger.iter().flat_map(|ledger| &ledger.applicants).map(|a| a.member.id).collect(),
+            joining: ledger
+                .iter()
+                .flat_map(|ledger| &ledger.admission.applicants)
+                .map(|a| a.member.id)
+                .collect(),
             draining: ledger.and_then(|ledger| ledger.planner.leaving),
-            excused: ledger.and_then(|ledger| ledger.excused.filter(|&node| ledger.can_spare(node))),
+            excused: ledger
+                .and_then(|ledger| ledger.admission.excused.filter(|&node| ledger.can_spare(node))),
             moving: ledger.is_some_and(|ledger| ledger.unsettled),
             lacks_room: ledger.is_some_and(|ledger| ledger.lacks_room() && !ledger.unsettled),
             replicas,
             bad_disks,
-            suspension: ledger.map(|ledger| ledger.suspension.clone()).unwrap_or_default(),
-            last_snapshot: ledger.and_then(|ledger| ledger.last_snapshot.clone()),
-            failovers: ledger.map_or(0, |ledger| ledger.failovers),
+            suspension: ledger.map(|ledger| ledger.snapshots.suspension.clone()).unwrap_or_default(),
+            last_snapshot: ledger.and_then(|ledger| ledger.snapshots.last.clone()),
+            failovers: ledger.map_or(0, |ledger| ledger.commits.failovers),
             history: ledger.iter().flat_map(|ledger| &ledger.history).cloned().collect(),
             advice: self.advice(state, freeze),
         }
@@ -119,7 +124,7 @@ impl Membership {
         match (self.ledger(), &self.view) {
             (Some(Ledger { view, replicas, planner, .. }), _) => {
                 let bad_disks = planner.bad_disks.iter().copied().collect();
-                Ruling { view: view.id, replicas: replicas.clone(), bad_disks }
+                Ruling { view: view.id, replicas: replicas.current.clone(), bad_disks }
             }
             (None, Some(view)) => {
                 Ruling { view: view.id, replicas: view.replicas.clone(), bad_disks: Vec::new() }
@@ -141,8 +146,8 @@ impl Membership {
             _ if self.view.is_none() => State::Booting,
             _ if is_failing_over => State::Recovering,
             _ if is_frozen => State::Frozen,
-            Some(ledger) if ledger.epoch == Epoch(0) => State::Booting,
-            Some(ledger) if ledger.exposed => State::Recovering,
+            Some(ledger) if ledger.commits.epoch == Epoch(0) => State::Booting,
+            Some(ledger) if ledger.commits.exposed => State::Recovering,
             _ => State::Running,
         }
     }
@@ -162,11 +167,11 @@ impl Membership {
             return Some(format!("This node is out: {departure}.{remedy}"));
         }
         match (state, freeze, self.ledger()) {
-            (_, _, Some(Ledger { suspension: Suspension::Done, .. })) => Some("The guest is saved.".into()),
-            (State::Running, _, Some(Ledger { suspension: Suspension::Saving(_), .. })) => {
+            (_, _, Some(Ledger { snapshots: Snapshots { suspension: Suspension::Done, .. }, .. })) => Some("The guest is saved.".into()),
+            (State::Running, _, Some(Ledger { snapshots: Snapshots { suspension: Suspension::Saving(_), .. }, .. })) => {
                 Some("The guest is being suspended, and waits while its nodes save it.".into())
             }
-            (State::Running, _, Some(Ledger { last_snapshot: Some(snapshot), .. }))
+            (State::Running, _, Some(Ledger { snapshots: Snapshots { last: Some(snapshot), .. }, .. }))
                 if snapshot.is_given_up && !snapshot.is_spent =>
             {
                 Some("The guest's output and writes wait until two nodes have marked its snapshot as spent. If that lasts, check their disks.".into())
@@ -211,11 +216,13 @@ impl Membership {
 }
 
 fn describe_disks(ledger: &Ledger) -> Option<String> {
-    let is_short = ledger.planner.good_copies(&ledger.replicas) < MIN_COPIES;
-    let replicas = match (is_short, ledger.replicas.iter().any(|replica| !replica.seeded)) {
+    let is_short = ledger.planner.good_copies(&ledger.replicas.current) < MIN_COPIES;
+    let replicas = match (is_short, ledger.replicas.current.iter().any(|replica| !replica.seeded)) {
         (true, true) => Some("Disk writes wait until a second replica has been filled."),
         (true, false) => Some("Disk writes wait for a second replica: make room, or add a node."),
-        (false, true) if ledger.is_refilling => Some("A third replica of the disks is being filled."),
+        (false, true) if ledger.replicas.is_refilling => {
+            Some("A third replica of the disks is being filled.")
+        }
         (false, _) => None,
     };
     let describe = |node| format!("The disk of node {node} is full, failing or hung.");

@@ -1,0 +1,84 @@
+//! Who is coming and going. An identity that has left never comes back.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{Member, NodeId, View};
+
+use super::{Change, Ledger};
+use crate::event::Departure;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Applicant {
+    pub member: Member,
+    /// Whether the next planned view takes it in.
+    pub admitted: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Admission {
+    pub applicants: Vec<Applicant>,
+    /// The member that may stop as if by a crash. There is one at a time, since two would be two losses.
+    pub excused: Option<NodeId>,
+    pub departed: BTreeMap<NodeId, Departure>,
+}
+
+impl Admission {
+    pub fn applicant(&self, node: NodeId) -> Option<&Applicant> {
+        self.applicants.iter().find(|applicant| applicant.member.id == node)
+    }
+
+    pub(super) fn admitted(&self) -> Vec<Member> {
+        self.applicants.iter().filter(|applicant| applicant.admitted).map(|a| a.member).collect()
+    }
+
+    pub(super) fn admit(&mut self, node: NodeId) {
+        self.applicants.iter_mut().filter(|it| it.member.id == node).for_each(|it| it.admitted = true);
+    }
+
+    /// An applicant that the view leaves out must be admitted again.
+    pub(super) fn enter(&mut self, view: &View) {
+        self.applicants.retain(|applicant| view.member(applicant.member.id).is_none());
+        self.applicants.iter_mut().for_each(|applicant| applicant.admitted = false);
+    }
+
+    fn depart(&mut self, node: NodeId, departure: Departure) {
+        self.applicants.retain(|applicant| applicant.member.id != node);
+        self.departed.insert(node, departure);
+        self.excused.take_if(|excused| *excused == node);
+    }
+}
+
+impl Ledger {
+    /// Every node that follows the log.
+    pub fn followers(&self) -> impl Iterator<Item = Member> {
+        self.view
+            .members
+            .iter()
+            .copied()
+            .chain(self.admission.applicants.iter().map(|applicant| applicant.member))
+    }
+
+    /// Applicants come in one at a time, and only when a planned view can follow at once. One that was admitted to wait
+    /// might be dead by the time of its view, and two silent members cannot be evicted.
+    pub fn can_admit(&self, node: NodeId) -> bool {
+        let is_free =
+            self.is_repaired() && self.planner.moving.is_none() && self.admission.admitted().is_empty();
+        is_free && self.admission.applicant(node).is_some()
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        self.admission.departed.contains_key(&node) || self.followers().any(|member| member.id == node)
+    }
+
+    pub fn can_excuse(&self, node: NodeId) -> bool {
+        self.admission.excused.is_none() && self.can_spare(node)
+    }
+
+    pub(super) fn depart(&mut self, node: NodeId, departure: Departure, changes: &mut Vec<Change>) {
+        self.admission.depart(node, departure);
+        self.planner.spill_pages.remove(&node);
+        self.planner.bad_disks.remove(&node);
+        changes.push(Change::Departed(node, departure));
+    }
+}

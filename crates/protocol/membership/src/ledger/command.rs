@@ -1,0 +1,55 @@
+//! What goes into the ledger, and what comes out of it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{DiskNews, Epoch, Member, NodeId, View, ViewId};
+
+use super::Ledger;
+use crate::event::{Departure, Staged};
+use crate::suspension::SuspensionStep;
+
+/// A request to change the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Every member has staged an epoch. `staged` is what all of them said.
+    Commit { view: ViewId, epoch: Epoch, staged: Staged },
+    /// A roll call found one member silent to all, and the disks of some others in doubt.
+    Evict { view: ViewId, node: NodeId, doubtful_disks: Vec<NodeId> },
+    /// A node asks to join. It starts to follow the log.
+    Apply(Member),
+    /// An applicant has caught up, and has been answered by every member.
+    Admit(NodeId),
+    /// An applicant has fallen silent.
+    Withdraw(NodeId),
+    /// The operator wants a member taken out.
+    Drain(NodeId),
+    /// A member that cannot be drained wants to stop all the same.
+    Excuse(NodeId),
+    /// A node's spill file could grow to so many pages.
+    SpillRoom(NodeId, u32),
+    /// A step towards a snapshot.
+    Suspension(ViewId, SuspensionStep),
+    /// Something has happened to a member's disk.
+    Disk { view: ViewId, node: NodeId, news: DiskNews },
+    /// A member holds the room that the view counts on, or cannot get it.
+    Claim { view: ViewId, node: NodeId, is_met: bool },
+}
+
+/// What a command did.
+#[derive(Debug)]
+pub(crate) enum Change {
+    Committed(Epoch),
+    Entered(Arc<View>),
+    Applied(Member),
+    Departed(NodeId, Departure),
+    DrainAnswered(NodeId),
+    Excused,
+    RoomNoted,
+    ClaimsMet,
+    ClaimFailed,
+    SuspensionAdvanced,
+    DiskNoted,
+    /// This node has been sent the whole ledger.
+    Restored(Box<Ledger>),
+}

@@ -1,0 +1,49 @@
+//! What becomes of the replicas within a view.
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{DiskNews, NodeId, Replica, View};
+
+use super::{Change, Ledger};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Replicas {
+    /// The view's replicas as they are now. Each that is seeded has every confirmed write.
+    pub current: Vec<Replica>,
+    /// Whether they have yet to be made up, as far as they can be, since the last failover.
+    pub is_refilling: bool,
+}
+
+impl Ledger {
+    pub(super) fn note_disk(&mut self, node: NodeId, news: DiskNews, changes: &mut Vec<Change>) {
+        changes.push(Change::DiskNoted);
+        match news {
+            DiskNews::Sealed => {
+                self.replicas.current.iter_mut().filter(|it| it.node == node).for_each(|it| it.seeded = true)
+            }
+            DiskNews::Failed if self.view.member(node).is_some() && self.planner.bad_disks.insert(node) => {
+                self.record(format!(
+                    "the disk of node {node} is full, failing or hung, so its replica is given up"
+                ))
+            }
+            DiskNews::Mended if self.planner.bad_disks.remove(&node) => {
+                self.record(format!("the disk of node {node} works again"))
+            }
+            DiskNews::Failed | DiskNews::Mended => return,
+        }
+        // The devices move only with a view, which needs memory to be whole. Until then they do without a copy beside them.
+        let kept = self.commits.whole.then_some(self.view.devices);
+        self.planner.give_up_bad_replicas(&mut self.replicas.current, kept);
+        self.review();
+    }
+
+    /// The view that changes only the replicas, if one is due. Only devices with no good copy beside them do not wait for a fill.
+    pub(super) fn view_with_other_replicas(&self) -> Option<View> {
+        let mut view = (self.commits.whole && !self.view.is_held()).then(|| self.successor())?;
+        self.planner.arrange_replicas(&mut view, &[]);
+        let devices = self.view.devices;
+        let lacks_copy = self.planner.bad_disks.contains(&devices)
+            || self.replicas.current.iter().all(|it| it.node != devices);
+        let is_urgent = view.devices != devices && lacks_copy;
+        (is_urgent || (self.is_repaired() && view.replicas != self.replicas.current)).then_some(view)
+    }
+}
