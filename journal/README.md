@@ -157,7 +157,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 
 | | |
 |---|---|
-| [bugs](bugs.md) | Every bug, mended or open, with a link to its account. |
+| [bugs](bugs/README.md) | Every bug, mended or open, with a link to its account. |
 | [testing-against-qemu](testing-against-qemu.md) | Judging the interpreter by QEMU. |
 | [testing-the-translator](testing-the-translator.md) | Judging the translator by the interpreter. |
 | [litmus](litmus.md) | Making tests of memory ordering race. |

@@ -1,6 +1,6 @@
 # Telling a crash from a cut
 
-> The grace is now 3.4 s: see [slow-thaw](bug-slow-thaw.md).
+> The grace is now 3.4 s: see [slow-thaw](bugs/slow-thaw.md).
 
 ## The problem
 

@@ -26,7 +26,7 @@ a truncated stream look whole.
 `spanvm-verify` once saw a connection silent for 5.2 s, while the vCPUs had paused for less than two. A record had been sent just as a node joined, and the guest first saw it five seconds later.
 A join is four views, and a failover followed. Each view ends the client's session, and we infer that each attempt to send the record met one, and doubled the wait for the next.
 So a new session began by repeating the last 128 frames. That helped neither visits nor the frames that the guest had sent, and
-[the gateway now makes up for both](bug-streams-wait-out-backoff.md).
+[the gateway now makes up for both](bugs/streams-wait-out-backoff.md).
 
 ## Figures
 

@@ -1,6 +1,6 @@
 # A replica's disk that hangs
 
-This describes two replicas, and a node that left with its disk. [Both have changed](bug-full-disk-then-one-loss.md).
+This describes two replicas, and a node that left with its disk. [Both have changed](bugs/full-disk-then-one-loss.md).
 
 ## The problem
 

@@ -26,7 +26,7 @@ Two traps were seen by reasoning:
 - A pipe keeps references to the pages that `sendfile` gave it. Punching holes in one spool file could zero part of a large page
   that the reader has yet to see. Each piece has its own `memfd`.
 - `sendfile` does not lock the target's position, so with `2>&1` two threads could write over each other. They take turns. Another
-  *process* that writes through the same open file [did, until places were reserved](bug-shared-position-loses-lines.md).
+  *process* that writes through the same open file [did, until places were reserved](bugs/shared-position-loses-lines.md).
 
 Input has the mirror problem: bytes that were read and not yet spooled die with the client. `splice` from a pipe, and `sendfile`
 from a file, move them in one step, and the spool's length is the record.

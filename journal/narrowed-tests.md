@@ -40,15 +40,15 @@ When output came to be held for the repair, the faults that follow a failover we
 
 Such a state lasts for a moment, which a busy host can miss. So the fault is aimed again, up to twelve times in a run, and every try is judged.
 
-Two more tests had been eased, and are as they were: the [metrics of a lost guest](bug-lost-hidden-by-its-client.md) with its client alive, which hid a bug, and the membership
+Two more tests had been eased, and are as they were: the [metrics of a lost guest](bugs/lost-hidden-by-its-client.md) with its client alive, which hid a bug, and the membership
 oracle's rule that a failover needs protection, which now gives way only where parity has no room. One cannot be put back. Three of `spanvm-verify`'s Linux workloads
-kill their background loops after the last fault, since [a run that leaves one exits 125](bug-polling-server-fails-the-run.md).
+kill their background loops after the last fault, since [a run that leaves one exits 125](bugs/polling-server-fails-the-run.md).
 
 ## A later audit
 
 A separate review read what changed from `b9d9b6c` to `f783b85` in the acceptance tests `suspend`, `disks`, `faults` and `liveness`, and found each at least as strict.
 `job/old-blocks-fail-attach` was not: it cut the power 0.3 s after the write, so a stamp that was synced late would have passed. It now cuts as soon as the client is at rest.
-Its first form could also strike [inside the write](bug-power-cut-inside-a-write.md), which has a script of its own.
+Its first form could also strike [inside the write](bugs/power-cut-inside-a-write.md), which has a script of its own.
 
 ## Fresh seeds that were too slow
 

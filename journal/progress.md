@@ -1,6 +1,6 @@
 # Progress decides what is alive
 
-> One-way loss now keeps the 5 s [among eleven nodes](bug-eleven-nodes-fail-over-late.md), and [among more than 32](bug-long-lived-nodes-fail-over-late.md).
+> One-way loss now keeps the 5 s [among eleven nodes](bugs/eleven-nodes-fail-over-late.md), and [among more than 32](bugs/long-lived-nodes-fail-over-late.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Checksums and stamps on the replicas
 
-> Windows are gone. Every change is now synced, after an intent: see [recovery-refused-after-power-cut](bug-recovery-refused-after-power-cut.md).
+> Windows are gone. Every change is now synced, after an intent: see [recovery-refused-after-power-cut](bugs/recovery-refused-after-power-cut.md).
 
 ## The problem
 
@@ -22,7 +22,7 @@ Recovery refuses only if that record may have been the one witness of a later vi
 
 ## Checksums that survive a loss of power
 
-Each 4 KiB block has a checksum of 32 bits ([at first a CRC](bug-crc-passes-an-old-block.md)), in a file beside the image. After a loss of power, a block that was being written can have old data with a new
+Each 4 KiB block has a checksum of 32 bits ([at first a CRC](bugs/crc-passes-an-old-block.md)), in a file beside the image. After a loss of power, a block that was being written can have old data with a new
 checksum, or the reverse, in both copies. That must not be taken for damage, or a power cut would make the disk unrecoverable. These options
 were weighed by argument, and only the last was built.
 

@@ -19,14 +19,14 @@ At 085065a, 127 promises held, 10 were broken, 2 are judged through others, and 
 
 | | What happened |
 |---|---|
-| P140, P94, P20 | A disk hung under a guest that spills, and another node was lost. The guest was frozen until the disk answered, and then went on unharmed: 3 runs of `spill-hangs` in 3. This is against P54 and P118 too. It is [what is left](bug-spill-onto-a-hung-disk.md) of an earlier bug. |
+| P140, P94, P20 | A disk hung under a guest that spills, and another node was lost. The guest was frozen until the disk answered, and then went on unharmed: 3 runs of `spill-hangs` in 3. This is against P54 and P118 too. It is [what is left](bugs/spill-onto-a-hung-disk.md) of an earlier bug. |
 | P8 | In `hot-page` one of 128 vCPUs did no work for 9.2 s, in 2 runs of 2 at 085065a, which took 81 and 148 s. At 7f2dc02 two runs took 12 and 20 s and broke nothing, one of them at the same time. |
 | P8, P20 | With output held, vCPUs waited 5.2 to 6.0 s in `spread` and `churn`, and 9.2 s in `spilled`. Either the guest was behind before the loss, or a second fault came as soon as it was protected, so that one wait spanned both. No run broke P8 before output was held. |
 | P20 | Writes waited 5.2 to 7.0 s when a replica's disk filled around a failover: 3 runs of `spill-fills` in 3. |
 | P20, P40 | Waits of 5.0 to 5.5 s in `twelve`, `absent` and `network`, which the load can explain. P40 is broken by any other breach in `network`. |
 | P12 | A stream stood still for 93 s, as before. |
 | P75 | On an ext4 that does not order its data, `attach` failed and asked for the log to be cut, although nobody else had written to it. After the cut it was exact. |
-| P124 | [A writer that polls for longer than the grace](bug-looping-opener-killed.md) is still killed. |
+| P124 | [A writer that polls for longer than the grace](bugs/looping-opener-killed.md) is still killed. |
 | P138 | Once, output came after 2.3 s, and protection after 3.3 s. |
 
 ### P4, loss by loss

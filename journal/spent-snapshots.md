@@ -28,4 +28,4 @@ The word of a node that came later therefore counts only when fewer than two of 
 
 ## What remains
 
-If exactly two of the snapshot's members are left, and the disk of one hangs, output waits for that disk, which is [an open bug](bug-snapshot-waits-for-a-hung-disk.md). If fewer are left, and no folder of a present member is shown to `resume`, only the client's record can tell.
+If exactly two of the snapshot's members are left, and the disk of one hangs, output waits for that disk, which is [an open bug](bugs/snapshot-waits-for-a-hung-disk.md). If fewer are left, and no folder of a present member is shown to `resume`, only the client's record can tell.

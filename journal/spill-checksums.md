@@ -10,7 +10,7 @@ overwrote one node's file under the toy's `memory`, and the guest read the junk.
 | `userfaultfd` with threads that serve it | Not built. Each fault would cost two context switches, on cores that are all busy. |
 | **Page the frames ourselves, in the thread that touches one** | Chosen. Nothing outside the pool changes, and no access can miss the check. |
 
-A frame that is not in RAM is absent, and touching it raises a signal. The handler reads the page, compares its checksum ([at first a CRC](bug-crc-passes-an-old-block.md)) with one that never left RAM, and only then makes it present. So a write that the disk lost
+A frame that is not in RAM is absent, and touching it raises a signal. The handler reads the page, compares its checksum ([at first a CRC](bugs/crc-passes-an-old-block.md)) with one that never left RAM, and only then makes it present. So a write that the disk lost
 or misplaced is noticed too. On any error the node logs the reason and exits, and the cluster rebuilds its memory as after any loss. Mending one page from parity was not built: copies and undo have no parity,
 and a disk that has returned one wrong page should not be given more.
 

@@ -173,7 +173,7 @@ fn next_life_cannot_be_made_to_load_a_file_of_its_own() {
     try_to_load_a_file(&[], can_seal);
 }
 
-/// Expected to fail: see journal/bug-confinement-gaps.md.
+/// Expected to fail: see journal/bugs/confinement-gaps.md.
 #[test]
 #[should_panic = "the loader has mapped a file of the node's own"]
 fn expected_failure_next_life_cannot_be_made_to_load_a_file_on_a_kernel_without_mseal() {

@@ -59,7 +59,7 @@ fn quick_echoes_on_a_loaded_host_say_that_the_link_is_slow() {
     assert_eq!([is_slow(true), is_slow(false)], [true, false]);
 }
 
-/// Expected to fail: see journal/bug-shared-cores-taken-for-a-slow-link.md.
+/// Expected to fail: see journal/bugs/shared-cores-taken-for-a-slow-link.md.
 #[test]
 #[should_panic = "shared cores are taken for a slow link"]
 fn expected_failure_late_echoes_and_a_load_that_both_come_and_go_do_not_make_a_link_slow() {

@@ -32,7 +32,7 @@ fn source_keeps_what_the_spool_cannot_take() {
     }
 }
 
-/// Expected to fail: see journal/bug-stdin-lost-without-reservations.md.
+/// Expected to fail: see journal/bugs/stdin-lost-without-reservations.md.
 #[test]
 #[should_panic = "the source has lost a piece"]
 fn expected_failure_source_keeps_what_a_spool_that_cannot_reserve_cannot_take() {

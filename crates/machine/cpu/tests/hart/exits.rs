@@ -178,7 +178,7 @@ fn thinned_tick_ends_when_its_handler_returns_to_another_thread() {
     assert_switcher_has_its_ticks("csrrw s1, sepc, s1; sret");
 }
 
-/// Expected to fail: see journal/bug-kernel-threads-lose-ticks.md.
+/// Expected to fail: see journal/bugs/kernel-threads-lose-ticks.md.
 #[test]
 #[should_panic = "too few ticks came"]
 fn expected_failure_thinned_tick_ends_when_its_handler_jumps_to_another_thread() {

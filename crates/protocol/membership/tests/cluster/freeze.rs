@@ -96,7 +96,7 @@ fn member_that_stays_away_is_replaced_well_within_five_seconds_of_the_other_ones
     }
 }
 
-/// Expected to fail: see journal/bug-last-words-renew-the-grace.md.
+/// Expected to fail: see journal/bugs/last-words-renew-the-grace.md.
 #[test]
 #[should_panic = "the failover is late"]
 fn expected_failure_member_that_dies_in_a_freeze_is_replaced_well_within_five_seconds_of_its_end() {

@@ -1,13 +1,0 @@
-# Writes stand still until memory is repaired, if the devices' disk hangs after a failover
-
-**This bug is open.** Nothing is lost.
-
-**How it showed.** It is what is left of [the disk that hangs during a failover](bug-disk-hangs-during-a-failover.md), once the guest is large.
-
-**Cause.** The thread that orders the guest's writes also works on its own node's files, and hangs with them. The devices must move, which takes a view, and a view that loses no node needs memory to be whole.
-
-**Tried.** The devices [can now do without their own copy](bug-disk-fills-in-a-long-repair.md). That mends a disk which fills or fails, but not this: the thread never hears of it.
-It would take a second thread for the primary's own copy, which it would treat as it does the other replicas. That was not built.
-A view before memory is whole would drop the inheritances from which lost slabs are still being rebuilt.
-
-**Test.** `tests/defects/stalls/disk-hangs-in-a-long-repair`, an expected failure. With 400 MB in use and 65 MB/s between all the nodes, no write completes for 14.1 s.

@@ -1,14 +1,0 @@
-# Before Linux 6.8, `attach` can ask for a sound log to be cut
-
-**This bug is open.** Nothing is lost, and the rest of the output can go to another file.
-
-**How it showed.** As in [killed-client-beside-a-writer](bug-killed-client-beside-a-writer.md), on a kernel that does not number its mounts.
-
-**Cause.** Each client must then take the mount for a new one.
-
-**Fix.** [A file that ends inside a write](bug-old-blocks-after-a-remount.md) needs no such number, which mends the case of a short line. So does a place in a
-sector that was synced. If another writer has added more than the write that was never made, only the mount tells, or, on a file system that orders its data,
-[the copy of the write that was under way](bug-line-that-begins-alike.md). The older kind of number is
-used again by the next mount, so to trust it would let old blocks pass with status 0, which is worse.
-
-**Test.** `tests/defects/job/killed-client-on-an-old-kernel`, an expected failure, in which a seccomp filter refuses the number.

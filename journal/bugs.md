@@ -1,316 +1,0 @@
-# Bugs
-
-Each account says how the bug showed, its cause, its fix, its test and what the fix cost. The open ones are the [known issues](../README.md#known-issues).
-
-These are seconds of `idba_ud` on H. pylori, on ten nodes, in alternate runs of `648de4d` and of four stages of the fixes. Every run's contigs passed the benchmark's check. Only the cells of one row can be compared.
-
-| | Before | After | The largest node's MiB beyond its cap: before | After |
-|---|---|---|---|---|
-| `3f948eb` | 92.1, 90.2, 86.5 | 90.0, 89.7, 87.3 | 122, 128, 136 | 162, 145, 154 |
-| `b9d9b6c` | 83.4, 86.8, 90.4 | 88.0, 81.1, 87.3 | 126, 136, 132 | 152, 159, 153 |
-| `b40ad0e` | 124.8, 79.8, 86.3 | **131.6**, 78.5, **132.2** | 120, 132, 136 | 153, 164, 158 |
-| QEMU, just before each of those | 75.3, 49.7, 48.8 | 79.5, 47.8, 52.3 | | |
-| How long the machine's cores waited for their host in each | 22, 2, 1 | 46, 0, 209 | | |
-| `f783b85` | 100.7, 93.0, 91.4 | 94.6, 88.6, 83.5 | 135, 132, 142 | 151, **166**, 153 |
-| QEMU, just before each of those | 55.3, 53.8, 53.1 | 56.3, 56.9, 56.2 | | |
-| How long the cores waited | 33, 16, 1 | 7, 21, 1 | | |
-| `f783b85`, with abyss | 67.7, 70.1, 68.8 | 67.8, 74.2, 67.8 | 140, 155, 153 | 156, **178**, **171** |
-| QEMU, just before each of those | 45.2, 44.2, 43.8 | 51.2, 47.6, 48.0 | | |
-
-The fixes cost no time that could be measured: the two slow runs of `b40ad0e` were on a busy host. From that stage on, the 31-mers were compared with QEMU's, and were the same in each run.
-The fixes do cost the largest node about 20 MiB, which took it past the benchmark's bar of 160 in three of the last six runs.
-
-The pauses below are in seconds, from alternate runs on a quiet machine of 32 cores. Only the two cells of a row can be compared.
-
-| | Before | After |
-|---|---|---|
-| The first fixes (`3f948eb`): 256 nodes | 5.12, 3.32, 3.08 | 3.94, 3.41, 3.60 |
-| The same: the storm, with the pages on the victim | 2.13, 2.40, 2.11 | 2.16, 2.05, 1.90 |
-| [Held output](bug-stdout-while-unprotected.md) and claimed room (`354fcbe`): 256 nodes | 4.19, 3.42, 3.60 | 3.53, 3.47, 3.60 |
-| The same: Linux with 384 vCPUs and 32 GiB, of which 2 are written | 2.63, 2.64, 2.40 | **4.13, 3.55, 3.53** |
-| That guest's longest wait with no fault | 3.15, 4.15, 2.66 | 4.74, 2.86, 1.99 |
-
-At `b40ad0e`, [the full size](bug-lockups-at-full-size.md) paused for 3.1 s, and waited 1.7 s with no fault. At `f783b85` that was 3.2 and 1.5 s. Each is one run.
-
-## Guests, disks and snapshots
-
-| | | |
-|---|---|---|
-| [completed-write-lost](bug-completed-write-lost.md) | Completed disk writes were gone after a power cut | mended |
-| [copy-beside-a-suspended-guest](bug-copy-beside-a-suspended-guest.md) | `stop` in the older of two local state folders writes an old disk back | **open** |
-| [damaged-spill-in-a-rebuild](bug-damaged-spill-in-a-rebuild.md) | A spill file that is overwritten during a rebuild loses the guest | **open** |
-| [damaged-spill-then-one-loss](bug-damaged-spill-then-one-loss.md) | Damage lay unread in a spill file, and the next loss ended the guest | mended |
-| [declined-replica-never-moves](bug-declined-replica-never-moves.md) | Protection never returned after a node had no room for a replica | mended |
-| [disk-fills-before-its-claim](bug-disk-fills-before-its-claim.md) | A disk that fills just before a failover loses the guest | mended |
-| [dropped-node-captures-idle-cluster](bug-dropped-node-captures-idle-cluster.md) | A node that came back late kept the whole cluster busy | mended |
-| [dropped-node-outlives-its-guest](bug-dropped-node-outlives-its-guest.md) | A node that came back after its guest was forgotten kept the cluster busy | mended |
-| [failed-write-back-loses-pages](bug-failed-write-back-loses-pages.md) | A disk that failed writes for a while lost spilled pages | mended |
-| [failed-write-back-under-overlay](bug-failed-write-back-under-overlay.md) | On overlayfs, a disk that failed writes still lost spilled pages | mended |
-| [flapping-node-freezes](bug-flapping-node-freezes.md) | One server that kept crashing froze the guest for good | mended |
-| [forced-stop-reaches-one](bug-forced-stop-reaches-one.md) | `attach` writes an old disk back, after a forced stop that reached one member of three | **open** |
-| [full-disk-exceeds-node-memory](bug-full-disk-exceeds-node-memory.md) | On a full disk, a node holds more than its `--node-memory` | mended |
-| [full-disk-then-one-loss](bug-full-disk-then-one-loss.md) | A full disk and one loss cost the guest | mended |
-| [given-up-copy-alone](bug-given-up-copy-alone.md) | `recover-disk --from` gave the copy that the devices' node had given up, and exited 0 | mended |
-| [join-without-spill-room](bug-join-without-spill-room.md) | A healthy node joined, and the guest was lost | mended |
-| [large-devices-checkpoint](bug-large-devices-checkpoint.md) | One death ended a protected guest whose output was waiting | mended |
-| [little-damage-in-a-rebuild](bug-little-damage-in-a-rebuild.md) | One damaged page of a spill file lost the guest during a rebuild | mended |
-| [older-snapshot-resumed](bug-older-snapshot-resumed.md) | The first of two snapshots was resumed | mended |
-| [one-loss-without-spill-room](bug-one-loss-without-spill-room.md) | After one loss, the other nodes exited one by one | mended |
-| [output-while-unprotected](bug-output-while-unprotected.md) | A write was confirmed while the guest was unprotected, and the next loss took it | mended |
-| [recover-disk-ends-suspended-guest](bug-recover-disk-ends-suspended-guest.md) | `recover-disk` threw a suspended guest away | mended |
-| [recovery-refused-after-power-cut](bug-recovery-refused-after-power-cut.md) | Sound replicas were refused after a power cut | mended |
-| [rested-disk-ends-the-run](bug-rested-disk-ends-the-run.md) | Writes waited, and could fail, beside a disk that had room | mended |
-| [resume-after-client-power-loss](bug-resume-after-client-power-loss.md) | After the client lost power in a resume, the snapshot was called damaged | mended |
-| [resume-behind-confirmed-writes](bug-resume-behind-confirmed-writes.md) | A guest was resumed from before writes that it had seen confirmed | mended |
-| [rolling-restart-of-three](bug-rolling-restart-of-three.md) | Restarting three nodes one after the other lost the guest | mended |
-| [shared-room-looks-separate](bug-shared-room-looks-separate.md) | Folders with device numbers of their own counted the same room twice | mended |
-| [sigterm-behind-a-far-tunnel](bug-sigterm-behind-a-far-tunnel.md) | SIGTERM to a node lost a guest, if another member was in a container and its tunnel was down | mended |
-| [sigterm-behind-a-firewall](bug-sigterm-behind-a-firewall.md) | SIGTERM to one node lost a guest while a firewall refused the calls between its nodes | mended |
-| [sigterm-beside-a-kill](bug-sigterm-beside-a-kill.md) | A node that was told to stop left just after another had died | mended |
-| [sigterm-ends-unprotected-guest](bug-sigterm-ends-unprotected-guest.md) | SIGTERM to its nodes ended a guest | mended |
-| [sigterm-in-a-container](bug-sigterm-in-a-container.md) | SIGTERM to a node in a container lost a guest while a firewall refused its calls | mended |
-| [sigterm-without-room](bug-sigterm-without-room.md) | SIGTERM to a node ended a guest that had no room for its parity | mended |
-| [snapshot-spoiled-by-input](bug-snapshot-spoiled-by-input.md) | One line of stdin made the only snapshot stale | mended |
-| [snapshot-waits-for-a-hung-disk](bug-snapshot-waits-for-a-hung-disk.md) | A resumed guest's first output waits for a hung disk, if only two of the snapshot's members are left | **open** |
-| [spill-fails-in-a-rebuild](bug-spill-fails-in-a-rebuild.md) | A spill file that failed for a moment during a rebuild lost the guest | mended |
-| [spill-room-counted-twice](bug-spill-room-counted-twice.md) | Nodes on one disk each counted on all of its room | mended |
-| [stale-folder-alone](bug-stale-folder-alone.md) | `recover-disk --from` gave a lost node's old disk, and exited 0 | **open** |
-| [stale-replica-blocks-protection](bug-stale-replica-blocks-protection.md) | A restarted node needed twice the room for its replica | mended |
-| [stale-snapshot-after-exec](bug-stale-snapshot-after-exec.md) | A snapshot was resumed although `exec` had seen the guest go further | mended |
-| [stdout-on-two-nodes](bug-stdout-on-two-nodes.md) | Output leaves unprotected where protection cannot be back in five seconds | **open** |
-| [stdout-while-unprotected](bug-stdout-while-unprotected.md) | Stdout and packets left while one more loss would take the guest | mended |
-| [stopped-guest-called-dead](bug-stopped-guest-called-dead.md) | `attach` says that the nodes of a guest have died, though it was stopped | **open** |
-| [stopping-node-leaves-with-the-disk](bug-stopping-node-leaves-with-the-disk.md) | A job that had succeeded ended with 125, and its disk was not written back | mended |
-| [write-confirmed-on-one-node](bug-write-confirmed-on-one-node.md) | A confirmed write was lost with one node | mended |
-
-## A job's input, output and files
-
-| | | |
-|---|---|---|
-| [attach-out-of-descriptors](bug-attach-out-of-descriptors.md) | Callers of a forwarded port made a job read part of a shared file | mended |
-| [brief-writer-killed](bug-brief-writer-killed.md) | A file on `--disk` or a result was cut short with status 0, while a loop kept adding to it | mended |
-| [changes-behind-a-link](bug-changes-behind-a-link.md) | Results that a daemon was still changing were cut short, and the run exited 0 | mended |
-| [client-power-cut-repeats-output](bug-client-power-cut-repeats-output.md) | Output was in a file twice after a power cut early in a run | mended |
-| [disk-under-another-name-not-synced](bug-disk-under-another-name-not-synced.md) | Files were missing from a disk that the job had mounted by another name | mended |
-| [exec-cuts-nonblocking-stdin](bug-exec-cuts-nonblocking-stdin.md) | `exec` cut a non-blocking stdin at its first pause | mended |
-| [failed-sync-of-stdout-forgotten](bug-failed-sync-of-stdout-forgotten.md) | A file on stdout had a hole after its sync had failed | mended |
-| [failed-write-back-beside-a-writer](bug-failed-write-back-beside-a-writer.md) | A log kept old blocks after a failed write-back, and `attach` exited 0 | mended |
-| [faulty-link-in-input](bug-faulty-link-in-input.md) | A file server's fault made a link among the inputs lead nowhere | mended |
-| [faulty-link-passes-for-dangling](bug-faulty-link-passes-for-dangling.md) | A file server's fault made a shared link lead nowhere | mended |
-| [forwarded-tail-lost-at-exit](bug-forwarded-tail-lost-at-exit.md) | The caller of a forwarded port got a reset in place of the end of its file | mended |
-| [full-state-folder-drops-stdin](bug-full-state-folder-drops-stdin.md) | A piece of stdin was lost when the state folder filled | mended |
-| [grown-disk-cannot-be-read](bug-grown-disk-cannot-be-read.md) | `spanvm cp` called a disk damaged that had just grown | mended |
-| [hangup-leaves-a-hole](bug-hangup-leaves-a-hole.md) | A client that detached left zeros in a script's log | mended |
-| [kept-disk-gives-wrong-bytes](bug-kept-disk-gives-wrong-bytes.md) | `spanvm cp` exited 0 and gave another file's bytes | mended |
-| [killed-client-beside-a-writer](bug-killed-client-beside-a-writer.md) | `attach` asked for a sound log to be cut, although no power had been lost | mended |
-| [killed-client-leaves-a-hole](bug-killed-client-leaves-a-hole.md) | A killed client left zeros in a log for good | mended |
-| [killed-client-on-an-old-kernel](bug-killed-client-on-an-old-kernel.md) | Before Linux 6.8, `attach` can ask for a sound log to be cut | **open** |
-| [late-opener-killed](bug-late-opener-killed.md) | A result was missing, because its writer had not opened it yet | mended |
-| [left-out-link-deletes-input](bug-left-out-link-deletes-input.md) | A run exited 0, and had deleted its own input | mended |
-| [line-alike-after-a-power-cut](bug-line-alike-after-a-power-cut.md) | After a loss of power, `attach` can leave out the start of a line | **open** |
-| [line-that-begins-alike](bug-line-that-begins-alike.md) | `attach` left out the start of a line, or repeated a write, and exited 0 | mended |
-| [lingering-writer-killed](bug-lingering-writer-killed.md) | A result was cut short, because its writer outlived the command | mended |
-| [link-hides-stale-file](bug-link-hides-stale-file.md) | A job that opened a changed file through a link got an error, and nobody was told | mended |
-| [looping-opener-killed](bug-looping-opener-killed.md) | A result is missing, because its writer looked like a daemon for as long as it was watched | **open** |
-| [moved-folder-stops-client](bug-moved-folder-stops-client.md) | Testing a name in a shared folder that has been moved stops the client | **open** |
-| [moved-guest-taken-for-lost](bug-moved-guest-taken-for-lost.md) | A guest that had moved wholly to other servers, with no client, was taken for lost | mended |
-| [notice-over-true-zeros](bug-notice-over-true-zeros.md) | A notice was written over another writer's zeros | mended |
-| [notice-with-no-record](bug-notice-with-no-record.md) | Zeros can stay in the place of a notice, if nothing could record it | **open** |
-| [old-blocks-after-a-remount](bug-old-blocks-after-a-remount.md) | A log kept old blocks after a failed write-back and a new mount | mended |
-| [old-blocks-fail-attach](bug-old-blocks-fail-attach.md) | After a power cut, `attach` asked for a log to be cut although nobody else wrote to it | mended |
-| [old-blocks-in-other-logs](bug-old-blocks-in-other-logs.md) | Old blocks stayed in a log that had a heading, or lay under overlayfs | mended |
-| [old-blocks-inside-a-sendfile](bug-old-blocks-inside-a-sendfile.md) | A log kept old blocks after a loss of power inside a large write | mended |
-| [old-ledger-mixes-versions](bug-old-ledger-mixes-versions.md) | A job read two versions of a shared file after the state folder was put back from a backup | mended |
-| [older-run-overwrites-disk](bug-older-run-overwrites-disk.md) | Ending an older run undid a newer run's writes to `--disk` | mended |
-| [one-bad-entry-cuts-listing](bug-one-bad-entry-cuts-listing.md) | A dead mount in a shared folder hid its neighbours | mended |
-| [output-not-synced-at-exit](bug-output-not-synced-at-exit.md) | A job's last output was lost in a power cut just after it had ended | mended |
-| [polling-server-fails-the-run](bug-polling-server-fails-the-run.md) | A job that leaves a polling server with its output exits 125 | **open** |
-| [polling-writer-killed](bug-polling-writer-killed.md) | Output was cut short with status 0, because its writer listened on a socket | mended |
-| [power-cut-inside-a-write](bug-power-cut-inside-a-write.md) | `attach` can ask for a log to be cut, although nobody else has written to it | **open** |
-| [refused-attribute-fails-the-run](bug-refused-attribute-fails-the-run.md) | No job could write to a file whose attributes were refused with an unusual error | mended |
-| [refused-calls-end-a-live-run](bug-refused-calls-end-a-live-run.md) | `stop` recorded a live run as ended | mended |
-| [removed-share-looks-empty](bug-removed-share-looks-empty.md) | A shared folder that was removed and made again looked empty | mended |
-| [report-after-two-outages](bug-report-after-two-outages.md) | A socket with `IP_RECVERR` still fails if a node dies while the client is away | **open** |
-| [report-fails-socket](bug-report-fails-socket.md) | A guest's TCP socket with `IP_RECVERR` got "No route to host" after an outage (partly open) | **partly open** |
-| [resting-writer-killed](bug-resting-writer-killed.md) | A writer that seemed to be at rest was killed, and the run exited 0 | mended |
-| [resume-forgets-failovers](bug-resume-forgets-failovers.md) | After a resume, `--summary` and `status` counted no earlier failover | mended |
-| [rotated-log-repeats-a-write](bug-rotated-log-repeats-a-write.md) | `attach` can repeat one write to a log that was appended to | **open** |
-| [runner-drops-errors](bug-runner-drops-errors.md) | The guest's runner took errors for answers | mended |
-| [self-pipe-fails-the-run](bug-self-pipe-fails-the-run.md) | A job that left two harmless daemons exited 125 | mended |
-| [share-listing-cut-short](bug-share-listing-cut-short.md) | A job saw part of a shared folder, and exited 0 | mended |
-| [shared-file-mixes-versions](bug-shared-file-mixes-versions.md) | A job read the start of one file and the rest of another | mended |
-| [shared-file-stays-stale](bug-shared-file-stays-stale.md) | A single shared file could not be opened once it had been touched | mended |
-| [shared-log-after-power-loss](bug-shared-log-after-power-loss.md) | A file that several writers share was wrong after a loss of power | mended |
-| [shared-log-shows-zeros](bug-shared-log-shows-zeros.md) | A log that a client shares with other programs can show zeros | **open** |
-| [shared-position-loses-lines](bug-shared-position-loses-lines.md) | Under `make -j >log`, a client wrote over other programs' lines, and all exited 0 | mended |
-| [stale-blocks-beside-a-writer](bug-stale-blocks-beside-a-writer.md) | Old blocks stayed in a file on stdout to which a script had added a line | mended |
-| [stale-blocks-in-log](bug-stale-blocks-in-log.md) | A file on stdout had old blocks in it after a loss of power | mended |
-| [stdin-error-passes-for-its-end](bug-stdin-error-passes-for-its-end.md) | A failed read of stdin gave the answer for a part of the input | mended |
-| [stdout-after-power-loss](bug-stdout-after-power-loss.md) | A file on stdout had zeros or repeated lines after a loss of power | mended |
-| [stopped-client-cuts-power](bug-stopped-client-cuts-power.md) | One SIGTERM to a client that had been stopped cut the power | mended |
-| [suspended-status-has-no-failovers](bug-suspended-status-has-no-failovers.md) | `status` counts no failover while a guest is suspended | **open** |
-| [timed-writer-killed](bug-timed-writer-killed.md) | A writer that waited for a timer was killed, and the run exited 0 | mended |
-| [true-zeros-after-a-remount](bug-true-zeros-after-a-remount.md) | After a new mount, a notice was written over another writer's zeros | mended |
-| [true-zeros-of-a-notices-length](bug-true-zeros-of-a-notices-length.md) | A notice can be written over another writer's zeros, if they have its very length | **open** |
-| [two-clients-split-the-results](bug-two-clients-split-the-results.md) | Two clients shared one guest, and one exited with 0 without all the results | mended |
-| [unmounted-folder-forgotten](bug-unmounted-folder-forgotten.md) | `list` forgot a run whose file system was not mounted | mended |
-| [unread-stdin-stops-client](bug-unread-stdin-stops-client.md) | A stdin that could not be read stopped the client, even if COMMAND never read it | mended |
-| [workers-pipe-fails-the-run](bug-workers-pipe-fails-the-run.md) | A job that leaves a server with workers, and a daemon, exits 125 | **open** |
-| [zeros-in-a-notice](bug-zeros-in-a-notice.md) | A file on stderr kept zeros in the place of a notice | mended |
-| [zeros-in-shared-log](bug-zeros-in-shared-log.md) | A log had zeros where the client's notice had been | mended |
-| [zeros-without-attributes](bug-zeros-without-attributes.md) | Where a file had no extended attributes, zeros stayed in the place of a notice | mended |
-
-## Hangs
-
-| | | |
-|---|---|---|
-| [drain-onto-full-disk-hangs](bug-drain-onto-full-disk-hangs.md) | A drain never ended when the next node had no room for the replica | mended |
-| [hung-mount-blocks-listing](bug-hung-mount-blocks-listing.md) | A hung mount in a shared folder hung every listing of that folder | mended |
-| [joiner-stranded-by-resume](bug-joiner-stranded-by-resume.md) | A node asked to join for ever | mended |
-| [many-nodes-never-boot](bug-many-nodes-never-boot.md) | With little RAM for each node, Linux printed nothing and never ended | mended |
-| [node-lost-while-loading-hangs](bug-node-lost-while-loading-hangs.md) | `run` waited for ever after a node died during loading | mended |
-| [rolling-upgrade-hangs](bug-rolling-upgrade-hangs.md) | A rolling upgrade hung when the replica came round again | mended |
-| [same-key-copied-again](bug-same-key-copied-again.md) | Every node exited after the same key was copied in again | mended |
-| [sigterm-lost-between-lives](bug-sigterm-lost-between-lives.md) | A node ignored a SIGTERM that came as its guest ended | mended |
-| [sigterm-to-all-never-ends](bug-sigterm-to-all-never-ends.md) | SIGTERM to all nodes of a guest that cannot be suspended ended none | mended |
-| [silenced-panic-never-ends](bug-silenced-panic-never-ends.md) | A silenced kernel that panicked early left the run waiting | mended |
-| [sleeping-worker-hangs-unseen](bug-sleeping-worker-hangs-unseen.md) | A node whose worker was stopped in its sleep is not dropped | **open** |
-| [spin-loses-timer](bug-spin-loses-timer.md) | A program that spun until a signal came hung for good | mended |
-| [unlisted-node-outlives-stop](bug-unlisted-node-outlives-stop.md) | `stop` killed no node where the kernel lists no locks | mended |
-
-## Security
-
-| | | |
-|---|---|---|
-| [confinement-gaps](bug-confinement-gaps.md) | A confined node could listen, map its own files as code, and have another process killed | **partly open** |
-| [cp-replaces-cluster-file](bug-cp-replaces-cluster-file.md) | `spanvm cp` let a guest replace the cluster file | mended |
-| [flood-locks-out-far-caller](bug-flood-locks-out-far-caller.md) | A flood of strangers locked out a far caller that had the key | mended |
-| [folder-open-by-acl](bug-folder-open-by-acl.md) | A state folder that another user could write in passed for private | mended |
-| [huge-link-aborts-cp](bug-huge-link-aborts-cp.md) | `spanvm cp` ran out of memory on a link | mended |
-| [init-in-strangers-folder](bug-init-in-strangers-folder.md) | Another user put their own key in a new cluster's folder | mended |
-| [key-copied-in](bug-key-copied-in.md) | `--in .` gave the guest the cluster's key | mended |
-| [private-folder-opened](bug-private-folder-opened.md) | A job opened the user's private folders to everybody | mended |
-| [share-requests-pile-up](bug-share-requests-pile-up.md) | A guest could fill the client's memory with requests for shared files | mended |
-| [shared-file-swapped](bug-shared-file-swapped.md) | A job read files that were never shared | mended |
-| [summary-led-astray](bug-summary-led-astray.md) | A job had `--summary` written over a file outside `--out` | mended |
-| [symbols-fill-memory](bug-symbols-fill-memory.md) | A small program made `profile` ask for 30 GB | mended |
-| [written-back-disk-is-opened](bug-written-back-disk-is-opened.md) | A `--disk` with an access control list was opened to its group | mended |
-
-## Stalls
-
-| | | |
-|---|---|---|
-| [crowded-kernel-stands-still](bug-crowded-kernel-stands-still.md) | Among many busy vCPUs for each core, threads that start processes stand still | **open** |
-| [devices-move-to-a-hung-disk](bug-devices-move-to-a-hung-disk.md) | Writes stood still for 13 s when the devices moved to a hung disk | mended |
-| [disk-fills-after-a-failover](bug-disk-fills-after-a-failover.md) | Writes wait for a new replica, if one is lost and another's disk then fills | **open** |
-| [disk-fills-behind-held-output](bug-disk-fills-behind-held-output.md) | A write waits for held output, and then for the devices' full disk | **open** |
-| [disk-fills-in-a-long-repair](bug-disk-fills-in-a-long-repair.md) | Writes stood still until memory was repaired, if the devices' disk filled meanwhile | mended |
-| [disk-hangs-during-a-failover](bug-disk-hangs-during-a-failover.md) | Writes stood still for 13 s when the devices' next disk hung during the failover | mended |
-| [disk-hangs-in-a-long-repair](bug-disk-hangs-in-a-long-repair.md) | Writes stand still until memory is repaired, if the devices' disk hangs after a failover | **open** |
-| [drain-of-leader-delays-failover](bug-drain-of-leader-delays-failover.md) | A drain of the leader delayed a failover beyond five seconds | mended |
-| [eleven-nodes-fail-over-late](bug-eleven-nodes-fail-over-late.md) | Among eleven nodes, the loss of large packets to one paused the guest for 7 s | mended |
-| [hot-page-starves-a-vcpu](bug-hot-page-starves-a-vcpu.md) | One of 128 vCPUs on a hot page stood still for over five seconds | mended |
-| [hung-disk-with-spilled-pages](bug-hung-disk-with-spilled-pages.md) | A loss beside a disk that hangs under spilled pages freezes the guest | **open** |
-| [kernel-waits-behind-programs](bug-kernel-waits-behind-programs.md) | A gathered guest that thrashed took seconds to answer, and over five around a loss | mended |
-| [lock-starves-among-hundreds](bug-lock-starves-among-hundreds.md) | Among hundreds of vCPUs, some wait for a test-and-set lock for over five seconds | **open** |
-| [lockups-at-boot-on-slow-links](bug-lockups-at-boot-on-slow-links.md) | A Linux that may not be gathered reports lockups while it boots on slow links | **open** |
-| [lockups-at-boot](bug-lockups-at-boot.md) | A large guest reported a lockup on every CPU while it booted | mended |
-| [long-lived-nodes-fail-over-late](bug-long-lived-nodes-fail-over-late.md) | After thirty joins, four nodes failed over as slowly as a large cluster | mended |
-| [loss-beside-a-hung-disk](bug-loss-beside-a-hung-disk.md) | Writes stood still for 25 s after a loss beside a hung disk | mended |
-| [make-test-fails-now-and-then](bug-make-test-fails-now-and-then.md) | `make test` failed now and then, on a right system | mended |
-| [repeated-frames-overflow](bug-repeated-frames-overflow.md) | Beside busy connections, a quiet one still waits out TCP's back-off after an outage | **open** |
-| [slow-answer-spans-a-loss](bug-slow-answer-spans-a-loss.md) | In a guest that spills, one loss can make an answer take 8 s | **open** |
-| [slow-thaw](bug-slow-thaw.md) | A guest stayed frozen for too long after the mending | mended |
-| [spill-onto-a-hung-disk](bug-spill-onto-a-hung-disk.md) | A loss beside a hung disk freezes a guest that must spill | mended |
-| [spread-on-a-busy-host](bug-spread-on-a-busy-host.md) | With over 48 vCPUs for each core, on a busy host, Linux stands still for over 5 s | **open** |
-| [spread-on-slow-links](bug-spread-on-slow-links.md) | A Linux that may not be gathered stands still on slow links | **open** |
-| [stall-behind-held-output](bug-stall-behind-held-output.md) | A spread guest's wait can span two failovers | **open** |
-| [stall-on-loaded-host](bug-stall-on-loaded-host.md) | On a host with five busy loops for each core, a stream stands still for over 5 s | **open** |
-| [stall-on-slow-links](bug-stall-on-slow-links.md) | On slow links, a guest stood still for over 5 s around a loss or a rejoin | mended |
-| [stall-spread-on-slow-links](bug-stall-spread-on-slow-links.md) | A spread Linux stands still on slow, narrow links | **open** |
-| [status-blind-to-a-hung-disk](bug-status-blind-to-a-hung-disk.md) | `status` said to reconnect a node whose disk had hung | mended |
-| [streams-wait-out-backoff](bug-streams-wait-out-backoff.md) | `exec` streams and forwarded connections stood still although the guest ran again | mended |
-| [writers-stall-the-guest](bug-writers-stall-the-guest.md) | Threads that wrote much stopped everything else, with no fault at all | mended |
-| [writes-wait-behind-a-fill](bug-writes-wait-behind-a-fill.md) | A synced write waited behind the filling of a new replica | mended |
-
-## With their tests among those of the crates
-
-| | | |
-|---|---|---|
-| [absent-folders-end-a-snapshot](bug-absent-folders-end-a-snapshot.md) | `attach` threw a suspended guest away while two of its folders were absent | mended |
-| [client-missed-after-a-view](bug-client-missed-after-a-view.md) | `status` said that a job had no client while one was attached | mended |
-| [cluster-file-open-to-others](bug-cluster-file-open-to-others.md) | Other users could read a new cluster file, or with a careless umask change it | mended |
-| [copied-folder-ends-local-run](bug-copied-folder-ends-local-run.md) | `stop` in a copy of a local run's folder wrote an old disk back, and exited 0 | mended |
-| [copy-beside-a-moved-folder](bug-copy-beside-a-moved-folder.md) | `stop` in a copy wrote an old disk back, if the nodes were paused and their folder had moved | mended |
-| [copy-beside-a-resumed-guest](bug-copy-beside-a-resumed-guest.md) | `stop` in a copy wrote an old disk back, if the original had been resumed since | mended |
-| [crc-passes-an-old-block](bug-crc-passes-an-old-block.md) | A block whose write a disk had lost could pass its checksum | mended |
-| [early-data-panics-client](bug-early-data-panics-client.md) | A guest could make the client panic through a forwarded port | mended |
-| [emptied-out-passes-for-whole](bug-emptied-out-passes-for-whole.md) | A run exited 0 with only the later part of its results | mended |
-| [exec-output-not-synced](bug-exec-output-not-synced.md) | `exec` exited 0 although its output had not reached its file | mended |
-| [fault-passes-for-absence](bug-fault-passes-for-absence.md) | A fault of the client's file server passed for an absence, or for a success | mended |
-| [fed-writer-killed](bug-fed-writer-killed.md) | A writer that waited for another session was killed, and the run exited 0 | mended |
-| [fin-drops-last-byte](bug-fin-drops-last-byte.md) | A forwarded stream could end cleanly without its last byte | mended |
-| [frames-fill-client](bug-frames-fill-client.md) | A guest could make the client hold 750 MB of frames | mended |
-| [full-size-probe](bug-full-size-probe.md) | The full-size benchmark reported pauses that the guest did not have | mended |
-| [good-disk-blamed-for-a-fill](bug-good-disk-blamed-for-a-fill.md) | A good disk was called failing, because the replica that it was being given had lost its source | mended |
-| [hung-up-stop-succeeds](bug-hung-up-stop-succeeds.md) | `stop` exited 0 while its guest ran on | mended |
-| [kernel-threads-lose-ticks](bug-kernel-threads-lose-ticks.md) | A kernel that switches its own threads at each tick had a tick only every five seconds | **partly open** |
-| [last-words-renew-the-grace](bug-last-words-renew-the-grace.md) | A guest stays frozen for over five seconds after the mending, if a node has died during the freeze | **open** |
-| [late-client-speaks-in-log](bug-late-client-speaks-in-log.md) | `attach` could add an error to the log of a detached job that had ended well | mended |
-| [link-moves-users-link](bug-link-moves-users-link.md) | A result made a link of the user's lead out of `--out` | mended |
-| [list-hides-unreadable-run](bug-list-hides-unreadable-run.md) | `list` left out a run that it could not read | mended |
-| [lockups-at-full-size](bug-lockups-at-full-size.md) | With 384 vCPUs, Linux still reported hundreds of lockups while it booted | mended |
-| [lost-hidden-by-its-client](bug-lost-hidden-by-its-client.md) | The metrics of a cluster showed a lost guest as one that had ended | mended |
-| [majority-speaks-for-a-shrunk-guest](bug-majority-speaks-for-a-shrunk-guest.md) | `stop` could end a run whose guest had shrunk to two nodes that it could not reach | mended |
-| [moved-folder-keeps-its-disk](bug-moved-folder-keeps-its-disk.md) | The `--disk` of a local run could not be saved once its state folder had been moved | mended |
-| [old-folder-discards-writes](bug-old-folder-discards-writes.md) | With a state folder from before the start, `recover-disk` ended a live guest and discarded its writes | mended |
-| [older-replica-called-damaged](bug-older-replica-called-damaged.md) | After an upgrade, `recover-disk` called every block of a sound disk damaged | mended |
-| [older-snapshot-called-lost](bug-older-snapshot-called-lost.md) | After an upgrade, a suspended guest was called lost, and `recover-disk` ended it | mended |
-| [one-frozen-member-ends-a-live-run](bug-one-frozen-member-ends-a-live-run.md) | `stop` ended a run on the word of one member that was cut off | mended |
-| [other-file-passes-for-result](bug-other-file-passes-for-result.md) | A run exited 0 with another file, or a mixture, in the place of a result | mended |
-| [overtaken-resume-kills-the-guest](bug-overtaken-resume-kills-the-guest.md) | A `resume` from a copy of the state folder killed the guest that another had just resumed | mended |
-| [page-walk-fuzzer](bug-page-walk-fuzzer.md) | The fuzzer of page walks stopped at once | mended |
-| [planted-line-undo-escapes](bug-planted-line-undo-escapes.md) | The planted bug `skipped-line-undo` was caught only now and then | mended |
-| [quiet-guest-speaks](bug-quiet-guest-speaks.md) | A test of snapshots failed now and then, on a right system | mended |
-| [recovery-test-compares-unlike-copies](bug-recovery-test-compares-unlike-copies.md) | A test of `recover-disk` failed now and then, on a right system | mended |
-| [refusals-raise-lost](bug-refusals-raise-lost.md) | `top` and `metrics` called a guest lost when every call was refused | mended |
-| [removed-folder-stops-client](bug-removed-folder-stops-client.md) | Testing a name in a shared folder that had been removed stopped the client | mended |
-| [rm-leaves-replicas](bug-rm-leaves-replicas.md) | `rm` exited 0 and forgot a run whose replicas it had not freed | mended |
-| [rollback-mixes-versions](bug-rollback-mixes-versions.md) | A job could read two versions of a single shared file through one descriptor | mended |
-| [run-outlives-its-key](bug-run-outlives-its-key.md) | No command could end a run whose cluster's key was gone | mended |
-| [run-removes-users-folder](bug-run-removes-users-folder.md) | A second run removed a folder of the user's from the state folder | mended |
-| [shared-cores-taken-for-a-slow-link](bug-shared-cores-taken-for-a-slow-link.md) | `thrashing-lines` reaches no scout when two runs share four cores | **open** |
-| [sizeless-input-is-empty](bug-sizeless-input-is-empty.md) | An `--in` file with no true size arrived empty | mended |
-| [slow-reader-test-hangs](bug-slow-reader-test-hangs.md) | The gateway's test of slow readers hung now and then | mended |
-| [stale-copy-vouched-for](bug-stale-copy-vouched-for.md) | `--stale` said that a stale copy had every confirmed write | mended |
-| [stdin-lost-without-reservations](bug-stdin-lost-without-reservations.md) | A piece of stdin that comes from a terminal or a device can be lost | **open** |
-| [summary-replaces-output](bug-summary-replaces-output.md) | `--summary` was written over the job's output, an input or `--disk` | mended |
-| [suspended-guest-called-ended](bug-suspended-guest-called-ended.md) | `exec` and `cp` said "the guest has already ended" of a guest that was only suspended | mended |
-| [unread-mark-passes-for-none](bug-unread-mark-passes-for-none.md) | `recover-disk --from` gave a stale disk when it could not read what showed that | mended |
-| [unread-shares-pass-for-none](bug-unread-shares-pass-for-none.md) | Errors in reading the shares of a snapshot threw a suspended guest away | mended |
-| [views-for-a-failing-disk](bug-views-for-a-failing-disk.md) | A disk that only seemed mended cost thirty views in a row | mended |
-| [wiped-replicas-keep-the-folder](bug-wiped-replicas-keep-the-folder.md) | A run whose replicas were all gone could not be removed | mended |
-| [writers-child-is-fed](bug-writers-child-is-fed.md) | A writer that waited for its child was killed, and the run exited 0 | mended |
-
-## Earlier hangs, stalls and deaths that the fault tests found
-
-| Found by | What was seen | Cause | Fix |
-|---|---|---|---|
-| The simulator | A guest never finished. | A store across two pages got one page in each epoch. | `undo-room.md` |
-| The simulator, in one seed of 84,200 | Gathered vCPUs ran seven instructions a second. | A core was kept for a favourite, so the others ran only now and then. Epochs had room for two pages, and a cut took each page back before its vCPU had its turn. | The core is no longer kept once a vCPU has had a turn and got nowhere. Switched on 40 or 100 s into that run, this ended it within 10 s; without, it took over 280. |
-| Reading the code | (never seen) | A worker could read the alarm as "never" while another was answering it, and then be the last to sleep. | The alarm is read after the worker has stopped searching. |
-| The disks' simulator | Writes waited for ever. | The only seeded replica had failed, and waited to be replaced. | `disk-replication.md` |
-| The transport's proxy test | A lane never advanced. | Connections were cut before one whole segment had crossed. | `transport.md` |
-| `spanvm-verify` | Console input never arrived. | The UART hides input from a driver that is only starting up, and took "two reads in a row by one vCPU" for polling. vCPUs that polled in turn never made a pair. | It remembers every vCPU that has read. |
-| `spanvm-verify` | A node aborted on a full disk. | A failed write to the audit log was a panic. | The log ends early instead. |
-| `spanvm-verify` | A node exited on a full disk. | It was meant to, so that the guest could fail over, but then needed an operator. | It leaves, waits until its folder takes writes, and joins again. |
-| `spanvm-verify` | The toy's `net` hung. | The gateway existed only with `--forward`. | It always exists. |
-| `spanvm-verify` | Linux all but stopped on 3 ms links, and took 8 to 12 s to answer after a loss. | A tick took longer than the time between ticks, and a new view started with cold caches. | `slow-links.md`, `gathering.md` |
-| An end-to-end test | A failover was reported without its rollback. | The node was lost while the others had stopped for a join, and they took the new view for the planned one. | A view that is entered frozen is a rollback. |
-| Reading the code | (never seen) | When vCPUs moved, a fence could end before a device access that it waited for. | Nothing runs until the letters that crossed the cut have come. |
-| An end-to-end test, on a loaded machine | After a freeze the client said "Failing over", and never that the guest ran again. Nobody had been dropped. With the two nodes resumed 0.1 to 1 s apart: 5 runs of 5, and none after the fix. | A node that wakes reads old reports of its silent peer, and took them for a new crash. The client let that word replace its memory of the freeze. | Trouble that has been wider is a freeze to its end. The client owes "running again" until it has said it, and is sent the status before any new output. |
-| A membership test, written for the line above | Of two paused nodes, the second to return was dropped inside its 4 s of grace. | Only the leader kept the grace, and one old message from the node, read late, ended it there. | No member confirms a roll call within the grace that it has itself seen begin. |
-| An end-to-end test, on a loaded machine | A node that was restarted just after a kill never joined. | The killed process had given back its memory, but not yet its port, and the new one exited on "address in use". | A node waits up to 10 s for its address. |
-| Reading the code | (never seen) A vCPU could have used a translation that had been shot down. | A slice ends when `satp` changes, since a shared TLB is brought up to date for one address space at a time. A turn on a crowded page took that ending for its limit, and stepped on for up to 128 instructions. | The turn ends too, and running on is a broken invariant. The toy's `counter switch=1` changes spaces within turns. |
-| `spanvm-verify`, by its time alone | `cut-links` passed in 248 s, of the 300 that it may wait. With no fault at all, the toy's 3,000 timers of a millisecond took 250 s. | Ticks are spaced by 50,000 instructions, but a `pause` ends a slice, so a vCPU that waited for its timer that way retired three instructions in each. | A `pause` with interrupts enabled counts as 100 instructions. |
-| The fuzzer | A home stopped on a request to read from the page's writer. | The directory took it for its own broken invariant. | A request for what the sender has, or is waiting for, is refused. |

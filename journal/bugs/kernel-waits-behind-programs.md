@@ -1,0 +1,26 @@
+# A gathered guest that thrashed took seconds to answer, and over five around a loss
+
+**How it showed.** In the outside check, on seed 105775. In `crowd`, vCPU 0 stood still for 5.2 to 5.8 s. In `spilled` and `default`, a synced file or an `exec` waited for 5.1 to 6.7 s.
+[Held output](stall-behind-held-output.md) was suspected, but most of those waits had begun 2 to 4 s before the fault, and `crowd` had waits of 7 s with no fault at all. A build from before the hold had
+5.4 s in both `crowd` and `spilled`.
+
+**Cause.** The gathered vCPUs' programs missed all the time, so all of them were always resuming their quanta. A vCPU that was in its kernel took its turn among them, and waited a round after each
+miss. Interrupts, a sync or a new process have hundreds in a row. vCPU 0 takes every device's interrupts, and so had no time left for its thread.
+
+**Fix.** A gathered vCPU whose slice ended early in its kernel resumes before any program, until its quantum is spent (`kernel-first`, in `policy/src/quantum.rs`). The quantum keeps the shares fair.
+
+| The check's load with no fault, side by side on four cores each, s | vCPU 0's longest wait | A synced file: median | longest |
+|---|---|---|---|
+| 56 vCPUs, without it | **8.6** | 3.8 | **5.3** |
+| With it | 2.5 | 1.3 | 4.5 |
+
+On that seed the longest waits around a loss were then 4.9 and 3.8 s in `crowd`, 4.2 and 4.0 s in `spilled`, and 3.8 s in `default`. Holding ticks back for longer, and switching off `hurry`, `write-share` or `host-load`, had changed nothing.
+
+**What is left.** Such a guest is still slow. The first `exec` beside 64 thrashing vCPUs on two cores, which is many exchanges and finds nothing cached, took 10 to 15 s, where it was over 30. The script judges only the median of seven, which is less than is promised.
+The single waits of over 5 s are [an open bug](crowded-kernel-stands-still.md).
+
+**Test.** `tests/defects/stalls/kernel-waits-behind-programs` and `gathered_kernel_resumes_before_programs_until_its_quantum_is_spent`.
+
+**Cost.** A gathered program waits for the kernels of other vCPUs, by at most a quantum of each. `idba_ud` on the short genome, with 12 vCPUs on nodes of two cores of a busy machine, took 17.3 to 19.8 s in five runs of several kinds
+with it, and 36.2 s in a sixth, for which no cause was found. Without it seven runs took 12.6 to 20.6 s. In a separate review, with ten nodes on four cores of a busy machine, alternate runs took 44.5, 31.7, 41.3 and 29.6 s with it,
+and 33.3, 37.6, 26.8 and 27.0 s without. The runs differ by more than that, and [the whole genome](README.md) shows no cost.
