@@ -1,4 +1,4 @@
-//! The journal, whose committed transactions are newer than the blocks that they name. spanvm's own images have none.
+//! The journal, whose committed transactions are newer than the blocks that they name.
 //!
 //! Nothing is written: replaying only notes where in the log each block's newest content is. The log's numbers are big-endian.
 
