@@ -72,6 +72,11 @@ lint: packages
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 	scripts/cargo-deny --locked check bans licenses sources
+	scripts/lint-scripts
+
+# For every merge: the lints, and the tests that start no cluster of processes.
+check: lint toy qemu
+	$(TEST) --locked --workspace --exclude spanvm-acceptance --exclude spanvm-bench --exclude spanvm-verify
 
 # Apart from the lints, because it fetches RustSec's advisories, and so can fail with no change of ours.
 audit:
@@ -121,5 +126,5 @@ protocol: packages
 clean:
 	rm -rf build target fuzz/target
 
-.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools sysroot stock-linux planted lint audit test test-tools promises prove-promises demo install deb protocol clean
+.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools sysroot stock-linux planted lint check audit test test-tools promises prove-promises demo install deb protocol clean
 .DELETE_ON_ERROR:
