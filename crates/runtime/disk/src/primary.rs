@@ -28,6 +28,8 @@ use crate::keeper::Keeper;
 use crate::message::{Body, Message, Order, Outcome};
 use crate::{Damage, Edit, Extent, FlushNumber, Health, Outside, Span, Stamp, Storage, ViewRecord};
 
+/// A change takes no more writes once it has so much data. The devices' window bounds all waiting changes together.
+const FULL_CHANGE_BYTES: usize = 8 << 20;
 /// For how many ticks a replica may hold a change up before the log is told. A disk that is full for a moment keeps its copy.
 const PATIENCE_TICKS: u32 = 3;
 /// For how many ticks a change waits for room, when no member's disk can take its second copy.
@@ -111,14 +113,14 @@ impl Primary {
         self.repeat_changes(own, out);
     }
 
-    /// Makes one change of all but the reads.
+    /// Makes changes of all but the reads, as few as their size allows.
     pub fn submit(
         &mut self,
         requests: Vec<DiskRequest>,
         own: &mut Keeper<impl Storage>,
         out: &mut impl Outside,
     ) {
-        let (mut ids, mut edits) = (Vec::new(), Vec::new());
+        let (mut ids, mut edits, mut bytes) = (Vec::new(), Vec::new(), 0);
         for DiskRequest { id, disk, op } in requests {
             match op {
                 DiskOp::Read { offset, len } => {
@@ -126,6 +128,7 @@ impl Primary {
                     continue;
                 }
                 DiskOp::Write { offset, data } => {
+                    bytes += data.len();
                     edits.push(Edit::Write { disk, extent: Extent { offset, data: data.into() } });
                 }
                 DiskOp::Zero { offset, len } => {
@@ -134,6 +137,11 @@ impl Primary {
                 DiskOp::Flush => {}
             }
             ids.push(id);
+            if bytes >= FULL_CHANGE_BYTES {
+                let order = Order::Change { edits: std::mem::take(&mut edits), stamp: Stamp::default() };
+                self.distribute(std::mem::take(&mut ids), order, own, out);
+                bytes = 0;
+            }
         }
         if !ids.is_empty() {
             self.distribute(ids, Order::Change { edits, stamp: Stamp::default() }, own, out);

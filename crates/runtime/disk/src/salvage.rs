@@ -31,6 +31,7 @@ pub type Sink<'a> = &'a mut dyn FnMut(Piece) -> Result<(), Error>;
 /// Where copies can be read: a folder, or a node that has one.
 pub trait Source {
     /// Hands over the pieces of a disk of a sealed copy: those in a range, and perhaps some beyond.
+    /// A chunk of zeros gives an empty piece, so that reading many of them does not look like a hang.
     fn read(&self, seal: &Seal, serial: &str, range: Range<u64>, sink: Sink) -> Result<(), Error>;
 }
 
@@ -44,6 +45,9 @@ impl Source for PathBuf {
         while from < range.end.min(bytes)
             && let Some((pieces, end)) = image.next_pieces(from, &intent).map_err(Error::Copy)?
         {
+            if pieces.is_empty() {
+                sink(Piece::Sound(Extent { offset: end, data: Vec::new() }))?;
+            }
             pieces.into_iter().try_for_each(&mut *sink)?;
             from = end;
         }

@@ -13,7 +13,7 @@ use spanvm_disk::{Manifest, RunId, ShareReader, adopt_copy};
 use spanvm_engine::Share;
 use spanvm_engine::wire::Refused;
 use spanvm_membership::{LastSnapshot, State, Suspension, View, view_after_suspension};
-use spanvm_transport::{ClientStream, VERSION};
+use spanvm_transport::{ClientStream, RESUMABLE_VERSIONS};
 use spanvm_units::{NodeId, ViewId};
 
 use crate::guest::{self, Guest, Origin};
@@ -107,7 +107,7 @@ fn read_share(
 ) -> Result<(Share, View), ResumeError> {
     let (Manifest { version, node: writer, view }, mut reader) =
         ShareReader::open(&node.folder.0, run).map_err(ResumeError::Share)?;
-    if (version, view.id) != (VERSION, id) {
+    if !RESUMABLE_VERSIONS.contains(&version) || view.id != id {
         return Err(ResumeError::AnotherShare);
     }
     let mut view = Arc::unwrap_or_clone(view);

@@ -41,3 +41,6 @@ pub use keys::{KeyError, Keys};
 pub use stream::MAX_FRAME_BYTES;
 pub use sys::lengthen_queue;
 pub use transport::Transport;
+
+/// The protocols of the builds whose snapshots this one resumes: its own, and all since the first release.
+pub const RESUMABLE_VERSIONS: std::ops::RangeInclusive<u32> = 44..=VERSION;

@@ -4,7 +4,8 @@
 //! segments, and keeps every byte until it is acknowledged. On a new connection it starts again from the
 //! first byte that it keeps, and the receiver skips what it already has. So a connection must deliver a
 //! prefix of its segments, in order, and nothing more is asked of it. A frame that was cut off in the middle
-//! goes on from there, so even the largest crosses a link that keeps breaking.
+//! goes on from there, so even the largest crosses a link that keeps breaking. The receiver takes memory as a
+//! frame's bytes arrive, never on the word of its length.
 //!
 //! There is no socket, thread or clock here.
 //!
@@ -12,8 +13,9 @@
 
 use crate::backlog::Backlog;
 
-/// The largest frame.
-pub const MAX_FRAME_BYTES: usize = 32 << 20;
+/// The most that a holder of the key can make a lane gather. It only stops a peer that has gone wrong: no window or batch of
+/// a node's is above a thirtieth of it.
+pub const MAX_FRAME_BYTES: usize = 1 << 30;
 /// What a segment takes besides its data: two offsets and the flags.
 pub const SEGMENT_HEADER_BYTES: usize = 17;
 
@@ -297,6 +299,15 @@ fn deliver_entry(entry: &[u8], deliver: &mut impl FnMut(&[u8])) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn length_alone_takes_no_memory() {
+        let data = &[&(MAX_FRAME_BYTES as u32).to_le_bytes()[..], &[7; 1000]].concat();
+        let segment = Segment { offset: 0, after_gap: false, feedback: Feedback::default(), data };
+        let mut receiver = Receiver::default();
+        receiver.handle_segment(&segment, |_| panic!("nothing is whole")).unwrap();
+        assert!(receiver.partial.capacity() <= 2 * data.len());
+    }
 
     #[test]
     fn silent_lane_keeps_no_room_for_frames() {

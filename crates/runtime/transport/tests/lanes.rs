@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use common::{DEADLINE, Node, greet, settle, transport, transport_at, wait_until};
-use spanvm_transport::{KeyError, Keys, MAX_FRAME_BYTES, Refused, Transport, connect_client, identify};
+use spanvm_transport::{KeyError, Keys, Refused, Transport, connect_client, identify};
 use spanvm_units::{Lane, NodeId};
 
 fn take_frames(transport: &Transport, count: usize) -> Vec<Vec<u8>> {
@@ -35,13 +35,16 @@ fn with_every_lane_open() -> (Transport, Transport) {
     (a, b)
 }
 
+/// More than the devices' largest window, and than any socket buffers.
+const LONG_FRAME_BYTES: usize = 33 << 20;
+
 #[test]
 fn frames_of_every_size_arrive_in_order() {
     let keys = Keys::generate();
     let (a, b) = (Node::start(1, &keys), Node::start(2, &keys));
     a.add(&b);
     b.add(&a);
-    for bytes in (8..200).chain(16_340..16_400).chain([1 << 20, MAX_FRAME_BYTES, 8]) {
+    for bytes in (8..200).chain(16_340..16_400).chain([1 << 20, LONG_FRAME_BYTES, 8]) {
         a.send(b.id(), Lane::Bulk, bytes);
         b.send(a.id(), Lane::Pages, bytes);
     }
@@ -163,7 +166,7 @@ fn removed_node_that_wakes_gets_only_what_was_sent_since() {
     sleeper.add_peer(member.me(), member.local_address());
     member.add_peer(sleeper.me(), sleeper.local_address());
     member.send(sleeper.me(), Lane::Bulk, b"first");
-    member.send(sleeper.me(), Lane::Bulk, &vec![7; MAX_FRAME_BYTES]);
+    member.send(sleeper.me(), Lane::Bulk, &vec![7; LONG_FRAME_BYTES]);
     sleeper.send(member.me(), Lane::Bulk, b"before");
     assert_eq!(take_frames(&sleeper, 1), [b"first"]);
 
@@ -202,7 +205,7 @@ fn blocked_lane_holds_up_no_other() {
     let (a, b) = (Node::start(1, &keys), transport(2, &keys));
     a.transport.add_peer(b.me(), b.local_address());
     a.send(b.me(), Lane::Bulk, 8);
-    a.send(b.me(), Lane::Bulk, MAX_FRAME_BYTES);
+    a.send(b.me(), Lane::Bulk, LONG_FRAME_BYTES);
     let ((entered, has_entered), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
     thread::scope(|scope| {
         let b = &b;
@@ -214,7 +217,7 @@ fn blocked_lane_holds_up_no_other() {
         has_entered.recv().unwrap();
         a.send(b.me(), Lane::Urgent, 64);
         assert_eq!(take_frames(b, 1)[0].len(), 64);
-        assert!(a.transport.backlog_bytes(b.me(), Lane::Bulk) > MAX_FRAME_BYTES);
+        assert!(a.transport.backlog_bytes(b.me(), Lane::Bulk) > LONG_FRAME_BYTES);
         drop(release);
     });
 }

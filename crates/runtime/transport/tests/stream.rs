@@ -136,6 +136,6 @@ fn oversized_length_is_refused_even_in_pieces_and_takes_nothing() {
         receiver.handle_segment(&segment, |_| panic!("nothing is whole"))
     };
     assert_eq!(handle(0, &[1, 0]), Ok(()));
-    assert_eq!(handle(2, &[0, 2, 9]), Err(StreamError::Oversized(0x200_0001)));
+    assert_eq!(handle(2, &[0, 0x40, 9]), Err(StreamError::Oversized(0x4000_0001)));
     assert_eq!(receiver.received(), 2);
 }

@@ -17,6 +17,14 @@ use crate::{NodeName, Size};
 pub enum Error {
     #[error("a guest cannot have {0} vCPUs: give --cpus from 1 to {MAX_VCPUS}")]
     Vcpus(usize),
+    #[error(
+        "the image's Linux cannot use {vcpus} vCPUs: give --cpus {most} or fewer, or a --kernel that is built for more"
+    )]
+    TooManyForLinux { vcpus: usize, most: usize },
+    #[error(
+        "the image's disk cannot hold {files} files: pack them in an archive, use --share, or build the image with a larger --size"
+    )]
+    TooManyInputs { files: u64 },
     #[error("a guest cannot have {0} bytes of RAM: give --memory from 1M to {most}, in steps of 4K", most = Size(MAX_RAM_BYTES))]
     Memory(Size),
     #[error("cannot boot Linux in {memory}: with these vCPUs, give --memory {least} or more")]
@@ -177,6 +185,11 @@ pub enum Error {
     NoRemains,
     #[error("{0} of the guest's files could not be read, since it had not synced them; the rest are saved")]
     PartlySalvaged(usize),
+    #[error(
+        "the files are saved, but check them: the guest's disk has no journal and was not shut down, so even one that was synced may be missing \
+         or have another's bytes; build the image again to give it a journal"
+    )]
+    NoJournal,
     #[error("{} is a part of the state folder, which the guest must not write: name another folder", .0.display())]
     InStateFolder(PathBuf),
     #[error("{error}; {advice}")]
@@ -206,7 +219,9 @@ pub enum Error {
     SnapshotLacksFolders(Vec<String>),
     #[error("too few nodes can take the snapshot up now, so try again when they run and are idle: {}", .0.join("; "))]
     SnapshotOutOfReach(Vec<String>),
-    #[error("another build of spanvm, with another protocol, made the snapshot: resume with that one")]
+    #[error(
+        "another build of spanvm made the snapshot, in a format that this one does not know: resume with that one"
+    )]
     SnapshotOfAnotherBuild,
 
     #[error("a guest without protection cannot change its nodes: run it on three or more")]

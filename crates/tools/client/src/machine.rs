@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use spanvm_board::boot::{self, Boot, NumaNode};
 use spanvm_board::{Config, DiskConfig};
 use spanvm_disk::Export;
-use spanvm_job::{JOB_COMMAND_LINE, Place, Request, SETUP_WORD, SHELL_COMMAND_LINE};
+use spanvm_job::{JOB_COMMAND_LINE, Place, Request, SETUP_WORD, SHELL_COMMAND_LINE, Staged};
 use spanvm_membership::{View, numa_ranges};
 use spanvm_symbols::Sources;
 use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, PAGE_BYTES, PageNumber};
@@ -25,6 +25,8 @@ const MIN_RAM_BYTES: u64 = 1 << 20;
 /// With less, an image's Linux hangs or panics before it runs a command. These were measured from 1 to 128 vCPUs.
 const LINUX_BYTES: u64 = 32 << 20;
 const LINUX_BYTES_PER_VCPU: u64 = 1 << 20;
+/// `CONFIG_NR_CPUS` in an image's kernel, which is the most that Linux allows on RISC-V. It ignores any more.
+const MOST_LINUX_VCPUS: usize = 512;
 const IMAGE_ADVICE: &str = "give --image a folder with Image and rootfs.ext4, such as `make` builds";
 
 /// The guest's hardware, and what it boots.
@@ -134,12 +136,15 @@ impl Machine {
             )
             .join(" "),
         };
+        if options.kernel.is_none() && options.vcpus > MOST_LINUX_VCPUS {
+            return Err(Error::TooManyForLinux { vcpus: options.vcpus, most: MOST_LINUX_VCPUS });
+        }
         let least = Size(LINUX_BYTES + options.vcpus as u64 * LINUX_BYTES_PER_VCPU);
         if options.kernel.is_none() && options.memory < least {
             return Err(Error::TooSmallForLinux { memory: options.memory, least });
         }
         if let Some(image) = image {
-            machine.add_root_disk(&root_disk_of(&image), request.staged_bytes()?, options.scratch)?;
+            machine.add_root_disk(&root_disk_of(&image), request.staged()?, options.scratch)?;
         }
         if let Some(path) = &options.disk {
             let advice = "make a file for --disk with `truncate -s 1G`";
@@ -151,13 +156,14 @@ impl Machine {
         Ok(machine)
     }
 
-    fn add_root_disk(&mut self, path: &Path, staged_bytes: u64, scratch: Option<Size>) -> Result<(), Error> {
+    fn add_root_disk(&mut self, path: &Path, staged: Staged, scratch: Option<Size>) -> Result<(), Error> {
         let root = RootDisk::measure(path, IMAGE_ADVICE)?;
-        let job_bytes = staged_bytes.saturating_add(scratch.map_or(0, |size| size.0));
+        let job_bytes = staged.bytes.saturating_add(scratch.map_or(0, |size| size.0));
         if job_bytes > root.most_room_bytes() {
             return Err(Error::ImageTooSmall { job_bytes, most_bytes: root.most_room_bytes() });
         }
-        let bytes = root.bytes_with_room_for(if scratch.is_some() { job_bytes } else { 2 * staged_bytes });
+        let bytes = root.bytes_with_room_for(if scratch.is_some() { job_bytes } else { 2 * staged.bytes });
+        let bytes = bytes.max(root.bytes_with_inodes_for(staged.files)?);
         self.grown_root_bytes = (bytes > root.file.bytes).then_some(bytes);
         self.replica_bytes += job_bytes;
         self.add_disk(ROOT_SERIAL, path, DiskFile { bytes, ..root.file }, true)

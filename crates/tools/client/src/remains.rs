@@ -6,7 +6,7 @@
 use std::fs;
 use std::path::Path;
 
-use spanvm_job::{RESULTS_PATH, Results, salvage};
+use spanvm_job::{Ext4, RESULTS_PATH, Results, salvage};
 
 use crate::ending::Grounds;
 use crate::local::LocalNodes;
@@ -36,6 +36,9 @@ pub(crate) fn fetch(
     let unread = salvage(&disk, origin, results)?;
     results.take_remarks().into_iter().for_each(say);
     unread.iter().for_each(say);
+    if !Ext4::open(&disk).map_err(Error::file("read", &disk))?.is_consistent() {
+        return Err(Error::NoJournal);
+    }
     say("if the guest ended before it had synced a file, that file may be missing, short or partly zeros");
     if unread.is_empty() { Ok(()) } else { Err(Error::PartlySalvaged(unread.len())) }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use spanvm_capacity::allow_many_files;
 use spanvm_control::{GuestState, Request, Roster};
 use spanvm_membership::{Suspension, View, view_after_suspension};
-use spanvm_transport::{Keys, VERSION};
+use spanvm_transport::{Keys, RESUMABLE_VERSIONS, VERSION};
 use spanvm_units::NodeId;
 
 use crate::backup::catch_up;
@@ -35,7 +35,7 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// `cluster` has the addresses of the nodes that have the folders now and the folder with their keys, if those have changed.
 pub fn resume(state: &StateFolder, cluster: Option<(Vec<SocketAddr>, PathBuf)>) -> Result<u8, Error> {
     allow_many_files();
-    if state.run()?.version != VERSION {
+    if !RESUMABLE_VERSIONS.contains(&state.run()?.version) {
         return Err(Error::SnapshotOfAnotherBuild);
     } else if detach::has_background_client(state) {
         return attach(state);
@@ -111,7 +111,7 @@ fn restore(state: &StateFolder, run: &Run, nodes: &mut LocalNodes, snapshot: &Sn
     let view = view_after_suspension(held.clone(), lost).expect("the guest can do without that member");
     snapshot.note(state)?;
     state.save_roster(&Roster::from(&*view))?;
-    state.save_run(&Run { stage: Stage::Started, ..run.clone() })?;
+    state.save_run(&Run { stage: Stage::Started, version: VERSION, ..run.clone() })?;
     events::record(state, &Event::Resumed);
     // A node that fails from here on is the guest's affair: it is a member that has gone silent.
     let request = Request::Resume { held, lost };

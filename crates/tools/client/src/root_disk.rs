@@ -4,7 +4,7 @@
 
 use std::path::Path;
 
-use spanvm_job::most_root_disk_bytes;
+use spanvm_job::RootDiskRoom;
 
 use crate::Error;
 use crate::machine::DiskFile;
@@ -19,6 +19,8 @@ const STEP_BYTES: u64 = 128 << 20;
 pub(crate) struct RootDisk {
     pub file: DiskFile,
     most_bytes: u64,
+    /// `None` unless its file system is ext4.
+    room: Option<RootDiskRoom>,
 }
 
 /// What is used up beside so many bytes of files.
@@ -29,7 +31,21 @@ pub(crate) fn overhead_bytes(file_bytes: u64) -> u64 {
 impl RootDisk {
     pub fn measure(path: &Path, advice: &'static str) -> Result<Self, Error> {
         let file = DiskFile::measure(path, advice)?;
-        Ok(Self { file, most_bytes: most_root_disk_bytes(path).unwrap_or(0).max(file.bytes) })
+        let room = RootDiskRoom::of(path);
+        Ok(Self { file, most_bytes: room.map_or(0, |it| it.most_bytes).max(file.bytes), room })
+    }
+
+    /// The size at which it has inodes for so many inputs and, if it can grow that far, for as many files again.
+    pub fn bytes_with_inodes_for(self, files: u64) -> Result<u64, Error> {
+        let Some(room) = self.room else { return Ok(self.file.bytes) };
+        let bytes_for = |inodes: u64| {
+            let lacking = inodes.saturating_sub(room.free_inodes).saturating_mul(room.bytes_per_inode);
+            self.file.bytes + lacking.min(self.most_bytes).next_multiple_of(STEP_BYTES)
+        };
+        if bytes_for(files) > self.most_bytes {
+            return Err(Error::TooManyInputs { files });
+        }
+        Ok(bytes_for(2 * files).min(self.most_bytes))
     }
 
     /// The most of a job's files that it can be made to hold.
@@ -41,7 +57,9 @@ impl RootDisk {
     /// The size at which it has room for so many bytes of files, or else its largest.
     pub fn bytes_with_room_for(self, file_bytes: u64) -> u64 {
         let file_bytes = file_bytes.min(self.most_bytes);
-        let lacking = (file_bytes + overhead_bytes(file_bytes)).saturating_sub(self.file.free_bytes());
+        // The journal and the inode tables are holes in the file, but no room for files.
+        let free_bytes = self.room.map_or(self.file.free_bytes(), |room| room.free_bytes);
+        let lacking = (file_bytes + overhead_bytes(file_bytes)).saturating_sub(free_bytes);
         self.most_bytes.min(self.file.bytes + lacking.next_multiple_of(STEP_BYTES))
     }
 }

@@ -16,7 +16,7 @@ use spanvm_control::folder::NodeFolder;
 use spanvm_control::{CallError, Connection, GuestStatus, Reply, Request};
 use spanvm_disk::{RunId, ShareReport};
 use spanvm_membership::{View, view_after_suspension};
-use spanvm_transport::{Keys, VERSION};
+use spanvm_transport::{Keys, RESUMABLE_VERSIONS};
 use spanvm_units::{NodeId, ViewId};
 
 use crate::fanout::fan_out;
@@ -121,7 +121,7 @@ impl Snapshot {
         }
         if is_stale {
             return Err(Error::StaleSnapshot);
-        } else if newest.version != VERSION {
+        } else if !RESUMABLE_VERSIONS.contains(&newest.version) {
             return Err(Error::SnapshotOfAnotherBuild);
         }
         // A folder that is gone or empty may be put back. One that has the held view on record and no share of it never finished its own.

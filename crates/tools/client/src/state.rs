@@ -31,7 +31,7 @@ pub struct StateFolder {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Run {
     pub id: RunId,
-    /// The protocol's version in the program that began it.
+    /// The protocol's version in the program that began it, or last resumed it.
     #[serde(default)]
     pub version: u32,
     pub stage: Stage,

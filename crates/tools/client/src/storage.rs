@@ -64,7 +64,9 @@ impl Storage {
         let data_disk_bytes = data_disk.transpose()?.unwrap_or_default().bytes;
         let image_bytes = image.map_or(0, |root| root.file.stored_bytes);
         let request = Request { inputs: options.inputs.clone(), ..Request::default() };
-        let input_bytes = sum(&[request.staged_bytes()?, bytes(options.more_inputs)]);
+        let staged = request.staged()?;
+        image.map(|root| root.bytes_with_inodes_for(staged.files)).transpose()?;
+        let input_bytes = sum(&[staged.bytes, bytes(options.more_inputs)]);
         let (scratch_bytes, result_bytes) = (bytes(options.scratch), bytes(options.results));
         let job_bytes = sum(&[input_bytes, scratch_bytes, result_bytes]);
         let overhead_bytes = overhead_bytes(job_bytes);

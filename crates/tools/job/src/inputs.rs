@@ -14,6 +14,15 @@ use crate::{JobError, Place, Remark, if_present};
 
 const GUEST_BLOCK_BYTES: u64 = 4096;
 
+/// The room that inputs take on the guest's disk.
+#[derive(Clone, Copy, Debug)]
+pub struct Staged {
+    /// Their size, each in whole blocks.
+    pub bytes: u64,
+    /// How many files, folders and links there are.
+    pub files: u64,
+}
+
 /// Every input, each folder before its contents.
 #[derive(Default)]
 pub(crate) struct Inputs {
@@ -56,9 +65,9 @@ impl Inputs {
     }
 
     /// The room that they take.
-    pub fn bytes(&self) -> u64 {
+    pub fn staged(&self) -> Staged {
         let sizes = self.entries.iter().map(|entry| entry.metadata.len().next_multiple_of(GUEST_BLOCK_BYTES));
-        sizes.fold(0, u64::saturating_add)
+        Staged { bytes: sizes.fold(0, u64::saturating_add), files: self.entries.len() as u64 }
     }
 }
 

@@ -31,7 +31,8 @@ mod stdin;
 mod stream;
 
 pub use error::JobError;
-pub use ext4::{Ext4, Inode, InodeKind, most_root_disk_bytes};
+pub use ext4::{Ext4, Inode, InodeKind, RootDiskRoom};
+pub use inputs::Staged;
 pub use job::Job;
 pub use paths::{close_written, if_present, open_resolved, resolve};
 pub use place::Place;

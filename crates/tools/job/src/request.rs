@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::file_version::FileVersion;
 use crate::inputs::{Entry, Inputs};
 use crate::record::{Kind, Record};
-use crate::{Destination, JobError, Place, RESULTS_PATH, Remark, Unreadable};
+use crate::{Destination, JobError, Place, RESULTS_PATH, Remark, Staged, Unreadable};
 
 /// Linux's `MAX_ARG_STRLEN`, which counts the final zero.
 const MAX_ARGUMENT_BYTES: usize = 128 << 10;
@@ -62,8 +62,8 @@ impl Request {
     }
 
     /// The room that the inputs take on the guest's disk.
-    pub fn staged_bytes(&self) -> Result<u64, JobError> {
-        Ok(self.list_inputs()?.bytes())
+    pub fn staged(&self) -> Result<Staged, JobError> {
+        Ok(self.list_inputs()?.staged())
     }
 
     fn list_inputs(&self) -> Result<Inputs, JobError> {

@@ -13,6 +13,7 @@ mod endings;
 mod escapes;
 mod faults;
 mod finding;
+mod formats;
 mod habits;
 mod inputs;
 mod install;

@@ -20,6 +20,7 @@ fn impossible_flags_are_refused() {
         ("--memory 2M", "cannot boot"),
         ("--cpus 0", "--cpus from"),
         ("--cpus 5000", "--cpus from"),
+        ("--cpus 513", "--cpus 512 or fewer"),
         ("--nodes 0", "--nodes"),
         ("--forward 22", "HOST_PORT:GUEST_PORT"),
         ("--pin-cores 60000", "pin fewer"),

@@ -41,6 +41,7 @@ pub struct Cluster {
     pub outcomes: BTreeMap<u64, Outcome>,
     pub pending: BTreeMap<u64, DiskRequest>,
     pub bytes_sent: usize,
+    pub longest_message_bytes: usize,
     /// What the log would know. It gives no replica up by itself.
     pub ruling: Ruling,
     view: ViewId,
@@ -57,6 +58,7 @@ impl Cluster {
             outcomes,
             pending,
             bytes_sent: 0,
+            longest_message_bytes: 0,
             ruling: Ruling::default(),
             view,
             primary: 0,
@@ -186,6 +188,7 @@ impl Cluster {
             match self.traffic.1.recv_timeout(Duration::from_millis(2)) {
                 Ok(Traffic::Message { from, to, bytes }) if self.nodes.contains_key(&to.0) => {
                     self.bytes_sent += bytes.len();
+                    self.longest_message_bytes = self.longest_message_bytes.max(bytes.len());
                     self.nodes[&to.0].handle_message(from, &bytes).unwrap();
                 }
                 Ok(Traffic::Done { view, id, outcome }) if view == self.view => {

@@ -14,7 +14,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 pub use inode::{Inode, InodeKind};
-pub use superblock::most_root_disk_bytes;
+pub use superblock::RootDiskRoom;
 
 use self::journal::Journal;
 use self::superblock::Superblock;
@@ -43,6 +43,11 @@ impl Ext4 {
     /// The size of the disk. Whoever walks it should hold the work to what that has room for.
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// Whether it has a journal, or was shut down cleanly. Otherwise even synced files may be spoiled, in ways that no check finds.
+    pub fn is_consistent(&self) -> bool {
+        self.superblock.is_consistent()
     }
 
     fn block_bytes(&self) -> u64 {

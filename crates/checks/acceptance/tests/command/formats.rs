@@ -1,0 +1,104 @@
+//! What format version 1 stored still opens whole. tests/formats/README.md describes the fixture.
+
+use std::fs;
+use std::process::Command;
+
+use spanvm_acceptance::{Sandbox, repository};
+
+use crate::cluster::Cluster;
+use crate::{LIMIT, assert_progress_is_whole, protected_on, read, refused, spanvm, succeed};
+
+/// The fixture's guests write so many blocks of their disks.
+const BLOCKS: usize = 4;
+
+/// Unpacks the fixture as if it had been made in the sandbox, with one of its runs as `state`.
+fn unpack(run: &str) -> Sandbox {
+    let sandbox = Sandbox::new();
+    let script = r#"tar --no-same-owner -xzf "$0"; mv "$1" state; old=$(cat made-in)
+        find . -name '*.json' -exec sed -Ei "s|$old/$1([/\"])|$PWD/state\1|; s|$old|$PWD|" {} +"#;
+    let fixture = repository().join("tests/formats/1.tar.gz");
+    succeed(&sandbox, Command::new("bash").args(["-ec", script]).arg(fixture).arg(run));
+    sandbox
+}
+
+/// Resumes the guest, and suspends it again once it has printed five more lines, each of `words` and its number.
+fn go_on(sandbox: &Sandbox, flags: &str, nodes: usize, words: &str, console: &mut String) {
+    let mut client = sandbox.start(sandbox.spanvm("resume").args(flags.split_whitespace()));
+    client.wait_for(&format!("{words}{}", console.lines().count() + 5), LIMIT);
+    protected_on(sandbox, nodes);
+    succeed(sandbox, &mut sandbox.spanvm("suspend"));
+    let finished = client.finish(LIMIT);
+    assert_eq!(finished.code, Some(75), "{finished}");
+    *console += &finished.stdout;
+}
+
+/// Checks that the console has every version in turn, and that the disk has the last.
+fn assert_disk_is_saved(sandbox: &Sandbox, disk: &str, console: &str) {
+    let lines = Vec::from_iter(console[..console.rfind('\n').unwrap()].lines().skip(1));
+    assert_eq!(lines, Vec::from_iter((1..=lines.len()).map(|n| format!("flushed version={n}"))));
+    for (number, block) in fs::read(sandbox.path(disk)).unwrap()[..BLOCKS * 4096].chunks(4096).enumerate() {
+        let word = |i: usize| usize::from_le_bytes(block.as_chunks().0[i]);
+        assert!(word(0) == number && word(1) >= lines.len(), "block {number} has version {}", word(1));
+    }
+}
+
+fn resume_twice_and_stop(sandbox: &Sandbox) {
+    let mut console = read(sandbox, "suspended.out");
+    (0..2).for_each(|_| go_on(sandbox, "", 3, "flushed version=", &mut console));
+    succeed(sandbox, sandbox.spanvm("stop").arg("--force"));
+    assert_disk_is_saved(sandbox, "suspended.img", &console);
+}
+
+#[test]
+fn suspended_guest_goes_on_with_its_disk_and_its_output() {
+    resume_twice_and_stop(&unpack("suspended"));
+}
+
+#[test]
+fn stored_parity_stands_in_for_a_folder_that_is_gone() {
+    let sandbox = unpack("suspended");
+    fs::remove_dir_all(sandbox.path("state/node0")).unwrap();
+    resume_twice_and_stop(&sandbox);
+}
+
+#[test]
+fn cluster_goes_on_with_its_file_its_key_and_its_folders() {
+    let sandbox = unpack("clustered");
+    std::os::unix::fs::symlink("lab/keys", sandbox.path("keys")).unwrap();
+    let mut cluster = Cluster { nodes: Vec::new(), addresses: Vec::new() };
+    (0..3).for_each(|_| cluster.add(&sandbox, "127.0.0.1:0", "--config lab/cluster.toml"));
+    let flags = format!("--config lab/cluster.toml --cluster {}", cluster.addresses.join(","));
+    let mut console = read(&sandbox, "clustered.out");
+    go_on(&sandbox, &flags, 3, "progress ", &mut console);
+    assert_progress_is_whole(&console);
+}
+
+#[test]
+fn disk_of_a_killed_guest_is_recovered() {
+    let sandbox = unpack("killed");
+    let console = read(&sandbox, "killed.out");
+    succeed(
+        &sandbox,
+        &mut spanvm("recover-disk --from state/node0 --from state/node1 --from state/node2 --to new"),
+    );
+    assert_disk_is_saved(&sandbox, "new", &console);
+    succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
+    assert_disk_is_saved(&sandbox, "killed.img", &console);
+}
+
+#[test]
+fn root_disk_with_no_journal_gives_its_files_but_is_not_called_whole() {
+    let sandbox = unpack("kept");
+    refused(&sandbox, sandbox.spanvm("cp").args(["out", "saved"]), "no journal");
+    assert_eq!(read(&sandbox, "saved/numbers"), String::from_iter((1..=3000).map(|n| format!("{n}\n"))));
+    succeed(&sandbox, &mut sandbox.spanvm("rm"));
+}
+
+#[test]
+fn snapshot_of_a_later_build_is_refused() {
+    let sandbox = unpack("suspended");
+    let mut run: serde_json::Value = serde_json::from_str(&read(&sandbox, "state/run.json")).unwrap();
+    run["version"] = (spanvm_transport::VERSION + 1).into();
+    fs::write(sandbox.path("state/run.json"), run.to_string()).unwrap();
+    refused(&sandbox, &mut sandbox.spanvm("resume"), "another build");
+}
