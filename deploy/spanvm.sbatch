@@ -20,7 +20,6 @@
 #SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode append
-#SBATCH --signal B:USR1@600
 
 set -euo pipefail
 
@@ -30,8 +29,11 @@ folder=$(realpath -ms "${SPANVM_RESUME:-spanvm-$SLURM_JOB_ID}")
 is_resuming=${SPANVM_RESUME:-}
 [ "${SLURM_RESTART_COUNT:-0}" = 0 ] || [ ! -e "$folder/state/run.json" ] || is_resuming=1
 patience_s=120
+suspend_s=${SPANVM_SUSPEND_SECONDS:-600}
 
 say() { echo "spanvm.sbatch: $*" >&2; }
+
+[[ $suspend_s =~ ^[1-9][0-9]{0,8}$ ]] || { say "SPANVM_SUSPEND_SECONDS must be a number of seconds, such as 1800"; exit 125; }
 
 # The folder's name is easy to foresee, and whoever can write in it chooses the key and the folders that are removed below.
 if [ -e "$folder" ] || [ -L "$folder" ]; then
@@ -72,8 +74,37 @@ stop_nodes() {
     wait
 }
 
+# Prints the seconds until the job's time limit. It fails if there is none, or Slurm does not answer.
+seconds_left() {
+    # The id of an array's last task also names the whole array.
+    local left
+    left=$(squeue --noheader --jobs "$SLURM_JOB_ID" --format '%A %T %L' | sed -n "s/^$SLURM_JOB_ID RUNNING //p")
+    [[ $left =~ ^(([0-9]+)-)?(([0-9]+):)?([0-9]+):([0-9]+)$ ]] || return
+    local part=("${BASH_REMATCH[@]}")
+    echo $((((10#0${part[2]} * 24 + 10#0${part[4]}) * 60 + 10#${part[5]}) * 60 + 10#${part[6]}))
+}
+
+# Sends this script USR1 before the time limit, which Slurm would do only under sbatch. The limit can change, so it asks each minute.
+# A job that is shorter than suspend_s runs for half of its time.
+watch_time_limit() {
+    local left_s limit_s='' wait_s
+    trap 'kill $(jobs -p) || :; exit' TERM
+    while kill -0 "$client"; do
+        if left_s=$(seconds_left); then
+            [ -n "$limit_s" ] || [ "$left_s" -gt "$suspend_s" ] || suspend_s=$((left_s / 2))
+            limit_s=$((SECONDS + left_s))
+        fi
+        wait_s=60
+        [ -z "$limit_s" ] || wait_s=$((limit_s - suspend_s - SECONDS))
+        [ "$wait_s" -gt 0 ] || { kill -USR1 $$; return; }
+        sleep $((wait_s < 60 ? wait_s : 60)) &
+        wait $!
+    done
+}
+
 # A guest that cannot be suspended is ended, while the nodes are still there to give back its results and --disk.
 handle_time_limit() {
+    [ -z "$is_out_of_time" ] || return 0
     is_out_of_time=1
     "$spanvm" suspend --state "$folder/state" || kill -TERM "$client" 2>/dev/null || :
 }
@@ -135,11 +166,14 @@ client=$!
 trap 'kill -TERM "$client"' TERM INT
 is_out_of_time=
 trap handle_time_limit USR1
+watch_time_limit &>/dev/null &
+keepers+=($!)
 status=0
 while kill -0 "$client" 2>/dev/null; do
     wait "$client" || :
 done
 wait "$client" || status=$?
+trap '' USR1
 
 if grep -qs '"stage": "Suspended"' "$folder/state/run.json"; then
     stop_nodes
@@ -152,18 +186,23 @@ if grep -qs '"stage": "Suspended"' "$folder/state/run.json"; then
 fi
 
 # Results that did not reach --out are on the servers' own disks, which the user can reach only during this job.
-keep_replicas=$((status == 125))
+keep_replicas=
 if grep -qs '"holds_results": true' "$folder/state/run.json"; then
     keep_replicas=1
     "$spanvm" cp --state "$folder/state" /job/out "$folder/out" && say "what was in /job/out is now in $folder/out"
 fi
+# Until a run has ended, its replicas may be the only copies of what it wrote to --disk.
+[ ! -e "$folder/state/run.json" ] || grep -qs '"stage": "Ended"' "$folder/state/run.json" || keep_replicas=1
 stop_nodes
 
-if [ "$keep_replicas" = 1 ]; then
-    say "the nodes' replicas stay in $scratch-* on each server: \`spanvm cp --from\` reads the job's files from them"
+if [ -n "$keep_replicas" ]; then
+    say "the nodes' replicas stay in $scratch-* on each server, for \`spanvm cp --from\` and \`spanvm recover-disk --from\`"
 else
+    # Only spanvm frees a replica, so a folder that still has one stays.
+    # shellcheck disable=SC2016
+    remove='for seal in "$0"/disks/*/copy-*/seal.json; do [ ! -e "$seal" ] || exit; done; rm -rf "$0"'
     for rank in "${!servers[@]}"; do
-        "${on[@]}" "${servers[rank]}" --immediate=10 rm -rf "$(scratch_of "$rank")" &>>"$folder/cleanup.log" ||
+        "${on[@]}" "${servers[rank]}" --immediate=10 sh -c "$remove" "$(scratch_of "$rank")" &>>"$folder/cleanup.log" ||
             say "$(scratch_of "$rank") stays on ${servers[rank]}"
     done
 fi
