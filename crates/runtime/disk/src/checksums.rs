@@ -92,6 +92,10 @@ impl Checksums {
         Ok(sums)
     }
 
+    pub fn file(&mut self) -> &mut PacedFile {
+        &mut self.file
+    }
+
     pub fn digest(&self) -> Digest {
         self.header.digest
     }

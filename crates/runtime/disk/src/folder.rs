@@ -3,16 +3,18 @@
 //! A new copy takes the place of the old ones, so its room is needed once. Its view is on record by then, and shows
 //! them to be stale.
 
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{AtFlags, statat};
 use spanvm_units::{NodeId, ViewId};
 
 use crate::image::Image;
 use crate::layout::{self, at};
 use crate::paced_file::Access;
 use crate::pulse::Pulse;
-use crate::share::{may_have_share, spend_share_with_copy};
+use crate::share::{may_have_share, remove_share_with_copy, spend_share_with_copy};
 use crate::{Catalog, Edit, Error, Extents, RunId, Seal, Stamp, Storage, ViewRecord};
 
 /// One life of a node's folder.
@@ -23,7 +25,7 @@ pub struct Folder {
     pulse: Pulse,
     copy: Option<OpenCopy>,
     /// The last view that was recorded.
-    view: ViewId,
+    record: Option<ViewRecord>,
     /// A change in a later view than this spends the folder's share, unless that has been seen to.
     share_view: Option<ViewId>,
 }
@@ -33,6 +35,8 @@ struct OpenCopy {
     seal: Seal,
     path: PathBuf,
     images: Vec<Image>,
+    /// The node's folder. A copy that is moved along with it has lost nothing.
+    folder: File,
 }
 
 impl Folder {
@@ -44,7 +48,7 @@ impl Folder {
             me,
             pulse: Pulse::new(),
             copy: None,
-            view: ViewId::default(),
+            record: None,
             share_view: Some(ViewId::default()),
         }
     }
@@ -63,7 +67,7 @@ impl Folder {
             return Err(Error::SeveralRuns(format!("{}, {}", seal.catalog.run, other.catalog.run)));
         }
         self.copy = Some(
-            OpenCopy::open(path.clone(), seal, Access::Write, &self.pulse)
+            OpenCopy::open(&self.path, path.clone(), seal, Access::Write, &self.pulse)
                 .map_err(Error::on("open", &path))?,
         );
         Ok(true)
@@ -89,7 +93,11 @@ impl Folder {
     }
 
     fn copy_to_change(&mut self) -> io::Result<&mut OpenCopy> {
-        if self.share_view.is_some_and(|share_view| self.view > share_view) {
+        if self
+            .share_view
+            .zip(self.record.as_ref())
+            .is_some_and(|(share_view, record)| record.id > share_view)
+        {
             let run = self.copy().seal.catalog.run;
             spend_share_with_copy(&self.path, run)?;
             self.share_view = None;
@@ -107,30 +115,36 @@ impl Folder {
     }
 
     fn create_copy(&self, path: &Path, seal: Seal, used_bytes: u64) -> io::Result<OpenCopy> {
+        remove_share_with_copy(&self.path, seal.catalog.run)?;
         self.remove_copies(seal.catalog.run)?;
         layout::create_directory(path)?;
-        // Better not to start than to fill a file system that a good copy may share.
-        let room = rustix::fs::statvfs(path)?;
-        let free_bytes = room.f_bavail.saturating_mul(room.f_frsize);
-        if room.f_blocks != 0 && free_bytes < used_bytes {
-            let shortage = format!("no space for {} MiB", used_bytes.div_ceil(1 << 20));
-            return Err(io::Error::new(io::ErrorKind::StorageFull, shortage));
-        }
-        OpenCopy::open(path.to_owned(), seal, Access::Create, &self.pulse)
+        check_room(path, used_bytes)?;
+        OpenCopy::open(&self.path, path.to_owned(), seal, Access::Create, &self.pulse)
     }
 }
 
+/// It is better not to start on a file than to fill a file system that a good copy may share.
+fn check_room(path: &Path, used_bytes: u64) -> io::Result<()> {
+    let room = rustix::fs::statvfs(path)?;
+    let free_bytes = room.f_bavail.saturating_mul(room.f_frsize);
+    if room.f_blocks != 0 && free_bytes < used_bytes {
+        let shortage = format!("no space for {} MiB", used_bytes.div_ceil(1 << 20));
+        return Err(io::Error::new(io::ErrorKind::StorageFull, shortage));
+    }
+    Ok(())
+}
+
 impl OpenCopy {
-    fn open(path: PathBuf, seal: Seal, access: Access, pulse: &Pulse) -> io::Result<Self> {
+    fn open(folder: &Path, path: PathBuf, seal: Seal, access: Access, pulse: &Pulse) -> io::Result<Self> {
         let disks = seal.catalog.disks.iter().enumerate();
         let images = disks.map(|(disk, spec)| Image::open(&path, disk, spec.bytes, access, pulse));
-        Ok(Self { images: images.collect::<io::Result<_>>()?, seal, path })
+        Ok(Self { images: images.collect::<io::Result<_>>()?, seal, path, folder: File::open(folder)? })
     }
 }
 
 impl Storage for Folder {
     fn record_view(&mut self, run: RunId, record: &ViewRecord) -> io::Result<()> {
-        self.view = record.id;
+        self.record = Some(record.clone());
         let path = layout::record_path(&self.path, run, self.me);
         // A failover has little patience, and three slow syncs must not look like one that hangs.
         layout::create_directory(layout::parent(&path)).map_err(at(&path))?;
@@ -156,6 +170,33 @@ impl Storage for Folder {
         let path = layout::seal_path(&copy.path);
         // The images' names must be durable before the seal's can be.
         layout::sync_parent(&path).and_then(|()| layout::store(&path, &copy.seal)).map_err(at(&path))
+    }
+
+    fn restore_copy(&mut self) -> io::Result<()> {
+        let Some(OpenCopy { seal, path, images, folder }) = &mut self.copy else { return Ok(()) };
+        let find = |path: &Path| {
+            let name = path.strip_prefix(&self.path).expect("a copy is in its node's folder");
+            layout::if_present(statat(&*folder, name, AtFlags::empty()).map_err(Into::into)).map_err(at(path))
+        };
+        for file in images.iter_mut().flat_map(Image::files) {
+            if !find(file.path())?.map_or(Ok(false), |found| file.is(&found))? {
+                layout::create_directory(path).map_err(at(path))?;
+                check_room(path, file.used_bytes()?).map_err(at(file.path()))?;
+                file.restore()?;
+                tracing::warn!("{} was removed while in use, and has been put back", file.path().display());
+            }
+        }
+        let (run, has_seal) = (seal.catalog.run, find(&layout::seal_path(path))?.is_some());
+        if find(&layout::record_path(&self.path, run, self.me))?.is_none()
+            && let Some(record) = self.record.clone()
+        {
+            self.record_view(run, &record)?;
+        }
+        if has_seal {
+            Ok(())
+        } else {
+            layout::create_directory(&self.copy().path).and_then(|()| self.seal_copy())
+        }
     }
 
     fn unseal_copy(&mut self) {

@@ -51,6 +51,10 @@ impl Image {
         Ok(Self { disk, bytes, data, sums })
     }
 
+    pub fn files(&mut self) -> [&mut PacedFile; 2] {
+        [&mut self.data, self.sums.file()]
+    }
+
     /// Fails with [`Damage`] for the first run of blocks that do not match their checksums.
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let blocks = self.blocks_around(offset, buffer.len());

@@ -4,6 +4,8 @@
 //! trace of which copies missed it. A copy that fails while it is being filled is abandoned, since the log
 //! will give it up. A copy that has failed to sync is never synced or read again: the host may have
 //! dropped the pages that it could not write, and would report success with the old content.
+//!
+//! A sealed copy counts only while recovery would find it. So its files are looked for after each change, and at each scrub.
 
 use std::io;
 
@@ -99,7 +101,8 @@ impl<S: Storage> Keeper<S> {
     /// Makes every change that this copy has had survive a loss of power.
     pub fn sync_all(&mut self) -> io::Result<()> {
         self.catalog()?;
-        self.sync(self.stamp)
+        self.sync(self.stamp)?;
+        self.restore()
     }
 
     pub fn read(&mut self, span: Span) -> io::Result<Vec<u8>> {
@@ -120,6 +123,7 @@ impl<S: Storage> Keeper<S> {
         if !self.can_scrub() {
             return Ok(());
         }
+        self.restore()?;
         let mut cursor = std::mem::take(&mut self.scrubbed);
         let Some(span) = cursor.next_chunk(self)? else { return Ok(()) };
         let error = self.read(span).err();
@@ -193,7 +197,11 @@ impl<S: Storage> Keeper<S> {
         let edited = self.storage.announce(edits).and_then(|()| self.edit(edits));
         // What a failed change has left is synced too, since the next intent will not excuse it.
         let synced = self.sync(if edited.is_ok() { stamp } else { self.stamp });
-        edited.and(synced)
+        edited.and(synced).and_then(|()| self.restore())
+    }
+
+    fn restore(&mut self) -> io::Result<()> {
+        if self.sealed { self.storage.restore_copy() } else { Ok(()) }
     }
 
     fn edit(&mut self, edits: &[Edit]) -> io::Result<()> {

@@ -5,18 +5,18 @@
 //! little left. Once a sync has failed, so does every later one: Linux reports lost pages only once.
 
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use rustix::fs::FallocateFlags;
+use rustix::fs::{FallocateFlags, Stat, fstat};
 use rustix::io::Errno;
 
-use crate::layout::at;
+use crate::layout::{at, sync_parent};
 use crate::pulse::Pulse;
 use crate::sparse::{self, CHUNK_BYTES};
 
@@ -117,6 +117,40 @@ impl PacedFile {
 
     pub fn used_bytes(&self) -> io::Result<u64> {
         Ok(self.file.metadata().map_err(at(&self.path))?.blocks() * 512)
+    }
+
+    /// Whether this is the file that was found under some name.
+    pub fn is(&self, found: &Stat) -> io::Result<bool> {
+        let own = fstat(&self.file)?;
+        Ok((own.st_dev, own.st_ino) == (found.st_dev, found.st_ino))
+    }
+
+    /// Durably copies a file that has lost its name back to its path, and goes on with the copy.
+    ///
+    /// The pulse does not beat meanwhile, so a replica that holds the guest's writes up for long is given up like a hung one.
+    pub fn restore(&mut self) -> io::Result<()> {
+        let draft = self.path.with_added_extension("new");
+        let copy = self.copy_to(&draft).and_then(|copy| fs::rename(&draft, &self.path).map(|()| copy));
+        let copy = copy.inspect_err(|_| _ = fs::remove_file(&draft)).map_err(at(&self.path))?;
+        sync_parent(&self.path).map_err(at(&self.path))?;
+        self.file = copy;
+        Ok(())
+    }
+
+    fn copy_to(&self, path: &Path) -> io::Result<File> {
+        let copy =
+            File::options().read(true).write(true).create(true).truncate(true).mode(0o600).open(path)?;
+        let (bytes, mut done) = (self.file.metadata()?.len(), 0);
+        copy.set_len(bytes)?;
+        while let Some(offset) = self.next_data(done)?.filter(|&offset| offset < bytes) {
+            let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
+            self.file.read_exact_at(&mut chunk, offset)?;
+            for extent in sparse::non_zero_extents(offset, &chunk) {
+                copy.write_all_at(&extent.data, extent.offset)?;
+            }
+            done = offset + chunk.len() as u64;
+        }
+        copy.sync_all().map(|()| copy)
     }
 
     /// Leaves the last few pieces to the sync, so that a small flush is one call.

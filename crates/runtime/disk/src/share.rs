@@ -221,10 +221,21 @@ pub(crate) fn may_have_share(folder: &Path, run: RunId) -> bool {
 ///
 /// A resume without a replica's folder at once fills a new copy elsewhere, which changes nothing of the snapshot.
 pub(crate) fn spend_share_with_copy(folder: &Path, run: RunId) -> io::Result<()> {
-    match ShareReader::open(folder, run) {
-        Ok((Manifest { node, view, .. }, _)) if view.replicas.iter().all(|it| it.node != node) => Ok(()),
-        _ => spend_share(folder, run),
+    if may_need_copy(folder, run) { spend_share(folder, run) } else { Ok(()) }
+}
+
+/// Durably removes a share whose copy of the disks is about to be replaced. The snapshot is not spent: it only lacks this share.
+pub(crate) fn remove_share_with_copy(folder: &Path, run: RunId) -> io::Result<()> {
+    let share = path(folder, run, CURRENT);
+    if may_need_copy(folder, run) {
+        if_present(fs::remove_file(&share).and_then(|()| layout::sync_parent(&share)))?;
     }
+    Ok(())
+}
+
+fn may_need_copy(folder: &Path, run: RunId) -> bool {
+    !ShareReader::open(folder, run)
+        .is_ok_and(|(Manifest { node, view, .. }, _)| view.replicas.iter().all(|it| it.node != node))
 }
 
 /// Makes the copy of the disks that goes with a share the import of another life of the node.

@@ -147,6 +147,8 @@ pub trait Storage {
     fn begin_copy(&mut self, seal: Seal, used_bytes: u64) -> io::Result<()>;
     /// Durably seals the open copy, which has been synced.
     fn seal_copy(&mut self) -> io::Result<()>;
+    /// Durably puts back any file of the open, sealed copy that has been removed or replaced from outside.
+    fn restore_copy(&mut self) -> io::Result<()>;
     /// Takes the seal from the open copy, which no view counts on any more, unless a snapshot does.
     fn unseal_copy(&mut self);
     /// Removes the open copy, which is incomplete.

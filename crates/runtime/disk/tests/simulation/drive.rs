@@ -125,6 +125,10 @@ impl Storage for Mount {
     }
 
     /// Any fault refuses it, so that the others' records must expose the copy.
+    fn restore_copy(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
     fn unseal_copy(&mut self) {
         let has_fault = self.drive.borrow().fault != Fault::None;
         self.with_copy(|copy| copy.sealed &= has_fault);
