@@ -311,7 +311,7 @@ impl Follower {
             known.iter().filter(|it| !live.contains(it)).for_each(|dead| self.inquest.handle_death(dead.id));
         }
         self.inquest.handle_answer(node, self.run.id, &self.roster);
-        self.inquest.verdict(&self.roster).map_or(Ok(()), |dead| Err(Error::Lost(dead)))
+        self.inquest.verdict(&self.roster, &self.witnesses).map_or(Ok(()), |dead| Err(Error::Lost(dead)))
     }
 
     fn canvass(&mut self) -> &mut Canvass {

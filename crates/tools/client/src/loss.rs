@@ -3,6 +3,7 @@
 //! The verdict ends the guest, so it needs proof. A member is dead only if another process has its address, or if it
 //! ran on this machine and its process is gone. Silence and refused calls prove nothing, since the network can fake both.
 //! The guest is lost if every other member says that it is frozen, waits for dead ones alone, and goes on saying so.
+//! It is lost too if all members but one are dead, and no node has had a part in it for as long: that one's server may stay off.
 //!
 //! A new process at a member's address does not tell whether that member died or was drained, and the guest may since have moved
 //! to nodes that the client has never heard of. So every verdict on a cluster's guest also needs [`Witnesses`].
@@ -52,6 +53,8 @@ pub(crate) struct Inquest {
     dead: HashSet<NodeId>,
     /// For each member that says that the guest is frozen, when it last did, and whom it waits for.
     frozen: HashMap<NodeId, (Instant, Vec<NodeId>)>,
+    /// When a node last said that it has a part in the guest.
+    heard_at: Option<Instant>,
     hopeless_since: Option<Instant>,
 }
 
@@ -64,6 +67,9 @@ impl Inquest {
         let earlier =
             roster.members().filter(|it| it.address == node.member.address && it.id != node.member.id);
         self.dead.extend(earlier.map(|member| member.id));
+        if node.activity.run() == Some(run) {
+            self.heard_at = Some(Instant::now());
+        }
         match node
             .guest(run)
             .filter(|status| status.state == GuestState::Frozen && status.roster.view == roster.view)
@@ -74,14 +80,18 @@ impl Inquest {
     }
 
     /// The members whose death has cost the guest its memory, once that is certain.
-    pub fn verdict(&mut self, roster: &Roster) -> Option<Vec<NodeId>> {
+    pub fn verdict(&mut self, roster: &Roster, witnesses: &Witnesses) -> Option<Vec<NodeId>> {
         let (dead, living): (Vec<_>, Vec<_>) =
             roster.members().map(|member| member.id).partition(|id| self.dead.contains(id));
         let awaited_by =
             |id| self.frozen.get(id).filter(|(heard, _)| heard.elapsed() < FRESH).map(|(_, awaited)| awaited);
         let awaited: Option<Vec<_>> = living.iter().map(awaited_by).collect();
         let awaited = awaited.iter().flatten().copied().flatten().collect::<Vec<_>>();
-        let is_hopeless = !awaited.is_empty() && awaited.iter().all(|id| dead.contains(id));
+        let is_last_silent = living.len() == 1
+            && dead.len() >= 2
+            && self.heard_at.is_none_or(|heard| heard.elapsed() >= FRESH)
+            && witnesses.rule_out_a_move(roster);
+        let is_hopeless = is_last_silent || !awaited.is_empty() && awaited.iter().all(|id| dead.contains(id));
         self.hopeless_since = is_hopeless.then(|| self.hopeless_since.unwrap_or_else(Instant::now));
         self.hopeless_since.filter(|since| since.elapsed() >= LASTING).map(|_| dead)
     }
