@@ -26,7 +26,9 @@ pub struct Description {
     pub was_lost: bool,
     /// The latest guests that an earlier node in its folder was a member of to the last, each with its last view.
     pub past: Vec<(RunId, ViewId)>,
-    /// Whether it has been told to stop, and has tried all that could save its guest.
+    /// Whether it has been told to stop.
+    pub is_stopping: bool,
+    /// Whether it has also tried all that could save its guest.
     pub is_resigned: bool,
     /// What it has used.
     pub usage: Usage,

@@ -1,4 +1,5 @@
-//! What a node does on SIGTERM, which is how a service manager stops it: it has itself drained.
+//! What a node does on SIGTERM, which is how a service manager stops it: it has itself drained,
+//! unless the whole cluster is being [shut down](crate::shutdown).
 //!
 //! To just exit would be a crash. That costs a rollback, and during a rebuild it costs the guest. A node that cannot be
 //! drained goes only once the log has *excused* it, which that does for one member at a time, and only if the guest can
@@ -27,10 +28,11 @@ use parking_lot::Mutex;
 use signal_hook::consts::SIGTERM;
 use signal_hook::flag;
 use spanvm_control::{GuestState, GuestStatus};
-use spanvm_membership::{DrainRefused, Member, State, Suspension, SuspensionStep};
+use spanvm_membership::{DrainRefused, Member, State, SuspensionStep};
 use spanvm_units::{MIN_PROTECTED_MEMBERS, NodeId};
 
 use crate::node::{Node, Parting};
+use crate::shutdown::{Shutdown, Step};
 use crate::{account, lookout};
 
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -138,7 +140,7 @@ fn stay_while_guest_needs_it(node: &Node, mut others: Others) {
         "told to stop: waiting to be drained, once the guest is protected; a second SIGTERM ends this node"
     );
     let (mut ran_at, mut hoped_at, mut halted_at) = (Instant::now(), Instant::now(), None);
-    let (mut said, earlier_suspension) = (String::new(), guest.membership().suspension);
+    let (mut said, mut shutdown) = (String::new(), Shutdown::begin());
     let mut stay = |why: String| {
         if why != said {
             tracing::warn!(
@@ -149,6 +151,7 @@ fn stay_while_guest_needs_it(node: &Node, mut others: Others) {
     };
     while let Some(status) = account::status(run, &guest) {
         others.look_for_processes();
+        let step = shutdown.handle_status(node, &status);
         let (has_halted, membership) = (status.state == GuestState::Stopped, guest.membership());
         // A member that is late may be dead, and this node would be the second loss.
         if membership.excused == Some(node.me.id) && !guest.expects_loss() {
@@ -164,9 +167,18 @@ fn stay_while_guest_needs_it(node: &Node, mut others: Others) {
         let awaits_end = has_halted
             && !status.protected
             && halted_at.get_or_insert_with(Instant::now).elapsed() < CLIENT_PATIENCE;
-        // One try is enough, since each stops the guest.
-        let may_suspend =
-            !matches!(status.suspension, Suspension::Failed(..)) || status.suspension == earlier_suspension;
+        if step == Step::Suspend {
+            guest.request_suspension(status.roster.view, SuspensionStep::Ask);
+        }
+        if step != Step::Leave {
+            node.farewell.is_resigned.store(false, SeqCst);
+            if awaits_protection || step == Step::Suspend {
+                hoped_at = Instant::now();
+            }
+            thread::sleep(4 * INTERVAL);
+            continue;
+        }
+        let may_suspend = shutdown.may_suspend();
         let drain = guest.drain(node.me.id);
         let has_tried_all = drain == Err(DrainRefused::Unprotected)
             || drain.is_err() && !may_suspend && membership.joining.is_empty();

@@ -22,6 +22,7 @@ mod requests;
 mod resuming;
 mod sampler;
 mod session;
+mod shutdown;
 mod spending;
 mod spill_room;
 mod spill_scrub;

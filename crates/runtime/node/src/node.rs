@@ -206,7 +206,8 @@ impl Node {
             Usage { backlog: *self.backlog.lock(), ..account::usage(guest.as_deref(), &self.options.build) };
         let (past, is_resigned) = (self.past.guests.clone(), self.farewell.is_resigned());
         let (ended, was_lost) = (ended.map(|(run, _)| run), matches!(ended, Some((_, true))));
-        Description { member: self.me, activity, ended, was_lost, past, is_resigned, usage }
+        let is_stopping = self.farewell.is_told();
+        Description { member: self.me, activity, ended, was_lost, past, is_stopping, is_resigned, usage }
     }
 
     /// Where to dial to reach a peer.

@@ -451,6 +451,7 @@ mod tests {
                 ended: None,
                 was_lost: false,
                 past: Vec::new(),
+                is_stopping: false,
                 is_resigned: false,
                 usage: Usage::default(),
             };
