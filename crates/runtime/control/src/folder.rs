@@ -26,8 +26,8 @@ const LIST_TRIES: usize = 8;
 pub struct NodeFolder(pub PathBuf);
 
 impl NodeFolder {
-    /// Takes the folder for this process until the file is closed. `None` if another process has it.
-    pub fn claim(&self) -> io::Result<Option<File>> {
+    /// Takes the folder for this process until the lock is dropped. `None` if another process has it.
+    pub fn claim(&self) -> io::Result<Option<Lock>> {
         create_private(&self.0)?;
         // The last process's id must not pass for that of the one which holds the lock.
         if !self.is_claimed() {
@@ -181,15 +181,29 @@ fn has_acl(path: &Path) -> bool {
     !matches!(answer, Err(Errno::NODATA | Errno::NOTSUP | Errno::NOSYS))
 }
 
-/// Locks a file until it is closed. `None` if another process holds it.
-pub fn lock(path: &Path) -> io::Result<Option<File>> {
+/// A [`lock`], which lasts until it is dropped.
+pub struct Lock {
+    /// The locked file, which can be handed to another process.
+    pub file: File,
+    _folder: File,
+}
+
+/// Locks a file, and keeps cleaners out of its folder. `None` if another process holds the file.
+pub fn lock(path: &Path) -> io::Result<Option<Lock>> {
     let file = File::options().create(true).append(true).mode(0o600).open(path)?;
+    let folder = File::open(path.with_file_name("."))?;
+    // systemd-tmpfiles removes old files unless their folder is locked: see tmpfiles.d(5). Not every file system can lock one.
+    let _ = lock_patiently(|| folder.try_lock_shared());
+    Ok(lock_patiently(|| file.try_lock())?.then_some(Lock { file, _folder: folder }))
+}
+
+fn lock_patiently(try_lock: impl Fn() -> Result<(), TryLockError>) -> io::Result<bool> {
     let deadline = Instant::now() + LOCK_PATIENCE;
     loop {
-        match file.try_lock() {
-            Ok(()) => return Ok(Some(file)),
+        match try_lock() {
+            Ok(()) => return Ok(true),
             Err(TryLockError::Error(error)) => return Err(error),
-            Err(TryLockError::WouldBlock) if Instant::now() > deadline => return Ok(None),
+            Err(TryLockError::WouldBlock) if Instant::now() > deadline => return Ok(false),
             Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(5)),
         }
     }

@@ -3,7 +3,6 @@
 //! The work is done by other threads, any of which may be blocked on a node, a pipe or a terminal. The main
 //! thread only waits for the first reason to end, so a signal is always heard.
 
-use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
@@ -14,6 +13,7 @@ use std::time::{Duration, Instant};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use spanvm_board::Halt;
+use spanvm_control::folder::Lock;
 use spanvm_forward::Forwarder;
 use spanvm_job::Job;
 use spanvm_transport::VERSION;
@@ -67,7 +67,7 @@ pub(crate) struct Client {
     takes_stdin: bool,
     notifier: Notifier,
     inbox: Receiver<Notice>,
-    _lock: File,
+    _lock: Lock,
 }
 
 /// Takes over a guest whose client has gone, and returns the run's exit status.

@@ -4,12 +4,15 @@
 //! client, and other programs do not heed it. So the content is compared too, under the lock. Times and inode numbers would
 //! not do: a copy or another machine changes them, and a write need not.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use spanvm_disk::{Export, Extents, Recovered, Unchecked};
 use spanvm_job::{if_present, resolve};
@@ -55,9 +58,18 @@ pub(crate) fn claim_disk(path: &Path) -> Result<Option<Arc<File>>, Error> {
     if !if_present(fs::metadata(path)).map_err(Error::file("open", path))?.is_some_and(|it| it.is_file()) {
         return Ok(None);
     }
-    let file = Arc::new(File::open(path).map_err(Error::file("open", path))?);
-    // A file system may have no locks. The last holder may have replaced the file since it was opened.
-    if matches!(file.try_lock(), Err(TryLockError::WouldBlock)) || !is_at(&file, path) {
+    // NFS locks only a file that is open for writing: see flock(2). Elsewhere a read-only one can be locked, and replaced.
+    let file = File::options().read(true).write(true).open(path).or_else(|_| File::open(path));
+    let file = Arc::new(file.map_err(Error::file("open", path))?);
+    let is_taken = match flock(&*file, FlockOperation::NonBlockingLockExclusive) {
+        // A file system may have no locks.
+        Ok(()) | Err(Errno::NOLCK | Errno::NOSYS | Errno::NOTSUP) => false,
+        Err(Errno::WOULDBLOCK) => true,
+        Err(Errno::BADF) => return Err(Error::file("lock", path)(io::Error::other("it is read-only"))),
+        Err(error) => return Err(Error::file("lock", path)(error.into())),
+    };
+    // The last holder may have replaced the file since it was opened.
+    if is_taken || !is_at(&file, path) {
         return Err(Error::DiskInUse(path.to_owned()));
     }
     *claimed = Arc::downgrade(&file);

@@ -52,7 +52,7 @@ pub(crate) fn start_background_client(state: &StateFolder) -> Result<(), Error> 
     };
     let mut command = Command::new(env::current_exe().map_err(Error::host("find this program"))?);
     command.args(["attach", "--in-background", "--state"]).arg(state.path()).current_dir("/");
-    command.stdin(lock).stdout(open_log(state, STREAMS[0])?).stderr(open_log(state, STREAMS[1])?);
+    command.stdin(lock.file).stdout(open_log(state, STREAMS[0])?).stderr(open_log(state, STREAMS[1])?);
     command.spawn().map(drop).map_err(Error::host("start a client in the background"))
 }
 

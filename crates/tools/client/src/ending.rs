@@ -4,7 +4,6 @@
 //! can be done twice, so a client that is killed among them leaves the rest to the next.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::net::SocketAddr;
 
 use spanvm_control::{GuestState, key_file};
@@ -53,7 +52,7 @@ pub(crate) fn end(
     if run.holds_results {
         say(remains::advice(state));
     } else if run.temporary && !run.detached {
-        fs::remove_dir_all(state.path()).map_err(Error::file("remove", state.path()))?;
+        state.remove()?;
     }
     Ok(())
 }

@@ -3,7 +3,6 @@
 //! From the moment that a job starts, its replicas are kept at any ending, until the client has all the results or
 //! the user lets them go. So an ending that nobody foresaw loses nothing that the guest had synced.
 
-use std::fs;
 use std::path::Path;
 
 use spanvm_job::{Ext4, RESULTS_PATH, Results, salvage};
@@ -82,7 +81,7 @@ pub fn remove(state: &StateFolder, force: bool) -> Result<(), Error> {
     replicas::discard(state, &run);
     list::unregister(&run);
     if run.temporary {
-        fs::remove_dir_all(state.path()).map_err(Error::file("remove", state.path()))?;
+        state.remove()?;
     }
     Ok(())
 }

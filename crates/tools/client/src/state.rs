@@ -21,6 +21,9 @@ use spanvm_symbols::Sources;
 use crate::data_disk::Digest;
 use crate::{Error, Size};
 
+/// The name of an empty file that marks a folder whose removal has yet to be finished.
+const REMOVED: &str = "removed";
+
 /// The folder of one guest.
 #[derive(Clone, Debug)]
 pub struct StateFolder {
@@ -185,8 +188,8 @@ impl StateFolder {
         &self.path
     }
 
-    /// Makes this process the guest's only client, until the file is closed.
-    pub(crate) fn lock(&self) -> Result<File, Error> {
+    /// Makes this process the guest's only client, until the lock is dropped.
+    pub(crate) fn lock(&self) -> Result<folder::Lock, Error> {
         self.check_private()?;
         let lock = folder::lock(&self.lock_path()).map_err(Error::file("write in", &self.path))?;
         lock.ok_or_else(|| Error::ClientAttached(self.path.clone()))
@@ -337,6 +340,13 @@ impl StateFolder {
         self.path.join("events.jsonl")
     }
 
+    /// Removes a folder that the user did not name, and what is left of those that were removed before.
+    pub(crate) fn remove(&self) -> Result<(), Error> {
+        let others = temporary_homes().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
+        others.filter(|other| other.join(REMOVED).exists()).for_each(|other| _ = remove_or_mark(&other));
+        remove_or_mark(&self.path).map_err(Error::file("remove", &self.path))
+    }
+
     /// Removes what an earlier run left, and nothing else: the folder may hold the user's own files too.
     pub(crate) fn clear(&self, earlier: &Run) -> Result<(), Error> {
         let removed = |path: &Path, outcome: io::Result<()>| match outcome {
@@ -355,6 +365,19 @@ impl StateFolder {
             removed(&path, fs::remove_file(&path))?;
         }
         Ok(())
+    }
+}
+
+/// NFS only hides a file that is open, so its folder cannot go until this process has ended.
+fn remove_or_mark(folder: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error)
+            if matches!(error.kind(), io::ErrorKind::DirectoryNotEmpty | io::ErrorKind::ResourceBusy) =>
+        {
+            File::create(folder.join(REMOVED))?;
+            if_present(fs::remove_file(folder.join("run.json"))).map(drop)
+        }
+        outcome => outcome,
     }
 }
 
