@@ -79,6 +79,12 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [stale-snapshot-after-exec](stale-snapshot-after-exec.md) | A snapshot was resumed although `exec` had seen the guest go further | mended |
 | [stdout-on-two-nodes](stdout-on-two-nodes.md) | Output leaves unprotected where protection cannot be back in five seconds | **open** |
 | [stdout-while-unprotected](stdout-while-unprotected.md) | Stdout and packets left while one more loss would take the guest | mended |
+| [rack-shutdown-shrinks-the-guest-first](rack-shutdown-shrinks-the-guest-first.md) | SIGTERM to every node shrank the guest to two before it was suspended | mended |
+| [late-node-spends-snapshot](late-node-spends-snapshot.md) | A node that joined a resumed guest late spent its snapshot | mended |
+| [client-waits-for-a-server-that-stays-off](client-waits-for-a-server-that-stays-off.md) | The client of a lost guest waited for a server that stayed off | mended |
+| [sbatch-removes-unsaved-disk](sbatch-removes-unsaved-disk.md) | The Slurm script removed the only copies of a disk | mended |
+| [salloc-never-suspends](salloc-never-suspends.md) | A job under `salloc` was not suspended before its time limit | mended |
+| [removed-replica-goes-unnoticed](removed-replica-goes-unnoticed.md) | A replica whose files were removed counted as good | mended |
 | [stopped-guest-called-dead](stopped-guest-called-dead.md) | `attach` says that the nodes of a guest have died, though it was stopped | **open** |
 | [stopping-node-leaves-with-the-disk](stopping-node-leaves-with-the-disk.md) | A job that had succeeded ended with 125, and its disk was not written back | mended |
 | [write-confirmed-on-one-node](write-confirmed-on-one-node.md) | A confirmed write was lost with one node | mended |
@@ -148,6 +154,8 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [stdin-error-passes-for-its-end](stdin-error-passes-for-its-end.md) | A failed read of stdin gave the answer for a part of the input | mended |
 | [stdout-after-power-loss](stdout-after-power-loss.md) | A file on stdout had zeros or repeated lines after a loss of power | mended |
 | [stopped-client-cuts-power](stopped-client-cuts-power.md) | One SIGTERM to a client that had been stopped cut the power | mended |
+| [disk-lock-void-on-nfs](disk-lock-void-on-nfs.md) | On NFS two runs could share a `--disk` | mended |
+| [nfs-home-fails-every-run](nfs-home-fails-every-run.md) | With a home on NFS, every run without `--state` exited with 125 | mended |
 | [suspended-status-has-no-failovers](suspended-status-has-no-failovers.md) | `status` counts no failover while a guest is suspended | **open** |
 | [timed-writer-killed](timed-writer-killed.md) | A writer that waited for a timer was killed, and the run exited 0 | mended |
 | [true-zeros-after-a-remount](true-zeros-after-a-remount.md) | After a new mount, a notice was written over another writer's zeros | mended |
