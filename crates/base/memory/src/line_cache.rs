@@ -6,10 +6,13 @@
 //! A hart checks the tag and then makes its access, with no lock. So the cache may be changed only while its hart is not running.
 
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use spanvm_units::{Access, LINE_BYTES, LineNumber, MAX_RAM_BYTES, PAGE_LINES, Rights, Words};
+use spanvm_units::{
+    Access, Footprint, LINE_BYTES, LineNumber, MAX_RAM_BYTES, PAGE_LINES, Rights, Use, Words,
+};
 
 use crate::region::Region;
 use crate::{LineBytes, LineFrame, prefetch, sparse_table};
@@ -67,6 +70,10 @@ pub struct LineCache {
     content: Region,
     /// In the same order, a split line's readable words, and above them the writable.
     splits: Box<[AtomicU32]>,
+    /// In the same order, the bits of each [`Footprint`], if the cache keeps them.
+    footprints: Box<[AtomicU64]>,
+    /// The last [`Use::Lock`]: its words, and above them the address of its footprint.
+    last_lock: Box<AtomicU64>,
 }
 
 /// Every way that could hold a line is taken.
@@ -88,6 +95,10 @@ pub struct Geometry {
     pub content_bias: usize,
     /// A split line's rights are at this plus half the address of its tag.
     pub splits_bias: usize,
+    /// A way's [`Footprint`] is at this plus the address of its tag. It is zero if there are none.
+    pub footprints_bias: usize,
+    /// Where to store the words of a [`Use::Lock`], with the address of its footprint above them.
+    pub last_lock: usize,
 }
 
 impl Geometry {
@@ -102,7 +113,8 @@ impl LineCache {
         assert!(u32::try_from(sets).is_ok(), "half of a hash chooses the set");
         let content = Region::in_ram((sets * WAYS).div_ceil(PAGE_LINES))?;
         let splits = sparse_table(sets * WAYS);
-        Ok(Self { sets: (0..sets).map(|_| Set::default()).collect(), content, splits })
+        let (footprints, last_lock) = Default::default();
+        Ok(Self { sets: (0..sets).map(|_| Set::default()).collect(), content, splits, footprints, last_lock })
     }
 
     /// Marks a line as requested, in a way of its own.
@@ -208,11 +220,14 @@ impl LineCache {
 impl LineCache {
     /// Finds a line for an access, and marks it.
     #[inline]
-    pub fn hit(&self, line: LineNumber, access: Access, words: Words) -> Option<LineFrame> {
+    pub fn hit(&self, line: LineNumber, usage: impl Into<Use>, words: Words) -> Option<LineFrame> {
+        let usage = usage.into();
+        let access = usage.access();
         let (way, tag) =
             self.search(line).filter(|&(way, tag)| self.rights(way, tag).allow(access, words))?;
         let marks = if access == Access::Write { tag::USED | tag::WRITTEN } else { tag::USED };
         self.tag(way).store(tag | marks, Relaxed);
+        self.note(way, usage, words);
         Some(self.frame(way))
     }
 
@@ -234,7 +249,92 @@ impl LineCache {
         let tags = self.sets.as_ptr().expose_provenance();
         let content_bias = self.frame(0).address().wrapping_sub(tags.wrapping_mul(8));
         let splits_bias = self.splits.as_ptr().expose_provenance().wrapping_sub(tags / 2);
-        Geometry { sets: self.sets.len() as u64, tags, content_bias, splits_bias }
+        let footprints = (!self.footprints.is_empty()).then(|| self.footprints.as_ptr().expose_provenance());
+        let footprints_bias = footprints.map_or(0, |first| first.wrapping_sub(tags));
+        let last_lock = self.last_lock.as_ptr().expose_provenance();
+        Geometry { sets: self.sets.len() as u64, tags, content_bias, splits_bias, footprints_bias, last_lock }
+    }
+}
+
+/// For lines that are only copies, whose user chooses their ways and needs to know what was done to them.
+impl LineCache {
+    /// As [`Self::new`], but it keeps a [`Footprint`] for each way.
+    pub fn with_footprints(lines: usize) -> io::Result<Self> {
+        let mut cache = Self::new(lines)?;
+        cache.footprints = sparse_table(cache.ways());
+        Ok(cache)
+    }
+
+    /// How many ways it has.
+    pub fn ways(&self) -> usize {
+        self.sets.len() * WAYS
+    }
+
+    /// The way that has a line.
+    #[inline]
+    pub fn way_of(&self, line: LineNumber) -> Option<usize> {
+        Some(self.search(line)?.0)
+    }
+
+    /// A free way that could have a line.
+    #[inline]
+    pub fn free_way_for(&self, line: LineNumber) -> Option<usize> {
+        Some(self.first_way(line, |tag| tag == 0)?.0)
+    }
+
+    /// All ways that could.
+    pub fn ways_for(&self, line: LineNumber) -> Range<usize> {
+        self.set_of(line) * WAYS..(self.set_of(line) + 1) * WAYS
+    }
+
+    /// The line that a way has.
+    #[inline]
+    pub fn line_in(&self, way: usize) -> Option<LineNumber> {
+        Some(self.tag(way).load(Relaxed)).filter(|&tag| tag != 0).map(tag::line)
+    }
+
+    /// Gives a way to a line, or frees it. The hart may do anything with that line.
+    #[inline]
+    pub fn assign(&self, way: usize, line: Option<LineNumber>) {
+        self.tag(way).store(line.map_or(0, |line| line.0 | tag::TAKEN | tag::READ | tag::WRITE), Relaxed);
+    }
+
+    /// Sets the rights to a way's line. A word may be writable and not readable.
+    pub fn restrict(&self, way: usize, rights: Rights) {
+        self.set_rights(way, self.tag(way).load(Relaxed), rights);
+    }
+
+    /// What has been done to a way's line since that was last cleared.
+    #[inline]
+    pub fn footprint(&self, way: usize) -> Option<Footprint> {
+        Some(self.footprints[way].load(Relaxed)).filter(|&bits| bits != 0).map(Footprint::from_bits)
+    }
+
+    /// Adds to that.
+    #[inline]
+    pub fn note(&self, way: usize, usage: Use, words: Words) {
+        if let Some(bits) = self.footprints.get(way) {
+            let mut footprint = Footprint::from_bits(bits.load(Relaxed));
+            footprint.note(usage, words);
+            bits.store(footprint.to_bits(), Relaxed);
+            if usage == Use::Lock {
+                self.last_lock
+                    .store((bits.as_ptr().addr() as u64) << u16::BITS | u64::from(words.0), Relaxed);
+            }
+        }
+    }
+
+    /// Clears it.
+    #[inline]
+    pub fn clear_footprint(&self, way: usize) {
+        self.footprints[way].store(0, Relaxed);
+    }
+
+    /// The way and the position of the word that a [`Use::Lock`] last had.
+    pub fn last_lock(&self) -> Option<(usize, usize)> {
+        let bits = self.last_lock.load(Relaxed);
+        let offset = ((bits >> u16::BITS) as usize).checked_sub(self.footprints.as_ptr().addr())?;
+        Some((offset / size_of::<Footprint>(), bits.trailing_zeros() as usize))
     }
 }
 
@@ -283,7 +383,7 @@ impl LineCache {
     #[inline]
     fn set_rights(&self, way: usize, tag: u64, rights: Rights) {
         let bits = match rights.most() {
-            Some(_) if !rights.are_uniform() => {
+            Some(most) if rights != most.into() => {
                 self.splits[way]
                     .store(u32::from(rights.writable.0) << u16::BITS | u32::from(rights.readable.0), Relaxed);
                 tag::SPLIT
@@ -304,8 +404,9 @@ impl LineCache {
         &self.sets[way / WAYS].0[way % WAYS]
     }
 
+    /// A way's content.
     #[inline]
-    fn frame(&self, way: usize) -> LineFrame {
+    pub fn frame(&self, way: usize) -> LineFrame {
         LineFrame::containing(self.content.frame(way / PAGE_LINES), way % PAGE_LINES * LINE_BYTES)
     }
 }

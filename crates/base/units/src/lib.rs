@@ -3,6 +3,7 @@
 
 mod allowances;
 mod check;
+mod footprint;
 mod load;
 mod room;
 mod view;
@@ -17,6 +18,7 @@ pub use allowances::{
     scouts_per_node, translated_code_bytes, useful_scouts,
 };
 pub use check::Violation;
+pub use footprint::{Footprint, Use};
 pub use load::Load;
 pub use room::Room;
 pub use view::{DiskNews, Inheritance, Member, Replica, Resume, Ruling, Shape, Stripe, View};

@@ -2,6 +2,8 @@
 
 use std::ops::{BitAnd, BitOr, Not, Sub};
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Access, LINE_BYTES};
 
 /// The size of a word.
@@ -10,7 +12,8 @@ pub const WORD_BYTES: usize = 4;
 pub const LINE_WORDS: usize = LINE_BYTES / WORD_BYTES;
 
 /// Some of a line's words, with a bit for each.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[repr(transparent)]
 pub struct Words(pub u16);
 
 /// What may be done with a line. Whatever may be written may be read.
@@ -52,7 +55,27 @@ impl Words {
 
     /// Their positions in the line, in order.
     pub fn positions(self) -> impl Iterator<Item = usize> {
-        (0..LINE_WORDS).filter(move |&position| self.contains(Self::single(position)))
+        let rests = std::iter::successors(Some(self.0), |rest| Some(rest & rest.wrapping_sub(1)));
+        rests.take_while(|&rest| rest != 0).map(|rest| rest.trailing_zeros() as usize)
+    }
+
+    /// How many there are.
+    #[inline]
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// These, and the other half of each aligned pair that has one of them.
+    #[must_use]
+    pub fn whole_pairs(self) -> Self {
+        const LOW_HALVES: u16 = 0x5555;
+        Self(self.0 | (self.0 & LOW_HALVES) << 1 | self.0 >> 1 & LOW_HALVES)
+    }
+
+    /// Those in which two lines differ.
+    #[inline]
+    pub fn differing(one: &[u32; LINE_WORDS], other: &[u32; LINE_WORDS]) -> Self {
+        Self((0..LINE_WORDS).fold(0, |words, word| words | u16::from(one[word] != other[word]) << word))
     }
 
     /// The first of two lines, with these words from the second.

@@ -18,7 +18,7 @@ use crate::tlb::{Reach, Tlb, code_window, leaves};
 use crate::walk::{Regime, Translation};
 
 pub use crate::csr::PlainCsr;
-pub use crate::interpreter::leads_to_store_conditional;
+pub use crate::interpreter::{leads_to_store_conditional, use_of};
 pub use crate::runahead::locks::{HELD_LOCK, may_take_lock};
 
 /// Offsets within a [`Hart`], and the shapes of a TLB's parts.

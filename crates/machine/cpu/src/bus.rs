@@ -13,6 +13,16 @@ pub trait Bus {
     /// The hart uses the frame for `access` only, and until its TLB is told to forget the page.
     fn frame(&mut self, page: PageNumber, access: Access) -> Lookup;
 
+    /// The same for a page table that is being walked.
+    fn table_frame(&mut self, page: PageNumber, access: Access) -> Lookup {
+        self.frame(page, access)
+    }
+
+    /// The same for a load or a store, which a line could serve too.
+    fn data_frame(&mut self, page: PageNumber, access: Access) -> Lookup {
+        self.frame(page, access)
+    }
+
     /// The lines that the hart has of pages that its node does not hold. It is the same cache for a whole run.
     ///
     /// Loads, stores and atomics look there before they ask for a frame. So a line may have rights while a frame of its
@@ -59,6 +69,12 @@ pub trait Bus {
     /// Whether frames may be stand-ins, because nothing that the hart does will count. It then ends its run at an
     /// exception, with [`Exit::Idle`].
     fn is_rehearsal(&self) -> bool {
+        false
+    }
+
+    /// Whether what a hart does in user mode may be undone. Its run then ends with [`Exit::Idle`] before any instruction
+    /// that would trap, reach a device or read a counter.
+    fn is_tentative(&self) -> bool {
         false
     }
 

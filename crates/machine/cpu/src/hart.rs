@@ -139,6 +139,15 @@ impl Hart {
         Self { interrupts: InterruptController::default(), csrs, ..*self }
     }
 
+    /// Goes on from where [such a copy](Self::without_interrupts) has got to, on a [tentative](crate::Bus::is_tentative) bus.
+    pub fn catch_up_with(&mut self, copy: &Self) {
+        assert!([self.privilege, copy.privilege] == [Privilege::User; 2], "the copy has run only a program");
+        (self.x, self.f, self.pc) = (copy.x, copy.f, copy.pc);
+        (self.reservation, self.retired) = (copy.reservation, copy.retired);
+        let Csrs { fflags, frm, sstatus, .. } = copy.csrs;
+        (self.csrs.fflags, self.csrs.frm, self.csrs.sstatus) = (fflags, frm, sstatus);
+    }
+
     /// The hart's number.
     pub fn id(&self) -> VcpuId {
         self.id

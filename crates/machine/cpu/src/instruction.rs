@@ -192,6 +192,30 @@ pub enum CsrOp {
 }
 
 impl Instruction {
+    /// The integer register that it writes, and those that it reads, with the zero register for none. There is no answer
+    /// for a system or a floating-point instruction, unless that is a load or a store.
+    pub fn integer_registers(&self) -> Option<(Register, [Register; 2])> {
+        use Instruction::*;
+        const NONE: Register = Register::ZERO;
+        Some(match *self {
+            Lui { rd, .. } | Auipc { rd, .. } | Jal { rd, .. } => (rd, [NONE; 2]),
+            Beq(s) | Bne(s) | Blt(s) | Bge(s) | Bltu(s) | Bgeu(s) => (NONE, [s.rs1, s.rs2]),
+            Sb(s) | Sh(s) | Sw(s) | Sd(s) => (NONE, [s.rs1, s.rs2]),
+            Fsw(SType { rs1, .. }) | Fsd(SType { rs1, .. }) | CboZero { rs1 } => (NONE, [rs1, NONE]),
+            Flw(i) | Fld(i) => (NONE, [i.rs1, NONE]),
+            Jalr(i) | Lb(i) | Lh(i) | Lw(i) | Ld(i) | Lbu(i) | Lhu(i) | Lwu(i) => (i.rd, [i.rs1, NONE]),
+            Addi(i) | Slti(i) | Sltiu(i) | Xori(i) | Ori(i) | Andi(i) | Slli(i) => (i.rd, [i.rs1, NONE]),
+            Srli(i) | Srai(i) | Addiw(i) | Slliw(i) | Srliw(i) | Sraiw(i) => (i.rd, [i.rs1, NONE]),
+            Add(r) | Sub(r) | Slt(r) | Sltu(r) | Xor(r) | Or(r) | And(r) | Sll(r) => (r.rd, [r.rs1, r.rs2]),
+            Srl(r) | Sra(r) | Addw(r) | Subw(r) | Sllw(r) | Srlw(r) | Sraw(r) => (r.rd, [r.rs1, r.rs2]),
+            Mul(r) | Mulh(r) | Mulhsu(r) | Mulhu(r) | Div(r) | Divu(r) | Rem(r) => (r.rd, [r.rs1, r.rs2]),
+            Remu(r) | Mulw(r) | Divw(r) | Divuw(r) | Remw(r) | Remuw(r) => (r.rd, [r.rs1, r.rs2]),
+            Atomic(self::Atomic { operands: r, .. }) => (r.rd, [r.rs1, r.rs2]),
+            Fence { .. } | FenceI => (NONE, [NONE; 2]),
+            Illegal | Float(_) | System(_) => return None,
+        })
+    }
+
     /// Whether an SC after it must fail. It does if it lets the hart see the rest of the machine, or be seen by it.
     pub fn ends_reservation(&self) -> bool {
         use Instruction::*;

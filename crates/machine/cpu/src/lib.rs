@@ -28,7 +28,7 @@ mod walk;
 pub use bus::{AccessFault, Bus, DeviceAccess, Exit, Lookup};
 pub use hart::{Hart, Privilege, Reservation};
 pub use inspect::Touch;
-pub use interpreter::{Delegation, Progress, Standstill, Watch, run};
+pub use interpreter::{Delegation, Progress, Standstill, Watch, follow_load, run};
 pub use interrupts::{Interrupt, InterruptController};
 pub use runahead::locks::run_to_lock;
 pub use runahead::{Plan, Runahead, RunaheadOptions, Want, run_ahead};

@@ -4,7 +4,7 @@
 //! a line asks for the lower physical address first, the order in which a hart may hold them without deadlock.
 
 use spanvm_memory::{Frame, LineFrame};
-use spanvm_units::{Access, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber, Words};
+use spanvm_units::{Access, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber, Use, Words};
 
 use crate::bus::{Bus, Lookup};
 use crate::csr::status;
@@ -72,7 +72,15 @@ pub(crate) struct Mmu<'a> {
     pub regime: Regime,
     space: Space,
     pub reach: Reach,
+    /// What the present instruction does to its bytes, if that is less than its access allows.
+    pub usage: Option<Use>,
 }
+
+/// One of a bus's ways to lend a frame.
+pub(crate) type Lend = fn(&mut dyn Bus, PageNumber, Access) -> Lookup;
+const FOR_CODE: Lend = |bus, page, access| bus.frame(page, access);
+const FOR_TABLE: Lend = |bus, page, access| bus.table_frame(page, access);
+pub(crate) const FOR_DATA: Lend = |bus, page, access| bus.data_frame(page, access);
 
 impl Regime {
     #[inline]
@@ -92,7 +100,7 @@ impl<'a> Mmu<'a> {
     pub fn new(hart: &Hart, tlb: &'a mut Tlb, bus: &'a mut dyn Bus) -> Self {
         let regime = Regime::of(hart);
         let space = tlb.enter(&regime);
-        Self { tlb, bus, regime, space, reach: Reach::of(&regime) }
+        Self { tlb, bus, regime, space, reach: Reach::of(&regime), usage: None }
     }
 
     /// The fast path: the frame of a load or store, if the TLB shows it and the access stays within it.
@@ -172,7 +180,7 @@ impl<'a> Mmu<'a> {
     #[inline]
     pub fn code(&mut self, address: u64) -> Result<(Frame, u64), Obstacle> {
         let translation = self.translate(address, Purpose::Fetch)?;
-        let frame = self.frame(self.space, address, translation, Access::Read)?;
+        let frame = self.frame(self.space, address, translation, Access::Read, FOR_CODE)?;
         Ok((frame.ok_or(Exception::AccessFault(Purpose::Fetch, address))?, translation.base))
     }
 
@@ -236,17 +244,18 @@ impl<'a> Mmu<'a> {
             return Ok(None);
         };
         let (kept, words) = (self.tlb.frame(self.space, address, access), Words::touched(address, bytes));
+        let usage = self.usage.unwrap_or(access.into());
+        let borrow = |mmu: &mut Self| mmu.borrow(mmu.space, address, translation, access, FOR_DATA);
         if kept.is_none()
-            && let Some(found) = self.bus.lines().and_then(|lines| lines.hit(line, access, words))
+            && let Some(found) = self.bus.lines().and_then(|lines| lines.hit(line, usage, words))
         {
-            if self.bus.note_line_hit(line) && self.borrow(self.space, address, translation, access).is_ok() {
+            if self.bus.note_line_hit(line) && borrow(self).is_ok() {
                 self.tlb.show_data(address, self.reach);
             }
             self.tlb.leaves().show(address, translation, self.reach);
             return Ok(Some(Spot::in_line(found, address)));
         }
-        let frame =
-            kept.map_or_else(|| self.borrow(self.space, address, translation, access), |kept| Ok(Some(kept)));
+        let frame = kept.map_or_else(|| borrow(self), |kept| Ok(Some(kept)));
         if frame.is_err() {
             self.bus.note_missed_line(line, words);
         }
@@ -257,7 +266,9 @@ impl<'a> Mmu<'a> {
     /// The frame and offset of a page-table entry, unless it is outside RAM.
     pub fn page_table(&mut self, address: u64, access: Access) -> Result<Option<(Frame, usize)>, Obstacle> {
         let identity = Translation::identity(address);
-        Ok(self.frame(Space::PHYSICAL, address, identity, access)?.map(|frame| (frame, offset_of(address))))
+        Ok(self
+            .frame(Space::PHYSICAL, address, identity, access, FOR_TABLE)?
+            .map(|frame| (frame, offset_of(address))))
     }
 
     pub fn frame(
@@ -266,10 +277,11 @@ impl<'a> Mmu<'a> {
         address: u64,
         translation: Translation,
         access: Access,
+        lend: Lend,
     ) -> Result<Option<Frame>, Obstacle> {
         match self.tlb.frame(space, address, access) {
             Some(frame) => Ok(Some(frame)),
-            None => self.borrow(space, address, translation, access),
+            None => self.borrow(space, address, translation, access, lend),
         }
     }
 
@@ -280,11 +292,12 @@ impl<'a> Mmu<'a> {
         address: u64,
         translation: Translation,
         access: Access,
+        lend: Lend,
     ) -> Result<Option<Frame>, Obstacle> {
         let Some(page) = PageNumber::containing(translation.base) else {
             return Ok(None);
         };
-        let (frame, access) = match self.bus.frame(page, access) {
+        let (frame, access) = match lend(self.bus, page, access) {
             Lookup::Present(frame) => (frame, access),
             Lookup::Writable(frame) => (frame, Access::Write),
             Lookup::Missing => return Err(Obstacle::Miss(page, access)),

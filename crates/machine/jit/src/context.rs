@@ -97,6 +97,8 @@ pub(crate) mod at {
     pub const LINE_SETS: i32 = field(offset_of!(Context, lines.sets));
     pub const LINE_TAGS: i32 = field(offset_of!(Context, lines.tags));
     pub const LINE_SPLITS_BIAS: i32 = field(offset_of!(Context, lines.splits_bias));
+    pub const LINE_FOOTPRINTS_BIAS: i32 = field(offset_of!(Context, lines.footprints_bias));
+    pub const LINE_LAST_LOCK: i32 = field(offset_of!(Context, lines.last_lock));
     pub const LINE_CONTENT_BIAS: i32 = field(offset_of!(Context, lines.content_bias));
     pub const LEAVES: i32 = field(offset_of!(Context, leaves.items));
     pub const LEAF_STAMP: i32 = field(offset_of!(Context, leaves.stamp));

@@ -4,10 +4,12 @@
 //! vCPU's [cache](spanvm_memory::LineCache). For a runahead it looks in the [store buffer](spanvm_cpu::assist::Buffer)
 //! instead. If anything is amiss it fails, and the access becomes an errand.
 
+use std::mem::offset_of;
+
 use dynasmrt::{DynasmApi, DynasmLabelApi};
 use spanvm_cpu::assist::layout;
 use spanvm_memory::{Geometry, tag};
-use spanvm_units::{LINE_BYTES, PAGE_LINES, WORD_BYTES};
+use spanvm_units::{Access, Footprint, LINE_BYTES, PAGE_LINES, Use, WORD_BYTES};
 
 use crate::assembler::Ops;
 use crate::context::{Context, NOT_FOUND, STOPPED, at};
@@ -27,7 +29,8 @@ const SPILL: i32 = -16;
 /// Is called with a guest address in `rax` and a [`Search`](crate::context::Search) in `ecx`, and keeps `rdx`. If the
 /// bytes are all in one line that the hart may use so, it sets the zero flag, and `rcx` to what turns the address into
 /// the host's.
-pub(crate) fn find_line(ops: &mut Ops, writes: bool) {
+pub(crate) fn find_line(ops: &mut Ops, usage: Use) {
+    let writes = usage.access() == Access::Write;
     x64!(ops
         ; push rdx
         ; push rax
@@ -45,6 +48,8 @@ pub(crate) fn find_line(ops: &mut Ops, writes: bool) {
     translate(ops, writes);
     find_way(ops);
     check_tag(ops, writes);
+    note_footprint(ops, usage);
+    x64!(ops; shl rcx, 3; add rcx, [rbp + at::LINE_CONTENT_BIAS]);
     x64!(ops; pop rax; and rax, -LINE; sub rcx, rax);
     succeed(ops);
     check_words(ops, writes);
@@ -181,7 +186,7 @@ fn find_way(ops: &mut Ops) {
     );
 }
 
-/// Checks the whole tag at `rcx` by one atomic load, marks it, and points `rcx` to its content.
+/// Checks the whole tag at `rcx` by one atomic load, and marks it.
 fn check_tag(ops: &mut Ops, writes: bool) {
     let (right, mark) = if writes { (tag::WRITE, tag::WRITTEN) } else { (tag::READ, tag::USED) };
     x64!(ops
@@ -198,7 +203,44 @@ fn check_tag(ops: &mut Ops, writes: bool) {
     for mark in [tag::USED, tag::WRITTEN].into_iter().filter(|&each| each <= mark) {
         x64!(ops; mov BYTE [rcx + mark.ilog2() as i32 / 8], 1);
     }
-    x64!(ops; marked: ; shl rcx, 3; add rcx, [rbp + at::LINE_CONTENT_BIAS]);
+    x64!(ops; marked:);
+}
+
+/// Does [`Footprint::note`] for the way whose tag is at `rcx`, which it keeps.
+fn note_footprint(ops: &mut Ops, usage: Use) {
+    const READ: i32 = offset_of!(Footprint, read) as i32;
+    const STORED: i32 = offset_of!(Footprint, stored) as i32;
+    const ADDED: i32 = offset_of!(Footprint, added) as i32;
+    x64!(ops
+        ; cmp QWORD [rbp + at::LINE_FOOTPRINTS_BIAS], 0
+        ; je >noted
+        ; add rcx, [rbp + at::LINE_FOOTPRINTS_BIAS]
+        ; mov eax, [rsp + END]
+        ; add eax, WORD_BYTES as i32 - 1
+        ; shr eax, WORD_BITS
+        ; mov edx, -1
+        ; bzhi edx, edx, eax
+        ; mov eax, [rsp]
+        ; and eax, LINE - 1
+        ; shr eax, WORD_BITS
+        ; shrx edx, edx, eax
+        ; shlx edx, edx, eax
+    );
+    if usage == Use::Store {
+        x64!(ops; mov eax, [rsp + END]; or eax, [rsp]; test al, WORD_BYTES as i8 - 1; jz >whole_words);
+    }
+    match usage {
+        Use::AddNarrow => x64!(ops; or [rcx + ADDED], dx),
+        Use::AddWide => x64!(ops; or [rcx + ADDED + 2], dx),
+        _ => x64!(ops; movzx eax, WORD [rcx + STORED]; andn eax, eax, edx; or [rcx + READ], ax),
+    }
+    if matches!(usage, Use::Store | Use::Update | Use::Lock) {
+        x64!(ops; whole_words: ; or [rcx + STORED], dx);
+    }
+    if usage == Use::Lock {
+        x64!(ops; mov rax, rcx; shl rax, 16; or rdx, rax; mov rax, [rbp + at::LINE_LAST_LOCK]; mov [rax], rdx);
+    }
+    x64!(ops; sub rcx, [rbp + at::LINE_FOOTPRINTS_BIAS]; noted:);
 }
 
 /// Goes back to [`check_tag`] if the line is split, and each word of the access has the right. It keeps `rcx` and `edx`.

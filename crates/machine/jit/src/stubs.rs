@@ -6,7 +6,7 @@
 
 use dynasmrt::{DynasmApi, DynasmLabelApi};
 use spanvm_cpu::assist::layout;
-use spanvm_units::PAGE_BYTES;
+use spanvm_units::{PAGE_BYTES, Use};
 
 use crate::arena::Arena;
 use crate::assembler::{Ops, Place, RESIDENTS, Transfer};
@@ -31,8 +31,8 @@ pub(crate) struct Stubs {
     pub errand: usize,
     /// Is called when a block has overdrawn the budget, with the block's offset in `dx` and its length above.
     pub refuel: usize,
-    /// [Finds a line](find_line) for reading, and for writing.
-    pub find_line: [usize; 2],
+    /// [Finds a line](find_line) for each [`Use`].
+    pub find_line: [usize; Use::ALL.len()],
 }
 
 impl Stubs {
@@ -46,7 +46,7 @@ impl Stubs {
         };
         let leave = add(&leave);
         let (jump, link) = (add(&jump), add(&link));
-        let find_line = [false, true].map(|writes| add(&|ops| find_line(ops, writes)));
+        let find_line = Use::ALL.map(|usage| add(&|ops| find_line(ops, usage)));
         let stubs = Self {
             leave,
             jump,

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use spanvm_membership::View;
-use spanvm_policy::{Hosts, Placement, Policy};
+use spanvm_policy::{Grain, Hosts, Placement, Policy};
 use spanvm_profile::Count;
 use spanvm_units::{
-    Epoch, GuestTime, Lane, LineNumber, NodeId, PAGE_BYTES, PAGE_LINES, PageNumber, VcpuId, line_cache_lines,
+    Access, Epoch, GuestTime, Lane, LineNumber, NodeId, PAGE_BYTES, PAGE_LINES, PageNumber, VcpuId,
+    line_cache_lines,
 };
 use spanvm_vcpu::Part;
 
@@ -120,6 +121,15 @@ impl LocalNode {
         self.is_protected() && self.is_home_of(page) && self.policy.grains.on_first_write(page)
     }
 
+    /// A chunk has missed a line. Says whether to fetch only that. Only reading pays towards its page, since many write what others use.
+    pub fn is_far(&self, line: LineNumber, access: Access) -> bool {
+        match access {
+            Access::Read => self.policy.grains.on_miss(line),
+            Access::Write => _ = self.rents_to_write(line.page()),
+        }
+        self.policy.grains.of(line.page()) == Grain::Line
+    }
+
     pub fn count(&self, count: Count, amount: u64) {
         self.cx.meter.add(count, amount);
     }
@@ -196,6 +206,11 @@ impl LocalNode {
 
     pub fn line_cache_lines(&self) -> usize {
         line_cache_lines(self.cx.pool.budget_pages() * PAGE_BYTES, self.view.shape.vcpus.into())
+    }
+
+    /// How many lines a vCPU's chunks may have peeked at.
+    pub fn peeked_lines(&self) -> usize {
+        3 * self.line_cache_lines()
     }
 
     pub fn crossing(&self, sent_in: Epoch) -> Crossing {

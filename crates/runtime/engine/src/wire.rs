@@ -8,12 +8,14 @@ use std::io::{self, BufWriter, Write};
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::sbi::{Fence, HartSet};
+use spanvm_chunks::Ticket;
 use spanvm_cpu::{Delegation, Progress};
 use spanvm_memory::{Compressed, Compressor, Frame, PageBytes, Pool};
 use spanvm_policy::{Hint, Report, TurnHint};
 use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId};
 use spanvm_vcpu::{Part, VcpuMessage};
 
+use crate::chunker::{Answer, Ask};
 use crate::scouts::{ScoutMessage, Trip};
 
 /// A checkpoint can be larger than any frame, so it travels in pieces of this size.
@@ -93,6 +95,9 @@ pub(crate) enum Message<'a> {
     /// About a trip of a scout.
     Scout(Trip, ScoutMessage),
     Turn(TurnHint),
+    /// From a vCPU's chunks.
+    ForFarHome(VcpuId, Ticket, Ask),
+    FromFarHome(VcpuId, Ticket, Answer),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -184,6 +189,7 @@ impl Message<'_> {
             Self::Hint(Hint::WorkingSet(_)) => Lane::Bulk,
             Self::Hint(_) | Self::Turn(_) => Lane::Urgent,
             Self::LinesForHome(..) | Self::LinesForHolder(..) => Lane::Pages,
+            Self::ForFarHome(..) | Self::FromFarHome(..) => Lane::Pages,
             Self::CreditWanted | Self::Credit(_) | Self::Scout(..) => Lane::Pages,
             Self::Store(_, message) => message.lane(),
             Self::Marker(lane) => *lane,

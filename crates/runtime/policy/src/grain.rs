@@ -37,6 +37,7 @@ const LOST: u8 = 1;
 const CONTESTED: u8 = 2;
 const WHOLE: u8 = 3;
 const BOUGHT: u8 = 4;
+const MOST_STRIKES: u8 = 4;
 /// A page's rent is in so many low bits, and above them is the window in which it was paid.
 const RENT_BITS: u32 = 4;
 
@@ -59,6 +60,21 @@ pub enum LineUse {
     Adaptive,
     /// For three pages in four, and for the others unless they have been bought since they last changed hands. This is for tests.
     Eager,
+    /// As `Adaptive`, but the lines stay at their homes, and programs use them in chunks that commit by value.
+    Chunks,
+    /// As `Eager`, in chunks. This is for tests.
+    EagerChunks,
+}
+
+impl LineUse {
+    /// Whether lines are used in chunks, and never owned.
+    pub fn are_in_chunks(self) -> bool {
+        matches!(self, Self::Chunks | Self::EagerChunks)
+    }
+
+    fn is_eager(self) -> bool {
+        matches!(self, Self::Eager | Self::EagerChunks)
+    }
 }
 
 /// What a node knows of how its pages are used.
@@ -68,6 +84,8 @@ pub struct Grains {
     /// For each page. Every miss reads its state, and so that is kept apart from what changes all the time.
     states: Box<[AtomicU8]>,
     rents: Box<[AtomicU16]>,
+    /// With chunks, how often each page has been taken away since it was bought. Each time makes it four times as dear.
+    strikes: Box<[AtomicU8]>,
     window_fetches: u64,
     fetches: Fetches,
     /// Whether any page is rented.
@@ -94,6 +112,7 @@ impl Grains {
         Self {
             usage,
             states: sparse_table(count),
+            strikes: sparse_table(if usage.are_in_chunks() { count } else { 0 }),
             rents: sparse_table(count.min(window_fetches * RENTS_PER_WINDOW_FETCH)),
             window_fetches: window_fetches as u64,
             fetches: Fetches::default(),
@@ -114,13 +133,17 @@ impl Grains {
 
     /// A page has come whole, whatever the advice was.
     pub fn on_grant(&self, page: PageNumber) {
-        if self.state(page) != BOUGHT {
+        let stays_far = self.usage.are_in_chunks() && self.state(page) == CONTESTED;
+        if self.state(page) != BOUGHT && !stays_far {
             self.set(page, WHOLE);
         }
     }
 
     /// Another node has taken a page. If that happens while this one rents, it is likely to be taken again, and so costs twice.
     pub fn on_rivals_recall(&self, page: PageNumber) {
+        if let Some(strikes) = entry(&self.strikes, page).filter(|_| self.state(page) == BOUGHT) {
+            strikes.store(MOST_STRIKES.min(strikes.load(Relaxed) + u8::from(self.renting.is_on())), Relaxed);
+        }
         self.set(page, if self.renting.is_on() { CONTESTED } else { LOST });
     }
 
@@ -145,7 +168,7 @@ impl Grains {
     /// A vCPU has missed a line, and can only wait for it or for its page.
     pub fn on_miss(&self, line: LineNumber) {
         let rent = match self.usage {
-            LineUse::Eager => 1,
+            usage if usage.is_eager() => 1,
             _ if self.continues_sweep(line) => PRICE,
             _ => BLOCKING_RENT,
         };
@@ -198,7 +221,10 @@ impl Grains {
         let window = ((fetches / self.window_fetches) as u16) << RENT_BITS;
         let paid = rent + if (old ^ window) >> RENT_BITS == 0 { old - window } else { 0 };
         entry.store(if paid >= PRICE { 0 } else { window + paid }, Relaxed);
-        if paid >= PRICE {
+        let strikes = self::entry(&self.strikes, page).map_or(0, |strikes| strikes.load(Relaxed));
+        if paid >= PRICE
+            && (fetches.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32).is_multiple_of(1 << (2 * strikes))
+        {
             self.set(page, if self.state(page) == CONTESTED { LOST } else { BOUGHT });
         }
         if paid >= PRICE && rent < PRICE {
@@ -217,13 +243,13 @@ impl Grains {
     fn is_rented(&self, page: PageNumber) -> bool {
         match self.state(page) {
             BOUGHT => false,
-            state => self.usage == LineUse::Eager || state != WHOLE && self.renting.is_on(),
+            state => self.usage.is_eager() || state != WHOLE && self.renting.is_on(),
         }
     }
 
     /// Or else gathered vCPUs, whose pages nobody recalls, would soon have bought them all.
     fn is_always_rented(&self, page: PageNumber) -> bool {
-        self.usage == LineUse::Eager && !page.0.is_multiple_of(4)
+        self.usage.is_eager() && !page.0.is_multiple_of(4)
     }
 
     fn state(&self, page: PageNumber) -> u8 {
@@ -265,7 +291,11 @@ impl std::str::FromStr for LineUse {
             "never" => Ok(Self::Never),
             "adaptive" => Ok(Self::Adaptive),
             "eager" => Ok(Self::Eager),
-            _ => Err(format!("lines are used never, adaptive or eager, and not {name}")),
+            "chunks" => Ok(Self::Chunks),
+            "eager-chunks" => Ok(Self::EagerChunks),
+            _ => {
+                Err(format!("lines are used never, adaptive, eager, chunks or eager-chunks, and not {name}"))
+            }
         }
     }
 }

@@ -10,6 +10,7 @@ mod background;
 mod backoff;
 mod boost;
 pub mod compression;
+mod conflicts;
 mod delegation;
 mod dirty_limit;
 mod grace;
@@ -38,6 +39,7 @@ mod write_predictor;
 mod write_share;
 
 pub use background::{Backlog, LastLook, Staffing};
+pub use conflicts::Conflicts;
 pub use dirty_limit::Pressure;
 pub use grace::RecoveryGrace;
 pub use grain::{Grain, Grains, LineUse, Upgrades};

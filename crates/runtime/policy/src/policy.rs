@@ -130,6 +130,8 @@ pub enum Advice {
     FetchPage(Access),
     /// Request the line, for the sake of these words.
     FetchLine(LineNumber, Words),
+    /// Run the program in a chunk, since the page is far.
+    Chunk,
     /// Request the page for writing, and then wait for a time slice on it.
     TimeSlice,
     /// Run the next few instructions at the page's home. If they cannot travel, request the page.
@@ -250,6 +252,12 @@ impl Policy {
         }
     }
 
+    /// A vCPU's open chunk is about to run.
+    pub fn on_chunk_slice(&self, history: &mut History, cpu: Cpu, now: GuestTime) {
+        history.timesheet.vote(cpu.space);
+        history.timesheet.begin_slice(now);
+    }
+
     /// Until when a vCPU should rest for the sake of the [turns](Turns).
     pub fn rests_for_turn(&self, history: &History, cpu: Cpu, is_idle: bool) -> Option<GuestTime> {
         self.turns.rests_until(&history.taker, cpu, is_idle)
@@ -266,7 +274,7 @@ impl Policy {
         let between = match ending {
             Ending::Preempted => Between::Core,
             Ending::Missed(page) if self.is_contested(page) => Between::ContestedPage,
-            Ending::Missed(_) => Between::Page,
+            Ending::Missed(_) | Ending::Homes => Between::Page,
             Ending::Device => Between::Device,
             Ending::Spinning | Ending::Other => Between::Other,
         };
@@ -339,7 +347,13 @@ impl Policy {
             && !history.timesheet.is_stalled()
             && !self.turns.are_taken()
             && !self.working_set.is_link_slow();
-        if let Some((line, words)) = miss.line.filter(|_| may_rent) {
+        if self.switches.lines.are_in_chunks() {
+            // With no translation, a program's TLB would show it the page tables that other programs have walked.
+            let is_program = cpu.is_user && cpu.space != 0;
+            if is_program && miss.line.is_some() && self.is_far(page) {
+                return Advice::Chunk;
+            }
+        } else if let Some((line, words)) = miss.line.filter(|_| may_rent) {
             self.grains.on_miss(line);
             if self.grains.of(page) == Grain::Line {
                 return Advice::FetchLine(line, words);
@@ -374,6 +388,11 @@ impl Policy {
         if delegates { Advice::Delegate(access) } else { Advice::FetchPage(access) }
     }
 
+    /// Whether a program that misses a page should use it in a chunk.
+    pub fn is_far(&self, page: PageNumber) -> bool {
+        self.grains.of(page) == Grain::Line && !self.turns.are_taken() && !self.working_set.is_link_slow()
+    }
+
     /// Whether [seniority](crate::seniority) counts, on a node that runs so many vCPUs.
     pub fn heeds_seniority(&self, vcpus: usize, is_gathered: bool) -> bool {
         vcpus > FEW_VCPUS && !is_gathered && self.uses(Heuristic::Seniority)
@@ -406,7 +425,11 @@ impl Policy {
     /// A page has been recalled from this node.
     pub fn on_recall(&self, page: PageNumber, is_gathered: bool) {
         self.contested.add(page);
-        if is_gathered { self.grains.on_loss(page) } else { self.grains.on_rivals_recall(page) }
+        if is_gathered && !self.switches.lines.are_in_chunks() {
+            self.grains.on_loss(page)
+        } else {
+            self.grains.on_rivals_recall(page)
+        }
     }
 
     /// A line has been recalled from one of this node's vCPUs. Unless they are gathered, that was likely for another node.

@@ -56,6 +56,8 @@ pub enum Ending {
     Spinning,
     /// It waits for a page.
     Missed(PageNumber),
+    /// It waits for the homes of far pages.
+    Homes,
     /// It waits for a device to answer.
     Device,
     /// It waits for something else, or is to have a time slice on a hot page.

@@ -9,12 +9,12 @@
 
 use std::sync::atomic::{Ordering, fence};
 
-use spanvm_units::Access;
+use spanvm_units::{Access, Use};
 
 use super::{Stop, Stretch};
 use crate::decode::{decode, length};
 use crate::hart::{Destination, Reservation};
-use crate::instruction::{Atomic, AtomicOp, Instruction, Width};
+use crate::instruction::{Atomic, AtomicOp, Instruction, Register, Width};
 use crate::mmu::{Obstacle, Spot, offset_of};
 use crate::runahead::locks::{HELD_LOCK, may_take_lock};
 use crate::trap::{Exception, Purpose};
@@ -31,10 +31,13 @@ impl Stretch<'_> {
         code: impl Fn(u64) -> Option<u32>,
         next: u64,
     ) -> Result<(), Stop> {
-        match atomic.width {
+        self.mmu.usage = (atomic.op != AtomicOp::Lr).then(|| use_of(atomic));
+        let outcome = match atomic.width {
             Width::Word => self.atomic_of::<4>(atomic, code, next),
             Width::Double => self.atomic_of::<8>(atomic, code, next),
-        }
+        };
+        self.mmu.usage = None;
+        outcome
     }
 
     fn atomic_of<const BYTES: usize>(
@@ -139,6 +142,16 @@ impl Stretch<'_> {
             _ => false,
         };
         Ok(stored)
+    }
+}
+
+/// What an atomic instruction that asks to write does to its bytes.
+pub fn use_of(atomic: &Atomic) -> Use {
+    match (atomic.op, atomic.width) {
+        (AtomicOp::Add, Width::Word) if atomic.operands.rd == Register::ZERO => Use::AddNarrow,
+        (AtomicOp::Add, Width::Double) if atomic.operands.rd == Register::ZERO => Use::AddWide,
+        (AtomicOp::Sc | AtomicOp::Swap, Width::Word) => Use::Lock,
+        _ => Use::Update,
     }
 }
 

@@ -7,6 +7,7 @@ mod atomic;
 mod delegation;
 mod fetch;
 mod float;
+mod follow;
 mod integer;
 mod memory;
 mod system;
@@ -25,9 +26,10 @@ use crate::mmu::{Mmu, Obstacle, offset_of};
 use crate::runahead::Speculation;
 use crate::tlb::Tlb;
 use crate::trap::Exception;
-pub use atomic::leads_to_store_conditional;
+pub use atomic::{leads_to_store_conditional, use_of};
 pub use delegation::{Delegation, Progress, Standstill, Watch};
 use fetch::{CodePage, DecodeCache};
+pub use follow::follow_load;
 
 /// Runs a hart until it needs something from outside.
 ///
@@ -208,6 +210,8 @@ impl Stretch<'_> {
 fn settle(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus, stop: Stop, bits: u32) -> Option<Exit> {
     if tlb.is_speculating() {
         return settle_ahead(hart, tlb, bus, stop);
+    } else if !stays_in_program(hart, stop) && bus.is_tentative() {
+        return Some(Exit::Idle);
     }
     let length = decode::length(bits);
     let illegal = Exception::IllegalInstruction(if length == 2 { bits & 0xffff } else { bits });
@@ -232,7 +236,18 @@ fn settle(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus, stop: Stop, bits: u
     })
 }
 
-/// The same for a runahead, which goes on only if nothing outside the hart could tell.
+/// Whether dealing with an instruction needs nothing but a program's own registers.
+fn stays_in_program(hart: &Hart, stop: Stop) -> bool {
+    const FLOAT_CSRS: std::ops::RangeInclusive<u16> = 1..=3;
+    match stop {
+        Stop::Limit | Stop::Obstacle(Obstacle::Miss(..) | Obstacle::Raced) => true,
+        Stop::System(System::Pause | System::WrsNto | System::WrsSto) => true,
+        Stop::System(System::Csr(csr)) => FLOAT_CSRS.contains(&csr.number) && hart.csrs.is_float_on(),
+        _ => false,
+    }
+}
+
+/// As [`settle`] for a runahead, which goes on only if nothing outside the hart could tell.
 fn settle_ahead(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus, stop: Stop) -> Option<Exit> {
     let speculation = tlb.speculation().expect("the hart is running ahead");
     match stop {

@@ -7,7 +7,7 @@ use spanvm_units::{Access, LINE_BYTES, LineNumber, PAGE_BYTES};
 
 use super::buffer::Origin;
 use super::{Speculation, Want};
-use crate::mmu::{Mmu, Obstacle, Spot, offset_of};
+use crate::mmu::{FOR_DATA, Mmu, Obstacle, Spot, offset_of};
 use crate::trap::{Exception, Purpose};
 use crate::walk::Translation;
 
@@ -157,7 +157,7 @@ impl Mmu<'_> {
         let sight = match self.bus.lines().and_then(|lines| lines.peek(line)) {
             Some((bytes, held)) => Sight::Line(bytes, origin(Some(held))),
             None if self.bus.is_rented(line.page()) => Sight::Absent(Some(origin(None))),
-            None => match self.frame(self.tlb.shown(), address, translation, Access::Read) {
+            None => match self.frame(self.tlb.shown(), address, translation, Access::Read, FOR_DATA) {
                 Ok(frame) => return frame.map_or(Sight::NotRam, |frame| Sight::Page(frame, translation)),
                 Err(_) => Sight::Absent(Some(origin(None))),
             },

@@ -5,10 +5,11 @@
 //! If the lookup fails, a detour [searches the lines](crate::lines) for an addend, before it settles for an errand.
 
 use dynasmrt::{DynamicLabel, DynasmApi, DynasmLabelApi};
+use spanvm_cpu::assist::use_of;
 use spanvm_cpu::instruction::Instruction::*;
 use spanvm_cpu::instruction::{IType, Register, SType};
 use spanvm_memory::Rows;
-use spanvm_units::PAGE_BYTES;
+use spanvm_units::{PAGE_BYTES, Use};
 
 use super::groups::{Group, Keeper};
 use super::{Detour, Emitter};
@@ -43,7 +44,7 @@ enum Kind {
 pub(super) struct LineSearch {
     operand: Operand,
     search: Search,
-    writes: bool,
+    usage: Use,
     found: DynamicLabel,
     slow: DynamicLabel,
 }
@@ -109,7 +110,12 @@ impl Emitter<'_> {
     fn check_or_search(&mut self, op: &Op, operand: Operand, bytes: i32, writes: bool) -> DynamicLabel {
         let (found, slow) = (self.ops.new_dynamic_label(), self.slow(op));
         let search = Search { bytes: bytes as u8, prepaid: self.prepaid as u8, offset: op.offset as u16 };
-        let search = self.detour(Detour::Line(LineSearch { operand, search, writes, found, slow }));
+        let usage = match op.instruction {
+            _ if !writes => Use::Load,
+            Atomic(atomic) => use_of(&atomic),
+            _ => Use::Store,
+        };
+        let search = self.detour(Detour::Line(LineSearch { operand, search, usage, found, slow }));
         self.load_operand(operand);
         self.check(bytes, writes, search);
         found
@@ -122,10 +128,10 @@ impl Emitter<'_> {
         }
     }
 
-    pub(super) fn search_lines(&mut self, LineSearch { operand, search, writes, found, slow }: LineSearch) {
+    pub(super) fn search_lines(&mut self, LineSearch { operand, search, usage, found, slow }: LineSearch) {
         self.load_operand(operand);
         x64!(self.ops; mov ecx, search.to_bits());
-        Transfer::Call.emit(&mut self.ops, self.origin, self.stubs.find_line[usize::from(writes)]);
+        Transfer::Call.emit(&mut self.ops, self.origin, self.stubs.find_line[usage as usize]);
         match operand {
             Operand::Sum(..) => x64!(self.ops; jz =>found; jmp =>slow),
             Operand::Rdx => {

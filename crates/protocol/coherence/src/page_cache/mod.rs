@@ -140,7 +140,26 @@ struct Busy {
 type Keep = Option<Access>;
 type Out<F> = Vec<HolderAction<F>>;
 
+impl FromIterator<TlbId> for TlbSet {
+    fn from_iter<I: IntoIterator<Item = TlbId>>(tlbs: I) -> Self {
+        Self(tlbs.into_iter().fold(0, |bits, tlb| bits | 1 << (tlb.0 % 32)))
+    }
+}
+
+impl std::ops::BitAnd for TlbSet {
+    type Output = Self;
+
+    fn bitand(self, others: Self) -> Self {
+        Self(self.0 & others.0)
+    }
+}
+
 impl TlbSet {
+    /// Whether it has no TLB.
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
     /// Those of its TLBs whose numbers are below `count`.
     pub fn below(self, count: usize) -> impl Iterator<Item = TlbId> {
         let lowest_first = std::iter::successors(Some(self.0), |bits| Some(bits & bits.wrapping_sub(1)));
@@ -181,6 +200,21 @@ impl<F: Copy> PageCache<F> {
         let held = self.note_use(page, access)?;
         held.tlbs.0 |= 1 << (tlb.0 % 32);
         Some((held.frame?, if held.writing == Writing::Used && is_idle { Access::Write } else { access }))
+    }
+
+    /// The TLBs that may have a page.
+    pub fn tlbs_of(&self, page: PageNumber) -> TlbSet {
+        self.held.get(&page).map(|held| held.tlbs).unwrap_or_default()
+    }
+
+    /// Whether any of those may have the right to write it.
+    pub fn may_be_written(&self, page: PageNumber) -> bool {
+        self.held.get(&page).is_some_and(|held| held.access == Access::Write)
+    }
+
+    /// No TLB but these has a page any more.
+    pub fn keep_tlbs(&mut self, page: PageNumber, tlbs: TlbSet) {
+        self.held.get_mut(&page).into_iter().for_each(|held| held.tlbs = held.tlbs & tlbs);
     }
 
     fn note_use(&mut self, page: PageNumber, access: Access) -> Option<&mut Held<F>> {

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use spanvm_coherence::{TlbId, TlbSet};
-use spanvm_cpu::{Bus, Delegation, Exit, Hart, Lookup, Privilege, Satp, Tlb};
+use spanvm_cpu::{Bus, Delegation, Exit, Hart, Lookup, Privilege, Runahead, Satp, Tlb};
 use spanvm_jit::Translator;
 use spanvm_membership::View;
 use spanvm_memory::{Frame, LineCache};
@@ -18,7 +18,7 @@ use spanvm_vcpu::Vcpu;
 
 use super::page_runahead::PageRunahead;
 use super::runahead::{Lookout, Phase};
-use super::tlbs::{Fenced, Tlbs};
+use super::tlbs::{Fenced, Rival, Tlbs};
 use super::{Ahead, Backend, Depth, GuestMemory, Run, Serial, Stop, Survey, observe_hart, time_slice};
 use crate::context::Context;
 use crate::probe::Clues;
@@ -58,10 +58,39 @@ pub(super) struct Core<'a, M> {
     pub hart: &'a mut Hart,
     pub tlb: &'a mut Tlb,
     bus: MemoryBus<'a, M>,
-    translator: Option<&'a Translator>,
-    kick: &'a AtomicBool,
+    executor: Executor<'a>,
     /// The address space for which the TLB was lent.
     satp: Satp,
+}
+
+/// The translator or the interpreter, for one slot.
+#[derive(Clone, Copy)]
+pub(crate) struct Executor<'a> {
+    translator: Option<&'a Translator>,
+    kick: &'a AtomicBool,
+}
+
+impl Executor<'_> {
+    pub fn execute(self, hart: &mut Hart, tlb: &mut Tlb, bus: &mut impl Bus, limit: u64) -> Exit {
+        match self.translator {
+            Some(translator) => translator.run(hart, tlb, bus, limit, self.kick),
+            None => spanvm_cpu::run(hart, tlb, bus, limit, self.kick),
+        }
+    }
+
+    /// Gives a runahead a slice, and says whether its pass or round is over.
+    pub fn run_ahead(self, runahead: &mut Runahead, tlb: &mut Tlb, bus: &mut impl Bus) -> bool {
+        match self.translator {
+            Some(translator) => {
+                translator.run_ahead(runahead, tlb, bus, self.slice_instructions(), self.kick)
+            }
+            None => spanvm_cpu::run_ahead(runahead, tlb, bus, self.slice_instructions(), self.kick),
+        }
+    }
+
+    pub fn slice_instructions(self) -> u64 {
+        if self.translator.is_some() { TRANSLATED_SLICE_INSTRUCTIONS } else { INTERPRETED_SLICE_INSTRUCTIONS }
+    }
 }
 
 struct MemoryBus<'a, M> {
@@ -82,6 +111,29 @@ impl Emulator {
             tlbs: Tlbs::new(vcpus, cx, view),
             kicks: (0..vcpus).map(|_| Kick::default()).collect(),
         }
+    }
+
+    pub fn tlbs(&self) -> &Tlbs {
+        &self.tlbs
+    }
+
+    /// Lends what a vCPU's open chunk runs with. `revoked` then hears of the pages that its TLB has had to forget.
+    pub fn run_chunk<R>(
+        &self,
+        slot: usize,
+        hart: &Hart,
+        EmulatorVcpu { fenced, .. }: &mut EmulatorVcpu,
+        revoked: impl FnMut(PageNumber),
+        run: impl FnOnce(Executor, TlbId, &mut Tlb) -> R,
+    ) -> R {
+        let (id, mut tlb) = self.tlbs.lend_to_chunk(slot, hart, fenced);
+        let result = run(self.executor(slot), id, &mut tlb);
+        self.tlbs.take_back(id, tlb, hart, fenced, revoked);
+        result
+    }
+
+    fn executor(&self, slot: usize) -> Executor<'_> {
+        Executor { translator: self.translator.as_deref(), kick: &self.kicks[slot].0 }
     }
 }
 
@@ -110,8 +162,7 @@ impl Backend for Emulator {
                 has_missed_load: false,
                 missed_line: None,
             },
-            translator: self.translator.as_deref(),
-            kick: &self.kicks[slot].0,
+            executor: self.executor(slot),
         };
         let (mut exit, mut ahead) = match lookout.begin_slice(core.hart, run.lines) {
             Phase::Real | Phase::Following => {
@@ -145,13 +196,28 @@ impl Backend for Emulator {
         self.kicks[slot].0.load(Relaxed)
     }
 
-    fn revoke(&self, page: PageNumber, keep: Option<Access>, tlbs: TlbSet, is_awaited: bool) -> usize {
+    fn revoke(
+        &self,
+        page: PageNumber,
+        keep: Option<Access>,
+        tlbs: TlbSet,
+        is_awaited: bool,
+        mut end_chunk: impl FnMut(usize),
+    ) -> usize {
         let kick = |slot: usize| {
             if is_awaited {
                 self.set_kicked(slot, true)
             }
         };
-        tlbs.below(self.tlbs.len()).filter(|&tlb| !self.tlbs.forget(tlb, page, keep, kick)).count()
+        let in_use =
+            tlbs.below(self.tlbs.len()).filter_map(|tlb| self.tlbs.forget(tlb, page, keep, kick).err());
+        in_use
+            .inspect(|&(slot, rival)| {
+                if rival == Rival::Chunk {
+                    end_chunk(slot)
+                }
+            })
+            .count()
     }
 
     fn revoke_writes(&mut self, now: Duration) {
@@ -218,6 +284,7 @@ impl<M: GuestMemory> Core<'_, M> {
                     memory.delegate(page, delegation, cpu);
                 }
             }
+            Advice::Chunk => return access,
             Advice::FetchPage(_) | Advice::TimeSlice => {}
         }
         // The page will be pinned, and the instruction must be the next to run.
@@ -237,13 +304,10 @@ impl<M: GuestMemory> Core<'_, M> {
     }
 
     fn run_ahead(&mut self, lookout: &mut Lookout) -> Ahead {
-        let (limit, runahead) = (self.slice_instructions(), lookout.runahead());
+        let runahead = lookout.runahead();
         let before = runahead.instructions();
         self.bus.is_ahead = true;
-        let is_over = match self.translator {
-            Some(translator) => translator.run_ahead(runahead, self.tlb, &mut self.bus, limit, self.kick),
-            None => spanvm_cpu::run_ahead(runahead, self.tlb, &mut self.bus, limit, self.kick),
-        };
+        let is_over = self.executor.run_ahead(runahead, self.tlb, &mut self.bus);
         let instructions = runahead.instructions() - before;
         lookout.end_slice(instructions, is_over)
     }
@@ -265,7 +329,7 @@ impl<M: GuestMemory> Core<'_, M> {
             }
             let exit = self.execute(piece);
             let exit = self.look_for_spin(exit);
-            if exit != Exit::Limit || !self.may_go_on() || self.kick.load(Relaxed) {
+            if exit != Exit::Limit || !self.may_go_on() || self.executor.kick.load(Relaxed) {
                 return exit;
             }
             left -= piece;
@@ -284,16 +348,13 @@ impl<M: GuestMemory> Core<'_, M> {
 
     pub fn execute(&mut self, limit: u64) -> Exit {
         assert!(self.may_go_on(), "a slice ends with its address space");
-        match self.translator {
-            Some(translator) => translator.run(self.hart, self.tlb, &mut self.bus, limit, self.kick),
-            None => spanvm_cpu::run(self.hart, self.tlb, &mut self.bus, limit, self.kick),
-        }
+        self.executor.execute(self.hart, self.tlb, &mut self.bus, limit)
     }
 
     /// Only the interpreter can stop after exactly one instruction.
     pub fn step(&mut self) -> Exit {
         assert!(self.may_go_on(), "a slice ends with its address space");
-        spanvm_cpu::run(self.hart, self.tlb, &mut self.bus, 1, self.kick)
+        spanvm_cpu::run(self.hart, self.tlb, &mut self.bus, 1, self.executor.kick)
     }
 
     /// Whether the hart may still use its TLB. For any other address space, that may have another vCPU's old translations.
@@ -302,7 +363,7 @@ impl<M: GuestMemory> Core<'_, M> {
     }
 
     pub fn slice_instructions(&self) -> u64 {
-        if self.translator.is_some() { TRANSLATED_SLICE_INSTRUCTIONS } else { INTERPRETED_SLICE_INSTRUCTIONS }
+        self.executor.slice_instructions()
     }
 
     pub fn memory(&mut self) -> &mut M {

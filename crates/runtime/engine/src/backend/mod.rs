@@ -5,6 +5,7 @@
 //! processor's virtualization would keep second-level page tables where this keeps TLBs.
 
 mod emulator;
+mod guards;
 mod page_runahead;
 mod runahead;
 mod time_slice;
@@ -20,8 +21,9 @@ use spanvm_policy::{Advice, Cpu, Guess, Miss, SliceAdvice, Space};
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber};
 use spanvm_vcpu::Vcpu;
 
+pub(crate) use self::emulator::Executor;
 pub(crate) use self::page_runahead::{Presence, Survey};
-pub(crate) use self::tlbs::Serial;
+pub(crate) use self::tlbs::{Rival, Serial};
 use crate::probe::Clues;
 
 /// The backend in use, and what it keeps with each vCPU and each worker.
@@ -42,8 +44,16 @@ pub(crate) trait Backend {
     fn is_kicked(&self, slot: usize) -> bool;
 
     /// Cuts the mappings of a page down to `keep`. Returns how many of the TLBs are in use, each of which will
-    /// call [`GuestMemory::handle_revoked`] when its vCPU exits. If `is_awaited`, those vCPUs are kicked.
-    fn revoke(&self, page: PageNumber, keep: Option<Access>, tlbs: TlbSet, is_awaited: bool) -> usize;
+    /// call [`GuestMemory::handle_revoked`] when its vCPU exits. If `is_awaited`, those vCPUs are kicked. A TLB that has an
+    /// open chunk stays in use until that ends, and `end_chunk` hears its slot.
+    fn revoke(
+        &self,
+        page: PageNumber,
+        keep: Option<Access>,
+        tlbs: TlbSet,
+        is_awaited: bool,
+        end_chunk: impl FnMut(usize),
+    ) -> usize;
 
     /// Takes the right to write out of every mapping, while no vCPU runs.
     fn revoke_writes(&mut self, now: Duration);

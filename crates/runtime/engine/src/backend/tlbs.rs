@@ -3,28 +3,37 @@
 //! With a core for each vCPU, each has its own. With more vCPUs than cores, those in one address space share as
 //! few as can be, so that a page is looked up, and later forgotten, once for each core and not for each vCPU.
 //!
+//! A vCPU's chunks have one more, which is theirs alone.
+//!
 //! [`Fenced::prepare`] leaves in a TLB only what its next borrower could have cached itself.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use spanvm_coherence::TlbId;
+use spanvm_coherence::{TlbId, TlbSet};
 use spanvm_cpu::{Hart, Tlb, TlbSizes};
 use spanvm_membership::View;
 use spanvm_policy::Heuristic;
 use spanvm_sync::Mutex;
-use spanvm_units::{Access, PAGE_BYTES, PageNumber};
+use spanvm_units::{Access, LineNumber, PAGE_BYTES, PageNumber};
 use spanvm_vcpu::{FenceClock, TlbLedger};
 pub(crate) use spanvm_vcpu::{Fenced, Serial};
 
+use super::guards::Guards;
 use crate::context::Context;
 
 /// A window that was in use after all takes a few milliseconds to fill again.
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Most of what a chunk uses is far.
+const MOST_CHUNK_ENTRIES: usize = 16_384;
+
 pub(crate) struct Tlbs {
+    /// So many are for harts. Those for chunks follow, in the order of the slots.
     all: Box<[Entry]>,
+    for_harts: usize,
+    of_chunks: TlbSet,
     are_shared: bool,
     /// How often one has been given to another address space.
     handovers: AtomicU64,
@@ -40,7 +49,16 @@ struct Entry {
     lent_at: AtomicU64,
     /// Only its borrower locks this.
     ledger: Mutex<TlbLedger>,
-    state: Mutex<State>,
+    state: Mutex<(State, Guards)>,
+}
+
+/// What keeps a TLB from giving up a page at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rival {
+    /// A vCPU is running with it.
+    Hart,
+    /// An open chunk may have used the page.
+    Chunk,
 }
 
 enum State {
@@ -58,11 +76,20 @@ impl Tlbs {
             space: u64::MAX.into(),
             lent_at: 0.into(),
             ledger: Mutex::leaf(TlbLedger::new(number)),
-            state: Mutex::leaf(State::Free(Box::new(Tlb::with_most_entries(entries)))),
+            state: Mutex::leaf((
+                State::Free(Box::new(Tlb::with_most_entries(if number < count {
+                    entries
+                } else {
+                    entries.min(MOST_CHUNK_ENTRIES)
+                }))),
+                Guards::default(),
+            )),
         };
-        let all = (0..count).map(entry).collect();
+        let of_chunks = count..count + if cx.switches.lines.are_in_chunks() { vcpus } else { 0 };
         Self {
-            all,
+            all: (0..of_chunks.end).map(entry).collect(),
+            for_harts: count,
+            of_chunks: of_chunks.map(|number| TlbId(number as u16)).collect(),
             are_shared: vcpus > cores,
             handovers: 0.into(),
             clock: FenceClock::default(),
@@ -80,7 +107,7 @@ impl Tlbs {
 
     /// Lends a TLB to the vCPU in a slot. A worker would rather have the one that it had `last`.
     pub fn lend(&self, slot: usize, hart: &Hart, fenced: &mut Fenced, last: TlbId) -> (TlbId, Box<Tlb>) {
-        let (satp, count) = (hart.satp(), self.all.len());
+        let (satp, count) = (hart.satp(), self.for_harts);
         let first = if self.are_shared { usize::from(last.0) } else { slot };
         let suits = |&entry: &usize| !self.are_shared || self.all[entry].space.load(Relaxed) == satp.0;
         let suitable = (first..first + count).map(|entry| entry % count).filter(suits);
@@ -96,7 +123,7 @@ impl Tlbs {
     /// Chooses the one that was lent least recently. Were they taken in turn, a large program would pass through them
     /// all, and leave each with its table and its windows grown.
     fn hand_over_idlest(&self) -> usize {
-        let idlest = (0..self.all.len()).min_by_key(|&entry| self.all[entry].lent_at.load(Relaxed));
+        let idlest = (0..self.for_harts).min_by_key(|&entry| self.all[entry].lent_at.load(Relaxed));
         let idlest = idlest.expect("a node with a vCPU has a TLB");
         self.all[idlest].lent_at.store(self.handovers.fetch_add(1, Relaxed) + 1, Relaxed);
         idlest
@@ -113,31 +140,37 @@ impl Tlbs {
     ) {
         fenced.handle_stop(hart, &self.clock);
         let mut state = self.all[usize::from(id.0)].state.lock();
-        let State::Lent(_, pages) = &mut *state else { unreachable!("only a TLB that was lent comes back") };
+        let State::Lent(_, pages) = &mut state.0 else { unreachable!("only a TLB that was lent comes back") };
         let pages = std::mem::take(pages);
         pages.iter().for_each(|&(page, keep)| tlb.forget(page, keep));
-        *state = State::Free(tlb);
+        state.0 = State::Free(tlb);
         drop(state);
         pages.iter().map(|&(page, _)| page).for_each(forgotten);
     }
 
-    /// Takes a page out of a TLB, and says whether that is done. If not, `lent_to` hears which slot has it.
+    /// Takes a page out of a TLB, or else fails with the slot that will, and with what that must end first.
     pub fn forget(
         &self,
         id: TlbId,
         page: PageNumber,
         keep: Option<Access>,
-        lent_to: impl FnOnce(usize),
-    ) -> bool {
-        let state = &mut *self.all[usize::from(id.0)].state.lock();
+        kick: impl FnOnce(usize),
+    ) -> Result<(), (usize, Rival)> {
+        let (state, guards) = &mut *self.all[usize::from(id.0)].state.lock();
+        if guards.forbid(page, keep) {
+            guards.owe(page);
+            return Err((usize::from(id.0) - self.for_harts, Rival::Chunk));
+        }
+        guards.forget(page, keep);
         match state {
             State::Free(tlb) => tlb.forget(page, keep),
             State::Lent(slot, pages) => {
                 pages.push((page, keep));
-                lent_to(*slot);
+                kick(*slot);
+                return Err((*slot, Rival::Hart));
             }
         }
-        matches!(state, State::Free(_))
+        Ok(())
     }
 
     /// Takes every right to write out of every TLB, while the node is stopped. Now and then it trims them too.
@@ -147,7 +180,7 @@ impl Tlbs {
             self.trimmed_at = now;
         }
         for entry in &mut self.all {
-            let State::Free(tlb) = entry.state.get_mut() else { unreachable!("no vCPU runs") };
+            let (State::Free(tlb), _) = entry.state.get_mut() else { unreachable!("no vCPU runs") };
             tlb.forget_all(Some(Access::Read));
             if trims {
                 tlb.trim();
@@ -156,9 +189,84 @@ impl Tlbs {
     }
 }
 
+/// For chunks. One begins and ends only while its TLB is not lent.
+impl Tlbs {
+    pub fn of_chunks(&self) -> TlbSet {
+        self.of_chunks
+    }
+
+    pub fn open_chunk(&self, slot: usize) {
+        self.between_runs(slot, |_, guards| guards.open());
+    }
+
+    /// Returns the pages whose revocations have waited for the chunk.
+    pub fn close_chunk(&self, slot: usize) -> Vec<PageNumber> {
+        self.between_runs(slot, |tlb, guards| guards.close(tlb))
+    }
+
+    pub(super) fn lend_to_chunk(&self, slot: usize, hart: &Hart, fenced: &mut Fenced) -> (TlbId, Box<Tlb>) {
+        let entry = &self.all[self.for_harts + slot];
+        let mut tlb = entry.take(slot).expect("only its own vCPU borrows it");
+        fenced.prepare(hart, &mut tlb, &mut entry.ledger.lock(), &self.clock);
+        (TlbId((self.for_harts + slot) as u16), tlb)
+    }
+
+    /// A chunk's TLB is about to be given a page, under the lock of its shard.
+    pub fn guard(&self, id: TlbId, page: PageNumber, access: Access) {
+        self.all[usize::from(id.0)].state.lock().1.add(page, access);
+    }
+
+    /// Takes a page out of that TLB, between two chunks.
+    pub fn unguard(&self, slot: usize, page: PageNumber) {
+        self.between_runs(slot, |tlb, guards| {
+            guards.forget(page, None);
+            tlb.forget(page, None);
+        });
+    }
+
+    pub fn is_guarded(&self, slot: usize, page: PageNumber) -> bool {
+        self.all[self.for_harts + slot].state.lock().1.has(page)
+    }
+
+    /// Leaves out the lines of guarded pages.
+    pub fn keep_unguarded(&self, slot: usize, lines: &mut Vec<(LineNumber, Access)>) {
+        let guards = &self.all[self.for_harts + slot].state.lock().1;
+        lines.retain(|(line, _)| !guards.has(line.page()));
+    }
+
+    /// Takes a page out of some TLBs, unless one would have to be waited for. A chunk's may keep it as a page table.
+    pub fn try_to_forget(
+        &self,
+        tlbs: TlbSet,
+        except: Option<TlbId>,
+        page: PageNumber,
+        keep: Option<Access>,
+    ) -> Result<(), Rival> {
+        for id in tlbs.below(self.all.len()).filter(|&id| Some(id) != except) {
+            match &mut *self.all[usize::from(id.0)].state.lock() {
+                (_, guards) if guards.forbid(page, keep) => return Err(Rival::Chunk),
+                (State::Lent(..), _) if usize::from(id.0) < self.for_harts => return Err(Rival::Hart),
+                (State::Lent(..), _) => {}
+                (State::Free(tlb), guards) => {
+                    guards.forget(page, keep);
+                    tlb.forget(page, keep);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn between_runs<R>(&self, slot: usize, change: impl FnOnce(&mut Tlb, &mut Guards) -> R) -> R {
+        match &mut *self.all[self.for_harts + slot].state.lock() {
+            (State::Free(tlb), guards) => change(tlb, guards),
+            (State::Lent(..), _) => unreachable!("the chunk is not running"),
+        }
+    }
+}
+
 impl Entry {
     fn take(&self, slot: usize) -> Option<Box<Tlb>> {
-        let state = &mut *self.state.lock();
+        let state = &mut self.state.lock().0;
         match std::mem::replace(state, State::Lent(slot, Vec::new())) {
             State::Free(tlb) => return Some(tlb),
             lent => *state = lent,

@@ -22,6 +22,7 @@ use spanvm_vcpu::{Action, Payload, VcpuMessage};
 use super::Dispatcher;
 use crate::backend::Backend;
 use crate::checkpoint::{Effect, Event, InFlight, Saved, SavedState};
+use crate::chunker::Answer;
 use crate::devices::Wiring;
 use crate::memory::{Call, Requester, Wake};
 use crate::node::Crossing;
@@ -44,6 +45,8 @@ impl Dispatcher {
                     .slot_of(vcpu)
                     .into_iter()
                     .for_each(|slot| self.request(slot, Request::LinesGranted)),
+                Wake::Chunk(slot) => self.request(slot, Request::EndChunk),
+                Wake::Ready(request) => super::chunk::send_answer(self, request, Answer::Ready),
                 Wake::Inbox(vcpu) => {
                     self.node.cpus.set_kicked(self.vcpus.slot_of(vcpu).expect("the vCPU runs here"), true)
                 }

@@ -332,6 +332,7 @@ impl Dispatcher {
     }
 
     fn cut(&mut self) {
+        super::chunk::undo_all(self);
         // A guest that has stopped for a planned view has said so, and must stay stopped.
         let was_deferring = self.node.policy.grace.defers_rebuild();
         if !self.is_quiescing() && self.node.policy.renews_grace(self.node.host_time()) {

@@ -5,12 +5,15 @@
 //! | `mod` | Messages from peers, tasks from the scheduler, and time. |
 //! | [`effects`] | What one owner needs of another. |
 //! | [`slice`], [`prefetch`] | A running vCPU's dealings with memory. |
+//! | [`chunk`], [`chunk_run`] | Programs that use far pages. |
 //! | [`scouts`] | Remote runahead. |
 //! | [`turns`] | Nodes that run one at a time. |
 //! | [`lifecycle`] | Cuts and views, which concern every owner at once. |
 //! | [`inbox`] | Messages that belong to another view or epoch. |
 //! | [`share`] | What every owner keeps from view to view, into a snapshot and out of one. |
 
+mod chunk;
+mod chunk_run;
 mod effects;
 mod inbox;
 mod lifecycle;
@@ -107,6 +110,12 @@ impl Dispatcher {
             }
             Message::LinesForHolder(vcpu, batch) => {
                 self.memory(|memory| memory.handle_lines_for_holder(from, vcpu, batch))
+            }
+            Message::ForFarHome(vcpu, ticket, ask) => {
+                chunk::handle_ask(self, (HolderId(from, vcpu), ticket), ask)
+            }
+            Message::FromFarHome(vcpu, ticket, answer) => {
+                chunk::handle_answer(self, from, (HolderId(node.id, vcpu), ticket), answer)
             }
             Message::CreditWanted => {
                 self.memory.give_credit(node, from);

@@ -20,7 +20,10 @@ const MOST_PAGES_PER_PASS: usize = 128;
 /// Prefetches what runahead wants of the pages that should come whole, and returns the lines that it wants of the others.
 pub(super) fn sort_by_grain(guest: &Dispatcher, wanted: &[Want]) -> Vec<(LineNumber, Access)> {
     let (node, grains) = (&guest.node, &guest.node.policy.grains);
-    grains.on_finds(wanted.iter().filter_map(Want::line));
+    let pays = |want: &&Want| {
+        !(node.cx.switches.lines.are_in_chunks() && matches!(want, Want::Line(_, Access::Write)))
+    };
+    grains.on_finds(wanted.iter().filter(pays).filter_map(Want::line));
     for want in wanted {
         if let Want::Line(line, Access::Write) = want {
             node.rents_to_write(line.page());
@@ -30,7 +33,11 @@ pub(super) fn sort_by_grain(guest: &Dispatcher, wanted: &[Want]) -> Vec<(LineNum
     for &want in wanted {
         let guess = match want {
             // A guess would take the words of others.
-            Want::Line(line, _) if grains.is_split(line.page()) => continue,
+            Want::Line(line, _)
+                if grains.is_split(line.page()) && !node.cx.switches.lines.are_in_chunks() =>
+            {
+                continue;
+            }
             Want::Line(line, access) if node.is_ram(line.page()) && grains.of(line.page()) == Grain::Line => {
                 lines.push((line, access));
                 continue;
@@ -44,6 +51,15 @@ pub(super) fn sort_by_grain(guest: &Dispatcher, wanted: &[Want]) -> Vec<(LineNum
     }
     node.count(Count::RunaheadPages, pages as u64);
     lines
+}
+
+/// A sample of a vCPU's accesses has found it using a line. Says whether the page should be used whole.
+pub(super) fn handle_sampled_hit(guest: &Dispatcher, history: &mut History, line: LineNumber) -> bool {
+    let grains = &guest.node.policy.grains;
+    if grains.on_hit(line.page(), &mut history.line_hits, guest.node.now()) {
+        guest.memory(|memory| memory.prefetch((line.page(), Access::Read)));
+    }
+    grains.of(line.page()) == Grain::Page
 }
 
 /// Says whether the page is now on its way.

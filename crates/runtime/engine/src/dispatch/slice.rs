@@ -3,13 +3,15 @@
 use spanvm_coherence::TlbId;
 use spanvm_cpu::{Delegation, Exit, Hart, Lookup};
 use spanvm_memory::Frame;
-use spanvm_policy::{Advice, Cpu, Effort, Ending, Grain, HEADWAY_INSTRUCTIONS, History, Miss};
+use spanvm_policy::{Advice, Conflicts, Cpu, Effort, Ending, Grain, HEADWAY_INSTRUCTIONS, History, Miss};
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
+use super::chunk::{Chunks, Pause};
 use super::{Dispatcher, Worked, Worker, prefetch, turns};
 use crate::backend::{Ahead, Backend, Depth, GuestMemory, Lead, Run, Stop};
 use crate::memory::{Requester, TemporaryFrames, WantedLines};
+use crate::probe::Clues;
 use crate::scheduler::Rank;
 use crate::scouts::Next;
 use crate::vcpus::{Pins, Request, VcpuState, Wait};
@@ -18,7 +20,8 @@ use crate::wire::{Message, Step};
 pub(super) fn run(guest: &Dispatcher, slot: usize, worker: &mut Worker) -> Worked {
     let Some(mut state) = guest.vcpus.take(slot) else { return Worked::Yes };
     let exit = if state.time_slice.is_none_or(|page| guest.vcpus.begin_time_slice(slot, page)) {
-        Some(Slice { guest, slot, state: &mut state, worker }.run())
+        let slice = Slice { guest, slot, state: &mut state, worker };
+        Some(slice.run())
     } else {
         state.park(Wait::TimeSlice);
         None
@@ -46,9 +49,21 @@ impl Slice<'_> {
         if guest.node.policy.turns.are_taken() {
             turns::request_pages(guest);
         }
-        let (mut stop, missed_line, awaits_scout) = self.execute(before);
+        if self.state.is_in_chunk() {
+            return self.run_chunk(before);
+        }
+        let (mut stop, advice, awaits_scout) = self.execute(before);
+        let missed_line =
+            if let Some(Advice::FetchLine(line, words)) = advice { Some((line, words)) } else { None };
+        if advice == Some(Advice::Chunk) {
+            stop.exit = Exit::Limit;
+            Chunks { guest, slot, state: self.state }.begin();
+        }
         let (exit, cpu) = (stop.exit, self.state.cpu());
-        self.account(&stop, cpu, cpu.retired.wrapping_sub(before.retired));
+        let (retired, ahead) =
+            (cpu.retired.wrapping_sub(before.retired), stop.ahead.as_ref().map_or(0, |it| it.instructions));
+        guest.node.count(Count::RunaheadInstructions, ahead);
+        self.account(&stop, cpu, retired, retired + ahead);
         self.update_pins(exit, cpu, missed_line.is_some() || stop.ahead.is_some() || awaits_scout);
         let awaited = match (exit, missed_line) {
             _ if awaits_scout => {
@@ -75,11 +90,35 @@ impl Slice<'_> {
         exit
     }
 
-    /// Also returns the line to request, if the slice ends with a miss that a line should serve, and whether the vCPU
-    /// waits for a scout instead.
-    fn execute(&mut self, cpu: Cpu) -> (Stop, Option<(LineNumber, Words)>, bool) {
+    /// Gives the slice to the vCPU's open chunk. That keeps no pin, since it may be undone.
+    fn run_chunk(mut self, before: Cpu) -> Exit {
         let (guest, slot, node) = (self.guest, self.slot, &self.guest.node);
-        let VcpuState { vcpu, context, history, pins, time_slice, .. } = self.state;
+        node.policy.on_chunk_slice(&mut self.state.history, before, node.now());
+        let Pause { instructions, missed, has_spun } = Chunks { guest, slot, state: self.state }.step();
+        let exit = match missed {
+            Some((page, access)) => Exit::Miss { page, access },
+            None if has_spun => Exit::Spin,
+            None => Exit::Limit,
+        };
+        let (stop, cpu) =
+            (Stop { exit, clues: Clues::default(), full_slice: 0, ahead: None }, self.state.cpu());
+        if self.state.awaits_homes() {
+            self.state.park(Wait::Homes);
+        }
+        self.account(&stop, cpu, cpu.retired - before.retired, instructions);
+        self.state.pins.clear(|page| guest.memory(|memory| memory.unpin(page)));
+        if let Some((page, access)) = missed {
+            self.update_pins(exit, cpu, false);
+            self.handle_miss(page, access, cpu);
+        }
+        guest.route(slot, self.state.handle_stop(node, stop));
+        exit
+    }
+
+    /// Also returns the advice for a miss that ends the slice, and whether the vCPU waits for a scout instead.
+    fn execute(&mut self, cpu: Cpu) -> (Stop, Option<Advice>, bool) {
+        let (guest, slot, node) = (self.guest, self.slot, &self.guest.node);
+        let VcpuState { vcpu, context, history, pins, time_slice, chunker, .. } = self.state;
         let pinned = pins.instructions_left(cpu.retired);
         let (id, lines) = (vcpu.id(), guest.memory.lend_lines(vcpu.id()));
         let run = Run {
@@ -102,12 +141,13 @@ impl Slice<'_> {
             temporary_frames,
             time_slice,
             delegated_to: None,
-            missed_line: None,
+            conflicts: chunker.as_mut().map(|chunker| &mut chunker.conflicts),
+            advice: None,
             awaits_scout: false,
             written_pages: 0,
         };
         let stop = node.cpus.run(run, &mut memory);
-        let SliceMemory { missed_line, awaits_scout, written_pages, .. } = memory;
+        let SliceMemory { advice, awaits_scout, written_pages, .. } = memory;
         if let Some(page) = memory.delegated_to {
             self.state.park(Wait::Delegation { page, is_recalled: false });
         }
@@ -118,26 +158,24 @@ impl Slice<'_> {
             lines.inspect(|_| memory.return_lines(id));
             memory.return_temporary_frames(&mut self.worker.temporary_frames);
         });
-        (stop, missed_line, awaits_scout)
+        (stop, advice, awaits_scout)
     }
 
     /// Tells all who keep accounts.
-    fn account(&mut self, stop: &Stop, cpu: Cpu, retired: u64) {
-        let node = &self.guest.node;
-        let (&Stop { exit, full_slice, .. }, ahead) =
-            (stop, stop.ahead.as_ref().map_or(0, |ahead| ahead.instructions));
+    fn account(&mut self, stop: &Stop, cpu: Cpu, retired: u64, instructions: u64) {
+        let (node, &Stop { exit, full_slice, .. }) = (&self.guest.node, stop);
+        let awaits_homes = self.state.is_parked_for_homes();
         node.count(Count::Instructions, retired);
-        node.count(Count::RunaheadInstructions, ahead);
-        let instructions = retired + ahead;
         self.state
             .history
             .quantum
-            .handle_slice(instructions, exit != Exit::Limit || instructions < full_slice / 2);
+            .handle_slice(instructions, exit != Exit::Limit || awaits_homes || instructions < full_slice / 2);
         let effort = Effort { instructions, misses: matches!(exit, Exit::Miss { .. }).into() };
         let is_thrashing =
             exit != Exit::Spin && node.policy.controls_load(node.is_gathered()) && node.cx.pool.is_full();
         node.scheduler.handle_slice(&mut self.worker.runner, self.slot, effort, cpu.is_user, is_thrashing);
         let ending = match exit {
+            _ if awaits_homes => Ending::Homes,
             Exit::Limit => Ending::Preempted,
             Exit::Spin => Ending::Spinning,
             // Time slices already give the page one node's speed, so gathering would gain nothing.
@@ -215,7 +253,8 @@ struct SliceMemory<'a> {
     temporary_frames: &'a mut TemporaryFrames,
     time_slice: &'a mut Option<PageNumber>,
     delegated_to: Option<PageNumber>,
-    missed_line: Option<(LineNumber, Words)>,
+    conflicts: Option<&'a mut Conflicts>,
+    advice: Option<Advice>,
     awaits_scout: bool,
     written_pages: u32,
 }
@@ -245,15 +284,17 @@ impl GuestMemory for SliceMemory<'_> {
         self.guest.memory(|memory| memory.handle_revoked(page));
     }
 
-    fn handle_miss(&mut self, miss: Miss) -> Advice {
+    fn handle_miss(&mut self, mut miss: Miss) -> Advice {
+        if let Some(conflicts) = self.conflicts.as_mut().filter(|it| it.is_stuck() && miss.cpu.is_user) {
+            miss.line.take().inspect(|_| conflicts.on_fallback());
+        }
         let (node, page) = (&self.guest.node, miss.page);
         if miss.access == Access::Write {
             node.rents_to_write(page);
         }
         let advice = node.policy.on_miss(self.history, miss, !node.is_home_of(page), self.guest.situation());
         *self.time_slice = (advice == Advice::TimeSlice).then_some(page);
-        self.missed_line =
-            if let Advice::FetchLine(line, words) = advice { Some((line, words)) } else { None };
+        self.advice = Some(advice);
         advice
     }
 
@@ -268,11 +309,7 @@ impl GuestMemory for SliceMemory<'_> {
     }
 
     fn handle_sampled_hit(&mut self, line: LineNumber) -> bool {
-        let grains = &self.guest.node.policy.grains;
-        if grains.on_hit(line.page(), &mut self.history.line_hits, self.guest.node.now()) {
-            self.guest.memory(|memory| memory.prefetch((line.page(), Access::Read)));
-        }
-        grains.of(line.page()) == Grain::Page
+        prefetch::handle_sampled_hit(self.guest, self.history, line)
     }
 
     fn map_ahead(&mut self, page: PageNumber, tlb: TlbId) -> Lookup {
@@ -321,7 +358,7 @@ impl GuestMemory for SliceMemory<'_> {
 impl SliceMemory<'_> {
     fn map_now(&mut self, page: PageNumber, access: Access, tlb: TlbId) -> Lookup {
         let (guest, node) = (self.guest, &self.guest.node);
-        let mapped = guest.memory(|memory| memory.map(page, access, tlb, self.temporary_frames));
+        let mapped = guest.memory(|memory| memory.map(page, access, tlb, Some(self.temporary_frames)));
         if self.temporary_frames.are_many() {
             node.cpus.set_kicked(self.slot, true);
         }

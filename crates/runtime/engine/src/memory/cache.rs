@@ -100,12 +100,13 @@ impl Cache {
         keep: Option<Access>,
         tlbs: TlbSet,
         reason: Reason,
+        end_chunk: impl FnMut(usize),
     ) {
         let in_use = match reason {
             // The cut itself took the right to write out of every TLB.
             Reason::Cut => 0,
             _ if keep.is_none() && !node.is_home_of(page) && strikes("skipped-invalidation", 200) => 0,
-            _ => node.cpus.revoke(page, keep, tlbs, reason == Reason::Recall),
+            _ => node.cpus.revoke(page, keep, tlbs, reason == Reason::Recall, end_chunk),
         };
         match in_use {
             0 => self.pages.handle_unmapped(page, &mut self.actions),

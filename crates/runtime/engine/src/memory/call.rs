@@ -29,9 +29,9 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A call into memory, which collects those whom it wakes.
 pub(crate) struct Call<'a> {
-    memory: &'a Memory,
-    node: &'a LocalNode,
-    pending: Pending,
+    pub(super) memory: &'a Memory,
+    pub(super) node: &'a LocalNode,
+    pub(super) pending: Pending,
 }
 
 impl<'a> Call<'a> {
@@ -57,12 +57,12 @@ impl<'a> Call<'a> {
         protection::Shard::number_of(page, self.memory.shards.len() as u32)
     }
 
-    fn at<R>(&mut self, page: PageNumber, look: impl FnOnce(&mut OpenShard) -> R) -> R {
+    pub(super) fn at<R>(&mut self, page: PageNumber, look: impl FnOnce(&mut OpenShard) -> R) -> R {
         self.in_shard(self.shard_of(page), look)
     }
 
     /// As `at`, and then does all that the shard's state machines ask.
-    fn change<R>(&mut self, page: PageNumber, change: impl FnOnce(&mut OpenShard) -> R) -> R {
+    pub(super) fn change<R>(&mut self, page: PageNumber, change: impl FnOnce(&mut OpenShard) -> R) -> R {
         self.at(page, |shard| {
             let result = change(shard);
             shard.settle();
@@ -88,7 +88,7 @@ impl Call<'_> {
         page: PageNumber,
         access: Access,
         tlb: TlbId,
-        temporary: &mut TemporaryFrames,
+        temporary: Option<&mut TemporaryFrames>,
     ) -> Option<(Frame, Access)> {
         self.at(page, |shard| shard.map(page, access, tlb, temporary))
     }
@@ -108,7 +108,7 @@ impl Call<'_> {
         access: Access,
         touch: impl FnOnce(Frame) -> R,
     ) -> Option<R> {
-        self.at(page, |shard| shard.cache.pages.access(page, access).map(touch))
+        self.change(page, |shard| shard.access(page, access).map(touch))
     }
 
     /// Requests a page. The requester is woken when it is here, which may be at once. Says whether it has to wait.

@@ -8,7 +8,7 @@ use spanvm_coherence::{
     BY_LINES, Directory, HolderId, HomeAction, LineAction, LineDirectory, LineRequest, Need, Violation,
 };
 use spanvm_membership::View;
-use spanvm_memory::{Frame, LineFrame};
+use spanvm_memory::{Frame, LineBytes, LineFrame};
 use spanvm_planted::strikes;
 use spanvm_policy::Heuristic;
 use spanvm_profile::Count;
@@ -231,12 +231,24 @@ impl Home {
         let read = |frame| LineFrame::containing(frame, line.offset()).to_bytes();
         let words = if strikes("unmasked-line", 1) { Words::ALL } else { words };
         let content = words.blend(|| self.frame(line.page()).map_or(ZEROS, read), bytes);
-        undo.meter(&mut self.store, sent_in, |store| store.take_back_line(line, sent_in, &content));
+        self.take_back_line(node, undo, line, sent_in, &content);
+        Ok(())
+    }
+
+    /// Stores a line as an epoch's writes have left it.
+    pub fn take_back_line(
+        &mut self,
+        node: &LocalNode,
+        undo: &UndoBudget,
+        line: LineNumber,
+        epoch: Epoch,
+        content: &LineBytes,
+    ) {
+        undo.meter(&mut self.store, epoch, |store| store.take_back_line(line, epoch, content));
         self.uncharged_lines = (self.uncharged_lines + 1) % LINES_PER_WRITTEN_PAGE;
         if self.uncharged_lines == 0 && node.is_protected() {
             undo.reserve(node, 1, Claim::Overdraft);
         }
-        Ok(())
     }
 
     fn request_line(&mut self, request: LineRequest, has_room: bool) -> Result<(), Violation> {

@@ -12,10 +12,12 @@ mod compression;
 mod credit;
 mod deferred_free;
 mod delegation;
+mod far;
 mod home;
 mod line_batch;
 mod line_post;
 mod lines;
+mod near;
 mod peek;
 mod shard;
 #[cfg(test)]
@@ -41,6 +43,7 @@ pub(crate) use self::compression::TemporaryFrames;
 use self::credit::Credits;
 pub(crate) use self::deferred_free::DeferredFree;
 use self::delegation::WaitQueues;
+use self::far::Far;
 use self::line_post::LinePost;
 use self::lines::Lines;
 pub(crate) use self::lines::WantedLines;
@@ -89,6 +92,10 @@ pub(crate) enum Wake {
     Lines(VcpuId),
     /// A batch of lines waits for the end of this vCPU's run.
     Inbox(VcpuId),
+    /// A page waits for the end of the chunk in this slot.
+    Chunk(usize),
+    /// A proposal that found this home busy is worth another try.
+    Ready(spanvm_chunks::Request),
 }
 
 /// What a call has left to do once its locks are free.
@@ -143,6 +150,7 @@ impl Memory {
                 undo: UndoBudget::new(node, pace),
                 credits: Credits::new(&node.view),
                 line_post: LinePost::new(node),
+                far: Far::new(),
                 wait_queues: WaitQueues::default(),
             },
             lines: Lines::new(node),

@@ -19,6 +19,7 @@ use super::cache::Cache;
 use super::compression::TemporaryFrames;
 use super::credit::Credits;
 use super::delegation::{Delegated, WaitQueues};
+use super::far::Far;
 use super::home::Home;
 use super::line_batch::Record;
 use super::line_post::{Answer, LinePost};
@@ -50,6 +51,7 @@ pub(super) struct Common {
     pub undo: UndoBudget,
     pub credits: Credits,
     pub line_post: LinePost,
+    pub far: Far,
     pub wait_queues: WaitQueues,
 }
 
@@ -60,7 +62,7 @@ pub(super) struct OpenShard<'a> {
     pub cache: &'a mut Cache,
     pub node: &'a LocalNode,
     pub common: &'a Common,
-    pending: &'a mut Pending,
+    pub pending: &'a mut Pending,
 }
 
 impl Shard {
@@ -116,12 +118,36 @@ impl OpenShard<'_> {
         self.settle();
     }
 
+    /// A page's frame for a hart's TLB, and what that may do with it.
     pub fn map(
         &mut self,
         page: PageNumber,
         access: Access,
         tlb: TlbId,
-        temporary: &mut TemporaryFrames,
+        temporary: Option<&mut TemporaryFrames>,
+    ) -> Option<(Frame, Access)> {
+        let (frame, most) = self.map_frame(page, access, tlb, temporary)?;
+        if most > access && self.try_to_make_way(page, most, None).is_ok() {
+            return Some((frame, most));
+        } else if self.make_way(page, access, None) {
+            return Some((frame, access));
+        }
+        self.settle();
+        None
+    }
+
+    /// A page's frame, for use under this lock.
+    pub fn access(&mut self, page: PageNumber, access: Access) -> Option<Frame> {
+        self.cache.pages.access(page, access).filter(|_| self.make_way(page, access, None))
+    }
+
+    /// As [`Self::map`], but heedless of chunks. With no `temporary` frames, a compressed copy gets one to keep.
+    pub(super) fn map_frame(
+        &mut self,
+        page: PageNumber,
+        access: Access,
+        tlb: TlbId,
+        temporary: Option<&mut TemporaryFrames>,
     ) -> Option<(Frame, Access)> {
         let mut mapped = self.cache.pages.map(page, access, tlb);
         if mapped.is_none() && access == Access::Write && self.wake_if_dormant(page) {
@@ -132,11 +158,12 @@ impl OpenShard<'_> {
         }
         let is_busy = self.cache.decompress(self.node, page);
         let mapped = self.cache.pages.map(page, access, tlb);
-        if mapped.is_none() || is_busy || self.node.cx.pool.is_roomy() {
-            self.cache.promote(self.node, page);
-            self.settle();
-        } else {
-            temporary.add(page);
+        match temporary.filter(|_| mapped.is_some() && !is_busy && !self.node.cx.pool.is_roomy()) {
+            Some(temporary) => temporary.add(page),
+            None => {
+                self.cache.promote(self.node, page);
+                self.settle();
+            }
         }
         mapped
     }
@@ -256,7 +283,7 @@ impl OpenShard<'_> {
 
     /// Changes a page's queue of delegations, and runs them. The home holds the page for that as any node would.
     pub fn serve_delegations(&mut self, page: PageNumber, change: impl FnOnce(&mut Vec<Delegated>)) {
-        let mut hold = |access| Some((self.cache.pages.access(page, access)?, access));
+        let mut hold = |access| Some((self.access(page, access)?, access));
         let held = hold(Access::Write).or_else(|| hold(Access::Read));
         if let Some(needed) = self.common.wait_queues.serve(self.node, page, held, change) {
             if needed == Access::Write {
@@ -310,7 +337,8 @@ impl OpenShard<'_> {
         match action {
             HolderAction::Request { page, access } => self.request(page, access),
             HolderAction::Unmap { page, keep, tlbs, reason } => {
-                self.cache.unmap(self.node, page, keep, tlbs, reason)
+                let end_chunk = |slot| self.pending.wakes.push(Wake::Chunk(slot));
+                self.cache.unmap(self.node, page, keep, tlbs, reason, end_chunk)
             }
             HolderAction::Release { page, is_written, keep, frame, reason } => {
                 self.release(page, is_written, keep, frame, reason)
@@ -404,8 +432,14 @@ impl OpenShard<'_> {
     }
 
     fn act_as_home(&mut self, action: HomeAction) {
-        let node = self.node;
+        let (node, has_chunks) = (self.node, self.node.cx.switches.lines.are_in_chunks());
         match action {
+            HomeAction::Recall { page, from: BY_LINES, keep } if has_chunks => {
+                self.recall_from_chunks(page, keep)
+            }
+            HomeAction::Grant { page, to: BY_LINES, access, .. } if has_chunks => {
+                self.grant_to_chunks(page, access)
+            }
             HomeAction::Recall { page, from: BY_LINES, keep } => self.home.recall_lines(page, keep),
             HomeAction::Grant { page, to: BY_LINES, access, .. } => self.home.serve_lines(page, access),
             HomeAction::Recall { page, from, keep } if from == node.id => {

@@ -146,6 +146,13 @@ impl Vcpus {
         driver.effects
     }
 
+    /// Changes a vCPU's chunks while the world is stopped. `change` may call the other owners.
+    pub fn change(&self, node: &LocalNode, slot: usize, change: impl FnOnce(&mut VcpuState)) -> Effects {
+        let mut driver = SlotDriver::new(node, slot, None);
+        self.slots[slot].change(change, Request::EndChunk, &mut driver);
+        driver.effects
+    }
+
     /// A vCPU that is still out has only just begun to wait.
     pub fn seniority_ticks(&self, slot: usize, now: GuestTime) -> Option<u64> {
         self.slots[slot].look_if_waiting(|state| state.cpu().seniority_ticks(now))

@@ -63,6 +63,21 @@ impl<V, R> Slot<V, R> {
         state.schedule_if_runnable(driver);
     }
 
+    /// Changes the vCPU with the slot unlocked, while no worker runs, and then gives it a request.
+    pub fn change(
+        &self,
+        change: impl FnOnce(&mut V),
+        request: R,
+        driver: &mut impl Driver<Vcpu = V, Request = R>,
+    ) {
+        let mut vcpu = self.0.lock().vcpu.take().expect("no vCPU runs while the world is stopped");
+        change(&mut vcpu);
+        let state = &mut *self.0.lock();
+        state.requests.drain(..).chain([request]).for_each(|request| driver.apply(&mut vcpu, request));
+        state.vcpu = Some(vcpu);
+        state.schedule_if_runnable(driver);
+    }
+
     pub fn request(&self, request: R, driver: &mut impl Driver<Vcpu = V, Request = R>) {
         let state = &mut *self.0.lock();
         state.deliver(request, driver);

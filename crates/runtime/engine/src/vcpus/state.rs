@@ -4,6 +4,7 @@
 //! take an interrupt.
 
 use spanvm_board::sbi::Fence;
+use spanvm_chunks::Ticket;
 use spanvm_cpu::Exit;
 use spanvm_planted::strikes;
 use spanvm_policy::{Cpu, History};
@@ -13,6 +14,7 @@ use spanvm_vcpu::{Action, Payload, Vcpu, VcpuMessage};
 
 use super::pins::Pins;
 use crate::backend::{Backend, Serial, Stop, VcpuContext, observe};
+use crate::chunker::{Answer, Chunker};
 use crate::node::LocalNode;
 use crate::probe::{Clues, Probe, Subject};
 use crate::scheduler::{Rank, Task};
@@ -24,6 +26,8 @@ pub(crate) struct VcpuState {
     pub context: VcpuContext,
     pub history: History,
     pub pins: Pins,
+    /// Made when it first misses a far page.
+    pub chunker: Option<Box<Chunker>>,
     /// The hot page on which it has a time slice when it next runs.
     pub time_slice: Option<PageNumber>,
     /// Only those waits that a checkpoint forgets. The others are part of `vcpu`.
@@ -45,6 +49,8 @@ pub(crate) enum Wait {
     Page(PageNumber),
     /// For the lines that it has asked for.
     Lines,
+    /// For the homes of far pages, to answer its chunk or to be ready for another.
+    Homes,
     /// For its time slice on a hot page, which it has pinned.
     TimeSlice,
     /// For its instructions to come back from a page's home, which it may have asked them to.
@@ -65,6 +71,10 @@ pub(crate) enum Request {
     Granted,
     /// The lines that it has asked for have come. It may have stopped waiting for them.
     LinesGranted,
+    /// From the home of far pages.
+    Answer(Ticket, Answer),
+    /// Something waits for its open chunk, if it still has one.
+    EndChunk,
     /// It no longer waits for the page that it missed.
     Withdrawn,
     /// Its delegation has ended.
@@ -100,6 +110,7 @@ impl VcpuState {
             context,
             history,
             pins,
+            chunker: None,
             time_slice,
             parked,
             alarm,
@@ -120,6 +131,18 @@ impl VcpuState {
 
     pub fn park(&mut self, wait: Wait) {
         assert_eq!(self.parked.replace(wait), None, "a vCPU waits for one thing at a time");
+    }
+
+    pub fn is_in_chunk(&self) -> bool {
+        self.chunker.as_ref().is_some_and(|chunker| chunker.open.is_some())
+    }
+
+    pub fn awaits_homes(&self) -> bool {
+        self.chunker.as_ref().is_some_and(|chunker| chunker.awaits_homes())
+    }
+
+    pub fn is_parked_for_homes(&self) -> bool {
+        self.parked == Some(Wait::Homes)
     }
 
     pub fn is_delegated(&self) -> bool {
@@ -164,7 +187,9 @@ impl VcpuState {
         if fences || actions.iter().any(is_interrupt) {
             node.policy.on_interrupt(&mut self.history, observe(&self.vcpu), true);
         }
-        Effects { actions, ..Effects::default() }
+        let fenced =
+            if self.is_using_translation() { Vec::new() } else { std::mem::take(&mut self.fences_owed) };
+        Effects { actions, fenced, ..Effects::default() }
     }
 
     pub(super) fn apply(&mut self, node: &LocalNode, request: Request, effects: &mut Effects) {
@@ -174,7 +199,17 @@ impl VcpuState {
         {
             effects.recall = Some(*page);
         }
+        let hurries = match request {
+            Request::Deliver(_) | Request::Fence(..) | Request::EndChunk => {
+                self.chunker.as_mut().is_some_and(|it| it.hurry())
+            }
+            _ => false,
+        };
         match request {
+            Request::Answer(ticket, answer) => {
+                _ = self.chunker.as_mut().map(|it| it.handle_answer(ticket, answer))
+            }
+            Request::EndChunk => {}
             Request::Deliver(payload) => self.deliver(node, payload, effects),
             Request::Granted => {
                 self.parked = None;
@@ -202,6 +237,15 @@ impl VcpuState {
             Request::Alarm => self.alarm = None,
             Request::Probe(probe) => probe.look_at(self.subject()),
         }
+        match self.parked {
+            Some(Wait::Page(page)) if hurries => effects.withdraw = Some(page),
+            Some(Wait::Homes)
+                if !self.awaits_homes() || !self.is_in_chunk() && self.cpu().is_interrupt_due =>
+            {
+                self.parked = None
+            }
+            _ => {}
+        }
         if !self.is_using_translation() {
             effects.fenced.append(&mut self.fences_owed);
         }
@@ -209,7 +253,7 @@ impl VcpuState {
 
     /// Whether an access that it has translated is still under way, which a fence must wait for.
     fn is_using_translation(&self) -> bool {
-        self.vcpu.is_accessing_device() || self.is_delegated()
+        self.vcpu.is_accessing_device() || self.is_delegated() || self.is_in_chunk()
     }
 
     fn deliver(&mut self, node: &LocalNode, payload: Payload, effects: &mut Effects) {
@@ -242,9 +286,10 @@ impl VcpuState {
         is_runnable
     }
 
-    /// One that has pinned a page must use it first.
+    /// One that has pinned a page must use it first, and a chunk must end.
     fn rests_until(&self, node: &LocalNode) -> Option<GuestTime> {
-        let cpu = (self.parked.is_none() && self.pins.is_empty()).then(|| self.cpu())?;
+        let cpu =
+            (self.parked.is_none() && self.pins.is_empty() && !self.is_in_chunk()).then(|| self.cpu())?;
         let for_turn = node.policy.rests_for_turn(&self.history, cpu, self.vcpu.is_idle());
         for_turn.or(self.history.rests_until(node.epoch, cpu)).or(self.history.backs_off_until(cpu))
     }
@@ -252,6 +297,7 @@ impl VcpuState {
     pub fn rank(&self) -> Rank {
         let cpu = self.cpu();
         match () {
+            _ if self.chunker.as_ref().is_some_and(|chunker| chunker.is_awaited()) => Rank::Pinning,
             _ if self.history.was_spinning() && !cpu.is_interrupt_due => Rank::Spinning,
             _ if self.history.is_boosted(cpu) || self.history.resumes_first(cpu) => Rank::Boosted,
             _ if !self.pins.is_empty() => Rank::Pinning,
@@ -281,7 +327,9 @@ impl VcpuState {
 impl From<Wait> for Doing {
     fn from(wait: Wait) -> Self {
         match wait {
-            Wait::Page(_) | Wait::Lines | Wait::TimeSlice | Wait::Delegation { .. } => Self::Page,
+            Wait::Page(_) | Wait::Lines | Wait::Homes | Wait::TimeSlice | Wait::Delegation { .. } => {
+                Self::Page
+            }
             Wait::Fence => Self::Fence,
             Wait::Reply => Self::Device,
             Wait::Interrupt => Self::Idle,

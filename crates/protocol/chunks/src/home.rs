@@ -1,0 +1,284 @@
+//! The home's side of chunks: its far pages, and the holds on their words.
+//!
+//! - All chunks together are one holder in the page directory. A page that is recalled takes no new hold, and is released
+//!   when it has none.
+//! - A held word has readers, or one writer, or chunks that treat it as the same counter. Each of those keeps its bound,
+//!   whichever of the others commit.
+//! - All of an epoch's chunks are decided before one of the next is prepared, so stores reach the undo in the epochs' order.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use spanvm_coherence::{HolderId, PageMap};
+use spanvm_planted::planted;
+use spanvm_units::{Access, Epoch, LineNumber, PAGE_LINES, PageNumber, Words};
+
+use crate::{Change, Counter, LineWords, Proposal};
+
+/// A handle to a far page's content.
+pub trait FarPage: Copy {
+    /// One of its lines.
+    fn read(self, line: LineNumber) -> LineWords;
+    /// That line is about to be read.
+    fn expect(self, _line: LineNumber) {}
+}
+
+/// Tells the answers to one of a vCPU's requests from those to an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ticket {
+    /// The epoch in which it was made.
+    pub epoch: Epoch,
+    /// It counts the vCPU's requests.
+    pub serial: u32,
+}
+
+/// Whose a request is, and which.
+pub type Request = (HolderId, Ticket);
+
+/// A home's answer to a proposal.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Vote {
+    /// Its words are held.
+    Yes,
+    /// These lines are not as the chunk saw them.
+    Stale(Vec<(LineNumber, LineWords)>),
+    /// Something is in its way. [`Home::poll_ready`] names it when that has gone, unless the epoch ends first.
+    Busy,
+}
+
+/// The far pages of one home. A new view starts with an empty one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Home<F> {
+    pages: PageMap<(Access, F)>,
+    requested: FxHashSet<PageNumber>,
+    /// What may be kept of each page that is to be released.
+    recalled: FxHashMap<PageNumber, Option<Access>>,
+    prepared: FxHashMap<HolderId, (Epoch, Arc<Proposal>)>,
+    holds: FxHashMap<LineNumber, SmallVec<[Hold; 1]>>,
+    waiting: FxHashMap<HolderId, (Ticket, Obstacle)>,
+    ready: Vec<Request>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Hold {
+    holder: HolderId,
+    read: Words,
+    stored: Words,
+    /// The words of its counters: all of them, those that it changes, those that have a bound, and the wide ones.
+    counted: Words,
+    added: Words,
+    bounded: Words,
+    wide: Words,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Obstacle {
+    Chunk(HolderId),
+    Pages(FxHashSet<PageNumber>),
+}
+
+impl<F> Default for Home<F> {
+    fn default() -> Self {
+        let (pages, requested, recalled, prepared, holds, waiting, ready) = Default::default();
+        Self { pages, requested, recalled, prepared, holds, waiting, ready }
+    }
+}
+
+/// Dealings with the page directory. The caller keeps those for one page in order.
+impl<F: FarPage> Home<F> {
+    /// A page, if chunks may use it so.
+    #[inline]
+    pub fn page(&self, page: PageNumber, access: Access) -> Option<F> {
+        self.pages.get(&page).filter(|(held, _)| *held >= access).map(|&(_, content)| content)
+    }
+
+    /// Chunks want a page. Says whether to ask the directory for it.
+    pub fn want(&mut self, page: PageNumber, access: Access) -> bool {
+        self.page(page, access).is_none() && !self.recalled.contains_key(&page) && self.requested.insert(page)
+    }
+
+    /// The directory grants a page.
+    pub fn handle_grant(&mut self, page: PageNumber, access: Access, content: F) {
+        self.requested.remove(&page);
+        self.pages.remove(&page);
+        self.pages.insert_in_run(page, (access, content));
+        self.end_wait_for(page);
+    }
+
+    /// A page's content has a new handle.
+    pub fn handle_move(&mut self, page: PageNumber, content: F) {
+        self.pages.get_mut(&page).into_iter().for_each(|held| held.1 = content);
+    }
+
+    /// The directory wants a page back. [`Home::poll_release`] must follow.
+    pub fn handle_recall(&mut self, page: PageNumber, keep: Option<Access>) {
+        if let Some(((_, content), access)) = self.pages.remove(&page).zip(keep) {
+            self.pages.insert_in_run(page, (access, content));
+        }
+        self.recalled.insert(page, keep);
+    }
+
+    /// If a page is to be released now, what is kept of it.
+    pub fn poll_release(&mut self, page: PageNumber) -> Option<Option<Access>> {
+        let first = u64::from(page.0) * PAGE_LINES as u64;
+        let is_held = |line| self.holds.contains_key(&LineNumber(line));
+        if !self.holds.is_empty() && (first..first + PAGE_LINES as u64).any(is_held) {
+            return None;
+        }
+        self.recalled.remove(&page).inspect(|_| self.end_wait_for(page))
+    }
+
+    fn end_wait_for(&mut self, page: PageNumber) {
+        self.end_waits(|obstacle| match obstacle {
+            Obstacle::Pages(pages) => pages.remove(&page) && pages.is_empty(),
+            Obstacle::Chunk(_) => false,
+        });
+    }
+
+    fn end_waits(&mut self, mut is_gone: impl FnMut(&mut Obstacle) -> bool) {
+        let ended = self.waiting.extract_if(|_, (_, obstacle)| is_gone(obstacle));
+        self.ready.extend(ended.map(|(holder, (ticket, _))| (holder, ticket)));
+    }
+}
+
+/// Dealings with chunks.
+impl<F: FarPage> Home<F> {
+    /// Whether a vCPU has a chunk that is not decided. It may then prepare no other.
+    pub fn has_prepared(&self, holder: HolderId) -> bool {
+        self.prepared.contains_key(&holder)
+    }
+
+    /// Votes on a proposal of the running epoch, which may have room for more undo or not.
+    ///
+    /// Fails with the pages that it lacks, each of which the caller must [want](Home::want). That counts as [`Vote::Busy`].
+    pub fn handle_prepare(
+        &mut self,
+        (holder, ticket): Request,
+        proposal: &Arc<Proposal>,
+        has_room: bool,
+    ) -> Result<Vote, Vec<(PageNumber, Access)>> {
+        assert!(!self.has_prepared(holder), "a vCPU has one chunk at a time");
+        self.waiting.remove(&holder);
+        self.ready.retain(|&(ready, _)| ready != holder);
+        let contents = self.find_pages(proposal).inspect_err(|lacking| {
+            let pages = lacking.iter().map(|&(page, _)| page).collect();
+            self.waiting.insert(holder, (ticket, Obstacle::Pages(pages)));
+        })?;
+        let earlier = self.prepared.iter().find(|(_, (epoch, _))| *epoch < ticket.epoch);
+        let (mut rival, mut stale) = (earlier.map(|(&holder, _)| holder), Vec::new());
+        for (change, content) in proposal.changes().zip(contents) {
+            let line = content.read(change.line);
+            if !change.holds_for(&line) {
+                stale.push((change.line, line));
+            }
+            rival = rival.or_else(|| self.rival_of(holder, &change, &line));
+        }
+        if !stale.is_empty() {
+            return Ok(Vote::Stale(stale));
+        } else if !has_room && proposal.changes().any(|change| change.writes()) {
+            return Ok(Vote::Busy);
+        } else if let Some(rival) = rival {
+            self.waiting.insert(holder, (ticket, Obstacle::Chunk(rival)));
+            return Ok(Vote::Busy);
+        }
+        for change in proposal.changes() {
+            self.holds.entry(change.line).or_default().push(Hold::of(holder, &change));
+        }
+        self.prepared.insert(holder, (ticket.epoch, proposal.clone()));
+        Ok(Vote::Yes)
+    }
+
+    /// What a vCPU has prepared, and in which epoch. To commit it, apply it before [`Home::handle_decided`].
+    pub fn prepared(&self, holder: HolderId) -> Option<(Epoch, Arc<Proposal>)> {
+        self.prepared.get(&holder).cloned()
+    }
+
+    /// Ends a vCPU's holds, if it has any. Returns the pages for which to call [`Home::poll_release`].
+    pub fn handle_decided(&mut self, holder: HolderId) -> Vec<PageNumber> {
+        let Some((_, proposal)) = self.prepared.remove(&holder) else { return Vec::new() };
+        for change in proposal.changes() {
+            if let Entry::Occupied(mut holds) = self.holds.entry(change.line) {
+                holds.get_mut().retain(|hold| hold.holder != holder);
+                if holds.get().is_empty() {
+                    holds.remove();
+                }
+            }
+        }
+        self.end_waits(|obstacle| *obstacle == Obstacle::Chunk(holder));
+        self.recalled.keys().copied().collect()
+    }
+
+    /// The requests that were told [`Vote::Busy`], and are now worth another try.
+    pub fn poll_ready(&mut self) -> Vec<Request> {
+        std::mem::take(&mut self.ready)
+    }
+
+    fn find_pages(&self, proposal: &Proposal) -> Result<Vec<F>, Vec<(PageNumber, Access)>> {
+        let (mut contents, mut lacking) = (Vec::new(), Vec::new());
+        for change in proposal.changes() {
+            let (page, access) =
+                (change.line.page(), if change.writes() { Access::Write } else { Access::Read });
+            match self.page(page, access).inspect(|content| content.expect(change.line)) {
+                Some(content) => contents.push(content),
+                None => lacking.push((page, access)),
+            }
+        }
+        if lacking.is_empty() { Ok(contents) } else { Err(lacking) }
+    }
+
+    /// A chunk whose holds are in a change's way.
+    fn rival_of(&self, holder: HolderId, change: &Change, line: &LineWords) -> Option<HolderId> {
+        let holds = self.holds.get(&change.line)?;
+        let new = Hold::of(holder, change);
+        let clash = holds.iter().find(|hold| hold.forbids(&new) || new.forbids(hold));
+        let overdrawn = || {
+            let counter = change.counters.iter().find(|it| !self.keeps_bounds(change.line, it, line))?;
+            holds.iter().find(|hold| hold.counted.contains(counter.words))
+        };
+        clash.or_else(overdrawn).map(|hold| hold.holder)
+    }
+
+    /// Whether every bound on a counter is kept with one more chunk, whichever of them commit.
+    fn keeps_bounds(&self, number: LineNumber, new: &Counter, line: &LineWords) -> bool {
+        let holds = self.holds[&number].iter().filter(|hold| hold.counted.contains(new.words));
+        if new.bound.is_none() && !holds.clone().any(|hold| hold.bounded.contains(new.words)) {
+            return true;
+        }
+        let changes =
+            holds.filter_map(|hold| self.prepared[&hold.holder].1.changes().find(|it| it.line == number));
+        let held = changes.flat_map(|change| change.counters).filter(|counter| counter.words == new.words);
+        let counters: SmallVec<[&Counter; 8]> = held.chain([new]).collect();
+        let reach =
+            |counter: &Counter| (i128::from(counter.addend.min(0)), i128::from(counter.addend.max(0)));
+        let (least, most) =
+            counters.iter().map(|it| reach(it)).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        counters.iter().all(|it| it.allows(line, (least - reach(it).0, most - reach(it).1)))
+    }
+}
+
+impl Hold {
+    fn of(holder: HolderId, change: &Change) -> Self {
+        let words = |is_such: fn(&&Counter) -> bool| {
+            change.counters.iter().filter(is_such).fold(Words::NONE, |words, counter| words | counter.words)
+        };
+        Self {
+            holder,
+            read: if planted("no-read-hold") { Words::NONE } else { change.read },
+            stored: change.stored,
+            counted: words(|_| true),
+            added: change.added(),
+            bounded: words(|counter| counter.bound.is_some()),
+            wide: words(|counter| counter.words.len() == 2),
+        }
+    }
+
+    fn forbids(&self, other: &Self) -> bool {
+        let clashing = self.stored & (other.read | other.stored | other.counted)
+            | self.added & other.read
+            | self.wide & (other.counted - other.wide);
+        !clashing.is_empty()
+    }
+}

@@ -1,0 +1,216 @@
+//! A vCPU's side of [chunks](spanvm_chunks): the open chunk, its undo, and the answers that it waits for.
+//!
+//! A chunk runs a copy of the hart, in user mode. The vCPU's own hart stays where the chunk began, so checkpoints and
+//! interrupts need not know of chunks. It uses two kinds of memory:
+//!
+//! - *Far* lines are [copies](peeked), which their homes check and change at the commit.
+//! - *Near* pages are held by the node, and are used in place. Nobody else may write one that the chunk reads, or use one
+//!   that it writes, until it has ended. One that it writes is copied first.
+//!
+//! So an open chunk keeps others waiting. It waits only for what comes regardless, or gives the wait up when it is
+//! [told to end](Chunker::hurry). A cut undoes it.
+
+mod peeked;
+mod wire;
+
+use std::time::Duration;
+
+use spanvm_chunks::Ticket;
+use spanvm_cpu::{Hart, Runahead, RunaheadOptions};
+use spanvm_memory::{Frame, PageBytes};
+use spanvm_policy::Conflicts;
+use spanvm_units::{Access, Epoch, LineNumber, NodeId, PageNumber};
+
+pub(crate) use self::peeked::Peeked;
+pub(crate) use self::wire::{Answer, Ask, Lines};
+
+/// A chunk of so many instructions ends a generation of lines, and is worth a commit of its own.
+pub(crate) const SIZABLE_INSTRUCTIONS: u64 = 20_000;
+/// So does this much time.
+const LONGEST_GENERATION: Duration = Duration::from_millis(20);
+
+/// All of it may be dropped while no chunk is open.
+pub(crate) struct Chunker {
+    pub lines: Peeked,
+    pub undo: NearUndo,
+    pub runahead: Runahead,
+    pub conflicts: Conflicts,
+    pub open: Option<Chunk>,
+    aged_at: Duration,
+    ticket: Ticket,
+    answers: Vec<Answer>,
+    unanswered: usize,
+    /// How many more homes have said that they are busy than that they are ready.
+    unready: isize,
+}
+
+pub(crate) struct Chunk {
+    pub hart: Hart,
+    /// The hart's count of instructions, and the host's time, when it began.
+    pub began: u64,
+    pub began_at: Duration,
+    pub stage: Stage,
+    /// Whether it is to end once it holds no lock, and whether others wait for that.
+    pub is_ending: bool,
+    pub is_hurried: bool,
+    /// How many steps it has taken since, in a lock.
+    pub overtime: u32,
+    /// The lines that it has fetched for their claimed words.
+    pub claims: Vec<LineNumber>,
+    /// The count of instructions at its last miss, and how often it has missed there.
+    pub misses_at: (u64, u32),
+    /// Pages that should be used whole from now on.
+    pub bought: Vec<PageNumber>,
+}
+
+pub(crate) enum Stage {
+    Running,
+    /// A pass of runahead runs from a miss, or a round does.
+    Ahead {
+        missed: Option<(LineNumber, Access)>,
+        is_deep: bool,
+    },
+    /// What that has found is on its way.
+    Fetching {
+        is_deep: bool,
+    },
+    /// These homes have been asked to prepare it.
+    Voting(Vec<NodeId>, Sequel),
+}
+
+/// What follows a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Sequel {
+    Chunk,
+    /// The vCPU's own hart runs.
+    Hart,
+    /// The same, but it only waits for a word to change.
+    Spin,
+}
+
+/// The near pages that the open chunk may have written, as they were.
+#[derive(Default)]
+pub(crate) struct NearUndo(Vec<(PageNumber, Frame, PageBytes)>);
+
+impl NearUndo {
+    const MOST_PAGES: usize = 64;
+
+    pub fn has(&self, page: PageNumber) -> bool {
+        self.0.iter().any(|&(kept, ..)| kept == page)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.len() == Self::MOST_PAGES
+    }
+
+    pub fn keep(&mut self, page: PageNumber, frame: Frame) {
+        if !self.has(page) {
+            self.0.push((page, frame, frame.to_bytes()));
+        }
+    }
+}
+
+impl Chunk {
+    pub fn instructions(&self) -> u64 {
+        self.hart.retired() - self.began
+    }
+}
+
+impl Chunker {
+    /// One that can keep so many lines.
+    pub fn new(lines: usize) -> Self {
+        let (undo, conflicts, open, aged_at, answers, unanswered, unready) = Default::default();
+        let (lines, runahead) = (Peeked::new(lines), Runahead::new(RunaheadOptions::default()));
+        let ticket = Ticket { epoch: Epoch(0), serial: 0 };
+        Self { lines, undo, runahead, conflicts, open, aged_at, ticket, answers, unanswered, unready }
+    }
+
+    pub fn begin(&mut self, hart: &Hart, now: Duration) {
+        if let generations @ 1.. = (now - self.aged_at).div_duration_f32(LONGEST_GENERATION) as u32 {
+            self.age_lines(generations, now);
+        }
+        let chunk = Chunk {
+            hart: hart.without_interrupts(),
+            began: hart.retired(),
+            began_at: now,
+            stage: Stage::Running,
+            is_ending: false,
+            is_hurried: false,
+            overtime: 0,
+            claims: Vec::new(),
+            misses_at: (0, 0),
+            bought: Vec::new(),
+        };
+        assert!(self.open.replace(chunk).is_none(), "a vCPU has one chunk at a time");
+    }
+
+    /// Keeps or undoes what the open chunk has done to this node's memory.
+    pub fn end(&mut self, has_committed: bool, now: Duration) -> Chunk {
+        let chunk = self.open.take().expect("a chunk is open");
+        match chunk.instructions() {
+            1.. if has_committed => self.conflicts.on_commit(now),
+            instructions => self.conflicts.on_failure(instructions),
+        }
+        for (_, frame, bytes) in self.undo.0.iter().filter(|_| !has_committed) {
+            frame.write(0, bytes);
+        }
+        self.undo.0.clear();
+        self.lines.end_chunk(has_committed, &self.conflicts);
+        chunk.bought.iter().for_each(|&page| _ = self.lines.drop_page(page));
+        if has_committed && chunk.instructions() >= SIZABLE_INSTRUCTIONS {
+            self.age_lines(1, now);
+        }
+        chunk
+    }
+
+    pub fn age_lines(&mut self, generations: u32, now: Duration) {
+        self.lines.age(generations.min(3));
+        self.aged_at = now;
+    }
+
+    /// Others wait for the open chunk, if there is one. Says whether there is.
+    pub fn hurry(&mut self) -> bool {
+        self.open.as_mut().map(|chunk| (chunk.is_ending, chunk.is_hurried) = (true, true)).is_some()
+    }
+
+    /// Whether others may be waiting for the open chunk, or for its holds.
+    pub fn is_awaited(&self) -> bool {
+        self.open.as_ref().is_some_and(|chunk| chunk.is_hurried || matches!(chunk.stage, Stage::Voting(..)))
+    }
+
+    /// So many homes are about to be asked something. Whatever was asked before is forgotten.
+    pub fn next_ticket(&mut self, epoch: Epoch, homes: usize) -> Ticket {
+        self.ticket = Ticket { epoch, serial: self.ticket.serial.wrapping_add(1) };
+        (self.unanswered, self.unready) = (homes, 0);
+        self.answers.clear();
+        self.ticket
+    }
+
+    pub fn ticket(&self) -> Ticket {
+        self.ticket
+    }
+
+    pub fn handle_answer(&mut self, ticket: Ticket, answer: Answer) {
+        match answer {
+            _ if ticket != self.ticket => {}
+            Answer::Ready => self.unready -= 1,
+            _ if self.unanswered == 0 => {}
+            answer => {
+                self.unanswered -= 1;
+                self.unready += isize::from(matches!(answer, Answer::Busy));
+                self.answers.push(answer);
+            }
+        }
+    }
+
+    /// Whether the vCPU should wait for the homes. After a busy one it need not.
+    pub fn awaits_homes(&self) -> bool {
+        if self.open.is_some() { self.unanswered > 0 } else { self.unready > 0 }
+    }
+
+    /// What all the homes that were asked have said.
+    pub fn take_answers(&mut self) -> Vec<Answer> {
+        assert_eq!(self.unanswered, 0, "a chunk waits for every answer");
+        std::mem::take(&mut self.answers)
+    }
+}

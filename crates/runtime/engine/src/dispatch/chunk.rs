@@ -1,0 +1,209 @@
+//! A chunk's dealings with others: its peeks, its commit, and its end. [`chunk_run`](super::chunk_run) runs it.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use spanvm_chunks::{Request as ChunkRequest, Ticket};
+use spanvm_coherence::HolderId;
+use spanvm_profile::Count;
+use spanvm_units::{Access, LineNumber, NodeId, PageNumber};
+
+use super::Dispatcher;
+use super::chunk_run::{self, Need};
+use crate::chunker::{Answer, Ask, Chunker, Sequel, Stage};
+use crate::vcpus::{Request, VcpuState};
+use crate::wire::{Message, Refused};
+
+/// A vCPU that has run chunks, and is out of its slot.
+pub(super) struct Chunks<'a> {
+    pub guest: &'a Dispatcher,
+    pub slot: usize,
+    pub state: &'a mut VcpuState,
+}
+
+/// How a slice of a chunk has ended. The vCPU may also have to [wait for homes](Chunker::awaits_homes).
+#[derive(Default)]
+pub(super) struct Pause {
+    /// How many instructions the chunk has run, and its runahead.
+    pub instructions: u64,
+    pub missed: Option<(PageNumber, Access)>,
+    pub has_spun: bool,
+}
+
+impl Chunks<'_> {
+    /// Opens a chunk where the vCPU's hart is.
+    pub fn begin(&mut self) {
+        let (node, VcpuState { chunker, vcpu, .. }) = (&self.guest.node, &mut *self.state);
+        let chunker = chunker.get_or_insert_with(|| Chunker::new(node.peeked_lines()).into());
+        chunker.begin(&vcpu.hart, node.host_time());
+        node.cpus.tlbs().open_chunk(self.slot);
+    }
+
+    /// Takes the open chunk on, as far as it can go in one slice.
+    pub fn step(&mut self) -> Pause {
+        let (answers, mut pause) = (self.chunker().take_answers(), Pause::default());
+        let Chunker { open, lines, conflicts, .. } = self.chunker();
+        if let Some(Stage::Voting(_, sequel)) = open.as_ref().map(|chunk| &chunk.stage) {
+            let sequel = *sequel;
+            pause.has_spun = self.count_votes(&answers, sequel);
+            return pause;
+        }
+        for answer in &answers {
+            let Answer::Peeked(peeked) = answer else { continue };
+            lines.cache().expect(peeked.iter().map(|(line, _)| line));
+            peeked.iter().for_each(|(line, bytes)| lines.install(line, bytes, conflicts));
+        }
+        match chunk_run::run(self, &mut pause.instructions) {
+            Need::Core => {}
+            Need::Lines(lines) => self.peek(&lines),
+            Need::Page(page, access) => pause.missed = Some((page, access)),
+            Need::Commit(sequel) => pause.has_spun = self.prepare(sequel),
+            Need::Restart(page) => {
+                self.end(false);
+                self.guest.node.cpus.tlbs().unguard(self.slot, page);
+                self.follow_with(Sequel::Chunk);
+            }
+        }
+        pause
+    }
+
+    fn peek(&mut self, lines: &[(LineNumber, Access)]) {
+        let (node, mut batches) = (&self.guest.node, FxHashMap::<_, Vec<_>>::default());
+        lines.iter().for_each(|&it| batches.entry(node.view.home_of(it.0.page())).or_default().push(it));
+        node.count(Count::LineRequests, lines.len() as u64);
+        node.policy.grains.on_fetches(lines);
+        let ticket = self.chunker().next_ticket(node.epoch, batches.len());
+        self.ask(ticket, batches.into_iter().map(|(home, lines)| (home, Ask::Peek(lines))));
+    }
+
+    /// Says whether the chunk has ended in a spin already, as it has if it has used no far line.
+    fn prepare(&mut self, sequel: Sequel) -> bool {
+        let (node, chunker) = (&self.guest.node, self.state.chunker.as_mut().expect("a chunk is open"));
+        let proposals = chunker.lines.proposals(|page| node.view.home_of(page));
+        let ticket = chunker.next_ticket(node.epoch, proposals.len());
+        let chunk = chunker.open.as_mut().expect("a chunk is open");
+        chunk.stage = Stage::Voting(proposals.keys().copied().collect(), sequel);
+        if proposals.is_empty() {
+            return self.count_votes(&[], if sequel == Sequel::Chunk { Sequel::Hart } else { sequel });
+        }
+        self.ask(
+            ticket,
+            proposals.into_iter().map(|(home, proposal)| (home, Ask::Prepare(Arc::new(proposal)))),
+        );
+        false
+    }
+
+    /// Says whether the chunk has committed, and has ended in a spin.
+    fn count_votes(&mut self, votes: &[Answer], sequel: Sequel) -> bool {
+        let (node, commits) = (&self.guest.node, votes.iter().all(|vote| matches!(vote, Answer::Yes)));
+        let stale =
+            votes.iter().filter_map(|vote| if let Answer::Stale(lines) = vote { Some(lines) } else { None });
+        let (stale, now) = (stale.flat_map(|lines| lines.iter()), node.host_time());
+        let Chunker { lines, conflicts, .. } = self.chunker();
+        for (line, bytes) in stale.clone() {
+            conflicts.on_stale(line, lines.changed_words(line, bytes), lines.used_words(line), now);
+        }
+        node.count(Count::StaleChunks, stale.clone().next().is_some().into());
+        self.end(commits);
+        let Chunker { lines, conflicts, .. } = self.chunker();
+        stale.for_each(|(line, bytes)| lines.install(line, bytes, conflicts));
+        self.follow_with(if commits { sequel } else { Sequel::Chunk });
+        commits && sequel == Sequel::Spin
+    }
+
+    /// Commits or undoes the open chunk, here and at every home that was asked to prepare it.
+    pub fn end(&mut self, commits: bool) {
+        let (guest, node) = (self.guest, &self.guest.node);
+        let (ticket, chunk) = (self.chunker().ticket(), self.chunker().end(commits, node.host_time()));
+        if commits {
+            self.state.vcpu.hart.catch_up_with(&chunk.hart);
+        } else {
+            node.count(Count::UndoneInstructions, chunk.instructions());
+        }
+        node.count(if commits { Count::Chunks } else { Count::UndoneChunks }, 1);
+        if let Stage::Voting(homes, _) = chunk.stage {
+            self.ask(
+                ticket,
+                homes.into_iter().map(|home| (home, if commits { Ask::Commit } else { Ask::Abort })),
+            );
+        }
+        for page in node.cpus.tlbs().close_chunk(self.slot) {
+            guest.memory(|memory| memory.handle_revoked(page));
+        }
+    }
+
+    fn follow_with(&mut self, sequel: Sequel) {
+        let (node, has_wakeup) = (&self.guest.node, self.state.vcpu.hart.has_wakeup(self.guest.node.now()));
+        let chunker = self.chunker();
+        match sequel {
+            Sequel::Chunk if !has_wakeup && !chunker.awaits_homes() && !chunker.conflicts.is_stuck() => {
+                self.begin()
+            }
+            Sequel::Spin => chunker.age_lines(u32::MAX, node.host_time()),
+            Sequel::Chunk | Sequel::Hart => {}
+        }
+    }
+
+    /// This node's own home comes last, so that the others work meanwhile.
+    fn ask(&self, ticket: Ticket, asks: impl Iterator<Item = (NodeId, Ask)>) {
+        let (node, vcpu, mut own) = (&self.guest.node, self.state.vcpu.id(), None);
+        for (home, ask) in asks {
+            if home == node.id {
+                own = Some(ask)
+            } else {
+                node.send(home, Message::ForFarHome(vcpu, ticket, ask))
+            }
+        }
+        if let Some(ask) = own {
+            handle_ask(self.guest, (HolderId(node.id, vcpu), ticket), ask)
+                .expect("a node keeps its own rules");
+        }
+    }
+
+    fn chunker(&mut self) -> &mut Chunker {
+        self.state.chunker.as_mut().expect("the vCPU has run chunks")
+    }
+}
+
+pub(super) fn handle_ask(guest: &Dispatcher, request: ChunkRequest, ask: Ask) -> Result<(), Refused> {
+    let answer = guest.memory(|memory| memory.handle_ask(request, ask))?;
+    answer.into_iter().for_each(|answer| send_answer(guest, request, answer));
+    Ok(())
+}
+
+pub(super) fn send_answer(guest: &Dispatcher, (HolderId(host, vcpu), ticket): ChunkRequest, answer: Answer) {
+    if host != guest.node.id {
+        guest.node.send(host, Message::FromFarHome(vcpu, ticket, answer));
+    } else if let Ok(slot) = guest.vcpus.slot_of(vcpu) {
+        guest.request(slot, Request::Answer(ticket, answer));
+    }
+}
+
+/// The vCPU may have left this node since it asked.
+pub(super) fn handle_answer(
+    guest: &Dispatcher,
+    from: NodeId,
+    request: ChunkRequest,
+    answer: Answer,
+) -> Result<(), Refused> {
+    if let Answer::Peeked(lines) | Answer::Stale(lines) = &answer
+        && lines.iter().any(|(line, _)| guest.node.home_of_line(line) != Some(from))
+    {
+        return Err(Refused::Misplaced("a line with another home"));
+    }
+    send_answer(guest, request, answer);
+    Ok(())
+}
+
+/// Undoes every open chunk just before a cut, and ends every wait for homes.
+pub(super) fn undo_all(guest: &Dispatcher) {
+    for slot in (0..guest.vcpus.len()).filter(|_| guest.node.cx.switches.lines.are_in_chunks()) {
+        let effects = guest.vcpus.change(&guest.node, slot, |state| {
+            if state.is_in_chunk() {
+                Chunks { guest, slot, state }.end(false);
+            }
+            state.chunker.iter_mut().for_each(|chunker| _ = chunker.next_ticket(guest.node.epoch, 0));
+        });
+        guest.route(slot, effects);
+    }
+}

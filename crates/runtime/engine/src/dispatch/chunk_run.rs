@@ -1,0 +1,293 @@
+//! Running an open chunk, or its runahead, until it needs something.
+//!
+//! A chunk never uses both the frame and the lines of one page. It ends where it holds no lock, if it can, since a lock is
+//! elided only if it is taken and given up within one chunk.
+
+use std::time::Duration;
+
+use spanvm_coherence::TlbId;
+use spanvm_cpu::{Bus, Exit, Lookup, Runahead, Tlb};
+use spanvm_memory::{Frame, LineCache};
+use spanvm_policy::{Conflicts, Grain, History};
+use spanvm_profile::Count;
+use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Rights, Words};
+
+use super::chunk::Chunks;
+use super::{Dispatcher, prefetch};
+use crate::backend::{Backend, Executor};
+use crate::chunker::{Chunk, Chunker, NearUndo, Peeked, SIZABLE_INSTRUCTIONS, Sequel, Stage};
+use crate::vcpus::VcpuState;
+
+/// The vCPU's timer waits for the chunk.
+const LONGEST_CHUNK: Duration = Duration::from_millis(8);
+/// A chunk that should end goes on for so many blocks to leave a lock.
+const MOST_OVERTIME: u32 = 200;
+/// An instruction that has missed so often is left to the vCPU's own hart, whose pins ensure progress.
+const MOST_MISSES: u32 = 8;
+
+/// What a chunk needs in order to go on.
+pub(super) enum Need {
+    Core,
+    Lines(Vec<(LineNumber, Access)>),
+    Page(PageNumber, Access),
+    Commit(Sequel),
+    /// To be undone, and to run again without this page's frame.
+    Restart(PageNumber),
+}
+
+struct Run<'a> {
+    chunk: &'a mut Chunk,
+    runahead: &'a mut Runahead,
+    conflicts: &'a Conflicts,
+    executor: Executor<'a>,
+    tlb: &'a mut Tlb,
+    bus: ChunkBus<'a>,
+}
+
+struct ChunkBus<'a> {
+    guest: &'a Dispatcher,
+    slot: usize,
+    tlb: TlbId,
+    lines: &'a mut Peeked,
+    undo: &'a mut NearUndo,
+    history: &'a mut History,
+    is_ahead: bool,
+    missed_line: Option<(LineNumber, Words)>,
+    /// Whether the last miss was of something that no chunk can have, or not this one.
+    is_refused: bool,
+    bought: Vec<PageNumber>,
+}
+
+/// Runs for at most a slice, and counts the instructions.
+pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instructions: &mut u64) -> Need {
+    let VcpuState { vcpu, context, history, chunker, .. } = state;
+    let Chunker { lines, undo, runahead, conflicts, open, .. } =
+        chunker.as_deref_mut().expect("it has chunks");
+    let chunk = open.as_mut().expect("a chunk is open");
+    let (before, ahead_before) = (chunk.instructions(), runahead.instructions());
+    let revoked = |page| guest.memory(|memory| memory.handle_revoked(page));
+    let need = guest.node.cpus.run_chunk(slot, &vcpu.hart, context, revoked, |executor, id, tlb| {
+        let (is_ahead, missed_line, is_refused, bought) = Default::default();
+        let bus = ChunkBus {
+            guest,
+            slot,
+            tlb: id,
+            lines,
+            undo,
+            history,
+            is_ahead,
+            missed_line,
+            is_refused,
+            bought,
+        };
+        let mut run = Run { chunk, runahead, conflicts, executor, tlb, bus };
+        let need = run.go_on();
+        run.chunk.bought.append(&mut run.bus.bought);
+        need
+    });
+    guest.node.count(Count::RunaheadInstructions, runahead.instructions() - ahead_before);
+    *instructions = chunk.instructions() - before + runahead.instructions() - ahead_before;
+    need
+}
+
+impl Run<'_> {
+    fn go_on(&mut self) -> Need {
+        let slice_end = self.chunk.instructions() + self.executor.slice_instructions();
+        loop {
+            let need = match self.chunk.stage {
+                Stage::Running => self.execute(slice_end),
+                Stage::Ahead { missed, is_deep } if !self.chunk.is_hurried => {
+                    Some(self.run_ahead(missed, is_deep))
+                }
+                Stage::Fetching { is_deep } if !self.chunk.is_hurried && self.runahead.resume() => {
+                    Some(self.run_ahead(None, is_deep))
+                }
+                Stage::Ahead { is_deep, .. } | Stage::Fetching { is_deep } => {
+                    self.chunk.is_ending |= is_deep && self.chunk.instructions() >= SIZABLE_INSTRUCTIONS;
+                    self.chunk.stage = Stage::Running;
+                    None
+                }
+                Stage::Voting(..) => unreachable!("a chunk that is prepared does not run"),
+            };
+            if let Some(need) = need {
+                return need;
+            }
+        }
+    }
+
+    fn run_ahead(&mut self, missed: Option<(LineNumber, Access)>, is_deep: bool) -> Need {
+        self.bus.is_ahead = true;
+        if !self.executor.run_ahead(self.runahead, self.tlb, &mut self.bus) {
+            self.chunk.stage = Stage::Ahead { missed, is_deep };
+            return Need::Core;
+        }
+        self.chunk.stage = Stage::Fetching { is_deep };
+        let mut lines = prefetch::sort_by_grain(self.bus.guest, &self.runahead.take_wanted());
+        lines.extend(missed.filter(|missed| lines.first().is_none_or(|first| first.0 != missed.0)));
+        self.bus.guest.node.cpus.tlbs().keep_unguarded(self.bus.slot, &mut lines);
+        if lines.is_empty() { Need::Core } else { Need::Lines(lines) }
+    }
+
+    fn execute(&mut self, slice_end: u64) -> Option<Need> {
+        let (chunk, node) = (&mut *self.chunk, &self.bus.guest.node);
+        let (done, length) =
+            (chunk.instructions(), self.conflicts.chunk_instructions(!chunk.claims.is_empty()));
+        chunk.is_ending |= done >= length || done > 0 && node.host_time() >= chunk.began_at + LONGEST_CHUNK;
+        (self.bus.missed_line, self.bus.is_refused) = (None, false);
+        let exit = if chunk.is_ending {
+            chunk.overtime += 1;
+            if chunk.overtime > MOST_OVERTIME || done > 0 && !self.bus.lines.holds_lock() {
+                return Some(Need::Commit(Sequel::Chunk));
+            }
+            self.executor.execute(&mut chunk.hart, self.tlb, &mut self.bus, 1)
+        } else if done >= slice_end || node.cpus.is_kicked(self.bus.slot) {
+            return Some(Need::Core);
+        } else {
+            // The pieces double, so that a spin on a stale word is soon seen.
+            let limit = (length.min(slice_end) - done).min(done + SIZABLE_INSTRUCTIONS / 4);
+            match self.executor.execute(&mut chunk.hart, self.tlb, &mut self.bus, limit) {
+                Exit::Limit => spanvm_cpu::run_looking_for_spin(&mut chunk.hart, self.tlb, &mut self.bus),
+                exit => exit,
+            }
+        };
+        match exit {
+            Exit::Limit => None,
+            Exit::Miss { page, access } => self.handle_miss(page, access),
+            Exit::Spin => Some(Need::Commit(Sequel::Spin)),
+            Exit::Idle => Some(Need::Commit(Sequel::Hart)),
+            Exit::Device(_) | Exit::Sbi => unreachable!("a chunk stays in its program"),
+        }
+    }
+
+    fn handle_miss(&mut self, page: PageNumber, access: Access) -> Option<Need> {
+        let (node, retired) = (&self.bus.guest.node, self.chunk.hart.retired());
+        let misses = if self.chunk.misses_at.0 == retired { self.chunk.misses_at.1 + 1 } else { 1 };
+        self.chunk.misses_at = (retired, misses);
+        let line = self.bus.missed_line.filter(|(line, _)| line.page() == page);
+        match line {
+            _ if misses > MOST_MISSES => Some(Need::Commit(Sequel::Hart)),
+            Some((line, words)) if self.bus.lines.cache().way_of(line).is_some() => {
+                self.handle_troubled(line, words, access)
+            }
+            _ if self.bus.is_refused => Some(Need::Commit(Sequel::Hart)),
+            Some((line, _)) if node.is_far(line, access) || !self.bus.lines.drop_page(page) => {
+                self.handle_far_miss(line, access)
+            }
+            _ if self.chunk.is_hurried => Some(Need::Commit(Sequel::Hart)),
+            _ => Some(Need::Page(page, access)),
+        }
+    }
+
+    fn handle_far_miss(&mut self, line: LineNumber, access: Access) -> Option<Need> {
+        let node = &self.bus.guest.node;
+        if node.cpus.tlbs().is_guarded(self.bus.slot, line.page()) {
+            return Some(Need::Restart(line.page()));
+        } else if !self.bus.lines.has_room_for(line) {
+            return Some(Need::Commit(Sequel::Chunk));
+        }
+        node.count(Count::Misses, 1);
+        node.count(Count::LineMisses, 1);
+        let cost =
+            node.policy.miss_instructions(!node.scheduler.is_slack()).filter(|_| !self.chunk.is_ending);
+        let cost = cost.filter(|_| self.chunk.claims.is_empty());
+        Some(match cost.and_then(|cost| self.runahead.handle_miss(&self.chunk.hart, &self.bus, cost)) {
+            Some(plan) => {
+                self.runahead.start(&self.chunk.hart);
+                self.run_ahead(Some((line, access)), plan.is_deep())
+            }
+            None => Need::Lines(vec![(line, access)]),
+        })
+    }
+
+    /// The line is here, but some of the words are hot or claimed.
+    fn handle_troubled(&mut self, line: LineNumber, words: Words, access: Access) -> Option<Need> {
+        let lines = &self.bus.lines;
+        if lines.cache().standing(line).0.allow(Access::Write, words) {
+            self.bus.guest.node.count(Count::FollowedLoads, 1);
+            let slack = spanvm_cpu::follow_load(&mut self.chunk.hart, self.tlb, &mut self.bus);
+            self.bus.lines.note_followed(line, words, slack);
+        } else if self.chunk.claims.is_empty() && self.chunk.instructions() > 0 {
+            return Some(Need::Commit(Sequel::Chunk));
+        } else if self.chunk.claims.contains(&line) || !lines.used_words(line).is_empty() {
+            lines.allow(line, Rights { readable: Words::NONE, writable: Words::ALL });
+        } else {
+            self.bus.guest.node.count(Count::Claims, 1);
+            self.chunk.claims.push(line);
+            return Some(Need::Lines(vec![(line, access)]));
+        }
+        None
+    }
+}
+
+impl Bus for ChunkBus<'_> {
+    fn frame(&mut self, page: PageNumber, access: Access) -> Lookup {
+        let (guest, writes) = (self.guest, access == Access::Write);
+        if !guest.node.is_ram(page) {
+            return Lookup::NotRam;
+        }
+        self.is_refused = writes && self.undo.is_full() && !self.undo.has(page);
+        if self.is_refused || !self.lines.drop_page(page) {
+            return Lookup::Missing;
+        } else if !self.is_ahead && guest.node.policy.on_tlb_fill(self.history, page, access, true) {
+            prefetch::follow_stride(guest, self.history);
+        }
+        match guest.memory(|memory| memory.map_near(page, access, self.tlb, self.is_ahead)) {
+            Some(frame) if writes => {
+                self.undo.keep(page, frame);
+                Lookup::Writable(frame)
+            }
+            Some(frame) => Lookup::Present(frame),
+            None => Lookup::Missing,
+        }
+    }
+
+    /// A walk is not ordered with other accesses, so its tables may change under a chunk. But a chunk sets no bit in one.
+    fn table_frame(&mut self, page: PageNumber, access: Access) -> Lookup {
+        self.is_refused = access == Access::Write;
+        if !self.guest.node.is_ram(page) {
+            return Lookup::NotRam;
+        }
+        let map = || self.guest.memory(|memory| memory.map(page, Access::Read, self.tlb, None));
+        (!self.is_refused).then(map).flatten().map_or(Lookup::Missing, |(frame, _)| Lookup::Present(frame))
+    }
+
+    fn data_frame(&mut self, page: PageNumber, access: Access) -> Lookup {
+        if self.is_rented(page) && !self.undo.has(page) { Lookup::Missing } else { self.frame(page, access) }
+    }
+
+    fn lines(&self) -> Option<&LineCache> {
+        Some(self.lines.cache())
+    }
+
+    fn is_rented(&self, page: PageNumber) -> bool {
+        self.guest.node.is_ram(page) && self.guest.node.policy.grains.of(page) == Grain::Line
+    }
+
+    fn may_write(&self, page: PageNumber) -> bool {
+        !self.guest.memory(|memory| memory.peek(page, Access::Write)).1
+    }
+
+    fn seal(&mut self, page: PageNumber) -> Option<Frame> {
+        self.guest.memory(|memory| memory.seal(page, self.tlb))
+    }
+
+    fn note_missed_line(&mut self, line: LineNumber, words: Words) {
+        self.missed_line = Some((line, words));
+    }
+
+    fn note_line_hit(&mut self, line: LineNumber) -> bool {
+        if prefetch::handle_sampled_hit(self.guest, self.history, line) && !self.bought.contains(&line.page())
+        {
+            self.bought.push(line.page());
+        }
+        false
+    }
+
+    fn is_tentative(&self) -> bool {
+        true
+    }
+
+    fn now(&self) -> GuestTime {
+        self.guest.node.now()
+    }
+}

@@ -1,0 +1,189 @@
+//! The far pages of this home: [`spanvm_chunks::Home`], joined to the shards' directories and stores.
+//!
+//! Its one lock is taken under a shard's. Whatever changes its standing in a directory is done under both.
+
+use std::sync::Arc;
+
+use spanvm_chunks::{FarPage, Home, LineWords, Proposal, Request, Vote};
+use spanvm_coherence::{BY_LINES, Need};
+use spanvm_memory::{Frame, LineBytes, LineFrame, prefetch};
+use spanvm_planted::planted;
+use spanvm_sync::{Level, Mutex};
+use spanvm_units::{Access, Epoch, LINE_BYTES, LineNumber, PageNumber};
+
+use super::shard::{OWN_MESSAGE, OpenShard};
+use super::{Call, Pending, Wake};
+use crate::chunker::{Answer, Ask, Lines};
+use crate::wire::Refused;
+
+pub(super) struct Far(Mutex<Home<Content>>);
+
+/// A page with no frame is zero.
+#[derive(Clone, Copy)]
+struct Content(Option<Frame>);
+
+impl Content {
+    fn bytes(self, line: LineNumber) -> LineBytes {
+        self.0.map_or([0; LINE_BYTES], |frame| LineFrame::containing(frame, line.offset()).to_bytes())
+    }
+}
+
+impl FarPage for Content {
+    fn read(self, line: LineNumber) -> LineWords {
+        bytemuck::cast(self.bytes(line))
+    }
+
+    fn expect(self, line: LineNumber) {
+        self.0.inspect(|&frame| prefetch(LineFrame::containing(frame, line.offset()).address()));
+    }
+}
+
+impl Far {
+    pub fn new() -> Self {
+        Self(Mutex::new(Level::Lines, Home::default()))
+    }
+
+    fn change<R>(&self, pending: &mut Pending, change: impl FnOnce(&mut Home<Content>) -> R) -> R {
+        let mut home = self.0.lock();
+        let result = change(&mut home);
+        pending.wakes.extend(home.poll_ready().into_iter().map(Wake::Ready));
+        result
+    }
+}
+
+impl OpenShard<'_> {
+    /// The directory has granted a page to the chunks.
+    pub(super) fn grant_to_chunks(&mut self, page: PageNumber, access: Access) {
+        let content = Content(self.home.frame(page));
+        self.common.far.change(self.pending, |far| far.handle_grant(page, access, content));
+    }
+
+    /// It wants the page back.
+    pub(super) fn recall_from_chunks(&mut self, page: PageNumber, keep: Option<Access>) {
+        self.common.far.0.lock().handle_recall(page, keep);
+        self.release_unless_held(page);
+    }
+
+    fn release_unless_held(&mut self, page: PageNumber) {
+        if let Some(keep) = self.common.far.change(self.pending, |far| far.poll_release(page)) {
+            self.home.handle_release(page, BY_LINES, keep).expect(OWN_MESSAGE);
+        }
+    }
+
+    fn want_for_chunks(&mut self, page: PageNumber, access: Access) {
+        if self.common.far.0.lock().want(page, access) {
+            let need = if access == Access::Write { Need::Write } else { Need::ReadOrWrite };
+            self.home.request_for_lines(self.node, &self.common.undo, page, need).expect(OWN_MESSAGE);
+        }
+    }
+}
+
+impl Call<'_> {
+    /// Takes what a vCPU's chunks ask of this home. Only a decision has no answer.
+    pub fn handle_ask(&mut self, request: Request, ask: Ask) -> Result<Option<Answer>, Refused> {
+        let node = self.node;
+        let is_own = |line| node.home_of_line(line) == Some(node.id);
+        match ask {
+            _ if !node.cx.switches.lines.are_in_chunks() || request.0.1.0 >= node.view.shape.vcpus => {
+                Err(Refused::Misplaced("a chunk"))
+            }
+            Ask::Peek(lines) if lines.iter().all(|&(line, _)| is_own(line)) => {
+                Ok(Some(Answer::Peeked(self.show(&lines))))
+            }
+            Ask::Prepare(proposal)
+                if proposal.is_well_formed() && proposal.changes().all(|it| is_own(it.line)) =>
+            {
+                self.prepare(request, &proposal).map(Some)
+            }
+            Ask::Peek(_) | Ask::Prepare(_) => Err(Refused::Misplaced("a line with another home")),
+            Ask::Commit | Ask::Abort => self.decide(request, matches!(ask, Ask::Commit)).map(|()| None),
+        }
+    }
+
+    /// A page that another node writes is recalled, but the answer does not wait for it.
+    fn show(&mut self, lines: &[(LineNumber, Access)]) -> Lines {
+        let far = self.memory.common.far.0.lock();
+        let find =
+            |&(line, access): &(LineNumber, _)| far.page(line.page(), access).inspect(|it| it.expect(line));
+        let found = Vec::from_iter(lines.iter().map(find));
+        let read = |(content, &(line, _)): (Option<Content>, &_)| content.map(|content| content.bytes(line));
+        let shown = Vec::from_iter(found.into_iter().zip(lines).map(read));
+        drop(far);
+        let mut show_slowly = |line: LineNumber, access| {
+            self.change(line.page(), |shard| {
+                shard.want_for_chunks(line.page(), access);
+                Content(shard.home.frame(line.page())).bytes(line)
+            })
+        };
+        let shown = shown.into_iter().zip(lines);
+        shown
+            .map(|(bytes, &(line, access))| (line, bytes.unwrap_or_else(|| show_slowly(line, access))))
+            .collect()
+    }
+
+    fn prepare(&mut self, request: Request, proposal: &Arc<Proposal>) -> Result<Answer, Refused> {
+        let (common, node) = (&self.memory.common, self.node);
+        // Its node is about to cut, and will then undo it.
+        if request.1.epoch != node.epoch {
+            return Ok(Answer::Busy);
+        }
+        let has_room = !node.is_protected() || common.undo.has_room_for_lines(node);
+        let vote = common.far.change(&mut self.pending, |far| {
+            (!far.has_prepared(request.0)).then(|| far.handle_prepare(request, proposal, has_room))
+        });
+        Ok(match vote.ok_or(Refused::Misplaced("a second chunk from one vCPU"))? {
+            Ok(Vote::Yes) => Answer::Yes,
+            Ok(Vote::Stale(lines)) => {
+                Answer::Stale(lines.into_iter().map(|(line, words)| (line, bytemuck::cast(words))).collect())
+            }
+            Ok(Vote::Busy) => Answer::Busy,
+            Err(lacking) => {
+                for (page, access) in lacking {
+                    self.change(page, |shard| shard.want_for_chunks(page, access));
+                }
+                Answer::Busy
+            }
+        })
+    }
+
+    fn decide(&mut self, (holder, _): Request, commits: bool) -> Result<(), Refused> {
+        let far = &self.memory.common.far;
+        if commits {
+            let prepared = far.0.lock().prepared(holder);
+            let (epoch, proposal) = prepared.ok_or(Refused::Misplaced("a chunk that is not prepared"))?;
+            self.apply(&proposal, if planted("chunk-in-wrong-epoch") { self.node.epoch } else { epoch })?;
+        }
+        for page in far.change(&mut self.pending, |far| far.handle_decided(holder)) {
+            self.change(page, |shard| shard.release_unless_held(page));
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, proposal: &Proposal, epoch: Epoch) -> Result<(), Refused> {
+        proposal.changes().filter(|change| change.writes()).try_for_each(|change| {
+            let (line, page) = (change.line, change.line.page());
+            self.at(page, |shard| {
+                shard.home.store().check_open(epoch)?;
+                let frame = shard.home.frame(page);
+                let mut words = Content(frame).read(line);
+                change.apply(&mut words);
+                shard.home.take_back_line(
+                    shard.node,
+                    &shard.common.undo,
+                    line,
+                    epoch,
+                    &bytemuck::cast(words),
+                );
+                if frame.is_none() {
+                    shard.common.far.0.lock().handle_move(page, Content(shard.home.frame(page)));
+                }
+                debug_assert!(
+                    frame.is_none() || frame == shard.home.frame(page),
+                    "a far page keeps its frame"
+                );
+                shard.settle();
+                Ok(())
+            })
+        })
+    }
+}

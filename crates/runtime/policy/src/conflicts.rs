@@ -1,0 +1,111 @@
+//! What a vCPU learns from chunks that fail. Each step is dearer, and surer, than the last.
+//!
+//! 1. A word that another has changed under a chunk is *hot*. Its loads are followed, since it may only be a counter.
+//! 2. A hot word that keeps failing is *claimed*. It is fetched just before its use, which gets a short chunk of its own.
+//! 3. Chunks that fail in a row get shorter.
+//! 4. In the end the vCPU asks for a whole page, which it is sure to get.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use spanvm_units::{LineNumber, Rights, Words};
+
+const LONGEST_CHUNK_INSTRUCTIONS: u64 = 4_000_000;
+const SHORTEST_CHUNK_INSTRUCTIONS: u64 = 64;
+const FAILURES_BEFORE_SHRINKING: u32 = 2;
+const FAILURES_BEFORE_PAGE: u32 = 10;
+const FAILURES_BEFORE_CLAIM: u8 = 3;
+/// For how long after its last failure a word is claimed, and hot.
+const CLAIMED_FOR: Duration = Duration::from_millis(100);
+const HOT_FOR: Duration = Duration::from_secs(2);
+const MOST_LINES: usize = 256;
+
+/// One vCPU's lessons.
+#[derive(Debug)]
+pub struct Conflicts {
+    lines: FxHashMap<LineNumber, Trouble>,
+    chunk_instructions: u64,
+    failures_in_a_row: u32,
+}
+
+#[derive(Debug, Default)]
+struct Trouble {
+    hot: Words,
+    claimed: Words,
+    hot_failures: u8,
+    failed_at: Duration,
+}
+
+impl Default for Conflicts {
+    fn default() -> Self {
+        Self {
+            lines: FxHashMap::default(),
+            chunk_instructions: LONGEST_CHUNK_INSTRUCTIONS,
+            failures_in_a_row: 0,
+        }
+    }
+}
+
+impl Conflicts {
+    /// How long a chunk should be at most, if it `has_claim` or not.
+    pub fn chunk_instructions(&self, has_claim: bool) -> u64 {
+        if has_claim { SHORTEST_CHUNK_INSTRUCTIONS } else { self.chunk_instructions }
+    }
+
+    /// What a chunk may do to a line without stopping, if that is not everything. A hot word is not readable, and a
+    /// claimed one is not writable either.
+    #[inline]
+    pub fn rights_to(&self, line: LineNumber) -> Option<Rights> {
+        self.lines.get(&line).map(|trouble| Rights { readable: !trouble.hot, writable: !trouble.claimed })
+    }
+
+    /// The lines that have such an answer.
+    pub fn lines(&self) -> impl Iterator<Item = LineNumber> {
+        self.lines.keys().copied()
+    }
+
+    /// A chunk has failed for a line in which others had changed some words. It had `used` some.
+    pub fn on_stale(&mut self, line: LineNumber, changed: Words, used: Words, now: Duration) {
+        if self.lines.len() == MOST_LINES && !self.lines.contains_key(&line) {
+            let oldest = self.lines.iter().min_by_key(|(_, it)| (it.hot_failures, it.failed_at));
+            oldest.map(|(&line, _)| line).map(|line| self.lines.remove(&line));
+        }
+        let trouble = self.lines.entry(line).or_default();
+        let again = changed & used & trouble.hot;
+        trouble.hot_failures = trouble.hot_failures.saturating_add((!again.is_empty()).into());
+        if trouble.hot_failures >= FAILURES_BEFORE_CLAIM {
+            trouble.claimed = trouble.claimed | again;
+        }
+        (trouble.hot, trouble.failed_at) = (trouble.hot | changed, now);
+    }
+
+    /// A chunk of so many instructions has been undone, for whatever reason.
+    pub fn on_failure(&mut self, instructions: u64) {
+        self.failures_in_a_row += 1;
+        if self.failures_in_a_row > FAILURES_BEFORE_SHRINKING {
+            self.chunk_instructions = (instructions / 4).max(SHORTEST_CHUNK_INSTRUCTIONS);
+        }
+    }
+
+    /// A chunk has committed some instructions.
+    pub fn on_commit(&mut self, now: Duration) {
+        self.failures_in_a_row = 0;
+        self.chunk_instructions = LONGEST_CHUNK_INSTRUCTIONS.min(2 * self.chunk_instructions);
+        self.lines.retain(|_, trouble| {
+            if now >= trouble.failed_at + CLAIMED_FOR {
+                trouble.claimed = Words::NONE;
+            }
+            now < trouble.failed_at + HOT_FOR
+        });
+    }
+
+    /// Whether the next miss should be served by its page, and not by a chunk.
+    pub fn is_stuck(&self) -> bool {
+        self.failures_in_a_row >= FAILURES_BEFORE_PAGE
+    }
+
+    /// That miss has been served so.
+    pub fn on_fallback(&mut self) {
+        self.failures_in_a_row = 0;
+    }
+}
