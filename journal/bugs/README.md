@@ -85,7 +85,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [sbatch-removes-unsaved-disk](sbatch-removes-unsaved-disk.md) | The Slurm script removed the only copies of a disk | mended |
 | [salloc-never-suspends](salloc-never-suspends.md) | A job under `salloc` was not suspended before its time limit | mended |
 | [removed-replica-goes-unnoticed](removed-replica-goes-unnoticed.md) | A replica whose files were removed counted as good | mended |
-| [stopped-guest-called-dead](stopped-guest-called-dead.md) | `attach` says that the nodes of a guest have died, though it was stopped | **open** |
+| [stopped-guest-called-dead](stopped-guest-called-dead.md) | `attach` says that the nodes of a guest have died, though it was stopped | mended |
 | [stopping-node-leaves-with-the-disk](stopping-node-leaves-with-the-disk.md) | A job that had succeeded ended with 125, and its disk was not written back | mended |
 | [write-confirmed-on-one-node](write-confirmed-on-one-node.md) | A confirmed write was lost with one node | mended |
 
@@ -156,7 +156,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [stopped-client-cuts-power](stopped-client-cuts-power.md) | One SIGTERM to a client that had been stopped cut the power | mended |
 | [disk-lock-void-on-nfs](disk-lock-void-on-nfs.md) | On NFS two runs could share a `--disk` | mended |
 | [nfs-home-fails-every-run](nfs-home-fails-every-run.md) | With a home on NFS, every run without `--state` exited with 125 | mended |
-| [suspended-status-has-no-failovers](suspended-status-has-no-failovers.md) | `status` counts no failover while a guest is suspended | **open** |
+| [suspended-status-has-no-failovers](suspended-status-has-no-failovers.md) | `status` counts no failover while a guest is suspended | mended |
 | [timed-writer-killed](timed-writer-killed.md) | A writer that waited for a timer was killed, and the run exited 0 | mended |
 | [true-zeros-after-a-remount](true-zeros-after-a-remount.md) | After a new mount, a notice was written over another writer's zeros | mended |
 | [true-zeros-of-a-notices-length](true-zeros-of-a-notices-length.md) | A notice can be written over another writer's zeros, if they have its very length | **open** |

@@ -12,4 +12,3 @@ as before. The history still begins anew, so a client now says that the guest is
 **Cost.** One more byte in a view, and so a new version of the protocol. Nodes of the two versions do not mix. `resume` refuses a snapshot of the older build and leaves it as it is,
 so it needs that build. The replicas' format is the same.
 
-`status` still gives 0 [while the guest is suspended](suspended-status-has-no-failovers.md).

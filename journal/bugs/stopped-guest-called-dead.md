@@ -4,8 +4,7 @@
 
 **Cause.** A node remembers the end of only its last guest, and remembers for ten that it was their member.
 
-**Fix.** None: this is open. After the next guest, what a node says is the same whether this one was stopped or its nodes were killed and started again, so no change to the client alone can mend it.
-A node could forget that it was a member of a guest that has ended, but the client would then be in doubt, and would need `--force` to save the disk.
+**Fix.** A node also remembers the last ten guests that were stopped. A client uses that only once it has proof that the guest is gone, and only if every witness agrees.
 
 **What was tried.** A node's next life marked a stopped guest in `past.json`, by the highest number of a view, and clients took that for its end. `attach` then said that the guest was stopped and exited with 143, also after restarts,
 and a guest whose nodes had been killed was still called dead. A separate review broke it, so it was not kept.
@@ -17,9 +16,6 @@ One node's word that a guest was stopped does not show that it has ended. `stop 
 | The node joined the first guest again, which was running and protected. | `attach` attached. | `attach` said that the guest was stopped, ended it, and discarded its replicas. |
 | The other two were out of reach, and the state folder had not seen the failover. | `attach` waited, and left `--disk` alone. | `attach` wrote that node's copy to `--disk` and ended the run in the folder, while the guest lived on. |
 
-Until its next guest, the node's note of the end has [that second effect](forced-stop-reaches-one.md) even without a mark.
-A safe mark would keep the last view beside it, and count only where the nodes' word also rules a move out. That needs a new field in a node's description, and so a new protocol, under which no older snapshot can be resumed. It was not built.
-
-**Test.** `tests/defects/cluster/stopped-guest-called-dead`, which is expected to fail.
+**Test.** `tests/defects/cluster/stopped-guest-called-dead`.
 
 **Cost.** None.

@@ -71,7 +71,7 @@ impl NodeFolder {
 
     /// Removes all that nodes have left in the folder, and the folder too unless it holds something else or is a mount point.
     pub fn clear(&self) -> io::Result<()> {
-        const RECORDS: [&str; 5] = ["node", "peers", "past", "superseded", "ended"];
+        const RECORDS: [&str; 6] = ["node", "peers", "past", "stopped", "superseded", "ended"];
         for entry in fs::read_dir(&self.0)? {
             let entry = entry?;
             let name = entry.file_name();
@@ -100,6 +100,11 @@ impl NodeFolder {
     /// Where the node notes the guests that it is a member of, or was to the last.
     pub fn past(&self) -> PathBuf {
         self.0.join("past.json")
+    }
+
+    /// Where the node notes which of those were stopped.
+    pub fn stopped(&self) -> PathBuf {
+        self.0.join("stopped.json")
     }
 
     /// Where a client on the same machine notes the view that went on without the node.

@@ -26,6 +26,8 @@ pub struct Description {
     pub was_lost: bool,
     /// The latest guests that an earlier node in its folder was a member of to the last, each with its last view.
     pub past: Vec<(RunId, ViewId)>,
+    /// The latest guests that an earlier node in its folder was told are over, although they were not lost.
+    pub stopped: Vec<RunId>,
     /// Whether it has been told to stop.
     pub is_stopping: bool,
     /// Whether it has also tried all that could save its guest.
@@ -151,6 +153,9 @@ pub struct Roster {
     pub devices: NodeId,
     /// The nodes that keep the disks.
     pub replicas: Vec<Replica>,
+    /// How often the guest has lost a member, up to this view.
+    #[serde(default)]
+    pub failovers: u32,
 }
 
 /// One member of a [`Roster`], and what it is given to do.
@@ -223,6 +228,7 @@ impl From<&View> for Roster {
             assignments: view.members.iter().map(assignment).collect(),
             devices: view.devices,
             replicas: view.replicas.clone(),
+            failovers: view.resume.as_ref().map_or(0, |resume| resume.failovers),
         }
     }
 }

@@ -153,7 +153,8 @@ impl Node {
     pub fn handle_end_of(&self, run: RunId, is_lost: bool) -> bool {
         let mut state = self.state.lock();
         let ended = state.ended.insert((run, is_lost));
-        if let Err(error) = save_json(&self.folder.ended(), ended) {
+        let note_stop = |()| self.past.note_stopped(&self.folder, run, !is_lost);
+        if let Err(error) = save_json(&self.folder.ended(), ended).and_then(note_stop) {
             tracing::warn!("cannot note the end of run {run}: {error}");
         }
         let is_ours = matches!(state.phase, Phase::Reserved(ours) | Phase::Guest(ours, _) if ours == run);
@@ -206,8 +207,18 @@ impl Node {
             Usage { backlog: *self.backlog.lock(), ..account::usage(guest.as_deref(), &self.options.build) };
         let (past, is_resigned) = (self.past.guests.clone(), self.farewell.is_resigned());
         let (ended, was_lost) = (ended.map(|(run, _)| run), matches!(ended, Some((_, true))));
-        let is_stopping = self.farewell.is_told();
-        Description { member: self.me, activity, ended, was_lost, past, is_stopping, is_resigned, usage }
+        let (stopped, is_stopping) = (self.past.stopped.clone(), self.farewell.is_told());
+        Description {
+            member: self.me,
+            activity,
+            ended,
+            was_lost,
+            past,
+            stopped,
+            is_stopping,
+            is_resigned,
+            usage,
+        }
     }
 
     /// Where to dial to reach a peer.

@@ -13,7 +13,7 @@ use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use spanvm_control::folder::{NodeFolder, load_json};
+use spanvm_control::folder::{NodeFolder, load_json, save_json};
 use spanvm_disk::RunId;
 use spanvm_units::ViewId;
 
@@ -28,6 +28,8 @@ const FORGETTING_PATIENCE: Duration = Duration::from_secs(1);
 pub(crate) struct Past {
     /// What earlier lives left, newest first.
     pub guests: Vec<(RunId, ViewId)>,
+    /// The guests that they were told are over, and not lost, newest first.
+    pub stopped: Vec<RunId>,
     /// The guest that a client has begun to load here.
     loaded: Mutex<Option<RunId>>,
     /// Once this node has been dropped, who waits for the file to say so.
@@ -37,7 +39,15 @@ pub(crate) struct Past {
 impl Past {
     pub fn of(folder: &NodeFolder) -> Self {
         let guests = load_json(&folder.past()).unwrap_or_default();
-        Self { guests, loaded: None.into(), dropped: None.into() }
+        let stopped = load_json(&folder.stopped()).unwrap_or_default();
+        Self { guests, stopped, loaded: None.into(), dropped: None.into() }
+    }
+
+    /// Notes for later lives whether a guest was stopped.
+    pub fn note_stopped(&self, folder: &NodeFolder, run: RunId, is_stopped: bool) -> io::Result<()> {
+        let others = self.stopped.iter().copied().filter(|&other| other != run);
+        let stopped = is_stopped.then_some(run).into_iter().chain(others).take(MOST_GUESTS);
+        save_json(&folder.stopped(), &Vec::from_iter(stopped))
     }
 
     pub fn handle_loading(&self, run: RunId) {
@@ -65,7 +75,12 @@ pub(crate) fn watch(node: &Node) {
         if noted.replace((run, view)) != noted || dropped.is_some() {
             let others = node.past.guests.iter().copied().filter(|&(other, _)| other != run);
             let guests = noted.filter(|_| dropped.is_none()).into_iter().chain(others).take(MOST_GUESTS);
-            if let Err(error) = save(node, &Vec::from_iter(guests)) {
+            let mut saved = save(node, &Vec::from_iter(guests));
+            // The guest has outlived a stop that reached too few members.
+            if node.past.stopped.contains(&run) {
+                saved = saved.and(node.past.note_stopped(&node.folder, run, false));
+            }
+            if let Err(error) = saved {
                 tracing::warn!("cannot note its part in run {run}: {error}");
             }
         }

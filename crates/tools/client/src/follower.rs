@@ -259,6 +259,7 @@ impl Follower {
         self.witnesses.handle_answer(&node, self.run.id);
         if let Err(loss) = self.check_for_replacement(&node).and_then(|()| self.check_for_loss(&node)) {
             let is_proven = self.run.is_local() || self.witnesses.rule_out_a_move(&self.roster);
+            let loss = if self.witnesses.were_all_stopped() { Error::StoppedElsewhere } else { loss };
             return Err(if is_proven { loss } else { Error::InDoubt(self.state.path().to_owned()) });
         }
         let is_current = node.guest(self.run.id).is_some_and(|status| status.roster.view == self.roster.view);

@@ -23,26 +23,36 @@ const FRESH: Duration = Duration::from_secs(2);
 
 /// The nodes that know of a guest, each with the view that it is in, or that an earlier node in its folder died in.
 #[derive(Default)]
-pub(crate) struct Witnesses(HashMap<SocketAddr, ViewId>);
+pub(crate) struct Witnesses {
+    views: HashMap<SocketAddr, ViewId>,
+    /// Those that were told that the guest was stopped.
+    stopped: HashSet<SocketAddr>,
+}
 
 impl Witnesses {
     pub fn handle_answer(&mut self, node: &Description, run: RunId) {
         let died_in = node.past.iter().find(|(past, _)| *past == run).map(|&(_, view)| view);
         match node.guest(run).map(|status| status.roster.view).or(died_in) {
-            Some(view) => self.0.insert(node.member.address, view),
-            None => self.0.remove(&node.member.address),
+            Some(view) => self.views.insert(node.member.address, view),
+            None => self.views.remove(&node.member.address),
         };
+        self.stopped.extend(node.stopped.contains(&run).then_some(node.member.address));
+    }
+
+    /// Tells why a guest is gone, once that is proven. It proves nothing itself, since a stop may have reached too few members.
+    pub fn were_all_stopped(&self) -> bool {
+        !self.views.is_empty() && self.views.keys().all(|address| self.stopped.contains(address))
     }
 
     /// Whether they show that the guest has not gone on from the newest view that anyone knows. No view outlives two of its members,
     /// and a view of two needs both to change. A folder may be a view behind the client.
     pub fn rule_out_a_move(&self, known: &Roster) -> bool {
-        let newest = self.0.values().copied().fold(known.view, ViewId::max);
+        let newest = self.views.values().copied().fold(known.view, ViewId::max);
         let members = known.assignments.len();
         if members == 0 || newest > known.view {
-            return self.0.values().filter(|&&view| view == newest).count() >= 2;
+            return self.views.values().filter(|&&view| view == newest).count() >= 2;
         }
-        let witnesses = known.members().filter(|member| self.0.contains_key(&member.address)).count();
+        let witnesses = known.members().filter(|member| self.views.contains_key(&member.address)).count();
         !known.protect || witnesses >= if members > 2 { 2 } else { 1 }
     }
 }

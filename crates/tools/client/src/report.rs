@@ -103,7 +103,7 @@ impl Subject {
             }
         };
         let run = state.run()?;
-        Ok(match run.stage {
+        let report = match run.stage {
             Stage::Loading if state.has_client() => Report::new(GuestState::Booting, &state.roster(), None),
             Stage::Started => {
                 let survey = survey(&load_keys(&run.keys)?, state.addresses(&run), Some(run.id))
@@ -115,6 +115,7 @@ impl Subject {
                     _ if (is_lost || survey.may_have_moved) && Snapshot::exists(state, &run, is_lost)? => {
                         suspended()
                     }
+                    true if survey.witnesses.were_all_stopped() => stopped(),
                     true => lost(),
                     false => survey.report(&state.roster()),
                 }
@@ -122,7 +123,9 @@ impl Subject {
             Stage::Suspended => suspended(),
             _ if run.is_lost => lost(),
             _ => stopped(),
-        })
+        };
+        // No member may have answered.
+        Ok(Report { failovers: report.failovers.max(state.roster().failovers), ..report })
     }
 }
 
@@ -451,6 +454,7 @@ mod tests {
                 ended: None,
                 was_lost: false,
                 past: Vec::new(),
+                stopped: Vec::new(),
                 is_stopping: false,
                 is_resigned: false,
                 usage: Usage::default(),

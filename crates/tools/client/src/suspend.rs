@@ -112,6 +112,9 @@ pub(crate) fn settle(state: &StateFolder, run: &Run, nodes: &mut LocalNodes) -> 
     let snapshot = Snapshot::find(state, run).ok();
     free_nodes(state, run, nodes, snapshot.as_ref())?;
     snapshot.iter().try_for_each(|snapshot| snapshot.note(state))?;
+    // No client may have seen the last views.
+    let held = snapshot.as_ref().map(|snapshot| Roster::from(&*snapshot.held));
+    held.filter(|held| held.view > state.roster().view).map_or(Ok(()), |held| state.save_roster(&held))?;
     events::record(state, &Event::Suspended);
     for path in [state.streams(), state.console_log()] {
         sync_tree(&path).map_err(Error::file("sync", &path))?;
