@@ -47,7 +47,7 @@ libfuzzer_sys::fuzz_target!(|input: ([bool; 3], Vec<Edit>, Vec<&[u8]>)| {
 });
 
 fn imported(path: &Path) -> Folder {
-    let catalog = Catalog { run: RunId(1), disks: vec![DiskSpec { serial: "data".into(), bytes: 8192 }], origin: String::new() };
+    let catalog = Catalog { run: RunId(1), disks: vec![DiskSpec { serial: "data".into(), bytes: 8192 }], ..Catalog::default() };
     Import::begin(path, ME, catalog).and_then(Import::finish).unwrap();
     let mut folder = Folder::new(path, ME);
     folder.open_import().unwrap();

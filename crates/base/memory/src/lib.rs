@@ -22,7 +22,7 @@ pub use heap::{return_free_pages, return_large_blocks};
 pub use line_cache::{Geometry, LineCache, SetFull, tag};
 pub use pool::{Pool, Usage};
 pub use rows::Rows;
-pub use spill::SpillError;
+pub use spill::{SpillError, SpillFile};
 pub use table::{huge_table, sparse_table};
 
 /// The content of a line.

@@ -208,7 +208,7 @@ impl Pool {
     }
 
     /// The file for frames beyond the budget, so that room can be set aside for it.
-    pub fn spill_file(&self) -> Option<&File> {
+    pub fn spill_file(&self) -> Option<&crate::SpillFile> {
         self.spill.file.as_deref()
     }
 

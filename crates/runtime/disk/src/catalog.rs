@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
+use spanvm_units::Replica;
 
 /// One life of a guest, from boot to its end. It tells this guest's copies from any others in a folder.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,6 +52,25 @@ pub struct Catalog {
     /// The client's note of where the run began, which it wants back for recovery. No node reads it.
     #[serde(default)]
     pub origin: String,
+    /// The room that a copy takes once the job has written what it declared. Spill files leave it free.
+    #[serde(default)]
+    pub promised_bytes: u64,
+}
+
+/// The room of one copy of the disks.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CopySize {
+    /// What it takes now.
+    pub used_bytes: u64,
+    /// What it [may grow to](Catalog::promised_bytes).
+    pub promised_bytes: u64,
+}
+
+impl CopySize {
+    /// How much of its folder's free room a replica has yet to take. One that is being filled is taken to have nothing.
+    pub(crate) fn owed_to(self, replica: &Replica) -> u64 {
+        self.promised_bytes.max(self.used_bytes) - if replica.seeded { self.used_bytes } else { 0 }
+    }
 }
 
 impl Catalog {

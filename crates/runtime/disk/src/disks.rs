@@ -13,7 +13,9 @@ use spanvm_board::{DiskError, DiskRequest};
 use spanvm_units::{DiskNews, NodeId, Ruling, View, ViewId};
 
 use crate::pulse::Pulse;
-use crate::{Catalog, Error, Extents, Folder, Health, Import, Message, Outside, Replication, ViewRecord};
+use crate::{
+    Catalog, CopySize, Error, Extents, Folder, Health, Import, Message, Outside, Replication, ViewRecord,
+};
 
 /// How often what has failed is tried again.
 const TICK: Duration = Duration::from_millis(500);
@@ -66,7 +68,7 @@ enum Test {
 struct Status {
     news: (ViewId, Vec<(NodeId, DiskNews)>),
     health: Health,
-    copy_bytes: u64,
+    copy_size: CopySize,
 }
 
 impl Disks {
@@ -178,9 +180,20 @@ impl Disks {
         }
     }
 
-    /// How much room a copy took, when the primary last said.
+    /// How much room a copy takes, as far as this node knows.
     pub fn copy_bytes(&self) -> u64 {
-        self.status.lock().copy_bytes
+        self.status.lock().copy_size.used_bytes
+    }
+
+    /// How much room the replicas on some nodes were promised, and have yet to take.
+    pub fn owed_bytes(&self, nodes: &[NodeId]) -> u64 {
+        let size = self.status.lock().copy_size;
+        let replicas = &self.ruling.lock().replicas;
+        replicas
+            .iter()
+            .filter(|it| nodes.contains(&it.node))
+            .map(|it| size.owed_to(it))
+            .fold(0, u64::saturating_add)
     }
 
     /// The content of a disk, on a seeded replica, after the guest has stopped. Unlike the other methods this one
@@ -303,7 +316,7 @@ impl<O: Outside> Driver<O> {
         let now = Status {
             news: self.replication.news(),
             health: health.clone(),
-            copy_bytes: self.replication.copy_bytes(),
+            copy_size: self.replication.copy_size(),
         };
         let before = std::mem::replace(&mut *self.status.lock(), now);
         if let Health::Degraded(why) = &health

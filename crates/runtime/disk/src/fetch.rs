@@ -48,7 +48,7 @@ impl Fetch {
         });
         let data =
             data.map_err(|why| Unmended::Lost(format!("damage cannot be mended from node {from}: {why}")))?;
-        own.carry_out(&span.order_to_write(data)).map_err(Unmended::OwnDisk)?;
+        own.carry_out(&span.order_to_write(data)).map_err(|it| Unmended::OwnDisk(it.why))?;
         own.read_for_peer(span).map_err(Unmended::OwnDisk)?;
         tracing::info!("the damage has been mended from node {from}");
         Ok(())

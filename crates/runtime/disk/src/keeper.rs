@@ -94,7 +94,7 @@ impl<S: Storage> Keeper<S> {
         self.try_order(order).map_err(|error| {
             self.note_damage(&error);
             self.abandon_fill();
-            error.to_string()
+            error.into()
         })
     }
 

@@ -39,7 +39,7 @@ mod stamp;
 mod storage;
 mod transfer;
 
-pub use catalog::{Catalog, DiskSpec, RunId};
+pub use catalog::{Catalog, CopySize, DiskSpec, RunId};
 pub use disks::Disks;
 pub use error::Error;
 pub use folder::Folder;
@@ -50,7 +50,9 @@ pub use message::Message;
 pub use recovery::{Recovered, discard, find_run, recover, recover_from};
 pub use replication::{Health, Outside, Replication};
 pub use salvage::{Sink, Source, Unchecked};
-pub use share::{Manifest, ShareReader, ShareReport, ShareWriter, adopt_copy, note_spent, spend_share};
+pub use share::{
+    Manifest, ShareReader, ShareReport, ShareWriter, adopt_copy, free_spent_share, note_spent, spend_share,
+};
 pub use sparse::{Extent, Extents};
 pub use stamp::{FlushNumber, Stamp};
 pub use storage::{Damage, Edit, Seal, Span, Storage, ViewRecord};

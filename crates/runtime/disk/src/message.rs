@@ -2,10 +2,12 @@
 //!
 //! The lane is ordered and reliable, and a replica answers each order in turn, so nothing needs a number.
 
+use std::io;
+
 use serde::{Deserialize, Serialize};
 use spanvm_units::{Replica, ViewId};
 
-use crate::{Catalog, Edit, Error, Extent, RunId, Span, Stamp};
+use crate::{Catalog, CopySize, Edit, Error, Extent, RunId, Span, Stamp};
 
 /// One message between two nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,8 +22,8 @@ pub(crate) enum Body {
     Order(Order),
     /// To the primary: how the oldest unanswered order went.
     Answer(Outcome),
-    /// To every member: record this view as one of this run's, with the replicas that it has now. A copy takes so much room.
-    Witness { run: RunId, replicas: Vec<Replica>, used_bytes: u64 },
+    /// To every member: record this view as one of this run's, with the replicas that it has now.
+    Witness { run: RunId, replicas: Vec<Replica>, size: CopySize },
     /// To the primary: these blocks of my copy are damaged.
     Damaged(Span),
     /// To the primary: my copy cannot be read, and not for damage that a write would mend.
@@ -32,8 +34,22 @@ pub(crate) enum Body {
     Fetched(Result<serde_bytes::ByteBuf, String>),
 }
 
-/// Success, or the reason in words.
-pub(crate) type Outcome = Result<(), String>;
+pub(crate) type Outcome = Result<(), Failure>;
+
+/// Why an order was not carried out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Failure {
+    pub why: String,
+    /// Whether the disk or the quota is full, so that the order may succeed once room is made.
+    pub lacks_room: bool,
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        let lacks_room = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        Self { why: error.to_string(), lacks_room }
+    }
+}
 
 /// Something for a replica to do to its copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]

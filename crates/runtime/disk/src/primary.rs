@@ -7,8 +7,10 @@
 //!
 //! A change is done when every copy has it that is sealed or has been sent its seal, and the log knows at least two to be
 //! sealed. A copy that is being filled may lag, within a bound. A change is an I/O error when
-//! no sealed copy has it. Otherwise it waits, since any copy could be the one that survives, and what has failed is tried
-//! again at each tick. The primary never goes on without a replica by itself: it tells the log, which gives the replica up.
+//! no sealed copy has it, but never while one of them only lacks room. Otherwise it waits, since any copy could be the one that
+//! survives, and what has failed is tried again at each tick.
+//!
+//! The primary never goes on without a replica by itself: it tells the log, which gives the replica up.
 //! The rest then record that, and make every waiting change again.
 //!
 //! The log may give up the primary's own copy too, while the devices cannot move. It then only orders the changes, and another
@@ -25,14 +27,14 @@ use spanvm_units::{DiskNews, MIN_COPIES, NodeId, Ruling, ViewId};
 use crate::fetch::{Fetch, Unmended};
 use crate::follower::{Follower, Sent};
 use crate::keeper::Keeper;
-use crate::message::{Body, Message, Order, Outcome};
+use crate::message::{Body, Failure, Message, Order, Outcome};
 use crate::{Damage, Edit, Extent, FlushNumber, Health, Outside, Span, Stamp, Storage, ViewRecord};
 
 /// A change takes no more writes once it has so much data. The devices' window bounds all waiting changes together.
 const FULL_CHANGE_BYTES: usize = 8 << 20;
 /// For how many ticks a replica may hold a change up before the log is told. A disk that is full for a moment keeps its copy.
 const PATIENCE_TICKS: u32 = 3;
-/// For how many ticks a change waits for room, when no member's disk can take its second copy.
+/// For how many ticks a change waits when every disk that could take its second copy is failing.
 const HOPELESS_TICKS: u32 = 60;
 
 #[derive(Default)]
@@ -68,7 +70,7 @@ struct Change {
     /// How many sealed copies have it.
     kept: usize,
     /// The sealed copies that failed, and why.
-    failures: Vec<(NodeId, String)>,
+    failures: Vec<(NodeId, Failure)>,
 }
 
 impl Primary {
@@ -90,11 +92,9 @@ impl Primary {
         let unfilled = || {
             self.others.iter().find_map(|it| Some(format!("node {}: {}", it.node, it.source_failure()?.0)))
         };
-        match (&self.guest_error, self.changes.front().and_then(|change| change.failures.first())) {
+        match (&self.guest_error, self.changes.front().and_then(Change::why_waiting)) {
             (Some(why), _) => Health::Degraded(format!("the guest is getting disk errors: {why}")),
-            (_, Some((node, why))) => {
-                Health::Degraded(format!("disk writes are waiting for node {node}: {why}"))
-            }
+            (_, Some(why)) => Health::Degraded(why),
             _ => unfilled().or_else(|| self.flaw.clone()).map_or(Health::Good, Health::Degraded),
         }
     }
@@ -182,7 +182,7 @@ impl Primary {
         self.failing_ticks += u32::from(!failures.is_empty());
         self.hopeless_ticks += u32::from(self.why_hopeless(&own.view).is_some());
         if self.failing_ticks >= PATIENCE_TICKS {
-            failures.iter().for_each(|(node, why)| self.handle_bad_disk(*node, why));
+            failures.iter().for_each(|(node, failure)| self.handle_bad_disk(*node, &failure.why));
         }
         if let Err(error) = own.check_intact() {
             self.handle_bad_disk(own.me, &error.to_string());
@@ -216,15 +216,16 @@ impl Primary {
         }
     }
 
-    /// Why the oldest change has one copy, if only room or repair by the operator could give it a second.
+    /// Why the oldest change has one copy, if only a repair by the operator could give it a second.
     fn why_hopeless(&self, view: &ViewRecord) -> Option<String> {
-        let change = self.changes.front().filter(|change| change.kept < MIN_COPIES)?;
+        let change =
+            self.changes.front().filter(|change| change.kept < MIN_COPIES && !change.lacks_room())?;
         let mut filling = self.others.iter().filter(|other| !other.is_sealed()).peekable();
         if filling.peek().is_some() {
             return filling.find_map(|other| Some(other.source_failure()?.0.to_owned()));
         }
         let is_tried = |node: &NodeId| view.replica(*node).is_some() || self.bad_disks.contains(node);
-        change.failures.first().filter(|_| view.members.iter().all(is_tried)).map(|(_, why)| why.clone())
+        change.failures.first().filter(|_| view.members.iter().all(is_tried)).map(|(_, it)| it.why.clone())
     }
 
     fn repeat_changes(&mut self, own: &mut Keeper<impl Storage>, out: &mut impl Outside) {
@@ -250,7 +251,7 @@ impl Primary {
         let Some(other) = self.others.iter_mut().find(|other| other.node == from) else { return };
         let was_abandoned = other.is_abandoned();
         let (sent, is_sealed) = (other.handle_answer(&outcome), other.is_sealed());
-        if let Err(why) = &outcome
+        if let Err(Failure { why, .. }) = &outcome
             && (sent == Some(Sent::Mend) || !(is_sealed || was_abandoned))
         {
             self.handle_bad_disk(from, why);
@@ -408,7 +409,8 @@ impl Primary {
         while let Some(change) = self.changes.front().filter(|change| change.unanswered == 0) {
             let result = match change.failures.first() {
                 None if has_copies => Ok(Vec::new()),
-                Some((_, why)) if change.kept == 0 => Err(why.clone()),
+                _ if change.lacks_room() => return,
+                Some((_, failure)) if change.kept == 0 => Err(failure.why.clone()),
                 _ => match self.why_hopeless(&own.view).filter(|_| self.hopeless_ticks >= HOPELESS_TICKS) {
                     Some(why) => Err(why),
                     None => return,
@@ -440,10 +442,25 @@ impl Primary {
 }
 
 impl Change {
+    fn lacks_room(&self) -> bool {
+        self.failures.iter().any(|(_, failure)| failure.lacks_room)
+    }
+
+    /// Names the full copies in the order of their nodes, so that each try reads the same.
+    fn why_waiting(&self) -> Option<String> {
+        let describe = |(node, failure): &(NodeId, Failure)| format!("node {node}: {}", failure.why);
+        let mut full = Vec::from_iter(self.failures.iter().filter(|(_, it)| it.lacks_room).map(describe));
+        if full.is_empty() {
+            return Some(format!("disk writes are waiting for {}", describe(self.failures.first()?)));
+        }
+        full.sort();
+        Some(format!("disk writes are waiting until room is made on {}", full.join("; ")))
+    }
+
     fn count(&mut self, sealed_copy: NodeId, outcome: Outcome) {
         match outcome {
             Ok(()) => self.kept += 1,
-            Err(why) => self.failures.push((sealed_copy, why)),
+            Err(failure) => self.failures.push((sealed_copy, failure)),
         }
     }
 }

@@ -13,7 +13,7 @@ use spanvm_units::{DiskNews, NodeId, Ruling, ViewId};
 use crate::keeper::Keeper;
 use crate::message::{Body, Message};
 use crate::primary::Primary;
-use crate::{RunId, Storage, ViewRecord};
+use crate::{CopySize, RunId, Storage, ViewRecord};
 
 /// Where the state machine's actions go.
 pub trait Outside {
@@ -47,14 +47,19 @@ pub struct Replication<S> {
     primary: Option<Primary>,
     /// Inputs from later views. No sender goes far without an answer, which bounds them.
     early: Vec<(ViewId, Input)>,
-    /// How much room a copy took, when the primary last said.
-    copy_bytes: u64,
+    /// That of this node's sealed copy, or else what the primary last said.
+    copy_size: CopySize,
 }
 
 impl<S: Storage> Replication<S> {
     /// A node that is in no view yet. If its first view calls it seeded, `storage` must have that copy open.
     pub fn new(me: NodeId, storage: S) -> Self {
-        Self { keeper: Keeper::new(me, storage), primary: None, early: Vec::new(), copy_bytes: 0 }
+        Self {
+            keeper: Keeper::new(me, storage),
+            primary: None,
+            early: Vec::new(),
+            copy_size: CopySize::default(),
+        }
     }
 
     /// Forgets every request of the view before. The caller submits again those that its checkpoint holds.
@@ -109,6 +114,9 @@ impl<S: Storage> Replication<S> {
         if let Some(primary) = &mut self.primary {
             primary.handle_tick(&mut self.keeper, out);
         }
+        if self.sealed_copy().is_some() {
+            self.measure_copy();
+        }
         self.scrub(out);
     }
 
@@ -132,9 +140,9 @@ impl<S: Storage> Replication<S> {
         self.keeper.can_scrub()
     }
 
-    /// How much room a copy took, when the primary last said.
-    pub fn copy_bytes(&self) -> u64 {
-        self.copy_bytes
+    /// How much room a copy takes, as far as this node knows.
+    pub fn copy_size(&self) -> CopySize {
+        self.copy_size
     }
 
     /// How the disks are.
@@ -191,10 +199,11 @@ impl<S: Storage> Replication<S> {
                 let reply = self.keeper.read_for_peer(span);
                 self.tell_primary(Body::Fetched(reply.map(Into::into)), out);
             }
-            Body::Witness { run, replicas, used_bytes } => {
+            Body::Witness { run, replicas, size } => {
+                self.copy_size = size;
                 self.keeper.keep_replicas(&replicas);
                 self.keeper.free_stale_copies(run);
-                self.witness(run, used_bytes);
+                self.witness(run);
             }
             Body::Answer(_) | Body::Damaged(_) | Body::Unreadable(_) | Body::Fetched(_) => {}
         }
@@ -208,21 +217,27 @@ impl<S: Storage> Replication<S> {
     fn spread_record(&mut self, out: &mut impl Outside) {
         let (Some(_), Some(catalog)) = (&self.primary, self.keeper.storage.catalog()) else { return };
         let run = catalog.run;
-        let (used_bytes, view) = (self.keeper.storage.used_bytes().unwrap_or(0), &self.keeper.view);
+        self.measure_copy();
+        let view = &self.keeper.view;
         for &member in view.members.iter().filter(|&&member| member != view.primary) {
-            let body = Body::Witness { run, replicas: view.replicas.clone(), used_bytes };
+            let body = Body::Witness { run, replicas: view.replicas.clone(), size: self.copy_size };
             out.send(member, Message { view: view.id, body });
         }
         // A full disk cannot record that its copy is stale, and to free that would hold the guest's changes up.
         if !self.keeper.is_replica() {
             self.keeper.storage.unseal_copy();
         }
-        self.witness(run, used_bytes);
+        self.witness(run);
+    }
+
+    fn measure_copy(&mut self) {
+        let Some(promised_bytes) = self.keeper.storage.catalog().map(|it| it.promised_bytes) else { return };
+        self.copy_size =
+            CopySize { used_bytes: self.keeper.storage.used_bytes().unwrap_or(0), promised_bytes };
     }
 
     /// A failure costs nothing yet: a replica tries again before its first change, and fails that.
-    fn witness(&mut self, run: RunId, copy_bytes: u64) {
-        self.copy_bytes = copy_bytes;
+    fn witness(&mut self, run: RunId) {
         if let Err(error) = self.keeper.witness(run) {
             tracing::warn!("cannot record view {}: {error}", self.keeper.view.id);
         }

@@ -9,6 +9,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -30,6 +31,8 @@ const BUFFER_BYTES: usize = 1 << 20;
 /// A sync after so much keeps the last one short, so that a slow disk can be told from one that hangs.
 const SYNC_BYTES: usize = 256 << 20;
 const MAX_RECORD_BYTES: u32 = 1 << 30;
+/// A record's length and its checksum.
+const RECORD_FRAME_BYTES: u64 = 8;
 
 /// Whose share a file is, and of what.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -204,6 +207,17 @@ pub fn spend_share(folder: &Path, run: RunId) -> io::Result<()> {
     let spent = path(folder, run, SPENT);
     if_present(fs::rename(path(folder, run, CURRENT), &spent))?;
     if spent.exists() { layout::sync_parent(&spent) } else { Ok(()) }
+}
+
+/// Cuts a spent share down to its manifest, which is all that is read of it. It needs no free room, but may take seconds.
+pub fn free_spent_share(folder: &Path, run: RunId) -> io::Result<()> {
+    let opened = File::options().read(true).write(true).open(path(folder, run, SPENT));
+    let Some(mut file) = if_present(opened)? else { return Ok(()) };
+    let (metadata, mut length) = (file.metadata()?, [0; 4]);
+    file.read_exact(&mut length)?;
+    let end = u64::from(u32::from_le_bytes(length)) + RECORD_FRAME_BYTES;
+    // Another name for the file may be someone's backup.
+    if metadata.nlink() == 1 { file.set_len(end.min(metadata.len())) } else { Ok(()) }
 }
 
 /// Durably notes that the snapshot of a view is spent. It does need room.

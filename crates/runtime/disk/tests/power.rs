@@ -28,7 +28,7 @@ impl Replica {
     fn new(seed: u64) -> Self {
         let root = tempdir().unwrap();
         let disks = vec![DiskSpec { serial: "data".into(), bytes: (SECTORS * SECTOR) as u64 }];
-        Import::begin(root.path(), NodeId(1), Catalog { run: RunId(7), disks, origin: String::new() })
+        Import::begin(root.path(), NodeId(1), Catalog { run: RunId(7), disks, ..Catalog::default() })
             .unwrap()
             .finish()
             .unwrap();

@@ -116,8 +116,9 @@ impl Guest {
             spanvm_capacity::lane_bytes(u64::from(me.budget_pages) * spanvm_units::PAGE_BYTES as u64);
         spanvm_transport::limit_backlogs(lane_bytes as usize, engine.pool());
         engine_for_disks.get_or_init(|| engine.clone());
-        let (room, watched) = (host.setup.spill_room.clone(), engine.clone());
-        thread::Builder::new().name("spill room".into()).spawn(move || room.watch(&watched, &claimed))?;
+        let (its_host, watched) = (host.clone(), engine.clone());
+        let watch = move || its_host.setup.spill_room.watch(&watched, &its_host.disks, &claimed);
+        thread::Builder::new().name("spill room".into()).spawn(watch)?;
         let scrubbed = engine.clone();
         thread::Builder::new()
             .name("spill scrub".into())
@@ -355,9 +356,10 @@ impl Host for NodeHost {
     }
 
     fn enter_view(&self, view: &View) {
+        // The disks come first, so that the claim leaves room for this view's replicas.
+        self.disks.enter_view(view);
         // The receiver lasts as long as the process.
         let _ = self.claims.send(Claim::of(view, &self.setup.me));
-        self.disks.enter_view(view);
         if !self.setup.is_pinned {
             self.workers.share_host(Neighbours::of(view, &self.setup.me));
         }

@@ -169,7 +169,12 @@ impl<'a> Cargo<'a> {
         check_this_server(node, view, plan.replica_bytes)?;
         let disks =
             board.disks.iter().map(|disk| DiskSpec { serial: disk.serial.clone(), bytes: disk.bytes });
-        let catalog = Catalog { run: plan.run, disks: disks.collect(), origin: plan.origin.clone() };
+        let catalog = Catalog {
+            run: plan.run,
+            disks: disks.collect(),
+            origin: plan.origin.clone(),
+            promised_bytes: plan.replica_bytes,
+        };
         let is_replica = view.replicas.iter().any(|replica| replica.node == node.me.id);
         let room = free_disk_bytes(&node.folder.0).filter(|_| !is_replica && view.replicas.len() < REPLICAS);
         node.room_for_replica.store(plan.replica_bytes.max(room.unwrap_or(0)), Relaxed);

@@ -146,7 +146,7 @@ impl Node {
     /// This node, with the room that its folder would have now beside those of some members.
     pub fn among<'a>(&self, members: impl IntoIterator<Item = &'a Member>) -> Member {
         let room = self.options.spill_room(self.me.budget_pages);
-        Member { spill_pages: room.pages(0, sharers(&self.me, members)), ..self.me }
+        Member { spill_pages: room.pages(0, 0, sharers(&self.me, members)), ..self.me }
     }
 
     /// Notes that a guest is over, and says whether this node has a part in it.

@@ -167,7 +167,7 @@ fn live(heritage: Heritage, keys: Keys, listener: TcpListener, me: Member) -> Re
     let log = Log::start(&folder.log()).map_err(unwritable)?;
     // Only now is the folder there.
     let room = options.spill_room(me.budget_pages);
-    let me = Member { spill_pages: room.pages(0, 1), file_system: room.file_system(), ..me };
+    let me = Member { spill_pages: room.pages(0, 0, 1), file_system: room.file_system(), ..me };
     folder.announce(&me).map_err(unwritable)?;
     tracing::info!("node {} listens at {}", me.id, me.address);
     tracing::info!("it is build {}, and speaks version {VERSION} of the protocol", options.build);

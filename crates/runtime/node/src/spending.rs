@@ -7,7 +7,7 @@ use std::thread;
 use std::time::Duration;
 
 use spanvm_board::{Board, Mark};
-use spanvm_disk::{RunId, note_spent, spend_share};
+use spanvm_disk::{RunId, free_spent_share, note_spent, spend_share};
 use spanvm_membership::{Status, Suspension, SuspensionStep};
 use spanvm_units::ViewId;
 
@@ -75,6 +75,9 @@ pub(crate) fn watch(node: &Node) {
 fn spend(node: &Node, run: RunId, view: ViewId) -> bool {
     let warn = |error: &_| tracing::warn!("cannot mark the snapshot of view {view} as spent: {error}");
     let is_spent = spend_share(&node.folder.0, run).inspect_err(warn).is_ok();
+    if is_spent && let Err(error) = free_spent_share(&node.folder.0, run) {
+        tracing::warn!("the spent snapshot of view {view} keeps its room: {error}");
+    }
     let _ = note_spent(&node.folder.0, run, view).inspect_err(warn);
     is_spent
 }

@@ -1,7 +1,7 @@
 //! The room that a node's folder has for its spill file.
 //!
-//! The node tells the log how much there is, and no view asks for more. What a view does ask for is allocated as the
-//! view begins, so that neither a replica nor anything else on that disk can take it. New parity is made only once
+//! The node tells the log how much there is, and no view asks for more. Room that the replicas were promised does not count.
+//! What a view does ask for is allocated as the view begins, so that neither a replica nor anything else on that disk can take it. New parity is made only once
 //! the log has heard that this went well. This has a thread of its own, since the disk may hang.
 
 use std::fs::{self, File};
@@ -11,11 +11,13 @@ use std::path::PathBuf;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
+use spanvm_capacity::free_disk_bytes;
+use spanvm_disk::Disks;
 use spanvm_engine::Engine;
-use spanvm_units::{Member, PAGE_BYTES, View, ViewId};
+use spanvm_memory::SpillFile;
+use spanvm_units::{Member, NodeId, PAGE_BYTES, View, ViewId};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// One part in so many of the free space is left for records, the log, and what changes between two looks.
@@ -32,14 +34,13 @@ pub(crate) struct SpillRoom {
 }
 
 /// What a view asks of the file.
-#[derive(Clone, Copy)]
 pub(crate) struct Claim {
     view: ViewId,
     /// What it puts there, and that with its slack.
     planned_pages: u64,
     pages: u64,
-    /// How many members have their files on this file system.
-    sharers: usize,
+    /// The members that have their folders on this file system.
+    sharers: Vec<NodeId>,
     /// If so, the log decides whether the guest goes on without a node whose file fails, or waits for it.
     can_fail_over: bool,
 }
@@ -52,7 +53,7 @@ impl Claim {
             view: view.id,
             planned_pages,
             pages,
-            sharers: sharers(me, &view.members),
+            sharers: neighbours(me, &view.members).chain([me.id]).collect(),
             can_fail_over: view.shape.protect,
         }
     }
@@ -60,8 +61,15 @@ impl Claim {
 
 /// How many nodes would have their files on `me`'s file system, if it were among some members.
 pub(crate) fn sharers<'a>(me: &Member, members: impl IntoIterator<Item = &'a Member>) -> usize {
+    1 + neighbours(me, members).count()
+}
+
+fn neighbours<'a>(
+    me: &Member,
+    members: impl IntoIterator<Item = &'a Member>,
+) -> impl Iterator<Item = NodeId> {
     let is_another = |member: &&Member| member.address != me.address && member.file_system == me.file_system;
-    1 + members.into_iter().filter(is_another).count()
+    members.into_iter().filter(is_another).map(|member| member.id)
 }
 
 impl SpillRoom {
@@ -73,18 +81,18 @@ impl SpillRoom {
         crc32fast::hash(&[&machine[..], &device.to_le_bytes()].concat())
     }
 
-    /// How large the file of one of so many `sharers` could grow, if it has `held_bytes` now.
-    pub fn pages(&self, held_bytes: u64, sharers: usize) -> u32 {
+    /// How large the file of one of so many `sharers` could grow, if it has `held_bytes` now, and replicas have yet to take `owed_bytes`.
+    pub fn pages(&self, held_bytes: u64, owed_bytes: u64, sharers: usize) -> u32 {
         if self.outlasts_ram(sharers) {
             return u32::MAX;
         }
-        let free = self.free_bytes();
+        let free = self.free_bytes(owed_bytes);
         let most_bytes = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
         rounded_pages(most_bytes.min(held_bytes + (free - free / MARGIN_SHARE) / sharers as u64))
     }
 
     /// Runs for as long as the process, and takes a claim for each view.
-    pub fn watch(&self, engine: &Engine, claims: &Receiver<Claim>) {
+    pub fn watch(&self, engine: &Engine, disks: &Disks, claims: &Receiver<Claim>) {
         let pool = engine.pool();
         let (Some(file), Ok(mut claim)) = (pool.spill_file(), claims.recv()) else { return };
         if claim.can_fail_over {
@@ -93,12 +101,13 @@ impl SpillRoom {
         let (mut was_met, mut answered) = (true, None);
         loop {
             let is_new = answered.replace(claim.view) != Some(claim.view);
-            let bytes = if self.outlasts_ram(claim.sharers) { 0 } else { claim.pages * PAGE_BYTES as u64 };
+            let (sharers, owed_bytes) = (claim.sharers.len(), disks.owed_bytes(&claim.sharers));
+            let bytes = if self.outlasts_ram(sharers) { 0 } else { claim.pages * PAGE_BYTES as u64 };
             let mut outcome = Ok(());
             if bytes > 0 && (is_new || !was_met) {
                 // In case the disk hangs.
                 pool.set_file_room(0, 0);
-                outcome = self.take(file, bytes);
+                outcome = self.take(file, bytes, owed_bytes);
             }
             if let Some(error) = outcome.as_ref().err().filter(|_| was_met) {
                 tracing::warn!(
@@ -109,8 +118,8 @@ impl SpillRoom {
             was_met = outcome.is_ok();
             // The free space does not show a quota, so a refusal has the last word.
             let pages = match outcome {
-                Ok(()) => self.pages(held_bytes(file), claim.sharers),
-                Err(error) if is_out_of_room(&error) => rounded_pages(held_bytes(file)),
+                Ok(()) => self.pages(file.held_bytes(), owed_bytes, sharers),
+                Err(error) if is_out_of_room(&error) => rounded_pages(file.held_bytes()),
                 Err(_) => 0,
             };
             engine.set_spill_room(pages);
@@ -124,29 +133,23 @@ impl SpillRoom {
     }
 
     /// Has the file hold so many bytes, and the disk show that it answers.
-    fn take(&self, file: &File, bytes: u64) -> io::Result<()> {
+    fn take(&self, file: &SpillFile, bytes: u64, owed_bytes: u64) -> io::Result<()> {
         // A refusal by the file system can leave the file with all that was free.
-        if bytes > held_bytes(file) + self.free_bytes() {
+        if bytes > file.held_bytes() + self.free_bytes(owed_bytes) {
             return Err(Errno::NOSPC.into());
         }
-        match fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes) {
-            Ok(()) | Err(Errno::OPNOTSUPP) => File::open(&self.folder)?.sync_all(),
-            Err(error) => Err(error.into()),
-        }
+        file.reserve(bytes)?;
+        File::open(&self.folder)?.sync_all()
     }
 
-    fn free_bytes(&self) -> u64 {
-        statvfs(&self.folder).map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    fn free_bytes(&self, owed_bytes: u64) -> u64 {
+        free_disk_bytes(&self.folder).unwrap_or(0).saturating_sub(owed_bytes)
     }
 
     /// A guest may be larger than the machine that all its nodes are on. It cannot then fill their budgets.
     fn outlasts_ram(&self, sharers: usize) -> bool {
         self.budgets_in_ram.is_some_and(|budgets| budgets < sharers as u64)
     }
-}
-
-fn held_bytes(file: &File) -> u64 {
-    file.metadata().map_or(0, |metadata| metadata.blocks() * 512)
 }
 
 fn is_out_of_room(error: &io::Error) -> bool {

@@ -4,12 +4,14 @@
 //! checked before the guest starts. For nodes that share a machine, memory that the guest may never touch is not
 //! counted: a guest can be larger than that machine. A limit that cannot be read is taken to be no limit.
 
+mod folder;
 mod limits;
 mod needs;
 mod overhead;
 
 use std::fmt;
 
+pub use folder::FolderNeeds;
 pub use limits::{Limit, Limits, allow_many_files, cores, free_disk_bytes, memory_bytes};
 pub use needs::{Needs, Resource, Shortage, TooSmall};
 pub use overhead::{Overhead, budget_within, lane_bytes};

@@ -4,7 +4,7 @@ use std::fmt;
 
 use spanvm_units::{Lane, PAGE_BYTES, Shape};
 
-use crate::{Bytes, Limit, Limits, Overhead, budget_within, cores};
+use crate::{Bytes, FolderNeeds, Limit, Limits, Overhead, budget_within, cores};
 
 /// Logs, disks, the listener, the connections of clients, and those that confinement sets aside.
 const FILES_BESIDE_LANES: u64 = 42;
@@ -50,7 +50,7 @@ pub struct Needs {
     pub budget_pages: u32,
     /// What they may keep in files, together.
     pub file_pages: u64,
-    /// What their replicas of the guest's disks will take, together, before the job has written anything.
+    /// What their replicas of the guest's disks will take, together, once the job has written what it declared.
     pub replica_bytes: u64,
 }
 
@@ -107,7 +107,11 @@ impl Needs {
                 let client = if self.has_client { CLIENT_THREADS + nodes } else { 0 };
                 here * (THREADS_BESIDE_WORKERS + cores.min(vcpus + 1)) + client
             }
-            Resource::Disk => (self.file_pages * PAGE_BYTES as u64).saturating_add(self.replica_bytes),
+            Resource::Disk => {
+                let spill_bytes = self.file_pages * PAGE_BYTES as u64;
+                FolderNeeds { replica_bytes: self.replica_bytes, spill_bytes, ..FolderNeeds::default() }
+                    .to_run()
+            }
         }
     }
 

@@ -168,7 +168,7 @@ pub enum Error {
     #[error("the guest halted before its command ended: see {}", .0.display())]
     HaltedEarly(PathBuf),
     #[error(
-        "no replica could read or write the guest's disk, so the guest was halted before it could use wrong data: if the nodes' folders are full, `spanvm plan` says how much room they need"
+        "no replica could read or write the guest's disk, so the guest was halted before it could use wrong data: check the nodes' disks"
     )]
     DiskFailed,
     #[error("the guest's kernel stopped with \"{quote}\": see {}", log.display())]

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use spanvm_board::boot::Boot;
-use spanvm_capacity::Bytes;
+use spanvm_capacity::{Bytes, FolderNeeds};
 use spanvm_control::{Plan, Request, Roster};
 use spanvm_disk::{Extents, RunId};
 use spanvm_membership::{Member, Shape, View, layout_of, place, place_replicas};
@@ -76,21 +76,35 @@ impl Launch {
 
     /// The first few nodes whose folders have room for a replica, beside their files of memory. Local nodes share theirs.
     fn find_room(&self, view: &View, recruits: &mut [Recruit], is_local: bool) -> Result<Vec<NodeId>, Error> {
-        let file_pages = BTreeMap::from_iter(view.rooms().map(|(node, room)| (node, room.most_file_pages())));
-        let mut roomy = Vec::new();
-        for recruit in recruits {
-            let (pages, copies) = match is_local {
-                true => (file_pages.values().sum(), roomy.len() as u64 + 1),
-                false => (file_pages[&recruit.member.id], 1),
+        let rooms = BTreeMap::from_iter(view.rooms());
+        let all_file_pages: u64 = rooms.values().map(|room| room.most_file_pages()).sum();
+        let most = if view.shape.protect { REPLICAS } else { 1 };
+        let (mut roomy, mut cramped) = (Vec::new(), None);
+        for (member, free) in try_fan_out(recruits, |it| it.free_bytes().map(|free| (it.member, free)))? {
+            let (room, free) = (&rooms[&member.id], free.unwrap_or(u64::MAX));
+            let (file_pages, copies) = match is_local {
+                true => (all_file_pages, roomy.len() as u64 + 1),
+                false => (room.most_file_pages(), 1),
             };
-            let needed =
-                self.machine.replica_bytes.saturating_mul(copies).saturating_add(pages * PAGE_BYTES as u64);
-            if recruit.free_bytes()?.is_none_or(|free| free >= needed) {
-                roomy.push(recruit.member.id);
+            let mut needs = FolderNeeds {
+                replica_bytes: self.machine.replica_bytes.saturating_mul(copies),
+                spill_bytes: file_pages * PAGE_BYTES as u64,
+                snapshot_bytes: (room.home_pages + room.parity_pages) * PAGE_BYTES as u64,
+            };
+            if roomy.len() < most && free >= needs.to_run() {
+                roomy.push(member.id);
+            } else {
+                needs.replica_bytes = 0;
             }
-            if roomy.len() == REPLICAS {
-                break;
+            // A local guest may be larger than its machine, and then never uses all of its memory.
+            if !is_local && (needs.to_run()..needs.to_suspend()).contains(&free) {
+                cramped.get_or_insert((member.address, Bytes(needs.to_suspend() - free)));
             }
+        }
+        if let Some((address, lacking)) = cramped {
+            say(format_args!(
+                "the folder of the node at {address} lacks {lacking} for a snapshot of all the guest's memory, so a suspension may fail; see `spanvm plan`"
+            ));
         }
         Ok(roomy)
     }

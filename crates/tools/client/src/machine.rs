@@ -165,7 +165,7 @@ impl Machine {
         let bytes = root.bytes_with_room_for(if scratch.is_some() { job_bytes } else { 2 * staged.bytes });
         let bytes = bytes.max(root.bytes_with_inodes_for(staged.files)?);
         self.grown_root_bytes = (bytes > root.file.bytes).then_some(bytes);
-        self.replica_bytes += job_bytes;
+        self.replica_bytes += crate::root_disk::room_for(job_bytes);
         self.add_disk(ROOT_SERIAL, path, DiskFile { bytes, ..root.file }, true)
     }
 

@@ -28,6 +28,11 @@ pub(crate) fn overhead_bytes(file_bytes: u64) -> u64 {
     file_bytes / BYTES_PER_BYTE_OF_OVERHEAD
 }
 
+/// The room that so many bytes of files take, on the disk and in each replica of it.
+pub(crate) fn room_for(file_bytes: u64) -> u64 {
+    file_bytes.saturating_add(overhead_bytes(file_bytes))
+}
+
 impl RootDisk {
     pub fn measure(path: &Path, advice: &'static str) -> Result<Self, Error> {
         let file = DiskFile::measure(path, advice)?;

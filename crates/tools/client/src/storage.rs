@@ -1,17 +1,17 @@
 //! The disk space that a job needs, for `spanvm plan`.
 //!
 //! A job's inputs, scratch files and results are all on the guest's root disk, of which three nodes keep a replica.
-//! Any node may be asked to, so each needs the room.
+//! Any node may be asked to, so each needs the room. Each also writes its share of a snapshot when the guest is suspended.
 
 use std::fmt;
 use std::path::PathBuf;
 
 use serde::Serialize;
-use spanvm_capacity::Bytes;
+use spanvm_capacity::{Bytes, FolderNeeds};
 use spanvm_job::Request;
 
 use crate::machine::{DiskFile, measure_image};
-use crate::root_disk::overhead_bytes;
+use crate::root_disk::{overhead_bytes, room_for};
 use crate::{Error, Size};
 
 /// The files of a job, and the room that there is for them.
@@ -44,6 +44,8 @@ pub(crate) struct Storage {
     overhead_bytes: u64,
     /// Guest memory, after a loss.
     spill_bytes: u64,
+    /// The fullest node's share of a snapshot, after a loss.
+    snapshot_bytes: u64,
     /// All of those.
     folder_bytes: u64,
     /// The least size of the root disk.
@@ -53,10 +55,12 @@ pub(crate) struct Storage {
     /// Whether it grows to that only if `spanvm run` is told to.
     needs_scratch_flag: bool,
     folder_is_too_small: bool,
+    /// Whether it is too small even without the snapshot.
+    cannot_run: bool,
 }
 
 impl Storage {
-    pub fn of(options: &StorageOptions, spill_bytes: u64) -> Result<Self, Error> {
+    pub fn of(options: &StorageOptions, spill_bytes: u64, snapshot_bytes: u64) -> Result<Self, Error> {
         let bytes = |size: Option<Size>| size.map_or(0, |size| size.0);
         let sum = |parts: &[u64]| parts.iter().copied().fold(0, u64::saturating_add);
         let image = measure_image(options.image.as_deref())?;
@@ -70,8 +74,13 @@ impl Storage {
         let (scratch_bytes, result_bytes) = (bytes(options.scratch), bytes(options.results));
         let job_bytes = sum(&[input_bytes, scratch_bytes, result_bytes]);
         let overhead_bytes = overhead_bytes(job_bytes);
-        let root_disk_bytes = sum(&[image_bytes, job_bytes, overhead_bytes]);
-        let folder_bytes = sum(&[root_disk_bytes, data_disk_bytes, spill_bytes]);
+        let root_disk_bytes = sum(&[image_bytes, room_for(job_bytes)]);
+        let needs = FolderNeeds {
+            replica_bytes: sum(&[root_disk_bytes, data_disk_bytes]),
+            spill_bytes,
+            snapshot_bytes,
+        };
+        let lacks = |bytes| options.server_disk.is_some_and(|free| free.0 < bytes);
         Ok(Self {
             image_bytes,
             input_bytes,
@@ -80,13 +89,15 @@ impl Storage {
             data_disk_bytes,
             overhead_bytes,
             spill_bytes,
-            folder_bytes,
+            snapshot_bytes,
+            folder_bytes: needs.to_suspend(),
             root_disk_bytes,
             image_is_too_small: image.is_some_and(|it| it.most_room_bytes() < job_bytes),
             needs_scratch_flag: image.is_some_and(|it| {
                 it.bytes_with_room_for(job_bytes) > it.bytes_with_room_for(input_bytes.saturating_mul(2))
             }),
-            folder_is_too_small: options.server_disk.is_some_and(|free| free.0 < folder_bytes),
+            folder_is_too_small: lacks(needs.to_suspend()),
+            cannot_run: lacks(needs.to_run()),
         })
     }
 
@@ -106,6 +117,7 @@ impl fmt::Display for Storage {
             ("--disk", self.data_disk_bytes),
             ("tables and checksums", self.overhead_bytes),
             ("guest memory", self.spill_bytes),
+            ("a snapshot, to suspend", self.snapshot_bytes),
         ];
         for (name, bytes) in parts {
             writeln!(f, "  {name:<24}{:>14}", Bytes(bytes).to_string())?;
@@ -114,8 +126,10 @@ impl fmt::Display for Storage {
             f,
             "Any node may have to keep one of the disks' three replicas. Local nodes keep all on one disk."
         )?;
-        if self.folder_is_too_small {
+        if self.cannot_run {
             writeln!(f, "That is more than --server-disk: the job would fill the servers' disks.")?;
+        } else if self.folder_is_too_small {
+            writeln!(f, "That is more than --server-disk: the job could run, but could not be suspended.")?;
         }
         if self.image_is_too_small {
             let gib = self.root_disk_bytes.div_ceil(1 << 30);

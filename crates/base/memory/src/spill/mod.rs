@@ -5,6 +5,7 @@
 //! A file that cannot grow, or be read or written, has lost nothing yet, and to stop might be the guest's second loss. So a
 //! pool can *wait out* such a failure: the thread tries again until the disk is mended, as if that had only hung.
 
+mod file;
 mod pager;
 mod signal;
 mod traps;
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 use crate::Frame;
 use crate::bank::Bank;
 use crate::region::Region;
+pub use file::SpillFile;
 use pager::Pager;
 
 /// It grows by an eighth at a time, and by at least this much.
@@ -61,7 +63,7 @@ pub(crate) struct Failures {
 
 pub(crate) struct Spill {
     pub failures: Arc<Failures>,
-    pub file: Option<Arc<File>>,
+    pub file: Option<Arc<SpillFile>>,
     /// There is one from the first frame on, if there is a file.
     pager: OnceLock<&'static Pager>,
     state: Mutex<State>,
@@ -101,7 +103,12 @@ impl Failures {
 impl Spill {
     pub fn new(file: Option<File>) -> Self {
         let failures = Failures::new(|error| panic!("{error}"));
-        Self { failures, file: file.map(Arc::new), pager: OnceLock::new(), state: Mutex::default() }
+        Self {
+            failures,
+            file: file.map(SpillFile::new).map(Arc::new),
+            pager: OnceLock::new(),
+            state: Mutex::default(),
+        }
     }
 
     /// A frame with any content. About `cache_pages` of those in a file are in RAM at a time. If the file cannot grow, one

@@ -24,7 +24,7 @@ use parking_lot::{Mutex, RwLock};
 use spanvm_units::{Access, PAGE_BYTES};
 
 use super::traps::{self, Traps};
-use super::{Failures, SpillError, signal};
+use super::{Failures, SpillError, SpillFile, signal};
 use crate::region::Region;
 use crate::{Frame, PageBytes};
 
@@ -37,7 +37,7 @@ const MOST_CLEANED_AT_ONCE: usize = 32;
 const GROUP_PAGES: usize = 1024;
 
 pub(super) struct Pager {
-    file: Arc<File>,
+    file: Arc<SpillFile>,
     is_on_overlay: bool,
     traps: Box<dyn Traps>,
     failures: Arc<Failures>,
@@ -87,14 +87,14 @@ enum State {
 
 impl Pager {
     /// A pager lasts for ever, as its frames do.
-    pub fn start(file: Arc<File>, cache_pages: usize, failures: Arc<Failures>) -> &'static Self {
+    pub fn start(file: Arc<SpillFile>, cache_pages: usize, failures: Arc<Failures>) -> &'static Self {
         // A fault may hold locks, and by default the host reads megabytes ahead.
         // SAFETY: a plain system call on a descriptor that is open.
-        unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_RANDOM) };
+        unsafe { libc::posix_fadvise(file.as_file().as_raw_fd(), 0, 0, libc::POSIX_FADV_RANDOM) };
         let traps = traps::best();
         let cache_pages = cache_pages.min(traps.most_present_pages());
         let pager = Box::leak(Box::new(Self {
-            is_on_overlay: is_on_overlay(&file),
+            is_on_overlay: is_on_overlay(file.as_file()),
             file,
             traps,
             failures,
@@ -111,12 +111,7 @@ impl Pager {
     /// More frames. Their blocks are allocated now, so that a disk which fills up later need not stop the node.
     pub fn grow(&self, pages: usize) -> io::Result<Region> {
         let first_page = self.pages();
-        let [offset, bytes] = [first_page, pages].map(|pages| (pages * PAGE_BYTES) as libc::off_t);
-        // SAFETY: a plain system call on a descriptor that is open.
-        match unsafe { libc::posix_fallocate(self.file.as_raw_fd(), offset, bytes) } {
-            0 => {}
-            error => return Err(io::Error::from_raw_os_error(error)),
-        }
+        self.file.grow(((first_page + pages) * PAGE_BYTES) as u64)?;
         let region = Region::for_paging(pages)?;
         self.traps.watch(region.frame(0), pages)?;
         let states = (first_page + pages).div_ceil(SHARDS);
@@ -152,7 +147,7 @@ impl Pager {
     /// Has the host start to read a frame's page, and does not wait for it.
     pub fn read_ahead(&self, frame: Frame) {
         let Some(slot) = self.slot_at(frame.as_ptr().addr()) else { return };
-        let (descriptor, offset) = (self.file.as_raw_fd(), slot.offset() as libc::off_t);
+        let (descriptor, offset) = (self.file.as_file().as_raw_fd(), slot.offset() as libc::off_t);
         // SAFETY: a plain system call on a descriptor that is open.
         unsafe { libc::posix_fadvise(descriptor, offset, PAGE_BYTES as _, libc::POSIX_FADV_WILLNEED) };
     }
@@ -162,7 +157,7 @@ impl Pager {
         let end = self.pages().min(first_page + pages);
         let mut bytes = vec![0; end.saturating_sub(first_page) * PAGE_BYTES];
         // No lock is held meanwhile, since the disk may hang. One that fails has lost nothing yet.
-        if self.file.read_exact_at(&mut bytes, (first_page * PAGE_BYTES) as u64).is_ok() {
+        if self.file.as_file().read_exact_at(&mut bytes, (first_page * PAGE_BYTES) as u64).is_ok() {
             let may_stop = may_stop();
             for (page, bytes) in (first_page..).zip(bytes.chunks(PAGE_BYTES)) {
                 if let Err(error @ SpillError::Damaged(_)) = self.mend(page, checksum_of(bytes))
@@ -183,7 +178,7 @@ impl Pager {
             && let (bytes, State::Dirty) = self.load(&shard, page, checksum)?
         {
             let offset = (page * PAGE_BYTES) as u64;
-            self.file.write_all_at(&bytes, offset).map_err(|why| SpillError::Write(page, why))?;
+            self.file.as_file().write_all_at(&bytes, offset).map_err(|why| SpillError::Write(page, why))?;
         }
         Ok(())
     }
@@ -291,20 +286,21 @@ impl Pager {
         use libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE};
         // overlayfs reports the cheaper call as done, and does not pass it on.
         if self.is_on_overlay {
-            return self.file.sync_data();
+            return self.file.as_file().sync_data();
         }
         let flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
         // SAFETY: a plain system call on a descriptor that is open.
-        if unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } == 0 {
+        if unsafe { libc::sync_file_range(self.file.as_file().as_raw_fd(), 0, 0, flags) } == 0 {
             return Ok(());
         }
         let error = io::Error::last_os_error();
-        if error.kind() == io::ErrorKind::Unsupported { self.file.sync_data() } else { Err(error) }
+        if error.kind() == io::ErrorKind::Unsupported { self.file.as_file().sync_data() } else { Err(error) }
     }
 
     fn read(&self, page: usize, checksum: u32) -> Result<PageBytes, SpillError> {
         let mut bytes = [0; PAGE_BYTES];
         self.file
+            .as_file()
             .read_exact_at(&mut bytes, (page * PAGE_BYTES) as u64)
             .map_err(|why| SpillError::Read(page, why))?;
         if checksum_of(&bytes) == checksum { Ok(bytes) } else { Err(SpillError::Damaged(page)) }
@@ -314,7 +310,10 @@ impl Pager {
     fn write(&self, slot: Slot) -> Result<u32, SpillError> {
         self.traps.allow(slot.frame, Access::Read).map_err(SpillError::Map)?;
         let bytes = slot.frame.to_bytes();
-        self.file.write_all_at(&bytes, slot.offset()).map_err(|why| SpillError::Write(slot.page, why))?;
+        self.file
+            .as_file()
+            .write_all_at(&bytes, slot.offset())
+            .map_err(|why| SpillError::Write(slot.page, why))?;
         Ok(checksum_of(&bytes))
     }
 }

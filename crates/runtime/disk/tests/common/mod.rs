@@ -29,7 +29,7 @@ pub fn import(folder: &Path, node: u32, run: RunId, start: &[u8]) {
     let catalog = Catalog {
         run,
         disks: vec![DiskSpec { serial: "data".into(), bytes: DISK_BYTES }],
-        origin: String::new(),
+        ..Catalog::default()
     };
     let mut import = Import::begin(folder, NodeId(node), catalog).unwrap();
     import.write(0, &Extent { offset: 0, data: start.to_vec() }).unwrap();

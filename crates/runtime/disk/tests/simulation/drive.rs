@@ -28,8 +28,10 @@ pub fn value_of(sector: &[u8]) -> u64 {
 pub enum Fault {
     #[default]
     None,
-    /// Nothing new fits, and a write is torn.
+    /// Nothing new fits, and a write is torn. The host does not say why.
     Full,
+    /// The same, and the host says that it lacks room.
+    NoRoom,
     Unreadable,
     /// A sync fails, and the host forgets what it could not write.
     LosesWrites,
@@ -81,7 +83,11 @@ pub struct Mount {
 
 impl Mount {
     fn check(&self, fault: Fault) -> io::Result<()> {
-        if self.drive.borrow().fault == fault { Err(io::Error::other("injected fault")) } else { Ok(()) }
+        match self.drive.borrow().fault {
+            Fault::NoRoom if fault == Fault::Full => Err(io::ErrorKind::StorageFull.into()),
+            present if present == fault => Err(io::Error::other("injected fault")),
+            _ => Ok(()),
+        }
     }
 
     fn with_copy<T>(&self, act: impl FnOnce(&mut StoredCopy) -> T) -> T {

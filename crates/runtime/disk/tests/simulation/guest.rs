@@ -21,7 +21,7 @@ type Possible = BTreeMap<Sector, BTreeSet<u64>>;
 pub fn catalog() -> Catalog {
     let disks =
         ["root", "data"].map(|name| DiskSpec { serial: name.into(), bytes: PLACES_PER_DISK * PLACE_BYTES });
-    Catalog { run: RunId(1), disks: disks.into(), origin: String::new() }
+    Catalog { run: RunId(1), disks: disks.into(), ..Catalog::default() }
 }
 
 /// Every sector that the guest uses, with the value that it has before boot.

@@ -494,3 +494,23 @@ fn no_write_is_lost_and_no_read_is_wrong_through_trouble_in_repairs() {
         cluster.committed.assert_holds_every_write(&cluster.recover().expect("a copy is good"));
     });
 }
+
+#[test]
+fn lack_of_room_on_any_drives_for_any_time_gives_no_error_and_loses_no_write() {
+    for_each_seed(&[Fault::NoRoom], |cluster| {
+        let spared = cluster.rng.random_range(0..2);
+        for node in cluster.view.members.clone().into_iter().skip(spared) {
+            cluster.set_fault(node, Fault::NoRoom);
+        }
+        for _ in 0..cluster.rng.random_range(0..20) {
+            work(cluster, 1000);
+            cluster.heed_health();
+        }
+        if cluster.rng.random() {
+            settle(cluster);
+        }
+        assert_eq!(cluster.guest.errors, 0);
+        lose_all_power(cluster);
+        cluster.committed.assert_holds_every_write(&cluster.recover().expect("a copy is good"));
+    });
+}
