@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::ClientId;
-use spanvm_disk::{Health, RunId};
+use spanvm_disk::{FlushNumber, Health, RunId};
 use spanvm_membership::{Member, Replica, Shape, Suspension, View, hub_of};
 use spanvm_profile::Readings;
 use spanvm_units::{Epoch, NodeId, ViewId};
@@ -105,6 +105,8 @@ pub struct GuestStatus {
     pub detail: Option<String>,
     /// How the disks are, as far as this member knows.
     pub disks: Health,
+    /// The last change to them that has completed, if this node has the devices.
+    pub confirmed: FlushNumber,
     /// How far a suspension has got.
     pub suspension: Suspension,
     /// The snapshots of this view and all before it must never be resumed.

@@ -157,12 +157,12 @@ impl Checksums {
         read().unwrap_or_default()
     }
 
-    /// Only after the image is synced.
+    /// Only after the image is synced. The stamp never goes back, although a resumed node begins with none.
     pub fn sync(&mut self, stamp: Option<Stamp>) -> io::Result<()> {
         if self.header.under_way.take().is_none() && stamp.is_none() {
             return self.file.sync();
         }
-        self.header.stamp = stamp.unwrap_or(self.header.stamp);
+        self.header.stamp = self.header.stamp.merge(stamp.unwrap_or_default());
         self.write_header()?;
         self.file.sync()
     }

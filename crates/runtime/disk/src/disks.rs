@@ -14,7 +14,8 @@ use spanvm_units::{DiskNews, NodeId, Ruling, View, ViewId};
 
 use crate::pulse::Pulse;
 use crate::{
-    Catalog, CopySize, Error, Extents, Folder, Health, Import, Message, Outside, Replication, ViewRecord,
+    Catalog, CopySize, Error, Extents, FlushNumber, Folder, Health, Import, Message, Outside, Replication,
+    ViewRecord,
 };
 
 /// How often what has failed is tried again.
@@ -68,6 +69,7 @@ enum Test {
 struct Status {
     news: (ViewId, Vec<(NodeId, DiskNews)>),
     health: Health,
+    confirmed: FlushNumber,
     copy_size: CopySize,
 }
 
@@ -145,6 +147,11 @@ impl Disks {
         let is_replica = self.ruling.lock().replicas.iter().any(|replica| replica.node == self.me);
         let stall = Some(self.pulse.silence()).filter(|&silence| is_replica && silence > STALLED);
         stall.map_or_else(|| self.status.lock().health.clone(), Health::Stalled)
+    }
+
+    /// The last change that the guest was told of in this view, if this node has the devices.
+    pub fn confirmed(&self) -> FlushNumber {
+        self.status.lock().confirmed
     }
 
     /// Whether a failover has left the devices here, and the disk has hung before the thread could record that view.
@@ -316,6 +323,7 @@ impl<O: Outside> Driver<O> {
         let now = Status {
             news: self.replication.news(),
             health: health.clone(),
+            confirmed: self.replication.confirmed(),
             copy_size: self.replication.copy_size(),
         };
         let before = std::mem::replace(&mut *self.status.lock(), now);

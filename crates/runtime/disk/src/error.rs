@@ -33,12 +33,11 @@ pub enum Error {
         /// How many.
         blocks: usize,
     },
-    /// A record is lost that may have shown the copies to be stale.
+    /// Nothing rules out that the guest has gone on without the copies that were found.
     #[error(
-        "cannot tell whether the copy that was found is up to date ({0}): bring more of the run's nodes back, or \
-         delete that file and take the copy as it is with `spanvm recover-disk --from`"
+        "the copy that was found is not proven to be the newest: {0}; bring more of the run's nodes or folders back"
     )]
-    CannotTell(String),
+    Unproven(String),
     /// A peer sent bytes that are not a message.
     #[error("a peer sent a malformed disk message")]
     Malformed,

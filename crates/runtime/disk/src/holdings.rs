@@ -90,13 +90,14 @@ impl Holdings {
         seeded.map(|replica| replica.node).find(|&node| !is_heard(node))
     }
 
-    /// Why a later view cannot be ruled out, if the record that is lost could have been the only one to show it.
-    pub(crate) fn missing_evidence(&self) -> Option<&str> {
-        let is_newest = self.newest.as_ref().is_some_and(|view| {
-            let heard = view.members.iter().filter(|member| self.witnesses.contains(member)).count();
-            self.unheard_replica().is_none() || 2 * heard > view.members.len()
-        });
-        self.lost_record.as_deref().filter(|_| !is_newest)
+    /// The newest view that any record or stamp tells of.
+    pub fn newest_view(&self) -> ViewId {
+        self.newest.iter().map(|view| view.id).fold(self.furthest.synced.view, ViewId::max)
+    }
+
+    /// The nodes of which a record or a copy was found. It may name one twice.
+    pub fn heard(&self) -> impl Iterator<Item = NodeId> {
+        self.witnesses.iter().copied().chain(self.copies.iter().map(|copy| copy.seal.node))
     }
 
     fn can_trust(&self, SealedCopy { seal, stamp }: &SealedCopy) -> bool {

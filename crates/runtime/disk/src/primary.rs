@@ -88,6 +88,10 @@ impl Primary {
         self.failed.iter().map(|&node| (node, DiskNews::Failed)).chain(sealed).collect()
     }
 
+    pub fn confirmed(&self) -> FlushNumber {
+        self.stamp.confirmed
+    }
+
     pub fn health(&self) -> Health {
         let unfilled = || {
             self.others.iter().find_map(|it| Some(format!("node {}: {}", it.node, it.source_failure()?.0)))

@@ -1,7 +1,7 @@
 //! Getting the guest's disk out of its replicas, once no node writes to them.
 //!
-//! It gives every write that the guest saw complete, or refuses, or says what it could not rule out. Unless it is told to, it
-//! gives no block that it has not checked.
+//! It gives every write that the guest saw complete, or refuses. Unless it is told to, it gives no copy that is not
+//! [proven](Evidence) to be the newest, and no block that it has not checked.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -11,7 +11,9 @@ use spanvm_units::NodeId;
 
 use crate::pulse::Pulse;
 use crate::salvage::Salvage;
-use crate::{Catalog, Error, Holdings, RunId, SealedCopy, Source, Stamp, Unchecked, layout};
+use crate::{
+    Catalog, Error, Evidence, FlushNumber, Holdings, RunId, SealedCopy, Source, Stamp, Unchecked, layout,
+};
 
 const MOST_OFFSETS_NAMED: usize = 16;
 
@@ -20,6 +22,8 @@ const MOST_OFFSETS_NAMED: usize = 16;
 pub struct Recovered {
     /// The node whose copy was read whole.
     pub node: NodeId,
+    /// The last change that it had.
+    pub synced: FlushNumber,
     /// A replica that could not be read, and may have got further. Its copy should be kept.
     pub unread: Option<NodeId>,
     /// What the user should be told, in sentences.
@@ -28,12 +32,11 @@ pub struct Recovered {
 
 /// Replaces `target` by the disk with a serial, from some folders of this machine. It changes none of them.
 ///
-/// A copy can be known to be stale only from another folder, or from what is `known` otherwise.
 /// `run` may be left out if the folders hold the disk for only one.
 pub fn recover(
     folders: &[impl AsRef<Path>],
     run: Option<RunId>,
-    known: Holdings,
+    evidence: Evidence,
     serial: &str,
     target: &Path,
     unchecked: Unchecked,
@@ -41,33 +44,32 @@ pub fn recover(
     let folders = Vec::from_iter(folders.iter().map(|folder| folder.as_ref().to_owned()));
     let run = find_run(&folders, run, serial)?.run;
     let sources = folders.into_iter().map(|folder| Ok((Holdings::of(&folder, run)?, folder)));
-    recover_from(&sources.collect::<Result<Vec<_>, Error>>()?, known, serial, target, unchecked)
+    recover_from(&sources.collect::<Result<Vec<_>, Error>>()?, evidence, serial, target, unchecked)
 }
 
-/// The same from any sources, each with its holdings. `known` is what the caller can add of its own.
+/// The same from any sources, each with its holdings.
 pub fn recover_from(
     sources: &[(Holdings, impl Source)],
-    mut known: Holdings,
+    evidence: Evidence,
     serial: &str,
     target: &Path,
     unchecked: Unchecked,
 ) -> Result<Recovered, Error> {
+    let mut known = evidence.holdings.clone();
     assert!(known.copies.is_empty(), "every copy has a source");
     sources.iter().for_each(|(holdings, _)| known.add(holdings.clone()));
     let owners = Vec::from_iter(
         sources.iter().flat_map(|(holdings, source)| holdings.copies.iter().map(move |_| source)),
     );
-    let trusted = Vec::from_iter(known.ranking().into_iter().map(|at| (owners[at], &known.copies[at])));
-    if trusted.is_empty() {
-        return Err(nothing_to_trust(&known, serial));
+    if known.copies.is_empty() {
+        return Err(Error::NoCopy(serial.to_owned()));
     }
-    if let Some(reason) = known.missing_evidence() {
-        return Err(Error::CannotTell(reason.to_owned()));
-    }
+    let newest = evidence.newest_copies(&known)?;
+    let trusted = Vec::from_iter(newest.into_iter().map(|at| (owners[at], &known.copies[at])));
     let (mut warnings, mut first_failure) = (Vec::new(), None);
     for (rank, &(_, copy)) in trusted.iter().enumerate() {
         match export(&trusted, rank, serial, target, unchecked, &mut warnings) {
-            Ok(()) => return Ok(account(&known, trusted[0].1, copy, warnings)),
+            Ok(()) => return Ok(account(&evidence, &known, trusted[0].1, copy, warnings)),
             Err(error) => {
                 warnings.push(format!("the replica of node {} was of no use: {error}", copy.seal.node));
                 first_failure.get_or_insert(error);
@@ -125,16 +127,23 @@ fn export(
     Ok(())
 }
 
-fn account(known: &Holdings, best: &SealedCopy, used: &SealedCopy, mut warnings: Vec<String>) -> Recovered {
+fn account(
+    evidence: &Evidence,
+    known: &Holdings,
+    best: &SealedCopy,
+    used: &SealedCopy,
+    mut warnings: Vec<String>,
+) -> Recovered {
     let node = used.seal.node;
     let unread = known.unheard_replica().or((best.stamp != used.stamp).then_some(best.seal.node));
-    warnings.extend(unread.map(|unread| {
-        format!(
-            "the replica of node {unread} could not be checked, so the disk is that of node {node}: it has every \
-             confirmed write, unless the guest went on without that node, or its folder was restored from a backup"
-        )
-    }));
-    Recovered { node, unread, warnings }
+    if evidence.is_waived {
+        warnings.push(format!("the disk is that of node {node}, and may lack confirmed writes"));
+    } else if let Some(unread) = unread {
+        warnings.push(format!(
+            "the replica of node {unread} could not be checked, so the disk is that of node {node}"
+        ));
+    }
+    Recovered { node, synced: used.stamp.unwrap_or_default().synced, unread, warnings }
 }
 
 /// The run that is `wanted`, or else the only one, of those whose disk with a serial is in some folders.
@@ -151,14 +160,4 @@ pub fn find_run(folders: &[PathBuf], wanted: Option<RunId>, serial: &str) -> Res
         return Err(Error::SeveralRuns(Vec::from_iter(runs.keys().map(RunId::to_string)).join(", ")));
     }
     runs.into_values().next().ok_or_else(|| Error::NoCopy(serial.to_owned()))
-}
-
-fn nothing_to_trust(known: &Holdings, serial: &str) -> Error {
-    let Some(stale) = known.copies.iter().map(|copy| &copy.seal).max_by_key(|seal| seal.born) else {
-        return Error::NoCopy(serial.to_owned());
-    };
-    let newest = known.newest.clone().unwrap_or_default();
-    let seeded = newest.replicas.iter().filter(|replica| replica.seeded);
-    let nodes = seeded.map(|replica| replica.node.to_string()).collect::<Vec<_>>().join(" and node ");
-    Error::OnlyStale { stale: stale.node, view: newest.id, nodes }
 }

@@ -13,7 +13,7 @@ use spanvm_units::{DiskNews, NodeId, Ruling, ViewId};
 use crate::keeper::Keeper;
 use crate::message::{Body, Message};
 use crate::primary::Primary;
-use crate::{CopySize, RunId, Storage, ViewRecord};
+use crate::{CopySize, FlushNumber, RunId, Storage, ViewRecord};
 
 /// Where the state machine's actions go.
 pub trait Outside {
@@ -143,6 +143,11 @@ impl<S: Storage> Replication<S> {
     /// How much room a copy takes, as far as this node knows.
     pub fn copy_size(&self) -> CopySize {
         self.copy_size
+    }
+
+    /// The last change that the guest was told of in this view, if this node has the devices.
+    pub fn confirmed(&self) -> FlushNumber {
+        self.primary.as_ref().map(Primary::confirmed).unwrap_or_default()
     }
 
     /// How the disks are.

@@ -74,6 +74,18 @@ impl Export {
         Self::try_begin(target, bytes).map_err(Error::on("replace", target))
     }
 
+    /// Removes the drafts that killed exports have left beside a target. The caller must keep other exports away from that target.
+    pub fn remove_drafts(target: &Path) {
+        let target = fs::canonicalize(target).unwrap_or_else(|_| target.to_owned());
+        let (prefix, entries) = (draft_prefix(&target), fs::read_dir(layout::parent(&target)));
+        for entry in entries.into_iter().flatten().flatten() {
+            if entry.file_name().to_string_lossy().starts_with(&prefix) {
+                // One that stays only wastes room.
+                let _ = fs::remove_file(entry.path());
+            }
+        }
+    }
+
     fn try_begin(target: &Path, bytes: u64) -> io::Result<Self> {
         let target = layout::if_present(fs::canonicalize(target))?.unwrap_or_else(|| target.to_owned());
         let old = layout::if_present(fs::metadata(&target))?;
@@ -81,7 +93,7 @@ impl Export {
             return Err(io::Error::other("it is not a regular file"));
         }
         let draft =
-            tempfile::Builder::new().prefix(".spanvm-export-").tempfile_in(layout::parent(&target))?;
+            tempfile::Builder::new().prefix(&draft_prefix(&target)).tempfile_in(layout::parent(&target))?;
         draft.as_file().set_len(bytes)?;
         if let Some(old) = old {
             // A rename would get around a file's being read-only.
@@ -117,6 +129,15 @@ impl Export {
             layout::sync_parent(&target)
         };
         replace().map_err(Error::on("replace", &target))
+    }
+}
+
+/// A draft's name tells its target. The draft of a draft counts for the same target.
+fn draft_prefix(target: &Path) -> String {
+    const PREFIX: &str = ".spanvm-export-";
+    match target.file_name().unwrap_or_default().to_string_lossy() {
+        name if name.starts_with(PREFIX) => format!("{name}-"),
+        name => format!("{PREFIX}{:016x}-", xxhash_rust::xxh3::xxh3_64(name.as_bytes())),
     }
 }
 

@@ -76,7 +76,7 @@ fn recovered(folders: &[&TempDir]) -> Result<(Vec<u8>, Recovered), Error> {
 
 fn recovered_with(folders: &[&TempDir], unchecked: Unchecked) -> Result<(Vec<u8>, Recovered), Error> {
     let target = tempfile::NamedTempFile::new().unwrap();
-    let how = recover(folders, None, Default::default(), "data", target.path(), unchecked)?;
+    let how = recover(folders, None, common::seen_end(), "data", target.path(), unchecked)?;
     let mut start = vec![0; 16 * BLOCK];
     File::open(target.path()).unwrap().read_exact_at(&mut start, 0).unwrap();
     Ok((start, how))
@@ -269,7 +269,9 @@ fn empty_record_never_lets_a_stale_copy_win() {
     File::create(run_folder(&b).join("view-2.json")).unwrap();
     File::create(run_folder(&c).join("view-3.json")).unwrap();
     assert_recovers(&[&a, &b, &c], 2);
-    assert!(matches!(recovered(&[&a, &c]), Err(Error::CannotTell(_))));
+    let outcome =
+        recover(&[&a, &c], None, Default::default(), "data", &c.path().join("disk"), Unchecked::Refuse);
+    assert!(matches!(outcome, Err(Error::Unproven(why)) if why.contains("view-3.json")));
 }
 
 #[test]

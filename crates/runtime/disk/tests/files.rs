@@ -21,7 +21,7 @@ fn folders<const N: usize>() -> [TempDir; N] {
 fn recovered(folders: &[&TempDir], run: Option<RunId>) -> Result<Vec<u8>, Error> {
     let scratch = tempdir().unwrap();
     let target = scratch.path().join("disk");
-    recover(folders, run, Default::default(), "data", &target, Unchecked::Refuse)
+    recover(folders, run, common::seen_end(), "data", &target, Unchecked::Refuse)
         .map(|_| fs::read(target).unwrap())
 }
 
@@ -304,4 +304,19 @@ fn disk_that_fails_its_test_or_hangs_in_it_is_in_doubt_and_keeps_its_record() {
     test(&mut cluster, true);
     assert!(recovered(&[&b], None).unwrap().starts_with(b"and last"));
     fs::read(draft).unwrap();
+}
+
+#[test]
+fn copy_keeps_its_stamp_if_it_is_resumed_and_suspended_with_no_write_between() {
+    let [a, b] = folders();
+    let mut cluster = Cluster::boot(a.path(), b.path());
+    cluster.write(0, b"before").unwrap();
+    [1, 2].into_iter().for_each(|node| cluster.kill(node));
+    let stamp = || spanvm_disk::Holdings::of(a.path(), RUN).unwrap().furthest;
+    let before = stamp();
+    spanvm_disk::adopt_copy(a.path(), RUN, spanvm_units::NodeId(3)).unwrap();
+    cluster.start(3, a.path());
+    cluster.enter_view(&[(3, SEEDED)]);
+    cluster.nodes[&3].tie_to_share(cluster.ruling.view).unwrap();
+    assert!(stamp() == before && before.synced.count > 0);
 }

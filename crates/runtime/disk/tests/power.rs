@@ -99,7 +99,7 @@ impl Replica {
         let outcome = recover(
             &[Path::new(self.root.path())],
             None,
-            Default::default(),
+            spanvm_disk::Evidence { last_view: Some(Default::default()), ..Default::default() },
             "data",
             &target,
             Unchecked::Refuse,

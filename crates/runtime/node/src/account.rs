@@ -60,6 +60,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
         }),
         detail: membership.advice,
         disks,
+        confirmed: guest.disks().confirmed(),
         suspension: membership.suspension,
         spent_through,
         client: board.map(|(_, client)| client),

@@ -150,8 +150,8 @@ pub enum Command {
         /// Which run's disk, if those folders hold several
         #[arg(long, value_name = "ID", requires = "from")]
         run: Option<RunId>,
-        /// Take the copy in those folders even if the run's state folder or other nodes show it to be stale
-        #[arg(long, requires = "from")]
+        /// Read a copy of the disk that is not proven to be the newest. DIR must be new or empty
+        #[arg(long)]
         stale: bool,
         /// Read the disk of a guest that has ended even if some of its blocks are damaged in every replica
         #[arg(long)]
@@ -229,8 +229,8 @@ pub enum Command {
         /// Which run's disk, if those folders hold several
         #[arg(long, value_name = "ID", requires = "from")]
         run: Option<RunId>,
-        /// Take the copy in those folders even if the run's state folder or other nodes show it to be stale
-        #[arg(long, requires = "from")]
+        /// Take a copy that is not proven to be the newest. --to must name a new file
+        #[arg(long, requires = "to")]
         stale: bool,
         /// The file to write [default: the run's --disk]
         #[arg(long, value_name = "FILE")]

@@ -86,14 +86,14 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
         Command::Cp { state, cluster, from, run, stale, path, folder, unchecked } => {
             reserved.extend(cluster.keys.iter().flat_map(|keys| [keys.clone(), key_file(keys)]));
             if from.is_empty() {
-                client::copy(&target(state, cluster)?, &path, &folder, &reserved, choice(unchecked))?
+                client::copy(&target(state, cluster)?, &path, &folder, &reserved, leniency(unchecked, stale))?
             } else {
                 client::copy_from(
-                    &client::Folders { paths: from, run, takes_stale: stale },
+                    &client::Folders { paths: from, run },
                     &path,
                     &folder,
                     &reserved,
-                    choice(unchecked),
+                    leniency(unchecked, stale),
                 )?
             }
         }
@@ -108,11 +108,11 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
         }
         Command::Drain { state, cluster, node } => client::drain(&target(state, cluster)?, node)?,
         Command::RecoverDisk { from, run, stale, to: Some(to), unchecked, .. } if !from.is_empty() => {
-            client::Folders { paths: from, run, takes_stale: stale }.recover_disk(&to, choice(unchecked))?;
+            client::Folders { paths: from, run }.recover_disk(&to, leniency(unchecked, stale))?;
             writeln!(io::stdout(), "the disk is in {}", to.display())?;
         }
-        Command::RecoverDisk { state, to, unchecked, .. } => {
-            let file = client::recover_disk(&find(state)?, to.as_deref(), choice(unchecked))?;
+        Command::RecoverDisk { state, to, unchecked, stale, .. } => {
+            let file = client::recover_disk(&find(state)?, to.as_deref(), leniency(unchecked, stale))?;
             writeln!(io::stdout(), "the disk is in {}", file.display())?;
         }
         Command::Init { folder, cluster, node_memory } => {
@@ -171,6 +171,7 @@ fn find(State { state }: State) -> Result<StateFolder> {
     Ok(StateFolder::find(state.as_deref())?)
 }
 
-fn choice(takes_unchecked: bool) -> Unchecked {
-    if takes_unchecked { Unchecked::Take } else { Unchecked::Refuse }
+fn leniency(takes_unchecked: bool, takes_stale: bool) -> client::Leniency {
+    let unchecked = if takes_unchecked { Unchecked::Take } else { Unchecked::Refuse };
+    client::Leniency { unchecked, takes_stale }
 }

@@ -200,6 +200,9 @@ impl Client {
             // If this cannot be saved, the root disk is kept although it need not be.
             let _ = self.state.set_holds_results(false);
         }
+        if matches!(outcome, Ok(Outcome::Finished(_)) | Err(Error::Lost(_))) {
+            ending::note_last_view(&self.state);
+        }
         // This hands the host the last bytes of its connections.
         drop(self.ports.lock().take());
         let Self { ref state, ref mut nodes, has_started, .. } = self;

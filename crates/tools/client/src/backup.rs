@@ -2,7 +2,9 @@
 
 use spanvm_control::key_file;
 use spanvm_disk::Stamp;
+use spanvm_units::ViewId;
 
+use crate::generation::{self, Generation};
 use crate::report::Survey;
 use crate::snapshot::Snapshot;
 use crate::state::{Run, Stage};
@@ -16,7 +18,7 @@ pub(crate) fn catch_up(state: &StateFolder, run: Run) -> Result<Run, Error> {
     {
         return Ok(run);
     }
-    check_nodes_are_here(state, &run)?;
+    check_is_no_copy(state, &run)?;
     if run.stage == Stage::Loading && has_started(state, &run)? {
         state.check_private()?;
         state.enter_stage(Stage::Started)?;
@@ -24,11 +26,27 @@ pub(crate) fn catch_up(state: &StateFolder, run: Run) -> Result<Run, Error> {
     state.run()
 }
 
-/// In a copy of a local run's folder the nodes' locks are free, as if they had died, and their replicas are old.
-fn check_nodes_are_here(state: &StateFolder, run: &Run) -> Result<(), Error> {
+/// Refuses a local run's folder if the guest has gone on in another.
+pub(crate) fn check_is_no_copy(state: &StateFolder, run: &Run) -> Result<(), Error> {
     if !run.is_local() || !state.census().is_ok_and(|live| live.is_empty()) {
         return Ok(());
     }
+    check_nodes_are_here(state, run)?;
+    // A folder that has lost its view may be the newest all the same.
+    if state.roster().assignments.is_empty() {
+        return Ok(());
+    }
+    check_generation(run, replicas::holdings(state, run).newest_view())
+}
+
+/// Refuses folders that know of no view after `newest`, if the run's `--disk` does.
+pub(crate) fn check_generation(run: &Run, newest: ViewId) -> Result<(), Error> {
+    let Some(record) = run.disk.as_deref().map(generation::beside) else { return Ok(()) };
+    if Generation::read(&record, run.id)?.view > newest { Err(Error::LeftBehind { record }) } else { Ok(()) }
+}
+
+/// In a copy of a local run's folder the nodes' locks are free, as if they had died, and their replicas are old.
+fn check_nodes_are_here(state: &StateFolder, run: &Run) -> Result<(), Error> {
     let own = Vec::from_iter(state.nodes().iter().filter_map(|node| node.last_member()));
     // The nodes there need not be those that the copy knows, since a resume starts new ones.
     let has_guest = |original: StateFolder| {
@@ -46,7 +64,7 @@ fn check_nodes_are_here(state: &StateFolder, run: &Run) -> Result<(), Error> {
 fn has_started(state: &StateFolder, run: &Run) -> Result<bool, Error> {
     let (survey, started) = (Survey::of(state, run)?, Run { stage: Stage::Started, ..run.clone() });
     if survey.best.is_some()
-        || replicas::evidence(state, &started).furthest != Stamp::default()
+        || replicas::holdings(state, &started).furthest != Stamp::default()
         || Snapshot::find(state, &started).is_ok()
     {
         Ok(true)

@@ -3,7 +3,6 @@
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use spanvm_disk::Unchecked;
 use spanvm_job::record::{Kind, Record};
 use spanvm_job::{Destination, Results};
 
@@ -11,7 +10,7 @@ use crate::machine::ROOT_SERIAL;
 use crate::protected::Protected;
 use crate::target::Target;
 use crate::visit::Visit;
-use crate::{Error, Folders, StateFolder, Subject, remains, replicas, say};
+use crate::{Error, Folders, Leniency, StateFolder, Subject, remains, replicas, say};
 
 /// Puts the guest's file at `path`, or the contents of its folder there, into `folder`. A guest that has ended is read
 /// from its root disk. Nothing takes the place of the `reserved` paths.
@@ -20,8 +19,9 @@ pub fn copy(
     path: &Path,
     folder: &Path,
     reserved: &[PathBuf],
-    unchecked: Unchecked,
+    leniency: Leniency,
 ) -> Result<(), Error> {
+    leniency.check_target(folder)?;
     let (origin, protected) = (in_guest(path), Protected::new(reserved));
     let open = |protected: Protected| Results::open(&Destination::new(&origin, folder, &protected.reserved)?);
     let state = match subject {
@@ -39,7 +39,7 @@ pub fn copy(
     let results = open(protected.with_run(state, &run))?;
     if has_ended {
         return remains::fetch(&origin, &results, |disk| {
-            replicas::export(state, &run, ROOT_SERIAL, disk, unchecked).map(drop)
+            replicas::export(state, &run, ROOT_SERIAL, disk, leniency).map(drop)
         });
     }
     copy_live(subject, &origin, &results).map_err(|error| match error {
@@ -73,8 +73,9 @@ pub fn copy_from(
     path: &Path,
     folder: &Path,
     reserved: &[PathBuf],
-    unchecked: Unchecked,
+    leniency: Leniency,
 ) -> Result<(), Error> {
+    leniency.check_target(folder)?;
     let nodes = &folders.paths[..];
     let (origin, mut protected) = (in_guest(path), Protected::new(&[nodes, reserved].concat()));
     // A local node's folder lies in the state folder of its run.
@@ -87,7 +88,7 @@ pub fn copy_from(
     }
     let results = Results::open(&Destination::new(&origin, folder, &protected.reserved)?)?;
     remains::fetch(&origin, &results, |disk| {
-        folders.export(ROOT_SERIAL, disk, unchecked).map(replicas::tell).map(drop)
+        folders.export(ROOT_SERIAL, disk, leniency).map(replicas::tell).map(drop)
     })
 }
 

@@ -18,6 +18,8 @@ use spanvm_disk::{Export, Extents, Recovered, Unchecked};
 use spanvm_job::{if_present, resolve};
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::evidence::Leniency;
+use crate::generation::Generation;
 use crate::machine::DATA_SERIAL;
 use crate::state::Run;
 use crate::{Error, StateFolder, replicas};
@@ -86,14 +88,17 @@ pub(crate) fn write_back(
     unchecked: Unchecked,
 ) -> Result<Recovered, Error> {
     let _claim = claim_disk(disk)?;
-    let export = Export::begin(disk, 0)?;
-    let recovered = replicas::export(state, run, DATA_SERIAL, export.draft(), unchecked)?;
+    Export::remove_drafts(disk);
+    let (export, leniency) = (Export::begin(disk, 0)?, Leniency { unchecked, takes_stale: false });
+    let recovered = replicas::export(state, run, DATA_SERIAL, export.draft(), leniency)?;
     // It is compared last, to leave the least time for another change.
     let has_changed = would_undo_writes(disk, run.disk_digest, export.draft())?;
     if has_changed || resolve(disk).map_err(Error::file("use", disk))? != disk {
         return Err(Error::DiskChanged { disk: disk.to_owned(), folder: state.path().to_owned() });
     }
     export.finish()?;
+    // The disk is saved even if this fails, and its new content keeps an older copy from replacing it.
+    let _ = Generation { view: recovered.synced.view, confirmed: recovered.synced }.note(state, run);
     Ok(recovered)
 }
 

@@ -37,6 +37,13 @@ impl Grounds {
     }
 }
 
+/// Notes that the client has seen the guest end. If this cannot be saved, the proof of the newest disk takes two replicas.
+pub(crate) fn note_last_view(state: &StateFolder) {
+    let roster = state.roster();
+    let last_view = (!roster.assignments.is_empty()).then_some(roster.view);
+    let _ = state.run().and_then(|run| state.save_run(&Run { last_view, ..run }));
+}
+
 /// Ends a run in good order.
 pub(crate) fn end(
     state: &StateFolder,
@@ -102,7 +109,7 @@ pub(crate) fn conclude(state: &StateFolder, run: &Run) -> Result<(), Error> {
         }
         let recovered = outcome.inspect_err(|_| {
             say(format_args!(
-                "the disk is still in its replicas: see `spanvm recover-disk --state {}`",
+                "the disk is still in its replicas: `spanvm recover-disk --state {0}` saves it, and `spanvm rm --force --state {0}` gives it up",
                 state.path().display()
             ));
         })?;

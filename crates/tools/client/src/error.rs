@@ -83,6 +83,12 @@ pub enum Error {
         "{} is a copy of a state folder, and the guest's nodes run in the original: give that one as --state", .0.display()
     )]
     CopiedFolder(PathBuf),
+    #[error(
+        "the guest has gone on since these folders were copied or backed up, as {} shows: use those in which it last ran, and free these with `spanvm rm`; if those are gone, `spanvm recover-disk --stale --to FILE` saves this older disk", .record.display()
+    )]
+    LeftBehind { record: PathBuf },
+    #[error("{} is there already, and --stale replaces nothing: name a new file, or for `cp` a new or empty folder", .0.display())]
+    StaleOverExisting(PathBuf),
     #[error("there is no folder of this user's to keep the run's state in: name one with --state")]
     NoHome,
     #[error("found no guest: if it was started with --state, give the same here")]

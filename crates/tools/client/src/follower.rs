@@ -20,6 +20,7 @@ use spanvm_units::Epoch;
 
 use crate::canvass::{Canvass, Sighting};
 use crate::folders::mark_departed;
+use crate::generation::Recorder;
 use crate::host_files::FileServer;
 use crate::loss::{Inquest, Witnesses};
 use crate::narrator::Narrator;
@@ -50,6 +51,7 @@ pub(crate) struct Follower {
     keys: Keys,
     tenure: Arc<Tenure>,
     spending: Spending,
+    generations: Recorder,
     /// There until the first commit of a guest that this client has switched on. It counts from the last sign of health.
     start: Option<Stopwatch>,
     /// The newest view.
@@ -82,6 +84,7 @@ impl Follower {
             start: tenure.has_begun().then(Stopwatch::start),
             tenure,
             spending: Spending::default(),
+            generations: Recorder::start(&state, &run),
             roster: Roster::default(),
             patience: SILENCE,
             canvass: None,
@@ -284,6 +287,7 @@ impl Follower {
             self.roster.replicas.clone_from(&status.roster.replicas);
             self.state.save_roster(&self.roster).ok();
         }
+        self.generations.handle_status(status);
         Ok(())
     }
 

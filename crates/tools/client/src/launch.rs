@@ -15,8 +15,8 @@ use spanvm_disk::{Extents, RunId};
 use spanvm_membership::{Member, Shape, View, layout_of, place, place_replicas};
 use spanvm_units::{NodeId, PAGE_BYTES, PageNumber, REPLICAS};
 
+use crate::evidence::Origin;
 use crate::fanout::try_fan_out;
-use crate::folders::Origin;
 use crate::machine::Machine;
 use crate::plan::allows_hub;
 use crate::recruit::Recruit;

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use spanvm_control::GuestState::{Frozen, Stopped};
-use spanvm_disk::Unchecked;
+use spanvm_disk::Export;
 use spanvm_job::resolve;
 
 use crate::backup::catch_up;
@@ -14,20 +14,21 @@ use crate::machine::DATA_SERIAL;
 use crate::replicas::export;
 use crate::snapshot::Snapshot;
 use crate::state::Stage;
-use crate::{Error, OWN_ERROR, StateFolder, Subject, ending, status};
+use crate::{Error, Leniency, OWN_ERROR, StateFolder, Subject, ending, status};
 
 /// Writes a run's disk to `target`, or else back to its `--disk` file, and returns which.
 ///
 /// A guest that still runs is refused, and without a `target` so is one that may live in a snapshot. A frozen one is left as it is if there is a `target`, and otherwise ended.
-/// Only a `target` takes unchecked blocks, so that they never cost the user the `--disk` file or the replicas.
+/// Only a `target` takes unchecked blocks or a stale copy, so that they never cost the user the `--disk` file or the replicas.
 pub fn recover_disk(
     state: &StateFolder,
     target: Option<&Path>,
-    unchecked: Unchecked,
+    leniency: Leniency,
 ) -> Result<PathBuf, Error> {
     let run = state.run()?;
     let disk = run.disk.clone().ok_or(Error::NoDisk)?;
-    let run = if state.has_client() { run } else { catch_up(state, run)? };
+    target.map_or(Ok(()), |target| leniency.check_target(target))?;
+    let run = if state.has_client() || leniency.takes_stale { run } else { catch_up(state, run)? };
     if !matches!(status(&Subject::State(state.clone()))?.state, Frozen | Stopped) {
         return Err(Error::GuestLives { folder: state.path().to_owned() });
     }
@@ -35,12 +36,15 @@ pub fn recover_disk(
         (_, Stage::Ended) if run.disk_has_changed => return Err(Error::NoRemains),
         (None, Stage::Ended) => {}
         (Some(_), Stage::Ended) => return Err(Error::DiskSaved(disk)),
-        (Some(target), _) if resolve(target).map_err(Error::file("use", target))? == disk => {
-            write_back(state, &run, &disk, unchecked)?;
+        (Some(target), _)
+            if !leniency.takes_stale && resolve(target).map_err(Error::file("use", target))? == disk =>
+        {
+            write_back(state, &run, &disk, leniency.unchecked)?;
         }
         (Some(target), _) => {
             let _claim = claim_disk(target)?;
-            return export(state, &run, DATA_SERIAL, target, unchecked).map(|_| target.to_owned());
+            Export::remove_drafts(target);
+            return export(state, &run, DATA_SERIAL, target, leniency).map(|_| target.to_owned());
         }
         (None, _) => {
             let _lock = state.lock()?;

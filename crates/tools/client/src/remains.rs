@@ -5,8 +5,11 @@
 
 use std::path::Path;
 
+use spanvm_disk::Export;
 use spanvm_job::{Ext4, RESULTS_PATH, Results, salvage};
 
+use crate::backup::check_is_no_copy;
+use crate::data_disk::claim_disk;
 use crate::ending::Grounds;
 use crate::local::LocalNodes;
 use crate::state::{Run, Stage};
@@ -47,6 +50,9 @@ pub(crate) fn fetch(
 /// A replica that cannot be found may only be out of reach, so it takes `force` to give up a disk that awaits its writing back, or
 /// to forget a run whose replicas cannot be freed.
 pub fn remove(state: &StateFolder, force: bool) -> Result<(), Error> {
+    if remove_if_left_behind(state)? {
+        return Ok(());
+    }
     let removable = || {
         let (run, folder) = (state.run()?, state.path().to_owned());
         match run.stage {
@@ -75,6 +81,11 @@ pub fn remove(state: &StateFolder, force: bool) -> Result<(), Error> {
         ending::stop_nodes(state, &mut LocalNodes::of(state), OWN_ERROR, Grounds::Force)?;
     }
     if run.has_unsaved_disk() {
+        if let Some(disk) = &run.disk
+            && let Ok(_claim) = claim_disk(disk)
+        {
+            Export::remove_drafts(disk);
+        }
         (run.exit_status, run.disk_has_changed) = (Some(OWN_ERROR), true);
     }
     state.save_run(&Run { stage: Stage::Ended, holds_results: false, ..run.clone() })?;
@@ -84,4 +95,19 @@ pub fn remove(state: &StateFolder, force: bool) -> Result<(), Error> {
         state.remove()?;
     }
     Ok(())
+}
+
+/// Frees a copy of a local run's folder, if the guest has gone on in another. It touches nothing that the two share.
+fn remove_if_left_behind(state: &StateFolder) -> Result<bool, Error> {
+    let run = state.run()?;
+    let is_behind =
+        || matches!(check_is_no_copy(state, &run), Err(Error::CopiedFolder(_) | Error::LeftBehind { .. }));
+    if run.stage == Stage::Ended || !is_behind() {
+        return Ok(false);
+    }
+    let _lock = state.lock()?;
+    let (stage, exit_status, disk_has_changed) = (Stage::Ended, Some(OWN_ERROR), run.disk.is_some());
+    state.save_run(&Run { stage, exit_status, disk_has_changed, holds_results: false, ..run.clone() })?;
+    state.nodes().iter().try_for_each(|node| spanvm_disk::discard(&node.0, run.id))?;
+    Ok(true)
 }

@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use spanvm_control::{CallError, Connection, Reply, Request, Roster};
 use spanvm_disk::{
-    Error as DiskError, Holdings, Recovered, RunId, Seal, Sink, Source, Unchecked, ViewRecord, recover_from,
+    Error as DiskError, Holdings, Recovered, RunId, Seal, Sink, Source, ViewRecord, recover_from,
 };
 use spanvm_transport::Keys;
 
+use crate::evidence::{Leniency, explain, hear_client, hear_the_rest};
 use crate::fanout::fan_out;
 use crate::state::{Run, Stage};
 use crate::{Error, StateFolder, load_keys, say};
@@ -28,21 +29,27 @@ pub(crate) fn export(
     run: &Run,
     serial: &str,
     target: &Path,
-    unchecked: Unchecked,
+    leniency: Leniency,
 ) -> Result<Recovered, Error> {
     let keys = load_keys(&run.keys)?;
-    match recover_from(&sources(state, run, Some(&keys)), last_seen(state), serial, target, unchecked) {
+    let sources = sources(state, run, Some(&keys));
+    let evidence = leniency.evidence(|evidence| {
+        hear_client(evidence, state, run)?;
+        let copy = sources.iter().find_map(|(holdings, _)| holdings.copies.first());
+        copy.map_or(Ok(()), |copy| hear_the_rest(evidence, &copy.seal.catalog, [], Some(state)))
+    })?;
+    match recover_from(&sources, evidence, serial, target, leniency.unchecked) {
         Ok(recovered) => Ok(tell(recovered)),
-        Err(DiskError::NoCopy(_) | DiskError::OnlyStale { .. }) => Err(Error::NoReplica),
-        Err(error) => Err(error.into()),
+        Err(DiskError::NoCopy(_)) => Err(Error::NoReplica),
+        Err(error) => Err(explain(error)),
     }
 }
 
-/// All that the state folder and the run's nodes know by which a copy could be shown to be stale.
-pub(crate) fn evidence(state: &StateFolder, run: &Run) -> Holdings {
+/// What the run's nodes hold, and the client's last view.
+pub(crate) fn holdings(state: &StateFolder, run: &Run) -> Holdings {
     let (keys, mut all) = (load_keys(&run.keys).ok(), last_seen(state));
     sources(state, run, keys.as_ref()).into_iter().for_each(|(holdings, _)| all.add(holdings));
-    Holdings { newest: all.newest, furthest: all.furthest, ..Holdings::default() }
+    all
 }
 
 /// The run's local folders, and those of its other nodes that answer.

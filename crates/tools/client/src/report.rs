@@ -445,6 +445,7 @@ mod tests {
                 disks: Default::default(),
                 suspension: Default::default(),
                 spent_through: None,
+                confirmed: Default::default(),
                 client: None,
             };
             let (member, activity) = (member(id), Activity::Member(status));

@@ -16,9 +16,10 @@ use spanvm_membership::{Suspension, View, view_after_suspension};
 use spanvm_transport::{Keys, RESUMABLE_VERSIONS, VERSION};
 use spanvm_units::NodeId;
 
-use crate::backup::catch_up;
+use crate::backup::{catch_up, check_generation};
 use crate::data_disk::claim_disk;
 use crate::fanout::fan_out;
+use crate::generation::{self, Generation};
 use crate::local::LocalNodes;
 use crate::recruit::Recruit;
 use crate::report::Survey;
@@ -49,6 +50,8 @@ pub fn resume(state: &StateFolder, cluster: Option<(Vec<SocketAddr>, PathBuf)>) 
     run.stage = catch_up(state, run.clone())?.stage;
     if let Some(snapshot) = snapshot_to_go_on_from(state, &run)? {
         let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
+        check_generation(&run, snapshot.last_view)?;
+        generation::create_files(state, &run)?;
         let mut nodes = LocalNodes::of(state);
         restore(state, &run, &mut nodes, &snapshot).inspect_err(|_| nodes.kill())?;
     } else if run.stage == Stage::Suspended {
@@ -111,6 +114,7 @@ fn restore(state: &StateFolder, run: &Run, nodes: &mut LocalNodes, snapshot: &Sn
     let view = view_after_suspension(held.clone(), lost).expect("the guest can do without that member");
     snapshot.note(state)?;
     state.save_roster(&Roster::from(&*view))?;
+    Generation { view: view.id, ..Generation::default() }.note(state, run)?;
     state.save_run(&Run { stage: Stage::Started, version: VERSION, ..run.clone() })?;
     events::record(state, &Event::Resumed);
     // A node that fails from here on is the guest's affair: it is a member that has gone silent.

@@ -140,6 +140,7 @@ fn set_up(
         fs::remove_dir(&streams).map_err(Error::file("use", &streams))?;
     }
     folder::create_private(&streams).map_err(Error::file("make", &streams))?;
+    crate::generation::create_files(&client.state, run)?;
     if run.is_local() {
         folder::create_private(&run.keys).map_err(Error::file("keep the key in", &run.keys))?;
         load_keys(&run.keys).map(drop).or_else(|_| keygen(&run.keys))?;
@@ -253,6 +254,7 @@ impl RunOptions {
             shares: self.request.share_places()?,
             temporary: self.state.is_none(),
             is_lost: false,
+            last_view: None,
         })
     }
 }

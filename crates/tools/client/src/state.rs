@@ -17,6 +17,7 @@ use spanvm_disk::RunId;
 use spanvm_forward::Forward;
 use spanvm_job::{Place, if_present, resolve};
 use spanvm_symbols::Sources;
+use spanvm_units::ViewId;
 
 use crate::data_disk::Digest;
 use crate::{Error, Size};
@@ -79,6 +80,9 @@ pub(crate) struct Run {
     /// Whether its client ended it because its nodes had died.
     #[serde(default)]
     pub is_lost: bool,
+    /// The view in which a client saw the guest end, if one did. Any replica of that view has every write.
+    #[serde(default)]
+    pub last_view: Option<ViewId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

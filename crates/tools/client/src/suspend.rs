@@ -17,6 +17,7 @@ use spanvm_membership::Suspension;
 use spanvm_transport::Keys;
 
 use crate::fanout::fan_out;
+use crate::generation::Generation;
 use crate::local::LocalNodes;
 use crate::snapshot::Snapshot;
 use crate::state::{Run, Stage};
@@ -115,6 +116,10 @@ pub(crate) fn settle(state: &StateFolder, run: &Run, nodes: &mut LocalNodes) -> 
     // No client may have seen the last views.
     let held = snapshot.as_ref().map(|snapshot| Roster::from(&*snapshot.held));
     held.filter(|held| held.view > state.roster().view).map_or(Ok(()), |held| state.save_roster(&held))?;
+    if let Some(snapshot) = &snapshot {
+        // The guest is saved even if this fails.
+        let _ = Generation { view: snapshot.held.id, ..Generation::default() }.note(state, run);
+    }
     events::record(state, &Event::Suspended);
     for path in [state.streams(), state.console_log()] {
         sync_tree(&path).map_err(Error::file("sync", &path))?;

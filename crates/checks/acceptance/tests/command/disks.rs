@@ -1,6 +1,7 @@
 //! The disks under the nodes fill up, hang or are damaged. A run may fail then, but never give a wrong answer.
 
 use std::fs::{self, File};
+use std::mem::ManuallyDrop;
 use std::os::unix::fs::{FileExt, symlink};
 use std::path::PathBuf;
 use std::process::Command;
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::Value;
 use spanvm_acceptance::{Process, Sandbox, Signal, guest, signal};
+use spanvm_disk::Export;
 
 use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
 use crate::{
@@ -85,9 +87,10 @@ fn plan_counts_inputs_scratch_and_results() {
         let plan: serde_json::Value = serde_json::from_str(&finished.stdout).unwrap();
         (finished.code, plan["storage"]["folder_bytes"].as_u64().unwrap() >> 30)
     };
-    assert_eq!(plan("--scratch 4G --server-disk 8G"), (Some(0), 7));
-    assert_eq!(plan("--scratch 4G --server-disk 7G"), (Some(1), 7));
-    assert_eq!(plan("--scratch 14G"), (Some(0), 17), "the image has 16 GiB, and grows");
+    assert_eq!(plan("--scratch 4G --server-disk 9G"), (Some(0), 8));
+    assert_eq!(plan("--scratch 4G --server-disk 8G"), (Some(1), 8), "the snapshot takes 1 GiB of that");
+    assert_eq!(plan("--scratch 4G --server-disk 7G"), (Some(1), 8));
+    assert_eq!(plan("--scratch 14G"), (Some(0), 18), "the image has 16 GiB, and grows");
     assert_eq!(plan("--scratch 9T").0, Some(1), "it grows to 8 TiB");
 }
 
@@ -111,6 +114,27 @@ fn cut_power(sandbox: &Sandbox, run: Process) -> String {
     sandbox.processes().into_iter().for_each(|node| signal(node, Signal::KILL));
     wait_until("every node has died", || sandbox.processes().is_empty().then_some(()));
     console
+}
+
+/// So that a test of another kind of evidence does not pass by this one.
+fn forget_generation(sandbox: &Sandbox) {
+    for name in [".data.img.generation", "state/streams/generation"] {
+        fs::remove_file(sandbox.path(name)).unwrap();
+    }
+}
+
+/// One replica is left, which proves nothing, and has every write all the same.
+pub fn assert_lone_replica_has_flushed_writes(sandbox: &Sandbox, console: &str) {
+    refused(sandbox, sandbox.spanvm("recover-disk").args(["--to", "saved"]), "--stale");
+    assert!(fs::read(sandbox.path("data.img")).unwrap().iter().all(|&byte| byte == 0));
+    refused(
+        sandbox,
+        sandbox.spanvm("recover-disk").args(["--to", "data.img", "--stale"]),
+        "replaces nothing",
+    );
+    succeed(sandbox, sandbox.spanvm("recover-disk").args(["--to", "saved", "--stale"]));
+    fs::rename(sandbox.path("saved"), sandbox.path("data.img")).unwrap();
+    assert_flushed_writes_saved(sandbox, console);
 }
 
 fn run_folder(sandbox: &Sandbox, node: usize) -> PathBuf {
@@ -149,6 +173,7 @@ fn recovery_refuses_a_replica_that_only_a_lost_view_could_show_to_be_stale() {
     see_more_flushes(&mut run);
     cut_power(&sandbox, run);
     File::create(sandbox.path("state/view.json")).unwrap();
+    forget_generation(&sandbox);
     (1..3).for_each(|node| fs::remove_dir_all(run_folder(&sandbox, node)).unwrap());
     refused(&sandbox, sandbox.spanvm("recover-disk").args(["--to", "copy"]), "view.json");
 }
@@ -208,8 +233,7 @@ fn fill_on_a_bad_disk(nodes: usize, spoil: impl Fn(&Sandbox, &Value)) {
     see_more_flushes(&mut run);
     let console = cut_power(&sandbox, run);
     (0..4).for_each(|node| fs::remove_dir_all(run_folder(&sandbox, node)).unwrap());
-    succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
-    assert_flushed_writes_saved(&sandbox, &console);
+    assert_lone_replica_has_flushed_writes(&sandbox, &console);
 }
 
 #[test]
@@ -236,9 +260,10 @@ fn recovery_gives_blocks_that_it_cannot_check_only_when_told_to() {
     let run = crate::start(&sandbox, "--nodes 3 --memory 256M --disk data.img", job);
     let nodes = protected_on(&sandbox, 3);
     cut_power(&sandbox, run);
-    (1..3).for_each(|node| fs::remove_dir_all(sandbox.path(&format!("state/node{node}"))).unwrap());
-    let image = run_folder(&sandbox, 0).join(format!("copy-0-{}/1.img", nodes[0]["id"]));
-    File::options().write(true).open(image).unwrap().write_all_at(b"?", 20_000).unwrap();
+    for (node, member) in nodes.iter().enumerate() {
+        let image = run_folder(&sandbox, node).join(format!("copy-0-{}/1.img", member["id"]));
+        File::options().write(true).open(image).unwrap().write_all_at(b"?", 20_000).unwrap();
+    }
 
     let finished = sandbox.start(&mut sandbox.spanvm("recover-disk")).finish(LIMIT);
     assert!(finished.code == Some(125) && finished.stderr.contains("--unchecked"), "{finished}");
@@ -366,6 +391,7 @@ fn stale_folder_alone_is_refused_while_anything_else_of_its_run_can_show_that() 
     succeed(&sandbox, Command::new("cp").args(["-a", "state/node0", "stale"]));
     succeed(&sandbox, &mut spanvm("recover-disk --from state/node1 --to data.img"));
     assert_flushed_writes_saved(&sandbox, &console);
+    forget_generation(&sandbox);
     let assert_refused = |folder: &str| {
         refused(&sandbox, &mut spanvm(&format!("recover-disk --from {folder} --to copy")), "--stale");
         assert!(!sandbox.path("copy").exists());
@@ -388,7 +414,7 @@ fn stale_folder_alone_is_refused_while_anything_else_of_its_run_can_show_that() 
     assert_refused("marked");
     fs::write(sandbox.path("marked/superseded.json"), "damaged").unwrap();
     assert_refused("marked");
-    succeed(&sandbox, &mut spanvm("recover-disk --from marked --to taken --stale"));
+    succeed(&sandbox, &mut spanvm("recover-disk --from marked --to again --stale"));
 }
 
 #[test]
@@ -421,15 +447,20 @@ fn disk_that_has_changed_is_not_replaced_from_a_folder_even_without_the_state_fo
     let (run, _) = start_writing(&sandbox);
     let console = cut_power(&sandbox, run);
     fs::rename(sandbox.path("state/node1"), sandbox.path("folder")).unwrap();
+    fs::rename(sandbox.path("state/node2"), sandbox.path("second")).unwrap();
     fs::remove_dir_all(sandbox.path("state")).unwrap();
     for _ in 0..2 {
-        succeed(&sandbox, &mut spanvm("recover-disk --from folder --to data.img"));
+        succeed(&sandbox, &mut spanvm("recover-disk --from folder --from second --to data.img"));
         assert_flushed_writes_saved(&sandbox, &console);
     }
     File::options().write(true).open(sandbox.path("data.img")).unwrap().write_all_at(b"newer", 0).unwrap();
     symlink("data.img", sandbox.path("alias")).unwrap();
     for target in ["data.img", "alias"] {
-        refused(&sandbox, &mut spanvm(&format!("recover-disk --from folder --to {target}")), "has changed");
+        refused(
+            &sandbox,
+            &mut spanvm(&format!("recover-disk --from folder --from second --to {target}")),
+            "has changed",
+        );
     }
     assert!(fs::read(sandbox.path("data.img")).unwrap().starts_with(b"newer"));
 }
@@ -453,4 +484,54 @@ fn disk_that_is_resting_is_tried_in_time_for_a_failover() {
     signal(pid(&nodes[1]), Signal::KILL);
     let lost = wait_until("the guest has failed over", || find("was lost"));
     assert!(find("works again").is_some_and(|mended| mended < lost), "{}", sandbox.status());
+}
+
+#[test]
+fn backup_of_every_folder_is_refused_by_the_generation_beside_the_disk() {
+    let sandbox = Sandbox::new();
+    let (mut run, _) = start_writing(&sandbox);
+    // Files come and go meanwhile, which `cp` reports.
+    sandbox.start(Command::new("cp").args(["-a", "state", "backup"])).finish(LIMIT);
+    // Two notes can be on their way.
+    for _ in 0..4 {
+        see_more_flushes(&mut run);
+        let noted = || fs::read(sandbox.path(".data.img.generation")).unwrap();
+        let before = noted();
+        wait_until("a later generation is noted", || (noted() != before).then_some(()));
+    }
+    cut_power(&sandbox, run);
+    fs::remove_dir_all(sandbox.path("state")).unwrap();
+    fs::rename(sandbox.path("backup"), sandbox.path("state")).unwrap();
+    let all = "recover-disk --from state/node0 --from state/node1 --from state/node2 --to copy";
+    for words in [all, "recover-disk --state state --to copy", "stop --force --state state"] {
+        let finished = sandbox.start(&mut spanvm(words)).finish(LIMIT);
+        assert!(finished.code == Some(125) && finished.stderr.contains("--stale"), "{finished}");
+    }
+    assert!(fs::read(sandbox.path("data.img")).unwrap().iter().all(|&byte| byte == 0));
+    succeed(&sandbox, sandbox.spanvm("recover-disk").args(["--to", "copy", "--stale", "--unchecked"]));
+    succeed(&sandbox, sandbox.spanvm("rm").arg("--force"));
+}
+
+#[test]
+fn one_replica_is_written_back_if_the_client_saw_the_end_and_old_drafts_are_removed() {
+    let sandbox = Sandbox::new();
+    let disk = blank_disk(&sandbox);
+    let mut run = crate::start(
+        &sandbox,
+        "--nodes 3 --memory 256M --disk data.img",
+        "echo own >/dev/vdb; echo ready; read",
+    );
+    // A change to the file keeps this client from writing it back.
+    let change = |byte| File::options().write(true).open(&disk).unwrap().write_all_at(&[byte], 0).unwrap();
+    change(1);
+    run.send(b"\n");
+    assert_eq!(run.finish(LIMIT).code, Some(125));
+    change(0);
+    (0..2).for_each(|node| fs::remove_dir_all(sandbox.path(&format!("state/node{node}"))).unwrap());
+    let abandon = |target: &PathBuf| ManuallyDrop::new(Export::begin(target, 0).unwrap()).draft().to_owned();
+    let (draft, anothers) = (abandon(&disk), abandon(&sandbox.path("other.img")));
+    let inner = abandon(&draft);
+    succeed(&sandbox, &mut sandbox.spanvm("attach"));
+    assert!(fs::read(&disk).unwrap().starts_with(b"own"));
+    assert!(!draft.exists() && !inner.exists() && anothers.exists());
 }

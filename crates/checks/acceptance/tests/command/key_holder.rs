@@ -6,6 +6,7 @@ use spanvm_acceptance::{Sandbox, Signal, signal};
 use spanvm_transport::{Keys, connect_client};
 
 use crate::cluster::Cluster;
+use crate::disks::assert_lone_replica_has_flushed_writes;
 use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
 use crate::{
     ENDLESS, LIMIT, assert_progress_is_whole, pid, protected_on, read, refused, spanvm, start,
@@ -133,8 +134,7 @@ fn node_that_is_told_to_stop_stays_until_the_only_copy_has_been_read() {
     signal(holder.id(), Signal::TERM);
     wait_until("it says why it stays", || holder.stderr().contains("waiting for a client").then_some(()));
 
-    succeed(&sandbox, &mut sandbox.spanvm("recover-disk"));
-    assert_flushed_writes_saved(&sandbox, &console);
+    assert_lone_replica_has_flushed_writes(&sandbox, &console);
 }
 
 #[test]
@@ -149,8 +149,9 @@ fn node_that_was_told_to_stop_before_its_guest_ended_stays_for_the_only_copy_too
     wait_until("the user was told", || run.stderr().contains("frozen").then_some(()));
     signal(holder.id(), Signal::TERM);
     wait_until("it has heard", || holder.stderr().contains("told to stop").then_some(()));
-    succeed(&sandbox, sandbox.spanvm("stop").arg("--force"));
-    assert_flushed_writes_saved(&sandbox, &run.finish(LIMIT).stdout);
+    assert_eq!(sandbox.start(sandbox.spanvm("stop").arg("--force")).finish(LIMIT).code, Some(125));
+    assert_lone_replica_has_flushed_writes(&sandbox, &run.finish(LIMIT).stdout);
+    succeed(&sandbox, sandbox.spanvm("rm").arg("--force"));
     assert_eq!(holder.finish(LIMIT).code, Some(0));
 }
 

@@ -346,3 +346,29 @@ fn force_ends_a_run_whose_cluster_and_key_are_gone() {
     }
     succeed(&sandbox, &mut toy(&sandbox, "", "test=hello"));
 }
+
+#[test]
+fn copy_that_the_guest_has_left_behind_is_refused_and_can_be_removed() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let write_and_suspend = |command: &mut Command| {
+        let mut run = sandbox.start(command);
+        run.wait_for("flushed version=", LIMIT);
+        protected_on(&sandbox, 3);
+        succeed(&sandbox, &mut sandbox.spanvm("suspend"));
+        run.finish(LIMIT).stdout
+    };
+    let mut console = write_and_suspend(&mut toy(&sandbox, "--nodes 3 --disk data.img", ENDLESS_WRITES));
+    shell(&sandbox, "cp -a state copy");
+    console += &write_and_suspend(&mut sandbox.spanvm("resume"));
+    shell(&sandbox, "mv state moved");
+    for verb in ["stop", "stop --force", "attach", "resume", "recover-disk", "recover-disk --to saved"] {
+        refused(&sandbox, &mut spanvm(&format!("{verb} --state copy")), "has gone on since");
+    }
+    succeed(&sandbox, &mut spanvm("recover-disk --state copy --stale --to saved"));
+    succeed(&sandbox, &mut spanvm("rm --state copy"));
+    shell(&sandbox, "! ls copy/node?/disks/*/copy-*");
+    assert!(read(&sandbox, "data.img").bytes().all(|byte| byte == 0));
+    succeed(&sandbox, &mut spanvm("stop --state moved"));
+    assert_flushed_writes_saved(&sandbox, &console);
+}

@@ -8,6 +8,7 @@ use std::time::Duration;
 use spanvm_acceptance::{Sandbox, Signal, signal};
 
 use crate::cluster::Cluster;
+use crate::disks::assert_lone_replica_has_flushed_writes;
 use crate::members::{assert_flushed_writes_saved, leave_writer};
 use crate::{
     ENDLESS, LIMIT, blank_disk, protected_on, read, refused, spanvm, start, strike_devices, succeed, toy,
@@ -57,8 +58,9 @@ fn one_frozen_member_ends_a_run_only_by_force() {
     cluster.nodes.truncate(1);
     wait_until("one says that it is frozen", says_frozen);
     refused(&sandbox, &mut sandbox.spanvm("stop"), "stop --force");
-    assert!(succeed(&sandbox, sandbox.spanvm("stop").arg("--force")).stderr.contains("too few members"));
-    assert_flushed_writes_saved(&sandbox, &console);
+    let finished = sandbox.start(sandbox.spanvm("stop").arg("--force")).finish(LIMIT);
+    assert!(finished.code == Some(125) && finished.stderr.contains("too few members"), "{finished}");
+    assert_lone_replica_has_flushed_writes(&sandbox, &console);
 }
 
 /// The two that are missing may be all that is left of the guest, and run on behind a firewall.

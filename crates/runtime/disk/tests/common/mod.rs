@@ -200,3 +200,8 @@ impl Cluster {
         }
     }
 }
+
+/// A client's word that the guest has ended, so that one copy will do unless the folders show it to be stale.
+pub fn seen_end() -> spanvm_disk::Evidence {
+    spanvm_disk::Evidence { last_view: Some(ViewId::default()), ..Default::default() }
+}

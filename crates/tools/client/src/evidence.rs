@@ -1,0 +1,120 @@
+//! Gathering all that could show a copy of the disks to be the newest, or to be stale.
+//!
+//! Each copy says where its run began. So whichever folders are read, the run's first state folder is heard too if it is
+//! still there, with its nodes, and so is the generation beside its `--disk`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use spanvm_disk::{Catalog, Error as DiskError, Evidence, Holdings, Unchecked};
+use spanvm_job::resolve;
+
+use crate::data_disk::Digest;
+use crate::generation::{self, Generation};
+use crate::state::Run;
+use crate::{Error, StateFolder, replicas};
+
+/// What the user lets a recovery take, beyond what is proven.
+#[derive(Clone, Copy, Debug)]
+pub struct Leniency {
+    /// What becomes of blocks that are damaged in every replica.
+    pub unchecked: Unchecked,
+    /// Whether a copy is wanted that is not proven to be the newest.
+    pub takes_stale: bool,
+}
+
+impl Leniency {
+    /// A stale copy replaces nothing, so its `target` must be a new file, or a new or empty folder.
+    pub(crate) fn check_target(self, target: &Path) -> Result<(), Error> {
+        let is_empty_folder = fs::read_dir(target).is_ok_and(|mut entries| entries.next().is_none());
+        let is_taken = fs::symlink_metadata(target).is_ok() && !is_empty_folder;
+        if self.takes_stale && is_taken { Err(Error::StaleOverExisting(target.to_owned())) } else { Ok(()) }
+    }
+
+    /// Has the evidence gathered, unless the user does without it.
+    pub(crate) fn evidence(
+        self,
+        gather: impl FnOnce(&mut Evidence) -> Result<(), Error>,
+    ) -> Result<Evidence, Error> {
+        let mut evidence = Evidence { is_waived: self.takes_stale, ..Evidence::default() };
+        if !self.takes_stale {
+            gather(&mut evidence).map_err(offer_stale)?;
+        }
+        Ok(evidence)
+    }
+}
+
+/// What every copy keeps of its run, on the client's behalf.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    state: Option<PathBuf>,
+    /// The `--disk` file, and what it held.
+    pub disk: Option<(PathBuf, Digest)>,
+}
+
+impl Origin {
+    pub fn note(state: &StateFolder, run: &Run) -> String {
+        let state = state.path().to_str().map(PathBuf::from);
+        serde_json::to_string(&Self { state, disk: run.disk.clone().zip(run.disk_digest) })
+            .expect("the run's record has the disk's path as text")
+    }
+
+    pub fn of(catalog: &Catalog) -> Self {
+        serde_json::from_str(&catalog.origin).unwrap_or_default()
+    }
+}
+
+/// Adds what a state folder itself knows.
+pub(crate) fn hear_client(evidence: &mut Evidence, state: &StateFolder, run: &Run) -> Result<(), Error> {
+    evidence.holdings.add(replicas::last_seen(state));
+    evidence.last_view = evidence.last_view.max(run.last_view);
+    Generation::of(state, run).map(|generation| add_generation(evidence, generation))
+}
+
+/// Adds what a copy's origin knows, and any state folders of its run among `places`. One that has been `heard` is left out.
+pub(crate) fn hear_the_rest(
+    evidence: &mut Evidence,
+    catalog: &Catalog,
+    places: impl IntoIterator<Item = PathBuf>,
+    heard: Option<&StateFolder>,
+) -> Result<(), Error> {
+    let origin = Origin::of(catalog);
+    if let Some((disk, _)) = &origin.disk {
+        add_generation(evidence, Generation::read(&generation::beside(disk), catalog.run)?);
+    }
+    let mut heard = Vec::from_iter(heard.map(|state| resolve(state.path()).ok()));
+    for place in places.into_iter().chain(origin.state) {
+        let (state, path) = (StateFolder::find(Some(&place))?, resolve(&place).ok());
+        let run = state.look_for_run()?.filter(|run| run.id == catalog.run && !heard.contains(&path));
+        if let Some(run) = run.filter(|_| state.check_private().is_ok()) {
+            heard.push(path);
+            hear_client(evidence, &state, &run)?;
+            let nodes = replicas::holdings(&state, &run);
+            evidence.holdings.add(Holdings {
+                witnesses: nodes.heard().collect(),
+                copies: Vec::new(),
+                ..nodes
+            });
+        }
+    }
+    Ok(())
+}
+
+fn add_generation(evidence: &mut Evidence, Generation { view, confirmed }: Generation) {
+    let furthest = &mut evidence.holdings.furthest;
+    furthest.confirmed = furthest.confirmed.max(confirmed);
+    evidence.reached_view = evidence.reached_view.max(view);
+}
+
+/// Says what the user can do, if a recovery was refused for want of proof.
+pub(crate) fn explain(error: DiskError) -> Error {
+    match error {
+        DiskError::OnlyStale { .. } | DiskError::Unproven(_) => offer_stale(error.into()),
+        error => error.into(),
+    }
+}
+
+fn offer_stale(error: Error) -> Error {
+    error.with_advice("with --stale, `spanvm recover-disk --to` and `spanvm cp` take the copy as it is, into a new file or folder".into())
+}
