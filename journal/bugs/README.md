@@ -37,7 +37,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | | | |
 |---|---|---|
 | [completed-write-lost](completed-write-lost.md) | Completed disk writes were gone after a power cut | mended |
-| [copy-beside-a-suspended-guest](copy-beside-a-suspended-guest.md) | `stop` in the older of two local state folders writes an old disk back | **open** |
+| [backup-of-everything](backup-of-everything.md) | A backup of everything that is left of a run passes for the newest | **open** |
 | [damaged-spill-in-a-rebuild](damaged-spill-in-a-rebuild.md) | A spill file that is overwritten during a rebuild loses the guest | **open** |
 | [damaged-spill-then-one-loss](damaged-spill-then-one-loss.md) | Damage lay unread in a spill file, and the next loss ended the guest | mended |
 | [declined-replica-never-moves](declined-replica-never-moves.md) | Protection never returned after a node had no room for a replica | mended |
@@ -47,7 +47,6 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [failed-write-back-loses-pages](failed-write-back-loses-pages.md) | A disk that failed writes for a while lost spilled pages | mended |
 | [failed-write-back-under-overlay](failed-write-back-under-overlay.md) | On overlayfs, a disk that failed writes still lost spilled pages | mended |
 | [flapping-node-freezes](flapping-node-freezes.md) | One server that kept crashing froze the guest for good | mended |
-| [forced-stop-reaches-one](forced-stop-reaches-one.md) | `attach` writes an old disk back, after a forced stop that reached one member of three | **open** |
 | [full-disk-exceeds-node-memory](full-disk-exceeds-node-memory.md) | On a full disk, a node holds more than its `--node-memory` | mended |
 | [full-disk-then-one-loss](full-disk-then-one-loss.md) | A full disk and one loss cost the guest | mended |
 | [given-up-copy-alone](given-up-copy-alone.md) | `recover-disk --from` gave the copy that the devices' node had given up, and exited 0 | mended |
@@ -74,7 +73,6 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [snapshot-waits-for-a-hung-disk](snapshot-waits-for-a-hung-disk.md) | A resumed guest's first output waits for a hung disk, if only two of the snapshot's members are left | **open** |
 | [spill-fails-in-a-rebuild](spill-fails-in-a-rebuild.md) | A spill file that failed for a moment during a rebuild lost the guest | mended |
 | [spill-room-counted-twice](spill-room-counted-twice.md) | Nodes on one disk each counted on all of its room | mended |
-| [stale-folder-alone](stale-folder-alone.md) | `recover-disk --from` gave a lost node's old disk, and exited 0 | **open** |
 | [stale-replica-blocks-protection](stale-replica-blocks-protection.md) | A restarted node needed twice the room for its replica | mended |
 | [stale-snapshot-after-exec](stale-snapshot-after-exec.md) | A snapshot was resumed although `exec` had seen the guest go further | mended |
 | [stdout-on-two-nodes](stdout-on-two-nodes.md) | Output leaves unprotected where protection cannot be back in five seconds | **open** |
@@ -251,6 +249,9 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [copied-folder-ends-local-run](copied-folder-ends-local-run.md) | `stop` in a copy of a local run's folder wrote an old disk back, and exited 0 | mended |
 | [copy-beside-a-moved-folder](copy-beside-a-moved-folder.md) | `stop` in a copy wrote an old disk back, if the nodes were paused and their folder had moved | mended |
 | [copy-beside-a-resumed-guest](copy-beside-a-resumed-guest.md) | `stop` in a copy wrote an old disk back, if the original had been resumed since | mended |
+| [copy-beside-a-suspended-guest](copy-beside-a-suspended-guest.md) | `stop` in the older of two local state folders writes an old disk back | mended |
+| [forced-stop-reaches-one](forced-stop-reaches-one.md) | `attach` writes an old disk back, after a forced stop that reached one member of three | mended |
+| [stale-folder-alone](stale-folder-alone.md) | `recover-disk --from` gave a lost node's old disk, and exited 0 | mended |
 | [crc-passes-an-old-block](crc-passes-an-old-block.md) | A block whose write a disk had lost could pass its checksum | mended |
 | [early-data-panics-client](early-data-panics-client.md) | A guest could make the client panic through a forwarded port | mended |
 | [emptied-out-passes-for-whole](emptied-out-passes-for-whole.md) | A run exited 0 with only the later part of its results | mended |

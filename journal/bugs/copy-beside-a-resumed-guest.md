@@ -10,4 +10,4 @@ to `--disk` and exited 0, while the guest was at version 27. The original then r
 **Test.** `copy_is_refused_once_the_original_has_been_resumed_on_new_nodes` among the acceptance tests.
 
 **Cost.** A copy of a local snapshot cannot be resumed while the guest runs in the original. Commands on a suspended local run make one more round of refused calls, which was not measured.
-A copy is [still taken at its word](copy-beside-a-suspended-guest.md) if no node runs in the original, or if that was moved as well as resumed. The original keeps its disk then, as above.
+A copy whose original has no running node has [an account of its own](copy-beside-a-suspended-guest.md).

@@ -1,7 +1,5 @@
 # `stop` in the older of two local state folders writes an old disk back
 
-**This bug is open.** Nothing is lost: the newer folder keeps its replicas, and `recover-disk --to` reads them.
-
 **How it showed.** A local run's state folder was copied, and the guest went on writing. `stop` in the folder that was behind put its old disk in `--disk`, and exited 0. The newer folder then refuses to write its own back, since the file has changed.
 
 | `stop` in | The other folder |
@@ -13,7 +11,6 @@
 **Cause.** A local run's folder holds every node's, so a copy is a whole cluster that agrees with itself. [The check for a copy](copy-beside-a-resumed-guest.md) looks only for live nodes, at the addresses that the folder knows and in the folder where its record
 was last saved. A resume starts new nodes, and an original does not know where its copies are. A living client locks `--disk`, but a dead one does not.
 
-**Fix.** None was built. To refuse a copy whenever its original is suspended would mend only the first case, and would also refuse a good backup of a snapshot that has been damaged.
-The other two need a record that both folders can find, such as one beside `--disk` of the newest view that has been resumed. That is a new format.
+**Fix.** Both folders can find the [generation](../newest-copy.md) beside `--disk`, which each resume raises. The one that is behind is refused, and `spanvm rm` frees it.
 
-**Test.** `tests/defects/cluster/copy-beside-a-suspended-guest`, an expected failure that shows all three.
+**Test.** `tests/defects/cluster/copy-beside-a-suspended-guest` has all three.

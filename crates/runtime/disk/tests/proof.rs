@@ -53,10 +53,11 @@ fn one_replica_is_proof_only_of_the_view_in_which_the_end_was_seen() {
 
 #[test]
 fn later_generation_outweighs_every_folder_and_a_seen_end() {
-    let (all, mut seen) = (folders(3, &[1, 2, 3]), Evidence { last_view: Some(VIEW), ..Evidence::default() });
-    (seen.reached_view, seen.holdings.furthest.confirmed) = (VIEW, SYNCED);
+    let (mut all, mut seen) =
+        (folders(3, &[1, 2, 3]), Evidence { last_view: Some(VIEW), ..Evidence::default() });
+    (seen.reached_view, all.furthest.confirmed) = (VIEW, SYNCED);
     assert!(seen.newest_copies(&all).is_ok());
     assert!(Evidence { reached_view: VIEW.next(), ..seen.clone() }.newest_copies(&all).is_err());
-    seen.holdings.furthest.confirmed.count += 1;
+    all.furthest.confirmed.count += 1;
     assert!(seen.newest_copies(&all).is_err());
 }

@@ -7,7 +7,7 @@ use spanvm_transport::{Keys, connect_client};
 
 use crate::cluster::Cluster;
 use crate::disks::assert_lone_replica_has_flushed_writes;
-use crate::members::{ENDLESS_WRITES, assert_flushed_writes_saved};
+use crate::members::ENDLESS_WRITES;
 use crate::{
     ENDLESS, LIMIT, assert_progress_is_whole, pid, protected_on, read, refused, spanvm, start,
     strike_devices, succeed,

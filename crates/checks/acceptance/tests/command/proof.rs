@@ -9,7 +9,7 @@ use spanvm_acceptance::{Sandbox, Signal, signal};
 
 use crate::cluster::Cluster;
 use crate::disks::assert_lone_replica_has_flushed_writes;
-use crate::members::{assert_flushed_writes_saved, leave_writer};
+use crate::members::leave_writer;
 use crate::{
     ENDLESS, LIMIT, blank_disk, protected_on, read, refused, spanvm, start, strike_devices, succeed, toy,
     wait_until,
