@@ -115,9 +115,9 @@ impl Directory {
         self.at_home.count() + self.abroad.len()
     }
 
-    /// Whether the home holds a page, and no other node does.
+    /// Whether nobody holds a page, unless the home does.
     pub fn is_only_at_home(&self, page: PageNumber) -> bool {
-        matches!(self.at_home.get(&page), Some(AtHome::Whole(_)))
+        self.holders(page).is_none_or(|(_, nodes)| nodes == &self.own[..1])
     }
 
     /// What a page's lines should ask for, to meet a need. They leave a page to those who read it whole, if they can.

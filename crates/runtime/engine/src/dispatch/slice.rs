@@ -17,6 +17,9 @@ use crate::scouts::Next;
 use crate::vcpus::{Pins, Request, VcpuState, Wait};
 use crate::wire::{Message, Step};
 
+/// A page that a node grants itself takes as long as thousands of instructions, so a slice ends after this many.
+const MOST_OWN_GRANTS: u32 = 64;
+
 pub(super) fn run(guest: &Dispatcher, slot: usize, worker: &mut Worker) -> Worked {
     let Some(mut state) = guest.vcpus.take(slot) else { return Worked::Yes };
     let exit = if state.time_slice.is_none_or(|page| guest.vcpus.begin_time_slice(slot, page)) {
@@ -145,6 +148,7 @@ impl Slice<'_> {
             advice: None,
             awaits_scout: false,
             written_pages: 0,
+            own_grants: 0,
         };
         let stop = node.cpus.run(run, &mut memory);
         let SliceMemory { advice, awaits_scout, written_pages, .. } = memory;
@@ -257,6 +261,7 @@ struct SliceMemory<'a> {
     advice: Option<Advice>,
     awaits_scout: bool,
     written_pages: u32,
+    own_grants: u32,
 }
 
 impl GuestMemory for SliceMemory<'_> {
@@ -358,8 +363,12 @@ impl GuestMemory for SliceMemory<'_> {
 impl SliceMemory<'_> {
     fn map_now(&mut self, page: PageNumber, access: Access, tlb: TlbId) -> Lookup {
         let (guest, node) = (self.guest, &self.guest.node);
-        let mapped = guest.memory(|memory| memory.map(page, access, tlb, Some(self.temporary_frames)));
-        if self.temporary_frames.are_many() {
+        let mapped = guest.memory(|memory| {
+            memory
+                .map(page, access, tlb, Some(self.temporary_frames))
+                .inspect(|_| self.own_grants += memory.own_grants())
+        });
+        if self.temporary_frames.are_many() || self.own_grants >= MOST_OWN_GRANTS {
             node.cpus.set_kicked(self.slot, true);
         }
         match mapped {

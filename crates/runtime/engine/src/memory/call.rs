@@ -93,6 +93,11 @@ impl Call<'_> {
         self.at(page, |shard| shard.map(page, access, tlb, temporary))
     }
 
+    /// How many pages this node has granted itself for this call to map.
+    pub fn own_grants(&self) -> u32 {
+        self.pending.own_grants
+    }
+
     pub fn seal(&mut self, page: PageNumber, tlb: TlbId) -> Option<Frame> {
         self.change(page, |shard| shard.cache.pages.seal(page, tlb, &mut shard.cache.actions))
     }

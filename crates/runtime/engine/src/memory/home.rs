@@ -148,9 +148,9 @@ impl Home {
         }
     }
 
-    /// Whether this node holds a page, and no other does.
-    pub fn is_only_holder(&self, page: PageNumber) -> bool {
-        self.directory.is_only_at_home(page)
+    /// Whether one of this home's pages can be had without a word to anybody.
+    pub fn is_at_hand(&self, page: PageNumber) -> bool {
+        self.directory.is_only_at_home(page) && !self.store.is_lost(page)
     }
 
     pub fn may_write(&self, page: PageNumber, holder: NodeId) -> bool {

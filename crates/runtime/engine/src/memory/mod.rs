@@ -101,6 +101,7 @@ pub(crate) enum Wake {
 /// What a call has left to do once its locks are free.
 #[derive(Default)]
 pub(crate) struct Pending {
+    own_grants: u32,
     wakes: SmallVec<[Wake; 4]>,
     /// The vCPUs for which it has queued answers about lines.
     unflushed: SmallVec<[VcpuId; 8]>,

@@ -11,6 +11,7 @@ use spanvm_coherence::{
 };
 use spanvm_memory::{Compressor, Frame};
 use spanvm_planted::strikes;
+use spanvm_policy::Grain;
 use spanvm_profile::Count;
 use spanvm_protection::HomeStore;
 use spanvm_units::{Access, Epoch, LineNumber, NodeId, PageNumber};
@@ -154,7 +155,7 @@ impl OpenShard<'_> {
             mapped = self.cache.pages.map(page, access, tlb);
         }
         if mapped.is_some() || !self.cache.pages.is_compressed(page) {
-            return mapped.or_else(|| self.map_first_write(page, access, tlb));
+            return mapped.or_else(|| self.map_own(page, access, tlb));
         }
         let is_busy = self.cache.decompress(self.node, page);
         let mapped = self.cache.pages.map(page, access, tlb);
@@ -168,15 +169,18 @@ impl OpenShard<'_> {
         mapped
     }
 
-    /// Every cut takes away the right to write a home page. Getting it back needs no other node, so a vCPU does that
-    /// in passing. If anything is in the way after all, it misses the page like any other.
-    fn map_first_write(&mut self, page: PageNumber, access: Access, tlb: TlbId) -> Option<(Frame, Access)> {
-        let is_simple = access == Access::Write
-            && !self.node.rents_to_write(page)
-            && self.home.is_only_holder(page)
-            && !self.node.policy.is_contested(page)
-            && self.home.reserve_undo(self.node, &self.common.undo, page, Claim::Ordinary);
+    /// A home page that is blank, or that a cut or a new view has taken away, needs no other node. So a vCPU gets it
+    /// without ending its slice. If anything is in the way after all, it misses the page like any other.
+    fn map_own(&mut self, page: PageNumber, access: Access, tlb: TlbId) -> Option<(Frame, Access)> {
+        let (node, is_write) = (self.node, access == Access::Write);
+        let is_simple = node.is_home_of(page)
+            && !(is_write && node.rents_to_write(page))
+            && node.policy.grains.of(page) == Grain::Page
+            && !node.policy.is_contested(page)
+            && self.home.is_at_hand(page)
+            && (!is_write || self.home.reserve_undo(node, &self.common.undo, page, Claim::Ordinary));
         is_simple.then(|| {
+            self.pending.own_grants += 1;
             self.wait_for(page, access, NOBODY);
             self.settle();
             self.cache.pages.map(page, access, tlb)

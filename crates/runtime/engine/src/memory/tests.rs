@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use spanvm_board::boot::Segment;
@@ -17,7 +19,7 @@ use spanvm_units::{
 
 use super::line_batch::{Batch, Record, records};
 use crate::wire::{Claim, Coherence, Content, Envelope, Message, Refused, Request, Stamp};
-use crate::{BootSpec, Engine, Handover, Host, Switches, Translation};
+use crate::{BootSpec, Engine, Handover, Host, Switches, Translation, Worker};
 
 const HOME: NodeId = NodeId(1);
 const PEER: NodeId = NodeId(2);
@@ -34,9 +36,9 @@ const SHAPE: Shape = Shape {
     allows_hub: false,
 };
 
-/// A host that only keeps what is sent.
+/// A host that only keeps what is sent, and counts the pages that change hands.
 #[derive(Default)]
-struct Sent(Mutex<Vec<Vec<u8>>>);
+struct Sent(Mutex<Vec<Vec<u8>>>, AtomicUsize);
 
 struct Home {
     engine: Engine,
@@ -47,6 +49,11 @@ struct Home {
 impl Home {
     /// None of its bytes is zero.
     fn boot() -> Self {
+        Self::running(&[])
+    }
+
+    /// The same, but for a program at the start of RAM.
+    fn running(program: &[u32]) -> Self {
         let address = |id| SocketAddr::from(([127, 0, 0, 1], id as u16));
         let member = |id| Member {
             id: NodeId(id),
@@ -58,11 +65,15 @@ impl Home {
         };
         let view = Arc::new(first_view(SHAPE, (1..=3).map(member).collect()).unwrap());
         let ram = Segment { address: RAM_BASE, bytes: vec![1; SHAPE.ram_pages as usize * PAGE_BYTES] };
+        let code = Segment {
+            address: RAM_BASE,
+            bytes: program.iter().flat_map(|word| word.to_le_bytes()).collect(),
+        };
         let board =
             Config { vcpus: SHAPE.vcpus.into(), ram_bytes: ram.bytes.len() as u64, ..Config::default() };
         let spec = BootSpec { view: view.clone(), board, entry: RAM_BASE, device_tree: 0 };
         let (sent, pool) = (Arc::<Sent>::default(), Pool::new(BUDGET_PAGES as usize, None).unwrap());
-        Self { engine: Engine::boot(HOME, sent.clone(), pool, &spec, &[ram]), view, sent }
+        Self { engine: Engine::boot(HOME, sent.clone(), pool, &spec, &[ram, code]), view, sent }
     }
 
     fn pages(&self) -> impl Iterator<Item = PageNumber> {
@@ -144,6 +155,22 @@ fn a_full_epoch_grants_every_writers_share_and_no_more() {
     assert_eq!(1 + take_grants(), WriteShare::pages_of_all(SHAPE.vcpus.into()));
 }
 
+#[test]
+fn a_slice_takes_many_of_its_own_nodes_pages_but_not_all() {
+    let (load, store) = (0x0005_3603, 0x00b5_3023);
+    for access in [load, store] {
+        // auipc a0, 0; lui a1, 1; 1: add a0, a0, a1; the access, at a0; j 1b
+        let home = Home::running(&[0x0000_0517, 0x0000_15b7, 0x00b5_0533, access, 0xff9f_f06f]);
+        let mut worker = Worker::default();
+        let pages_by_slice = (0..4).map(|_| {
+            home.engine.work(&mut worker);
+            home.sent.1.swap(0, Relaxed)
+        });
+        let most = pages_by_slice.max().unwrap();
+        assert!((32..200).contains(&most), "a slice took {most} pages");
+    }
+}
+
 impl Host for Sent {
     fn send(&self, _: NodeId, _: Lane, message: &[u8]) {
         self.0.lock().push(message.into());
@@ -179,7 +206,9 @@ impl Host for Sent {
     fn expect_vcpus(&self, _: usize) {}
     fn wake_worker(&self) {}
     fn wake_clients(&self) {}
-    fn record_handover(&self, _: Handover) {}
+    fn record_handover(&self, _: Handover) {
+        self.1.fetch_add(1, Relaxed);
+    }
     fn submit_to_disks(&self, _: ViewId, _: &DiskRequest) {}
     fn handle_disk_message(&self, _: NodeId, _: &[u8]) {}
 }
