@@ -142,6 +142,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [job-protocol](job-protocol.md) | Making `-- COMMAND` act like a local command. |
 | [killed-client](killed-client.md) | A client that is killed in the middle of a write. |
 | [old-folders](old-folders.md) | A client whose state folder is behind its guest, and what may end a guest. |
+| [whole-answers](whole-answers.md) | Plain rules for leftover processes, links and kept disks, and a runner that comes with its client. |
 | [endings](endings.md) | Keeping a job's results however it ends, and keeping them inside `--out`. |
 | [suspend](suspend.md) | Saving a guest as one more view, and when a snapshot is stale. |
 | [spent-snapshots](spent-snapshots.md) | Why two nodes must know that a snapshot is stale before any output leaves. |

@@ -115,7 +115,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [line-that-begins-alike](line-that-begins-alike.md) | `attach` left out the start of a line, or repeated a write, and exited 0 | mended |
 | [lingering-writer-killed](lingering-writer-killed.md) | A result was cut short, because its writer outlived the command | mended |
 | [link-hides-stale-file](link-hides-stale-file.md) | A job that opened a changed file through a link got an error, and nobody was told | mended |
-| [looping-opener-killed](looping-opener-killed.md) | A result is missing, because its writer looked like a daemon for as long as it was watched | **open** |
+| [looping-opener-killed](looping-opener-killed.md) | A result is missing, because its writer looked like a daemon for as long as it was watched | | mended |
 | [moved-folder-stops-client](moved-folder-stops-client.md) | Testing a name in a shared folder that has been moved stops the client | **open** |
 | [moved-guest-taken-for-lost](moved-guest-taken-for-lost.md) | A guest that had moved wholly to other servers, with no client, was taken for lost | mended |
 | [notice-over-true-zeros](notice-over-true-zeros.md) | A notice was written over another writer's zeros | mended |
@@ -128,7 +128,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [older-run-overwrites-disk](older-run-overwrites-disk.md) | Ending an older run undid a newer run's writes to `--disk` | mended |
 | [one-bad-entry-cuts-listing](one-bad-entry-cuts-listing.md) | A dead mount in a shared folder hid its neighbours | mended |
 | [output-not-synced-at-exit](output-not-synced-at-exit.md) | A job's last output was lost in a power cut just after it had ended | mended |
-| [polling-server-fails-the-run](polling-server-fails-the-run.md) | A job that leaves a polling server with its output exits 125 | **open** |
+| [polling-server-fails-the-run](polling-server-fails-the-run.md) | A job that leaves a polling server with its output exits 125 | | mended |
 | [polling-writer-killed](polling-writer-killed.md) | Output was cut short with status 0, because its writer listened on a socket | mended |
 | [power-cut-inside-a-write](power-cut-inside-a-write.md) | `attach` can ask for a log to be cut, although nobody else has written to it | **open** |
 | [refused-attribute-fails-the-run](refused-attribute-fails-the-run.md) | No job could write to a file whose attributes were refused with an unusual error | mended |
@@ -161,7 +161,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [two-clients-split-the-results](two-clients-split-the-results.md) | Two clients shared one guest, and one exited with 0 without all the results | mended |
 | [unmounted-folder-forgotten](unmounted-folder-forgotten.md) | `list` forgot a run whose file system was not mounted | mended |
 | [unread-stdin-stops-client](unread-stdin-stops-client.md) | A stdin that could not be read stopped the client, even if COMMAND never read it | mended |
-| [workers-pipe-fails-the-run](workers-pipe-fails-the-run.md) | A job that leaves a server with workers, and a daemon, exits 125 | **open** |
+| [workers-pipe-fails-the-run](workers-pipe-fails-the-run.md) | A job that leaves a server with workers, and a daemon, exits 125 | | mended |
 | [zeros-in-a-notice](zeros-in-a-notice.md) | A file on stderr kept zeros in the place of a notice | mended |
 | [zeros-in-shared-log](zeros-in-shared-log.md) | A log had zeros where the client's notice had been | mended |
 | [zeros-without-attributes](zeros-without-attributes.md) | Where a file had no extended attributes, zeros stayed in the place of a notice | mended |

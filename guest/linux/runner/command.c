@@ -5,6 +5,7 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdatomic.h>
@@ -33,10 +34,9 @@ static struct pump input = {.port = PORT_STDIO};
 static struct pump outputs[] = {{.port = PORT_STDIO}, {.port = PORT_STDERR}};
 static pid_t command;
 static unsigned grace_s;
-static struct leftovers leftovers = {.ends_guest = true};
 static atomic_int stop_signal, has_grace_run_out;  // Not a bool, which would need libatomic.
 // Why the job's answer may not be whole. It follows the command's own stderr.
-static char complaint[512];
+static char complaint[NAMES_BYTES + 256];
 
 // What the command gets in place of its pipe, if the host's stdin cannot be read.
 static int unreadable_input = -1;
@@ -147,7 +147,7 @@ uint64_t now_ms(void) {
     return now.tv_sec * 1000ull + now.tv_nsec / 1000000;
 }
 
-void start_command(const struct request *request, bool keeps_files) {
+void start_command(const struct request *request) {
     char **arguments = request->arguments;
     grace_s = request->grace_s;
     int standard[] = {connect_pump(&input), connect_pump(&outputs[0]), connect_pump(&outputs[1])};
@@ -156,10 +156,6 @@ void start_command(const struct request *request, bool keeps_files) {
         fail("start", arguments[0]);
     if (command == 0)
         become_command(arguments, standard);
-    leftovers.command = command;
-    leftovers.keeps_files = keeps_files;
-    leftovers.patience_s = grace_s > 0 ? grace_s : 1;
-    note_streams(&leftovers, standard);
     for (int fd = 0; fd < 3; fd++)
         close(standard[fd]);
     start_thread(pump_input, &input);
@@ -197,8 +193,14 @@ static void wait_for_group(void) {
             usleep(POLL_US);
 }
 
+// Whether any process still holds the command's stdout or stderr.
+bool is_output_open(void) {
+    struct pollfd pipes[] = {{.fd = outputs[0].pipe}, {.fd = outputs[1].pipe}};
+    return poll(pipes, 2, 0) != 2;  // A pipe with no writer reports a hangup.
+}
+
 // Whether output waits for the host, and none has left since the last call.
-static bool is_held_up(void) {
+bool is_output_held_up(void) {
     static uint64_t sent_before[2];
     bool is_held = false;
     for (int i = 0; i < 2; i++) {
@@ -210,57 +212,36 @@ static bool is_held_up(void) {
     return is_held;
 }
 
-static bool has_children(void) {
-    pid_t ended;
-    while ((ended = waitpid(-1, NULL, WNOHANG)) > 0)
-        continue;
-    return ended == 0;
-}
-
-static enum verdict wait_for_verdict(void) {
-    for (; has_children(); usleep(LOOK_MS * 1000)) {
-        leftovers.keeps_files &= !was_command_stopped();  // Its grace is for its own group, and for writers.
-        enum verdict verdict = judge_leftovers(&leftovers, is_held_up());
-        if (verdict != UNSETTLED)
-            return verdict;
-    }
-    return SETTLED;
-}
-
 // Waits for what the command has left at work. Returns zero if none of that was cut short, or else a status that says how.
-static int wait_for_leftovers(void) {
+static int settle_leftovers(const struct request *request, bool keeps_files) {
+    char names[NAMES_BYTES];
+    unsigned patience_s = grace_s > 0 ? grace_s : 1;  // A process that has just been killed needs a moment to go.
     bool was_stopped = was_command_stopped();
     if (was_stopped)
         wait_for_group();
-    enum verdict verdict = wait_for_verdict();
-    if (verdict == SETTLED && leftovers.can_add && end_idle_sleeps(&leftovers))
-        verdict = wait_for_verdict();
-    if (verdict == SETTLED && leftovers.can_add && end_daemons(&leftovers))
-        verdict = wait_for_verdict();
+    bool is_settled = request->kills_leftovers || wait_for_leftovers(patience_s, keeps_files, names);
     if (has_grace_run_out)
         return 128 + SIGKILL;
     if (!was_stopped && was_command_stopped())
         return 128 + stop_signal;
-    if (verdict != OVERDUE)
+    if (is_settled)
         return 0;
     snprintf(complaint, sizeof complaint,
              "spanvm: the command left %s at work, which was killed %u s later, so its output may be cut short: "
-             "have the command wait for it or end it, or give a longer --grace\n",
-             leftovers.name, leftovers.patience_s);
+             "have the command wait for it or end it, give a longer --grace, or give --kill-leftovers if it does not matter\n",
+             names, patience_s);
     return OWN_ERROR;
 }
 
 // Returns the job's status once no process is left, and their connections have been delivered. It is the command's,
 // but it is never zero if work was cut short.
-int finish_command(void) {
+int finish_command(const struct request *request, bool keeps_files) {
     int status;
-    uint64_t started_ms = now_ms();
     while (wait(&status) != command)
         continue;  // Process 1 inherits every orphan.
-    leftovers.command_s = (now_ms() - started_ms) / 1000;
     if (access("/proc/self", F_OK) != 0 && mount("proc", "/proc", "proc", 0, NULL) != 0)
         fail("mount", "/proc");
-    int cut_status = wait_for_leftovers();
+    int cut_status = settle_leftovers(request, keeps_files);
     do
         kill(-1, SIGKILL);
     while (wait(NULL) > 0);

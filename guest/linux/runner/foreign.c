@@ -1,4 +1,4 @@
-// Programs that are not for this CPU, and the two system calls that the scripts for them have no command for.
+// Programs that are not for this CPU, and the system call that the scripts for them have no command for.
 //
 // The kernel hands such a program to /usr/lib/spanvm/foreign, which has it emulated or says why it cannot run.
 
@@ -33,14 +33,4 @@ void hand_over_foreign_programs(void) {
 // The lock lasts until the caller closes the file too.
 int lock_standard_input(void) {
     return flock(STDIN_FILENO, LOCK_EX) != 0;
-}
-
-// Unlike the command `chroot`, this stays in the folder of the same name.
-_Noreturn void enter_root(const char *root, char **arguments) {
-    char *folder = getcwd(NULL, 0);
-    if (!folder || chroot(root) != 0 || chdir(folder) != 0) {
-        perror(root);
-        _exit(126);
-    }
-    execute(arguments);
 }

@@ -20,7 +20,8 @@ static struct request receive_request(void) {
     for (bool complete = false; !complete;) {
         struct record record = receive_record();
         if (record.header.kind == START) {
-            request.wants_results = record.header.number;
+            request.wants_results = record.header.number & WANTS_RESULTS;
+            request.kills_leftovers = record.header.number & KILLS_LEFTOVERS;
             request.grace_s = record.header.mode;
             complete = true;
         } else if (record.header.kind == ARGUMENT) {
@@ -29,6 +30,8 @@ static struct request receive_request(void) {
             set_variable(&record);
         } else if (record.header.kind == UNREADABLE) {
             make_input_unreadable(record.header.mode);
+        } else if (record.header.kind == CLOCK) {
+            advance_clock(record);
         } else if (record.header.kind == GROW) {
             grow_root(record.header.number);
         } else if (record.header.kind == MOUNT) {
@@ -68,14 +71,16 @@ static void handle_power_button(int signal) {
 }
 
 // The disks come first: if the results never arrive, the root disk is where the user finds them.
-static void hand_over(bool wants_results) {
+static void hand_over(bool wants_results, int status) {
     bool has_unsent_results = !wants_results && has_results();
     sync_data_disks();
-    if (has_unsent_results || was_command_stopped())
+    if (has_unsent_results || status != 0 || was_command_stopped())
         sync();
     enter_stage(ENDED);
-    if (wants_results)
-        send_results();
+    if (wants_results && !send_results() && status == 0 && has_changed_files()) {
+        has_unsent_results = true;
+        sync();
+    }
     if (has_unsent_results)
         send_record((struct header){.kind = UNSENT}, "", "");
 }
@@ -97,15 +102,17 @@ static void run_job(void) {
     struct request request = receive_request();
     bool has_data_disks = find_data_disks();
     make_results_folder();
+    if (request.wants_results)
+        begin_noting_changes();
 
     send_record((struct header){.kind = START}, "", "");
     enter_stage(RUNNING);
-    start_command(&request, request.wants_results || has_data_disks);
+    start_command(&request);
     signal(SIGUSR2, handle_power_button);
     pthread_t obeying = start_thread(obey_host, NULL);
-    int status = finish_command();
+    int status = finish_command(&request, request.wants_results || has_data_disks);
 
-    hand_over(request.wants_results);
+    hand_over(request.wants_results, status);
     finish_output();
     send_record((struct header){.kind = EXIT, .mode = status}, "", "");
     pthread_join(obeying, NULL);
@@ -133,7 +140,7 @@ int main(int count, char **arguments) {
     else if (count == 2 && strcmp(arguments[1], "lock") == 0)
         return lock_standard_input();
     else if (count > 3 && strcmp(arguments[1], "enter") == 0)
-        enter_root(arguments[2], arguments + 3);
+        enter_container(arguments[2], arguments + 3);
     else if (getpid() == 1)
         run_job();
     return 1;

@@ -29,7 +29,12 @@ enum kind {
     GROW,
     MOUNT,
     UNREADABLE,
+    CLOCK,
+    LEFT_OUT,
 };
+
+// The bits of the `number` in the host's START.
+enum { WANTS_RESULTS = 1, KILLS_LEFTOVERS = 2 };
 
 struct header {
     uint32_t kind;

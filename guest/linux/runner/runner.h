@@ -7,11 +7,14 @@
 #include <dirent.h>
 #include <stdbool.h>
 #include <sys/types.h>
+#include <time.h>
 
 #include "record.h"
 
 #define COPY_BYTES (32 << 10)
 #define RESULTS "/job/out"
+// The paths of the inputs that lie outside /job, each ended by a zero.
+#define INPUT_LIST "/run/spanvm-inputs"
 
 // How far the job has got. A guest with a shell on its console has no job.
 enum stage { NO_JOB, STAGING, RUNNING, ENDED };
@@ -20,44 +23,23 @@ enum stage { NO_JOB, STAGING, RUNNING, ENDED };
 struct request {
     char **arguments;  // ends in NULL
     size_t count;
-    bool wants_results;
+    bool wants_results, kills_leftovers;
     unsigned grace_s;
 };
 
 // How often work in flight is looked at, and how long a caller may take nothing of what it has been sent.
-enum { LOOK_MS = 50, STALL_S = 60, NAME_BYTES = 16, MOST_SESSIONS = 64 };
-
-// The wait for the processes that have outlived one command.
-struct leftovers {
-    pid_t command;
-    ino_t streams[3];
-    bool ends_guest;  // so that files and connections count too
-    bool keeps_files;  // so that a process which opens one later adds to the answer
-    unsigned patience_s, command_s;
-    char name[NAME_BYTES];  // of one that is still at work
-    uint64_t waited_ms, finishing_ms, switches;
-    int busy_ms, awake_looks, working_looks;
-    bool was_calm, can_add, watches_all;
-    struct sighting *sightings;
-    size_t sighting_count;
-    pid_t sessions[MOST_SESSIONS];  // of writers
-    size_t session_count;
-};
-
-struct process {
-    pid_t id, thread, parent, session;  // `thread` is one that has not ended
-    char name[NAME_BYTES];
-};
-
-// From the least active to the most. A thread that is POLLING waits for callers, but a timer will wake it too.
-enum activity { AT_REST, POLLING, WAITING, WORKING };
-
-enum verdict { UNSETTLED, SETTLED, OVERDUE };
+enum { LOOK_MS = 50, STALL_S = 60 };
+// Room for the names of the processes that a command has left.
+enum { NAMES_BYTES = 320 };
 
 // What forwarded connections have queued: all bytes, those of sockets that a process still holds, and ends of streams.
 struct unsent {
     uint64_t bytes, open_bytes, ends;
 };
+
+static inline bool is_earlier(struct timespec time, struct timespec other) {
+    return time.tv_sec != other.tv_sec ? time.tv_sec < other.tv_sec : time.tv_nsec < other.tv_nsec;
+}
 
 // port.c
 extern int ports[PORT_STDERR + 1];
@@ -71,13 +53,22 @@ void free_record(struct record record);
 void send_record(struct header header, const char *name, const void *data);
 _Noreturn void fail(const char *action, const char *subject);
 
-// files.c
+// paths.c
 void make_parents(const char *path);
+const char *path_below(const char *folder, const char *path);
+int is_child(const struct dirent *entry);
+
+// inputs.c
+void advance_clock(struct record record);
 void receive_entry(struct record record);
+
+// results.c
 void send_tree(const char *path);
 void make_results_folder(void);
-void send_results(void);
+bool send_results(void);
 bool has_results(void);
+void begin_noting_changes(void);
+bool has_changed_files(void);
 
 // disks.c
 bool find_data_disks(void);
@@ -87,24 +78,10 @@ void sync_data_disks(void);
 struct unsent count_unsent(void);
 bool drain_connections(void);
 
-// processes.c
-bool find_process(pid_t id, struct process *process);
-bool next_process(DIR *processes, struct process *process);
-void end_process(pid_t id);
-bool is_writer(const struct leftovers *left, pid_t id);
-bool is_filter(const struct leftovers *left, pid_t id);
-bool is_fed(const struct leftovers *left, pid_t id);
-bool is_listening(const struct leftovers *left, pid_t id);
-bool has_ended_input(const struct leftovers *left, pid_t id);
-bool is_idle_sleep(const struct leftovers *left, const struct process *process);
-bool is_any_alarm_set(void);
-enum activity judge_threads(const struct leftovers *left, pid_t id, bool is_alarm_set, uint64_t *switches);
-
 // leftovers.c
-void note_streams(struct leftovers *left, const int standard[3]);
-enum verdict judge_leftovers(struct leftovers *left, bool is_held_up);
-bool end_idle_sleeps(struct leftovers *left);
-bool end_daemons(struct leftovers *left);
+size_t list_leftovers(char names[static NAMES_BYTES]);
+uint64_t look_ms(uint64_t began_ms);
+bool wait_for_leftovers(unsigned grace_s, bool keeps_files, char names[static NAMES_BYTES]);
 
 // mounts.c
 void grow_root(uint64_t bytes);
@@ -118,17 +95,21 @@ void make_input_unreadable(bool is_folder);
 _Noreturn void execute(char **arguments);
 _Noreturn void become_command(char **arguments, int standard[3]);
 int shell_status(int wait_status);
-void start_command(const struct request *request, bool keeps_files);
+void start_command(const struct request *request);
 void end_input_at(uint64_t offset);
 void stop_command(int signal);
 bool was_command_stopped(void);
-int finish_command(void);
+bool is_output_open(void);
+bool is_output_held_up(void);
+int finish_command(const struct request *request, bool keeps_files);
 void finish_output(void);
 
 // foreign.c
 void hand_over_foreign_programs(void);
 int lock_standard_input(void);
-_Noreturn void enter_root(const char *root, char **arguments);
+
+// container.c
+_Noreturn void enter_container(const char *container, char **arguments);
 
 // listen.c
 void *listen_for_visits(void *unused);

@@ -21,7 +21,6 @@
 enum { TERMINAL_LINGER_MS = 1000, PATIENCE_S = 30 };
 
 static pid_t command;
-static struct leftovers leftovers = {.patience_s = PATIENCE_S};
 // Our ends of the command's standard streams. A terminal is the first two, and there is no third.
 static int ends[3] = {-1, -1, -1};
 
@@ -111,25 +110,20 @@ static bool has_output(const struct pollfd watched[WATCHED]) {
     return watched[OUT].fd >= 0 || watched[ERR].fd >= 0;
 }
 
-// Time in which the visitor takes nothing passes between two looks, and so does not count.
-static void wait_for_leftovers(struct pollfd watched[WATCHED]) {
-    enum verdict verdict = UNSETTLED;
-    for (uint64_t looked_ms = now_ms(); has_output(watched) && verdict == UNSETTLED;) {
+// Waits for the processes that still hold the command's output. They are not killed, since the guest goes on.
+static void wait_for_output(struct pollfd watched[WATCHED]) {
+    for (uint64_t waited_ms = 0; has_output(watched) && waited_ms < PATIENCE_S * 1000;) {
+        uint64_t began_ms = now_ms();
         pump_output(watched, LOOK_MS);
-        if (now_ms() - looked_ms >= LOOK_MS) {
-            verdict = judge_leftovers(&leftovers, false);
-            looked_ms = now_ms();
-        }
+        waited_ms += look_ms(began_ms);
     }
-    if (verdict == OVERDUE) {
+    if (has_output(watched)) {
         char message[256];
         snprintf(message, sizeof message,
-                 "the command left %s at work, which still held its output %d s later: wait for it, or redirect its output",
-                 leftovers.name, PATIENCE_S);
+                 "the command left a process at work, which still held its output %d s later: wait for it, or redirect its output",
+                 PATIENCE_S);
         send_record((struct header){.kind = FAILURE, .data_bytes = strlen(message)}, "", message);
     }
-    while (verdict == SETTLED && has_output(watched) && pump_output(watched, 0))
-        continue;
 }
 
 // Returns the command's status once it has ended and its output has been sent.
@@ -143,14 +137,12 @@ static int follow_command(bool has_terminal) {
     };
     if (watched[PROCESS].fd < 0)
         fail("watch", "the command");
-    uint64_t started_ms = now_ms();
     while (watched[PROCESS].fd >= 0)
         pump_output(watched, -1);
-    leftovers.command_s = (now_ms() - started_ms) / 1000;
     if (waitpid(command, &status, 0) < 0)
         fail("wait for", "the command");
     if (!has_terminal)
-        wait_for_leftovers(watched);
+        wait_for_output(watched);
     while (has_terminal && has_output(watched) && pump_output(watched, TERMINAL_LINGER_MS))
         continue;
     return shell_status(status);
@@ -167,8 +159,6 @@ static int run_command(char **arguments, struct header start) {
     if (command == 0)
         become_command(arguments, standard);
     atexit(hang_up);
-    leftovers.command = command;
-    note_streams(&leftovers, standard);
     for (int fd = 0; fd < 3; fd++)
         close(standard[fd]);
     send_record((struct header){.kind = START, .number = command}, "", "");

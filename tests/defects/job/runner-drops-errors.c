@@ -1,6 +1,5 @@
 // Makes one call into the guest's runner, built for the host, and exits 125 if that has reported an error or has taken the safe side.
 
-#include "leftovers.c"
 #include "visit.c"
 
 enum { REPORTED = 125 };
@@ -12,16 +11,16 @@ _Noreturn void __wrap_fail(const char *, const char *) {
 int main(int, char **arguments) {
     int standard[3] = {0, 1, 2};
     const char *call = arguments[1];
-    if (strstr(call, "results") && chroot(".") != 0)
+    if (strstr(call, "results") && chroot("root") != 0)
         return 2;
     if (strcmp(call, "has_results") == 0)
         return has_results() ? REPORTED : 0;
     else if (strcmp(call, "results_have_changed") == 0)
-        return have_kept_files_changed(0) ? REPORTED : 0;
+        return has_changed_files() ? REPORTED : 0;
     else if (strcmp(call, "make_results_folder") == 0)
         make_results_folder();
-    else if (strcmp(call, "is_writer") == 0)
-        is_writer(&leftovers, getpid());
+    else if (strcmp(call, "list_leftovers") == 0)
+        list_leftovers((char[NAMES_BYTES]){0});
     else if (strcmp(call, "count_unsent") == 0)
         count_unsent();
     else if (strcmp(call, "find_data_disks") == 0)

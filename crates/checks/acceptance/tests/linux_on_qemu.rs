@@ -15,13 +15,14 @@ use tempfile::TempDir;
 struct Scene {
     folder: TempDir,
     qemu: Qemu,
+    kills_leftovers: bool,
 }
 
 impl Scene {
     fn new() -> Self {
         let timeout = Duration::from_secs(600);
         let qemu = Qemu { image: built_guest("linux"), cpus: 2, memory_mib: 512, disk: None, timeout };
-        Self { folder: tempfile::tempdir().unwrap(), qemu }
+        Self { folder: tempfile::tempdir().unwrap(), qemu, kills_leftovers: false }
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -37,6 +38,7 @@ impl Scene {
             command: command.iter().map(Into::into).collect(),
             inputs: inputs.iter().map(|name| self.path(name)).collect(),
             out: Some(self.path("out")),
+            kills_leftovers: self.kills_leftovers,
             ..Request::default()
         };
         self.qemu.run(&request, stdin, self.folder.path()).unwrap().status
@@ -68,7 +70,7 @@ fn signal_and_missing_program_give_the_shells_statuses() {
 
 #[test]
 fn job_ends_despite_unread_input_and_a_process_left_behind() {
-    let scene = Scene::new();
+    let scene = Scene { kills_leftovers: true, ..Scene::new() };
     assert_eq!(scene.run(&["bash", "-c", "sleep infinity <&0 & yes | head -1"], &[], &pattern(16 << 20)), 0);
     assert_eq!((scene.read("stdout"), scene.read("stderr")), (b"y\n".to_vec(), Vec::new()));
 }
@@ -106,7 +108,7 @@ fn file_system_left_mounted_on_the_data_disk_is_synced() {
 
 #[test]
 fn image_serves_http_and_ssh_on_its_own_address() {
-    let scene = Scene::new();
+    let scene = Scene { kills_leftovers: true, ..Scene::new() };
     let script = "echo page >index.html; httpd; dropbear -R; mkdir -p ~/.ssh
         dropbearkey -t ed25519 -f key | grep ^ssh- >~/.ssh/authorized_keys
         wget -qO- http://10.0.2.15/; dbclient -y -i key 10.0.2.15 echo shell";

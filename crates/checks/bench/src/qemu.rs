@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use spanvm_job::{JOB_COMMAND_LINE, Job, JobError, Phase, Request, Stream};
+use spanvm_job::{INITRAMFS, JOB_COMMAND_LINE, Job, JobError, Phase, Request, Stream};
 
 use crate::process::Process;
 
@@ -79,6 +79,7 @@ impl Qemu {
         let listeners = Stream::ALL.map(|stream| UnixListener::bind(sockets.path().join(stream.name())));
         let sinks =
             [Path::new("/dev/null"), &folder.join("stdout"), &folder.join("stderr")].map(File::create);
+        std::fs::write(folder.join("initramfs"), INITRAMFS)?;
         let mut qemu = Process::spawn(&mut self.command(folder, sockets.path()), self.timeout)?;
         let mut ports = Vec::new();
         for ((stream, listener), sink) in Stream::ALL.into_iter().zip(listeners).zip(sinks) {
@@ -104,6 +105,7 @@ impl Qemu {
         option("-smp", self.cpus.to_string());
         option("-m", format!("{}M", self.memory_mib));
         option("-kernel", self.image.join("Image").display().to_string());
+        option("-initrd", folder.join("initramfs").display().to_string());
         option("-append", JOB_COMMAND_LINE.into());
         option("-serial", format!("file:{}", folder.join("console.log").display()));
         option("-global", "virtio-mmio.force-legacy=false".into());

@@ -384,6 +384,9 @@ pub struct Run {
     /// How long to wait before killing: for COMMAND after Ctrl-C or SIGTERM, and for the processes that it leaves at work
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     grace: u32,
+    /// Kill what COMMAND leaves running at once, and keep COMMAND's exit status
+    #[arg(long)]
+    kill_leftovers: bool,
     /// Write the run's figures to this file, as JSON
     #[arg(long, value_name = "FILE")]
     summary: Option<PathBuf>,
@@ -459,6 +462,7 @@ impl From<Run> for RunOptions {
                 out,
                 environment,
                 grace_s: run.grace,
+                kills_leftovers: run.kill_leftovers,
                 ..Default::default()
             },
             grace_s: run.grace,

@@ -15,7 +15,7 @@ use signal_hook::iterator::Signals;
 use spanvm_board::Halt;
 use spanvm_control::folder::Lock;
 use spanvm_forward::Forwarder;
-use spanvm_job::Job;
+use spanvm_job::{Job, Shortfall};
 use spanvm_transport::VERSION;
 
 use crate::backup::catch_up;
@@ -46,7 +46,11 @@ const CALLERS_PATIENCE: Duration = Duration::from_secs(60);
 
 /// How a client's part ends.
 enum Outcome {
-    Finished(u8),
+    /// The guest has `reported` a status, to which this client may have added a failure of its own.
+    Finished {
+        status: u8,
+        reported: u8,
+    },
     /// The user ended the guest before its time.
     Stopped(u8),
     Detached(u8),
@@ -65,6 +69,8 @@ pub(crate) struct Client {
     tenure: Arc<Tenure>,
     ports: Ports,
     takes_stdin: bool,
+    /// The thread that follows the guest until it halts.
+    following: Option<thread::JoinHandle<()>>,
     notifier: Notifier,
     inbox: Receiver<Notice>,
     _lock: Lock,
@@ -140,6 +146,7 @@ impl Client {
             tenure: Arc::new(tenure),
             ports,
             takes_stdin: true,
+            following: None,
             notifier,
             inbox,
             _lock: lock,
@@ -185,37 +192,28 @@ impl Client {
         let outcome = self.wait_for_outcome(run, follower, launch);
         files.iter().for_each(FileServer::finish);
         let would_end = match &outcome {
-            Ok(outcome) => matches!(outcome, Outcome::Finished(_) | Outcome::Stopped(_)),
+            Ok(outcome) => matches!(outcome, Outcome::Finished { .. } | Outcome::Stopped(_)),
             Err(error) => error.means_guest_is_over(),
         };
         let is_displaced = would_end && self.has_started && self.tenure.is_lost(&self.state, run);
         let outcome = if is_displaced { Err(Error::Displaced) } else { outcome };
-        let leaves_nothing = match &outcome {
-            Ok(Outcome::Finished(_)) => !streams.has_unsent_results(),
+        let has_never_run = match &outcome {
             Ok(Outcome::Stopped(_)) => !streams.has_command(),
-            Ok(Outcome::Detached(_) | Outcome::HandedOver | Outcome::Suspended) => false,
+            Ok(_) => false,
             Err(error) => error.means_guest_is_over() && !streams.has_command(),
         };
-        if run.has_job && leaves_nothing {
+        if run.has_job && has_never_run {
             // If this cannot be saved, the root disk is kept although it need not be.
             let _ = self.state.set_holds_results(false);
         }
-        if matches!(outcome, Ok(Outcome::Finished(_)) | Err(Error::Lost(_))) {
+        if matches!(outcome, Ok(Outcome::Finished { .. }) | Err(Error::Lost(_))) {
             ending::note_last_view(&self.state);
         }
         // This hands the host the last bytes of its connections.
         drop(self.ports.lock().take());
         let Self { ref state, ref mut nodes, has_started, .. } = self;
         match outcome {
-            Ok(Outcome::Finished(status)) => {
-                if streams.has_unsent_results() {
-                    say("the command left files in /job/out, and no --out was given to put them in");
-                }
-                let summary = summary::give(state, run);
-                // Whoever attaches to a detached job learns only what is on record.
-                let status = if summary.is_err() && status == 0 { ending::OWN_ERROR } else { status };
-                ending::end(state, nodes, status, Grounds::Proof).and(summary).map(|()| status)
-            }
+            Ok(Outcome::Finished { status, reported }) => self.finish(run, &streams, status, reported),
             Ok(Outcome::Stopped(status)) => {
                 ending::end(state, nodes, status, Grounds::of(StopRequest::pending(state))).map(|()| status)
             }
@@ -255,6 +253,22 @@ impl Client {
                 Err(error)
             }
         }
+    }
+
+    /// Ends a run whose guest has done its work. The root disk is freed only if the job has succeeded and left nothing there to want.
+    fn finish(&mut self, run: &Run, streams: &Streams, status: u8, reported: u8) -> Result<u8, Error> {
+        streams.tell_remarks();
+        let shortfall = streams.shortfall().inspect(|shortfall| say(shortfall));
+        let summary = summary::give(&self.state, run);
+        // Whoever attaches to a detached job learns only what is on record.
+        let status = if summary.is_err() && status == 0 { ending::OWN_ERROR } else { status };
+        if run.has_job && status == 0 && shortfall.is_none() {
+            // If this cannot be saved, the root disk is kept although it need not be.
+            let _ = self.state.set_holds_results(false);
+        } else if run.has_job && (status != reported || shortfall == Some(Shortfall::Undelivered)) {
+            self.wait_for_power_off(run, streams);
+        }
+        ending::end(&self.state, &mut self.nodes, status, Grounds::Proof).and(summary).map(|()| status)
     }
 
     fn wait_for_outcome(
@@ -308,7 +322,10 @@ impl Client {
                     return Ok(Outcome::HandedOver);
                 }
                 (Some(Notice::Finished(status)), _) => {
-                    return Ok(Outcome::Finished(self.wait_for_callers(stopping.status(status))));
+                    return Ok(Outcome::Finished {
+                        status: self.wait_for_callers(stopping.status(status)),
+                        reported: status,
+                    });
                 }
                 (Some(Notice::Signal(SIGHUP)), _) => return Ok(Outcome::Detached(signal_status(SIGHUP))),
                 (Some(Notice::Signal(signal)), _) => stopping.handle_signal(signal, signal_status(signal))?,
@@ -339,6 +356,18 @@ impl Client {
         }
     }
 
+    /// A guest that takes its job for a success syncs its root disk only as it powers off.
+    fn wait_for_power_off(&mut self, run: &Run, streams: &Streams) {
+        let is_forced =
+            |state: &StateFolder| StopRequest::pending(state).is_some_and(|request| request.force);
+        while self.following.as_ref().is_some_and(|thread| !thread.is_finished()) {
+            let is_signalled = matches!(self.inbox.recv_timeout(WATCH_INTERVAL), Ok(Notice::Signal(_)));
+            if is_signalled || is_forced(&self.state) || self.check_local_nodes(run, streams).is_err() {
+                break;
+            }
+        }
+    }
+
     /// Returns the run's status, which is no success if a caller of a forwarded port is left without its last bytes.
     fn wait_for_callers(&self, status: u8) -> u8 {
         let deadline = Instant::now() + CALLERS_PATIENCE;
@@ -352,13 +381,13 @@ impl Client {
         status
     }
 
-    fn follow(&self, follower: Follower) {
+    fn follow(&mut self, follower: Follower) {
         let (notifier, streams, log) = (self.notifier.clone(), follower.streams(), self.state.console_log());
         let has_job = streams.has_job();
         if self.takes_stdin {
             streams.read_stdin();
         }
-        thread::spawn(move || {
+        self.following = Some(thread::spawn(move || {
             // A job that ended has said so before this.
             notifier.send(match follower.follow() {
                 Ok(Halt::DiskFailed) => Notice::Failed(Error::DiskFailed),
@@ -369,7 +398,7 @@ impl Client {
                 },
                 Err(error) => Notice::Failed(error),
             });
-        });
+        }));
     }
 
     /// On this machine a dead node can be told from a silent one, so there is no need to wait for it.

@@ -60,7 +60,7 @@ fn copy_live(subject: &Subject, origin: &Path, results: &Results) -> Result<(), 
     visit.send(&Record { name: origin.as_os_str().as_bytes(), ..Record::new(Kind::Fetch) }.encode());
     loop {
         match visit.receive()? {
-            Record { kind: Kind::Exit, .. } => return Ok(()),
+            Record { kind: Kind::Exit, .. } => return Ok(results.check_all_delivered()?),
             record => results.apply(&record)?,
         }
         results.take_remarks().into_iter().for_each(say);

@@ -18,7 +18,7 @@ use crate::watch::events::{self, Event};
 use crate::{Error, StateFolder, data_disk, list, load_keys, remains, replicas, say};
 
 /// The exit status for spanvm's own errors.
-pub const OWN_ERROR: u8 = 125;
+pub const OWN_ERROR: u8 = spanvm_job::OWN_ERROR;
 
 /// Why a run is ended, which decides whether that needs the nodes to answer.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -54,6 +54,10 @@ pub enum Error {
     #[error("a COMMAND, --in and --scratch need an image: give --image")]
     NeedsImage,
     #[error(
+        "--initrd takes the place of the runner, which a COMMAND and its inputs need: build the drivers into the kernel"
+    )]
+    InitrdWithoutRunner,
+    #[error(
         "the job cannot read the shared {}: {reason}; put it back as it was, or tell the job with `spanvm attach --pass-read-errors`",
         path.display()
     )]
@@ -159,7 +163,7 @@ pub enum Error {
     StoppedElsewhere,
     #[error("this needs a guest that was booted from an --image")]
     NoImage,
-    #[error("the guest's runner does not answer: if the image is old, build it again")]
+    #[error("the guest's runner does not answer")]
     NoRunner,
     #[error("the guest could not do that: {0}")]
     VisitFailed(String),

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use spanvm_board::boot::{self, Boot, NumaNode};
 use spanvm_board::{Config, DiskConfig};
 use spanvm_disk::Export;
-use spanvm_job::{JOB_COMMAND_LINE, Place, Request, SETUP_WORD, SHELL_COMMAND_LINE, Staged};
+use spanvm_job::{INITRAMFS, JOB_COMMAND_LINE, Place, Request, SETUP_WORD, SHELL_COMMAND_LINE, Staged};
 use spanvm_membership::{View, numa_ranges};
 use spanvm_symbols::Sources;
 use spanvm_units::{MAX_RAM_BYTES, MAX_VCPUS, PAGE_BYTES, PageNumber};
@@ -114,6 +114,10 @@ impl Machine {
         let needs_setup = has_setup && image.is_some() && !has_job;
         let size = terminal::size().filter(|_| image.is_some() && !has_job);
         let size = size.map(|(rows, columns)| format!("spanvm.rows={rows} spanvm.cols={columns}"));
+        let initrd = options.initrd.as_deref().map(|path| read(path, "check --initrd")).transpose()?;
+        if initrd.is_some() && (has_job || needs_setup) {
+            return Err(Error::InitrdWithoutRunner);
+        }
         let mut machine = Self {
             board: Config { has_host_files: !request.shares.is_empty(), ..board(options)? },
             disk_files: Vec::new(),
@@ -123,7 +127,7 @@ impl Machine {
             kernel: read(&kernel_path, advice)?,
             kernel_path,
             image: image.clone(),
-            initrd: options.initrd.as_deref().map(|path| read(path, "check --initrd")).transpose()?,
+            initrd: initrd.or_else(|| image.is_some().then(|| INITRAMFS.to_vec())),
             command_line: Vec::from_iter(
                 [
                     start_of_line,

@@ -1,7 +1,7 @@
-//! The root disk of a job whose results did not reach `--out`.
+//! The root disk of a job that failed, or whose results did not reach `--out`.
 //!
-//! From the moment that a job starts, its replicas are kept at any ending, until the client has all the results or
-//! the user lets them go. So an ending that nobody foresaw loses nothing that the guest had synced.
+//! From the moment that a job starts, its replicas are kept at any ending, until the job has succeeded and the client
+//! has all the results, or the user lets them go. So an ending that nobody foresaw loses nothing that the guest had synced.
 
 use std::path::Path;
 
@@ -42,7 +42,11 @@ pub(crate) fn fetch(
         return Err(Error::NoJournal);
     }
     say("if the guest ended before it had synced a file, that file may be missing, short or partly zeros");
-    if unread.is_empty() { Ok(()) } else { Err(Error::PartlySalvaged(unread.len())) }
+    if unread.is_empty() {
+        Ok(results.check_all_delivered()?)
+    } else {
+        Err(Error::PartlySalvaged(unread.len()))
+    }
 }
 
 /// Frees all that a run which has ended still holds, and removes its state folder unless the user named that.

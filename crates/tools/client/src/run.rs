@@ -149,6 +149,7 @@ fn set_up(
     let unreadable = Unreadable::of(std::io::stdin().as_fd()).filter(|_| run.has_job && !run.detached);
     let request = Request {
         root_disk_bytes: machine.grown_root_bytes,
+        clock: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
         unreadable,
         reserved,
         secrets,

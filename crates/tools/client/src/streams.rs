@@ -140,8 +140,8 @@ impl Streams {
         self.job.as_ref().is_some_and(|job| matches!(job.phase(), Phase::Running | Phase::Exited(_)))
     }
 
-    pub fn has_unsent_results(&self) -> bool {
-        self.job.as_ref().is_some_and(Job::has_unsent_results)
+    pub fn shortfall(&self) -> Option<spanvm_job::Shortfall> {
+        self.job.as_ref().and_then(Job::shortfall)
     }
 
     pub fn tell_remarks(&self) {

@@ -101,11 +101,11 @@ impl Tree {
     pub fn link_target(&self, path: &Path) -> io::Result<(PathBuf, bool)> {
         let ((folder, rest), place) = (self.resolve(path)?, &self.places[self.split(path)?.0]);
         let own_target = folder.read_link_contents(rest)?;
-        if place.is_a_system()? {
-            return Ok((own_target, false));
-        }
         let link = self.host_path(path);
         let end = if_present(fs::canonicalize(&link))?;
+        if end.is_none() && place.has_own_end(&link)? {
+            return Ok((own_target, false));
+        }
         let target = end.and_then(|end| place.retarget(&link, &own_target, &end, &self.places));
         Ok(target.map_or((own_target, true), |it| (it, false)))
     }

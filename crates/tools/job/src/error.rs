@@ -28,6 +28,8 @@ pub enum JobError {
         printable(.0.as_os_str().as_encoded_bytes())
     )]
     ResultsGone(PathBuf),
+    #[error("not every file has reached {} under its own name", .0.display())]
+    Undelivered(PathBuf),
     #[error("cannot look at {}, which no result may replace", path.display())]
     Protect { path: PathBuf, source: io::Error },
     #[error("cannot read {path} on the guest's root disk: {reason}")]
@@ -42,7 +44,9 @@ pub enum JobError {
     Sink(#[source] io::Error),
     #[error("the job's output skips from byte {received} to byte {offset}")]
     Gap { received: u64, offset: u64 },
-    #[error("the image's runner speaks version {0} of the job protocol: build the image again")]
+    #[error(
+        "the guest's runner speaks version {0} of the job protocol: use the spanvm that started this guest"
+    )]
     Version(u32),
     #[error("the guest broke the job protocol: {0}")]
     Protocol(&'static str),

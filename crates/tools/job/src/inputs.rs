@@ -2,6 +2,7 @@
 //!
 //! A link must lead the guest to what it leads the host to. So it stays a link if the guest has that file too, among the
 //! inputs or the shared folders, and otherwise gives way to a copy of the file. One that can do neither is reported.
+//! So is one with a second meaning inside its own input, as in a container, and no file of the host takes its place.
 //!
 //! Secrets are left out, by whichever name or link they are reached.
 
@@ -46,6 +47,8 @@ struct Walk<'a> {
     secrets: Vec<(u64, u64)>,
     /// The folders that are being listed, outermost first. A link to one of them, or to above one, would never end.
     open_folders: Vec<PathBuf>,
+    /// The links that lead to one file on the host, and to another if their input is taken as the root.
+    ambiguous: Vec<PathBuf>,
     found: Inputs,
 }
 
@@ -54,13 +57,22 @@ impl Inputs {
         let places = [inputs, shares].concat();
         Place::check_apart(&places)?;
         let secrets = secrets.iter().flat_map(|path| identity(path).transpose()).collect::<Result<_, _>>()?;
-        let mut walk = Walk { places: &places, secrets, open_folders: Vec::new(), found: Self::default() };
+        let mut walk = Walk {
+            places: &places,
+            secrets,
+            open_folders: Vec::new(),
+            ambiguous: Vec::new(),
+            found: Self::default(),
+        };
         for place in &places {
             if walk.is_secret(&place.source)? {
                 return Err(JobError::InputSecret(place.source.clone()));
             }
         }
         inputs.iter().try_for_each(|tree| walk.add(tree, &tree.source, &tree.guest_path))?;
+        if !walk.ambiguous.is_empty() {
+            walk.found.remarks.push(Remark::LinksAreAmbiguous { links: walk.ambiguous });
+        }
         Ok(walk.found)
     }
 
@@ -106,16 +118,19 @@ impl Walk<'_> {
     fn add_link(&mut self, tree: &Place, link: Entry) -> Result<(), JobError> {
         let unreadable = |reason| JobError::input(&link.source)(reason);
         let own_target = fs::read_link(&link.source).map_err(unreadable)?;
-        let is_a_system = tree.is_a_system().map_err(unreadable)?;
         let find_end = || io::Result::Ok((fs::metadata(&link.source)?, fs::canonicalize(&link.source)?));
-        let (kind, end) =
-            if is_a_system { None } else { if_present(find_end()).map_err(unreadable)? }.unzip();
+        let (kind, end) = if_present(find_end()).map_err(unreadable)?.unzip();
         let retarget = |end: &PathBuf| tree.retarget(&link.source, &own_target, end, self.places);
-        // The guest has devices of its own.
-        let target = if is_a_system || kind.is_some_and(|kind| !kind.is_file() && !kind.is_dir()) {
+        // The guest has devices and a /proc of its own.
+        let target = if own_target.starts_with("/proc")
+            || kind.is_some_and(|kind| !kind.is_file() && !kind.is_dir())
+        {
             own_target
         } else if let Some(target) = end.as_ref().and_then(retarget) {
             target
+        } else if tree.has_own_end(&link.source).map_err(unreadable)? {
+            self.ambiguous.extend(end.map(|_| link.source.clone()));
+            own_target
         } else if let Some(source) = end.filter(|end| !self.open_folders.iter().any(|it| it.starts_with(end)))
         {
             // The input itself may lie in a state folder, among the user's own files.

@@ -23,13 +23,15 @@ use crate::progress::{Progress, ProgressFile, Stop};
 use crate::record::{self, Kind, Record};
 use crate::request::{SavedRequest, Script};
 use crate::stdin::{self, Spool};
-use crate::{JobError, Phase, Remark, Request, Results, Stream, if_present, printable};
+use crate::{JobError, OWN_ERROR, Phase, Remark, Request, Results, Stream, if_present, printable};
 
 const REQUEST_FILE: &str = "request";
 const PROGRESS_FILE: &str = "progress";
 const STDIN_FILE: &str = "stdin";
 /// Has the path of one result that the guest has forgotten, by which the next client knows that the folder still holds such results.
 const DELIVERED_FILE: &str = "delivered";
+/// Exists once a result has been left out or renamed, so that no later client takes the job for a success.
+const UNDELIVERED_FILE: &str = "undelivered";
 /// Half of the least that the guest can hold back, so that it goes on sending during a sync.
 const UNSYNCED_BYTES: u64 = 512 << 10;
 
@@ -46,6 +48,18 @@ pub struct Job {
     unsettled: [Mutex<Vec<u8>>; 3],
     state: Mutex<State>,
     changed: Condvar,
+}
+
+/// Why the `--out` folder may lack what a job has made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Shortfall {
+    #[error("the command left files in /job/out, and no --out was given to put them in")]
+    NotAskedFor,
+    #[error("the command made files, but none in /job/out, so --out has received nothing")]
+    Elsewhere,
+    #[error("not every result has reached --out under its own name")]
+    Undelivered,
 }
 
 struct State {
@@ -71,6 +85,7 @@ impl Job {
         fs::create_dir_all(folder).map_err(JobError::state(folder))?;
         let file = ProgressFile::lock(&folder.join(PROGRESS_FILE))?;
         file.save(&progress)?;
+        if_present(fs::remove_file(folder.join(UNDELIVERED_FILE))).map_err(JobError::state(folder))?;
         // A spool's length says how much input there has been, so an earlier job's must go.
         Spool::open(&folder.join(STDIN_FILE))?.set_len(0)?;
         let bytes = postcard::to_stdvec(&request).expect("plain data can be serialized");
@@ -78,6 +93,7 @@ impl Job {
         fs::File::create(folder.join(REQUEST_FILE)).and_then(write).map_err(JobError::state(folder))?;
         let job = Self::open(folder, request, file, progress)?;
         *job.remarks.lock() = remarks;
+        job.results.iter().try_for_each(|results| results.mark_incomplete(false))?;
         for name in [STDIN_FILE, PROGRESS_FILE, ".", ".."] {
             fs::File::open(folder.join(name))
                 .and_then(|it| it.sync_all())
@@ -123,12 +139,16 @@ impl Job {
     fn note_delivered(&self) -> Result<(), JobError> {
         let mut state = self.state.lock();
         let Some((name, is_noted @ false)) = &mut state.first_result else { return Ok(()) };
-        let note = self.folder.join(DELIVERED_FILE);
-        let write = |mut file: fs::File| file.write_all(name).and_then(|()| file.sync_all());
-        let written = fs::File::create(&note).and_then(write);
-        written.and_then(|()| fs::File::open(&self.folder)?.sync_all()).map_err(JobError::state(&note))?;
+        self.write_note(DELIVERED_FILE, name)?;
         *is_noted = true;
         Ok(())
+    }
+
+    fn write_note(&self, name: &str, contents: &[u8]) -> Result<(), JobError> {
+        let note = self.folder.join(name);
+        let write = |mut file: fs::File| file.write_all(contents).and_then(|()| file.sync_all());
+        let written = fs::File::create(&note).and_then(write);
+        written.and_then(|()| fs::File::open(&self.folder)?.sync_all()).map_err(JobError::state(&note))
     }
 
     fn open(
@@ -264,9 +284,18 @@ impl Job {
         })
     }
 
-    /// Whether the command has left files in `/job/out`, although the request named no folder for them.
-    pub fn has_unsent_results(&self) -> bool {
-        self.progress().has_unsent_results
+    /// Why the root disk may hold results that are nowhere else, if it may.
+    pub fn shortfall(&self) -> Option<Shortfall> {
+        if self.has_undelivered_results() {
+            return Some(Shortfall::Undelivered);
+        }
+        let unsent = if self.results.is_some() { Shortfall::Elsewhere } else { Shortfall::NotAskedFor };
+        self.progress().has_unsent_results.then_some(unsent)
+    }
+
+    /// A note that cannot be looked for may be there.
+    fn has_undelivered_results(&self) -> bool {
+        self.folder.join(UNDELIVERED_FILE).try_exists().unwrap_or(true)
     }
 
     /// What the user should know about the inputs and the results, and has not been told.
@@ -310,6 +339,11 @@ impl Job {
     /// must be where an earlier client let the guest forget, which is among the results.
     pub fn continue_output_from(&self, stream: Stream, offset: u64) -> Result<(), JobError> {
         let mut unsettled = self.unsettled[stream.index()].lock();
+        if let (Stream::Job, Some(results)) = (stream, &self.results)
+            && results.is_marked_incomplete()?
+        {
+            self.write_note(UNDELIVERED_FILE, &[])?;
+        }
         unsettled.clear();
         self.state.lock().received[stream.index()] = offset;
         self.update(|progress| {
@@ -362,17 +396,22 @@ impl Job {
             (Phase::Loading, Kind::Start, _) => announced = Phase::Running,
             (
                 Phase::Running,
-                Kind::Folder | Kind::File | Kind::Link | Kind::Data | Kind::Close,
+                Kind::Folder | Kind::File | Kind::Link | Kind::Data | Kind::Close | Kind::LeftOut,
                 Some(results),
             ) => {
                 results.lock();
                 self.sync_if_due(results, record, following_bytes)?;
+                let were_all_delivered = results.undelivered() == 0;
                 results.apply(record)?;
+                if were_all_delivered && results.undelivered() > 0 {
+                    self.write_note(UNDELIVERED_FILE, &[])?;
+                    results.mark_incomplete(true)?;
+                }
                 if record.kind == Kind::Close {
                     self.state.lock().first_result.get_or_insert_with(|| (record.name.to_vec(), false));
                 }
             }
-            (Phase::Running, Kind::Unsent, None) => {}
+            (Phase::Running, Kind::Unsent, _) => {}
             (Phase::Running, Kind::End, _) => {
                 let stream = u8::try_from(record.mode).ok().and_then(Stream::from_port);
                 ends[stream.ok_or(JobError::Protocol("the end of an unknown stream"))?.index()] =
@@ -380,7 +419,10 @@ impl Job {
             }
             (Phase::Running, Kind::Exit, results) => {
                 results.iter().for_each(Results::unlock);
-                announced = Phase::Exited(record.mode.try_into().unwrap_or(255))
+                announced = Phase::Exited(match record.mode {
+                    0 if self.has_undelivered_results() => OWN_ERROR,
+                    status => status.try_into().unwrap_or(255),
+                })
             }
             _ => return Err(JobError::Protocol("a record out of turn")),
         }

@@ -13,6 +13,7 @@
 
 mod error;
 mod ext4;
+mod file_time;
 mod file_version;
 mod inputs;
 mod job;
@@ -33,7 +34,7 @@ mod stream;
 pub use error::JobError;
 pub use ext4::{Ext4, Inode, InodeKind, RootDiskRoom};
 pub use inputs::Staged;
-pub use job::Job;
+pub use job::{Job, Shortfall};
 pub use paths::{close_written, if_present, open_resolved, resolve};
 pub use place::Place;
 pub use progress::Phase;
@@ -43,6 +44,12 @@ pub use salvage::salvage;
 pub use setup::Setup;
 pub use siphon::{SiphonError, Unreadable, read_input, siphon};
 pub use stream::Stream;
+
+/// The exit status for spanvm's own errors.
+pub const OWN_ERROR: u8 = 125;
+
+/// What an image is booted with. It puts this build's runner on the root disk, and then starts the image's init.
+pub static INITRAMFS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/initramfs"));
 
 /// The kernel command line that boots an image to a shell on the console.
 pub const SHELL_COMMAND_LINE: &str = "earlycon=sbi console=ttyS0 root=/dev/vda rw panic=-1";

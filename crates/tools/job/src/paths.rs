@@ -17,6 +17,8 @@ pub(crate) const MOST_LINKS: usize = 40;
 /// The way that a path takes.
 #[derive(Default)]
 pub(crate) struct Trace {
+    /// Where an absolute path begins.
+    root: PathBuf,
     pub end: PathBuf,
     pub links: Vec<PathBuf>,
     /// The places from which it takes a `..`.
@@ -31,7 +33,12 @@ pub fn resolve(path: &Path) -> io::Result<PathBuf> {
 impl Trace {
     /// The path is absolute.
     pub fn of(path: &Path) -> io::Result<Self> {
-        let mut trace = Self::default();
+        Self::under(Path::new("/"), path)
+    }
+
+    /// The way that a path takes if absolute paths begin at `root`. Unlike after a `chroot`, `..` can leave that folder.
+    pub fn under(root: &Path, path: &Path) -> io::Result<Self> {
+        let mut trace = Self { root: root.to_owned(), end: root.to_owned(), ..Self::default() };
         trace.follow(path).map(|()| trace)
     }
 
@@ -39,6 +46,7 @@ impl Trace {
         for step in path.components() {
             match step {
                 Component::CurDir => {}
+                Component::RootDir => self.end.clone_from(&self.root),
                 Component::ParentDir => {
                     self.turns.push(self.end.clone());
                     self.end.pop();

@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
+use crate::paths::Trace;
 use crate::{JobError, if_present};
 
 const JOB_PATH: &str = "/job";
@@ -80,9 +81,11 @@ impl Place {
             .or_else(|| [self].into_iter().chain(places).find_map(in_guest))
     }
 
-    /// Whether it is the root folder of a system, such as an unpacked container. Its links are for after a `chroot`.
-    pub fn is_a_system(&self) -> io::Result<bool> {
-        let has = |name| if_present(self.source.join(name).symlink_metadata()).map(|it| it.is_some());
-        Ok(has("etc")? && (has("usr")? || has("bin")?))
+    /// Whether the link at the host's path `link` would lead to a file of this place if this place were the root, as in a container.
+    pub fn has_own_end(&self, link: &Path) -> io::Result<bool> {
+        let Ok(rest) = link.strip_prefix(&self.source) else { return Ok(false) };
+        let Trace { end, turns, .. } = Trace::under(&self.source, rest)?;
+        Ok(!turns.contains(&self.source)
+            && if_present(end.symlink_metadata())?.is_some_and(|it| !it.is_symlink()))
     }
 }

@@ -27,6 +27,11 @@ pub const MAX_DATA_BYTES: usize = 16 << 10;
 /// The longest record from the guest. Whoever carries output must let this much stay unsettled.
 pub const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_NAME_BYTES + MAX_DATA_BYTES;
 
+/// In the `number` of the host's [`Kind::Start`]: send `/job/out` when the command has ended.
+pub const WANTS_RESULTS: u64 = 1;
+/// Likewise: kill what the command leaves running at once, and keep the command's status.
+pub const KILLS_LEFTOVERS: u64 = 2;
+
 const HEADER_BYTES: usize = 24;
 
 /// What a record says. Names are absolute on the way in, and relative to `/job/out` on the way out.
@@ -40,16 +45,17 @@ pub enum Kind {
     Folder,
     /// Both: make the file `name` anew. In: with `mode`, and its `number` bytes follow the record.
     File,
-    /// Both: make `name` a symbolic link to `data`.
+    /// Both: make `name` a symbolic link to `data`. Out: it was modified `mode` nanoseconds after the second `number`, unless that is 0.
     Link,
-    /// In: run the command with `mode` seconds of grace, and send `/job/out` afterwards if `number` is 1.
+    /// In: run the command with `mode` seconds of grace, and the options in `number`, such as [`WANTS_RESULTS`].
     /// Out: the command has started.
     Start,
     /// Both: the stream on port `mode` ends at offset `number`.
     End,
     /// Out: `data` belongs at offset `number` of the file `name`.
     Data,
-    /// Out: the file or folder `name` is complete. A file has `mode`, and `number` is its [`digest`].
+    /// Both: `name` is complete, and any `data` is its modification time, as seconds and nanoseconds of 8 bytes each.
+    /// Out: it is a file or a folder. A file has `mode`, and `number` is its [`digest`].
     Close,
     /// Out: the command's status is `mode`, and its results have been sent and its disk synced.
     /// In: all of that has arrived, so power off.
@@ -58,7 +64,8 @@ pub enum Kind {
     Failure,
     /// In: give the command the signal `mode`, and kill it if it outlasts its grace.
     Signal,
-    /// Out: `/job/out` was not asked for and is not empty. It is synced to the root disk.
+    /// Out: `/job/out` was not asked for and is not empty, or was asked for and has none of the files that the job has
+    /// made. The root disk is synced.
     Unsent,
     /// In: `data` is `NAME=VALUE`, for the command's environment.
     Variable,
@@ -75,6 +82,10 @@ pub enum Kind {
     Mount,
     /// In: every read of the command's stdin is to fail, as for a folder if `mode` is 1, and else as for a file that is open for writing.
     Unreadable,
+    /// In: set the clock forward to the time in `data`, if it is behind.
+    Clock,
+    /// Out: the link `name` is not sent, since its target `data` leads to nothing that can be.
+    LeftOut,
 }
 
 /// A hash of a file that is cheap for the guest. It finds accidents, and is never zero, which stands for none.
@@ -115,7 +126,7 @@ impl JobStage {
 
 impl Kind {
     /// Every kind.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 22] = [
         Self::Ready,
         Self::Argument,
         Self::Folder,
@@ -136,6 +147,8 @@ impl Kind {
         Self::Grow,
         Self::Mount,
         Self::Unreadable,
+        Self::Clock,
+        Self::LeftOut,
     ];
 }
 

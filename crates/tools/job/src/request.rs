@@ -8,12 +8,14 @@ use std::iter::repeat;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::file_time::FileTime;
 use crate::file_version::FileVersion;
 use crate::inputs::{Entry, Inputs};
-use crate::record::{Kind, Record};
+use crate::record::{KILLS_LEFTOVERS, Kind, Record, WANTS_RESULTS};
 use crate::{Destination, JobError, Place, RESULTS_PATH, Remark, Staged, Unreadable};
 
 /// Linux's `MAX_ARG_STRLEN`, which counts the final zero.
@@ -26,8 +28,12 @@ pub struct Request {
     pub command: Vec<OsString>,
     /// Additions to its environment, each as `NAME=VALUE`.
     pub environment: Vec<OsString>,
-    /// How long it has to end after a signal, before it is killed.
+    /// How long it has to end after a signal, before it is killed. What it leaves running has as long.
     pub grace_s: u32,
+    /// Whether what it leaves running does not matter, and is killed at once.
+    pub kills_leftovers: bool,
+    /// The least that the guest's clock may show when it starts, as the time since 1970.
+    pub clock: Duration,
     /// Why its stdin cannot be read, if that is known beforehand.
     pub unreadable: Option<Unreadable>,
     /// Files and trees to copy to the guest, each as [`Place::parse`] reads it.
@@ -106,18 +112,28 @@ impl Script {
         let mut script = Self::default();
         script.add(Piece::Record(encode_words(&request.command, &request.environment)?));
         request.unreadable.iter().for_each(|stdin| script.add_record(stdin.record()));
+        script.add_record(Record {
+            data: &FileTime::after_epoch(request.clock).encode(),
+            ..Record::new(Kind::Clock)
+        });
         if let Some(number) = request.root_disk_bytes {
             script.add_record(Record { number, ..Record::new(Kind::Grow) });
         }
         let (inputs, shares) = (request.list_inputs()?, request.share_places()?);
         inputs.entries.iter().try_for_each(|entry| script.add_entry(entry))?;
+        // Making an entry changes the time of its folder, so the times come last.
+        for Entry { guest_path, metadata, .. } in &inputs.entries {
+            let (name, data) = (guest_path.as_os_str().as_bytes(), &FileTime::of(metadata).encode());
+            script.add_record(Record { name, data, ..Record::new(Kind::Close) });
+        }
         for (number, share) in (0..).zip(&shares) {
             let name = share.guest_path.as_os_str().as_bytes();
             script.add_record(Record { number, name, ..Record::new(Kind::Mount) });
         }
         script.add_record(Record {
             mode: request.grace_s,
-            number: request.out.is_some().into(),
+            number: u64::from(request.out.is_some()) * WANTS_RESULTS
+                + u64::from(request.kills_leftovers) * KILLS_LEFTOVERS,
             ..Record::new(Kind::Start)
         });
         Ok((script, inputs))

@@ -19,15 +19,20 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{self, Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 use std::{fmt, io, thread};
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, FileType, Mode, OFlags, mkdirat, openat, renameat, statat, symlinkat, unlinkat};
+use rustix::fs::{
+    AtFlags, FileType, Mode, OFlags, futimens, mkdirat, openat, renameat, statat, symlinkat, unlinkat,
+    utimensat,
+};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::file_time::FileTime;
 use crate::links::Exits;
 use crate::record::{self, Kind, Record};
 use crate::reserved::Reserved;
@@ -41,6 +46,8 @@ const DIVERTED: &str = ".from-guest";
 const OWN_PREFIX: &str = ".spanvm-";
 const DRAFT_GONE: &str = "what was written to it is gone, and `spanvm cp` fetches it again";
 
+/// The most links that one remark names.
+const MOST_NAMED: usize = 5;
 /// A wait for the folder that is over sooner than this needs no explaining.
 const MOMENT: Duration = Duration::from_secs(3);
 
@@ -68,6 +75,8 @@ pub struct Results {
     is_in_an_input: bool,
     exits: Mutex<Exits>,
     remarks: Mutex<Vec<Remark>>,
+    /// How many results have been left out or renamed.
+    undelivered: AtomicUsize,
 }
 
 /// A result that is not as the guest had it or is held up, or an input that is not as the host has it.
@@ -76,6 +85,8 @@ pub struct Results {
 pub enum Remark {
     Diverted { name: String },
     LinkLeftOut { name: String, target: String },
+    LinkLeadsNowhere { name: String, target: String },
+    LinksAreAmbiguous { links: Vec<PathBuf> },
     LinkDangles { link: PathBuf, target: PathBuf },
     SecretLeftOut { path: PathBuf },
     FolderBusy { path: PathBuf },
@@ -120,6 +131,7 @@ impl Results {
             is_in_an_input,
             exits,
             remarks: Mutex::default(),
+            undelivered: AtomicUsize::new(0),
         })
     }
 
@@ -147,6 +159,11 @@ impl Results {
 
     /// Carries out a record about a file, a folder or a link. Any other is an error.
     pub fn apply(&self, record: &Record) -> Result<(), JobError> {
+        if record.kind == Kind::LeftOut {
+            let (name, target) = (printable(record.name), printable(record.data));
+            self.note_undelivered(Remark::LinkLeadsNowhere { name, target });
+            return Ok(());
+        }
         if !matches!(record.kind, Kind::Folder | Kind::File | Kind::Link | Kind::Data | Kind::Close) {
             return Err(JobError::Protocol("a record out of turn"));
         }
@@ -190,12 +207,12 @@ impl Results {
     }
 
     /// Closes a file or folder for which no guest has given a digest.
-    pub(crate) fn close_salvaged(&self, name: &[u8], mode: u32) -> Result<(), JobError> {
+    pub(crate) fn close_salvaged(&self, name: &[u8], mode: u32, time: FileTime) -> Result<(), JobError> {
         let (parents, leaf) = split(name)?;
         let close = || {
             let entry = self.entry(self.walk(&parents)?.0, leaf)?;
             let is_there = entry.is_folder()? || entry.open_draft(OFlags::RDONLY)?.is_some();
-            if is_there { entry.close(mode, None) } else { Err(io::Error::other(DRAFT_GONE)) }
+            if is_there { entry.close(mode, None, Some(time)) } else { Err(io::Error::other(DRAFT_GONE)) }
         };
         close().map_err(self.error_at(name))
     }
@@ -203,6 +220,43 @@ impl Results {
     /// What the user should know about the results that have come since the last call.
     pub fn take_remarks(&self) -> Vec<Remark> {
         std::mem::take(&mut self.remarks.lock())
+    }
+
+    /// How many results have been left out, or saved under another name than their own.
+    pub(crate) fn undelivered(&self) -> usize {
+        self.undelivered.load(Ordering::Relaxed)
+    }
+
+    /// An error if any result has been left out, or saved under another name than its own.
+    pub fn check_all_delivered(&self) -> Result<(), JobError> {
+        if self.undelivered() == 0 { Ok(()) } else { Err(JobError::Undelivered(self.path.clone())) }
+    }
+
+    /// Marks the folder as lacking a result, or takes that mark away. A client whose own folder is old learns it only from here.
+    pub(crate) fn mark_incomplete(&self, is_incomplete: bool) -> Result<(), JobError> {
+        let change = |mark: Entry| {
+            if is_incomplete {
+                mark.make_file().and_then(|()| self.folder.sync_all())
+            } else {
+                mark.remove_draft()
+            }
+        };
+        self.mark().and_then(change).map_err(JobError::output(&self.path))
+    }
+
+    pub(crate) fn is_marked_incomplete(&self) -> Result<bool, JobError> {
+        let mark = self.mark().and_then(|mark| mark.open_draft(OFlags::RDONLY));
+        Ok(mark.map_err(JobError::output(&self.path))?.is_some())
+    }
+
+    /// The mark is the draft of a result that no guest can name.
+    fn mark(&self) -> io::Result<Entry> {
+        Ok(Entry { parent: self.folder.try_clone()?.into(), leaf: OWN_PREFIX.into() })
+    }
+
+    fn note_undelivered(&self, remark: Remark) {
+        self.undelivered.fetch_add(1, Ordering::Relaxed);
+        self.remarks.lock().push(remark);
     }
 
     fn error_at(&self, name: &[u8]) -> impl Fn(io::Error) -> JobError {
@@ -219,14 +273,14 @@ impl Results {
             entry = self.entry(entry.parent, &entry.leaf)?;
         }
         if entry.leaf != leaf && !matches!(record.kind, Kind::Data | Kind::Close) {
-            self.remarks.lock().push(Remark::Diverted { name: printable(record.name) });
+            self.note_undelivered(Remark::Diverted { name: printable(record.name) });
         }
         match record.kind {
             Kind::Folder => entry.make_folder(record.mode),
             Kind::File => entry.make_file(),
             Kind::Link => self.make_link(&entry, &parent_path, parents.len(), record),
             Kind::Data => entry.write(record.number, record.data),
-            Kind::Close => entry.close(record.mode, Some(record.number)),
+            Kind::Close => entry.close(record.mode, Some(record.number), FileTime::decode(record.data)),
             kind => unreachable!("{kind:?} is not about a result"),
         }
     }
@@ -237,11 +291,12 @@ impl Results {
             Some(target)
                 if self.exits.lock().allow(&parent.join(&entry.leaf), &target, &self.reserved)? =>
             {
-                entry.make_link(&target)?
+                let time = FileTime::new(record.number as i64, record.mode.into());
+                entry.make_link(&target, (record.number != 0).then_some(time))?
             }
             _ => {
                 let (name, target) = (printable(record.name), printable(record.data));
-                self.remarks.lock().push(Remark::LinkLeftOut { name, target });
+                self.note_undelivered(Remark::LinkLeftOut { name, target });
             }
         }
         Ok(())
@@ -278,6 +333,24 @@ impl fmt::Display for Remark {
             }
             Self::LinkLeftOut { name, target } => {
                 write!(f, "the link {name} is left out, since it leads outside the results, to {target}")
+            }
+            Self::LinkLeadsNowhere { name, target } => {
+                write!(
+                    f,
+                    "the link {name} is left out, since {target} is missing, is no file, or holds the link itself"
+                )
+            }
+            Self::LinksAreAmbiguous { links } => {
+                write!(
+                    f,
+                    "these links are not followed, since they also lead to files of their own folder, as a container's do:"
+                )?;
+                links.iter().take(MOST_NAMED).try_for_each(|link| write!(f, " {}", link.display()))?;
+                if links.len() > MOST_NAMED {
+                    write!(f, " and {} more", links.len() - MOST_NAMED)
+                } else {
+                    Ok(())
+                }
             }
             Self::LinkDangles { link, target } => {
                 let (link, target) = (link.display(), target.display());
@@ -362,9 +435,12 @@ impl Entry {
         self.open(&self.draft(), OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL).map(drop)
     }
 
-    fn make_link(&self, target: &Path) -> io::Result<()> {
+    fn make_link(&self, target: &Path, time: Option<FileTime>) -> io::Result<()> {
         self.begin_draft()?;
         symlinkat(target, &self.parent, self.draft())?;
+        if let Some(time) = time {
+            utimensat(&self.parent, self.draft(), &time.timestamps(), AtFlags::SYMLINK_NOFOLLOW)?;
+        }
         self.adopt_draft()
     }
 
@@ -384,15 +460,22 @@ impl Entry {
     }
 
     /// With no draft, this is a folder or a repeat.
-    fn close(&self, mode: u32, digest: Option<u64>) -> io::Result<()> {
+    fn close(&self, mode: u32, digest: Option<u64>, time: Option<FileTime>) -> io::Result<()> {
         let check = |file: &File| {
             let is_right =
                 digest.is_none() || file.metadata()?.is_dir() || Some(record::digest(file)?) == digest;
             if is_right { file.sync_all() } else { Err(io::Error::other(DRAFT_GONE)) }
         };
+        let set_time = |file: &File| time.map_or(Ok(()), |time| futimens(file, &time.timestamps()));
         let Some(draft) = self.open_draft(OFlags::RDONLY)? else {
-            return check(&self.open_closed()?);
+            let closed = self.open_closed()?;
+            // A folder that was there already may be another user's, and then only its owner can set its time.
+            if closed.metadata()?.is_dir() {
+                set_time(&closed).or_else(|errno| if errno == Errno::PERM { Ok(()) } else { Err(errno) })?;
+            }
+            return check(&closed);
         };
+        set_time(&draft)?;
         draft.set_permissions(usable(mode, 0o400))?;
         check(&draft)?;
         self.adopt_draft()?;

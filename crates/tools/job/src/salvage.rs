@@ -5,12 +5,14 @@
 //! the work is held to what the disk has room for.
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
+use crate::file_time::FileTime;
 use crate::record::{Kind, MAX_DATA_BYTES, MAX_NAME_BYTES, Record};
-use crate::{Ext4, Inode, InodeKind, JobError, Results, printable};
+use crate::{Ext4, Inode, InodeKind, JobError, Results, links, printable};
 
 const MOST_DEPTH: usize = 128;
 /// A disk with more damage than this is not worth reading on.
@@ -75,7 +77,18 @@ impl Salvage<'_> {
         match inode.kind() {
             InodeKind::Link => {
                 let target = self.disk.link_target(inode).map_err(|reason| self.unreadable(name, reason))?;
-                return self.results.apply(&Record { data: &target, ..record(Kind::Link) });
+                let FileTime { seconds, nanos } = inode.modified;
+                let top = Path::new(OsStr::from_bytes(self.top));
+                let leads_out = links::confine(OsStr::from_bytes(&target).as_ref(), depth, top).is_none();
+                return match leads_out.then(|| self.disk.find(&[self.top, b"/", name].concat())) {
+                    Some(Ok(end)) if end.kind() == InodeKind::File => self.copy(&end, name, depth),
+                    _ => self.results.apply(&Record {
+                        data: &target,
+                        number: seconds as u64,
+                        mode: nanos as u32,
+                        ..record(Kind::Link)
+                    }),
+                };
             }
             InodeKind::Folder => {
                 self.results.apply(&record(Kind::Folder))?;
@@ -87,7 +100,7 @@ impl Salvage<'_> {
             }
             InodeKind::Other => return Ok(()),
         }
-        self.results.close_salvaged(name, inode.mode)
+        self.results.close_salvaged(name, inode.mode, inode.modified)
     }
 
     /// A hole stays one, since a file may be far larger than its disk.

@@ -127,6 +127,8 @@ fn no_fault_changes_what_the_guest_is_given() {
         ["system/etc", "system/bin", "tree"].iter().for_each(|it| fs::create_dir_all(root.join(it)).unwrap());
         ["a", "a:b", "tree/key"].iter().for_each(|name| fs::write(root.join(name), name).unwrap());
         symlink(root.join("a"), root.join("system/bin/sh")).unwrap();
+        let same_times = ["-exec", "touch", "-h", "-d", "@1", "{}", "+"];
+        assert!(Command::new("find").arg(root).args(same_times).status().unwrap().success());
     };
     sweep(&LOOKS, prepare, |root| {
         let inputs = ["system", "tree", "a:b"].map(|name| root.join(name)).into();

@@ -198,3 +198,21 @@ fn whole_result_replaces_a_file_in_an_input_that_holds_the_results_and_never_one
     let read = |name| fs::read_to_string(out.join(name)).unwrap();
     assert_eq!(["answer", "reads", "reads.from-guest"].map(read), ["new", "old", "new"]);
 }
+
+#[test]
+fn result_that_was_left_out_fails_the_job_for_a_later_client_even_with_an_old_folder() {
+    let root = tempdir().unwrap();
+    let [job, backup] = ["job", "backup"].map(|name| root.path().join(name));
+    drop(Job::create(&backup, &request(root.path())).unwrap());
+    let records = [started(), entry(Link, "lost", b"/elsewhere")].concat();
+    let first = Job::create(&job, &request(root.path())).unwrap();
+    first.handle_output(Stream::Job, 0, &records, &mut sink()).unwrap();
+    drop(first);
+    for folder in [job, backup] {
+        let (later, offset) = (Job::resume(&folder).unwrap(), records.len() as u64);
+        later.continue_output_from(Stream::Job, offset).unwrap();
+        let exit = spanvm_job::record::Record::new(Kind::Exit).encode();
+        later.handle_output(Stream::Job, offset, &exit, &mut sink()).unwrap();
+        assert_eq!(later.phase(), spanvm_job::Phase::Exited(125));
+    }
+}

@@ -8,8 +8,8 @@ use std::time::Duration;
 use spanvm_acceptance::{Sandbox, Signal, signal};
 
 use crate::{
-    LIMIT, PROTECTED, blank_disk, linux, noise, pid, protected_on, read, refused, script, spanvm, start,
-    succeed, wait_until, with_role,
+    LIMIT, PROTECTED, blank_disk, linux, noise, pid, protected_on, read, script, spanvm, start, succeed,
+    wait_until, with_role,
 };
 
 fn fetch(sandbox: &Sandbox, path: &str) {
@@ -33,7 +33,8 @@ fn signal_reaches_the_command_and_its_results_and_disk_are_kept_while_a_node_is_
     let note = succeed(&sandbox, Command::new("/usr/sbin/debugfs").args(["-R", "cat note", "data.img"]));
     assert_eq!(note.stdout, "unsynced\n");
     assert_eq!(sandbox.processes(), [0; 0]);
-    refused(&sandbox, sandbox.spanvm("cp").args(["out", "saved"]), "not kept");
+    succeed(&sandbox, sandbox.spanvm("cp").args(["out", "saved"]));
+    assert_eq!(read(&sandbox, "saved/told"), "told\n");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use spanvm_acceptance::Sandbox;
 
-use crate::{LIMIT, blank_disk, read, refused, script, spanvm, start, succeed};
+use crate::{LIMIT, blank_disk, exits, read, refused, script, spanvm, start, succeed};
 
 #[test]
 fn results_take_the_place_of_neither_the_disk_nor_the_summary_nor_the_state() {
@@ -18,15 +18,18 @@ fn results_take_the_place_of_neither_the_disk_nor_the_summary_nor_the_state() {
     victims.iter().for_each(|name| fs::write(sandbox.path(name), "precious").unwrap());
     let job = "echo evil >/dev/vdb; cd out; ln -s home here; ln -s home/thesis summary.json
         mkdir state; ln -s ../home/notes state/run.draft; echo own >data.img; ln -s /etc/passwd later.img";
-    let finished =
-        succeed(&sandbox, &mut script(&sandbox, "--out . --disk here/data.img --summary summary.json", job));
+    let finished = exits(
+        &sandbox,
+        &mut script(&sandbox, "--out . --disk here/data.img --summary summary.json", job),
+        125,
+    );
 
     victims.iter().for_each(|name| assert_eq!(fs::read(sandbox.path(name)).unwrap(), b"precious", "{name}"));
     assert!(fs::read(sandbox.path("data.img")).unwrap().starts_with(b"evil\n"));
     assert_eq!(fs::read(sandbox.path("data.img.from-guest")).unwrap(), b"own\n");
     assert!(!sandbox.path("later.img").is_symlink());
     assert!(
-        ["data.img.from-guest", "later.img"].iter().all(|name| finished.stderr.contains(name)),
+        ["data.img.from-guest", "summary.json"].iter().all(|name| finished.stderr.contains(name)),
         "{finished}"
     );
 }
@@ -49,7 +52,7 @@ fn results_take_the_place_of_no_input_and_no_share() {
     symlink("../raw/farmed", sandbox.path("farm/link")).unwrap();
     let flags = "--out . --in reads.fq:other --in alias --in farm --share ref.fa --share index";
     let job = format!("cd out; mkdir raw index; echo own | tee alias {}", inputs.join(" "));
-    succeed(&sandbox, &mut script(&sandbox, flags, &job));
+    exits(&sandbox, &mut script(&sandbox, flags, &job), 125);
     for name in inputs.into_iter().chain(["alias"]) {
         assert_eq!(read(&sandbox, name), "precious", "{name}");
     }
@@ -65,7 +68,7 @@ fn no_way_of_running_cp_replaces_the_cluster_file_or_what_it_names() {
     let job = "cd out; mkdir state; echo evil | tee lab.toml figures plain.toml state/run.json";
     succeed(&sandbox, &mut script(&sandbox, "--config plain.toml", job));
     for way in ["--state state", "--from state/node0"] {
-        succeed(&sandbox, &mut spanvm(&format!("cp --config lab.toml {way} /job/out .")));
+        exits(&sandbox, &mut spanvm(&format!("cp --config lab.toml {way} /job/out .")), 125);
         files.iter().for_each(|(name, text)| assert_eq!(read(&sandbox, name), *text, "{way}"));
         assert_eq!(read(&sandbox, "plain.toml"), "", "the run's own, with {way}");
         assert_eq!(read(&sandbox, "state.from-guest/run.json"), "evil\n");
@@ -102,6 +105,6 @@ fn results_take_the_place_of_no_standard_stream() {
     let run = script(&sandbox, "--out .", "cat; echo own | tee out/reads >out/log");
     let mut shell = Command::new("sh");
     shell.args(["-c", r#"exec "$@" <reads >log"#, "-"]).arg(run.get_program()).args(run.get_args());
-    succeed(&sandbox, &mut shell);
+    exits(&sandbox, &mut shell, 125);
     assert_eq!([read(&sandbox, "reads"), read(&sandbox, "log")], ["precious"; 2]);
 }

@@ -11,25 +11,24 @@ use crate::{LIMIT, PROTECTED, linux, noise, protected_on, read, refused, script,
 #[test]
 fn link_leads_the_guest_to_what_it_leads_the_host_to_or_is_reported() {
     let sandbox = Sandbox::new();
-    for folder in ["work/deep", "store/lane", "shared", "box/etc", "box/usr"] {
+    for folder in ["work/deep", "store/lane", "shared", "work/etc", "work/bin", "box/etc"] {
         fs::create_dir_all(sandbox.path(folder)).unwrap();
     }
-    for file in ["work/own", "store/a", "store/lane/b", "shared/c", "odd:name"] {
+    for file in ["work/own", "store/a", "store/lane/b", "shared/c", "odd:name", "box/etc/in-box"] {
         fs::write(sandbox.path(file), format!("{file}\n")).unwrap();
     }
     let absolute = [("a", "store/a"), ("lane", "store/lane"), ("c", "shared/c"), ("deep/own", "work/own")];
     absolute
         .iter()
         .for_each(|(name, to)| symlink(sandbox.path(to), sandbox.path("work").join(name)).unwrap());
-    for (link, target) in [("work/lost", "absent"), ("work/up", ".."), ("box/etc/passwd", "/etc/passwd")] {
+    for (link, target) in [("work/lost", "absent"), ("work/up", ".."), ("box/link", "/etc/in-box")] {
         symlink(target, sandbox.path(link)).unwrap();
     }
-    let job =
-        "cat in/put/{a,lane/b,c,deep/own} odd:name /opt/x/a; readlink in/put/{c,deep/own} box/etc/passwd";
+    let job = "cat in/put/{a,lane/b,c,deep/own} odd:name /opt/x/a; readlink in/put/{c,deep/own} box/link";
     let flags = "--in work:in/put --in odd:name --in store/a:/opt/x/a --in box --share shared";
     let finished = succeed(&sandbox, &mut script(&sandbox, flags, job));
     let expected =
-        "store/a store/lane/b shared/c work/own odd:name store/a /job/shared/c ../own /etc/passwd ";
+        "store/a store/lane/b shared/c work/own odd:name store/a /job/shared/c ../own /etc/in-box ";
     assert_eq!(finished.stdout.replace('\n', " "), expected);
     let is_reported = |words| finished.stderr.contains(words);
     assert!(is_reported("lost leads to absent") && is_reported("up leads to .."), "{finished}");
@@ -43,7 +42,7 @@ fn shell_has_inputs_shares_and_variables_although_a_node_is_lost_as_they_come() 
     fs::write(sandbox.path("data/reads"), noise(24 << 20)).unwrap();
     let mut run = sandbox
         .start(&mut linux(&sandbox, &format!("{PROTECTED} --in data/reads:copy --share data --env K=21")));
-    run.wait_for("Run /sbin/init", LIMIT);
+    run.wait_for("Run /init", LIMIT);
     strike_devices(&sandbox, Signal::KILL);
     run.wait_for("root@guest:/job# ", LIMIT);
     run.send(b"cmp copy data/reads && echo $((K * 2))nd; exit\n");

@@ -15,7 +15,8 @@ fn job_has_its_own_streams_and_status() {
     let mut job = sandbox.start(&mut script(&sandbox, "--cpus 2", "pwd; tr a-z A-Z; echo oops >&2; exit 7"));
     job.send(b"quiet please\n");
     let finished = job.finish(LIMIT);
-    assert_eq!((finished.stdout.as_str(), finished.stderr.as_str()), ("/job\nQUIET PLEASE\n", "oops\n"));
+    let (stderr, _) = finished.stderr.split_once("spanvm: the guest's disk is kept").unwrap();
+    assert_eq!((finished.stdout.as_str(), stderr), ("/job\nQUIET PLEASE\n", "oops\n"));
     assert_eq!(finished.code, Some(7));
     assert!(fs::read_to_string(sandbox.path("state/console.log")).unwrap().contains("Linux version"));
     assert_eq!(sandbox.processes(), [0; 0]);
@@ -89,7 +90,11 @@ fn reader_that_goes_away_stops_the_guest() {
     let mut shell = Command::new("bash");
     shell.args(["-c", r#""$0" run --state state --image "$1" -- yes | head -1; exit ${PIPESTATUS[0]}"#]);
     let finished = sandbox.start(shell.arg(program("spanvm")).arg(guest("linux"))).finish(LIMIT);
-    assert_eq!((finished.code, finished.stdout.as_str(), finished.stderr.as_str()), (Some(141), "y\n", ""));
+    assert_eq!(
+        (finished.code, finished.stdout.as_str(), finished.stderr.lines().count()),
+        (Some(141), "y\n", 1)
+    );
+    assert!(finished.stderr.contains("disk is kept"), "{finished}");
     assert_eq!(sandbox.processes(), [0; 0]);
 }
 

@@ -1,4 +1,4 @@
-//! Work that is in flight when a command ends is finished, or the run fails. Daemons hold nothing up.
+//! Work that is in flight when a command ends is finished, or the run fails. No process is taken for a daemon.
 
 use std::io::Read;
 use std::net::{TcpListener, TcpStream};
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use spanvm_acceptance::{Sandbox, Signal, signal};
 
-use crate::{LIMIT, blank_disk, read, script, start, succeed};
+use crate::{LIMIT, blank_disk, exits, read, script, start, succeed};
 
 const LATE: &str = "(sleep 3; echo late) &";
 const ENDLESS_WRITER: &str =
@@ -35,7 +35,7 @@ fn process_that_opens_a_result_only_later_is_waited_for() {
         "(for _ in 1 2 3 4 5 6; do sleep 0.5; done; echo late >out/file) &>/dev/null &",
         "(SECONDS=0; while ((SECONDS < 3)); do :; done; echo late >out/file) &>/dev/null &",
         "setsid sh -c 'sleep 3; echo late >out/file' &>/dev/null &",
-        "exec > >(exec &>/dev/null; sort >sorted; mv sorted out/file) 2>&1; sleep 9999 & echo late",
+        "exec > >(exec &>/dev/null; sort >sorted; mv sorted out/file) 2>&1; sleep 2 & echo late",
     ] {
         let sandbox = Sandbox::new();
         succeed(&sandbox, &mut script(&sandbox, "--out result", job));
@@ -44,30 +44,55 @@ fn process_that_opens_a_result_only_later_is_waited_for() {
 }
 
 #[test]
-fn background_job_that_outlasts_the_grace_fails_the_run() {
-    for job in [
-        "sleep 9999; echo late >out/file",
-        "while :; do :; done",
-        "while sleep 0.5; do echo tick >>out/file; done",
+fn whatever_outlasts_the_grace_is_named_and_fails_the_run() {
+    for (flags, job, name) in [
+        ("--out result", "(sleep 9999; echo late >out/file) &>/dev/null &", "bash ("),
+        (
+            "--out result",
+            "setsid sh -c ': >began; while :; do :; done' &>/dev/null & until [ -e began ]; do :; done",
+            " sh (",
+        ),
+        ("--out result", "while sleep 0.5; do echo tick >>out/file; done &>/dev/null &", "bash ("),
+        ("--out result", "echo 'sh hop &' >hop; sh hop &>/dev/null", " sh ("),
+        ("--disk data.img", "httpd", "httpd ("),
+        ("", "sleep 9999 & until [ $(</proc/$!/comm) = sleep ]; do :; done", "sleep ("),
     ] {
         let sandbox = Sandbox::new();
-        let mut run = script(&sandbox, "--grace 2 --out result", &format!("({job}) &>/dev/null &"));
-        let finished = sandbox.start(&mut run).finish(LIMIT);
-        assert!(finished.code == Some(125) && finished.stderr.contains("--grace"), "{job}: {finished}");
+        blank_disk(&sandbox);
+        let finished = exits(&sandbox, &mut script(&sandbox, &format!("--grace 1 {flags}"), job), 125);
+        assert!(finished.stderr.contains("--grace") && finished.stderr.contains(name), "{job}: {finished}");
     }
 }
 
 #[test]
-fn daemons_that_keep_waking_do_not_fail_the_job() {
-    for (options, job) in [
-        ("--grace 6 --out result", "while sleep 1; do :; done &>/dev/null &"),
-        ("--grace 6 --out result", "nc -l -p 81 -w 9999 &>/dev/null & timeout 9999 httpd -f &>/dev/null &"),
-        ("--grace 9999 --out result", "tail -f /dev/null & (sleep infinity; :) &"),
-        ("--grace 9999", "(sleep 9999; :) &>/dev/null &"),
+fn leftovers_do_not_replace_a_status_of_failure() {
+    let sandbox = Sandbox::new();
+    exits(&sandbox, &mut script(&sandbox, "--grace 1", "sleep 9999 & exit 3"), 3);
+}
+
+#[test]
+fn leftovers_that_cannot_matter_or_are_said_not_to_are_killed_at_once() {
+    for (flags, job) in [
+        (
+            "--kill-leftovers --out result",
+            "sleep 9999 & httpd -f >out/log & setsid sh -c 'while :; do :; done' & echo done",
+        ),
+        ("", "(exec &>/dev/null; sleep 9999; :) & echo done"),
     ] {
         let sandbox = Sandbox::new();
-        assert_eq!(succeed(&sandbox, &mut script(&sandbox, options, job)).stderr, "", "{job}");
+        let finished = succeed(&sandbox, &mut script(&sandbox, &format!("--grace 9999 {flags}"), job));
+        assert_eq!((&*finished.stdout, &*finished.stderr), ("done\n", ""), "{job}");
     }
+}
+
+#[test]
+fn exec_that_is_under_way_is_no_leftover() {
+    let sandbox = Sandbox::new();
+    let mut run = start(&sandbox, "--grace 9999 --out result", "echo ready; read");
+    let mut visit = sandbox.start(sandbox.spanvm("exec").args(["--", "sh", "-c", "echo here; sleep 9999"]));
+    visit.wait_for("here\n", LIMIT);
+    run.send(b"\n");
+    assert_eq!(run.finish(LIMIT).code, Some(0));
 }
 
 #[test]
@@ -98,31 +123,6 @@ fn writer_that_waits_for_a_child_in_another_session_or_for_an_orphan_is_waited_f
 }
 
 #[test]
-fn work_on_an_input_that_has_ended_is_not_bound_by_the_grace() {
-    let sandbox = Sandbox::new();
-    let job = "echo 42 > >(read n; SECONDS=0; while ((SECONDS < 4)); do :; done; echo $n >out/n)";
-    succeed(&sandbox, &mut script(&sandbox, "--grace 1 --out result", job));
-    assert_eq!(read(&sandbox, "result/n"), "42\n");
-}
-
-#[test]
-fn filter_finishes_although_daemons_hold_its_input() {
-    let sandbox = Sandbox::new();
-    let job = "exec > >(sort >sorted; mv sorted out) 2>&1; sleep 9999 & setsid httpd -f & echo b; echo a";
-    succeed(&sandbox, &mut script(&sandbox, "--out result", job));
-    assert_eq!(read(&sandbox, "result/sorted"), "a\nb\n");
-}
-
-#[test]
-fn daemons_do_not_hold_the_job_up() {
-    let sandbox = Sandbox::new();
-    let job = "touch out/log; sleep 9999 & httpd -f >out/log & tail -f out/log &
-        setsid sh -c 'while :; do :; done' &>/dev/null & echo done";
-    let finished = succeed(&sandbox, &mut script(&sandbox, "--grace 9999 --out result", job));
-    assert_eq!((&*finished.stdout, &*finished.stderr), ("done\n", ""));
-}
-
-#[test]
 fn writer_that_never_ends_fails_the_run_and_the_results_arrive() {
     for writer in ["while sleep 0.2; do echo tick; done", "yes", "echo | while :; do :; done"] {
         let sandbox = Sandbox::new();
@@ -148,7 +148,7 @@ fn exec_waits_for_writers_and_leaves_daemons_running() {
     let exec =
         |text: &str| succeed(&sandbox, sandbox.spanvm("exec").args(["--", "bash", "-ec", text])).stdout;
     assert_eq!(exec(LATE), "late\n");
-    assert_eq!(exec("httpd -f & sleep 9999 & echo done"), "done\n");
+    assert_eq!(exec("httpd -f &>/dev/null & echo done"), "done\n");
     exec("ps | grep -q '[h]ttpd -f'");
 
     let mut visit = sandbox.start(sandbox.spanvm("exec").args(["--", "bash", "-ec", ENDLESS_WRITER]));

@@ -29,6 +29,7 @@ mod privacy;
 mod profile;
 mod programs;
 mod proof;
+mod results;
 mod room;
 mod shared;
 mod spared;
@@ -108,9 +109,21 @@ fn toy(sandbox: &Sandbox, flags: &str, program: &str) -> Command {
 /// Runs a command, which must succeed.
 #[track_caller]
 fn succeed(sandbox: &Sandbox, command: &mut Command) -> Finished {
+    exits(sandbox, command, 0)
+}
+
+/// Runs a command, which must exit with `status`.
+#[track_caller]
+fn exits(sandbox: &Sandbox, command: &mut Command, status: i32) -> Finished {
     let finished = sandbox.start(command).finish(LIMIT);
-    assert_eq!(finished.code, Some(0), "{finished}");
+    assert_eq!(finished.code, Some(status), "{finished}");
     finished
+}
+
+/// Runs a shell script on the host, and returns its stdout.
+#[track_caller]
+fn on_host(sandbox: &Sandbox, script: &str) -> String {
+    succeed(sandbox, Command::new("bash").args(["-ec", script])).stdout
 }
 
 /// Runs a command, which must be refused in one line that has `words` in it.

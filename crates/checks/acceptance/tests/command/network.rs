@@ -14,6 +14,7 @@ fn free_port() -> u16 {
 
 /// Starts a guest whose servers run until its stdin ends.
 fn serve(sandbox: &Sandbox, flags: &str, servers: &str) -> Process {
+    let flags = &format!("{flags} --kill-leftovers");
     let mut run = sandbox.start(&mut script(sandbox, flags, &format!("{servers}; echo serving; cat")));
     run.wait_for("serving", LIMIT);
     run

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use spanvm_acceptance::{Finished, Sandbox, Signal, guest, program};
 
-use crate::{LIMIT, PROTECTED, script, strike_devices, succeed};
+use crate::{LIMIT, PROTECTED, on_host, script, strike_devices, succeed};
 
 const EMULATED: &str = "the guest emulates x86-64 programs";
 
@@ -35,10 +35,6 @@ fn through_a_loss(sandbox: &Sandbox, command: &mut Command) -> Finished {
     let finished = run.finish(LIMIT);
     assert!(finished.code == Some(0) && finished.stderr.contains("rolled back"), "{finished}");
     finished
-}
-
-fn on_host(sandbox: &Sandbox, script: &str) {
-    succeed(sandbox, Command::new("bash").args(["-ec", script]));
 }
 
 #[test]
@@ -81,6 +77,41 @@ fn x86_assembler_in_a_container_gives_right_contigs() {
         &sandbox,
         Command::new(program("spanvm-bench")).args(["check", "result/genome.contigs.fa"]).args(genome),
     );
+}
+
+#[test]
+fn container_keeps_its_links_and_sees_the_guests_inputs_shares_and_mounts() {
+    let sandbox = Sandbox::new();
+    on_host(
+        &sandbox,
+        "mkdir -p box/{bin,etc,opt,data} reads; cp -L --parents /usr/bin/dash $(ldd /usr/bin/dash | grep -o '[[:space:]]/[^ ]*') box
+        ln -s /usr/bin/dash box/bin/sh; ln -s /etc/passwd box/users; ln -s /opt box/srv; touch box/opt/clash
+        echo own >box/etc/passwd; echo tool >box/opt/tool; echo read >reads/a",
+    );
+    let flags = "--in box:copied --share box:shared --share reads:/data --in reads/a:/opt/deep/a --in reads:/srv/clash";
+    let job = r#"mkdir -p '/mnt/my disk' /scratch; mount -t tmpfs none '/mnt/my disk'; cd /scratch
+        for box in copied shared; do in-container /job/$box sh -ec '
+            for file in /users /opt/tool /data/a /opt/deep/a /srv/clash/a; do read line <$file; echo $line; done
+            pwd >here; echo mounted >"/mnt/my disk/note"'
+            cat here /mnt/*/note; rm here /mnt/*/note
+        done"#;
+    let finished = succeed(&sandbox, &mut script(&sandbox, flags, job));
+    assert_eq!(finished.stdout, "own\ntool\nread\nread\nread\n/scratch\nmounted\n".repeat(2));
+    assert!(finished.stderr.contains("box/users"), "{finished}");
+}
+
+#[test]
+fn runner_that_an_image_holds_is_not_used() {
+    let sandbox = Sandbox::new();
+    symlink(guest("linux"), sandbox.path("built")).unwrap();
+    on_host(
+        &sandbox,
+        r"cp -rL --sparse=always built image; printf '#!/bin/sh\nexit 1\n' >old; chmod +x old
+        printf 'cd /usr/sbin\nrm runner\nwrite old runner\ncat runner\n' | /usr/sbin/debugfs -w -f - image/rootfs.ext4 >log
+        grep -q 'exit 1' log",
+    );
+    let finished = succeed(&sandbox, sandbox.spanvm("run").args(["--image", "image", "--", "echo", "hello"]));
+    assert_eq!(finished.stdout, "hello\n");
 }
 
 #[test]

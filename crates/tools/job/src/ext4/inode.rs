@@ -6,10 +6,12 @@ use std::io;
 
 use super::superblock::LEAST_INODE_BYTES;
 use super::{Ext4, crc, damaged, field};
+use crate::file_time::FileTime;
 
 /// The fields of an inode, by their offsets.
 const MODE: usize = 0x00;
 const SIZE_LOW: usize = 0x04;
+const MODIFIED: usize = 0x10;
 const NAMES: usize = 0x1a;
 const FLAGS: usize = 0x20;
 const MAP: usize = 0x28;
@@ -18,6 +20,7 @@ const SIZE_HIGH: usize = 0x6c;
 const CHECKSUM_LOW: usize = 0x7c;
 const EXTRA_BYTES: usize = 0x80;
 const CHECKSUM_HIGH: usize = 0x82;
+const MODIFIED_EXTRA: usize = 0x88;
 /// Those of a group's descriptor.
 const INODE_TABLE_LOW: usize = 0x08;
 const INODE_TABLE_HIGH: usize = 0x28;
@@ -44,6 +47,7 @@ pub struct Inode {
     pub mode: u32,
     /// The size that it claims.
     pub bytes: u64,
+    pub(crate) modified: FileTime,
     pub(super) is_removed: bool,
     /// Where the checksums of its structures begin.
     pub(super) seed: u32,
@@ -84,6 +88,14 @@ impl Inode {
     }
 }
 
+/// A large inode has one more field for it: two higher bits of the seconds, and the nanoseconds.
+fn modification_time(raw: &[u8]) -> FileTime {
+    let end = MODIFIED_EXTRA + 4;
+    let has_extra = raw.len() >= end && LEAST_INODE_BYTES + field(raw, EXTRA_BYTES, 2) >= end as u64;
+    let extra = if has_extra { field(raw, MODIFIED_EXTRA, 4) } else { 0 };
+    FileTime::new(i64::from(field(raw, MODIFIED, 4) as i32) + ((extra as i64 & 3) << 32), extra >> 2)
+}
+
 impl Ext4 {
     pub(super) fn inode(&self, number: u64) -> io::Result<Inode> {
         let mut raw = self.raw_inode(number)?;
@@ -92,6 +104,7 @@ impl Ext4 {
             number,
             mode: field(&raw, MODE, 2) as u32,
             bytes: field(&raw, SIZE_HIGH, 4) << 32 | field(&raw, SIZE_LOW, 4),
+            modified: modification_time(&raw),
             is_removed: field(&raw, NAMES, 2) == 0,
             seed: crc(seed, &raw[GENERATION..][..4]),
             flags: field(&raw, FLAGS, 4),

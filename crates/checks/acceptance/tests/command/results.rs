@@ -1,0 +1,93 @@
+//! A result is delivered, or the status is not 0. A root disk is freed only when nothing on it can be wanted.
+
+use std::fs;
+
+use spanvm_acceptance::Sandbox;
+
+use crate::{exits, on_host, read, refused, script, succeed};
+
+#[test]
+fn link_that_leaves_the_results_gives_way_to_what_it_leads_to() {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.path("shared"), "shared\n").unwrap();
+    let job = "mkdir -p work/k31 out/deep; for name in work/a work/k31/b out/own; do echo $name >$name; done
+        ln -s ../a work/k31/up; ln -s /job/out/own work/k31/back; cd out
+        ln -s /job/work/a absolute; ln -s ../../work/a deep/relative; ln -s absolute chain; ln -s ../work/k31 folder
+        ln -s ../shared shared; ln -s ../own deep/inner; ln -s ../out/own detour; ln -s /job/out top";
+    assert_eq!(succeed(&sandbox, &mut script(&sandbox, "--share shared --out result", job)).stderr, "");
+    assert_eq!(
+        on_host(&sandbox, "cd result; cat absolute deep/relative chain folder/{up,b,back} shared | xargs"),
+        "work/a work/a work/a work/a work/k31/b out/own shared\n"
+    );
+    assert_eq!(
+        on_host(&sandbox, "find result -type l -printf '%P=%l\\n' | LC_ALL=C sort | xargs"),
+        "deep/inner=../own detour=own folder/back=../own top=.\n"
+    );
+}
+
+#[test]
+fn result_that_is_left_out_or_renamed_fails_the_run_and_its_disk_is_kept_whole() {
+    for (job, words) in [
+        ("ln -s work/a out/final", "the link final"),
+        ("ln -s /job out/all", "the link all"),
+        ("ln -s loop out/loop", "the link loop"),
+        ("mkdir tree; ln -s . tree/again; ln -s ../tree out/tree", "the link tree/again"),
+        ("rmdir out; ln -s absent out", "the link out"),
+        ("echo polished >out/draft", "draft.from-guest"),
+    ] {
+        let sandbox = Sandbox::new();
+        on_host(&sandbox, "mkdir result; echo draft >result/draft");
+        let job = format!("mkdir work; echo whole >work/a; {job}");
+        let finished = exits(&sandbox, &mut script(&sandbox, "--in result/draft --out result", &job), 125);
+        assert!(finished.stderr.contains(words) && finished.stderr.contains("disk is kept"), "{finished}");
+        succeed(&sandbox, sandbox.spanvm("cp").args(["work", "rescued"]));
+        assert_eq!(read(&sandbox, "rescued/a"), "whole\n", "{job}");
+    }
+}
+
+#[test]
+fn disk_is_kept_after_a_failure_or_if_the_files_are_beside_the_results() {
+    for (flags, path, status) in [
+        ("", "/job/k55", 3),
+        ("--out result", "/job/contigs", 0),
+        ("--out result", "/tmp/contigs", 0),
+        ("--out result --in draft", "/job/draft", 0),
+    ] {
+        let sandbox = Sandbox::new();
+        fs::write(sandbox.path("draft"), "").unwrap();
+        let job = format!(
+            "mkdir out/hollow; echo whole >{path}; mkdir links; ln -s {path} links/it; exit {status}"
+        );
+        let finished = exits(&sandbox, &mut script(&sandbox, flags, &job), status);
+        assert!(finished.stderr.contains("disk is kept"), "{finished}");
+        succeed(&sandbox, sandbox.spanvm("cp").args(["links", "rescued"]));
+        assert_eq!(read(&sandbox, "rescued/it"), "whole\n", "{job}");
+    }
+}
+
+#[test]
+fn disk_of_a_job_that_made_no_file_is_freed() {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.path("reads"), "ACGT").unwrap();
+    assert_eq!(succeed(&sandbox, &mut script(&sandbox, "--in reads --out result", "cat reads")).stderr, "");
+    refused(&sandbox, sandbox.spanvm("cp").args(["reads", "rescued"]), "not kept");
+}
+
+#[test]
+fn modification_times_are_kept_on_every_way() {
+    let sandbox = Sandbox::new();
+    let times = |folder| format!("(cd {folder}; stat -c '%n %.9Y' tree tree/{{file,link,deep,deep/file}})");
+    on_host(
+        &sandbox,
+        "mkdir -p tree/deep; touch tree/{,deep/}file; ln -s file tree/link; year=2001
+        for name in tree/{file,link,deep/file,deep,}; do touch -h -d $((year++))-02-03T04:05:06.123456789 $name; done",
+    );
+    let original = on_host(&sandbox, &times("."));
+    fs::write(sandbox.path("fresh"), "").unwrap();
+    let job = format!("touch made; [ made -nt fresh ]; cp -a tree out; {}; exit 3", times("."));
+    let finished = exits(&sandbox, &mut script(&sandbox, "--in tree --in fresh --out result", &job), 3);
+    assert_eq!(finished.stdout, original);
+    assert_eq!(on_host(&sandbox, &times("result")), original);
+    succeed(&sandbox, sandbox.spanvm("cp").args(["out", "rescued"]));
+    assert_eq!(on_host(&sandbox, &times("rescued")), original);
+}

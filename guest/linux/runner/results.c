@@ -1,0 +1,234 @@
+// Files on their way out: /job/out, or what `spanvm cp` asks for.
+//
+// A link stays a link if it leads to something else that is sent. Any other gives way to a copy of what it leads to, since
+// the guest's files are not on the host. One that can do neither is reported.
+
+#include <dirent.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <time.h>
+#include <unistd.h>
+
+#include "runner.h"
+
+// A folder that is being sent.
+struct folder {
+    const struct folder *parent;
+    const char *path;  // has no link in it
+    const char *name;  // among the results
+    unsigned depth;
+    bool is_copy;  // whether a link has led to it, or to a folder above it
+};
+
+static bool has_sent_file;
+static struct timespec staged_at;
+
+static uint64_t mix(uint64_t digest, uint64_t word) {
+    digest = (digest ^ word) * 0x9e3779b97f4a7c15;
+    return digest << 29 | digest >> 35;
+}
+
+static void send_close(const char *name, const struct stat *file, uint64_t digest) {
+    struct header header = {.kind = CLOSE, .mode = file->st_mode, .number = digest, .data_bytes = sizeof file->st_mtim};
+    send_record(header, name, &file->st_mtim);
+}
+
+// Only the last piece is short, as `record::digest` on the host expects.
+static void send_file(const char *path, const char *name, const struct stat *status) {
+    uint64_t words[MAX_DATA_BYTES / 8], digest = 1;
+    FILE *file = fopen(path, "re");
+    if (!file && errno == ENOENT)
+        return;  // A job that still runs has removed it.
+    if (!file)
+        fail("read", path);
+    send_record((struct header){.kind = REGULAR_FILE}, name, "");
+    for (size_t offset = 0, count = sizeof words; count == sizeof words; offset += count) {
+        count = fread(words, 1, sizeof words, file);
+        if (ferror(file))
+            fail("read", path);
+        memset((char *)words + count, 0, -count % 8);
+        for (size_t index = 0; 8 * index < count; index++)
+            digest = mix(digest, words[index]);
+        digest = mix(digest, count);
+        if (count > 0)
+            send_record((struct header){.kind = DATA, .number = offset, .data_bytes = count}, name, words);
+    }
+    fclose(file);
+    send_close(name, status, digest | 1);
+    has_sent_file = true;
+}
+
+// The caller frees it.
+static char *join(const char *folder, const char *name) {
+    char *path;
+    bool needs_slash = *folder && *name && strcmp(folder, "/") != 0;
+    if (asprintf(&path, "%s%s%s", folder, needs_slash ? "/" : "", name) < 0)
+        fail("hold", name);
+    return path;
+}
+
+static void send_left_out(const char *name, const char *target) {
+    send_record((struct header){.kind = LEFT_OUT, .data_bytes = strlen(target)}, name, target);
+}
+
+// Whether a target means the same on the host: it is relative, and climbs only at its start, and not past the top.
+static bool is_portable(const char *target, const struct folder *folder) {
+    unsigned climbs = 0;
+    for (; strncmp(target, "../", 3) == 0; target += 3)
+        climbs++;
+    return !folder->is_copy && *target != '/' && climbs <= folder->depth && !strstr(target, "..");
+}
+
+// The target that leads from a folder so far below the top to the result `name`. The caller frees it.
+static char *way_to(const char *name, unsigned depth) {
+    char *target = join("", *name || depth > 0 ? name : ".");
+    for (char *shorter; depth-- > 0; free(shorter))
+        target = join("..", shorter = target);
+    return target;
+}
+
+static void send_entry(const struct folder *parent, const char *path, const char *name, bool is_copy);
+
+static void send_link(const struct folder *parent, const char *path, const char *name, struct timespec time) {
+    char target[MAX_NAME_BYTES + 1] = "";
+    if (readlink(path, target, MAX_NAME_BYTES) < 0)
+        fail("read", path);
+    struct stat file;
+    char *end = realpath(path, NULL);
+    bool has_end = end && stat(end, &file) == 0 && (S_ISREG(file.st_mode) || S_ISDIR(file.st_mode));
+    // A copy of a folder that holds the link would never end.
+    bool is_endless = false;
+    const struct folder *top = parent;
+    for (const struct folder *folder = parent; has_end && folder; folder = folder->parent) {
+        is_endless |= path_below(end, folder->path) != NULL;
+        top = folder;
+    }
+    const char *result = has_end ? path_below(top->path, end) : NULL;
+    if (result) {
+        char *way = is_portable(target, parent) ? join("", target) : way_to(result, parent->depth);
+        send_record((struct header){.kind = LINK, .mode = time.tv_nsec, .number = time.tv_sec, .data_bytes = strlen(way)}, name, way);
+        free(way);
+    } else if (has_end && !is_endless) {
+        send_entry(parent, end, name, true);
+    } else {
+        send_left_out(name, target);
+    }
+    free(end);
+}
+
+// It does not use fts or nftw, which take an error in a listing for its end.
+static void send_children(const struct folder *folder) {
+    struct dirent **children = NULL;
+    int count = scandir(folder->path, &children, is_child, NULL);
+    if (count < 0 && errno != ENOENT)
+        fail("read", folder->path);
+    for (int i = 0; i < count; i++) {
+        char *path = join(folder->path, children[i]->d_name), *name = join(folder->name, children[i]->d_name);
+        send_entry(folder, path, name, folder->is_copy);
+        free(path);
+        free(name);
+        free(children[i]);
+    }
+    free(children);
+}
+
+// Pipes, sockets and devices hold no data, and are passed over.
+static void send_entry(const struct folder *parent, const char *path, const char *name, bool is_copy) {
+    struct stat file;
+    if (lstat(path, &file) != 0) {
+        if (errno != ENOENT)
+            fail("read", path);
+    } else if (S_ISDIR(file.st_mode)) {
+        send_record((struct header){.kind = FOLDER, .mode = file.st_mode}, name, "");
+        send_children(&(struct folder){parent, path, name, parent->depth + 1, is_copy});
+        send_close(name, &file, 0);
+    } else if (S_ISREG(file.st_mode)) {
+        send_file(path, name, &file);
+    } else if (S_ISLNK(file.st_mode)) {
+        send_link(parent, path, name, file.st_mtim);
+    }
+}
+
+// Sends a file, or the contents of a folder.
+void send_tree(const char *path) {
+    struct stat top;
+    char *end = realpath(path, NULL);
+    if (!end || stat(end, &top) != 0)
+        fail("read", path);
+    if (S_ISDIR(top.st_mode))
+        send_children(&(struct folder){.path = end, .name = ""});
+    else if (S_ISREG(top.st_mode))
+        send_file(end, basename(path), &top);
+    send_record((struct header){.kind = CLOSE}, "", "");
+    free(end);
+}
+
+// One of the inputs may have that name already.
+void make_results_folder(void) {
+    if (mkdir(RESULTS, 0755) != 0 && errno != EEXIST)
+        fail("create", RESULTS);
+}
+
+// A command may have removed /job/out, or put a link or a single file in its place. Says whether any file was sent.
+bool send_results(void) {
+    char target[MAX_NAME_BYTES + 1] = "";
+    if (access(RESULTS, F_OK) == 0 || errno != ENOENT)
+        send_tree(RESULTS);
+    else if (readlink(RESULTS, target, MAX_NAME_BYTES) > 0)
+        send_left_out(basename(RESULTS), target);
+    return has_sent_file;
+}
+
+// True for anything at /job/out but an empty folder.
+bool has_results(void) {
+    DIR *folder = opendir(RESULTS);
+    if (!folder)
+        return errno != ENOENT;
+    size_t entries = 0;
+    for (errno = 0; readdir(folder);)
+        entries++;
+    bool is_empty = errno == 0 && entries <= 2;  // "." and ".."
+    closedir(folder);
+    return !is_empty;
+}
+
+// Files get their times from a clock that moves in ticks. After this, that clock is past the time of every input.
+void begin_noting_changes(void) {
+    struct timespec tick;
+    clock_gettime(CLOCK_REALTIME, &staged_at);
+    while (clock_gettime(CLOCK_REALTIME_COARSE, &tick) == 0 && !is_earlier(staged_at, tick))
+        usleep(1000);
+}
+
+// Only files on `device` count. One that cannot be looked at may have changed.
+static bool has_changed(const char *path, dev_t device) {
+    struct statx file;
+    if (statx(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_CTIME, &file) != 0)
+        return true;
+    if (makedev(file.stx_dev_major, file.stx_dev_minor) != device)
+        return false;
+    if (!S_ISDIR(file.stx_mode))
+        return S_ISREG(file.stx_mode) && is_earlier(staged_at, (struct timespec){file.stx_ctime.tv_sec, file.stx_ctime.tv_nsec});
+    struct dirent **children = NULL;
+    int count = scandir(path, &children, is_child, alphasort);  // So /job comes before /usr.
+    bool is_changed = count < 0;
+    for (int i = 0; i < count; i++) {
+        char *child = join(path, children[i]->d_name);
+        is_changed = is_changed || has_changed(child, device);
+        free(child);
+        free(children[i]);
+    }
+    free(children);
+    return is_changed;
+}
+
+// Whether the job has made or changed a file anywhere on the root disk.
+bool has_changed_files(void) {
+    struct stat root;
+    return stat("/", &root) != 0 || has_changed("/", root.st_dev);
+}
