@@ -25,7 +25,7 @@ impl Client {
             None => Ok(()),
             Some(Halt::Shutdown { reason: 0 }) => self.finish(output.len()),
             Some(Halt::Shutdown { reason }) => {
-                Err(Violation(format!("guest.c:{} failed", reason - PLATFORM_REASON)))
+                Err(Violation(format!("line {} of the guest failed", reason - PLATFORM_REASON)))
             }
             Some(Halt::DiskFailed) => Err(Violation("a disk failed".into())),
             Some(Halt::Reboot) => Err(Violation("the guest asked for a reboot".into())),

@@ -4,13 +4,14 @@
 //!   its line or with its page.
 //! - **Latest value:** whoever gets or gives up a word has what its last writer left. A view starts with
 //!   each word as its last writer up to the view's commit left it, whichever node was lost.
+//! - **Chunks:** at its commit, a chunk holds each far page that it has used for an instant, under the same two rules.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use spanvm_board::boot::Segment;
-use spanvm_engine::{Handover, LineHandover};
+use spanvm_engine::{CommittedChunk, Handover, LineHandover};
 use spanvm_membership::View;
 use spanvm_units::{Access, Epoch, LINE_BYTES, NodeId, PAGE_BYTES, PageNumber, VcpuId, ViewId, WORD_BYTES};
 
@@ -84,6 +85,40 @@ impl Ledger {
         let words = (line.offset() + part.start) / WORD_BYTES..(line.offset() + part.end) / WORD_BYTES;
         let holding = Holding { node, vcpu: Some(vcpu), words };
         self.apply(Change { view, epoch, page: line.page(), holding, access, bytes: &bytes[part] })
+    }
+
+    /// A page as its last writer left it.
+    pub fn latest(&self, view: ViewId, page: PageNumber) -> Option<&[u8]> {
+        Some(self.views[&view].get(&page)?.latest.as_flattened())
+    }
+
+    /// What a node may do with a whole page.
+    pub fn access_of(&self, view: ViewId, node: NodeId, page: PageNumber) -> Option<Access> {
+        let mut holdings = self.views[&view][&page].holdings.iter();
+        holdings.find(|(it, _)| (it.node, it.vcpu) == (node, None)).map(|&(_, access)| access)
+    }
+
+    /// Whether others have changed one of a chunk's counters since it looked.
+    pub fn has_drifted(&self, chunk: &CommittedChunk) -> bool {
+        chunk.counted.iter().any(|&(line, word, seen)| {
+            self.views[&chunk.view][&line.page()].latest[line.offset() / WORD_BYTES + word]
+                != seen.to_le_bytes()
+        })
+    }
+
+    /// A chunk's replay has used a far page, and has left it so.
+    pub fn check_far(
+        &mut self,
+        node: NodeId,
+        &CommittedChunk { view, epoch, ref after, .. }: &CommittedChunk,
+        page: PageNumber,
+        bytes: &[u8],
+    ) -> Result<(), Violation> {
+        let holding = Holding { node, vcpu: Some(after.id()), words: 0..PAGE_WORDS };
+        let before = self.latest(view, page).expect("a page of a view").to_vec();
+        let access = Some(if before == bytes { Access::Read } else { Access::Write });
+        self.apply(Change { view, epoch, page, holding: holding.clone(), access, bytes: &before })?;
+        self.apply(Change { view, epoch, page, holding, access: None, bytes })
     }
 
     fn apply(&mut self, change: Change) -> Result<(), Violation> {

@@ -1,8 +1,8 @@
 //! The simulator: whole clusters of the production engine, under a seeded clock, network and faults.
 //!
 //! A seed chooses the cluster, what its guest does, every delay and every fault, so it replays exactly.
-//! Three parties judge a run: the [`ledger`] at every handover of a page, the guest from inside, and the
-//! [`client`] from outside. After the faults end, the guest must finish.
+//! Three parties judge a run: the [`ledger`] at every handover of a page and every [`replay`] of a chunk, the guest
+//! from inside, and the [`client`] from outside. After the faults end, the guest must finish.
 
 mod client;
 #[cfg(test)]
@@ -11,7 +11,9 @@ mod faults;
 mod ledger;
 mod network;
 mod node;
+mod replay;
 mod scenario;
+mod threads;
 mod world;
 
 use std::fmt;
@@ -57,6 +59,16 @@ pub struct Coverage {
     pub scout_trips: u64,
     /// What they reported, and the real thread came to.
     pub scout_findings: u64,
+    /// Chunks that committed, and were replayed.
+    pub chunks: u64,
+    /// Of those, the ones that changed a near page.
+    pub near_chunks: u64,
+    /// And the ones that had seen a counter at another value than their replay did.
+    pub drifted_chunks: u64,
+    /// Chunks that were undone since another had changed what they read.
+    pub stale_chunks: u64,
+    /// Loads of hot words that were followed.
+    pub followed_loads: u64,
     /// Faults that were injected.
     pub faults: u64,
     /// Views after the first.
@@ -136,6 +148,11 @@ impl std::ops::AddAssign for Coverage {
         self.line_write_backs += other.line_write_backs;
         self.scout_trips += other.scout_trips;
         self.scout_findings += other.scout_findings;
+        self.chunks += other.chunks;
+        self.near_chunks += other.near_chunks;
+        self.drifted_chunks += other.drifted_chunks;
+        self.stale_chunks += other.stale_chunks;
+        self.followed_loads += other.followed_loads;
         self.faults += other.faults;
         self.views += other.views;
         self.rebuilds += other.rebuilds;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use spanvm_board::DiskRequest;
-use spanvm_engine::{Engine, Handover, Host, LineHandover, Switches, Translation, Worker};
+use spanvm_engine::{CommittedChunk, Engine, Handover, Host, LineHandover, Switches, Translation, Worker};
 use spanvm_membership::{Member, View};
 use spanvm_memory::{PageBytes, Pool};
 use spanvm_units::{DiskNews, Lane, NodeId, ViewId};
@@ -49,6 +49,7 @@ pub(crate) enum Effect {
     /// With the hash of the page at that moment.
     Handover(Handover, Box<PageBytes>),
     LineHandover(LineHandover),
+    Chunk(Box<CommittedChunk>),
     Enter(View),
     Vcpus(usize),
     WakeClients,
@@ -174,6 +175,14 @@ impl Host for SimulatedHost {
 
     fn record_line_handover(&self, handover: LineHandover) {
         self.effects.lock().push(Effect::LineHandover(handover));
+    }
+
+    fn replays_chunks(&self) -> bool {
+        true
+    }
+
+    fn record_chunk(&self, chunk: CommittedChunk) {
+        self.effects.lock().push(Effect::Chunk(chunk.into()));
     }
 
     fn enter_view(&self, view: &View) {

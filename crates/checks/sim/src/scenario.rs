@@ -13,6 +13,8 @@ use spanvm_engine::{BootSpec, Switches};
 use spanvm_membership::{Member, Shape, first_view};
 use spanvm_units::{GuestTime, NodeId, PAGE_BYTES, PageNumber, ViewId};
 
+use crate::threads;
+
 const GUEST_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/guest.bin"));
 const SWEEPING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/sweeping.bin"));
 const SCATTERING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/scattering.bin"));
@@ -71,6 +73,8 @@ pub enum Work {
     ContendedSweeping,
     /// As `mixed`, with a program that counts at random in a table, which reaches scouts.
     Scattering,
+    /// The threads of one program share locks and counters in user mode, with paging, which reaches chunks.
+    Threads,
 }
 
 /// How many cores the nodes take themselves to have.
@@ -160,7 +164,8 @@ impl Scenario {
         };
         let vcpus = rng.random_range(2..=10);
         let shared_pages = rng.random_range(9..=100);
-        let ram_pages = (2 + u32::from(vcpus) + shared_pages).max(nodes * SLAB_PAGES);
+        let fixed_pages = if work == Work::Threads { threads::FIXED_PAGES } else { 2 };
+        let ram_pages = (fixed_pages + u32::from(vcpus) + shared_pages).max(nodes * SLAB_PAGES);
         let shape = Shape {
             vcpus,
             ram_pages,
@@ -174,11 +179,12 @@ impl Scenario {
         let steps = rng.random_range(50..=300);
         // The guest sleeps after one step in four, for half of the longest sleep on average.
         let longest_sleep = seconds * GuestTime::TICKS_PER_SECOND * 8 / steps;
-        let contends = matches!(work, Work::Contended | Work::ContendedSweeping);
+        let contends = matches!(work, Work::Contended | Work::ContendedSweeping | Work::Threads);
         let code = match work {
             Work::Mixed | Work::Contended => GUEST_CODE,
             Work::Sweeping | Work::ContendedSweeping => SWEEPING_CODE,
             Work::Scattering => SCATTERING_CODE,
+            Work::Threads => threads::kernel(),
         };
         let plan = [rng.random(), vcpus.into(), shared_pages.into(), steps, longest_sleep, contends.into()];
         let segment = |page, bytes| Segment { address: PageNumber(page).address(), bytes };
@@ -193,11 +199,15 @@ impl Scenario {
             _ => 0,
         };
         let plan: Vec<u8> = plan.into_iter().chain([most_scattered]).flat_map(u64::to_le_bytes).collect();
+        let mut segments = vec![segment(0, code.to_vec()), segment(1, plan)];
+        if work == Work::Threads {
+            segments.extend(threads::program(ram_pages));
+        }
         Self {
             setup,
             switches,
             spec,
-            segments: vec![segment(0, code.to_vec()), segment(1, plan)],
+            segments,
             latency,
             // Spinning in the shortest turns, while a node is paused, would take millions of them.
             turn: micros(&[if contends { 20 } else { 2 }, 50, 500], rng),

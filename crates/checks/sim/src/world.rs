@@ -17,6 +17,7 @@ use crate::faults::{Fault, Nemesis};
 use crate::ledger::Ledger;
 use crate::network::{Network, Packet};
 use crate::node::{Effect, Node, Skew};
+use crate::replay::Replayer;
 use crate::scenario::{Cores, Frames, Scenario, Setup};
 use crate::{Coverage, Report, Violation, ensure};
 
@@ -51,6 +52,8 @@ pub(crate) struct World {
     pub view: View,
     pub entered_at: Duration,
     ledger: Ledger,
+    /// Made for the first chunk.
+    replayer: Option<Replayer>,
     client: Client,
     fingerprint: u64,
     timeline: Vec<(Duration, String)>,
@@ -79,6 +82,7 @@ impl World {
             view,
             entered_at: now,
             ledger,
+            replayer: None,
             client,
             fingerprint,
             timeline,
@@ -128,6 +132,8 @@ impl World {
             self.coverage.line_write_backs += counts.get(Count::LineWriteBacks);
             self.coverage.scout_trips += counts.get(Count::ScoutTrips);
             self.coverage.scout_findings += counts.get(Count::ScoutFindings);
+            self.coverage.stale_chunks += counts.get(Count::StaleChunks);
+            self.coverage.followed_loads += counts.get(Count::FollowedLoads);
             self.coverage.evictions += counts.get(Count::Evictions);
             self.coverage.credited_writes += counts.get(Count::CreditedWrites);
             self.coverage.temporary_frames += counts.get(Count::TemporaryFrames);
@@ -228,6 +234,14 @@ impl World {
                     self.coverage.line_handovers += u64::from(handover.word.is_none());
                     self.coverage.word_handovers += u64::from(handover.word.is_some());
                     self.ledger.check_line(id, &handover)?;
+                }
+                Effect::Chunk(chunk) => {
+                    self.coverage.chunks += 1;
+                    self.coverage.near_chunks += u64::from(chunk.near.iter().any(|it| it.before != it.after));
+                    self.coverage.drifted_chunks += u64::from(self.ledger.has_drifted(&chunk));
+                    let replayer =
+                        self.replayer.get_or_insert_with(|| Replayer::new(&self.scenario.segments));
+                    replayer.replay(id, &chunk, &mut self.ledger)?;
                 }
                 Effect::Enter(view) => self.enter(view)?,
                 Effect::Vcpus(count) => {

@@ -139,6 +139,12 @@ impl Hart {
         Self { interrupts: InterruptController::default(), csrs, ..*self }
     }
 
+    /// Whether such a copy may run on a [tentative](crate::Bus::is_tentative) bus. With no translation, its loads would find
+    /// in the TLB the page tables that it has walked before, and the bus would not hear of them.
+    pub fn may_be_tentative(&self) -> bool {
+        self.privilege == Privilege::User && !self.satp().is_bare()
+    }
+
     /// Goes on from where [such a copy](Self::without_interrupts) has got to, on a [tentative](crate::Bus::is_tentative) bus.
     pub fn catch_up_with(&mut self, copy: &Self) {
         assert!([self.privilege, copy.privilege] == [Privilege::User; 2], "the copy has run only a program");

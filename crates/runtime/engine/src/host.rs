@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use spanvm_board::DiskRequest;
+use spanvm_cpu::Hart;
 pub use spanvm_jit::Options as Translation;
 use spanvm_membership::{Member, View};
-use spanvm_memory::{Frame, LineBytes};
+use spanvm_memory::{Frame, LineBytes, PageBytes};
 use spanvm_policy::Switches;
 use spanvm_units::{Access, Epoch, Lane, LineNumber, NodeId, PageNumber, VcpuId, ViewId};
 
@@ -36,6 +37,34 @@ pub struct LineHandover {
     pub word: Option<usize>,
     pub access: Option<Access>,
     pub bytes: LineBytes,
+}
+
+/// A chunk that every home has voted for. It is reported before anybody can see what it has done.
+#[derive(Clone, Debug)]
+pub struct CommittedChunk {
+    /// The node's view.
+    pub view: ViewId,
+    /// The node's epoch.
+    pub epoch: Epoch,
+    /// The hart where the chunk began.
+    pub before: Hart,
+    /// And where it ended.
+    pub after: Hart,
+    /// The pages that it may have used in place.
+    pub near: Vec<NearPage>,
+    /// The far words that it took for counters: their lines, their positions, and the values that it saw.
+    pub counted: Vec<(LineNumber, usize, u32)>,
+}
+
+/// A page that a chunk may have used in place.
+#[derive(Clone, Debug)]
+pub struct NearPage {
+    /// The page.
+    pub page: PageNumber,
+    /// Its content if the chunk were undone.
+    pub before: PageBytes,
+    /// Its content now.
+    pub after: PageBytes,
 }
 
 /// The clock, network and disks of a node.
@@ -106,6 +135,14 @@ pub trait Host: Send + Sync {
     }
     /// The same for a line.
     fn record_line_handover(&self, _handover: LineHandover) {}
+    /// This home's chunks have gained the right to write a page, or have lost it. One with no frame is zero.
+    fn record_far_page(&self, _: (ViewId, Epoch), _: PageNumber, _: Option<Access>, _: Option<Frame>) {}
+    /// Whether anybody replays chunks. They are reported only then, since each report copies pages.
+    fn replays_chunks(&self) -> bool {
+        false
+    }
+    /// For whoever does.
+    fn record_chunk(&self, _chunk: CommittedChunk) {}
 
     /// The node is entering a view, which the disks must serve from now on. If it is a [claimant](View::claimants), it later
     /// calls [`Engine::handle_claim`](crate::Engine::handle_claim).

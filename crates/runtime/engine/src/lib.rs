@@ -36,7 +36,7 @@ pub mod wire;
 
 pub use dispatch::{BootSpec, Share, ShareCursor, Worked, Worker};
 pub use engine::{Engine, ViewEnded};
-pub use host::{Handover, Host, LineHandover, Translation};
+pub use host::{CommittedChunk, Handover, Host, LineHandover, NearPage, Translation};
 pub use probe::Recording;
 pub use spanvm_policy::{Heuristic, LineUse, Switches};
 pub use status::{Counters, Rollback, Status};

@@ -13,7 +13,8 @@ use std::path::Path;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use spanvm_engine::{Handover, LineHandover};
-use spanvm_units::{Access, Epoch, LINE_BYTES, NodeId, ViewId, WORD_BYTES};
+use spanvm_memory::Frame;
+use spanvm_units::{Access, Epoch, LINE_BYTES, NodeId, PAGE_BYTES, PageNumber, ViewId, WORD_BYTES};
 
 const SWITCH: &str = "SPANVM_AUDIT";
 const MOST_UNWRITTEN_BYTES: usize = 256 << 20;
@@ -47,6 +48,16 @@ impl Audit {
                 self.write(view, epoch, format_args!("{place}.{word}"), access, bytes)
             }
         }
+    }
+
+    pub fn record_far_page(
+        &self,
+        (view, epoch): (ViewId, Epoch),
+        page: PageNumber,
+        access: Option<Access>,
+        frame: Option<Frame>,
+    ) {
+        self.write(view, epoch, page, access, &frame.map_or([0; PAGE_BYTES], Frame::to_bytes));
     }
 
     fn write(&self, view: ViewId, epoch: Epoch, place: impl Display, access: Option<Access>, bytes: &[u8]) {

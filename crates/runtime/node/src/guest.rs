@@ -20,11 +20,12 @@ use spanvm_engine::{
     ViewEnded, wire,
 };
 use spanvm_membership::{Departure, DrainRefused, Member, SuspensionStep, View};
+use spanvm_memory::Frame;
 use spanvm_memory::{Pool, SpillError};
 use spanvm_policy::workers::Neighbours;
 use spanvm_profile::{Count, Meter, Profile, Readings};
 use spanvm_transport::Transport;
-use spanvm_units::{DiskNews, Lane, NodeId, Ruling, ViewId};
+use spanvm_units::{Access, DiskNews, Epoch, Lane, NodeId, PageNumber, Ruling, ViewId};
 
 use crate::audit::Audit;
 use crate::sampler::{self, Timesheet};
@@ -342,6 +343,18 @@ impl Host for NodeHost {
     fn record_handover(&self, handover: Handover) {
         if let Some(audit) = &self.audit {
             audit.record(handover);
+        }
+    }
+
+    fn record_far_page(
+        &self,
+        when: (ViewId, Epoch),
+        page: PageNumber,
+        access: Option<Access>,
+        frame: Option<Frame>,
+    ) {
+        if let Some(audit) = &self.audit {
+            audit.record_far_page(when, page, access, frame);
         }
     }
 

@@ -26,6 +26,7 @@ pub struct Conflicts {
     lines: FxHashMap<LineNumber, Trouble>,
     chunk_instructions: u64,
     failures_in_a_row: u32,
+    fell_back_at: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -42,6 +43,7 @@ impl Default for Conflicts {
             lines: FxHashMap::default(),
             chunk_instructions: LONGEST_CHUNK_INSTRUCTIONS,
             failures_in_a_row: 0,
+            fell_back_at: None,
         }
     }
 }
@@ -104,8 +106,12 @@ impl Conflicts {
         self.failures_in_a_row >= FAILURES_BEFORE_PAGE
     }
 
-    /// That miss has been served so.
-    pub fn on_fallback(&mut self) {
-        self.failures_in_a_row = 0;
+    /// The vCPU has missed a line after so many instructions. Says whether to ask for its page. That holds for all of the
+    /// instruction's misses, since a chunk would give up the pages that it has got so far.
+    pub fn falls_back(&mut self, retired: u64) -> bool {
+        if self.is_stuck() {
+            (self.failures_in_a_row, self.fell_back_at) = (0, Some(retired));
+        }
+        self.fell_back_at == Some(retired)
     }
 }

@@ -348,9 +348,7 @@ impl Policy {
             && !self.turns.are_taken()
             && !self.working_set.is_link_slow();
         if self.switches.lines.are_in_chunks() {
-            // With no translation, a program's TLB would show it the page tables that other programs have walked.
-            let is_program = cpu.is_user && cpu.space != 0;
-            if is_program && miss.line.is_some() && self.is_far(page) {
+            if miss.line.is_some() && self.is_far(page) {
                 return Advice::Chunk;
             }
         } else if let Some((line, words)) = miss.line.filter(|_| may_rent) {

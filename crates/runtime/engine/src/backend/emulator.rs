@@ -264,8 +264,9 @@ impl<M: GuestMemory> Core<'_, M> {
         lookout: &mut Lookout,
         miss_instructions: Option<u64>,
     ) -> Access {
-        let (cpu, line) =
-            (observe_hart(self.hart), self.bus.missed_line.filter(|(line, _)| line.page() == page));
+        let may_use_line = self.bus.memory.may_use_lines(self.hart);
+        let line = self.bus.missed_line.filter(|(line, _)| line.page() == page && may_use_line);
+        let cpu = observe_hart(self.hart);
         let MemoryBus { memory, tlb, has_missed_load, .. } = &mut self.bus;
         let advice = memory.handle_miss(Miss { page, access, is_load: *has_missed_load, line, cpu });
         match advice {

@@ -26,6 +26,10 @@ impl Guards {
         self.written.extend((access == Access::Write).then_some(page));
     }
 
+    pub fn pages(&self) -> Vec<PageNumber> {
+        self.pages.keys().copied().collect()
+    }
+
     pub fn has(&self, page: PageNumber) -> bool {
         self.pages.contains_key(&page)
     }

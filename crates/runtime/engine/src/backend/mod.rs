@@ -146,6 +146,8 @@ pub(crate) trait GuestMemory {
     /// The TLB has given up a page that was revoked while it was in use.
     fn handle_revoked(&mut self, page: PageNumber);
 
+    /// Whether a line could serve a hart's misses.
+    fn may_use_lines(&self, hart: &Hart) -> bool;
     /// The run ends with a miss.
     fn handle_miss(&mut self, miss: Miss) -> Advice;
 

@@ -224,6 +224,10 @@ impl Tlbs {
         });
     }
 
+    pub fn guarded(&self, slot: usize) -> Vec<PageNumber> {
+        self.all[self.for_harts + slot].state.lock().1.pages()
+    }
+
     pub fn is_guarded(&self, slot: usize, page: PageNumber) -> bool {
         self.all[self.for_harts + slot].state.lock().1.has(page)
     }

@@ -99,6 +99,10 @@ impl NearUndo {
         self.0.iter().any(|&(kept, ..)| kept == page)
     }
 
+    pub fn of(&self, page: PageNumber) -> Option<PageBytes> {
+        self.0.iter().find(|it| it.0 == page).map(|it| it.2)
+    }
+
     pub fn is_full(&self) -> bool {
         self.0.len() == Self::MOST_PAGES
     }
@@ -126,6 +130,7 @@ impl Chunker {
     }
 
     pub fn begin(&mut self, hart: &Hart, now: Duration) {
+        assert!(hart.may_be_tentative(), "only a program with paging runs in chunks");
         if let generations @ 1.. = (now - self.aged_at).div_duration_f32(LONGEST_GENERATION) as u32 {
             self.age_lines(generations, now);
         }

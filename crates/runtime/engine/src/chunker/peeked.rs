@@ -155,6 +155,14 @@ impl Peeked {
         }
     }
 
+    /// Each word that the open chunk has added to: its line, its position, and its value when it was seen.
+    pub fn counted(&self) -> impl Iterator<Item = (LineNumber, usize, u32)> {
+        self.used().flat_map(move |(way, Footprint { added: [narrow, wide], .. })| {
+            let line = self.cache.line_in(way).expect("a line with a footprint stays");
+            (narrow | wide).positions().map(move |word| (line, word, self.seen[way][word]))
+        })
+    }
+
     fn used(&self) -> impl Iterator<Item = (usize, Footprint)> {
         self.listed.iter().filter_map(|&way| Some((way as usize, self.cache.footprint(way as usize)?)))
     }

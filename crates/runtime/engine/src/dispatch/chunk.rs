@@ -114,6 +114,9 @@ impl Chunks<'_> {
     /// Commits or undoes the open chunk, here and at every home that was asked to prepare it.
     pub fn end(&mut self, commits: bool) {
         let (guest, node) = (self.guest, &self.guest.node);
+        if commits && node.cx.host.replays_chunks() {
+            super::chunk_audit::record(self);
+        }
         let (ticket, chunk) = (self.chunker().ticket(), self.chunker().end(commits, node.host_time()));
         if commits {
             self.state.vcpu.hart.catch_up_with(&chunk.hart);

@@ -5,7 +5,7 @@
 //! | `mod` | Messages from peers, tasks from the scheduler, and time. |
 //! | [`effects`] | What one owner needs of another. |
 //! | [`slice`], [`prefetch`] | A running vCPU's dealings with memory. |
-//! | [`chunk`], [`chunk_run`] | Programs that use far pages. |
+//! | [`chunk`], [`chunk_run`], [`chunk_audit`] | Programs that use far pages. |
 //! | [`scouts`] | Remote runahead. |
 //! | [`turns`] | Nodes that run one at a time. |
 //! | [`lifecycle`] | Cuts and views, which concern every owner at once. |
@@ -13,6 +13,7 @@
 //! | [`share`] | What every owner keeps from view to view, into a snapshot and out of one. |
 
 mod chunk;
+mod chunk_audit;
 mod chunk_run;
 mod effects;
 mod inbox;

@@ -289,9 +289,13 @@ impl GuestMemory for SliceMemory<'_> {
         self.guest.memory(|memory| memory.handle_revoked(page));
     }
 
+    fn may_use_lines(&self, hart: &Hart) -> bool {
+        hart.may_be_tentative() || !self.guest.node.cx.switches.lines.are_in_chunks()
+    }
+
     fn handle_miss(&mut self, mut miss: Miss) -> Advice {
-        if let Some(conflicts) = self.conflicts.as_mut().filter(|it| it.is_stuck() && miss.cpu.is_user) {
-            miss.line.take().inspect(|_| conflicts.on_fallback());
+        if let Some(conflicts) = &mut self.conflicts {
+            miss.line.take_if(|_| conflicts.falls_back(miss.cpu.retired));
         }
         let (node, page) = (&self.guest.node, miss.page);
         if miss.access == Access::Write {

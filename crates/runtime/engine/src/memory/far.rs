@@ -55,6 +55,9 @@ impl OpenShard<'_> {
     /// The directory has granted a page to the chunks.
     pub(super) fn grant_to_chunks(&mut self, page: PageNumber, access: Access) {
         let content = Content(self.home.frame(page));
+        if access == Access::Write {
+            self.record_far(page, Some(access));
+        }
         self.common.far.change(self.pending, |far| far.handle_grant(page, access, content));
     }
 
@@ -66,8 +69,16 @@ impl OpenShard<'_> {
 
     fn release_unless_held(&mut self, page: PageNumber) {
         if let Some(keep) = self.common.far.change(self.pending, |far| far.poll_release(page)) {
+            if self.home.may_write(page, BY_LINES) {
+                self.record_far(page, None);
+            }
             self.home.handle_release(page, BY_LINES, keep).expect(OWN_MESSAGE);
         }
+    }
+
+    fn record_far(&self, page: PageNumber, access: Option<Access>) {
+        let node = self.node;
+        node.cx.host.record_far_page((node.view.id, node.epoch), page, access, self.home.frame(page));
     }
 
     fn want_for_chunks(&mut self, page: PageNumber, access: Access) {

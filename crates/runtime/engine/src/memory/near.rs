@@ -5,7 +5,7 @@
 //! the page from itself, and the access misses like any other.
 
 use spanvm_coherence::TlbId;
-use spanvm_memory::Frame;
+use spanvm_memory::{Frame, PageBytes};
 use spanvm_planted::planted;
 use spanvm_units::{Access, PageNumber};
 
@@ -45,6 +45,14 @@ impl OpenShard<'_> {
 }
 
 impl Call<'_> {
+    /// The content of a page that a chunk guards, which may be on its way out.
+    pub fn read_near(&mut self, page: PageNumber) -> PageBytes {
+        self.at(page, |shard| {
+            let frame = shard.cache.pages.pages().find(|it| it.0 == page).and_then(|it| it.2);
+            frame.expect("a guarded page keeps its frame").to_bytes()
+        })
+    }
+
     /// A near page's frame, for the TLB of a chunk. For a `guess`, nothing is recalled.
     pub fn map_near(
         &mut self,
