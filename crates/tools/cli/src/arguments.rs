@@ -39,6 +39,9 @@ pub enum Command {
         /// If a shared file cannot be read, give the job the error instead of waiting for it to be mended
         #[arg(long)]
         pass_read_errors: bool,
+        /// If the job's input is unfinished, let all of this stdin be the rest, although it is not the same pipe or file
+        #[arg(long)]
+        new_stdin: bool,
         /// Be the client that `run --detach` leaves behind
         #[arg(long, hide = true)]
         in_background: bool,
@@ -187,6 +190,9 @@ pub enum Command {
     Resume {
         #[command(flatten)]
         state: State,
+        /// If the job's input is unfinished, let all of this stdin be the rest, although it is not the same pipe or file
+        #[arg(long)]
+        new_stdin: bool,
         #[command(flatten)]
         cluster: Cluster,
     },

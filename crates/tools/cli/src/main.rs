@@ -21,7 +21,7 @@ use anyhow::{Context, Result};
 use clap::CommandFactory;
 use serde::Serialize;
 use spanvm_client::{
-    self as client, ExecOptions, OWN_ERROR, RunOptions, StateFolder, Subject, Unchecked, say,
+    self as client, ExecOptions, OWN_ERROR, OtherStdin, RunOptions, StateFolder, Subject, Unchecked, say,
 };
 use spanvm_control::key_file;
 
@@ -54,12 +54,12 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
         Command::Attach { state, in_background: true, .. } => {
             return Ok(client::attend_in_background(&find(state)?)?);
         }
-        Command::Attach { state, pass_read_errors, .. } => {
+        Command::Attach { state, pass_read_errors, new_stdin, .. } => {
             let state = find(state)?;
             if pass_read_errors {
                 client::pass_read_errors(&state)?;
             }
-            return Ok(client::attach(&state)?);
+            return Ok(client::attach(&state, other_stdin(new_stdin))?);
         }
         Command::Exec { state, cluster, environment, tty, command } => {
             let options = ExecOptions { command, environment: environment.variables(), terminal: tty };
@@ -99,8 +99,12 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
         }
         Command::Stop { state, cluster, force } => client::stop(&target(state, cluster)?, force)?,
         Command::Suspend { state, cluster } => client::suspend(&target(state, cluster)?)?,
-        Command::Resume { state, cluster: Cluster { cluster, keys } } => {
-            return Ok(client::resume(&find(state)?, keys.map(|keys| (cluster, keys)))?);
+        Command::Resume { state, new_stdin, cluster: Cluster { cluster, keys } } => {
+            return Ok(client::resume(
+                &find(state)?,
+                keys.map(|keys| (cluster, keys)),
+                other_stdin(new_stdin),
+            )?);
         }
         Command::Rm { state, force } => client::remove(&find(state)?, force)?,
         Command::AddNode { state, node_memory } => {
@@ -174,4 +178,8 @@ fn find(State { state }: State) -> Result<StateFolder> {
 fn leniency(takes_unchecked: bool, takes_stale: bool) -> client::Leniency {
     let unchecked = if takes_unchecked { Unchecked::Take } else { Unchecked::Refuse };
     client::Leniency { unchecked, takes_stale }
+}
+
+fn other_stdin(is_new: bool) -> OtherStdin {
+    if is_new { OtherStdin::Take } else { OtherStdin::Refuse }
 }

@@ -29,6 +29,7 @@ use crate::notice::{Notice, Notifier};
 use crate::session::Outbound;
 use crate::snapshot::Snapshot;
 use crate::state::{Run, Stage};
+use crate::stdin::{self, OtherStdin};
 use crate::stop::StopRequest;
 use crate::stopping::{Stopping, signal_status};
 use crate::streams::Streams;
@@ -71,18 +72,20 @@ pub(crate) struct Client {
     takes_stdin: bool,
     /// The thread that follows the guest until it halts.
     following: Option<thread::JoinHandle<()>>,
+    other_stdin: OtherStdin,
     notifier: Notifier,
     inbox: Receiver<Notice>,
     _lock: Lock,
 }
 
 /// Takes over a guest whose client has gone, and returns the run's exit status.
-pub fn attach(state: &StateFolder) -> Result<u8, Error> {
-    if state.run()?.detached { detach::attach(state) } else { become_client(state) }
+pub fn attach(state: &StateFolder, other_stdin: OtherStdin) -> Result<u8, Error> {
+    if state.run()?.detached { detach::attach(state) } else { become_client(state, other_stdin) }
 }
 
-pub(crate) fn become_client(state: &StateFolder) -> Result<u8, Error> {
+pub(crate) fn become_client(state: &StateFolder, other_stdin: OtherStdin) -> Result<u8, Error> {
     let (mut client, run) = Client::take_over(state)?;
+    client.other_stdin = other_stdin;
     let run = catch_up(state, run)?;
     match run.stage {
         Stage::Loading => {
@@ -147,6 +150,7 @@ impl Client {
             ports,
             takes_stdin: true,
             following: None,
+            other_stdin: OtherStdin::Take,
             notifier,
             inbox,
             _lock: lock,
@@ -161,6 +165,9 @@ impl Client {
     fn resume(self, run: &Run) -> Result<u8, Error> {
         let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
         let job = run.has_job.then(|| Job::resume(&self.state.streams().join("job"))).transpose()?;
+        if let Some(job) = job.as_ref().filter(|_| self.takes_stdin) {
+            stdin::check(&self.state, job, self.other_stdin)?;
+        }
         let follower = self.prepare(run, job)?;
         events::record(&self.state, &Event::Attached);
         self.attend(run, follower, None)
@@ -195,6 +202,9 @@ impl Client {
             Ok(outcome) => matches!(outcome, Outcome::Finished { .. } | Outcome::Stopped(_)),
             Err(error) => error.means_guest_is_over(),
         };
+        if !would_end {
+            streams.sync_stdin().unwrap_or_else(say);
+        }
         let is_displaced = would_end && self.has_started && self.tenure.is_lost(&self.state, run);
         let outcome = if is_displaced { Err(Error::Displaced) } else { outcome };
         let has_never_run = match &outcome {
@@ -278,6 +288,8 @@ impl Client {
         launch: Option<Launch>,
     ) -> Result<Outcome, Error> {
         let is_new = launch.is_some();
+        self.has_started = !is_new;
+        let stdin = self.takes_stdin.then(|| follower.streams().claim_stdin(self.other_stdin)).transpose()?;
         let painter = Painter::start(&self.state);
         if let Some(launch) = launch {
             let (state, run, notifier) = (self.state.clone(), run.clone(), self.notifier.clone());
@@ -303,6 +315,7 @@ impl Client {
             window::follow(&self.state, is_new)?;
         }
         let streams = follower.streams();
+        stdin.into_iter().flatten().for_each(|stdin| streams.clone().read_stdin(stdin));
         self.follow(follower);
         self.wait_for_end(run, streams, is_new && run.detached)
     }
@@ -384,9 +397,6 @@ impl Client {
     fn follow(&mut self, follower: Follower) {
         let (notifier, streams, log) = (self.notifier.clone(), follower.streams(), self.state.console_log());
         let has_job = streams.has_job();
-        if self.takes_stdin {
-            streams.read_stdin();
-        }
         self.following = Some(thread::spawn(move || {
             // A job that ended has said so before this.
             notifier.send(match follower.follow() {

@@ -44,6 +44,11 @@ impl Console {
         self.offsets.lock().logged
     }
 
+    /// How much input there has been.
+    pub fn typed(&self) -> u64 {
+        self.offsets.lock().typed
+    }
+
     pub fn log(&self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
         self.log.write_all_at(bytes, offset).map_err(|error| self.failed(error))?;
         let logged = &mut self.offsets.lock().logged;

@@ -3,25 +3,26 @@
 //! It still has a client, in the background, which appends its output to two logs in the state folder and fetches its
 //! results. So it never waits for a reader. `attach` and `logs` only read those logs.
 
+use std::env;
 use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
-use std::{env, io};
 
 use spanvm_control::folder;
 use spanvm_job::JobError;
 
 use crate::attend::{become_client, heed_signals};
 use crate::logs::Tail;
-use crate::outlet::Outlet;
+use crate::outlet::{Kind, Outlet};
 use crate::state::Stage;
 use crate::stop::StopRequest;
 use crate::stopping::{Insistence, signal_status};
+use crate::streams::open_outlets;
 use crate::suspend::SUSPENDED;
-use crate::{Error, OWN_ERROR, StateFolder};
+use crate::{Error, OWN_ERROR, OtherStdin, StateFolder};
 
 const INTERVAL: Duration = Duration::from_millis(50);
 /// How long the client that began the run may take to exit.
@@ -61,7 +62,7 @@ pub fn attend_in_background(state: &StateFolder) -> Result<u8, Error> {
     let _ = rustix::process::setsid();
     let deadline = Instant::now() + HANDOVER;
     loop {
-        match become_client(state) {
+        match become_client(state, OtherStdin::Refuse) {
             Err(
                 Error::ClientAttached(_)
                 | Error::DiskInUse(_)
@@ -87,8 +88,9 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         Stage::Ended => {}
         _ => start_background_client(state)?,
     }
-    let mut outputs =
-        [open_output(state, STREAMS[0], io::stdout())?, open_output(state, STREAMS[1], io::stderr())?];
+    let outlets = open_outlets(state, Kind::Job, |name| state.streams().join(format!("{name}.shown")))?;
+    let follow = |(name, outlet): (_, Outlet)| Ok((Tail::follow(state, name, outlet.offset())?, outlet));
+    let mut outputs = STREAMS.into_iter().zip(outlets).map(follow).collect::<Result<Vec<_>, Error>>()?;
     loop {
         for signal in signals.pending() {
             if signal == signal_hook::consts::SIGHUP {
@@ -104,23 +106,9 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         match (has_news, is_last_look) {
             (true, _) => {}
             (false, false) => sleep(INTERVAL),
-            (false, true) => {
-                let synced = outputs.iter().try_for_each(|(_, outlet)| outlet.sync());
-                return synced.map_err(Error::host("sync the output")).and_then(|()| exit_status(state));
-            }
+            (false, true) => return exit_status(state),
         }
     }
-}
-
-fn open_output(
-    state: &StateFolder,
-    stream: &'static str,
-    target: impl std::os::fd::AsFd,
-) -> Result<(Tail, Outlet), Error> {
-    let record = state.streams().join(format!("{stream}.shown"));
-    let open = || Outlet::open(target.as_fd().try_clone_to_owned()?, &record);
-    let outlet = open().map_err(Error::file("open", &record))?;
-    Ok((Tail::follow(state, stream, outlet.offset())?, outlet))
 }
 
 /// The background client has said what went wrong, if anything did.

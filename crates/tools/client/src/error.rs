@@ -257,6 +257,10 @@ pub enum Error {
     Job(#[from] spanvm_job::JobError),
     #[error(transparent)]
     Disk(#[from] spanvm_disk::Error),
+    #[error(
+        "the job has been given {taken} bytes of its standard input, and this one is not sure to go on from there: {advice}pass --new-stdin to make all of this one the rest, or with </dev/null to end the input"
+    )]
+    OtherStdin { taken: u64, advice: String },
     #[error(transparent)]
     Forward(#[from] spanvm_forward::ForwardError),
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use spanvm_capacity::allow_many_files;
 use spanvm_control::{GuestState, Request, Roster};
+use spanvm_job::Job;
 use spanvm_membership::{Suspension, View, view_after_suspension};
 use spanvm_transport::{Keys, RESUMABLE_VERSIONS, VERSION};
 use spanvm_units::NodeId;
@@ -25,6 +26,7 @@ use crate::recruit::Recruit;
 use crate::report::Survey;
 use crate::snapshot::{Place, Snapshot};
 use crate::state::{Nodes, Run, Stage};
+use crate::stdin::{self, OtherStdin};
 use crate::waiting::Wait;
 use crate::watch::events::{self, Event};
 use crate::{Error, StateFolder, attach, detach, load_keys, say, suspend};
@@ -34,12 +36,16 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// Goes on from a guest's snapshot, unless the guest runs already, and then does what [`attach`] does.
 ///
 /// `cluster` has the addresses of the nodes that have the folders now and the folder with their keys, if those have changed.
-pub fn resume(state: &StateFolder, cluster: Option<(Vec<SocketAddr>, PathBuf)>) -> Result<u8, Error> {
+pub fn resume(
+    state: &StateFolder,
+    cluster: Option<(Vec<SocketAddr>, PathBuf)>,
+    other_stdin: OtherStdin,
+) -> Result<u8, Error> {
     allow_many_files();
     if !RESUMABLE_VERSIONS.contains(&state.run()?.version) {
         return Err(Error::SnapshotOfAnotherBuild);
     } else if detach::has_background_client(state) {
-        return attach(state);
+        return attach(state, other_stdin);
     }
     let lock = state.lock()?;
     let mut run = state.run()?;
@@ -49,6 +55,9 @@ pub fn resume(state: &StateFolder, cluster: Option<(Vec<SocketAddr>, PathBuf)>) 
     }
     run.stage = catch_up(state, run.clone())?.stage;
     if let Some(snapshot) = snapshot_to_go_on_from(state, &run)? {
+        if run.has_job {
+            stdin::check(state, &Job::resume(&state.streams().join("job"))?, other_stdin)?;
+        }
         let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
         check_generation(&run, snapshot.last_view)?;
         generation::create_files(state, &run)?;
@@ -58,7 +67,7 @@ pub fn resume(state: &StateFolder, cluster: Option<(Vec<SocketAddr>, PathBuf)>) 
         state.save_run(&Run { stage: Stage::Started, ..run })?;
     }
     drop(lock);
-    attach(state)
+    attach(state, other_stdin)
 }
 
 /// `None` if there is a guest to attach to, or if `attach` can best say why there is not.

@@ -7,7 +7,7 @@
 //! queues here.
 //!
 //! The state folder may be older than the guest, after a loss of power or from a backup. Whatever the guest has
-//! forgotten, an earlier client has passed on, so every stream goes on from where the guest is.
+//! forgotten, an earlier client has passed on, so every stream goes on from where the guest is, if its outlet or stdin can.
 
 use std::fs::File;
 use std::io::{self, IsTerminal};
@@ -28,8 +28,8 @@ use crate::console::Console;
 use crate::doorbell::Doorbell;
 use crate::kernel_log::KernelWatch;
 use crate::notice::{Notice, Notifier};
-use crate::outlet::{Outlet, OutputFile};
-use crate::syncer::Syncer;
+use crate::outlet::{Kind, Outlet};
+use crate::stdin::{OtherStdin, Stdin};
 use crate::terminal::{Escape, Keyboard};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::{self, Step};
@@ -47,7 +47,6 @@ pub(crate) struct Streams {
     /// Held while a job's phase is acted on, so that an earlier phase never follows a later one.
     state: Mutex<StateFolder>,
     settled: Mutex<Offsets>,
-    syncers: [Syncer; StreamId::COUNT],
     /// How much input the guest has had from earlier clients, once it has said.
     earlier_input: OnceLock<Offsets>,
     /// How much of the job stream's input the guest has for good, once a node has said.
@@ -75,17 +74,16 @@ impl Streams {
         notifier: Notifier,
     ) -> Result<(Arc<Self>, Sinks), Error> {
         let (console, setup) = (Console::open(state)?, Setup::load(&state.setup())?);
-        let outlet = |name, own: &dyn AsFd| {
-            let log = is_detached.then(|| detach::open_log(state, name)).transpose()?;
-            let target = log.as_ref().map_or(own.as_fd(), File::as_fd);
-            let record = outlet_record(state, name);
-            let open = || Outlet::open(target.try_clone_to_owned()?, &record);
-            open().map_err(Error::file("open", &record))
+        let kind = match (is_detached, &job) {
+            (true, _) => Kind::OwnLog,
+            (false, Some(_)) => Kind::Job,
+            (false, None) => Kind::Console,
         };
-        let stdout = outlet("stdout", &io::stdout())?;
+        let mut outlets = open_outlets(state, kind, |name| outlet_record(state, name))?.into_iter();
+        let stdout = outlets.next().expect("every guest has a stdout");
         let mut wanted = [console.logged(), 0, 0, 0];
         let outlets = if let Some(job) = &job {
-            let stderr = outlet("stderr", &io::stderr())?;
+            let stderr = outlets.next().expect("a job has a stderr");
             job.continue_output_from(Stream::Stdio, stdout.offset())?;
             job.continue_output_from(Stream::Stderr, stderr.offset())?;
             Stream::ALL.into_iter().for_each(|stream| wanted[stream.port() as usize] = job.settled(stream));
@@ -103,7 +101,6 @@ impl Streams {
             setup,
             state,
             settled,
-            syncers: Default::default(),
             earlier_input,
             job_input_committed,
             has_run: AtomicBool::new(false),
@@ -172,20 +169,33 @@ impl Streams {
         self.has_run.swap(false, Ordering::Relaxed)
     }
 
+    /// Records where this client's input comes from, unless the input has ended.
+    pub fn claim_stdin(&self, other: OtherStdin) -> Result<Option<Stdin>, Error> {
+        Stdin::claim(&self.state.lock(), self.job.as_ref(), self.console.typed(), other)
+    }
+
+    /// Makes the input that has been read outlive a loss of power.
+    pub fn sync_stdin(&self) -> Result<(), Error> {
+        Ok(self.job.iter().try_for_each(Job::sync_stdin)?)
+    }
+
     /// Reads stdin, on a thread of its own, until it ends.
-    pub fn read_stdin(self: Arc<Self>) {
+    pub fn read_stdin(self: Arc<Self>, stdin: Stdin) {
         thread::spawn(move || {
             let outcome = match &self.job {
-                Some(job) => self.read_job_stdin(job),
+                Some(job) => self.read_job_stdin(job, stdin),
                 None if io::stdin().is_terminal() => self.read_keyboard(),
-                None => self.read_piped_console(),
+                None => self.read_piped_console(stdin),
             };
             outcome.unwrap_or_else(|error| self.notifier.send(Notice::Failed(error)));
         });
     }
 
-    fn read_job_stdin(&self, job: &Job) -> Result<(), Error> {
-        job.continue_stdin_from(self.earlier_input.wait()[StreamId::Stdio.index()])?;
+    fn read_job_stdin(&self, job: &Job, stdin: Stdin) -> Result<(), Error> {
+        let committed = self.earlier_input.wait()[StreamId::Stdio.index()];
+        let Some(taken) = job.unfinished_stdin() else { return Ok(()) };
+        stdin.go_on(taken, committed)?;
+        job.continue_stdin_from(committed)?;
         Ok(job.siphon_stdin(io::stdin().as_fd(), || self.bell.ring())?)
     }
 
@@ -207,8 +217,9 @@ impl Streams {
     }
 
     /// Only a terminal has escapes: from a pipe, every byte is for the guest.
-    fn read_piped_console(&self) -> Result<(), Error> {
-        self.earlier_input.wait();
+    fn read_piped_console(&self, stdin: Stdin) -> Result<(), Error> {
+        let committed = self.earlier_input.wait()[StreamId::Console.index()];
+        stdin.go_on(self.console.typed(), committed)?;
         while self.console.siphon(io::stdin().as_fd())? {
             self.bell.ring();
             self.console.wait_for_room();
@@ -252,24 +263,15 @@ impl Streams {
         self.bell.ring();
     }
 
-    /// Passes on a stream's pieces until there are no more, and then waits for the last sync.
+    /// Passes on a stream's pieces until there are no more.
     fn carry(&self, stream: StreamId, mut outlet: Option<Outlet>, pieces: &Receiver<Piece>) {
-        let report = |outcome: Result<(), Error>| {
-            outcome.map_err(|error| self.notifier.send(Notice::Failed(error))).is_ok()
-        };
-        let is_whole = thread::scope(|scope| {
-            let file = outlet.as_ref().and_then(Outlet::file);
-            let syncs = file.map(|file| scope.spawn(move || report(self.sync_output(stream, &file))));
-            let mut next = None;
-            let mut runs = std::iter::from_fn(|| receive_run(pieces, &mut next));
-            let is_passed =
-                report(runs.try_for_each(|(offset, bytes)| self.pass(stream, &mut outlet, offset, &bytes)));
-            self.syncers[stream.index()].close();
-            syncs.is_none_or(|it| it.join().expect("a panic ends the process")) && is_passed
-        });
-        if let Some(Err(error)) =
-            outlet.filter(|_| is_whole && self.is_suspended()).map(Outlet::close_durably)
+        let mut next = None;
+        let mut runs = std::iter::from_fn(|| receive_run(pieces, &mut next));
+        if let Err(error) =
+            runs.try_for_each(|(offset, bytes)| self.pass(stream, &mut outlet, offset, &bytes))
         {
+            self.notifier.send(Notice::Failed(error));
+        } else if let Some(Err(error)) = outlet.filter(|_| self.is_suspended()).map(Outlet::close) {
             say(Error::host("sync the guest's output")(error));
         }
     }
@@ -291,12 +293,7 @@ impl Streams {
             }
             passed => passed.map_err(Error::host("pass on the guest's output"))?,
         }
-        let end = offset + bytes.len() as u64;
-        if outlet.as_ref().and_then(Outlet::file).is_none() {
-            return self.handle_delivery(stream, end);
-        }
-        self.syncers[stream.index()].handle_write(end);
-        Ok(())
+        self.handle_delivery(stream, offset + bytes.len() as u64)
     }
 
     fn pass_records(&self, job: &Job, offset: u64, bytes: &[u8]) -> Result<(), Error> {
@@ -305,19 +302,8 @@ impl Streams {
         }
         job.handle_output(Stream::Job, offset, bytes, &mut io::sink())?;
         self.tell_remarks();
-        if job.has_announced_exit() {
-            self.syncers.iter().for_each(Syncer::hurry);
-        }
         self.follow_job()?;
         self.settle(StreamId::Job, job.synced());
-        Ok(())
-    }
-
-    fn sync_output(&self, stream: StreamId, file: &OutputFile) -> Result<(), Error> {
-        while let Some(offset) = self.syncers[stream.index()].wait_until_due() {
-            file.sync(offset).map_err(Error::host("sync the guest's output"))?;
-            self.handle_delivery(stream, offset)?;
-        }
         Ok(())
     }
 
@@ -410,6 +396,23 @@ fn receive_run(pieces: &Receiver<Piece>, next: &mut Option<Piece>) -> Option<Pie
         bytes.extend(piece.1);
     }
     Some((offset, bytes))
+}
+
+/// Opens the outlets of stdout and, but for a console, stderr. `record` gives the path of the record for each name.
+pub(crate) fn open_outlets(
+    state: &StateFolder,
+    kind: Kind,
+    record: impl Fn(&str) -> PathBuf,
+) -> Result<Vec<Outlet>, Error> {
+    let failed = Error::host::<io::Error>("pass on the guest's output");
+    let own = [io::stdout().as_fd().try_clone_to_owned(), io::stderr().as_fd().try_clone_to_owned()];
+    let mut streams = Vec::new();
+    for (name, own) in detach::STREAMS.into_iter().zip(own).take(if kind == Kind::Console { 1 } else { 2 }) {
+        let target =
+            if kind == Kind::OwnLog { detach::open_log(state, name)? } else { own.map_err(&failed)?.into() };
+        streams.push((target, record(name)));
+    }
+    Outlet::open(streams, kind).inspect(|all| all.iter().for_each(Outlet::keep_until_exit)).map_err(failed)
 }
 
 /// Where the outlet of `stdout` or `stderr` keeps its record.

@@ -14,6 +14,7 @@ use std::fs;
 use std::io::{self, Read, Write};
 use std::os::fd::BorrowedFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -240,6 +241,26 @@ impl Job {
         }
         self.spool.set_len(offset)?;
         self.count_stdin(offset)
+    }
+
+    /// How much standard input has been taken from its source, unless that has ended.
+    pub fn unfinished_stdin(&self) -> Option<u64> {
+        Some(self.progress()).filter(|it| !it.stdin_closed).map(|it| it.stdin_bytes)
+    }
+
+    /// Makes the standard input that has been taken outlive a loss of power.
+    pub fn sync_stdin(&self) -> Result<(), JobError> {
+        self.spool.sync()
+    }
+
+    /// Takes again what the guest may still ask for, since a loss of power may have damaged the copy of it.
+    /// `source` has the input from `offset` on, at `position`. Call it before any input is sent.
+    pub fn reread_stdin(&self, source: &fs::File, offset: u64, position: u64) -> Result<(), JobError> {
+        let taken = self.progress().stdin_bytes;
+        let first = taken.saturating_sub(stdin::WINDOW_BYTES + crate::siphon::PIECE_BYTES as u64).max(offset);
+        let mut bytes = vec![0; taken.saturating_sub(first) as usize];
+        source.read_exact_at(&mut bytes, position + (first - offset)).map_err(JobError::Stdin)?;
+        self.spool.write(first, &bytes)
     }
 
     /// Makes `bytes` the rest of the command's standard input. It blocks until the guest has room for them all.

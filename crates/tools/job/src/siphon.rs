@@ -3,6 +3,7 @@
 //! Bytes that have been read and not yet written die with the process. From a pipe or a file the kernel can move
 //! them in one system call, and then they are always in one place or the other. The file's length says how many
 //! have come. A socket gives up only what has been written. Any other source is read once there is room for a piece.
+//! A kill can still cost those two a piece, so no later client goes on with them unless the user says so.
 
 use std::fs::{self, File};
 use std::io;
@@ -20,7 +21,7 @@ use rustix::pipe::{SpliceFlags, splice};
 use crate::JobError;
 use crate::record::{Kind, Record};
 
-const PIECE_BYTES: usize = 64 << 10;
+pub(crate) const PIECE_BYTES: usize = 64 << 10;
 
 /// Which side of a [`siphon`] has failed. Neither means that the input has ended.
 #[derive(Debug)]

@@ -1,170 +1,148 @@
-//! Passing a stream to stdout or stderr, so that even SIGKILL neither loses a byte nor repeats one.
+//! Passing a stream to stdout or stderr, so that no byte is lost or repeated, or else the next client refuses.
 //!
-//! Writing and then recording the offset are two steps, and a kill can fall between them. `sendfile` does both
-//! in one: it stores the new offset before it returns, and we have it store that in a shared mapping of a file
-//! in the state folder. A terminal does not allow that, and may show one write twice.
-//! Nor does a file that is appended to, so there the next client reads the [`last_write`] back.
-//!
-//! After a loss of power that record may be ahead of the target or behind it. Then a pipe goes on from the oldest byte
-//! that the guest still has. A [`file`] does not rely on the record: it goes on from its last sync, and ends up exact.
+//! A [`file`] is only appended to. After a clean end the next client goes on at the next byte, whoever else has written. After a
+//! kill or a loss of power it goes on only if the file's tail proves where the output stopped: see [`rule`] and [`takeover`].
+//! Any other target is a [`pipe`].
 
 mod file;
-mod last_write;
-mod ledger;
-mod notice;
-mod ordering;
+mod identity;
+mod journal;
+mod messages;
+mod pipe;
+mod replay;
+pub mod rule;
+mod takeover;
+mod version1;
 
+use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, IsTerminal};
-use std::os::fd::OwnedFd;
-use std::os::unix::fs::FileExt;
+use std::io;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytemuck::{Pod, Zeroable};
-pub use file::{OutputFile, stop_writing};
-use memmap2::MmapMut;
-pub(crate) use notice::write_own;
-use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{MemfdFlags, memfd_create, sendfile};
-use rustix::io::Errno;
+pub use messages::stop_writing;
+pub(crate) use messages::write_own;
+use parking_lot::Mutex;
 
-use self::last_write::LastWrite;
-use self::ledger::Ledger;
-use crate::watch::progress;
+use self::file::{OutputFile, Turn};
+use self::pipe::Pipe;
+use self::rule::Stage;
+use self::takeover::{Earlier, Takeover};
 
-const ANY_BOOT: u64 = u64::MAX;
-/// What the names of the other files add to the record's.
-const LEDGER: &str = ".ledger";
-const LAST_WRITE: &str = ".last";
-
-/// Where a stream ends up, and how much of it has.
-pub struct Outlet {
-    target: File,
-    file: Option<Arc<OutputFile>>,
-    last_write: LastWrite,
-    mapping: MmapMut,
-    takes_sendfile: bool,
-    is_terminal: bool,
+/// What is passed on, and to whom.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A job's output, to the user's target.
+    Job,
+    /// The console, which drops what nobody takes, to the user's target.
+    Console,
+    /// A detached job's output, to a log in the state folder. What is in doubt there is cut off, and written again.
+    OwnLog,
 }
 
-/// The file in the state folder.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct Record {
-    /// How much of the stream has been passed on.
-    offset: u64,
-    /// The boot of this machine in which `offset` was written, or [`ANY_BOOT`] if all of it is synced.
-    boot: u64,
+/// Where a stream ends up, and how much of it has.
+pub struct Outlet(Target);
+
+enum Target {
+    File { file: Arc<Mutex<OutputFile>>, is_stderr: bool, lock: Arc<File> },
+    Pipe(Pipe),
 }
 
 impl Outlet {
-    /// Goes on from where the file `record` and the ledger beside it say, or from zero if they are new.
-    pub fn open(target: OwnedFd, record: &Path) -> io::Result<Self> {
-        let (place, copy, mut mapping) = (beside(record, LEDGER), beside(record, LAST_WRITE), map(record)?);
-        let (record, boot): (&mut Record, _) = (bytemuck::from_bytes_mut(&mut mapping), this_boot());
-        let (target, mut earlier) = (File::from(target), Ledger::load(&place)?);
-        let (was_durable, mut last) = (record.boot == ANY_BOOT, *record);
-        if let Some(ledger) = earlier.as_mut().filter(|_| last.boot == boot) {
-            last.offset = last_write::settle(&copy, ledger, last.offset).unwrap_or(last.offset);
-        }
-        let passed = |earlier: Option<&Ledger>| {
-            let is_known = (was_durable || last.boot == boot) && earlier.is_none_or(file::sync_abandoned);
-            earlier.map_or(0, |ledger| ledger.first().offset).max(if is_known { last.offset } else { 0 })
-        };
-        let (file, offset) = match target.metadata()?.is_file() {
-            true => {
-                OutputFile::open(&target, &place, earlier, passed).map(|(it, at)| (Some(Arc::new(it)), at))?
+    /// Opens a client's streams, each with its target and the path of its record. If one is refused, none has moved.
+    pub fn open(streams: Vec<(File, PathBuf)>, kind: Kind) -> io::Result<Vec<Self>> {
+        // The last client prints its last message after it has given up the state folder.
+        let lock = |path| pipe::open_record(path).and_then(|file| file.lock().map(|()| file));
+        let locks = streams.iter().map(|(_, record)| lock(record)).collect::<io::Result<Vec<_>>>()?;
+        let all = streams.iter().map(|(_, record)| Earlier::load(record)).collect::<io::Result<Vec<_>>>()?;
+        let (mut takeovers, mut refusals) = (Vec::new(), Vec::new());
+        for ((target, record), earlier) in streams.iter().zip(&all) {
+            match earlier.as_ref().map(|it| it.take_over(&all, target, record, kind)).transpose() {
+                Ok(takeover) => takeovers.push(takeover),
+                Err(error) => {
+                    refusals.push(format!("on {}, {error}", record.file_stem().unwrap_or_default().display()))
+                }
             }
-            false => (None, passed(earlier.as_ref())),
+        }
+        if !refusals.is_empty() {
+            return Err(io::Error::other(refusals.join("; ")));
+        }
+        let mut turns = HashMap::<_, Turn>::new();
+        let open = |(((target, record), lock), takeover): (((File, PathBuf), File), _)| {
+            let turn = turns.entry(inode_of(&target)?).or_default().clone();
+            Self::go_on(target, &record, lock, takeover, turn)
         };
-        // The old copy must not outlive the offset that it goes with.
-        let last_write = LastWrite::create(&copy);
-        *record = Record { offset, boot };
-        if was_durable {
-            mapping.flush()?;
+        streams.into_iter().zip(locks).zip(takeovers).map(open).collect()
+    }
+
+    fn go_on(
+        target: File,
+        record: &Path,
+        lock: File,
+        takeover: Option<Takeover>,
+        turn: Turn,
+    ) -> io::Result<Self> {
+        let offset = match &takeover {
+            Some(Takeover { write, .. }) => write.mark.after(write.bytes.len()).offset,
+            None => pipe::passed(&lock)?,
+        };
+        if target.metadata()?.is_file() {
+            let is_stderr = inode_of(&target)? == inode_of(io::stderr())?;
+            let file = Arc::new(Mutex::new(OutputFile::open(target, record, offset, takeover, turn)?));
+            return Ok(Self(Target::File { file, is_stderr, lock: lock.into() }));
         }
-        if file.is_none() {
-            ledger::remove(&place)?;
+        let pipe = Pipe::open(target, &lock, offset)?;
+        journal::remove(record).and_then(|()| version1::remove(record))?;
+        lock.unlock().map(|()| Self(Target::Pipe(pipe)))
+    }
+
+    /// Has a file stay open for spanvm's own messages, until [`stop_writing`] closes it.
+    pub(crate) fn keep_until_exit(&self) {
+        if let Target::File { file, is_stderr, lock } = &self.0 {
+            messages::register(file.clone(), *is_stderr);
+            std::mem::forget(lock.clone());
         }
-        let takes_sendfile = file.as_ref().is_none_or(|file| file.reserves);
-        Ok(Self { is_terminal: target.is_terminal(), target, file, last_write, mapping, takes_sendfile })
     }
 
-    /// Syncs the target and then the record, which therefore holds after a loss of power, and on another machine.
-    pub(crate) fn close_durably(mut self) -> io::Result<()> {
-        self.sync()?;
-        self.record().boot = ANY_BOOT;
-        self.mapping.flush()
-    }
-
-    /// The target, if it is a file, which must be synced before the guest may forget what it was passed.
-    pub fn file(&self) -> Option<Arc<OutputFile>> {
-        self.file.clone()
-    }
-
-    /// Makes all that has been passed on count as delivered.
-    pub fn sync(&self) -> io::Result<()> {
-        self.file.iter().try_for_each(|file| file.sync(self.offset()))
+    /// Records a clean end, which holds after a loss of power, and on another machine.
+    pub fn close(self) -> io::Result<()> {
+        match self.0 {
+            Target::File { file, .. } => file.lock().close(),
+            Target::Pipe(mut pipe) => pipe.close(),
+        }
     }
 
     /// The offset of the next byte that is wanted.
     pub fn offset(&self) -> u64 {
-        bytemuck::from_bytes::<Record>(&self.mapping).offset
+        match &self.0 {
+            Target::File { file, .. } => file.lock().offset(),
+            Target::Pipe(pipe) => pipe.offset(),
+        }
     }
 
-    /// Passes on what is new of the bytes that begin at `offset`. A gap before them is passed over.
+    /// Passes on what is new of the bytes that begin at `offset`. Then they are with their reader, or on their disk.
     pub fn pass(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        match self.is_terminal {
-            true => progress::make_way(bytes, || self.pass_all(offset, bytes)),
-            false => self.pass_all(offset, bytes),
+        match &mut self.0 {
+            Target::File { file, .. } => file.lock().pass(offset, bytes),
+            Target::Pipe(pipe) => pipe.pass(offset, bytes),
         }
-    }
-
-    fn pass_all(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        // Stdout, stderr and our own messages may share a file, and none may take a place that another has entered.
-        let _turn = self.file.is_some().then(|| io::stderr().lock());
-        if offset > self.offset() {
-            self.record().offset = offset;
-            self.file.iter().for_each(|file| file.skip_to(offset));
-        }
-        while let Some(rest @ [_, ..]) = bytes.get((self.offset() - offset) as usize..) {
-            self.pass_some(rest)?;
-        }
-        Ok(())
-    }
-
-    fn pass_some(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let Self { target, file, last_write, mapping, takes_sendfile, .. } = self;
-        let Record { offset, .. } = bytemuck::from_bytes_mut(mapping);
-        match file {
-            None => write(target, bytes, offset, takes_sendfile).map(drop),
-            Some(file) => match file.repair(*offset, bytes)? {
-                0 => {
-                    last_write.keep(*offset, file.reserves, bytes);
-                    file.add(target, *offset, bytes, |sink, rest| write(sink, rest, offset, takes_sendfile))
-                }
-                count => {
-                    *offset += count as u64;
-                    Ok(())
-                }
-            },
-        }
-    }
-
-    fn record(&mut self) -> &mut Record {
-        bytemuck::from_bytes_mut(&mut self.mapping)
     }
 }
 
-/// How much of the file that an outlet with this `record` writes to is sure to need no repair.
+/// How much of the file that an outlet with this `record` writes to is not in doubt.
 pub(crate) fn sound_bytes(record: &Path) -> u64 {
-    match Ledger::load(&beside(record, LEDGER)).map(|ledger| ledger.map(|it| it.first())) {
-        Ok(Some(first)) if first.length > 0 => first.position,
+    let mark = version1::load(record)
+        .and_then(|old| old.map_or_else(|| journal::peek(record), |it| Ok(Some(it.0.mark))));
+    match mark {
+        Ok(Some(mark)) if matches!(mark.stage, Stage::Begun | Stage::Failed) => mark.position,
         Ok(_) => u64::MAX,
-        // It may have been read in the middle of a change.
         Err(_) => 0,
     }
+}
+
+fn inode_of(file: impl AsFd) -> io::Result<(u64, u64)> {
+    Ok(rustix::fs::fstat(file).map(|it| (it.st_dev, it.st_ino))?)
 }
 
 fn beside(record: &Path, ending: &str) -> PathBuf {
@@ -173,44 +151,12 @@ fn beside(record: &Path, ending: &str) -> PathBuf {
     path.into()
 }
 
-fn map(record: &Path) -> io::Result<MmapMut> {
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(record)?;
-    if file.metadata()?.len() < size_of::<Record>() as u64 {
-        // Written and not merely sized, so that a full disk is an error now and not a fault later.
-        file.write_all_at(bytemuck::bytes_of(&Record::zeroed()), 0)?;
-    }
-    #[allow(unsafe_code)]
-    // SAFETY: only the client that holds the state folder's lock touches this file, and never shortens it.
-    unsafe {
-        memmap2::MmapOptions::new().len(size_of::<Record>()).map_mut(&file)
-    }
-}
-
-/// Writes some of the bytes, adds their count to `offset`, and returns it.
-fn write(target: &File, bytes: &[u8], offset: &mut u64, takes_sendfile: &mut bool) -> io::Result<usize> {
-    loop {
-        let written = match takes_sendfile {
-            true => send(target, bytes, offset),
-            false => rustix::io::write(target, bytes).inspect(|&count| *offset += count as u64),
-        };
-        match written {
-            Err(Errno::INTR) => {}
-            Err(Errno::AGAIN) => drop(poll(&mut [PollFd::new(target, PollFlags::OUT)], None)),
-            Err(Errno::INVAL | Errno::NOSYS) if *takes_sendfile => *takes_sendfile = false,
-            written => return Ok(written?),
-        }
-    }
-}
-
-/// A pipe takes the source's very pages, so each piece has a source of its own that is never written again.
-fn send(target: &File, bytes: &[u8], offset: &mut u64) -> Result<usize, Errno> {
-    let source = memfd_create("spanvm-output", MemfdFlags::CLOEXEC)?;
-    let count = rustix::io::pwrite(&source, bytes, *offset)?;
-    sendfile(target, source, Some(offset), count)
+fn sync_folder_of(record: &Path) -> io::Result<()> {
+    File::open(record.parent().expect("a file is in a folder"))?.sync_all()
 }
 
 /// A number that Linux draws each time that it starts.
-fn this_boot() -> u64 {
+pub(crate) fn this_boot() -> u64 {
     let id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     id.chars().filter_map(|digit| digit.to_digit(16)).fold(0, |boot, digit| boot << 4 | u64::from(digit))
 }

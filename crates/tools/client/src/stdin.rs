@@ -1,0 +1,198 @@
+//! Whether this client's stdin goes on where the last client's stopped.
+//!
+//! A job's unfinished input goes on only from the same pipe, or from the same unchanged file at its recorded offset. Anything else
+//! needs `--new-stdin`. The source is recorded once, before any of it is read, so reading costs nothing more.
+
+use std::fs::{self, File};
+use std::io::{self, IsTerminal, Seek, SeekFrom};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::PathBuf;
+
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{FsWord, fstatfs};
+use rustix::io::{ioctl_fionread, retry_on_intr};
+use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
+use serde::{Deserialize, Serialize};
+use spanvm_control::folder::{load_json, save_json};
+use spanvm_job::{Job, JobError, if_present};
+
+use crate::outlet::this_boot;
+use crate::{Error, StateFolder};
+
+/// The file system of the pipes that have no name, from statfs(2).
+const PIPEFS_MAGIC: FsWord = 0x5049_5045;
+/// A named pipe that all have closed loses its bytes, and keeps its inode. It also loses this capacity, which shows that.
+const NAMED_PIPE_BYTES: usize = 128 << 10;
+
+/// What to do with a stdin that is not sure to go on where a job's unfinished input stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OtherStdin {
+    /// Fail, and leave the job as it is.
+    Refuse,
+    /// All of it is the rest of the input.
+    Take,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Source {
+    File {
+        inode: u64,
+        bytes: u64,
+        modified: (i64, i64),
+    },
+    Pipe {
+        boot: u64,
+        device: u64,
+        inode: u64,
+        capacity: Option<usize>,
+    },
+    /// `/dev/null`, or a terminal at which nothing has been typed. No input is lost with it.
+    Empty,
+    /// A terminal, a socket or a device. A read from it may have died with its client.
+    Other,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Record {
+    source: Source,
+    name: String,
+    /// Where the source's part of the input begins.
+    offset: u64,
+    /// Where a file has that byte.
+    position: u64,
+}
+
+/// A stdin that may be read, once [`Stdin::go_on`] has found the place.
+pub(crate) struct Stdin {
+    path: PathBuf,
+    file: File,
+    record: Record,
+    is_same: bool,
+    other: OtherStdin,
+}
+
+/// Fails if the job cannot go on with this stdin. It changes nothing.
+pub(crate) fn check(state: &StateFolder, job: &Job, other: OtherStdin) -> Result<(), Error> {
+    let Some(taken) = job.unfinished_stdin().filter(|_| other == OtherStdin::Refuse) else { return Ok(()) };
+    let source = open().and_then(|file| Source::of(&file)).map_err(JobError::Stdin)?;
+    let advice = match load(state)? {
+        Some(last) if last.source == Source::Empty || last.source.is_continued_by(source) => return Ok(()),
+        // Format version 1 has no record of the source.
+        None if taken == 0 => return Ok(()),
+        Some(Record { source: Source::File { .. }, name, .. }) => {
+            format!("give it {name} again, unchanged, or ")
+        }
+        Some(Record { source: Source::Pipe { .. }, .. }) => "give it the same pipe, or ".into(),
+        _ => String::new(),
+    };
+    Err(Error::OtherStdin { taken, advice })
+}
+
+impl Stdin {
+    /// Records a stdin that has passed its [`check`]. A console has no job, and has had `typed` bytes. It takes any stdin.
+    pub fn claim(
+        state: &StateFolder,
+        job: Option<&Job>,
+        typed: u64,
+        other: OtherStdin,
+    ) -> Result<Option<Self>, Error> {
+        let Some(offset) = job.map_or(Some(typed), Job::unfinished_stdin) else { return Ok(None) };
+        let mut file = open().map_err(JobError::Stdin)?;
+        let (source, last) = (Source::of(&file).map_err(JobError::Stdin)?, load(state)?);
+        let same = last.filter(|last| last.source.is_continued_by(source));
+        let is_same = same.is_some();
+        let record = match same {
+            Some(record) => record,
+            None => {
+                if matches!(source, Source::Pipe { capacity: Some(..NAMED_PIPE_BYTES), .. }) {
+                    // A user who is over the limit for pipes is refused this, and the pipe is then known by its inode alone.
+                    let _ = fcntl_setpipe_size(&file, NAMED_PIPE_BYTES);
+                }
+                let name = fs::read_link("/proc/self/fd/0").unwrap_or_default().display().to_string();
+                let position = file.stream_position().unwrap_or(0);
+                Record { source: Source::of(&file).map_err(JobError::Stdin)?, name, offset, position }
+            }
+        };
+        let other = if job.is_some() { other } else { OtherStdin::Take };
+        let stdin = Self { path: record_path(state), file, record, is_same, other };
+        match (job, source) {
+            _ if !is_same => stdin.save()?,
+            (Some(job), Source::File { .. }) => {
+                job.reread_stdin(&stdin.file, stdin.record.offset, stdin.record.position)?
+            }
+            _ => {}
+        }
+        Ok(Some(stdin))
+    }
+
+    /// Finds the next byte. The folder knows of `taken` bytes, and is an old one if the guest has `committed` more.
+    pub fn go_on(mut self, taken: u64, committed: u64) -> Result<(), Error> {
+        let Record { source, offset, position, .. } = self.record;
+        if self.is_same && matches!(source, Source::File { .. }) {
+            let next = position + taken.max(committed).saturating_sub(offset);
+            self.file.seek(SeekFrom::Start(next)).map_err(JobError::Stdin)?;
+        } else if committed > taken {
+            // What the last client had read ahead of the guest is lost with the newer folder.
+            if self.other == OtherStdin::Refuse {
+                return Err(Error::OtherStdin { taken: committed, advice: String::new() });
+            }
+            self.record.offset = committed;
+            self.save()?;
+        }
+        if self.file.is_terminal() && self.wait_for_typing().map_err(JobError::Stdin)? {
+            self.record.source = Source::Other;
+            self.save()?;
+        }
+        Ok(())
+    }
+
+    /// It is false if the terminal has ended or hung up instead.
+    fn wait_for_typing(&self) -> io::Result<bool> {
+        retry_on_intr(|| poll(&mut [PollFd::new(&self.file, PollFlags::IN)], None))?;
+        Ok(ioctl_fionread(&self.file).is_ok_and(|count| count > 0))
+    }
+
+    fn save(&self) -> Result<(), Error> {
+        save_json(&self.path, &self.record).map_err(Error::file("write", &self.path))
+    }
+}
+
+impl Source {
+    fn of(file: &File) -> io::Result<Self> {
+        let about = file.metadata()?;
+        let is_null = about.file_type().is_char_device() && about.rdev() == rustix::fs::makedev(1, 3);
+        Ok(if about.is_file() {
+            Self::File {
+                inode: about.ino(),
+                bytes: about.len(),
+                modified: (about.mtime(), about.mtime_nsec()),
+            }
+        } else if about.file_type().is_fifo() {
+            let capacity =
+                (fstatfs(file)?.f_type != PIPEFS_MAGIC).then(|| fcntl_getpipe_size(file)).transpose()?;
+            Self::Pipe { boot: this_boot(), device: about.dev(), inode: about.ino(), capacity }
+        } else if is_null || file.is_terminal() {
+            Self::Empty
+        } else {
+            Self::Other
+        })
+    }
+
+    fn is_continued_by(self, next: Self) -> bool {
+        self == next && self != Self::Other
+    }
+}
+
+fn open() -> io::Result<File> {
+    io::stdin().as_fd().try_clone_to_owned().map(File::from)
+}
+
+fn load(state: &StateFolder) -> Result<Option<Record>, Error> {
+    let path = record_path(state);
+    if_present(load_json(&path)).map_err(Error::file("read", &path))
+}
+
+fn record_path(state: &StateFolder) -> PathBuf {
+    state.streams().join("stdin.json")
+}
