@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use damage::{Edit, damaged};
-use spanvm_client::outlet::Outlet;
+use spanvm_client::outlet::{Kind, Outlet};
 use spanvm_client::{StateFolder, Subject, status};
 use spanvm_control::Roster;
 use spanvm_control::folder::{NodeFolder, load_json};
@@ -33,7 +33,8 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
 
 fn job(folder: &Path, name: &str, edits: &[Edit]) {
     fs::write(folder.join("reads"), "ACGT").unwrap();
-    let request = Request { command: vec!["true".into()], inputs: vec![folder.join("reads")], ..Request::default() };
+    let request =
+        Request { command: vec!["true".into()], inputs: vec![folder.join("reads")], ..Request::default() };
     let ready = Record { mode: VERSION, ..Record::new(Kind::Ready) }.encode();
     Job::create(folder, &request).unwrap().handle_output(Stream::Job, 0, &ready, &mut Vec::new()).unwrap();
     let bytes = damaged(&fs::read(folder.join(name)).unwrap(), edits);
@@ -58,11 +59,19 @@ fn names_a_folder(bytes: &[u8]) -> bool {
 }
 
 fn outlet(folder: &Path, edits: &[Edit]) {
-    let target = File::options().create(true).append(true).open(folder.join("stdout")).unwrap();
-    let record = [2, 1, target.metadata().unwrap().ino(), 0, 4].map(u64::to_le_bytes).concat();
-    fs::write(folder.join("record"), damaged(&record, edits)).unwrap();
-    if let Ok(mut outlet) = Outlet::open(target.into(), &folder.join("record")) {
-        let _ = outlet.pass(0, b"some output");
+    let open = || {
+        let target = File::options().create(true).append(true).open(folder.join("stdout")).unwrap();
+        Outlet::open(vec![(target, folder.join("record"))], Kind::Job)
+    };
+    open().unwrap()[0].pass(0, b"some").unwrap();
+    // A ledger of format version 1, with one extent.
+    let mut ledger =
+        [folder.join("stdout").metadata().unwrap().ino(), 0, 0, 1, 0, 0, 4].map(u64::to_le_bytes).concat();
+    ledger.resize(512, 0);
+    let path = folder.join(["record", "record.write0", "record.ledger"][edits.len() % 3]);
+    fs::write(&path, damaged(&fs::read(&path).unwrap_or(ledger), edits)).unwrap();
+    if let Ok(mut outlets) = open() {
+        let _ = outlets[0].pass(0, b"some output");
     }
 }
 

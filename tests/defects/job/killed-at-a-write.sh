@@ -6,8 +6,7 @@ afresh() { rm -f ended/streams/*.shown* && : >log; }
 attach() { "$spanvm" attach --state ended; }
 traced() { strace -D -o trace -P "$(realpath "$1")" -e trace="${2%%:*}" -e inject="$2" "$spanvm" attach --state ended & }
 killed() { wait $!; [ $? = 137 ] || exit 2; } 2>/dev/null
-# The ledger names the place, and is about to be synced.
-kill_before_the_write() { traced ended/streams/stdout.shown.ledger fdatasync:error=EIO:signal=KILL:when=2; killed; }
-kill_inside_sendfile() { traced log sendfile:error=EIO:signal=KILL; killed; }
-kill_as_the_write_returns() { traced log write:delay_exit=3s; await test -s log; kill -KILL $!; killed; }
+# The journal names the write, and none of it is made.
+kill_before_the_write() { traced log write,pwritev2:error=EIO:signal=KILL; killed; }
+kill_as_the_write_returns() { traced log fdatasync:error=EIO:signal=KILL:when=2; killed; }
 afresh

@@ -42,6 +42,8 @@ impl Sandbox {
     pub fn spanvm(&self, verb: &str) -> Command {
         let mut command = Command::new(program("spanvm"));
         command.arg(verb).arg("--state").arg(self.path("state"));
+        // Each process that `start` makes has a new pipe for its input.
+        command.args(["attach", "resume"].contains(&verb).then_some("--new-stdin"));
         command
     }
 

@@ -265,7 +265,9 @@ impl Nemesis {
         self.linger(200..500)?;
         self.client.forgive_repeats();
         self.client.set_chatty(true);
-        Ok(self.client.start(self.cluster.client_command("attach"))?)
+        let mut attach = self.cluster.client_command("attach");
+        attach.arg("--new-stdin");
+        Ok(self.client.start(attach)?)
     }
 
     fn reset_repeatedly(&mut self, node: usize) -> Result<()> {

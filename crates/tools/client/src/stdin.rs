@@ -14,7 +14,7 @@ use rustix::fs::{FsWord, fstatfs};
 use rustix::io::{ioctl_fionread, retry_on_intr};
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use serde::{Deserialize, Serialize};
-use spanvm_control::folder::{load_json, save_json};
+use spanvm_control::folder::{load_json, save_json_durably};
 use spanvm_job::{Job, JobError, if_present};
 
 use crate::outlet::this_boot;
@@ -154,7 +154,7 @@ impl Stdin {
     }
 
     fn save(&self) -> Result<(), Error> {
-        save_json(&self.path, &self.record).map_err(Error::file("write", &self.path))
+        save_json_durably(&self.path, &self.record).map_err(Error::file("write", &self.path))
     }
 }
 

@@ -1,233 +1,268 @@
-//! A file that takes a stream ends up exact, whatever it had lost, and other writers keep their bytes.
+//! A file that takes a stream ends up exact, or is refused and left as it is. Dropping an outlet stands for a kill.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
 use std::thread;
+use std::time::UNIX_EPOCH;
 
-use spanvm_client::outlet::Outlet;
+use spanvm_client::outlet::{Kind, Outlet};
 use tempfile::TempDir;
 
-const STREAM: &[u8] = b"synced, and not yet";
-const SYNCED: usize = 7;
+const STREAM: &str = "first line\nsecond line\nthird line\n";
+const SECOND: usize = 11;
+const THIRD: usize = 23;
 
 struct Scene(TempDir);
 
 impl Scene {
-    /// A client has written all of the stream to `log`, and synced its start.
     fn new() -> Self {
         let scene = Self(tempfile::tempdir().unwrap());
-        let mut outlet = scene.open("out", "log");
-        outlet.pass(0, &STREAM[..SYNCED]).and_then(|()| outlet.sync()).unwrap();
-        outlet.pass(0, STREAM).unwrap();
+        fs::create_dir(scene.path("state")).unwrap();
         scene
     }
 
+    /// A client has written the first line to `log`, and was killed.
+    fn killed() -> Self {
+        let scene = Self::new();
+        scene.write("log", SECOND);
+        scene
+    }
+
+    /// The folder is from then, and a client has written the second line since.
+    fn restored() -> Self {
+        let scene = Self::killed();
+        let paths = fs::read_dir(scene.path("state")).unwrap().map(|it| it.unwrap().path());
+        let backup = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+        scene.write("log", THIRD);
+        backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        scene
+    }
+
+    /// Format version 1 has synced the first line of `log`, and entered so many more bytes in its ledger.
+    fn of_version_1(log: &str, unsynced: usize) -> Self {
+        let scene = Self::new();
+        scene.add(log);
+        let path = scene.path("log").canonicalize().unwrap().into_os_string().into_encoded_bytes();
+        let about = scene.path("log").metadata().unwrap();
+        let name = path.iter().fold(0u64, |sum, &byte| sum.wrapping_mul(257).wrapping_add(byte.into()));
+        let birth =
+            about.created().map_or(name, |it| it.duration_since(UNIX_EPOCH).unwrap().as_nanos() as u64);
+        let words = [about.ino(), birth, 0, 1, SECOND as u64, SECOND as u64, unsynced as u64];
+        let mut sector = words.map(u64::to_ne_bytes).concat();
+        sector.resize(512, 0);
+        fs::write(scene.path("state/out.ledger"), [sector, path, vec![0; 17]].concat()).unwrap();
+        scene
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
     fn append_to(&self, name: &str) -> File {
-        File::options().create(true).append(true).open(self.0.path().join(name)).unwrap()
+        File::options().create(true).append(true).open(self.path(name)).unwrap()
     }
 
-    fn open(&self, record: &str, name: &str) -> Outlet {
-        Outlet::open(self.append_to(name).into(), &self.0.path().join(record)).unwrap()
+    fn add(&self, text: &str) {
+        self.append_to("log").write_all(text.as_bytes()).unwrap();
     }
 
-    fn overwrite(&self, name: &str, position: u64, bytes: &[u8]) {
-        File::options()
-            .write(true)
-            .open(self.0.path().join(name))
-            .unwrap()
-            .write_all_at(bytes, position)
-            .unwrap();
+    fn open(&self, target: File, kind: Kind) -> io::Result<Outlet> {
+        Ok(Outlet::open(vec![(target, self.path("state/out"))], kind)?.remove(0))
     }
 
-    /// Gives the next client what it asks for, and returns what its file then holds.
-    fn attach(&self, name: &str) -> String {
-        let mut outlet = self.open("out", name);
+    fn write(&self, name: &str, end: usize) -> Outlet {
+        let mut outlet = self.open(self.append_to(name), Kind::Job).unwrap();
+        outlet.pass(0, &STREAM.as_bytes()[..end]).unwrap();
         outlet
-            .pass(outlet.offset(), &STREAM[outlet.offset() as usize..])
-            .and_then(|()| outlet.sync())
-            .unwrap();
-        self.read(name)
+    }
+
+    /// Gives the next client what it asks for and the guest has not `forgotten`, and returns what its file then holds.
+    fn attach(&self, name: &str, forgotten: usize) -> io::Result<String> {
+        let mut outlet = self.open(self.append_to(name), Kind::Job)?;
+        let offset = outlet.offset().max(forgotten as u64);
+        outlet.pass(outlet.offset(), &[])?;
+        outlet.pass(offset, &STREAM.as_bytes()[offset as usize..]).map(|()| self.read(name))
+    }
+
+    /// Trying again changes nothing, and another file gets the stream from the offset that was named.
+    #[track_caller]
+    fn assert_refused(&self, forgotten: usize, offset: usize) {
+        let before = self.read("log");
+        for _ in 0..2 {
+            let error = self.attach("log", forgotten).unwrap_err().to_string();
+            assert!(error.contains(&format!("the first {offset} bytes")), "{error}");
+        }
+        assert_eq!(self.attach("rest", forgotten).unwrap(), STREAM[offset..]);
+        assert_eq!(self.read("log"), before);
     }
 
     fn read(&self, name: &str) -> String {
-        fs::read_to_string(self.0.path().join(name)).unwrap()
-    }
-
-    /// The ledger ends with the mount's number, and the offset from which that holds.
-    fn remount(&self) {
-        self.overwrite("out.ledger", self.append_to("out.ledger").metadata().unwrap().len() - 16, &[0; 8]);
-    }
-
-    /// The ledger has the file's size at a failed sync after the file's identity.
-    fn fail_sync(&self) {
-        self.overwrite("out.ledger", 16, &(STREAM.len() as u64).to_ne_bytes());
+        fs::read_to_string(self.path(name)).unwrap_or_default()
     }
 }
 
 #[test]
-fn lost_end_and_holes_are_repaired_in_the_same_boot() {
-    for size in SYNCED..=STREAM.len() {
+fn another_writers_line_after_a_kill_is_no_obstacle() {
+    let scene = Scene::killed();
+    scene.add("second try\n");
+    assert_eq!(scene.attach("log", 0).unwrap(), "first line\nsecond try\nsecond line\nthird line\n");
+}
+
+#[test]
+fn clean_end_goes_on_whatever_has_become_of_the_file() {
+    for left in ["", "\0\0", "first line\nsecond line\n"] {
         let scene = Scene::new();
-        scene.overwrite("log", SYNCED as u64 + 2, &[0; 4]);
-        scene.append_to("log").set_len(size as u64).unwrap();
-        assert_eq!(scene.attach("log").as_bytes(), STREAM);
+        scene.write("log", SECOND).close().unwrap();
+        fs::write(scene.path("log"), left).unwrap();
+        assert_eq!(scene.attach("log", 0).unwrap(), [left, &STREAM[SECOND..]].concat());
     }
 }
 
 #[test]
-fn nothing_is_repeated_when_the_record_is_lost() {
-    let scene = Scene::new();
-    fs::remove_file(scene.0.path().join("out")).unwrap();
-    assert_eq!(scene.attach("log").as_bytes(), STREAM);
-}
-
-#[test]
-fn another_writer_keeps_its_bytes_in_the_place_of_lost_ones() {
-    let scene = Scene::new();
-    scene.append_to("log").set_len(11).and_then(|()| scene.append_to("log").write_all(b"[again]")).unwrap();
-    assert_eq!(scene.attach("log"), "synced, and[again] not yet");
-}
-
-/// The ledger has the stamp at byte 28, and has none after a kill just before the first write.
-#[test]
-fn another_writer_keeps_bytes_of_just_the_lost_length() {
-    let scene = Scene::new();
-    let mut log = scene.append_to("log");
-    scene.overwrite("out.ledger", 28, &[0; 4]);
-    log.set_len(SYNCED as u64).and_then(|()| log.write_all(b"[other line]")).unwrap();
-    assert_eq!(log.metadata().unwrap().len(), STREAM.len() as u64);
-    assert_eq!(scene.attach("log"), "synced,[other line] and not yet");
-}
-
-#[test]
-fn another_writers_bytes_are_not_taken_for_the_stream() {
-    let scene = Scene::new();
-    scene.append_to("log").write_all(b"!").unwrap();
-    scene.open("out", "log").pass(0, &[STREAM, b"!"].concat()).unwrap();
-    assert_eq!(scene.read("log"), "synced, and not yet!!");
-}
-
-#[test]
-fn two_streams_in_one_file_are_both_repaired() {
-    let (scene, mut expected) = (Scene(tempfile::tempdir().unwrap()), String::new());
-    let mut outlets = [scene.open("out", "log"), scene.open("err", "log")];
-    let streams = ["abcdefghijklmnopqrstuvwxyz", "ABCDEFGHIJKLMNOPQRSTUVWXYZ"];
-    for offset in 0..26 {
-        for (outlet, stream) in outlets.iter_mut().zip(streams) {
-            outlet.pass(0, &stream.as_bytes()[..=offset]).unwrap();
-            expected += &stream[offset..=offset];
-        }
+fn file_that_does_not_end_as_recorded_is_refused_after_a_kill() {
+    for left in ["", "first", "first\0\0\0\0\0\0", "stale stale stale", "first line\n\0\0"] {
+        let scene = Scene::killed();
+        fs::write(scene.path("log"), left).unwrap();
+        scene.assert_refused(0, SECOND);
     }
-    scene.overwrite("log", 43, &[0; 9]);
-    for (mut outlet, stream) in [scene.open("out", "log"), scene.open("err", "log")].into_iter().zip(streams)
-    {
-        outlet.pass(0, stream.as_bytes()).unwrap();
+}
+
+#[test]
+fn file_that_a_shell_has_emptied_takes_the_rest() {
+    let scene = Scene::killed();
+    scene
+        .open(File::create(scene.path("log")).unwrap(), Kind::Job)
+        .unwrap()
+        .pass(0, STREAM.as_bytes())
+        .unwrap();
+    assert_eq!(scene.read("log"), STREAM[SECOND..]);
+}
+
+#[test]
+fn nothing_is_written_over_wherever_the_position_is() {
+    let scene = Scene::killed();
+    let at_start = File::options().write(true).open(scene.path("log")).unwrap();
+    scene.open(at_start.try_clone().unwrap(), Kind::Job).unwrap().pass(0, STREAM.as_bytes()).unwrap();
+    (&at_start).write_all(b"done").unwrap();
+    assert_eq!(scene.read("log"), [STREAM, "done"].concat());
+}
+
+#[test]
+fn stream_moves_between_files_and_pipes() {
+    let (scene, (mut reader, writer), mut piped) = (Scene::killed(), io::pipe().unwrap(), String::new());
+    let pipe = std::os::fd::OwnedFd::from(writer).into();
+    scene.open(pipe, Kind::Job).unwrap().pass(0, &STREAM.as_bytes()[..THIRD]).unwrap();
+    reader.read_to_string(&mut piped).unwrap();
+    assert_eq!([piped, scene.attach("log", 0).unwrap()], ["second line\n", "first line\nthird line\n"]);
+}
+
+#[test]
+fn torn_record_leaves_the_one_before_it() {
+    for position in [20, 260] {
+        let scene = Scene::new();
+        scene.write("log", SECOND).pass(0, STREAM.as_bytes()).unwrap();
+        scene.append_to("log").set_len(SECOND as u64).unwrap();
+        let record = File::options().write(true).open(scene.path("state/out.write1")).unwrap();
+        record.write_all_at(b"torn", position).unwrap();
+        assert_eq!(scene.attach("log", 0).unwrap(), STREAM);
     }
-    assert_eq!(scene.read("log"), expected);
 }
 
 #[test]
-fn whatever_a_failed_sync_has_left_is_overwritten() {
-    let scene = Scene::new();
-    scene.fail_sync();
-    scene.overwrite("log", SYNCED as u64 + 2, b"stale");
-    scene.append_to("log").write_all(b"[error]").unwrap();
-    assert_eq!(scene.attach("log"), "synced, and not yet[error]");
-}
-
-/// A socket cannot be opened, and so stands for a file whose server has a fault.
-#[test]
-fn file_that_cannot_be_opened_does_not_count_as_synced() {
-    let scene = Scene::new();
-    fs::remove_file(scene.0.path().join("log")).unwrap();
-    std::os::unix::net::UnixListener::bind(scene.0.path().join("log")).unwrap();
-    assert_eq!(scene.attach("other").as_bytes(), &STREAM[SYNCED..]);
-}
-
-#[test]
-fn old_blocks_are_overwritten_if_nobody_has_written_since() {
-    let scene = Scene::new();
-    let log = scene.append_to("log");
-    let written = log.metadata().unwrap().modified().unwrap();
-    scene.overwrite("log", SYNCED as u64 + 2, b"stale");
-    log.set_modified(written).unwrap();
-    assert_eq!(scene.attach("log").as_bytes(), STREAM);
-}
-
-#[test]
-fn another_writer_keeps_its_bytes_although_the_first_attach_got_nowhere() {
-    let scene = Scene(tempfile::tempdir().unwrap());
-    scene.open("out", "log").pass(0, STREAM).unwrap();
-    scene.append_to("log").set_len(0).and_then(|()| scene.append_to("log").write_all(b"[again]")).unwrap();
-    scene.remount();
-    drop(scene.open("out", "log"));
-    assert_eq!(scene.attach("log"), "[again]synced, and not yet");
-}
-
-#[test]
-fn short_write_that_begins_a_block_is_synced_at_once() {
-    let scene = Scene(tempfile::tempdir().unwrap());
-    let block_bytes = scene.append_to("log").metadata().unwrap().blksize();
-    scene.append_to("log").set_len(block_bytes - 2).unwrap();
-    scene.open("out", "log").pass(0, STREAM).unwrap();
-    assert_eq!(scene.open("out", "log").offset(), STREAM.len() as u64);
-}
-
-#[test]
-fn copy_of_the_folder_goes_on_beside_another_writer() {
-    let (scene, stream) = (Scene(tempfile::tempdir().unwrap()), STREAM.repeat(1000));
-    // Not every host can show that a mount has lost nothing, even to a client with the folder itself.
-    scene.open("first", "trial").pass(0, STREAM).unwrap();
-    fs::write(scene.0.path().join("trial"), [b'!'; 100]).unwrap();
-    if scene.open("first", "trial").pass(0, STREAM).is_err() {
-        return;
+fn restored_folder_goes_on_if_the_file_ends_with_what_the_guest_has() {
+    for forgotten in SECOND + 1..=THIRD {
+        assert_eq!(Scene::restored().attach("log", forgotten).unwrap(), STREAM);
     }
-    let mut outlet = scene.open("out", "log");
-    fs::copy(scene.0.path().join("out.ledger"), scene.0.path().join("copy.ledger")).unwrap();
-    outlet.pass(0, &stream[..10_000]).unwrap();
-    scene.append_to("log").write_all(b"[again]").unwrap();
-    scene.open("copy", "log").pass(SYNCED as u64, &stream[SYNCED..]).unwrap();
-    assert_eq!(scene.read("log").as_bytes(), [&stream[..10_000], b"[again]", &stream[10_000..]].concat());
 }
 
 #[test]
-fn another_writer_keeps_its_bytes_in_a_file_that_was_cut_under_the_stream() {
-    let scene = Scene(tempfile::tempdir().unwrap());
-    let mut outlet = scene.open("out", "log");
-    outlet.pass(0, &STREAM[..SYNCED]).and_then(|()| outlet.sync()).unwrap();
-    outlet.pass(0, &STREAM[..15]).unwrap();
-    scene.append_to("log").set_len(8).and_then(|()| scene.append_to("log").write_all(b"[cut]")).unwrap();
-    outlet.pass(0, STREAM).unwrap();
-    drop(outlet);
-    assert!(scene.attach("log").contains("[cut]"));
+fn restored_folder_is_refused_beside_a_log_that_has_changed() {
+    let changes: [fn(&Scene); 3] = [
+        |scene| scene.append_to("log").set_len(0).unwrap(),
+        |scene| {
+            fs::write(scene.path("new"), "")
+                .and_then(|()| fs::rename(scene.path("new"), scene.path("log")))
+                .unwrap()
+        },
+        |scene| scene.add("again\n"),
+    ];
+    for (change, forgotten) in changes.into_iter().flat_map(|it| [(it, SECOND), (it, SECOND + 3)]) {
+        let scene = Scene::restored();
+        change(&scene);
+        let before = scene.read("log");
+        assert!(scene.attach("log", forgotten).is_err() && scene.attach("log", forgotten).is_err());
+        assert_eq!(scene.read("log"), before);
+    }
+    let scene = Scene::restored();
+    scene.add("again\n");
+    scene.assert_refused(SECOND + 3, SECOND + 3);
 }
 
 #[test]
-fn another_file_gets_again_only_what_could_not_be_synced() {
-    assert_eq!(Scene::new().attach("other"), "");
-    let scene = Scene::new();
-    scene.fail_sync();
-    assert_eq!(scene.attach("other").as_bytes(), &STREAM[SYNCED..]);
+fn restored_folder_repeats_nothing_of_a_rotated_log() {
+    for forgotten in SECOND..=THIRD {
+        let scene = Scene::restored();
+        fs::rename(scene.path("log"), scene.path("log.1")).unwrap();
+        assert!(scene.attach("log", forgotten).ok().is_none_or(|rest| rest == STREAM[THIRD..]));
+    }
+}
+
+#[test]
+fn console_goes_on_after_output_that_the_guest_dropped() {
+    let scene = Scene::killed();
+    scene.open(scene.append_to("log"), Kind::Console).unwrap().pass(1000, b"later").unwrap();
+    assert_eq!(scene.read("log"), "first line\nlater");
+}
+
+#[test]
+fn log_of_a_detached_job_is_cut_without_asking() {
+    let scene = Scene::killed();
+    scene.add("\0\0\0");
+    scene.open(scene.append_to("log"), Kind::OwnLog).unwrap().pass(0, STREAM.as_bytes()).unwrap();
+    assert_eq!(scene.read("log"), STREAM);
+}
+
+#[test]
+fn two_streams_that_read_alike_share_a_file_through_kills() {
+    let (scene, stream) = (Scene::new(), b"a\0b");
+    for end in 1..=2 * stream.len() {
+        let streams = ["state/out", "state/err"].map(|record| (scene.append_to("log"), scene.path(record)));
+        Outlet::open(streams.into(), Kind::Job).unwrap()[end % 2]
+            .pass(0, &stream[..end.div_ceil(2)])
+            .unwrap();
+    }
+    assert_eq!(scene.read("log"), "aa\0\0bb");
 }
 
 #[test]
 fn nothing_is_repeated_beside_a_writer_that_shares_the_open_file() {
-    let (scene, stream) = (Scene(tempfile::tempdir().unwrap()), STREAM.repeat(50_000));
-    for round in 0..10 {
-        let (record, shared) = (format!("out{round}"), scene.append_to("log"));
-        shared.set_len(0).unwrap();
-        let mut outlet =
-            Outlet::open(shared.try_clone().unwrap().into(), &scene.0.path().join(&record)).unwrap();
-        thread::scope(|scope| {
-            let ours = scope.spawn(|| {
-                (1..=10).for_each(|part| outlet.pass(0, &stream[..stream.len() / 10 * part]).unwrap())
-            });
-            while !ours.is_finished() {
-                (&shared).write_all(b"#").unwrap();
+    let (scene, stream) = (Scene::new(), STREAM.repeat(10_000));
+    let shared = File::create(scene.path("log")).unwrap();
+    thread::scope(|scope| {
+        let ours = scope.spawn(|| {
+            for part in 1..=10 {
+                let mut outlet = scene.open(shared.try_clone().unwrap(), Kind::Job).unwrap();
+                outlet.pass(0, &stream.as_bytes()[..stream.len() / 10 * part]).unwrap();
             }
         });
-        scene.open(&record, "log").pass(0, &stream).unwrap();
-        assert!(scene.read("log").replace('#', "").as_bytes() == stream);
+        while !ours.is_finished() {
+            (&shared).write_all(b"#").unwrap();
+        }
+    });
+    assert!(scene.read("log").replace('#', "") == stream);
+}
+
+#[test]
+fn folder_of_format_version_1_goes_on() {
+    for made in SECOND..=THIRD {
+        let scene = Scene::of_version_1(&STREAM[..made], THIRD - SECOND);
+        scene.write("log", SECOND + 1).close().unwrap();
+        assert_eq!(scene.attach("log", 0).unwrap(), STREAM);
+        assert_eq!(scene.attach("log", 0).unwrap(), STREAM);
     }
+    let idle = Scene::of_version_1("first line\nagain\n", 0);
+    assert_eq!(idle.attach("log", 0).unwrap(), "first line\nagain\nsecond line\nthird line\n");
+    Scene::of_version_1("first line\nsecond\0\0\0", THIRD - SECOND).assert_refused(0, SECOND);
 }

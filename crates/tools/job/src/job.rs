@@ -185,11 +185,6 @@ impl Job {
         self.progress().phase()
     }
 
-    /// Whether the guest has given the exit status, so that the job waits at most for its output to be delivered.
-    pub fn has_announced_exit(&self) -> bool {
-        matches!(self.progress().announced, Phase::Exited(_))
-    }
-
     /// How many bytes of the job stream's input come before the command starts, for a progress bar.
     pub fn request_bytes(&self) -> u64 {
         self.script.len()

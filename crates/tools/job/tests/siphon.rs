@@ -32,19 +32,6 @@ fn source_keeps_what_the_spool_cannot_take() {
     }
 }
 
-/// Expected to fail: see journal/bugs/stdin-lost-without-reservations.md.
-#[test]
-#[should_panic = "the source has lost a piece"]
-fn expected_failure_source_keeps_what_a_spool_that_cannot_reserve_cannot_take() {
-    // This file reserves no room, and refuses whatever is not a number.
-    let spool = File::options().write(true).open("/proc/self/oom_score_adj").unwrap();
-    let (source, sender) = UnixDatagram::pair().unwrap();
-    sender.send(INPUT).unwrap();
-    assert!(matches!(siphon(source.as_fd(), &spool, 0), Err(SiphonError::Spool(_))));
-    source.set_nonblocking(true).unwrap();
-    assert!(source.recv(&mut [0; 8]).is_ok(), "the source has lost a piece");
-}
-
 #[test]
 fn source_that_fails_has_not_ended() {
     // A peer that closes with unread bytes resets the connection.

@@ -33,6 +33,7 @@ mod results;
 mod room;
 mod shared;
 mod spared;
+mod stdin;
 mod suspend;
 mod terminal;
 mod upgrade;

@@ -85,11 +85,16 @@ impl OutputFile {
 
     /// Records a clean end, unless the file is in doubt.
     pub fn close(&mut self) -> io::Result<()> {
-        if *self.turn.lock() {
+        if *self.turn.lock() || self.is_behind() {
             return Ok(());
         }
         self.journal.add(Mark { stage: Stage::Closed, ..self.next }, &self.path, &[])?;
         self.journal.shrink()
+    }
+
+    /// Whether the file seems to have more of the stream than this client has passed. No record may be made of such a place.
+    pub fn is_behind(&self) -> bool {
+        self.replay.as_ref().is_some_and(|it| !it.expected.is_empty())
     }
 
     fn skip_present(&mut self, missing: u64, bytes: &[u8]) -> io::Result<usize> {

@@ -24,7 +24,11 @@ pub(super) fn register(file: Arc<Mutex<OutputFile>>, is_stderr: bool) {
 /// Writes a message of our own to stderr.
 pub(crate) fn write_own(mut bytes: &[u8]) -> io::Result<()> {
     let file = FILES.lock().iter().rfind(|(_, is_stderr)| *is_stderr).map(|(file, _)| file.clone());
-    if file.is_some_and(|file| file.lock().append_all(&mut bytes, true).is_ok()) {
+    if file
+        .as_deref()
+        .map(Mutex::lock)
+        .is_some_and(|mut file| !file.is_behind() && file.append_all(&mut bytes, true).is_ok())
+    {
         return Ok(());
     }
     // The message matters more than its record, since it may say why there can be none.

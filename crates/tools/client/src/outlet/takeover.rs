@@ -63,7 +63,13 @@ impl Earlier {
             && mark.stage == Stage::Synced
             && (is_same && !fcntl_getfl(target)?.contains(OFlags::APPEND)
                 || mark.after(bytes.len()).offset == 0);
-        let proof = if is_given_up { Ok(bytes.len()) } else { self.prove(file.as_ref(), shared_size) };
+        let proof = match kind {
+            _ if is_given_up => Ok(bytes.len()),
+            Kind::OwnLog if !self.unsynced.is_empty() => {
+                Err(Doubt { from: mark.after(0), can_cut: size >= mark.position })
+            }
+            _ => self.prove(file.as_ref(), shared_size),
+        };
         let afresh = |mark| Takeover {
             write: LastWrite { mark, path: path.clone(), bytes: Vec::new() },
             replay: None,
@@ -142,7 +148,7 @@ impl Earlier {
     fn note_refusal(&self, record: &Path, target: FileId, doubt: &Doubt) -> io::Result<()> {
         let mut write = self.write.clone();
         write.mark.refused = Some(target);
-        if write.mark.stage == Stage::Begun && doubt.can_cut {
+        if write.mark.stage == Stage::Begun && (doubt.can_cut || !self.unsynced.is_empty()) {
             (write.mark, write.bytes) =
                 (Mark { stage: Stage::Failed, refused: Some(target), ..doubt.from }, Vec::new());
         }

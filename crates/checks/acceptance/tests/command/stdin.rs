@@ -1,0 +1,56 @@
+//! Unfinished input goes on only from the same pipe or file, unless the user says otherwise.
+
+use std::process::Command;
+
+use spanvm_acceptance::Sandbox;
+
+use crate::{script, succeed};
+
+/// `begin` starts a job that reads nothing before `finish`, so its client cannot have taken all of `input`.
+const PRELUDE: &str = r#"spanvm=$1 run=("$@"); seq 1200000 >input
+    begin() { "${run[@]}" <&0 >>sum 2>said & until grep -qs ready said; do sleep .05; done; }
+    kill_client() { kill -9 $!; wait $! || :; }
+    refused() { if "$spanvm" $1 --state state 2>why; then false; else [ $? = 125 ]; grep -e --new-stdin why; fi; }
+    finish() {
+        "$spanvm" "$@" --state state <&0 >>sum &
+        until "$spanvm" exec --state state -- touch go </dev/null || ! kill -0 $!; do sleep .05; done
+        wait $!
+    }
+"#;
+
+fn check(steps: &str) {
+    let sandbox = Sandbox::new();
+    let job = "echo ready >&2; until [ -e go ]; do sleep .1; done; md5sum";
+    let run = script(&sandbox, "--nodes 3 --cpus 1 --memory 128M", job);
+    let mut shell = Command::new("bash");
+    shell.args(["-ec", &format!("{PRELUDE}{steps}"), "steps"]).arg(run.get_program()).args(run.get_args());
+    succeed(&sandbox, &mut shell);
+}
+
+#[test]
+fn same_file_goes_on_at_its_offset_though_the_copy_of_it_is_damaged() {
+    check(
+        "begin <input; kill_client; cp input other
+        refused attach </dev/null; refused attach <other; echo | refused attach
+        touch -r input other; touch -d yesterday input; refused attach <input; touch -r other input
+        spool=state/streams/job/stdin; size=$(stat -c %s $spool); : >$spool; truncate -s $size $spool
+        finish attach <input; md5sum <input | cmp - sum",
+    );
+}
+
+#[test]
+fn resume_refuses_another_input_before_it_wakes_the_guest() {
+    check(
+        r#"begin <input; "$spanvm" suspend --state state; wait $! || [ $? = 75 ]
+        refused resume </dev/null; grep Suspended state/run.json
+        finish resume <input; md5sum <input | cmp - sum"#,
+    );
+}
+
+#[test]
+fn named_pipe_that_all_have_closed_is_another_pipe() {
+    check(
+        "mkfifo gate; begin <>gate; kill_client; refused attach <>gate
+        echo rest >rest; finish attach --new-stdin <rest; md5sum <rest | cmp - sum",
+    );
+}
