@@ -31,8 +31,8 @@ proptest! {
         // A writer that makes the very step that was to come leaves the same file as the client would have.
         prop_assume!(step == 0 || !line.starts_with(&write[made..][..step]));
         let proven = proven_bytes(Stage::Begun, position, &write, Some(&[&write[..made], &line, b"\n"].concat()));
-        let may_hide_a_step = step > 0 && line.len() + 1 >= step;
-        prop_assert_eq!(proven, (!may_hide_a_step).then_some(made));
+        let is_provable = made == write.len() || made == 0 && line.len() + 1 < step;
+        prop_assert_eq!(proven, is_provable.then_some(made));
     }
 
     #[test]

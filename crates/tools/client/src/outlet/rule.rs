@@ -25,25 +25,19 @@ pub enum Stage {
 /// The write was to begin at `position`. `tail` is what the file has from there on, at least as far as the write would reach.
 /// There is no tail if the file is gone, or ends before `position`.
 pub fn proven_bytes(stage: Stage, position: u64, write: &[u8], tail: Option<&[u8]>) -> Option<usize> {
+    let first_step = write.len().min((PAGE_BYTES - position % PAGE_BYTES) as usize);
     match (stage, tail) {
         (Stage::Closed, _) => Some(write.len()),
         (Stage::Begun | Stage::Synced, Some(tail)) if tail.starts_with(write) => Some(write.len()),
         (Stage::Begun | Stage::Failed, Some([])) => Some(0),
-        (Stage::Begun, Some(tail)) if tail.len() < write.len() => {
-            let last_page_bytes = (position + tail.len() as u64) % PAGE_BYTES;
-            let steps = &tail[..tail.len().saturating_sub(last_page_bytes as usize)];
-            match write.starts_with(tail) {
-                // With less than one step, it may as well be another writer's line that reads alike.
-                true => (!steps.is_empty()).then_some(tail.len()),
-                // No step of the write ends where the file does, so the rest is another writer's.
-                false => write.starts_with(steps).then_some(steps.len()),
-            }
-        }
+        // No step of the write ends so soon, so the tail is another writer's line, if it looks like nothing else.
+        (Stage::Begun, Some(tail)) if tail.len() < first_step => (!reads_alike(tail, write) && !tail.contains(&0)).then_some(0),
+        (Stage::Begun, Some(tail)) if write.starts_with(tail) => Some(tail.len()),
         _ => None,
     }
 }
 
-/// Whether bytes that no record accounts for may be the stream's `next` ones, written by a client with a newer state folder.
+/// Whether bytes that no record accounts for may be the stream's `next` ones: they agree for a line, or until either ends.
 pub fn reads_alike(unrecorded: &[u8], next: &[u8]) -> bool {
     let line = next.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
     let count = line.len().min(unrecorded.len());
