@@ -33,7 +33,11 @@ pub struct Finished {
 
 impl Process {
     pub(crate) fn start(command: &mut Command, folder: &Path) -> Self {
-        let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new_in(folder).expect("a file for output"));
+        let [mut stdout, mut stderr] =
+            [(); 2].map(|()| NamedTempFile::new_in(folder).expect("a file for output"));
+        // They go with the sandbox, since the next client reads where a killed one's output stopped.
+        stdout.disable_cleanup(true);
+        stderr.disable_cleanup(true);
         let words = [command.get_program()].into_iter().chain(command.get_args());
         let command_line = words.map(|word| format!("{word:?}")).collect::<Vec<_>>().join(" ");
         let child = command

@@ -31,7 +31,9 @@ pub fn proven_bytes(stage: Stage, position: u64, write: &[u8], tail: Option<&[u8
         (Stage::Begun | Stage::Synced, Some(tail)) if tail.starts_with(write) => Some(write.len()),
         (Stage::Begun | Stage::Failed, Some([])) => Some(0),
         // No step of the write ends so soon, so the tail is another writer's line, if it looks like nothing else.
-        (Stage::Begun, Some(tail)) if tail.len() < first_step => (!reads_alike(tail, write) && !tail.contains(&0)).then_some(0),
+        (Stage::Begun, Some(tail)) if tail.len() < first_step => {
+            (!reads_alike(tail, write) && !tail.contains(&0)).then_some(0)
+        }
         (Stage::Begun, Some(tail)) if write.starts_with(tail) => Some(tail.len()),
         _ => None,
     }
