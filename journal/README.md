@@ -140,6 +140,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | | |
 |---|---|
 | [job-protocol](job-protocol.md) | Making `-- COMMAND` act like a local command. |
+| [append-only](append-only.md) | Output and input are exact, or `attach` refuses. |
 | [killed-client](killed-client.md) | A client that is killed in the middle of a write. |
 | [old-folders](old-folders.md) | A client whose state folder is behind its guest, and what may end a guest. |
 | [whole-answers](whole-answers.md) | Plain rules for leftover processes, links and kept disks, and a runner that comes with its client. |

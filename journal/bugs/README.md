@@ -108,10 +108,10 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [kept-disk-gives-wrong-bytes](kept-disk-gives-wrong-bytes.md) | `spanvm cp` exited 0 and gave another file's bytes | mended |
 | [killed-client-beside-a-writer](killed-client-beside-a-writer.md) | `attach` asked for a sound log to be cut, although no power had been lost | mended |
 | [killed-client-leaves-a-hole](killed-client-leaves-a-hole.md) | A killed client left zeros in a log for good | mended |
-| [killed-client-on-an-old-kernel](killed-client-on-an-old-kernel.md) | Before Linux 6.8, `attach` can ask for a sound log to be cut | **open** |
+| [killed-client-on-an-old-kernel](killed-client-on-an-old-kernel.md) | Before Linux 6.8, `attach` can ask for a sound log to be cut | mended |
 | [late-opener-killed](late-opener-killed.md) | A result was missing, because its writer had not opened it yet | mended |
 | [left-out-link-deletes-input](left-out-link-deletes-input.md) | A run exited 0, and had deleted its own input | mended |
-| [line-alike-after-a-power-cut](line-alike-after-a-power-cut.md) | After a loss of power, `attach` can leave out the start of a line | **open** |
+| [line-alike-after-a-power-cut](line-alike-after-a-power-cut.md) | After a loss of power, `attach` can leave out the start of a line | mended |
 | [line-that-begins-alike](line-that-begins-alike.md) | `attach` left out the start of a line, or repeated a write, and exited 0 | mended |
 | [lingering-writer-killed](lingering-writer-killed.md) | A result was cut short, because its writer outlived the command | mended |
 | [link-hides-stale-file](link-hides-stale-file.md) | A job that opened a changed file through a link got an error, and nobody was told | mended |
@@ -119,7 +119,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [moved-folder-stops-client](moved-folder-stops-client.md) | Testing a name in a shared folder that has been moved stops the client | **open** |
 | [moved-guest-taken-for-lost](moved-guest-taken-for-lost.md) | A guest that had moved wholly to other servers, with no client, was taken for lost | mended |
 | [notice-over-true-zeros](notice-over-true-zeros.md) | A notice was written over another writer's zeros | mended |
-| [notice-with-no-record](notice-with-no-record.md) | Zeros can stay in the place of a notice, if nothing could record it | **open** |
+| [notice-with-no-record](notice-with-no-record.md) | Zeros can stay in the place of a notice, if nothing could record it | mended |
 | [old-blocks-after-a-remount](old-blocks-after-a-remount.md) | A log kept old blocks after a failed write-back and a new mount | mended |
 | [old-blocks-fail-attach](old-blocks-fail-attach.md) | After a power cut, `attach` asked for a log to be cut although nobody else wrote to it | mended |
 | [old-blocks-in-other-logs](old-blocks-in-other-logs.md) | Old blocks stayed in a log that had a heading, or lay under overlayfs | mended |
@@ -130,7 +130,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [output-not-synced-at-exit](output-not-synced-at-exit.md) | A job's last output was lost in a power cut just after it had ended | mended |
 | [polling-server-fails-the-run](polling-server-fails-the-run.md) | A job that leaves a polling server with its output exits 125 | | mended |
 | [polling-writer-killed](polling-writer-killed.md) | Output was cut short with status 0, because its writer listened on a socket | mended |
-| [power-cut-inside-a-write](power-cut-inside-a-write.md) | `attach` can ask for a log to be cut, although nobody else has written to it | **open** |
+| [power-cut-inside-a-write](power-cut-inside-a-write.md) | `attach` can ask for a log to be cut, although nobody else has written to it | mended |
 | [refused-attribute-fails-the-run](refused-attribute-fails-the-run.md) | No job could write to a file whose attributes were refused with an unusual error | mended |
 | [refused-calls-end-a-live-run](refused-calls-end-a-live-run.md) | `stop` recorded a live run as ended | mended |
 | [removed-share-looks-empty](removed-share-looks-empty.md) | A shared folder that was removed and made again looked empty | mended |
@@ -138,14 +138,14 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [report-fails-socket](report-fails-socket.md) | A guest's TCP socket with `IP_RECVERR` got "No route to host" after an outage (partly open) | **partly open** |
 | [resting-writer-killed](resting-writer-killed.md) | A writer that seemed to be at rest was killed, and the run exited 0 | mended |
 | [resume-forgets-failovers](resume-forgets-failovers.md) | After a resume, `--summary` and `status` counted no earlier failover | mended |
-| [rotated-log-repeats-a-write](rotated-log-repeats-a-write.md) | `attach` can repeat one write to a log that was appended to | **open** |
+| [rotated-log-repeats-a-write](rotated-log-repeats-a-write.md) | `attach` can repeat one write to a log that was appended to | mended |
 | [runner-drops-errors](runner-drops-errors.md) | The guest's runner took errors for answers | mended |
 | [self-pipe-fails-the-run](self-pipe-fails-the-run.md) | A job that left two harmless daemons exited 125 | mended |
 | [share-listing-cut-short](share-listing-cut-short.md) | A job saw part of a shared folder, and exited 0 | mended |
 | [shared-file-mixes-versions](shared-file-mixes-versions.md) | A job read the start of one file and the rest of another | mended |
 | [shared-file-stays-stale](shared-file-stays-stale.md) | A single shared file could not be opened once it had been touched | mended |
 | [shared-log-after-power-loss](shared-log-after-power-loss.md) | A file that several writers share was wrong after a loss of power | mended |
-| [shared-log-shows-zeros](shared-log-shows-zeros.md) | A log that a client shares with other programs can show zeros | **open** |
+| [shared-log-shows-zeros](shared-log-shows-zeros.md) | A log that a client shares with other programs can show zeros | mended |
 | [shared-position-loses-lines](shared-position-loses-lines.md) | Under `make -j >log`, a client wrote over other programs' lines, and all exited 0 | mended |
 | [stale-blocks-beside-a-writer](stale-blocks-beside-a-writer.md) | Old blocks stayed in a file on stdout to which a script had added a line | mended |
 | [stale-blocks-in-log](stale-blocks-in-log.md) | A file on stdout had old blocks in it after a loss of power | mended |
@@ -157,7 +157,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [suspended-status-has-no-failovers](suspended-status-has-no-failovers.md) | `status` counts no failover while a guest is suspended | mended |
 | [timed-writer-killed](timed-writer-killed.md) | A writer that waited for a timer was killed, and the run exited 0 | mended |
 | [true-zeros-after-a-remount](true-zeros-after-a-remount.md) | After a new mount, a notice was written over another writer's zeros | mended |
-| [true-zeros-of-a-notices-length](true-zeros-of-a-notices-length.md) | A notice can be written over another writer's zeros, if they have its very length | **open** |
+| [true-zeros-of-a-notices-length](true-zeros-of-a-notices-length.md) | A notice can be written over another writer's zeros, if they have its very length | mended |
 | [two-clients-split-the-results](two-clients-split-the-results.md) | Two clients shared one guest, and one exited with 0 without all the results | mended |
 | [unmounted-folder-forgotten](unmounted-folder-forgotten.md) | `list` forgot a run whose file system was not mounted | mended |
 | [unread-stdin-stops-client](unread-stdin-stops-client.md) | A stdin that could not be read stopped the client, even if COMMAND never read it | mended |
@@ -292,7 +292,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [sizeless-input-is-empty](sizeless-input-is-empty.md) | An `--in` file with no true size arrived empty | mended |
 | [slow-reader-test-hangs](slow-reader-test-hangs.md) | The gateway's test of slow readers hung now and then | mended |
 | [stale-copy-vouched-for](stale-copy-vouched-for.md) | `--stale` said that a stale copy had every confirmed write | mended |
-| [stdin-lost-without-reservations](stdin-lost-without-reservations.md) | A piece of stdin that comes from a terminal or a device can be lost | **open** |
+| [stdin-lost-without-reservations](stdin-lost-without-reservations.md) | A piece of stdin that comes from a terminal or a device can be lost | mended |
 | [summary-replaces-output](summary-replaces-output.md) | `--summary` was written over the job's output, an input or `--disk` | mended |
 | [suspended-guest-called-ended](suspended-guest-called-ended.md) | `exec` and `cp` said "the guest has already ended" of a guest that was only suspended | mended |
 | [unread-mark-passes-for-none](unread-mark-passes-for-none.md) | `recover-disk --from` gave a stale disk when it could not read what showed that | mended |

@@ -1,6 +1,6 @@
 # Before Linux 6.8, `attach` can ask for a sound log to be cut
 
-**This bug is open.** Nothing is lost, and the rest of the output can go to another file.
+**Ended** by the rule that output and input are [exact, or refused](../append-only.md). The rest describes the design before that.
 
 **How it showed.** As in [killed-client-beside-a-writer](killed-client-beside-a-writer.md), on a kernel that does not number its mounts.
 
@@ -11,4 +11,4 @@ sector that was synced. If another writer has added more than the write that was
 [the copy of the write that was under way](line-that-begins-alike.md). The older kind of number is
 used again by the next mount, so to trust it would let old blocks pass with status 0, which is worse.
 
-**Test.** `tests/defects/job/killed-client-on-an-old-kernel`, an expected failure, in which a seccomp filter refuses the number.
+**Test.** `tests/defects/job/killed-client-on-an-old-kernel`.

@@ -1,6 +1,6 @@
 # Zeros can stay in the place of a notice, if nothing could record it
 
-**This bug is open.** The job's bytes are whole.
+**Ended** by the rule that output and input are [exact, or refused](../append-only.md). The rest describes the design before that.
 
 **How it showed.** As in [zeros-without-attributes](zeros-without-attributes.md), but the state folder hung too. `attach` left the zeros, and exited 0.
 
@@ -8,4 +8,4 @@
 
 **Fix.** None. The notice could wait for its record, but it may be the only word that the folder hangs. Without a record, `attach` cannot tell these zeros from another writer's, and [it has overwritten those](notice-over-true-zeros.md).
 
-**Test.** `tests/defects/job/notice-with-no-record`, an expected failure.
+**Test.** `tests/defects/job/notice-with-no-record`.

@@ -1,6 +1,6 @@
 # `attach` can ask for a log to be cut, although nobody else has written to it
 
-**This bug is open.** Nothing is lost, and the log is exact once it has been cut and `attach` run again.
+**Ended** by the rule that output and input are [exact, or refused](../append-only.md). The rest describes the design before that.
 
 **How it showed.** On ext4 with `data=writeback`, as [old-blocks-fail-attach](old-blocks-fail-attach.md), which was the common case and is mended.
 
@@ -20,4 +20,4 @@ Evidence that is made before the write cannot tell whether the write followed, a
 append a filler, which has the same doubt, or extend the file by `ftruncate` or `fallocate`, which can cut or cover a line that another writer has just appended.
 A file that comes back as it was after an earlier write could be mended by a stamp for each write, which needs a new ledger and was not built.
 
-**Test.** `tests/defects/job/power-cut-inside-a-write`, an expected failure. `another_writer_keeps_bytes_of_just_the_lost_length` in `client/tests/outlet.rs` fails if the size is trusted.
+**Test.** `tests/defects/job/power-cut-inside-a-write`.

@@ -6,6 +6,6 @@
 
 **Fix.** Those two refusals mean that there is no record, and a notice is written whatever becomes of its record. An error such as `EIO` still fails `attach`, since it may hide a record.
 
-**Test.** `tests/defects/job/refused-attribute-fails-the-run`.
+**Test.** None, since the client [no longer uses attributes](../append-only.md).
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A log that a client shares with other programs can show zeros
 
-**This bug is open.** No output is lost.
+**Ended** by the rule that output and input are [exact, or refused](../append-only.md). The rest describes the design before that.
 
 **How it showed.** Beside a program that added a byte to the same open file every millisecond, a reader that followed the log got zeros for 258 of 412 MB, at the guest's full speed. The file itself was right.
 After a kill inside a write, the zeros stay until [`attach` fills them](killed-client-leaves-a-hole.md). It cannot do that if the log has been moved, or if the kill came before the ledger knew the place:
@@ -19,4 +19,4 @@ once in 100 kills, beside a writer that never paused. Nor does it if a full disk
 
 To turn to a plain `write` only once sharing is seen would mend the third row, and still have the fourth. A stream that is wrong with status 0 is worse than zeros beside a whole one.
 
-**Test.** `tests/defects/job/shared-log-shows-zeros`, an expected failure.
+**Test.** `tests/defects/job/shared-log-shows-zeros`.

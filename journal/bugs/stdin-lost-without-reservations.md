@@ -1,6 +1,6 @@
 # A piece of stdin that comes from a terminal or a device can be lost
 
-**This bug is open.** Pipes and files lose nothing.
+**Ended** by the rule that output and input are [exact, or refused](../append-only.md). The rest describes the design before that.
 
 **How it showed.** It is what is left of [the state folder that filled](full-state-folder-drops-stdin.md), on a file system that cannot reserve room. The client takes one read of up to 64 KiB, cannot save it, and exits with 125.
 After `attach`, the job's input has a gap. A client that is killed between that read and its write leaves the same gap, on any file system.
@@ -11,6 +11,6 @@ A stream socket is peeked at, and gives up a piece once that is written. So by t
 **What was tried.** Reserving the room first, which mends the full disk wherever `fallocate` works. Elsewhere the room could be taken by writing zeros, but the spool's length says how much input has come, so a kill would then turn those zeros into input.
 That was not built. Nothing mends the kill: the client can neither peek at such a source, nor have the kernel move its bytes in one step.
 
-**Test.** `expected_failure_source_keeps_what_a_spool_that_cannot_reserve_cannot_take` in `crates/tools/job/tests/siphon.rs`.
+**Test.** `tests/defects/job/stdin-lost-without-reservations`.
 
 **Cost.** None.
