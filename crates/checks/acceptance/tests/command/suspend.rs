@@ -186,8 +186,10 @@ fn suspended_guest_goes_on_with_no_byte_lost_or_repeated() {
         succeed(&sandbox, &mut sandbox.spanvm("suspend"));
         refused(&sandbox, &mut sandbox.spanvm("attach"), "spanvm resume");
         refused(&sandbox, &mut toy(&sandbox, "", "test=hello"), "spanvm resume");
-        // The record of the output holds in any boot of any machine.
-        assert!(fs::read(sandbox.path("state/streams/stdout.offset")).unwrap().ends_with(&[255; 8]));
+        // After a clean end the next client needs none of the files that earlier ones wrote to.
+        let files = fs::read_dir(sandbox.path("")).unwrap().map(Result::unwrap);
+        let outputs = files.filter(|it| it.file_name().to_string_lossy().starts_with(".tmp"));
+        assert!(outputs.inspect(|it| fs::remove_file(it.path()).unwrap()).count() > 0);
         guest.resume("");
     }
     guest.go_on();
