@@ -20,3 +20,27 @@ drain are then the same code on a node, and differ only in what membership puts 
 exist during a move, and a tight cluster spills to disk meanwhile.
 
 **Evidence.** The simulator's ledger knows each page's content as of every epoch, and compares it at every handover after a failover.
+
+## Repair by reading
+
+**Problem.** A second loss needs a view in the midst of a rebuild, which contributions forbid. Repair was also slow: seeds went out once an epoch,
+a shard rebuilt one page at a time, and the home of the short last slab won every tie for parity.
+
+**Options.**
+
+| | Why not |
+|---|---|
+| Decode a row only when all answers are of the reader's epoch, and ask again otherwise | Answers must be buffered, and reads must stop from staging to the commit. Epochs in a repair last 4 ms, so that is most of the time. |
+| Have the holder keep the last commit's deltas, to bring an old answer up to date | Its log of deltas is unmerged, so finding a row's deltas is a scan. |
+| **A bit for each slab in each row, and answers with two versions** | Built. Each answer is added by itself, and the bulk lane's marker proves that one of its versions fits. |
+
+Only a miss, which takes the pages lane, can get an answer that is too old. It is asked again on the bulk lane, since on a congested pages lane it could be overtaken every time.
+
+**Holders** are chosen by load in whole slabs, and then by the fewest stripes shared with the same homes.
+
+**Writes by the line** go into a log of 14-byte records, which is never merged. A random 8-byte update costs 134 ns in `examples/cost.rs`: 78 to write and log it, 22 to stage,
+6 to receive and 28 to commit. With merged deltas it cost 1,137 ns and 29 bytes. A read for a repair needs one page's records, so it indexes the log when it first asks.
+
+**The exhaustive model grew** from 0.8 to 17.8 million states, since answers are now in flight across every step of an epoch. Delivering at once the messages whose order cannot matter,
+and reading both rows of a slab together, leaves 3.2 million. The two models with writes during the repair have demands only in an ignored test, and a smaller one has them always.
+`protection/tests/repair.rs` tries long columns, and views at any step.

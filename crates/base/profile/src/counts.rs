@@ -69,6 +69,8 @@ counts! {
     CreditedWrites "credited_writes" "First writes to a copy in an epoch that needed no round trip",
     WriteBacks "write_backs" "Copies that were sent home at a cut, and kept",
     ShedFrames "shed_frames" "Frames of home pages that were freed because they held only zeros",
+    RepairBytesSent "repair_bytes_sent" "Bytes of this node's pages that other nodes have read, to rebuild slabs or fill parity",
+    RepairBytesReceived "repair_bytes_received" "Bytes that this node has read for the same purposes",
     Gatherings "gatherings" "Times that every vCPU moved to this node",
     Groupings "groupings" "Times that the vCPUs moved, so that those of one program were together",
     Delegations "delegations" "Misses for which the vCPU went to the page's home, and the page stayed",

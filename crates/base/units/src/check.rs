@@ -1,9 +1,9 @@
 //! The rules that every view keeps, on its own and towards the view before.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashSet};
 
-use crate::view::{Inheritance, MAX_STRIPE_WIDTH, Stripe, View};
-use crate::{Load, NodeId, Room, SlabId, StripeId};
+use crate::view::{Inheritance, MAX_STRIPE_WIDTH, Parity, Stripe, View};
+use crate::{Load, NodeId, Room, SlabId};
 
 /// A rule that a view breaks.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,16 +46,11 @@ impl View {
     pub fn check_follows(&self, before: &View, whole: bool) -> Result<(), Violation> {
         require!(self.id == before.id.next() && self.shape == before.shape, "it is not the next view");
         require!(self.resume.is_some(), "it starts from no commit");
-        let rebuilding = before.inheritances.iter().any(|inheritance| inheritance.from.slabs.len() > 1);
-        require!(whole || !rebuilding, "it interrupts a rebuild");
 
-        let complete: BTreeMap<StripeId, &Stripe> =
-            before.stripes.iter().filter(|s| s.seeded || whole).map(|s| (s.id, s)).collect();
-        let was_complete = |stripe: &Stripe| {
-            complete
-                .get(&stripe.id)
-                .is_some_and(|old| (&old.slabs, old.holder) == (&stripe.slabs, stripe.holder))
-        };
+        let found = before.successor(whole);
+        let seeded = found.stripes.iter().filter(|stripe| stripe.seeded);
+        let complete: HashSet<Parity> = seeded.flat_map(Stripe::parities).chain(found.degraded).collect();
+        let was_complete = |stripe: &Stripe| stripe.parities().all(|parity| complete.contains(&parity));
         let newest = before.stripes.iter().map(|stripe| stripe.id).max();
         for stripe in &self.stripes {
             let is_sound = if stripe.seeded { was_complete(stripe) } else { Some(stripe.id) > newest };
@@ -78,20 +73,38 @@ impl View {
             require!(fits, "node {} is given more than it has room for", member.id);
         }
 
-        let has_moved = |slab: &SlabId| self.homes[slab.index()] != before.homes[slab.index()];
+        let is_lost = |slab: &SlabId| {
+            self.homes[slab.index()] != before.homes[slab.index()]
+                || found.inheritances.iter().any(|it| it.slab == *slab)
+        };
         let mut inherited: Vec<SlabId> =
             self.inheritances.iter().map(|inheritance| inheritance.slab).collect();
         inherited.sort_unstable();
-        let moved = (0..self.shape.slabs()).map(SlabId).filter(has_moved);
-        require!(moved.eq(inherited), "the slabs that moved are not those that are inherited");
-        for Inheritance { slab, from } in &self.inheritances {
-            require!(from.seeded && was_complete(from), "slab {slab} comes from an incomplete parity");
+        let lost = (0..self.shape.slabs()).map(SlabId).filter(is_lost);
+        require!(lost.eq(inherited), "the slabs that moved are not those that are inherited");
+        let mut used = HashSet::new();
+        for inheritance @ Inheritance { slab, from } in &self.inheritances {
+            let is_sound = complete.contains(from) || found.inheritances.contains(inheritance);
+            require!(is_sound, "slab {slab} comes from an incomplete parity");
             require!(from.holder == self.homes[slab.index()], "slab {slab} is not where its parity was");
+            let is_solved = |other: &SlabId| {
+                self.inheritances.iter().any(|it| (it.slab, it.from.stripe) == (*other, from.stripe))
+            };
+            let is_solvable = from.slabs.contains(slab)
+                && from.slabs.iter().filter(|it| *it != slab && is_lost(it)).all(is_solved);
+            require!(is_solvable && used.insert(from), "slab {slab} cannot be rebuilt");
             require!(
-                from.slabs.iter().copied().filter(has_moved).eq([*slab]),
-                "slab {slab} cannot be rebuilt"
+                self.stripes.iter().all(|s| s.id != from.stripe),
+                "stripe {} is used up, yet kept",
+                from.stripe
             );
-            require!(self.stripes.iter().all(|s| s.id != from.id), "stripe {} is used up, yet kept", from.id);
+        }
+        for parity in &self.degraded {
+            require!(
+                complete.contains(parity) && used.insert(parity),
+                "stripe {} has no such parity to spare",
+                parity.stripe
+            );
         }
         Ok(())
     }
@@ -99,16 +112,20 @@ impl View {
     fn named_nodes(&self) -> impl Iterator<Item = NodeId> {
         let sources = self.resume.iter().flat_map(|r| r.vcpu_sources.iter().chain([&r.devices_source]));
         let backups = self.backups.keys().chain(self.backups.values());
-        let holders = self.stripes.iter().map(|stripe| &stripe.holder);
+        let holders = self
+            .stripes
+            .iter()
+            .flat_map(Stripe::holders)
+            .chain(self.degraded.iter().map(|parity| parity.holder));
         let replicas = self.replicas.iter().map(|replica| &replica.node);
         self.homes
             .iter()
             .chain(&self.hosts)
             .chain(sources)
             .chain(backups)
-            .chain(holders)
             .chain(replicas)
             .copied()
+            .chain(holders)
     }
 
     fn check_stripes(&self) -> Result<(), Violation> {

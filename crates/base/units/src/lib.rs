@@ -21,7 +21,7 @@ pub use check::Violation;
 pub use footprint::{Footprint, Use};
 pub use load::Load;
 pub use room::Room;
-pub use view::{DiskNews, Inheritance, Member, Replica, Resume, Ruling, Shape, Stripe, View};
+pub use view::{Code, DiskNews, Inheritance, Member, Parity, Replica, Resume, Ruling, Shape, Stripe, View};
 pub use view::{MAX_STRIPE_WIDTH, MIN_COPIES, MIN_PROTECTED_MEMBERS, REPLICAS};
 pub use words::{LINE_WORDS, Rights, WORD_BYTES, Words};
 

@@ -21,8 +21,8 @@ impl Load {
         for (slab, &home) in (0..).map(SlabId).zip(homes) {
             loads.entry(home).or_default().home_pages += u64::from(shape.pages_in(slab));
         }
-        for stripe in stripes {
-            loads.entry(stripe.holder).or_default().parity_pages += u64::from(shape.slab_pages);
+        for holder in stripes.iter().flat_map(Stripe::holders) {
+            loads.entry(holder).or_default().parity_pages += u64::from(shape.slab_pages);
         }
         loads
     }

@@ -95,7 +95,11 @@ fn divided_lasting_pages(budget_pages: u64) -> u64 {
 impl View {
     /// What each member holds. One that holds nothing is left out.
     pub fn loads(&self) -> BTreeMap<NodeId, Load> {
-        Load::of_all(self.shape, &self.homes, &self.stripes)
+        let mut loads = Load::of_all(self.shape, &self.homes, &self.stripes);
+        for parity in &self.degraded {
+            loads.entry(parity.holder).or_default().parity_pages += u64::from(self.shape.slab_pages);
+        }
+        loads
     }
 
     /// How each member shares out its budget, in order.
@@ -110,7 +114,7 @@ impl View {
     /// The members that are given new parity and need their files for it, unless their room has no bound.
     pub fn claimants(&self) -> BTreeSet<NodeId> {
         let new = self.stripes.iter().filter(|stripe| !stripe.seeded);
-        let holders = BTreeSet::from_iter(new.map(|stripe| stripe.holder));
+        let holders = BTreeSet::from_iter(new.flat_map(|stripe| stripe.holders()));
         let claims = |(member, (id, room)): (&Member, (NodeId, Room))| {
             (holders.contains(&id) && room.file_pages > 0 && member.spill_pages < u32::MAX).then_some(id)
         };

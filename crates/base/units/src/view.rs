@@ -70,21 +70,47 @@ pub struct Stripe {
     pub id: StripeId,
     /// The slabs that it covers.
     pub slabs: Vec<SlabId>,
-    /// The node that keeps the parity.
+    /// The node that keeps the XOR.
     pub holder: NodeId,
-    /// Whether the parity is complete when the view starts. If not, it starts empty and the homes seed it.
+    /// The node that keeps a [second parity](Code::Weighted), if there is one.
+    #[serde(default)]
+    pub second_holder: Option<NodeId>,
+    /// Whether the parity is complete when the view starts. If not, its holder fills it by reading the slabs.
     pub seeded: bool,
 }
 
-/// How a slab comes to a new home: out of a parity that the new home held in the view before.
+/// How a parity adds up its slabs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Code {
+    /// Their XOR: RAID's P.
+    #[default]
+    Xor,
+    /// Their sum in GF(256), with the n-th slab multiplied by 2 to the power of n: RAID 6's Q.
+    Weighted,
+}
+
+/// One of a stripe's parities.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Parity {
+    /// The stripe.
+    pub stripe: StripeId,
+    /// Its slabs.
+    pub slabs: Vec<SlabId>,
+    /// The node that keeps it.
+    pub holder: NodeId,
+    /// How it adds them up.
+    pub code: Code,
+}
+
+/// How a slab comes to a new home: out of a parity that the new home holds.
 ///
-/// The stripe's other slabs, which keep their homes, are XORed out of it. A mirror has none.
+/// The stripe's other slabs are read, and taken out of the parity. A mirror has none.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Inheritance {
     /// The slab that changes its home.
     pub slab: SlabId,
-    /// A seeded stripe of the view before, which is not in this one. Its holder is the slab's new home.
-    pub from: Stripe,
+    /// A complete parity, whose stripe is not in this view. Its holder is the slab's new home.
+    pub from: Parity,
 }
 
 /// A node that keeps the guest's disks.
@@ -146,8 +172,11 @@ pub struct View {
     pub homes: Vec<NodeId>,
     /// Every parity that the members keep up to date. A slab is in none if there was no room for it.
     pub stripes: Vec<Stripe>,
-    /// One for each slab whose home differs from the view before.
+    /// One for each slab whose home differs from the view before, or whose rebuild that view left unfinished.
     pub inheritances: Vec<Inheritance>,
+    /// The spare parities of stripes that have lost a part. They are kept up to date until the view is whole.
+    #[serde(default)]
+    pub degraded: Vec<Parity>,
     /// The node that runs each vCPU.
     pub hosts: Vec<NodeId>,
     /// The node that runs the devices. It always has a seeded replica.
@@ -203,10 +232,21 @@ impl Shape {
 }
 
 impl Stripe {
-    /// Whether its slabs and its parity would all be on different nodes, given these homes.
+    /// The nodes that keep its parities.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> + use<> {
+        [self.holder].into_iter().chain(self.second_holder)
+    }
+
+    /// Its parities, the XOR first.
+    pub fn parities(&self) -> impl Iterator<Item = Parity> {
+        let parity = |(holder, code)| Parity { stripe: self.id, slabs: self.slabs.clone(), holder, code };
+        self.holders().zip([Code::Xor, Code::Weighted]).map(parity)
+    }
+
+    /// Whether its slabs and its parities would all be on different nodes, given these homes.
     pub fn is_spread_over(&self, homes: &[NodeId]) -> bool {
-        let mut nodes = BTreeSet::from([self.holder]);
-        self.slabs.iter().all(|slab| nodes.insert(homes[slab.index()]))
+        let mut nodes = BTreeSet::new();
+        self.slabs.iter().map(|slab| homes[slab.index()]).chain(self.holders()).all(|node| nodes.insert(node))
     }
 }
 
@@ -216,7 +256,8 @@ impl View {
     pub fn with_stripes_of(&self, node: NodeId) -> Self {
         let is_home = |slab: &SlabId| self.homes[slab.index()] == node;
         let mut view = self.clone();
-        view.stripes.retain(|stripe| stripe.holder == node || stripe.slabs.iter().any(is_home));
+        view.stripes
+            .retain(|stripe| stripe.holders().any(|it| it == node) || stripe.slabs.iter().any(is_home));
         view
     }
 
@@ -250,11 +291,13 @@ impl View {
         self.replicas.iter().copied().find(|replica| replica.node == node)
     }
 
-    /// This view, renumbered, as the next one finds it. If it became `whole`, every stripe is seeded.
+    /// This view, renumbered, as the next one finds it. If it became `whole`, its repair is over.
     #[must_use]
     pub fn successor(&self, whole: bool) -> Self {
-        let mut view = Self { id: self.id.next(), inheritances: Vec::new(), ..self.clone() };
+        let mut view = Self { id: self.id.next(), ..self.clone() };
         view.stripes.iter_mut().for_each(|stripe| stripe.seeded |= whole);
+        view.inheritances.retain(|inheritance| !whole && inheritance.from.slabs.len() > 1);
+        view.degraded.retain(|_| !whole);
         view
     }
 
@@ -268,11 +311,16 @@ impl View {
         let rename = |node: NodeId| if node == old { new.id } else { node };
         self.members.iter_mut().filter(|member| member.id == old).for_each(|member| *member = new);
         self.backups = self.backups.iter().map(|(&node, &backup)| (rename(node), rename(backup))).collect();
-        let stripes = self.stripes.iter_mut().chain(self.inheritances.iter_mut().map(|it| &mut it.from));
+        let parities = self.degraded.iter_mut().chain(self.inheritances.iter_mut().map(|it| &mut it.from));
         let sources =
             self.resume.iter_mut().flat_map(|it| it.vcpu_sources.iter_mut().chain([&mut it.devices_source]));
         (self.homes.iter_mut().chain(&mut self.hosts).chain([&mut self.devices]))
-            .chain(stripes.map(|stripe| &mut stripe.holder))
+            .chain(
+                self.stripes
+                    .iter_mut()
+                    .flat_map(|it| [&mut it.holder].into_iter().chain(&mut it.second_holder)),
+            )
+            .chain(parities.map(|parity| &mut parity.holder))
             .chain(self.replicas.iter_mut().map(|replica| &mut replica.node))
             .chain(sources)
             .for_each(|node| *node = rename(*node));

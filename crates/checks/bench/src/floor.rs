@@ -1,4 +1,4 @@
-//! The floors, by bare TCP on loopback: a round trip between two threads that poll, and the copy of a file.
+//! The floors, by bare TCP on loopback: a round trip between two threads that poll, a stream, and the copy of a file.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
@@ -47,6 +47,17 @@ pub fn copy_seconds(from: &Path, to: &Path) -> Result<f64> {
     let sender = thread::spawn(move || copy(&mut source, &mut near));
     copy(&mut far, &mut sink)?;
     sink.sync_all()?;
+    sender.join().expect("the sender does not panic")?;
+    Ok(began.elapsed().as_secs_f64())
+}
+
+/// The seconds that it takes to send so many bytes through a socket.
+pub fn stream_seconds(bytes: u64) -> Result<f64> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let mut near = TcpStream::connect(listener.local_addr()?)?;
+    let (mut far, began) = (listener.accept()?.0, Instant::now());
+    let sender = thread::spawn(move || copy(&mut io::repeat(1).take(bytes), &mut near));
+    copy(&mut far, &mut io::sink())?;
     sender.join().expect("the sender does not panic")?;
     Ok(began.elapsed().as_secs_f64())
 }

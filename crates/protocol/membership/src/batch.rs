@@ -75,6 +75,7 @@ impl Batch {
                 id: next_stripe,
                 slabs: vec![slab],
                 holder: homes[slab.index()],
+                second_holder: None,
                 seeded: false,
             });
             next_stripe = next_stripe.next();

@@ -20,6 +20,8 @@ pub struct Staged {
 pub enum Event {
     /// The next epoch of the current view is committed, for good.
     Committed(Epoch),
+    /// Follows the first whole commit of a view: its degraded stripes are no longer needed.
+    Repaired,
     /// Undo to the last commit, and go on in this view. It ends a `Quiesce`, but not a `Freeze`.
     /// The founders get none for the first view.
     Enter(Arc<View>),

@@ -42,7 +42,7 @@ impl Planner {
             uncovered.extend(&stripe.slabs);
             if let Some(slab) = orphan {
                 view.homes[slab.index()] = stripe.holder;
-                view.inheritances.push(Inheritance { slab, from: stripe });
+                view.inheritances.extend(stripe.parities().map(|from| Inheritance { slab, from }));
             }
         }
         // A node that is being drained still has slabs, which need stripes like any others.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use spanvm_units::{MIN_PROTECTED_MEMBERS, NodeId, Room, View};
+use spanvm_units::{MIN_PROTECTED_MEMBERS, NodeId, Room, Stripe, View};
 
 use crate::planner::Planner;
 
@@ -76,14 +76,20 @@ fn aftermath_of_losing(view: &View, lost: NodeId) -> Aftermath {
 
 /// The most that a member sends or receives to make a view whole.
 fn busiest_link_pages(view: &View) -> u64 {
-    let rebuilt = view.inheritances.iter().map(|inheritance| (&inheritance.from, Some(inheritance.slab)));
-    let seeded = view.stripes.iter().filter(|stripe| !stripe.seeded).map(|stripe| (stripe, None));
+    let rebuilt =
+        view.inheritances.iter().map(|inheritance| (inheritance.from.clone(), Some(inheritance.slab)));
+    let seeded = view
+        .stripes
+        .iter()
+        .filter(|stripe| !stripe.seeded)
+        .flat_map(Stripe::parities)
+        .map(|parity| (parity, None));
     let (mut sent, mut received) = (BTreeMap::<NodeId, u64>::new(), BTreeMap::<NodeId, u64>::new());
-    for (stripe, lost) in rebuilt.chain(seeded) {
-        for &slab in stripe.slabs.iter().filter(|&&slab| Some(slab) != lost) {
+    for (parity, lost) in rebuilt.chain(seeded) {
+        for &slab in parity.slabs.iter().filter(|&&slab| Some(slab) != lost) {
             let pages = u64::from(view.shape.pages_in(slab));
             *sent.entry(view.homes[slab.index()]).or_default() += pages;
-            *received.entry(stripe.holder).or_default() += pages;
+            *received.entry(parity.holder).or_default() += pages;
         }
     }
     sent.into_values().chain(received.into_values()).max().unwrap_or(0)

@@ -405,7 +405,8 @@ impl Membership {
                 }
             }
             Change::Entered(view) => self.enter(view),
-            Change::ClaimsMet | Change::ClaimFailed if self.view.is_none() => {}
+            Change::Repaired | Change::ClaimsMet | Change::ClaimFailed if self.view.is_none() => {}
+            Change::Repaired => self.out.emit(Event::Repaired),
             Change::ClaimsMet => self.out.emit(Event::Seed),
             Change::ClaimFailed => self.out.emit(Event::DropUnseeded),
             Change::Applied(member) if member.id != self.me.id => {

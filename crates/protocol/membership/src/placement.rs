@@ -56,6 +56,7 @@ pub fn first_view(shape: Shape, members: Vec<Member>) -> Result<View, DoesNotFit
         homes,
         stripes,
         inheritances: Vec::new(),
+        degraded: Vec::new(),
         hosts: deal(shape.vcpus.into(), &ids),
         devices: ids[0],
         replicas: replicas.map(|&node| Replica { node, seeded: true }).collect(),

@@ -160,7 +160,8 @@ impl Move {
     fn switch(self, mut view: View) -> View {
         let (kept, spent): (Vec<Stripe>, Vec<Stripe>) =
             view.stripes.drain(..).partition(|stripe| self.stripes.contains(&stripe.id));
-        let mirrors = spent.into_iter().filter(|stripe| stripe.id >= self.first_new_stripe);
+        let mirrors =
+            spent.iter().filter(|stripe| stripe.id >= self.first_new_stripe).flat_map(Stripe::parities);
         View {
             inheritances: mirrors.map(|from| Inheritance { slab: from.slabs[0], from }).collect(),
             stripes: kept,

@@ -27,6 +27,8 @@ struct Column {
     load: Load,
     /// The slabs that will be at home here and have no stripe yet.
     uncovered: VecDeque<SlabId>,
+    /// For each column, how many of the new parities here are of stripes in which that one has a part.
+    shared: Vec<u32>,
 }
 
 impl<'a> Striper<'a> {
@@ -52,7 +54,7 @@ impl<'a> Striper<'a> {
         while columns.iter().any(|column| !column.uncovered.is_empty()) {
             let (slabs, taken) = self.take_slabs(&mut columns, width);
             let holder = self.take_holder(&mut columns, &taken, slabs[0]);
-            stripes.push(Stripe { id: *next_id, slabs, holder, seeded: false });
+            stripes.push(Stripe { id: *next_id, slabs, holder, second_holder: None, seeded: false });
             *next_id = next_id.next();
         }
         stripes
@@ -68,6 +70,7 @@ impl<'a> Striper<'a> {
             member,
             load: loads.remove(&member.id).unwrap_or_default(),
             uncovered: uncovered.remove(&member.id).unwrap_or_default(),
+            shared: vec![0; self.members.len()],
         };
         self.members.iter().map(column).collect()
     }
@@ -106,19 +109,25 @@ impl<'a> Striper<'a> {
         (slabs, taken)
     }
 
-    /// Picks the least loaded member that has room. Ties are scattered, so that a lost node has many rebuild targets.
+    /// Picks the least loaded member that has room. Among equals it picks the one that shares the fewest stripes with the
+    /// `taken` nodes, so that all members share a repair evenly. A short slab counts as a whole one, or its home would win every tie.
     fn take_holder(&self, columns: &mut [Column], taken: &[NodeId], salt: SlabId) -> NodeId {
         let needed_pages = i64::from(self.shape.slab_pages + self.shape.reserve_pages());
+        let partners =
+            Vec::from_iter((0..columns.len()).filter(|&at| taken.contains(&columns[at].member.id)));
         let free = columns.iter_mut().enumerate().filter(|(_, column)| !taken.contains(&column.member.id));
         let (_, column) = free
             .min_by_key(|(at, column)| {
                 let lacks_pages = (needed_pages - column.load.spare_on(&column.member)).max(0);
                 let most_pages = Room::most_load_pages(self.shape, &column.member);
                 let overflows = column.load.pages() + u64::from(self.shape.slab_pages) > most_pages;
-                (overflows, lacks_pages, column.load.pages(), scatter(salt.0, *at as u32))
+                let slabs = column.load.pages().div_ceil(self.shape.slab_pages.into());
+                let shared: u32 = partners.iter().map(|&partner| column.shared[partner]).sum();
+                (overflows, lacks_pages, slabs, shared, scatter(salt.0, *at as u32))
             })
             .expect("a holder was left free");
         column.load.parity_pages += u64::from(self.shape.slab_pages);
+        partners.iter().for_each(|&partner| column.shared[partner] += 1);
         column.member.id
     }
 }

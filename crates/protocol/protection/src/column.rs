@@ -4,7 +4,7 @@
 //! same shard on every node, and a parity can become a slab without leaving its shard.
 
 use spanvm_memory::{Frame, Pool};
-use spanvm_units::PageNumber;
+use spanvm_units::{PageNumber, Shape, SlabId};
 
 /// One of a node's equal parts of the page space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,14 +20,30 @@ impl Shard {
     pub fn number_of(page: PageNumber, count: u32) -> usize {
         (page.0 & (count - 1)) as usize
     }
+}
 
-    /// The row of a column that an offset in a slab falls in.
-    pub(crate) fn row(self, offset: u32) -> usize {
-        (offset >> self.count.trailing_zeros()) as usize
+/// Where one shard's pages are in their columns.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Grid {
+    pub shape: Shape,
+    pub shard: Shard,
+}
+
+impl Grid {
+    /// A page's slab, and its row in that slab's column.
+    #[inline]
+    pub fn locate(&self, page: PageNumber) -> (SlabId, usize) {
+        let (slab, offset) = self.shape.locate(page);
+        (slab, (offset >> self.shard.count.trailing_zeros()) as usize)
     }
 
-    pub(crate) fn offset(self, row: usize) -> u32 {
-        row as u32 * self.count + self.number
+    pub fn page(&self, slab: SlabId, row: usize) -> PageNumber {
+        self.shape.page(slab, row as u32 * self.shard.count + self.shard.number)
+    }
+
+    /// The length of a whole column.
+    pub fn rows(&self) -> usize {
+        (self.shape.slab_pages / self.shard.count) as usize
     }
 }
 

@@ -16,6 +16,8 @@ use spanvm_memory::{Frame, PageBytes};
 use spanvm_units::PAGE_BYTES;
 
 use crate::Violation;
+use crate::code::Factor;
+use crate::word_log::WordChange;
 
 /// A longer delta would take about a page of a shelf, so a frame is kept in its place.
 pub(crate) const LONGEST_KEPT_BYTES: usize = PAGE_BYTES * 7 / 8;
@@ -46,7 +48,7 @@ impl Delta {
 
     /// XORs the delta into a frame that nothing else is using.
     pub fn apply(&self, frame: Frame) {
-        apply(&self.0, frame);
+        apply(&self.0, Factor::ONE, frame);
     }
 
     /// Becomes the difference between two frames that nothing is writing. A missing frame is zero.
@@ -63,10 +65,17 @@ impl Delta {
         }
     }
 
-    /// Becomes the difference between one line of a frame and what is to replace it.
-    pub(crate) fn compare_line(&mut self, frame: Frame, offset: usize, new: &Line) {
+    /// Becomes the sum of some changes to the words of one page.
+    pub(crate) fn add_up(&mut self, changes: impl Iterator<Item = WordChange>) {
         self.0.clear();
-        self.push(offset / LINE_BYTES, &difference(Some(frame), offset / LINE_BYTES, new));
+        let mut changes = changes.peekable();
+        if changes.peek().is_some() {
+            let mut sum = [0; PAGE_BYTES];
+            for change in changes {
+                sum[change.offset()..].iter_mut().zip(change.xor).for_each(|(byte, xor)| *byte ^= xor);
+            }
+            sum.as_chunks().0.iter().enumerate().for_each(|(number, line)| self.push(number, line));
+        }
     }
 
     /// Becomes the XOR of two sound deltas.
@@ -98,25 +107,20 @@ impl Delta {
     }
 }
 
-/// As [`Delta::apply`], for the bytes of a sound delta.
-pub(crate) fn apply(delta: &[u8], frame: Frame) {
+/// As [`Delta::apply`], for a multiple of the bytes of a sound delta.
+pub(crate) fn apply(delta: &[u8], factor: Factor, frame: Frame) {
     for (number, change) in Lines::of(delta) {
         let start = number * LINE_BYTES;
         match change {
-            Change::Dense(change) => frame.write(start, &difference(Some(frame), number, change)),
+            Change::Dense(change) => {
+                frame.write(start, &difference(Some(frame), number, &factor.times(*change)))
+            }
             Change::Sparse(mask, bytes) => {
                 for (at, &byte) in ones(mask).map(|at| start + at).zip(bytes) {
-                    frame.store::<1>(at, frame.load::<1>(at) ^ u64::from(byte));
+                    frame.store::<1>(at, frame.load::<1>(at) ^ u64::from(factor.times([byte])[0]));
                 }
             }
         }
-    }
-}
-
-/// XORs one frame into another. Nothing else may be using them.
-pub(crate) fn add_frame(term: Frame, sum: Frame) {
-    for number in 0..PAGE_LINES {
-        sum.write(number * LINE_BYTES, &difference(Some(sum), number, &line_of(Some(term), number)));
     }
 }
 

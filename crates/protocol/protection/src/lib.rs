@@ -7,6 +7,7 @@
 
 mod changes;
 mod checkpoints;
+mod code;
 mod column;
 mod delta;
 mod epochs;
@@ -16,13 +17,15 @@ mod home_store;
 mod pace;
 mod parity;
 mod piece;
-mod rebuild;
+mod repair;
 mod room;
 mod scratch;
-mod seeding;
 mod shelf;
+mod sinks;
 mod store;
+mod tape;
 mod undo;
+mod word_log;
 
 pub use changes::Changes;
 pub use checkpoints::Checkpoints;
@@ -34,7 +37,7 @@ pub use hold::Hold;
 pub use home_store::{Action, HomeStore, Message, StagedShard};
 pub use pace::{Awaited, Pace};
 pub use piece::Piece;
-pub use seeding::Seeding;
+pub use repair::{Answer, Purpose, Read, ReadWindow};
 
 /// A message that a correct peer cannot have sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,8 +49,11 @@ pub enum Violation {
     #[error("a piece of a checkpoint is out of place")]
     MisplacedPiece,
     /// A delta for a parity that is elsewhere.
-    #[error("a delta for stripe {0}, whose parity is not here")]
-    NotTheHolder(spanvm_units::StripeId),
+    #[error("a delta for page {0}, whose parity is not here")]
+    NotTheHolder(spanvm_units::PageNumber),
+    /// A read of a page that is elsewhere, or for a parity that does not cover it.
+    #[error("a read of page {0}, which this node does not owe")]
+    NotTheHome(spanvm_units::PageNumber),
     /// A marker when none is awaited.
     #[error("a marker on the {0:?} lane, where none is due")]
     UnexpectedMarker(spanvm_units::Lane),

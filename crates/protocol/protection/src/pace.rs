@@ -18,7 +18,7 @@ const SHORTEST_AWAITED_EPOCH: Duration = Duration::from_millis(4);
 const LONGEST_AWAITED_EPOCH: Duration = Duration::from_millis(150);
 /// A cut also costs its busiest writer a few microseconds a page, which must stay a small part of an epoch.
 const EPOCH_PER_WRITTEN_PAGE: Duration = Duration::from_micros(70);
-/// But the first output of a view ends a pause, and seeds go out by the epoch. So a young view has short epochs.
+/// But the first output of a view ends a pause. So a young view has short epochs.
 const LEAST_EPOCHS_IN_VIEW_AGE: u32 = 8;
 /// And a record that comes by TCP and is synced waits for five or six commits in a row.
 const LONGEST_EPOCH_IN_EXCHANGE: Duration = Duration::from_millis(250);
@@ -29,7 +29,7 @@ const SHORTEST_SLOW_EPOCH: Duration = Duration::from_millis(50);
 const SLOW_STAGING: Duration = Duration::from_millis(500);
 /// Up to this, a limit that is used still creeps up. Or else a few commits that were slow for another reason, as in
 /// a rebuild, would hold it down for good.
-pub(crate) const EASY_STAGING: Duration = Duration::from_millis(350);
+const EASY_STAGING: Duration = Duration::from_millis(350);
 const HURRY: u32 = 4;
 /// There the misses between two commits take long too, and all the longer while the links are full.
 const SLOW_LINK_HURRY: u32 = 8;

@@ -1,105 +1,164 @@
 //! The parity that a node holds for other nodes' slabs.
 //!
-//! Whoever reads a parity finds that of the last commit. An epoch's deltas wait beside it, and are *due* once the
-//! epoch commits. They go in a few at a time, and all before the next epoch's come or a view begins.
-//!
-//! A parity page gets its frame with its first delta and keeps it, so a missing frame proves that the page has been
-//! zero in every slab of the stripe.
+//! Whoever reads a parity finds that of the last commit. An epoch's messages wait beside it as they came, and are *due*
+//! once the epoch commits. They go in a few at a time, and all before the next epoch's come, a repair takes a step, or a view begins.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use spanvm_memory::{Frame, Pool};
-use spanvm_units::{PAGE_BYTES, StripeId};
+use spanvm_memory::{Frame, Pool, prefetch};
+use spanvm_planted::strikes;
+use spanvm_units::{Epoch, PageNumber, Parity, SlabId, StripeId};
 
-use crate::column::Column;
-use crate::delta::{self, LONGEST_KEPT_BYTES};
+use crate::code::Factor;
+use crate::column::Grid;
 use crate::piece::Piece;
-use crate::scratch::Scratch;
-use crate::shelf::Shelf;
-use crate::{Delta, Violation};
+use crate::repair::{Sum, Term};
+use crate::tape::Tape;
+use crate::word_log::{RECORD_BYTES, WordChange};
+use crate::{Changes, Violation, delta};
 
-type Row = (StripeId, usize);
+/// How many words are fetched from RAM side by side.
+const PREFETCHED_WORDS: usize = 32;
 
 #[derive(Debug)]
 pub(crate) struct Parities {
+    grid: Grid,
     pool: Arc<Pool>,
-    pub stripes: FxHashMap<StripeId, Column>,
-    /// The XOR of one epoch's deltas: short ones on a shelf, and long ones in a frame. A row may have both.
-    sparse: Shelf<Row>,
-    dense: BTreeMap<Row, Frame>,
-    /// If that epoch has committed, the rows of the shelf that have yet to go in.
-    due: Option<Vec<Row>>,
+    /// A node has at most one parity of a stripe.
+    pub sums: FxHashMap<StripeId, Sum>,
+    /// Where each slab's changes go. A stripe that has been dropped stays, since its changes may be on their way.
+    terms: FxHashMap<SlabId, Vec<(StripeId, Term)>>,
+    pub committed: Epoch,
+    /// One epoch's messages, and the form and length of each.
+    waiting: Tape,
+    messages: VecDeque<(Form, usize)>,
+    are_due: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Form {
+    Pages,
+    Words,
 }
 
 impl Parities {
-    pub fn new(pool: Arc<Pool>) -> Self {
-        let (stripes, sparse, dense, due) = Default::default();
-        Self { pool, stripes, sparse, dense, due }
+    pub fn new(grid: Grid, pool: Arc<Pool>) -> Self {
+        let (sums, terms, committed, waiting, messages, are_due) = Default::default();
+        Self { grid, pool, sums, terms, committed, waiting, messages, are_due }
     }
 
-    /// Takes a delta that has been checked.
-    pub fn stage(&mut self, stripe: StripeId, row: usize, delta: &[u8]) -> Result<(), Violation> {
+    /// Drops what has not committed, and gives up every sum.
+    pub fn leave_view(&mut self, committed: Epoch) -> FxHashMap<StripeId, Sum> {
+        assert!(self.committed <= committed, "a view would undo the commit of epoch {}", self.committed);
         self.update(Piece::WHOLE);
-        let column = self.stripes.get(&stripe).ok_or(Violation::NotTheHolder(stripe))?;
-        // The commit must not wait for the disk one page at a time.
-        column.get(row).into_iter().for_each(|parity| self.pool.expect_use(parity));
-        if delta.len() > LONGEST_KEPT_BYTES {
-            let sum = self.dense.entry((stripe, row)).or_insert_with(|| self.pool.allocate_zeroed());
-            delta::apply(delta, *sum);
-            return Ok(());
+        self.waiting.clear(&self.pool);
+        self.messages.clear();
+        self.terms.clear();
+        self.committed = committed;
+        std::mem::take(&mut self.sums)
+    }
+
+    pub fn hold(&mut self, parity: &Parity, sum: Sum) {
+        for (slab, term) in Term::all_of(parity) {
+            self.terms.entry(slab).or_default().push((parity.stripe, term));
         }
-        Scratch::with(|Scratch { sum, term, .. }| {
-            self.sparse.take((stripe, row), term);
-            sum.combine(&term.0, delta);
-            self.sparse.put((stripe, row), &sum.0, &self.pool);
-        });
-        Ok(())
+        self.sums.insert(parity.stripe, sum);
     }
 
-    /// A seed need not wait: if its epoch does not commit, the stripe is not seeded, and is thrown away.
-    pub fn seed(&mut self, stripe: StripeId, row: usize, content: &Delta) -> Result<(), Violation> {
-        let column = self.stripes.get_mut(&stripe).ok_or(Violation::NotTheHolder(stripe))?;
-        content.apply(column.touch(row, &self.pool));
-        Ok(())
+    /// A slab's part in a stripe whose parity is here.
+    pub fn term(&self, stripe: StripeId, slab: SlabId) -> Option<Term> {
+        let terms = self.terms.get(&slab).filter(|_| self.sums.contains_key(&stripe))?;
+        terms.iter().find_map(|&(id, term)| (id == stripe).then_some(term))
     }
 
-    pub fn commit(&mut self) {
-        self.due.get_or_insert_with(|| self.sparse.keys().collect());
+    pub fn stage_pages(&mut self, changes: &Changes) -> Result<(), Violation> {
+        changes.check()?;
+        self.stage(Form::Pages, &changes.0, changes.records().map(|(page, _)| page))
     }
 
-    /// Puts in some of the deltas that are due, and says whether any are left.
-    pub fn update(&mut self, mut piece: Piece) -> bool {
-        while let Some(due) = &mut self.due
-            && !piece.is_done()
-        {
-            if let Some((row, sum)) = self.dense.pop_first() {
-                delta::add_frame(sum, self.frame_of(row));
-                self.pool.free(sum);
-                piece.count(PAGE_BYTES);
-            } else if let Some(row) = due.pop() {
-                Scratch::with(|Scratch { sum, .. }| {
-                    self.sparse.read(row, sum);
-                    sum.apply(self.frame_of(row));
-                    piece.count(sum.0.len());
-                });
-            } else {
-                self.sparse.clear(&self.pool);
-                self.due = None;
+    pub fn stage_words(&mut self, records: &[u8]) -> Result<(), Violation> {
+        WordChange::check(records)?;
+        self.stage(Form::Words, records, WordChange::all_in(records).map(|change| change.page))
+    }
+
+    fn stage(
+        &mut self,
+        form: Form,
+        message: &[u8],
+        pages: impl Iterator<Item = PageNumber>,
+    ) -> Result<(), Violation> {
+        self.update(Piece::WHOLE);
+        let has_spilled = self.pool.usage().spilled_pages > 0;
+        for page in pages {
+            let (slab, row) = self.grid.locate(page);
+            let terms = self.terms.get(&slab).ok_or(Violation::NotTheHolder(page))?;
+            // The commit must not wait for the disk one page at a time.
+            if has_spilled {
+                let frames = terms.iter().filter_map(|(stripe, _)| self.sums.get(stripe)?.column.get(row));
+                frames.for_each(|frame| self.pool.expect_use(frame));
             }
         }
-        self.due.is_some()
+        self.waiting.append(message, &self.pool);
+        self.messages.push_back((form, message.len()));
+        Ok(())
     }
 
-    /// Leaves every parity as of the last commit, and nothing beside it.
-    pub fn roll_back(&mut self) {
-        self.update(Piece::WHOLE);
-        self.sparse.clear(&self.pool);
-        std::mem::take(&mut self.dense).into_values().for_each(|sum| self.pool.free(sum));
+    /// An epoch has committed. A peer's answer may have said so already.
+    pub fn commit(&mut self, epoch: Epoch) {
+        if epoch > self.committed {
+            (self.committed, self.are_due) = (epoch, !self.messages.is_empty());
+        }
     }
 
-    fn frame_of(&mut self, (stripe, row): Row) -> Frame {
-        self.stripes.get_mut(&stripe).expect("only a stripe that is here is staged").touch(row, &self.pool)
+    /// Puts in some of the messages that are due, and says whether any are left.
+    pub fn update(&mut self, mut piece: Piece) -> bool {
+        while let Some((form, bytes)) = self.messages.pop_front_if(|_| self.are_due && !piece.is_done()) {
+            let message = self.waiting.take(bytes, &self.pool);
+            if strikes("repeated-delta", 10) {
+                self.apply(form, message.clone());
+            }
+            self.apply(form, message);
+            piece.count(bytes);
+            if self.messages.is_empty() {
+                self.waiting.clear(&self.pool);
+                self.are_due = false;
+            }
+        }
+        self.are_due
+    }
+
+    fn apply(&mut self, form: Form, message: Vec<u8>) {
+        match form {
+            Form::Pages => {
+                for (page, delta) in Changes(message).records() {
+                    self.for_each_sum_of(page, |factor, frame| delta::apply(delta, factor, frame));
+                }
+            }
+            Form::Words => {
+                let mut fetched = Vec::with_capacity(PREFETCHED_WORDS);
+                for records in message.chunks(PREFETCHED_WORDS * RECORD_BYTES) {
+                    for change in WordChange::all_in(records) {
+                        self.for_each_sum_of(change.page, |factor, frame| {
+                            prefetch(frame.as_ptr().addr() + change.offset());
+                            fetched.push((change, factor, frame));
+                        });
+                    }
+                    fetched.drain(..).for_each(|(change, factor, frame)| change.apply(factor, frame));
+                }
+            }
+        }
+    }
+
+    /// Visits each frame that a page is a term of now.
+    #[inline]
+    fn for_each_sum_of(&mut self, page: PageNumber, mut visit: impl FnMut(Factor, Frame)) {
+        let (slab, row) = self.grid.locate(page);
+        for (stripe, term) in &self.terms[&slab] {
+            if let Some(sum) = self.sums.get_mut(stripe).filter(|sum| sum.includes(row, *term)) {
+                visit(term.factor, sum.column.touch(row, &self.pool));
+            }
+        }
     }
 }

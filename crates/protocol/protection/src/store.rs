@@ -8,17 +8,17 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use spanvm_memory::{Frame, LineBytes, PageBytes, Pool};
 use spanvm_planted::planted;
-use spanvm_units::{Epoch, LineNumber, PAGE_BYTES, PageNumber, Shape, SlabId};
+use spanvm_units::{Epoch, LineNumber, PAGE_BYTES, PageNumber, SlabId};
 
-use crate::Delta;
-use crate::column::{Column, Shard};
+use crate::code::Factor;
+use crate::column::{Column, Grid};
 use crate::scratch::Scratch;
 use crate::undo::Undo;
+use crate::{Changes, Delta};
 
 #[derive(Debug)]
 pub(crate) struct Store {
-    shape: Shape,
-    pub shard: Shard,
+    grid: Grid,
     pool: Arc<Pool>,
     pub slabs: FxHashMap<SlabId, Column>,
     /// For the oldest open epoch and the next.
@@ -27,36 +27,22 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub fn new(shape: Shape, shard: Shard, pool: Arc<Pool>) -> Self {
-        Self { shape, shard, pool, slabs: FxHashMap::default(), undo: Default::default(), oldest: Epoch(1) }
-    }
-
-    pub fn locate(&self, page: PageNumber) -> (SlabId, usize) {
-        let (slab, offset) = self.shape.locate(page);
-        (slab, self.shard.row(offset))
-    }
-
-    /// The length of a whole column.
-    pub fn rows(&self) -> usize {
-        self.shard.row(self.shape.slab_pages)
-    }
-
-    pub fn page(&self, slab: SlabId, row: usize) -> PageNumber {
-        self.shape.page(slab, self.shard.offset(row))
+    pub fn new(grid: Grid, pool: Arc<Pool>) -> Self {
+        Self { grid, pool, slabs: FxHashMap::default(), undo: Default::default(), oldest: Epoch(1) }
     }
 
     pub fn frame(&self, page: PageNumber) -> Option<Frame> {
-        let (slab, row) = self.locate(page);
+        let (slab, row) = self.grid.locate(page);
         self.slabs.get(&slab)?.get(row)
     }
 
     pub fn slot(&mut self, page: PageNumber) -> &mut Option<Frame> {
-        let (slab, row) = self.locate(page);
+        let (slab, row) = self.grid.locate(page);
         self.slabs.entry(slab).or_default().slot(row)
     }
 
     pub fn touch(&mut self, page: PageNumber) -> Frame {
-        let (slab, row) = self.locate(page);
+        let (slab, row) = self.grid.locate(page);
         self.slabs.entry(slab).or_default().touch(row, &self.pool)
     }
 
@@ -89,18 +75,23 @@ impl Store {
         self.undo[self.age(epoch)].bytes()
     }
 
-    /// Whether a page that had a frame has been written since the oldest open epoch.
-    pub fn has_later_undo(&self, page: PageNumber) -> bool {
-        self.undo[1].deltas.contains(page) || matches!(self.undo[1].snapshots.get(&page), Some(Some(_)))
+    /// The last commit.
+    pub fn committed(&self) -> Epoch {
+        Epoch(self.oldest.0 - 1)
     }
 
-    /// Each page that the oldest open epoch may have changed.
-    pub fn changed_pages(&self) -> impl Iterator<Item = PageNumber> {
-        self.undo[0].pages()
+    /// Whether a page has been zero ever since that commit, as far as is known without reading it.
+    pub fn is_untouched(&self, page: PageNumber) -> bool {
+        self.frame(page).is_none() && !self.undo.iter().any(|undo| undo.may_have_changed(page))
     }
 
-    /// Sets the scratch's sum to that epoch's change to a page, once every writer has returned it. Returns how many
-    /// bytes it went through.
+    /// What the oldest open epoch has changed.
+    pub fn oldest_undo(&self) -> &Undo {
+        &self.undo[0]
+    }
+
+    /// Sets the scratch's sum to that epoch's change to a page, less its logged words, once every writer has returned it.
+    /// Returns how many bytes it went through.
     pub fn find_change(&self, page: PageNumber, scratch: &mut Scratch) -> usize {
         if let Some(&old) = self.undo[0].snapshots.get(&page) {
             self.compare(old, page, &self.undo[1..], scratch);
@@ -110,21 +101,21 @@ impl Store {
         scratch.sum.0.len()
     }
 
-    /// A page as the oldest open epoch left it, once every writer has returned it.
-    pub fn staged_version(&self, page: PageNumber) -> Delta {
-        self.version_before(page, &self.undo[1..])
+    /// Adds a page as the oldest open epoch left it, once every writer has returned it.
+    pub fn push_staged(&self, page: PageNumber, pages: &mut Changes) {
+        self.push_version_before(page, &self.undo[1..], pages);
     }
 
-    /// A page as of the last commit.
-    pub fn committed_version(&self, page: PageNumber) -> Delta {
-        self.version_before(page, &self.undo)
+    /// Adds a page as of the last commit.
+    pub fn push_committed(&self, page: PageNumber, pages: &mut Changes) {
+        self.push_version_before(page, &self.undo, pages);
     }
 
-    fn version_before(&self, page: PageNumber, epochs: &[Undo]) -> Delta {
+    fn push_version_before(&self, page: PageNumber, epochs: &[Undo], pages: &mut Changes) {
         Scratch::with(|scratch| {
             self.compare(None, page, epochs, scratch);
-            scratch.sum.clone()
-        })
+            pages.push(page, &scratch.sum);
+        });
     }
 
     /// Sets the scratch's sum to the difference between `old` and a page as it was before the latest `epochs`.
@@ -136,6 +127,10 @@ impl Store {
         scratch.sum.compare(old, new);
         for undo in &epochs[..age] {
             undo.deltas.read(page, &mut scratch.term);
+            scratch.add_term();
+        }
+        for undo in epochs.iter().take(age + 1) {
+            scratch.term.add_up(undo.words.of_page(page));
             scratch.add_term();
         }
     }
@@ -169,10 +164,11 @@ impl Store {
             undo.deltas.read(page, &mut delta);
             delta.apply(self.touch(page));
         }
+        undo.words.all().for_each(|change| change.apply(Factor::ONE, self.touch(change.page)));
     }
 
     fn age_of_write(&self, page: PageNumber, epoch: Epoch) -> usize {
-        assert!(epoch > self.oldest || !self.undo[1].contains(page), "page {page} went back an epoch");
+        assert!(epoch > self.oldest || !self.undo[1].has_whole(page), "page {page} went back an epoch");
         self.age(epoch)
     }
 

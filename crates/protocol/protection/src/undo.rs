@@ -2,7 +2,8 @@
 //!
 //! A page that the home writes in place needs a *snapshot*, since nobody sees those writes. A copy that comes back
 //! is compared with the frame, and only the *delta* is kept, which is also what the parity needs. A page has one
-//! or the other, and it has a delta only while that is the smaller, unless it is written by the line.
+//! or the other, and it has a delta only while that is the smaller. Lines that come back go into a [`WordLog`], unless the
+//! page has a snapshot. A later snapshot leaves them there, so a page is undone by its snapshot or delta, and then by its words.
 
 use rustc_hash::FxHashMap;
 use spanvm_memory::{Frame, LineBytes, PageBytes, Pool};
@@ -13,25 +14,33 @@ use crate::Delta;
 use crate::delta::LONGEST_KEPT_BYTES;
 use crate::scratch::Scratch;
 use crate::shelf::Shelf;
+use crate::word_log::{WordChange, WordLog};
 
 #[derive(Debug, Default)]
 pub(crate) struct Undo {
-    /// The content before the epoch. `None` is a page that was untouched.
+    /// The content before the epoch, but for logged words. `None` is a page that was untouched.
     pub snapshots: FxHashMap<PageNumber, Option<Frame>>,
     pub deltas: Shelf<PageNumber>,
+    pub words: WordLog,
 }
 
 impl Undo {
     /// The room that it is charged, which only grows. An untouched page counts, since its change will be staged.
     pub fn bytes(&self) -> usize {
-        self.snapshots.len() * PAGE_BYTES + self.deltas.bytes()
+        self.snapshots.len() * PAGE_BYTES + self.deltas.bytes() + self.words.bytes()
     }
 
+    /// The pages that have a snapshot or a delta.
     pub fn pages(&self) -> impl Iterator<Item = PageNumber> {
         self.snapshots.keys().copied().chain(self.deltas.keys())
     }
 
-    pub fn contains(&self, page: PageNumber) -> bool {
+    pub fn may_have_changed(&self, page: PageNumber) -> bool {
+        self.has_whole(page) || self.words.of_page(page).next().is_some()
+    }
+
+    /// Whether a page has a snapshot or a delta.
+    pub fn has_whole(&self, page: PageNumber) -> bool {
         self.snapshots.contains_key(&page) || self.deltas.contains(page)
     }
 
@@ -64,8 +73,8 @@ impl Undo {
 
     /// Gives one line of a page new content.
     ///
-    /// Its delta is kept however long it grows. Another line of the page may have been written in the next epoch already, so a
-    /// snapshot of the frame would not be the page as any epoch left it. Deltas of different lines can be undone in any order.
+    /// Its words are kept however many they are. Another line of the page may have been written in the next epoch already, so a
+    /// snapshot of the frame would not be the page as any epoch left it. Words can be undone in any order.
     pub fn overwrite_line(
         &mut self,
         page: PageNumber,
@@ -77,14 +86,12 @@ impl Undo {
         // A line with no zero byte is data. Damage to a lock or a stack would hang the guest before it could read anything wrong.
         let is_skipped = strikes("skipped-line-undo", 10) && !new.contains(&0);
         if !self.snapshots.contains_key(&page) && !is_skipped {
-            Scratch::with(|scratch| {
-                scratch.sum.compare_line(frame, offset, new);
-                if !scratch.sum.is_empty() {
-                    self.deltas.take(page, &mut scratch.term);
-                    scratch.add_term();
-                    self.deltas.put(page, &scratch.sum.0, pool);
+            for (at, new) in (offset..).step_by(8).zip(new.as_chunks().0) {
+                let xor = frame.load::<8>(at) ^ u64::from_le_bytes(*new);
+                if xor != 0 {
+                    self.words.push(WordChange { page, word: (at / 8) as u16, xor: xor.to_le_bytes() }, pool);
                 }
-            });
+            }
         }
         frame.write(offset, new);
     }
@@ -103,5 +110,6 @@ impl Undo {
     pub fn clear(&mut self, pool: &Pool) {
         self.snapshots.drain().filter_map(|(_, old)| old).for_each(|old| pool.free(old));
         self.deltas.clear(pool);
+        self.words.clear(pool);
     }
 }

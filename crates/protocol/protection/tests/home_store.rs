@@ -43,7 +43,8 @@ impl Cluster {
         let mut view = spanvm_membership::first_view(SHAPE, NODES.map(member).into()).unwrap();
         let slabs = vec![SlabId(0), SlabId(1)];
         view.homes = NODES[..HOLDER].into();
-        view.stripes = vec![Stripe { id: StripeId(0), slabs, holder: NODES[HOLDER], seeded: true }];
+        view.stripes =
+            vec![Stripe { id: StripeId(0), slabs, holder: NODES[HOLDER], second_holder: None, seeded: true }];
         let pool = Arc::new(Pool::new(1024, None).unwrap());
         let mut home_stores =
             NODES.map(|id| HomeStore::new(id, SHAPE, Shard { number: 0, count: 1 }, pool.clone()));
@@ -80,12 +81,15 @@ impl Cluster {
 
     /// Stages the oldest open epoch.
     fn stage(&mut self) {
-        self.stage_and_seed(0);
+        self.stage_and_seed(1);
     }
 
     fn stage_and_seed(&mut self, pages: usize) {
         let mut actions = Vec::new();
-        self.home_stores.iter_mut().for_each(|home_store| assert!(home_store.stage(pages, &mut actions)));
+        self.home_stores[HOLDER].set_read_window(pages, &mut actions);
+        self.home_stores[HOLDER].begin_seeding(&mut actions);
+        self.deliver(std::mem::take(&mut actions));
+        self.home_stores.iter_mut().for_each(|home_store| assert!(home_store.stage(&mut actions).is_whole));
         self.deliver(actions);
     }
 
@@ -99,7 +103,7 @@ impl Cluster {
 
     /// The first home is lost, and the others go back to a commit.
     fn fail_over(&mut self, committed: u64) {
-        let from = self.view.stripes.remove(0);
+        let from = self.view.stripes.remove(0).parities().next().unwrap();
         let resume = Resume {
             epoch: Epoch(committed),
             vcpu_sources: Vec::new(),
@@ -189,6 +193,7 @@ impl TwoEpochs {
     fn new(seed: u64, is_seeded: bool) -> Self {
         let mut cluster = Cluster::new();
         cluster.view.stripes[0].seeded = is_seeded;
+        cluster.home_stores[HOLDER].hold_seeding(true);
         cluster.home_stores.iter_mut().for_each(|store| store.enter_view(&cluster.view, &mut Vec::new()));
         let (staged, committed) = (cluster.pages.clone(), cluster.pages.clone());
         let (rng, in_later_epoch) = (ChaCha8Rng::seed_from_u64(seed), vec![0; staged.len()]);
@@ -245,13 +250,14 @@ impl TwoEpochs {
         }
     }
 
-    /// Runs an epoch to its commit on the nodes that are `alive`, each of which sends up to so many seeds.
-    fn commit(&mut self, alive: Range<usize>, seeds: usize) {
+    /// Runs an epoch to its commit on the nodes that are `alive`, and perhaps seeds a new stripe meanwhile.
+    fn commit(&mut self, alive: Range<usize>, seeding_chance: f64) {
         self.begin_staging();
         let mut actions = Vec::new();
-        self.cluster.home_stores[alive.clone()]
-            .iter_mut()
-            .for_each(|store| _ = store.stage(seeds, &mut actions));
+        self.cluster.home_stores[alive.clone()].iter_mut().for_each(|store| _ = store.stage(&mut actions));
+        if self.rng.random_bool(seeding_chance) {
+            self.cluster.home_stores[HOLDER].begin_seeding(&mut actions);
+        }
         self.cluster.deliver(actions);
         self.write_at_random(true);
         self.cluster.home_stores[alive].iter_mut().for_each(HomeStore::commit);
@@ -272,9 +278,9 @@ impl TwoEpochs {
 fn lines_of_two_open_epochs_are_undone_and_rebuilt_beside_whole_pages() {
     for (seed, is_seeded) in (0..300).flat_map(|seed| [(seed, true), (seed, false)]) {
         let mut run = TwoEpochs::new(seed, is_seeded);
-        (0..seed % 4).for_each(|_| run.commit(0..3, 1));
+        (0..seed % 4).for_each(|_| run.commit(0..3, 0.5));
         if !is_seeded {
-            run.commit(0..3, usize::MAX);
+            run.commit(0..3, 1.0);
         }
         run.fail_over();
         assert_pages_are(&mut run.cluster, run.committed, seed);
@@ -285,10 +291,10 @@ fn lines_of_two_open_epochs_are_undone_and_rebuilt_beside_whole_pages() {
 fn lines_that_are_written_during_a_rebuild_spoil_no_lost_page() {
     for seed in 0..300 {
         let (mut run, mut actions) = (TwoEpochs::new(seed, true), Vec::new());
-        (0..2).for_each(|_| run.commit(0..3, 0));
+        (0..2).for_each(|_| run.commit(0..3, 0.0));
         run.cluster.home_stores[HOLDER].hold_background_rebuild();
         run.fail_over();
-        (0..seed % 3).for_each(|_| run.commit(1..3, 0));
+        (0..seed % 3).for_each(|_| run.commit(1..3, 0.0));
         run.write_at_random(false);
         run.cluster.home_stores[HOLDER].resume_background_rebuild(&mut actions);
         run.cluster.deliver(actions);
@@ -330,6 +336,7 @@ fn page_that_changes_wholly_takes_one_page_of_undo() {
 fn page_that_is_cleared_after_a_cut_is_still_seeded_as_the_cut_found_it() {
     let (mut cluster, page) = (Cluster::new(), PageNumber(3));
     cluster.view.stripes[0].seeded = false;
+    cluster.home_stores[HOLDER].hold_seeding(true);
     cluster
         .home_stores
         .iter_mut()
@@ -337,10 +344,12 @@ fn page_that_is_cleared_after_a_cut_is_still_seeded_as_the_cut_found_it() {
     cluster.write(page, 1, false, |bytes| bytes[9] = 1);
     cluster.write(page, 2, true, |bytes| bytes.fill(0));
     cluster.home(page).shed_if_blank(page);
-    for _ in 1..=2 {
-        cluster.stage_and_seed(usize::MAX);
-        cluster.home_stores.iter_mut().for_each(HomeStore::commit);
-    }
+    let mut actions = Vec::new();
+    cluster.home_stores.iter_mut().for_each(|store| _ = store.stage(&mut actions));
+    cluster.deliver(actions);
+    cluster.home_stores.iter_mut().for_each(HomeStore::commit);
+    cluster.stage_and_seed(usize::MAX);
+    cluster.home_stores.iter_mut().for_each(HomeStore::commit);
     cluster.fail_over(2);
     assert!(cluster.home(page).frame(page).is_none_or(Frame::is_blank));
 }
@@ -350,7 +359,7 @@ fn mangled_deltas_from_a_peer_are_refused_or_harmless() {
     let (mut rng, mut cluster) = (ChaCha8Rng::seed_from_u64(1), Cluster::new());
     cluster.write(PageNumber(0), 1, false, |bytes| bytes[40..200].fill(1));
     let mut actions = Vec::new();
-    cluster.home_stores[0].stage(0, &mut actions);
+    cluster.home_stores[0].stage(&mut actions);
     let [Action::Send(_, page, Message::Changes(changes))] = &actions[..] else { panic!("{actions:?}") };
     let sound: Vec<u8> = postcard::from_bytes(&postcard::to_stdvec(changes).unwrap()).unwrap();
     let mut receive = |bytes: &[u8]| {
@@ -363,7 +372,7 @@ fn mangled_deltas_from_a_peer_are_refused_or_harmless() {
     for _ in 0..20_000 {
         let mut mangled = sound.clone();
         mangled[rng.random_range(4..sound.len())] = rng.random();
-        mangled[rng.random_range(12..sound.len())..].shuffle(&mut rng);
+        mangled[rng.random_range(8..sound.len())..].shuffle(&mut rng);
         let _ = receive(&mangled);
     }
     cluster.home_stores[HOLDER].commit();

@@ -26,6 +26,7 @@ mod image;
 mod intent;
 mod keeper;
 mod layout;
+mod manifest;
 mod message;
 mod paced_file;
 mod primary;

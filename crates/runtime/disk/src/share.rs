@@ -110,7 +110,7 @@ impl ShareWriter {
         };
         let file = BufWriter::with_capacity(BUFFER_BYTES, create().map_err(Error::on("write", &draft))?);
         let mut writer = Self { draft, file, checksum: Hasher::new(), unsynced_bytes: 0 };
-        writer.write(&postcard::to_stdvec(manifest).expect("a manifest can be encoded"))?;
+        writer.write(&manifest.encode())?;
         Ok(writer)
     }
 
@@ -173,7 +173,7 @@ impl ShareReader {
         let file =
             BufReader::with_capacity(BUFFER_BYTES, File::open(&path).map_err(Error::on("open", &path))?);
         let mut reader = Self { path, file, checksum: Hasher::new() };
-        let manifest = postcard::from_bytes::<Manifest>(&reader.read()?.unwrap_or_default()).ok();
+        let manifest = Manifest::decode(&reader.read()?.unwrap_or_default());
         let is_sound =
             |it: &Manifest| it.view.check().is_ok() && it.view.is_held() && it.view.member(it.node).is_some();
         match manifest.filter(is_sound) {

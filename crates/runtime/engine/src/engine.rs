@@ -343,6 +343,7 @@ impl Engine {
                 self.stop_world().enter(&self.cx, view, &mut deferred);
                 *self.deferred.lock() = deferred;
             }
+            Event::Repaired => _ = self.with_guest(Dispatcher::drop_degraded),
             Event::Seed => _ = self.with_guest(Dispatcher::begin_seeding),
             Event::DropUnseeded => {
                 tracing::warn!("a node lacks the room for this view's new parity, so none is made");

@@ -4,7 +4,7 @@
 //! misses to get through, one after another. Nothing that can wait should slow those down or undo them. So for a second:
 //!
 //! - only pages that are missed are rebuilt, since a sweep of the rest makes every miss wait milliseconds;
-//! - nothing is seeded, since staging runs before the guest, and commits wait for it;
+//! - nothing is seeded, for the same reason;
 //! - load control is off.
 //!
 //! But while output is held until the repair is done, the pause lasts as long as that. So the repair then waits only as long as the hold says.
@@ -94,7 +94,7 @@ impl RecoveryGrace {
     /// Takes all nodes' tally of the last epoch. Says whether another grace begins.
     pub fn handle_tally(&mut self, tally: &Tally, now: Duration) -> bool {
         self.is_repair_awaited = tally.is_repair_awaited;
-        // However long the epochs are, seeds go out in every other one.
+        // However long the epochs are, repair runs in every other one.
         self.ticks_to_renewal = self.ticks_to_renewal.saturating_sub(tally.elapsed.min(LENGTH_TICKS));
         self.ticks_to_prolong = self.ticks_to_prolong.saturating_sub(tally.elapsed);
         if self.ticks_to_prolong > 0 && tally.has_exchange && tally.is_link_slow {

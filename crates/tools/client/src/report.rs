@@ -170,6 +170,10 @@ impl Survey {
                 // Only a node that hangs knows why it is silent.
                 let awaited = best.awaited.iter().filter_map(|&node| best.roster.member(node));
                 awaited.for_each(|member| _ = canvass.ask(member.address));
+                // Each member knows only its own part of a repair.
+                if best.state == GuestState::Running && best.roster.protect && !best.protected {
+                    best.roster.assignments.iter().for_each(|it| _ = canvass.ask(it.member.address));
+                }
                 deadline = deadline.min(Instant::now() + SECOND_OPINION);
             }
         }

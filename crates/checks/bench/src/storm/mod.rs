@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 
 use crate::figures::{Figures, median};
-use crate::in_scratch_folder;
 use crate::toy::{Guest, Line};
+use crate::{floor, in_scratch_folder};
 pub use options::{Home, Options};
 use record::Record;
 
@@ -80,13 +80,26 @@ pub(crate) fn run_once(
         read_until(&mut guest, "pulse", &mut record.lines)?;
     }
     record.survivors = guest.state.members()?.len();
+    let repair_bytes = busiest_repair_bytes(&guest)?;
     guest.type_in("q")?;
     read_until(&mut guest, "ok", &mut record.lines)?;
     let outcome = guest.finish()?;
     let mut figures = record.figures()?;
+    let floor_s = floor::stream_seconds(repair_bytes)?;
+    figures.push(("busiest_repair_gb", repair_bytes as f64 / 1e9));
+    figures.push(("repair_vs_floor", (protected_at - fault_at).as_secs_f64() / floor_s));
     figures.push(("start_s", (record.lines[0].at - started).as_secs_f64()));
     figures.push(("mean_commit_ms", outcome.counter("commit_micros")? / outcome.counter("epochs")? / 1000.0));
     Ok(figures)
+}
+
+/// The most that any node has sent, or received, for the repair.
+fn busiest_repair_bytes(guest: &Guest) -> Result<u64> {
+    let status = guest.state.status()?;
+    let counts = status["nodes"].as_array().into_iter().flatten().map(|node| &node["dials"]["counts"]);
+    let both_ways =
+        counts.flat_map(|counts| [&counts["repair_bytes_sent"], &counts["repair_bytes_received"]]);
+    Ok(both_ways.filter_map(serde_json::Value::as_u64).max().unwrap_or(0))
 }
 
 /// Keeps every line up to the next that begins with `word`, and says when that one came.

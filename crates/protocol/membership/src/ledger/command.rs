@@ -40,6 +40,7 @@ pub(crate) enum Command {
 #[derive(Debug)]
 pub(crate) enum Change {
     Committed(Epoch),
+    Repaired,
     Entered(Arc<View>),
     Applied(Member),
     Departed(NodeId, Departure),

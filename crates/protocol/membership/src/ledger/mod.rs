@@ -143,6 +143,7 @@ impl Ledger {
         changes.push(Change::Committed(epoch));
         if staged.whole && !self.commits.whole {
             self.commits.whole = true;
+            changes.push(Change::Repaired);
             self.review();
         } else if staged.quiesced && self.quiescing {
             self.enter_due_view(changes);

@@ -118,6 +118,7 @@ impl Cluster {
             homes: Vec::new(),
             stripes: Vec::new(),
             inheritances: Vec::new(),
+            degraded: Vec::new(),
             hosts: Vec::new(),
             devices: NodeId(self.primary),
             replicas: replicas.iter().map(|&(id, seeded)| Replica { node: NodeId(id), seeded }).collect(),

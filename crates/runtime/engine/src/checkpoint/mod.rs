@@ -13,7 +13,7 @@ use spanvm_membership::Staged;
 use spanvm_policy::Heuristic;
 use spanvm_policy::{Report, WINDOW_TICKS};
 use spanvm_profile::Count;
-use spanvm_protection::{self as protection, Awaited, Epochs, Pace, Seeding, StagedShard, Step};
+use spanvm_protection::{self as protection, Awaited, Epochs, Pace, ReadWindow, StagedShard, Step};
 use spanvm_sync::{Level, Mutex};
 use spanvm_units::{Epoch, GuestTime, Lane, NodeId, VcpuId};
 use spanvm_vcpu::Part;
@@ -72,7 +72,7 @@ struct State {
     epochs: Epochs,
     shards: usize,
     pace: Pace,
-    seeding: Seeding,
+    read_window: ReadWindow,
     markers: Markers,
     kept: Kept,
     /// This node's parts as the cut found them, until all that was in flight to them has come.
@@ -82,9 +82,8 @@ struct State {
     committed_at: Duration,
     /// The guest's time once every node had cut the epoch that is being staged.
     staged_time: GuestTime,
-    /// How many pages each shard may seed in this epoch, and how many they have all sent.
-    seeds: usize,
-    sent_seeds: usize,
+    /// How many pages the repair has read between the last two stagings.
+    read_pages: usize,
     /// Whether this node had nothing left to seed or rebuild when it last staged.
     is_whole: bool,
     /// Whether the guest has done nothing here since the cut.
@@ -107,20 +106,19 @@ impl Checkpoints {
             true => Epochs::with_census(committed, shards),
             false => Epochs::new(committed, node.view.members.len() - 1, shards),
         };
-        let (markers, saving, seeds, sent_seeds, is_whole, is_quiesced, reports) = Default::default();
+        let (markers, saving, read_pages, is_whole, is_quiesced, reports) = Default::default();
         let state = State {
             epochs,
             shards,
             pace,
-            seeding: Seeding::new(undo_pages),
+            read_window: ReadWindow::new(undo_pages),
             markers,
             staged_time: kept.time,
             kept,
             saving,
             cut_at: now,
             committed_at: now,
-            seeds,
-            sent_seeds,
+            read_pages,
             is_whole,
             is_quiesced,
             reports,
@@ -180,7 +178,7 @@ impl Checkpoints {
 
     /// Rebuilding and seeding have stalled a vCPU.
     pub fn handle_stall(&mut self) {
-        self.0.get_mut().seeding.handle_stall();
+        self.0.get_mut().read_window.handle_stall();
     }
 
     /// When this node should end the epoch, if it can.
@@ -223,8 +221,6 @@ impl Checkpoints {
         is_quiesced: bool,
     ) -> usize {
         let (state, now) = (self.0.get_mut(), node.host_time());
-        let seeds = if node.policy.grace.defers_rebuild() { 0 } else { state.seeding.pages() };
-        state.seeds = seeds.div_ceil(state.shards);
         (state.saving, state.cut_at, state.is_quiesced) = (parts, now, is_quiesced);
         state.pace.handle_cut(written_pages, now);
         state.epochs.cut();
@@ -246,9 +242,10 @@ impl Checkpoints {
         Ok(state.kept.parts.stage(part, offset, piece)?)
     }
 
-    /// How many pages each shard may seed in the epoch that is being staged.
-    pub fn seeds_per_shard(&self) -> usize {
-        self.0.lock().seeds
+    /// How many pages each shard's repair may have asked for at once.
+    pub fn read_window_per_shard(&self) -> usize {
+        let state = self.0.lock();
+        state.read_window.pages().div_ceil(state.shards)
     }
 
     /// Takes an event, and every step that it allows.
@@ -260,9 +257,9 @@ impl Checkpoints {
             Event::Marker(lane, report) => markers::receive(node, epochs, lane, report)?,
             Event::Marked(lane, peers, report) => markers.aggregate(node, epochs, lane, peers, report)?,
             Event::MarkersDue(lane, count, report) => markers::expect(node, epochs, lane, count, report)?,
-            Event::ShardStaged(StagedShard { is_whole, seeds }) => {
+            Event::ShardStaged(StagedShard { is_whole, read_pages }) => {
                 epochs.handle_shard_staged(is_whole);
-                state.sent_seeds += seeds;
+                state.read_pages += read_pages;
             }
             Event::PeerStaged => state.count_report(node, out)?,
             Event::Committed(epoch) => state.commit(epoch, out),
@@ -276,17 +273,15 @@ impl Checkpoints {
     /// The epoch that has just committed had taken so much undo.
     pub fn handle_undo_freed(&self, node: &LocalNode, undo_bytes: usize) {
         let (state, now) = (&mut *self.0.lock(), node.host_time());
-        let (took, seeds) = (now - state.cut_at, std::mem::take(&mut state.sent_seeds));
+        let (took, read_pages) = (now - state.cut_at, std::mem::take(&mut state.read_pages));
         state.pace.handle_commit(undo_bytes, now);
-        if state.seeding.is_tried_by(seeds) {
-            state.seeding.handle_commit(state.pace.weighted_commit(now), state.pace.limit_pages());
-        }
+        state.read_window.handle_commit(state.pace.weighted_commit(now), read_pages);
         node.count(Count::CommitMicros, took.as_micros() as u64);
         tracing::debug!(
             lasted = ?state.cut_at - state.committed_at,
             ?took,
             limit_pages = state.pace.limit_pages(),
-            seeds,
+            read_pages,
             whole = state.is_whole,
             instructions = node.cx.meter.total(Count::Instructions),
             misses = node.cx.meter.total(Count::Misses),

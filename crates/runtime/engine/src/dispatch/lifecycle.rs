@@ -237,12 +237,17 @@ impl Dispatcher {
 
     /// Every holder of new parity has its room.
     pub fn begin_seeding(&self) {
-        self.memory(|memory| memory.hold_seeding(false));
+        self.memory(|memory| memory.begin_seeding());
     }
 
     /// One of them has not, so that parity is not made.
     pub fn drop_unseeded(&self) {
         self.memory(|memory| memory.drop_unseeded());
+    }
+
+    /// The view's repair is over on every node.
+    pub fn drop_degraded(&self) {
+        self.memory(|memory| memory.drop_degraded());
     }
 
     /// Stops or restarts the guest's work for the sake of a planned view.

@@ -184,8 +184,8 @@ impl Dispatcher {
 
     /// Says whether the shard has more to stage.
     fn stage_piece(&self, shard: usize) -> bool {
-        let seeds = self.checkpoints.seeds_per_shard();
-        let staged = self.memory(|memory| memory.stage_piece(shard, seeds));
+        let window_pages = self.checkpoints.read_window_per_shard();
+        let staged = self.memory(|memory| memory.stage_piece(shard, window_pages));
         staged.map(|staged| self.stage_own(Event::ShardStaged(staged))).is_none()
     }
 
@@ -258,7 +258,7 @@ impl Dispatcher {
         readings.placement = (0..node.view.shape.vcpus).map(|vcpu| (node.host_of(VcpuId(vcpu)), 1)).collect();
         let age = || node.host_time().saturating_sub(self.checkpoints.committed_at());
         readings.checkpoint_age = node.is_protected().then(age);
-        if node.view.stripes.iter().any(|stripe| !stripe.seeded) {
+        if !node.view.inheritances.is_empty() || node.view.stripes.iter().any(|stripe| !stripe.seeded) {
             readings.rebuild_pages = self.memory.rows_left() as u64;
         }
     }

@@ -238,6 +238,7 @@ impl Call<'_> {
         page: PageNumber,
         message: protection::Message,
     ) -> Result<(), Refused> {
+        self.node.count(Count::RepairBytesReceived, message.repair_bytes());
         Ok(self.change(page, |shard| shard.home.handle_store_message(page, message))?)
     }
 
@@ -348,13 +349,18 @@ impl Call<'_> {
     pub fn enter_view(&mut self) {
         let (view, defers_rebuild) =
             (self.node.view.with_stripes_of(self.node.id), self.node.policy.grace.defers_rebuild());
-        self.change_all(|shard| shard.home.enter_view(&view, defers_rebuild));
-        self.hold_seeding(!self.node.view.claimants().is_empty());
+        let awaits_claims = !self.node.view.claimants().is_empty();
+        self.change_all(|shard| shard.home.enter_view(&view, defers_rebuild, awaits_claims));
     }
 
-    /// Says whether new stripes must wait for their holders' claims.
-    pub fn hold_seeding(&mut self, is_held: bool) {
-        self.change_all(|shard| shard.home.hold_seeding(is_held));
+    /// New stripes no longer wait for their holders' claims.
+    pub fn begin_seeding(&mut self) {
+        self.change_all(|shard| shard.home.begin_seeding());
+    }
+
+    /// Forgets the stripes that the repair has replaced.
+    pub fn drop_degraded(&mut self) {
+        self.change_all(|shard| shard.home.drop_degraded());
     }
 
     /// Forgets the stripes that have waited in vain.
@@ -374,10 +380,10 @@ impl Call<'_> {
         self.memory.shards_to_cross.fetch_sub(1, SeqCst) == 1
     }
 
-    /// Stages a piece of a shard. After the last, and up to `seeds` seeds, says how that went.
-    pub fn stage_piece(&mut self, shard: usize, seeds: usize) -> Option<protection::StagedShard> {
+    /// Stages a piece of a shard. After the last, says how that went.
+    pub fn stage_piece(&mut self, shard: usize, read_window_pages: usize) -> Option<protection::StagedShard> {
         self.in_shard(shard, |shard| {
-            let staged = shard.home.stage_piece(shard.common.undo.piece(), seeds);
+            let staged = shard.home.stage_piece(shard.common.undo.piece(), read_window_pages);
             shard.settle();
             staged
         })

@@ -313,14 +313,12 @@ impl Home {
         }
     }
 
-    pub fn stage_piece(&mut self, piece: Piece, seeds: usize) -> Option<StagedShard> {
+    pub fn stage_piece(&mut self, piece: Piece, read_window_pages: usize) -> Option<StagedShard> {
         if self.store.stage_some(piece, &mut self.store_actions) {
             return None;
         }
-        let is_whole = self.store.stage(seeds, &mut self.store_actions);
-        let is_seed =
-            |action: &&_| matches!(action, protection::Action::Send(_, _, protection::Message::Seed(..)));
-        Some(StagedShard { is_whole, seeds: self.store_actions.iter().filter(is_seed).count() })
+        self.store.set_read_window(read_window_pages, &mut self.store_actions);
+        Some(self.store.stage(&mut self.store_actions))
     }
 
     pub fn commit(&mut self) {
@@ -331,11 +329,11 @@ impl Home {
         self.store.update_parity(piece)
     }
 
-    pub fn enter_view(&mut self, view: &View, defers_rebuild: bool) {
-        if defers_rebuild {
-            self.store.hold_background_rebuild();
-        }
+    pub fn enter_view(&mut self, view: &View, defers_rebuild: bool, awaits_claims: bool) {
+        self.store.hold_background_rebuild();
+        self.store.hold_seeding(awaits_claims);
         self.store.enter_view(view, &mut self.store_actions);
+        self.defer_rebuild(defers_rebuild);
     }
 
     pub fn defer_rebuild(&mut self, defers: bool) {
@@ -349,8 +347,12 @@ impl Home {
         self.store.rows_left()
     }
 
-    pub fn hold_seeding(&mut self, is_held: bool) {
-        self.store.hold_seeding(is_held);
+    pub fn begin_seeding(&mut self) {
+        self.store.begin_seeding(&mut self.store_actions);
+    }
+
+    pub fn drop_degraded(&mut self) {
+        self.store.drop_degraded();
     }
 
     pub fn drop_unseeded(&mut self) {
@@ -381,7 +383,10 @@ impl Home {
     pub fn act_for_store(&mut self, node: &LocalNode, undo: &UndoBudget) {
         for action in std::mem::take(&mut self.store_actions) {
             match action {
-                protection::Action::Send(to, page, message) => node.send(to, Message::Store(page, message)),
+                protection::Action::Send(to, page, message) => {
+                    node.count(Count::RepairBytesSent, message.repair_bytes());
+                    node.send(to, Message::Store(page, message))
+                }
                 protection::Action::Found(page) => {
                     for (from, request) in self.awaiting_rebuild.remove(&page).unwrap_or_default() {
                         report_if_refused(from, self.handle_request(node, undo, page, from, request));

@@ -19,6 +19,8 @@ pub const SHAPE: Shape = Shape {
 pub struct History {
     /// The nodes that have been lost, in order.
     lost: [Option<NodeId>; 2],
+    /// After the first loss, the node that may be lost next. Only its slabs get mirrors, since no other mirror would be used.
+    lost_next: Option<NodeId>,
     /// The last commit before the view.
     pub start: Epoch,
 }
@@ -32,13 +34,17 @@ impl History {
         NODES.into_iter().filter(move |&node| !self.lost.contains(&Some(node)))
     }
 
-    pub fn after_losing(mut self, node: NodeId, committed: Epoch) -> Self {
-        self.lost[self.losses()] = Some(node);
-        Self { start: committed, ..self }
+    /// What may follow if a node is lost now.
+    pub fn losses_of(mut self, node: NodeId, committed: Epoch) -> impl Iterator<Item = Self> {
+        let is_its_turn = self.lost_next.is_none_or(|next| next == node);
+        self.lost[self.losses().min(1)] = Some(node);
+        let next = move |lost_next| Self { start: committed, lost_next: Some(lost_next), ..self };
+        self.members().filter(move |_| is_its_turn).map(next)
     }
 
     pub fn view(self) -> View {
-        let view = self.lost.into_iter().flatten().fold(first_view(), fail_over);
+        let mut view = self.lost.into_iter().flatten().fold(first_view(), fail_over);
+        view.stripes.retain(|it| self.lost_next.is_none_or(|next| view.homes[it.slabs[0].index()] == next));
         let resume = Resume {
             epoch: self.start,
             vcpu_sources: Vec::new(),
@@ -69,10 +75,12 @@ fn first_view() -> View {
             id: StripeId(0),
             slabs: vec![SlabId(0), SlabId(1)],
             holder: NODES[2],
+            second_holder: None,
             seeded: true,
         }],
         devices: NODES[0],
         inheritances,
+        degraded: Vec::new(),
         hosts,
         replicas,
         backups,
@@ -89,10 +97,16 @@ fn fail_over(mut view: View, lost: NodeId) -> View {
         for &slab in &from.slabs {
             if view.homes[slab.index()] == lost {
                 view.homes[slab.index()] = from.holder;
-                view.inheritances.push(Inheritance { slab, from: Stripe { seeded: true, ..from.clone() } });
+                view.inheritances.extend(from.parities().map(|from| Inheritance { slab, from }));
             }
             let (id, holder) = (StripeId(1 + slab.0), view.peers_of(view.homes[slab.index()]).next());
-            view.stripes.extend(holder.map(|holder| Stripe { id, slabs: vec![slab], holder, seeded: false }));
+            view.stripes.extend(holder.map(|holder| Stripe {
+                id,
+                slabs: vec![slab],
+                holder,
+                second_holder: None,
+                seeded: false,
+            }));
         }
     }
     view

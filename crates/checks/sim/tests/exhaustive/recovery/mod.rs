@@ -5,7 +5,8 @@
 //! step, each page that can be used holds exactly the writes that were committed, and those of the present view.
 //!
 //! A loss happens when the log says so. What the nodes do in the old view after that, they could as well have
-//! done just before, so here they do nothing but enter the new one, each in its own time.
+//! done just before, so here they do nothing but enter the new one. A node that enters late is like one that enters
+//! at once and is slow afterwards, so all enter at once.
 
 mod atlas;
 mod history;
@@ -28,6 +29,8 @@ struct Bounds {
     epochs: [u64; 2],
     /// Whether a page may be written on another node than its home, and so come back after the home's cut.
     remote_writes: bool,
+    /// Whether a lost page may be demanded, ahead of its turn.
+    demands: bool,
 }
 
 type Route = (NodeId, NodeId, Lane);
@@ -50,7 +53,7 @@ enum Step {
     Write { by: NodeId, page: PageNumber, home: NodeId },
     Demand(NodeId, PageNumber),
     Cut(NodeId),
-    Lose(NodeId),
+    Lose(NodeId, History),
     Stage(NodeId),
     Deliver(Route),
     LogCommit,
@@ -70,13 +73,26 @@ impl Model for Recovery {
     type Step = Step;
 
     fn steps(&self, state: &State) -> Vec<Step> {
+        if let Some(route) = self.idle_message(state) {
+            return vec![Step::Deliver(route)];
+        }
+        // Only a loss can tell when the log commits, since each node learns of that in its own time.
+        if !state.protected && self.reports(state).is_some() {
+            return vec![Step::LogCommit];
+        }
         let mut steps = Vec::new();
         for node in state.history.members() {
             match self.in_view(state, node) {
                 Some(facts) => self.steps_of(state, node, facts, &mut steps),
-                None => steps.push(Step::Enter(node)),
+                None => return vec![Step::Enter(node)],
             }
-            steps.extend(state.protected.then_some(Step::Lose(node)));
+            steps.extend(
+                state
+                    .history
+                    .losses_of(node, state.committed)
+                    .filter(|_| state.protected)
+                    .map(|next| Step::Lose(node, next)),
+            );
         }
         let routes = state.in_flight.chunk_by(|a, b| a.0 == b.0).map(|messages| messages[0].0);
         steps.extend(routes.filter(|&(_, to, _)| self.in_view(state, to).is_some()).map(Step::Deliver));
@@ -97,8 +113,8 @@ impl Model for Recovery {
                 state.committed = state.committed.next();
                 return Ok(());
             }
-            Step::Lose(node) => {
-                state.lose(node);
+            Step::Lose(node, next) => {
+                state.lose(node, next);
                 return Ok(());
             }
             Step::Demand(node, page) => (node, Input::Demand(page)),
@@ -113,7 +129,7 @@ impl Model for Recovery {
 
     fn check(&mut self, state: &State, steps: &[Step]) -> Result<(), Flaw> {
         let is_optional = |step: &Step| {
-            matches!(step, Step::Write { .. } | Step::Demand(..) | Step::Cut(_) | Step::Lose(_))
+            matches!(step, Step::Write { .. } | Step::Demand(..) | Step::Cut(_) | Step::Lose(..))
         };
         let is_at_rest = steps.iter().all(is_optional);
         self.lone_survivals += usize::from(is_at_rest && state.history.losses() == 2);
@@ -136,6 +152,26 @@ impl Recovery {
         Some(self.atlas.facts(state.nodes[node.index()]?)).filter(|facts| facts.history == state.history)
     }
 
+    /// A message that is next on its lane, forces no cut, and does the same whenever it comes: a marker, which only allows
+    /// further steps; deltas, while no loss can follow; and a miss's read or answer, once no page is lost.
+    fn idle_message(&self, state: &State) -> Option<Route> {
+        let has_all_pages =
+            |node| self.in_view(state, node).is_some_and(|it| it.pages.iter().all(|page| page.1.is_some()));
+        let is_idle = |message: &Message| match message {
+            Message::Marker(_) => true,
+            Message::HomeStore(_, spanvm_protection::Message::Changes(_)) => !state.protected,
+            Message::HomeStore(..) => {
+                message.lane() == Lane::Pages && state.history.members().all(has_all_pages)
+            }
+            Message::Release(..) => false,
+        };
+        let mut next = state.in_flight.chunk_by(|a, b| a.0 == b.0).map(|messages| messages[0]);
+        next.find_map(|(route @ (_, to, _), input)| {
+            let Input::Receive(epoch, message) = self.atlas.input(input) else { return None };
+            (*epoch <= self.in_view(state, to)?.epochs.running() && is_idle(message)).then_some(route)
+        })
+    }
+
     fn steps_of(&self, state: &State, node: NodeId, facts: &Facts, steps: &mut Vec<Step>) {
         let (epochs, losses) = (&facts.epochs, state.history.losses());
         let last_epoch = Epoch(state.history.start.0 + self.bounds.epochs.get(losses).unwrap_or(&0));
@@ -153,7 +189,10 @@ impl Recovery {
         };
         for &(page, word) in &facts.pages {
             if word.is_none() {
-                steps.extend((!facts.demanded.contains(&page)).then_some(Step::Demand(node, page)));
+                steps.extend(
+                    (self.bounds.demands && !facts.demanded.contains(&page))
+                        .then_some(Step::Demand(node, page)),
+                );
             } else if may_write && !self.is_away(state, page) {
                 let writers = state.history.members().filter(can_be_granted);
                 steps.extend(writers.map(|by| Step::Write { by, page, home: node }));
@@ -207,10 +246,10 @@ impl State {
         self.in_flight.insert(self.in_flight.partition_point(|sent| sent.0 <= route), (route, input));
     }
 
-    fn lose(&mut self, node: NodeId) {
+    fn lose(&mut self, node: NodeId, next: History) {
         let surviving = self.bit_of(self.committed.next()) - 1;
         self.expected.iter_mut().for_each(|word| *word &= surviving);
-        self.history = self.history.after_losing(node, self.committed);
+        self.history = next;
         self.in_flight.clear();
         (self.nodes[node.index()], self.protected, self.writes) = (None, false, 0);
     }
@@ -226,17 +265,36 @@ fn explore(bounds: Bounds) {
     assert!(model.lone_survivals > 0);
 }
 
+const BEFORE_THE_LOSS: Bounds =
+    Bounds { writes: [3, 0], epochs: [2, 2], remote_writes: false, demands: true };
+const AFTER_THE_CUT: Bounds = Bounds { writes: [2, 1], epochs: [2, 2], remote_writes: true, demands: true };
+const DURING_REPAIR: Bounds = Bounds { writes: [2, 2], epochs: [1, 3], remote_writes: false, demands: true };
+
 #[test]
 fn a_loss_at_any_step_of_two_epochs_leaves_the_last_commit() {
-    explore(Bounds { writes: [3, 0], epochs: [2, 2], remote_writes: false });
+    explore(BEFORE_THE_LOSS);
 }
 
 #[test]
 fn a_page_that_comes_back_after_the_cut_belongs_to_its_writers_epoch() {
-    explore(Bounds { writes: [2, 1], epochs: [2, 2], remote_writes: true });
+    explore(Bounds { demands: false, ..AFTER_THE_CUT });
 }
 
 #[test]
 fn writes_during_rebuilding_and_seeding_survive_the_next_loss() {
-    explore(Bounds { writes: [2, 2], epochs: [1, 3], remote_writes: false });
+    explore(Bounds { demands: false, ..DURING_REPAIR });
+}
+
+#[test]
+fn a_page_that_is_demanded_beside_writes_is_rebuilt_as_committed() {
+    explore(Bounds { writes: [1, 1], epochs: [1, 2], ..AFTER_THE_CUT });
+}
+
+#[test]
+#[ignore = "it takes minutes and gigabytes"]
+fn pages_that_are_demanded_beside_many_writes_are_rebuilt_as_committed() {
+    std::thread::scope(|scope| {
+        scope.spawn(|| explore(AFTER_THE_CUT));
+        explore(DURING_REPAIR);
+    });
 }

@@ -10,8 +10,8 @@ use spanvm_units::{Epoch, Lane, NodeId, PAGE_BYTES, PageNumber};
 use super::history::{History, SHAPE};
 
 const POOL_PAGES: usize = 24;
-/// So that seeding takes several epochs.
-const SEEDS_PER_EPOCH: usize = 1;
+/// So that one read takes both rows of a slab. With a read for each, there are too many states.
+const READ_WINDOW_PAGES: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Message {
@@ -89,7 +89,10 @@ impl Node {
                 text
             }
         };
-        self.frames.iter().fold(format!("{:?} {:?}", self.facts, self.home_store), with_content)
+        let mut text = format!("{:?} {:?}", self.facts, self.home_store);
+        // The last field is a count that only the pace depends on.
+        text.truncate(text.rfind("read_pages").expect("a home store counts what it reads"));
+        self.frames.iter().fold(text, with_content)
     }
 
     pub fn handle(&mut self, input: &Input) -> Result<(), Violation> {
@@ -108,7 +111,7 @@ impl Node {
             Input::Cut => self.cut(),
             Input::Stage => {
                 self.facts.must_stage = false;
-                self.facts.epochs.handle_shard_staged(self.home_store.stage(SEEDS_PER_EPOCH, &mut actions));
+                self.facts.epochs.handle_shard_staged(self.home_store.stage(&mut actions).is_whole);
             }
             Input::Commit => self.commit(),
             Input::Enter(history) => self.enter(history, &mut actions),
@@ -168,7 +171,10 @@ impl Node {
             self.commit();
         }
         let view = history.view();
+        self.home_store.hold_background_rebuild();
         self.home_store.enter_view(&view, out);
+        self.home_store.set_read_window(READ_WINDOW_PAGES, out);
+        self.home_store.resume_background_rebuild(out);
         let at_home = (0..SHAPE.ram_pages).map(PageNumber).filter(|&page| view.home_of(page) == self.me);
         self.facts = Facts {
             history,

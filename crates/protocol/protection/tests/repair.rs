@@ -1,0 +1,269 @@
+//! A stripe of three slabs and two parities under random writes, misses, commits and losses, against a list of the writes.
+//!
+//! Any node may be lost at any step at which the stripe can spare it, so views interrupt every part of a repair.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use spanvm_memory::{Frame, PageBytes, Pool};
+use spanvm_protection::{Action, HomeStore, Message, Piece, Shard};
+use spanvm_units::{
+    Epoch, Inheritance, LINE_BYTES, Lane, Member, NodeId, PAGE_BYTES, PageNumber, Parity, Resume, Shape,
+    SlabId, Stripe, StripeId, View,
+};
+
+const SLABS: u32 = 3;
+const SLAB_PAGES: u32 = 16;
+const NODES: u32 = 10;
+/// Enough for the slabs and both parities.
+const LEAST_NODES: usize = 5;
+
+struct Node {
+    store: HomeStore,
+    committed: Epoch,
+    /// Whether it was whole, once it has staged the next epoch.
+    staged: Option<bool>,
+}
+
+struct Cluster {
+    rng: ChaCha8Rng,
+    view: View,
+    nodes: BTreeMap<NodeId, Node>,
+    /// `None` is a marker.
+    lanes: BTreeMap<Route, VecDeque<Option<(PageNumber, Message)>>>,
+    committed: Epoch,
+    is_whole: bool,
+    writes: Vec<(Epoch, PageNumber, PageBytes)>,
+    demanded: BTreeSet<PageNumber>,
+    /// How many views have had two lost slabs to rebuild.
+    pairs: usize,
+}
+
+type Route = (NodeId, NodeId, Lane);
+
+impl Cluster {
+    fn new(seed: u64) -> Self {
+        let shape = Shape { slab_pages: SLAB_PAGES, ..Shape::new(1, SLABS * SLAB_PAGES, 3, true) };
+        let member = |id| Member {
+            id: NodeId(id),
+            address: ([127, 0, 0, 1], 0).into(),
+            pid: 0,
+            budget_pages: 1024,
+            spill_pages: u32::MAX,
+            file_system: 0,
+        };
+        let view = spanvm_membership::first_view(shape, (1..=NODES).map(member).collect()).unwrap();
+        let pool = Arc::new(Pool::new(4096, None).unwrap());
+        let node = |id| {
+            let store = HomeStore::new(id, shape, Shard { number: 0, count: 1 }, pool.clone());
+            (id, Node { store, committed: Epoch(0), staged: None })
+        };
+        let (rng, nodes) = (ChaCha8Rng::seed_from_u64(seed), (1..=NODES).map(NodeId).map(node).collect());
+        let (lanes, committed, writes, demanded, pairs) = Default::default();
+        let mut cluster =
+            Self { rng, view, nodes, lanes, committed, is_whole: true, writes, demanded, pairs };
+        cluster.enter_view_with_new_stripe();
+        cluster
+    }
+
+    fn enter_view_with_new_stripe(&mut self) {
+        let free = self.nodes.keys().copied().filter(|node| !self.view.homes.contains(node));
+        let holders = free.choose_multiple(&mut self.rng, 2);
+        let (id, slabs) = (StripeId(self.view.id.0), (0..SLABS).map(SlabId).collect());
+        self.view.stripes = vec![Stripe {
+            id,
+            slabs,
+            holder: holders[0],
+            second_holder: Some(holders[1]),
+            seeded: self.is_whole,
+        }];
+        for id in Vec::from_iter(self.nodes.keys().copied()) {
+            let (view, window) = (self.view.clone(), self.rng.random_range(1..24));
+            self.call(id, |store, out| store.enter_view(&view, out));
+            self.call(id, |store, out| store.set_read_window(window, out));
+        }
+    }
+
+    fn node(&mut self, id: NodeId) -> &mut Node {
+        self.nodes.get_mut(&id).unwrap()
+    }
+
+    fn call<R>(&mut self, id: NodeId, call: impl FnOnce(&mut HomeStore, &mut Vec<Action>) -> R) -> R {
+        let mut actions = Vec::new();
+        let result = call(&mut self.node(id).store, &mut actions);
+        for action in actions {
+            match action {
+                Action::Send(to, page, message) => {
+                    self.lanes.entry((id, to, message.lane())).or_default().push_back(Some((page, message)))
+                }
+                Action::Found(page) => {
+                    self.demanded.remove(&page);
+                    self.checked_content(page);
+                }
+            }
+        }
+        result
+    }
+
+    fn checked_content(&self, page: PageNumber) -> PageBytes {
+        let store = &self.nodes[&self.view.home_of(page)].store;
+        let expected =
+            self.writes.iter().rfind(|write| write.1 == page).map_or([0; PAGE_BYTES], |write| write.2);
+        let found = store.frame(page).map_or([0; PAGE_BYTES], Frame::to_bytes);
+        assert!(!store.is_lost(page) && found == expected, "page {page} is wrong");
+        found
+    }
+
+    fn step(&mut self, may_write: bool) {
+        let id = *self.nodes.keys().choose(&mut self.rng).unwrap();
+        match self.rng.random_range(0..20) {
+            0..3 if may_write => self.write(),
+            3..6 => self.stage(id),
+            6..9 => self.learn_commit(id),
+            9 => _ = self.node(id).store.update_parity(Piece::of_bytes(1)),
+            _ => self.deliver(),
+        }
+        self.commit_if_staged();
+    }
+
+    fn write(&mut self) {
+        let page = PageNumber(self.rng.random_range(0..SLABS * SLAB_PAGES));
+        let home = self.view.home_of(page);
+        if self.node(home).store.is_lost(page) {
+            self.demanded.insert(page);
+            return self.call(home, |store, out| store.demand(page, out));
+        }
+        let (mut content, node) = (self.checked_content(page), self.nodes.get_mut(&home).unwrap());
+        let epoch = Epoch(node.committed.0 + 1 + u64::from(node.staged.is_some()));
+        let (offset, way) = (self.rng.random_range(0..4) * LINE_BYTES, self.rng.random_range(0..3));
+        match self.rng.random_range(0..4) {
+            0 if way > 0 => content.fill(0),
+            1 if way > 0 => self.rng.fill(&mut content[..]),
+            _ => self.rng.fill(&mut content[offset..][..11]),
+        }
+        match way {
+            0 => node.store.take_back_line(
+                page.line_at(offset),
+                epoch,
+                content[offset..].first_chunk().unwrap(),
+            ),
+            1 => node.store.take_back(page, epoch, &content),
+            _ => node.store.frame_to_write(page, epoch).write(0, &content),
+        }
+        node.store.shed_if_blank(page);
+        self.writes.push((epoch, page, content));
+    }
+
+    /// Only a lane that has something in it needs a marker.
+    fn stage(&mut self, id: NodeId) {
+        if self.nodes[&id].staged.is_none()
+            && self.nodes.values().all(|node| node.committed == self.committed)
+        {
+            self.node(id).staged = Some(self.call(id, |store, out| store.stage(out).is_whole));
+            let own = self.lanes.iter_mut().filter(|((from, _, lane), _)| (*from, *lane) == (id, Lane::Bulk));
+            own.for_each(|(_, queue)| queue.push_back(None));
+        }
+    }
+
+    fn deliver(&mut self) {
+        let Some((&(_, to, _), queue)) = self.lanes.iter_mut().choose(&mut self.rng) else { return };
+        if let Some((page, message)) = queue.pop_front().flatten() {
+            self.call(to, |store, out| store.handle_message(page, message, out).unwrap());
+        }
+        self.lanes.retain(|_, queue| !queue.is_empty());
+    }
+
+    fn commit_if_staged(&mut self) {
+        let have_staged =
+            self.nodes.values().all(|node| node.committed == self.committed && node.staged.is_some());
+        if have_staged && self.lanes.values().flatten().all(Option::is_some) {
+            self.committed = self.committed.next();
+            self.is_whole |= self.nodes.values().all(|node| node.staged == Some(true));
+        }
+    }
+
+    fn learn_commit(&mut self, id: NodeId) {
+        let node = self.nodes.get_mut(&id).unwrap();
+        if node.committed < self.committed {
+            node.store.commit();
+            (node.committed, node.staged) = (self.committed, None);
+        } else if self.is_whole {
+            node.store.drop_degraded();
+        }
+    }
+
+    /// Loses a node, unless the stripe would then have more lost slabs than parities.
+    fn lose_a_node(&mut self) {
+        let (lost, mut view) =
+            (*self.nodes.keys().choose(&mut self.rng).unwrap(), self.view.successor(self.is_whole));
+        let mut spare: Vec<Parity> =
+            view.stripes.iter().filter(|it| it.seeded).flat_map(Stripe::parities).collect();
+        spare.append(&mut view.degraded);
+        spare.retain(|parity| parity.holder != lost);
+        view.inheritances.retain(|inheritance| inheritance.from.holder != lost);
+        if let Some(slab) = view.homes.iter().position(|&home| home == lost) {
+            let Some(from) = (!spare.is_empty()).then(|| spare.remove(0)) else { return };
+            view.homes[slab] = from.holder;
+            view.inheritances.push(Inheritance { slab: SlabId(slab as u32), from });
+        }
+        self.nodes.remove(&lost);
+        for id in Vec::from_iter(self.nodes.keys().copied()) {
+            self.learn_commit(id);
+            self.node(id).staged = None;
+        }
+        let (epoch, devices_source) = (self.committed, view.devices);
+        let resume = Resume { epoch, vcpu_sources: Vec::new(), devices_source, is_held: false, failovers: 0 };
+        self.pairs += usize::from(view.inheritances.len() == 2);
+        self.writes.retain(|write| write.0 <= epoch);
+        (self.lanes, self.demanded, self.is_whole) = Default::default();
+        self.view = View { degraded: spare, resume: Some(resume), ..view };
+        self.enter_view_with_new_stripe();
+    }
+}
+
+#[test]
+fn no_committed_write_is_lost_wherever_a_view_interrupts_a_repair() {
+    let mut pairs = 0;
+    for seed in 0..600 {
+        println!("seed {seed}");
+        let mut cluster = Cluster::new(seed);
+        while cluster.nodes.len() > LEAST_NODES {
+            let most_steps = 1 << cluster.rng.random_range(0..12);
+            (0..cluster.rng.random_range(0..most_steps)).for_each(|_| cluster.step(true));
+            cluster.lose_a_node();
+        }
+        let is_repaired = (0..100_000).any(|_| {
+            cluster.step(false);
+            cluster.is_whole
+        });
+        assert!(is_repaired && cluster.demanded.is_empty());
+        assert!(cluster.nodes.values().all(|node| node.store.rows_left() == 0));
+        (0..SLABS * SLAB_PAGES).for_each(|page| _ = cluster.checked_content(PageNumber(page)));
+        pairs += cluster.pairs;
+    }
+    assert!(pairs > 100, "only {pairs} views had two slabs to rebuild");
+}
+
+#[test]
+fn repair_needs_no_commit_and_reads_just_what_it_said_was_left() {
+    let mut cluster = Cluster::new(1);
+    for page in (0..SLABS * SLAB_PAGES).map(PageNumber) {
+        cluster.node(cluster.view.home_of(page)).store.take_back(page, Epoch(1), &[7; PAGE_BYTES]);
+        cluster.writes.push((Epoch(1), page, [7; PAGE_BYTES]));
+    }
+    while cluster.view.inheritances.is_empty() {
+        (0..5000).for_each(|_| cluster.step(false));
+        cluster.lose_a_node();
+    }
+    let left = |cluster: &Cluster| cluster.nodes.values().map(|node| node.store.rows_left()).sum::<usize>();
+    let announced = left(&cluster);
+    while !cluster.lanes.is_empty() {
+        cluster.deliver();
+    }
+    let staged = Vec::from_iter(cluster.nodes.values_mut().map(|node| node.store.stage(&mut Vec::new())));
+    assert!(staged.iter().all(|shard| shard.is_whole));
+    assert_eq!((staged.iter().map(|shard| shard.read_pages).sum(), left(&cluster)), (announced, 0));
+}

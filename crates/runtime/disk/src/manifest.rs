@@ -1,0 +1,89 @@
+//! The stored form of a share's [`Manifest`].
+//!
+//! Snapshots outlive releases, and a [`View`] changes between them. So these types must never change.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use spanvm_units::{Member, NodeId, Replica, Resume, Shape, SlabId, Stripe, StripeId, View, ViewId};
+
+use crate::Manifest;
+
+#[derive(Serialize, Deserialize)]
+struct StoredManifest {
+    version: u32,
+    node: NodeId,
+    id: ViewId,
+    shape: StoredShape,
+    members: Vec<Member>,
+    homes: Vec<NodeId>,
+    stripes: Vec<(StripeId, Vec<SlabId>, NodeId, bool)>,
+    /// Always zero, since a held view has nothing to repair.
+    inheritances: u8,
+    hosts: Vec<NodeId>,
+    devices: NodeId,
+    replicas: Vec<Replica>,
+    backups: BTreeMap<NodeId, NodeId>,
+    resume: Option<Resume>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredShape {
+    vcpus: u16,
+    ram_pages: u32,
+    slab_pages: u32,
+    protect: bool,
+    interpret: bool,
+    disk_pages: u32,
+    allows_hub: bool,
+}
+
+impl Manifest {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let View { id, shape, members, homes, stripes, hosts, devices, replicas, backups, resume, .. } =
+            View::clone(&self.view);
+        let Shape { vcpus, ram_pages, slab_pages, protect, interpret, disk_pages, allows_hub } = shape;
+        let stored = StoredManifest {
+            version: self.version,
+            node: self.node,
+            id,
+            shape: StoredShape { vcpus, ram_pages, slab_pages, protect, interpret, disk_pages, allows_hub },
+            members,
+            homes,
+            stripes: stripes.into_iter().map(|it| (it.id, it.slabs, it.holder, it.seeded)).collect(),
+            inheritances: 0,
+            hosts,
+            devices,
+            replicas,
+            backups,
+            resume,
+        };
+        postcard::to_stdvec(&stored).expect("a manifest can be encoded")
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let stored: StoredManifest = postcard::from_bytes(bytes).ok()?;
+        let StoredShape { vcpus, ram_pages, slab_pages, protect, interpret, disk_pages, allows_hub } =
+            stored.shape;
+        let stripe = |(id, slabs, holder, seeded)| Stripe { id, slabs, holder, second_holder: None, seeded };
+        let view = View {
+            id: stored.id,
+            shape: Shape { vcpus, ram_pages, slab_pages, protect, interpret, disk_pages, allows_hub },
+            members: stored.members,
+            homes: stored.homes,
+            stripes: stored.stripes.into_iter().map(stripe).collect(),
+            inheritances: Vec::new(),
+            degraded: Vec::new(),
+            hosts: stored.hosts,
+            devices: stored.devices,
+            replicas: stored.replicas,
+            backups: stored.backups,
+            resume: stored.resume,
+        };
+        (stored.inheritances == 0).then(|| Self {
+            version: stored.version,
+            node: stored.node,
+            view: view.into(),
+        })
+    }
+}
