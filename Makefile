@@ -4,6 +4,7 @@
 PREFIX := /usr/local
 GUESTS := build/guest
 TEST := $(if $(shell command -v cargo-nextest),cargo nextest run --no-fail-fast,cargo test --no-fail-fast)
+GIGABYTES := cargo test --locked --workspace --test command -- --ignored --test-threads 1 gigabytes::
 # The reproducers make namespaces and file systems of their own.
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 
@@ -90,10 +91,15 @@ fuzzers: toy
 
 test: lint all fuzzers planted
 	$(TEST) --locked --workspace
+	$(GIGABYTES)
 	target/release/spanvm-verify
 	target/release/spanvm-verify --planted $(QUICK_PLANTS)
 	$(AS_ROOT) tests/defects/run
 	target/release/spanvm-bench demo
+
+# One stage of `make test`. It needs 15 GB of free disk.
+test-gigabytes: programs linux
+	$(GIGABYTES)
 
 # Apart from the other tests, because installing its image's packages takes minutes.
 test-tools: programs tools
@@ -126,5 +132,5 @@ protocol: packages
 clean:
 	rm -rf build target fuzz/target
 
-.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools sysroot stock-linux planted lint check audit test test-tools promises prove-promises demo install deb protocol clean
+.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools sysroot stock-linux planted lint check audit test test-gigabytes test-tools promises prove-promises demo install deb protocol clean
 .DELETE_ON_ERROR:

@@ -52,6 +52,8 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [given-up-copy-alone](given-up-copy-alone.md) | `recover-disk --from` gave the copy that the devices' node had given up, and exited 0 | mended |
 | [join-without-spill-room](join-without-spill-room.md) | A healthy node joined, and the guest was lost | mended |
 | [large-devices-checkpoint](large-devices-checkpoint.md) | One death ended a protected guest whose output was waiting | mended |
+| [large-sync-loses-the-guest](large-sync-loses-the-guest.md) | A large `sync` lost the guest | mended |
+| [zeros-time-out-write-back](zeros-time-out-write-back.md) | A long run of zeros timed the write-back out | mended |
 | [little-damage-in-a-rebuild](little-damage-in-a-rebuild.md) | One damaged page of a spill file lost the guest during a rebuild | mended |
 | [older-snapshot-resumed](older-snapshot-resumed.md) | The first of two snapshots was resumed | mended |
 | [one-loss-without-spill-room](one-loss-without-spill-room.md) | After one loss, the other nodes exited one by one | mended |
@@ -105,6 +107,9 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [full-state-folder-drops-stdin](full-state-folder-drops-stdin.md) | A piece of stdin was lost when the state folder filled | mended |
 | [grown-disk-cannot-be-read](grown-disk-cannot-be-read.md) | `spanvm cp` called a disk damaged that had just grown | mended |
 | [hangup-leaves-a-hole](hangup-leaves-a-hole.md) | A client that detached left zeros in a script's log | mended |
+| [checkpoint-has-other-bytes](checkpoint-has-other-bytes.md) | After a power cut, `cp` gave another file's bytes, or lacked synced files | mended |
+| [cpus-beyond-the-kernel](cpus-beyond-the-kernel.md) | `--cpus 520` gave a job 512, in silence | mended |
+| [root-disk-out-of-inodes](root-disk-out-of-inodes.md) | 270,000 small inputs filled a disk of 16 GiB | mended |
 | [kept-disk-gives-wrong-bytes](kept-disk-gives-wrong-bytes.md) | `spanvm cp` exited 0 and gave another file's bytes | mended |
 | [killed-client-beside-a-writer](killed-client-beside-a-writer.md) | `attach` asked for a sound log to be cut, although no power had been lost | mended |
 | [killed-client-leaves-a-hole](killed-client-leaves-a-hole.md) | A killed client left zeros in a log for good | mended |

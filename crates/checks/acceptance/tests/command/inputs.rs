@@ -78,6 +78,16 @@ fn disk_grows_to_its_scratch_size_and_is_still_whole_after_a_loss() {
 }
 
 #[test]
+fn disk_grows_by_itself_for_more_inputs_than_it_has_inodes() {
+    let sandbox = Sandbox::new();
+    make_small_image(&sandbox);
+    fs::create_dir(sandbox.path("many")).unwrap();
+    (0..17_000).for_each(|number| fs::write(sandbox.path(&format!("many/{number}")), "").unwrap());
+    let job = ["--image=small", "--in=many", "--", "sh", "-c", "ls -U many | wc -l"];
+    assert_eq!(succeed(&sandbox, sandbox.spanvm("run").args(job)).stdout, "17000\n");
+}
+
+#[test]
 fn disk_grows_by_itself_for_large_inputs() {
     let sandbox = Sandbox::new();
     make_small_image(&sandbox);

@@ -14,6 +14,7 @@ mod escapes;
 mod faults;
 mod finding;
 mod formats;
+mod gigabytes;
 mod habits;
 mod inputs;
 mod install;
