@@ -21,7 +21,17 @@ spanvm's own messages go the same way, since zeros in one of them spoil a log as
 The source is recorded once, before it is read: a file's inode, size, time and position, or a pipe's inode and boot. Nothing is hashed or synced while it is read. The next client of a file reads the
 last 4 MiB again, since a loss of power may have damaged the spool. A terminal, a socket or a device can lose a read with its client, so it needs `--new-stdin`, unless nothing was ever typed.
 
+## Cost
+
+Seconds for a run that moves 150 MiB, on three nodes and four cores of a busy host: the median and range of eight alternate runs. The newer build has other changes too.
+
+| | `a5f9634` | Now |
+|---|---|---|
+| Stdin from a file | 3.30 (2.86 to 3.89) | 3.65 (2.78 to 4.75) |
+| Stdout to a file | 4.34 (3.86 to 5.67) | 4.63 (3.55 to 5.98) |
+
+The loop that reads stdin is unchanged, so its difference is not explained, and lies within the spread. Output is now written twice, once to the record.
+
 ## What is left
 
-A restored state folder shows itself when the guest has forgotten bytes that it asks for, or when the file goes on as the stream does. If the newer client died before its first acknowledgment, and the backup
-is from a clean end or from before any output, neither may show, and that client's writes come again. The same holds for what it had read ahead from a pipe. Mending that needs the guest to count its clients.
+A [restored state folder](bugs/restored-folder-repeats-output.md) does not always show its age. A pipe has no tail to ask, so after a loss of power it is told the offset, and not refused.

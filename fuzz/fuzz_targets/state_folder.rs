@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use damage::{Edit, damaged};
-use spanvm_client::outlet::{Kind, Outlet};
+use spanvm_client::outlet::{self, Outlet};
 use spanvm_client::{StateFolder, Subject, status};
 use spanvm_control::Roster;
 use spanvm_control::folder::{NodeFolder, load_json};
@@ -61,7 +61,7 @@ fn names_a_folder(bytes: &[u8]) -> bool {
 fn outlet(folder: &Path, edits: &[Edit]) {
     let open = || {
         let target = File::options().create(true).append(true).open(folder.join("stdout")).unwrap();
-        Outlet::open(vec![(target, folder.join("record"))], Kind::Job)
+        Outlet::open(vec![(target, folder.join("record"))], outlet::Kind::Job)
     };
     open().unwrap()[0].pass(0, b"some").unwrap();
     // A ledger of format version 1, with one extent.
