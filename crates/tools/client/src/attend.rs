@@ -216,7 +216,7 @@ impl Client {
             // If this cannot be saved, the root disk is kept although it need not be.
             let _ = self.state.set_holds_results(false);
         }
-        if matches!(outcome, Ok(Outcome::Finished { .. }) | Err(Error::Lost(_))) {
+        if matches!(outcome, Ok(Outcome::Finished { .. })) {
             ending::note_last_view(&self.state);
         }
         // This hands the host the last bytes of its connections.
