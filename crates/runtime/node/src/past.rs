@@ -98,9 +98,9 @@ fn save(node: &Node, guests: &[(RunId, ViewId)]) -> io::Result<()> {
         // The next view must not wait behind a slow sync.
         let folder = File::open(&node.folder.0)?;
         let sync = move || file.sync_all().and_then(|()| folder.sync_all());
-        std::thread::spawn(move || {
-            sync().inspect_err(|error| tracing::warn!("cannot sync its past: {error}"))
-        });
+        // Linux refuses a new thread while the node starts its next life, and a panic would end that life too.
+        std::thread::Builder::new()
+            .spawn(move || sync().inspect_err(|error| tracing::warn!("cannot sync its past: {error}")))?;
     }
     Ok(())
 }
