@@ -193,7 +193,11 @@ impl<F: FarPage> Home<F> {
 
     /// What a vCPU has prepared, and in which epoch. To commit it, apply it before [`Home::handle_decided`].
     pub fn prepared(&self, holder: HolderId) -> Option<(Epoch, Arc<Proposal>)> {
-        self.prepared.get(&holder).cloned()
+        let (epoch, proposal) = self.prepared.get(&holder)?;
+        for Change { line, .. } in proposal.changes().filter(Change::writes) {
+            self.page(line.page(), Access::Read).inspect(|content| content.expect(line));
+        }
+        Some((*epoch, proposal.clone()))
     }
 
     /// Ends a vCPU's holds, if it has any. Returns the pages for which to call [`Home::poll_release`].

@@ -12,6 +12,9 @@ use spanvm_units::{Access, NodeId, PageNumber};
 
 use crate::{BY_LINES, Need, PageMap, Violation};
 
+/// The holder that stands for all chunks, which use a page at its home.
+pub const BY_CHUNKS: NodeId = NodeId(BY_LINES.0 - 1);
+
 /// What a home must send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum HomeAction {
@@ -42,7 +45,7 @@ pub enum HomeAction {
 pub struct Directory {
     /// The home, and then [`BY_LINES`].
     own: [NodeId; 2],
-    /// The pages that only the home or their own lines hold, which are most, at a byte each.
+    /// The pages that only the home, their own lines or chunks hold, which are most, at a byte each.
     at_home: PageMap<AtHome>,
     abroad: FxHashMap<PageNumber, Holders>,
     /// Never empty. The recalls for the first request have been sent.
@@ -53,6 +56,7 @@ pub struct Directory {
 enum AtHome {
     Whole(Access),
     ByLines(Access),
+    ByChunks(Access),
     /// Both read it.
     Both,
 }
@@ -193,6 +197,7 @@ impl Directory {
         match at_home {
             AtHome::Whole(access) => (access, &self.own[..1]),
             AtHome::ByLines(access) => (access, &self.own[1..]),
+            AtHome::ByChunks(access) => (access, &[BY_CHUNKS]),
             AtHome::Both => (Access::Read, &self.own),
         }
     }
@@ -202,6 +207,7 @@ impl Directory {
             [] => {}
             [only] if only == self.own[0] => self.at_home.insert_in_run(page, AtHome::Whole(access)),
             [BY_LINES] => self.at_home.insert_in_run(page, AtHome::ByLines(access)),
+            [BY_CHUNKS] => self.at_home.insert_in_run(page, AtHome::ByChunks(access)),
             _ if nodes[..] == self.own => self.at_home.insert_in_run(page, AtHome::Both),
             _ => drop(self.abroad.insert(page, (access, nodes))),
         }

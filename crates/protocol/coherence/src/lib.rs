@@ -21,7 +21,7 @@ mod lines;
 mod page_cache;
 mod page_map;
 
-pub use directory::{Directory, HomeAction};
+pub use directory::{BY_CHUNKS, Directory, HomeAction};
 pub use lines::{
     BY_LINES, HolderId, LineAction, LineDirectory, LineHolder, LineHolderAction, LineRequest, Need, Ways,
 };

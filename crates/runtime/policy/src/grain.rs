@@ -10,11 +10,13 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64};
+use std::time::Duration;
 
 use spanvm_memory::sparse_table;
 use spanvm_units::{Access, GuestTime, LINE_BYTES, LineNumber, PAGE_BYTES, PageNumber};
 
 use crate::Renting;
+use crate::regions::Regions;
 use crate::splitting::Splits;
 
 /// The price of a page, in lines.
@@ -60,14 +62,14 @@ pub enum LineUse {
     Adaptive,
     /// For three pages in four, and for the others unless they have been bought since they last changed hands. This is for tests.
     Eager,
-    /// As `Adaptive`, but the lines stay at their homes, and programs use them in chunks that commit by value.
+    /// As `Adaptive`, but spread vCPUs leave the lines at their homes, and use them in chunks that commit by value.
     Chunks,
     /// As `Eager`, in chunks. This is for tests.
     EagerChunks,
 }
 
 impl LineUse {
-    /// Whether lines are used in chunks, and never owned.
+    /// Whether lines may be used in chunks.
     pub fn are_in_chunks(self) -> bool {
         matches!(self, Self::Chunks | Self::EagerChunks)
     }
@@ -86,6 +88,8 @@ pub struct Grains {
     rents: Box<[AtomicU16]>,
     /// With chunks, how often each page has been taken away since it was bought. Each time makes it four times as dear.
     strikes: Box<[AtomicU8]>,
+    regions: Regions,
+    is_gathered: bool,
     window_fetches: u64,
     fetches: Fetches,
     /// Whether any page is rented.
@@ -114,6 +118,8 @@ impl Grains {
             states: sparse_table(count),
             strikes: sparse_table(if usage.are_in_chunks() { count } else { 0 }),
             rents: sparse_table(count.min(window_fetches * RENTS_PER_WINDOW_FETCH)),
+            is_gathered: false,
+            regions: Regions::new(if usage.are_in_chunks() { ram_pages } else { 0 }),
             window_fetches: window_fetches as u64,
             fetches: Fetches::default(),
             renting: Renting::new(cache_pages),
@@ -133,7 +139,7 @@ impl Grains {
 
     /// A page has come whole, whatever the advice was.
     pub fn on_grant(&self, page: PageNumber) {
-        let stays_far = self.usage.are_in_chunks() && self.state(page) == CONTESTED;
+        let stays_far = self.are_far() && self.state(page) == CONTESTED;
         if self.state(page) != BOUGHT && !stays_far {
             self.set(page, WHOLE);
         }
@@ -141,8 +147,10 @@ impl Grains {
 
     /// Another node has taken a page. If that happens while this one rents, it is likely to be taken again, and so costs twice.
     pub fn on_rivals_recall(&self, page: PageNumber) {
-        if let Some(strikes) = entry(&self.strikes, page).filter(|_| self.state(page) == BOUGHT) {
-            strikes.store(MOST_STRIKES.min(strikes.load(Relaxed) + u8::from(self.renting.is_on())), Relaxed);
+        if let Some(strikes) =
+            entry(&self.strikes, page).filter(|_| self.are_far() && self.state(page) == BOUGHT)
+        {
+            strikes.store(MOST_STRIKES.min(strikes.load(Relaxed) + 1), Relaxed);
         }
         self.set(page, if self.renting.is_on() { CONTESTED } else { LOST });
     }
@@ -170,6 +178,7 @@ impl Grains {
         let rent = match self.usage {
             usage if usage.is_eager() => 1,
             _ if self.continues_sweep(line) => PRICE,
+            _ if self.regions.is_scattered(line.page()) => return,
             _ => BLOCKING_RENT,
         };
         self.pay(line.page(), rent);
@@ -197,6 +206,41 @@ impl Grains {
         self.renting.on_fetches(lines);
     }
 
+    /// Whether the pages that are rented are far, so that programs use them in chunks. Gathered vCPUs own their lines, since
+    /// none is recalled, and they have no time to spare for commits.
+    pub fn are_far(&self) -> bool {
+        self.usage == LineUse::EagerChunks
+            || self.usage == LineUse::Chunks && !self.is_gathered && self.renting.is_on()
+    }
+
+    /// Whether this node fetches so many lines that the vCPUs should try chunks, or go on with them.
+    pub fn calls_for_chunks(&self) -> bool {
+        self.usage == LineUse::Chunks && self.renting.is_busy()
+    }
+
+    /// Some node does.
+    pub(crate) fn on_call_for_chunks(&self) {
+        if !self.is_gathered {
+            self.renting.join();
+        }
+    }
+
+    /// The vCPUs have moved.
+    pub(crate) fn on_move(&mut self, is_gathered: bool) {
+        self.is_gathered = is_gathered;
+    }
+
+    /// A chunk has written a line of a page.
+    pub fn on_far_write(&self, page: PageNumber) {
+        self.regions.handle_write(page);
+    }
+
+    /// Time has passed.
+    pub fn on_time(&self, now: Duration, is_gathered: bool) {
+        self.regions.handle_time(now);
+        self.renting.on_time(now, is_gathered);
+    }
+
     /// How a page should be fetched now.
     pub fn of(&self, page: PageNumber) -> Grain {
         if self.is_rented(page) || self.is_split(page) || self.is_always_rented(page) {
@@ -221,7 +265,9 @@ impl Grains {
         let window = ((fetches / self.window_fetches) as u16) << RENT_BITS;
         let paid = rent + if (old ^ window) >> RENT_BITS == 0 { old - window } else { 0 };
         entry.store(if paid >= PRICE { 0 } else { window + paid }, Relaxed);
-        let strikes = self::entry(&self.strikes, page).map_or(0, |strikes| strikes.load(Relaxed));
+        let strikes = self::entry(&self.strikes, page)
+            .filter(|_| self.are_far())
+            .map_or(0, |strikes| strikes.load(Relaxed));
         if paid >= PRICE
             && (fetches.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32).is_multiple_of(1 << (2 * strikes))
         {
@@ -237,13 +283,17 @@ impl Grains {
     fn continues_sweep(&self, line: LineNumber) -> bool {
         let neighbours = [-1, 1].map(|step| PageNumber(line.page().0.wrapping_add_signed(step)));
         [0, PAGE_BYTES - LINE_BYTES].contains(&line.offset())
-            && neighbours.into_iter().any(|page| self.state(page) >= WHOLE)
+            && neighbours.into_iter().any(|page| self.is_whole(page))
+    }
+
+    fn is_whole(&self, page: PageNumber) -> bool {
+        self.state(page) == BOUGHT || self.state(page) == WHOLE && !self.regions.is_scattered(page)
     }
 
     fn is_rented(&self, page: PageNumber) -> bool {
         match self.state(page) {
             BOUGHT => false,
-            state => self.usage.is_eager() || state != WHOLE && self.renting.is_on(),
+            _ => self.usage.is_eager() || self.renting.is_on() && !self.is_whole(page),
         }
     }
 

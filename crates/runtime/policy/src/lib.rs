@@ -21,6 +21,7 @@ mod placement;
 mod policy;
 mod quantum;
 mod recent_pages;
+mod regions;
 mod renting;
 mod retention;
 mod runahead;

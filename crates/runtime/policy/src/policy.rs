@@ -179,6 +179,9 @@ impl Policy {
     pub fn on_tally(&self, tally: &Tally) {
         self.limits_dirtying.store(tally.is_output_pressing && !tally.is_repairing, Relaxed);
         self.has_booted.fetch_or(tally.has_booted, Relaxed);
+        if tally.is_busy_with_lines {
+            self.grains.on_call_for_chunks();
+        }
         if self.switches.forces_turns && tally.offer.is_none() {
             return self.turns.force();
         }
@@ -193,6 +196,7 @@ impl Policy {
 
     /// The vCPUs have moved between nodes.
     pub fn on_move(&mut self, now: Duration, was_gathered: bool) {
+        self.grains.on_move(self.placer.next().0.is_some());
         match self.placer.next().0 {
             Some(_) => self.grains.renting.on_gathering(),
             None if !was_gathered => return,
@@ -347,7 +351,7 @@ impl Policy {
             && !history.timesheet.is_stalled()
             && !self.turns.are_taken()
             && !self.working_set.is_link_slow();
-        if self.switches.lines.are_in_chunks() {
+        if self.grains.are_far() {
             if miss.line.is_some() && self.is_far(page) {
                 return Advice::Chunk;
             }
@@ -423,7 +427,7 @@ impl Policy {
     /// A page has been recalled from this node.
     pub fn on_recall(&self, page: PageNumber, is_gathered: bool) {
         self.contested.add(page);
-        if is_gathered && !self.switches.lines.are_in_chunks() {
+        if is_gathered && !self.grains.are_far() {
             self.grains.on_loss(page)
         } else {
             self.grains.on_rivals_recall(page)

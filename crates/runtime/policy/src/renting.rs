@@ -26,6 +26,10 @@ const RELAPSE: Duration = Duration::from_secs(8);
 /// Renting ends if a look finds fewer fetches than this since the last.
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const LEAST_FETCHES: u64 = 256;
+/// With so many, the node is *busy*.
+const BUSY_FETCHES: u64 = 4096;
+/// The others then rent for longer than it takes to hear that again.
+const JOINED_FOR: Duration = Duration::from_secs(2);
 /// The lines of a sample of the pages are counted, of which the cache holds about so many. Compressed, it may hold more.
 const SAMPLED_CACHE_PAGES: u32 = 512;
 const FITTING_PAGES: usize = SAMPLED_CACHE_PAGES as usize * 5 / 4;
@@ -74,6 +78,8 @@ struct Evidence {
     relapses: u32,
     stopped_at: Option<Duration>,
     looked_at: Duration,
+    is_busy: bool,
+    joined_until: Duration,
     fetches_since_look: u64,
 }
 
@@ -128,6 +134,18 @@ impl Renting {
     /// Whether the node rents.
     pub fn is_on(&self) -> bool {
         self.is_on.load(Relaxed)
+    }
+
+    /// Whether it is busy doing so.
+    pub fn is_busy(&self) -> bool {
+        self.is_on() && self.evidence.lock().is_busy
+    }
+
+    /// Another node is, so this one must not take the pages that they share.
+    pub fn join(&self) {
+        let evidence = &mut *self.evidence.lock();
+        evidence.joined_until = evidence.looked_at + JOINED_FOR;
+        self.is_on.store(true, Relaxed);
     }
 
     /// Starts to rent, at this time, since the vCPUs come from where that was needed.
@@ -229,9 +247,10 @@ impl Renting {
         evidence.looked_at = now;
         evidence.is_vast &=
             evidence.sample.fetches < 2 * evidence.sample.pages.len() as u64 + LEAST_SAMPLED_FETCHES;
+        evidence.is_busy = evidence.fetches_since_look >= BUSY_FETCHES;
         let is_quiet = std::mem::take(&mut evidence.fetches_since_look) < LEAST_FETCHES;
         let prefers_pages = evidence.sample.prefers_pages(2 * evidence.relapses, is_gathered);
-        if (is_quiet || prefers_pages) && self.is_on.swap(false, Relaxed) {
+        if (is_quiet || prefers_pages) && now >= evidence.joined_until && self.is_on.swap(false, Relaxed) {
             (evidence.round, evidence.sample) = Default::default();
             evidence.stopped_at = prefers_pages.then_some(now);
             let refill = (self.cache_pages + self.cache_pages / 2).saturating_mul(evidence.relapses + 1);

@@ -89,6 +89,8 @@ pub struct Tally {
     pub written_pages: u64,
     /// Whether some node was getting through its misses by the line.
     pub relies_on_lines: bool,
+    /// Whether some node was fetching so many that all should.
+    pub is_busy_with_lines: bool,
     /// The best node to gather on, if any will have them.
     pub offer: Option<Offer>,
     /// What the node with the devices offers.
@@ -142,6 +144,8 @@ pub struct Steering {
     /// Until when the world is likely to be waiting for answers from the guest.
     exchange_lasts_until: u64,
     link_is_slow_until: u64,
+    /// As the last window outside a trial was.
+    is_busy_with_lines: bool,
     trial: Option<Trial>,
     /// How long the vCPUs were kept gathered after the last stall.
     stay_after_stall: u64,
@@ -163,6 +167,7 @@ struct Trial {
 #[derive(Clone, Copy, Debug)]
 struct Winner {
     is_gathered: bool,
+    was_busy_with_lines: bool,
     loser_speed: u64,
     stay: u64,
     stays_until: u64,
@@ -186,6 +191,7 @@ impl Tally {
         self.has_exchange |= other.has_exchange;
         self.written_pages = self.written_pages.max(other.written_pages);
         self.relies_on_lines |= other.relies_on_lines;
+        self.is_busy_with_lines |= other.is_busy_with_lines;
         self.offer = self.offer.max(other.offer);
         self.devices_offer = self.devices_offer.max(other.devices_offer);
         self.is_link_slow |= other.is_link_slow;
@@ -317,7 +323,13 @@ impl Steering {
     fn recall(&mut self, Lesson { stay, stay_left }: Lesson, offer: Offer) {
         let stays_until = self.now.saturating_add(stay_left.clamp(STAY_IN_NEW_VIEW, LONGEST_STAY));
         let stay = stay.min(LONGEST_STAY);
-        self.winner = Some(Winner { is_gathered: true, loser_speed: 0, stay, stays_until });
+        self.winner = Some(Winner {
+            is_gathered: true,
+            was_busy_with_lines: self.is_busy_with_lines,
+            loser_speed: 0,
+            stay,
+            stays_until,
+        });
         self.placement = Some(offer.node);
     }
 
@@ -331,6 +343,7 @@ impl Steering {
     fn consider(&mut self, window: &Tally) {
         let faded = self.best_speed - self.best_speed.saturating_mul(window.elapsed.min(MEMORY)) / MEMORY;
         self.best_speed = if self.placement.is_some() { window.speed().max(faded) } else { window.speed() };
+        self.note_lines(window);
         self.note_lull(window);
         self.note_savings(window);
         if let Some(winner) = self.winner.as_mut().filter(|winner| winner.is_gathered && window.is_repairing)
@@ -351,11 +364,24 @@ impl Steering {
         let may_follow_room = self.now >= STAY_ON_FIRST_NODE && !window.is_host_loaded;
         if is_promising {
             let stay = self.winner.filter(|_| window.relies_on_lines).map_or(0, |winner| winner.stay);
-            let patience = (stay / (STAY_PER_TRIAL * SHORTEST_TRIAL)).clamp(1, MOST_PATIENCE);
+            let least = if self.is_busy_with_lines && self.placement.is_some() { MOST_PATIENCE } else { 1 };
+            let patience = (stay / (STAY_PER_TRIAL * SHORTEST_TRIAL)).clamp(least, MOST_PATIENCE);
             self.trial = Some(Trial { began: self.now, rival_speed: self.best_speed, patience });
             self.switch(window);
         } else if self.placement.is_some() && (window.is_link_slow || may_follow_room) {
             self.placement = window.offer.map(|offer| offer.node);
+        }
+    }
+
+    /// Spread vCPUs use lines in chunks, so that gathering has won on whole pages says nothing.
+    fn note_lines(&mut self, window: &Tally) {
+        self.is_busy_with_lines = window.is_busy_with_lines && window.lacks_cores();
+        if self.is_busy_with_lines
+            && let Some(winner) = self.winner.as_mut().filter(|it| it.is_gathered && !it.was_busy_with_lines)
+        {
+            let stays_until = winner.stays_until.min(self.now + SHORTEST_STAY);
+            *winner = Winner { was_busy_with_lines: true, stay: SHORTEST_STAY, stays_until, ..*winner };
+            self.best_speed = window.speed();
         }
     }
 
@@ -407,6 +433,12 @@ impl Steering {
             (self.savings, stay, stays_until) = (left, SHORTEST_STAY, self.now + STAY_WITH_SAVINGS);
         }
         (self.trial, self.best_speed) = (None, speed);
-        self.winner = Some(Winner { is_gathered, loser_speed, stay, stays_until });
+        self.winner = Some(Winner {
+            is_gathered,
+            was_busy_with_lines: self.is_busy_with_lines,
+            loser_speed,
+            stay,
+            stays_until,
+        });
     }
 }

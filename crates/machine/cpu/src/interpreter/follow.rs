@@ -7,21 +7,21 @@
 use std::sync::atomic::AtomicBool;
 
 use spanvm_planted::planted;
-use spanvm_units::Use;
+use spanvm_units::{LineNumber, Use, WORD_BYTES, Words};
 
 use super::run_stretch;
 use crate::hart::Destination;
 use crate::inspect::accessed_by;
 use crate::instruction::Instruction::{self, *};
 use crate::instruction::{Register, SType};
-use crate::mmu::{Mmu, Place, Spot};
+use crate::mmu::{Mmu, Spot, offset_of};
 use crate::trap::Purpose;
 use crate::{Bus, Hart, Tlb};
 
 /// A value that lives longer counts as used.
 const MOST_INSTRUCTIONS: usize = 96;
 /// A sum of drifts never wraps a word.
-const MOST_DRIFT: i128 = 1 << 30;
+const MOST_DRIFT: i64 = 1 << 30;
 
 /// The range of each way to read a register.
 const SIGNED_WORD: (i128, i128) = (i32::MIN as _, i32::MAX as _);
@@ -29,91 +29,117 @@ const UNSIGNED_WORD: (i128, i128) = (0, u32::MAX as _);
 const SIGNED: (i128, i128) = (i64::MIN as _, i64::MAX as _);
 const UNSIGNED: (i128, i128) = (0, u64::MAX as _);
 
+/// A load that has been followed.
+#[derive(Clone, Copy, Debug)]
+pub struct Followed {
+    /// Where its value came from.
+    pub line: LineNumber,
+    /// Where in that line.
+    pub words: Words,
+    /// The least and the most that the value could be off. With `None`, the words must count as read.
+    pub slack: Option<(i64, i64)>,
+    address: u64,
+    /// A bit for each register that it taints.
+    tainted: u32,
+}
+
 struct Follower<'a> {
     hart: &'a mut Hart,
     tlb: &'a mut Tlb,
     bus: &'a mut dyn Bus,
-    /// Where the value came from.
-    address: u64,
-    bytes: usize,
-    /// A bit for each register.
-    tainted: u32,
-    slack: (i128, i128),
+    loads: Vec<Followed>,
 }
 
-/// Runs a hart's next instruction, which loads from a line, as if it only added to those words, and goes on until the
-/// value is dead. Returns the least and the most that the value could be off.
+/// Runs a hart's next instruction, which loads words that it may only write, as if it only added to them. It goes on until
+/// the value is dead, and so are those of any more such loads on the way.
 ///
-/// With `None` the caller must count the words as read. The hart may then have run any number of instructions, or none.
-/// Its bus must be [tentative](Bus::is_tentative).
-pub fn follow_load(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus) -> Option<(i64, i64)> {
-    let (instruction, length) = tlb.next_with_length(hart)?;
-    let (rd, bytes, destination, range): (_, _, fn(_) -> _, _) = match instruction {
-        Ld(i) => (i.rd, 8, Destination::Signed, SIGNED),
-        Lw(i) => (i.rd, 4, Destination::Signed, SIGNED_WORD),
-        Lwu(i) => (i.rd, 4, Destination::Unsigned, UNSIGNED_WORD),
-        _ => return None,
-    };
-    let address = accessed_by(instruction, hart).filter(|address| address.is_multiple_of(bytes as u64))?;
-    let mut follower =
-        Follower { hart, tlb, bus, address, bytes, tainted: 0, slack: (-MOST_DRIFT, MOST_DRIFT) };
-    let Spot { frame, offset, .. } = follower.counter(Purpose::Load)?;
-    let value = if bytes == 8 { frame.load::<8>(offset) } else { frame.load::<4>(offset) };
-    follower.hart.deliver(destination(rd), bytes, value);
-    follower.hart.retire(length);
-    follower.taint(rd, range);
+/// It does nothing if that instruction cannot be followed. The bus must be [tentative](Bus::is_tentative).
+pub fn follow_load(hart: &mut Hart, tlb: &mut Tlb, bus: &mut dyn Bus) -> Vec<Followed> {
+    let mut follower = Follower { hart, tlb, bus, loads: Vec::new() };
+    follower.load();
     for _ in 0..MOST_INSTRUCTIONS {
-        if follower.tainted == 0 {
-            return Some((follower.slack.0 as i64, follower.slack.1 as i64));
+        if follower.loads.iter().all(|load| load.tainted == 0) || follower.follow_next().is_none() {
+            break;
         }
-        follower.follow_next()?;
     }
-    None
+    follower.loads.iter_mut().filter(|load| load.tainted != 0).for_each(|load| load.slack = None);
+    follower.loads
 }
 
 impl Follower<'_> {
+    fn load(&mut self) -> Option<()> {
+        let (instruction, length) = self.tlb.next_with_length(self.hart)?;
+        let (rd, bytes, destination, range): (_, _, fn(_) -> _, _) = match instruction {
+            Ld(i) => (i.rd, 8, Destination::Signed, SIGNED),
+            Lw(i) => (i.rd, 4, Destination::Signed, SIGNED_WORD),
+            Lwu(i) => (i.rd, 4, Destination::Unsigned, UNSIGNED_WORD),
+            _ => return None,
+        };
+        let address =
+            accessed_by(instruction, self.hart).filter(|address| address.is_multiple_of(bytes as u64))?;
+        let (line, Spot { frame, offset, .. }) = self.counter(address, bytes, Purpose::Load)?;
+        let value = if bytes == 8 { frame.load::<8>(offset) } else { frame.load::<4>(offset) };
+        self.hart.deliver(destination(rd), bytes, value);
+        self.hart.retire(length);
+        let (words, slack) = (Words::touched(address, bytes), Some((-MOST_DRIFT, MOST_DRIFT)));
+        self.loads.push(Followed { line, words, slack, address, tainted: 0 });
+        self.handle_write(rd, Some((self.loads.len() - 1, range)));
+        Some(())
+    }
+
     fn follow_next(&mut self) -> Option<()> {
         let (instruction, length) = self.tlb.next_with_length(self.hart)?;
         let (rd, sources) = instruction.integer_registers()?;
-        let is_store_back = || accessed_by(instruction, self.hart) == Some(self.address);
-        let sum_range = match (instruction, sources.map(|source| self.tainted >> source.index() & 1 != 0)) {
-            (_, [false, false]) => None,
-            (_, [true, true]) => return None,
-            (Addi(_) | Add(_), _) | (Sub(_), [true, false]) => Some(SIGNED),
-            (Addiw(_) | Addw(_), _) | (Subw(_), [true, false]) => Some(SIGNED_WORD),
-            (Beq(s) | Bne(s) | Blt(s) | Bge(s) | Bltu(s) | Bgeu(s), [is_first, _]) => {
-                self.keep_branch(instruction, s, is_first)?;
+        let taint = |source: Register| self.loads.iter().position(|it| it.tainted >> source.index() & 1 != 0);
+        let is_from = |load: usize, words| {
+            let Followed { address, words: loaded, .. } = self.loads[load];
+            accessed_by(instruction, self.hart) == Some(address) && loaded.len() == words
+        };
+        let sum = match (instruction, sources.map(taint)) {
+            (_, [None, None]) => None,
+            (Addi(_) | Add(_) | Sub(_), [Some(load), None]) | (Add(_), [None, Some(load)]) => {
+                Some((load, SIGNED))
+            }
+            (Addiw(_) | Addw(_) | Subw(_), [Some(load), None]) | (Addw(_), [None, Some(load)]) => {
+                Some((load, SIGNED_WORD))
+            }
+            (
+                Beq(s) | Bne(s) | Blt(s) | Bge(s) | Bltu(s) | Bgeu(s),
+                taints @ ([Some(load), None] | [None, Some(load)]),
+            ) => {
+                self.keep_branch(load, instruction, s, taints[0].is_some())?;
                 None
             }
-            (Sd(s), [false, true]) if self.bytes == 8 && is_store_back() => {
-                return self.store_back(s, length);
-            }
-            (Sw(s), [false, true]) if self.bytes == 4 && is_store_back() => {
-                return self.store_back(s, length);
-            }
+            (Sd(s), [None, Some(load)]) if is_from(load, 2) => return self.store_back(load, s, length),
+            (Sw(s), [None, Some(load)]) if is_from(load, 1) => return self.store_back(load, s, length),
             _ if planted("escaped-hot-value") => None,
             _ => return None,
         };
         static AT_ONCE: AtomicBool = AtomicBool::new(true);
         let before = self.hart.retired;
         run_stretch(self.hart, self.tlb, self.bus, 1, &AT_ONCE);
-        (self.hart.retired > before).then_some(())?;
-        match sum_range {
-            Some(range) => self.taint(rd, range),
-            None => self.tainted &= !(1 << rd.index()),
+        if self.hart.retired == before {
+            return self.load();
         }
+        self.handle_write(rd, sum);
         Some(())
     }
 
-    /// A register has just been given the value plus something. The drift must not take it out of a range.
-    fn taint(&mut self, register: Register, range: (i128, i128)) {
-        self.tainted |= 1 << register.index() & !1;
-        self.keep_within((self.hart.get(register) as i64).into(), range);
+    /// A register has just been written, perhaps with a loaded value plus something. The drift must then not take it out of
+    /// a range.
+    fn handle_write(&mut self, register: Register, sum: Option<(usize, (i128, i128))>) {
+        let bit = 1 << register.index() & !1;
+        self.loads.iter_mut().for_each(|load| load.tainted &= !bit);
+        if let Some((load, range)) = sum {
+            self.loads[load].tainted |= bit;
+            self.keep_within(load, (self.hart.get(register) as i64).into(), range);
+        }
     }
 
     /// Keeps the tainted operand of a branch on its side of the other.
     fn keep_branch(
         &mut self,
+        load: usize,
         branch: Instruction,
         SType { rs1, rs2, .. }: SType,
         is_first: bool,
@@ -132,17 +158,22 @@ impl Follower<'_> {
             _ if is_first => (other - 1, other),
             _ => (other, other + 1),
         };
-        self.keep_within(value, if value <= below { (least, below) } else { (above, most) });
+        self.keep_within(load, value, if value <= below { (least, below) } else { (above, most) });
         Some(())
     }
 
-    fn keep_within(&mut self, value: i128, (least, most): (i128, i128)) {
-        self.slack = (self.slack.0.max(least - value), self.slack.1.min(most - value));
+    fn keep_within(&mut self, load: usize, value: i128, range: (i128, i128)) {
+        if let Some((least, most)) = &mut self.loads[load].slack {
+            *least = (range.0 - value).max((*least).into()) as i64;
+            *most = (range.1 - value).min((*most).into()) as i64;
+        }
     }
 
-    fn store_back(&mut self, store: SType, length: u8) -> Option<()> {
-        let (Spot { frame, offset, .. }, value) = (self.counter(Purpose::Store)?, self.hart.get(store.rs2));
-        if self.bytes == 8 {
+    fn store_back(&mut self, load: usize, store: SType, length: u8) -> Option<()> {
+        let (Followed { address, words, .. }, value) = (self.loads[load], self.hart.get(store.rs2));
+        let (_, Spot { frame, offset, .. }) =
+            self.counter(address, words.len() * WORD_BYTES, Purpose::Store)?;
+        if words.len() == 2 {
             frame.store::<8>(offset, value)
         } else {
             frame.store::<4>(offset, value)
@@ -151,12 +182,18 @@ impl Follower<'_> {
         Some(())
     }
 
-    /// Finds the value's bytes for an access that is then made.
-    fn counter(&mut self, purpose: Purpose) -> Option<Spot> {
+    /// Finds a value's bytes in a line, for an access that is then made.
+    fn counter(&mut self, address: u64, bytes: usize, purpose: Purpose) -> Option<(LineNumber, Spot)> {
         let mut mmu = Mmu::new(self.hart, self.tlb, self.bus);
-        mmu.usage = Some(Use::add(self.bytes));
-        let Ok(Place::Ram(spot)) = mmu.locate(self.address, self.bytes, purpose) else { return None };
+        let line =
+            LineNumber::containing(mmu.translate(address, purpose).ok()?.base + offset_of(address) as u64)?;
+        let is_moved = self.loads.iter().any(|load| load.address == address && load.line != line);
+        let found = self.bus.lines().filter(|_| !is_moved)?.hit(
+            line,
+            Use::add(bytes),
+            Words::touched(address, bytes),
+        )?;
         self.hart.end_reservation();
-        Some(spot)
+        Some((line, Spot::in_line(found, address)))
     }
 }

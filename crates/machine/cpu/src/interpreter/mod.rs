@@ -29,7 +29,7 @@ use crate::trap::Exception;
 pub use atomic::{leads_to_store_conditional, use_of};
 pub use delegation::{Delegation, Progress, Standstill, Watch};
 use fetch::{CodePage, DecodeCache};
-pub use follow::follow_load;
+pub use follow::{Followed, follow_load};
 
 /// Runs a hart until it needs something from outside.
 ///

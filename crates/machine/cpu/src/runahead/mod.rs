@@ -15,6 +15,7 @@ mod policy;
 mod resumption;
 mod sites;
 mod speculation;
+mod tariff;
 
 use std::mem;
 use std::ops::RangeInclusive;
@@ -33,12 +34,11 @@ use policy::Policy;
 use resumption::STACK_BYTES;
 use sites::{Exploration, Sites};
 pub(crate) use speculation::Speculation;
+pub use tariff::Tariff;
 
 /// A pass ends when it has run so long without touching a new line of a page that the node lacks.
 const DRY_INSTRUCTIONS: u64 = 48_000;
-const MOST_ROUNDS: u32 = 8;
-/// A round takes a round trip, as a miss does. That is dearer beside a short pass.
-const LEAST_RESUMPTIONS: usize = 4;
+/// A round is dearer beside a short pass.
 const LEAST_RESUMPTIONS_IF_SHORT: usize = 12;
 const RESUMPTIONS_AT_ONCE: usize = 16;
 /// Before so many, the store buffer is emptied unless it has room for so many lines.
@@ -51,11 +51,13 @@ pub struct RunaheadOptions {
     pub depth_instructions: u64,
     /// Whether locks read as free.
     pub frees_locks: bool,
+    /// What its finds cost and save.
+    pub tariff: Tariff,
 }
 
 impl Default for RunaheadOptions {
     fn default() -> Self {
-        Self { depth_instructions: 512_000, frees_locks: true }
+        Self { depth_instructions: 512_000, frees_locks: true, tariff: Tariff::default() }
     }
 }
 
@@ -100,8 +102,8 @@ enum Stage {
 impl Runahead {
     /// One that has nothing to do.
     pub fn new(options: RunaheadOptions) -> Self {
-        let (policy, hart) = (Policy::default(), Hart::new(VcpuId(0)));
-        let (sites, speculation, began, instructions) = Default::default();
+        let (policy, sites, hart) = (Policy::default(), Sites::new(options.tariff), Hart::new(VcpuId(0)));
+        let (speculation, began, instructions) = Default::default();
         Self { options, policy, sites, hart, speculation, stage: Stage::Over, began, instructions }
     }
 
@@ -138,9 +140,10 @@ impl Runahead {
     /// Begins a round, now that what was wanted has come. Says no if there is nothing more to look for.
     pub fn resume(&mut self) -> bool {
         self.end_stage();
-        let least = if self.policy.is_short() { LEAST_RESUMPTIONS_IF_SHORT } else { LEAST_RESUMPTIONS };
+        let Tariff { least_resumptions, most_rounds, .. } = self.options.tariff;
+        let least = if self.policy.is_short() { LEAST_RESUMPTIONS_IF_SHORT } else { least_resumptions };
         let goes_on =
-            |last: &&mut Speculation| last.resumptions.queue.len() >= least && last.rounds < MOST_ROUNDS;
+            |last: &&mut Speculation| last.resumptions.queue.len() >= least && last.rounds < most_rounds;
         let Some(speculation) = self.speculation.as_deref_mut().filter(goes_on) else {
             self.stop();
             return false;
@@ -194,7 +197,7 @@ impl Runahead {
             speculation.drain();
             self.instructions += self.hart.retired() - self.began;
             let Speculation { wanted, sites, .. } = &mut **speculation;
-            self.policy.handle_batch(self.hart.retired() - self.began, wanted, &mut sites.unproven);
+            self.policy.handle_batch(self.hart.retired() - self.began, wanted, sites);
         }
     }
 

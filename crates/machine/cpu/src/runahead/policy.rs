@@ -14,10 +14,9 @@ use spanvm_memory::LineBytes;
 use spanvm_units::{LINE_BYTES, LineNumber};
 
 use super::Want;
-use super::sites::Exploration;
+use super::sites::{Exploration, Sites};
 
-/// What it costs to fetch one more line in a batch and to give it back, and to begin a pass.
-const LINE_INSTRUCTIONS: u64 = 2_000;
+/// What it costs to begin a pass.
 const START_INSTRUCTIONS: u64 = 6_000;
 /// How far a pass may go. From the third on, it is *deep*.
 const DEPTHS: [u64; 4] = [3_000, 24_000, 128_000, 512_000];
@@ -175,16 +174,16 @@ impl Policy {
     }
 
     /// The latest pass, or one of its rounds, has ended after so many instructions.
-    pub fn handle_batch(&mut self, instructions: u64, wanted: &[Want], explorations: &mut Vec<Exploration>) {
+    pub fn handle_batch(&mut self, instructions: u64, wanted: &[Want], sites: &mut Sites) {
         let Some(pass) = self.unjudged.back_mut().filter(|pass| pass.number == self.passes) else { return };
         // Neighbouring lines come with their page, and so are never seen to be used.
         let mut lines = Vec::from_iter(wanted.iter().filter_map(Want::line));
         lines.dedup_by_key(|line| line.page());
         let runs = lines.chunks(lines.len().div_ceil(SAMPLES_PER_BATCH).max(1));
         pass.samples.extend(runs.map(|run| (run[run.len() - 1], run.len() as u32)));
-        pass.instructions += instructions + lines.len() as u64 * LINE_INSTRUCTIONS;
+        pass.instructions += instructions + lines.len() as u64 * sites.tariff.line_instructions;
         pass.round_trips += u64::from(!wanted.is_empty());
-        pass.explorations.append(explorations);
+        pass.explorations.append(&mut sites.unproven);
         if pass.depth.is_none() {
             (pass.depth, pass.trail) = (Some(instructions), pass.samples.len());
         }

@@ -6,8 +6,8 @@
 use rustc_hash::FxHashMap;
 use spanvm_units::LineNumber;
 
-/// What a miss that blocks the real hart is taken to cost, in instructions.
-const MISS_INSTRUCTIONS: u64 = 30_000;
+use super::Tariff;
+
 /// In instructions, the distances at which a resumption can be given up.
 const REACHES: [u64; 7] = [72, 104, 160, 256, 512, 1024, 2048];
 /// What it costs to save and to restore one. It runs slowly too, since each line that it touches is new to it.
@@ -18,7 +18,6 @@ const PLAUSIBLE_INSTRUCTIONS: u64 = 256;
 /// A site is explored at one miss in so many until so many have told anything, and then less often.
 const FIRST_EXPLORED_ONE_IN: u32 = 4;
 const FIRST_EXPLORATIONS: u32 = 32;
-const EXPLORED_ONE_IN: u32 = 128;
 /// A site's counts are halved when it has been explored so often.
 const REMEMBERED_EXPLORATIONS: u32 = 512;
 const MOST_SITES: usize = 1024;
@@ -45,6 +44,7 @@ pub(super) struct Sites {
     sites: FxHashMap<u64, Site>,
     /// The explorations of the running round.
     pub unproven: Vec<Exploration>,
+    pub tariff: Tariff,
 }
 
 #[derive(Default)]
@@ -57,6 +57,10 @@ struct Site {
 }
 
 impl Sites {
+    pub fn new(tariff: Tariff) -> Self {
+        Self { tariff, ..Self::default() }
+    }
+
     /// An instruction has missed. Says how far to resume from it, if at all.
     pub fn handle_miss(&mut self, pc: u64) -> Option<Reach> {
         if self.sites.len() == MOST_SITES {
@@ -64,8 +68,11 @@ impl Sites {
         }
         let site = self.sites.entry(pc).or_default();
         site.misses = site.misses.wrapping_add(1);
-        let one_in =
-            if site.explorations < FIRST_EXPLORATIONS { FIRST_EXPLORED_ONE_IN } else { EXPLORED_ONE_IN };
+        let one_in = if site.explorations < FIRST_EXPLORATIONS {
+            FIRST_EXPLORED_ONE_IN
+        } else {
+            self.tariff.explored_one_in
+        };
         if site.misses % one_in == 1 {
             return Some(Reach { instructions: REACHES[REACHES.len() - 1], explores: true });
         }
@@ -83,14 +90,14 @@ impl Sites {
             if let Some(site) = self.sites.get_mut(&pc).filter(|_| is_used(line) != Some(false)) {
                 let find = find
                     .filter(|&(distance, line)| is_used(line).unwrap_or(distance <= PLAUSIBLE_INSTRUCTIONS));
-                site.learn(find.map(|(distance, _)| distance));
+                site.learn(find.map(|(distance, _)| distance), self.tariff.miss_instructions);
             }
         }
     }
 }
 
 impl Site {
-    fn learn(&mut self, found_after: Option<u64>) {
+    fn learn(&mut self, found_after: Option<u64>, miss_instructions: u64) {
         self.explorations += 1;
         if let Some(distance) = found_after {
             self.finds[REACHES.partition_point(|&reach| reach <= distance).min(REACHES.len() - 1)] += 1;
@@ -98,14 +105,14 @@ impl Site {
         if self.explorations == REMEMBERED_EXPLORATIONS {
             (self.explorations, self.finds) = (self.explorations / 2, self.finds.map(|finds| finds / 2));
         }
-        self.best_reach = self.most_gainful_reach();
+        self.best_reach = self.most_gainful_reach(miss_instructions);
     }
 
     /// The reach at which the misses that are spared are worth most, less the instructions that are run.
-    fn most_gainful_reach(&self) -> Option<u64> {
+    fn most_gainful_reach(&self, miss_instructions: u64) -> Option<u64> {
         let mut spared = 0;
         let gains = REACHES.iter().zip(self.finds).filter_map(|(&reach, finds)| {
-            spared += u64::from(finds) * MISS_INSTRUCTIONS;
+            spared += u64::from(finds) * miss_instructions;
             let cost =
                 u64::from(self.explorations) * (RESUMPTION_INSTRUCTIONS + reach * RESUMED_INSTRUCTION_COST);
             Some((spared.checked_sub(cost)?, reach))

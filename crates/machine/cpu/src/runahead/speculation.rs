@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Mutex;
 use std::thread::{self, ThreadId};
 
-use spanvm_units::{Access, PageNumber};
+use spanvm_units::{Access, LINE_BYTES, LineNumber, PageNumber};
 
 use super::Want;
 use super::buffer::{Origin, Slots, StoreBuffer};
@@ -73,6 +73,10 @@ impl Speculation {
     /// Puts a guess in the place of a line that is absent.
     pub(super) fn guess(&mut self, address: u64, origin: Option<Origin>, access: Access) {
         self.buffer.add_line(address, &self.guess.bytes(), origin, access);
+        if self.rounds > 0 && address % LINE_BYTES as u64 >= self.sites.tariff.overhang_from_byte {
+            let next = origin.map(|origin| LineNumber(origin.line.0 + 1)).filter(|next| next.offset() > 0);
+            self.wanted.extend(next.map(|next| Want::Line(next, Access::Read)));
+        }
         self.last_miss = Miss { address, line: origin.map(|origin| origin.line) };
     }
 

@@ -81,7 +81,7 @@ fn explore(
 fn random_programs_cannot_tell_that_they_were_run_ahead() {
     let instructions = &Cell::new(0);
     for seed in seeds(1).take(60) {
-        let mut runahead = Runahead::new(RunaheadOptions { depth_instructions: 3000, frees_locks: true });
+        let mut runahead = Runahead::new(RunaheadOptions { depth_instructions: 3000, ..Default::default() });
         trial::run_with(&trial::translator(seed), seed, 100_000, |pair| {
             pair.serve_by_lines(1000);
             pair.meddle(move |translator, hart, tlb, ram| {
@@ -106,7 +106,7 @@ fn translated_and_interpreted_passes_agree() {
                 ram.luck = u64::MAX;
                 let pass = |depth_instructions| {
                     let mut runahead =
-                        Runahead::new(RunaheadOptions { depth_instructions, frees_locks: true });
+                        Runahead::new(RunaheadOptions { depth_instructions, ..Default::default() });
                     runahead.start(hart);
                     runahead
                 };

@@ -26,9 +26,6 @@ use crate::context::Context;
 /// A window that was in use after all takes a few milliseconds to fill again.
 const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Most of what a chunk uses is far.
-const MOST_CHUNK_ENTRIES: usize = 16_384;
-
 pub(crate) struct Tlbs {
     /// So many are for harts. Those for chunks follow, in the order of the slots.
     all: Box<[Entry]>,
@@ -76,14 +73,7 @@ impl Tlbs {
             space: u64::MAX.into(),
             lent_at: 0.into(),
             ledger: Mutex::leaf(TlbLedger::new(number)),
-            state: Mutex::leaf((
-                State::Free(Box::new(Tlb::with_most_entries(if number < count {
-                    entries
-                } else {
-                    entries.min(MOST_CHUNK_ENTRIES)
-                }))),
-                Guards::default(),
-            )),
+            state: Mutex::leaf((State::Free(Box::new(Tlb::with_most_entries(entries))), Guards::default())),
         };
         let of_chunks = count..count + if cx.switches.lines.are_in_chunks() { vcpus } else { 0 };
         Self {

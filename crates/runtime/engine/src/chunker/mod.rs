@@ -16,7 +16,7 @@ mod wire;
 use std::time::Duration;
 
 use spanvm_chunks::Ticket;
-use spanvm_cpu::{Hart, Runahead, RunaheadOptions};
+use spanvm_cpu::{Hart, Runahead, RunaheadOptions, Tariff};
 use spanvm_memory::{Frame, PageBytes};
 use spanvm_policy::Conflicts;
 use spanvm_units::{Access, Epoch, LineNumber, NodeId, PageNumber};
@@ -36,6 +36,8 @@ pub(crate) struct Chunker {
     pub runahead: Runahead,
     pub conflicts: Conflicts,
     pub open: Option<Chunk>,
+    /// One of the last lines that a deep pass has found. Its use ends a chunk, which so commits before the next pass.
+    pub end_of_trail: Option<LineNumber>,
     aged_at: Duration,
     ticket: Ticket,
     answers: Vec<Answer>,
@@ -124,9 +126,24 @@ impl Chunker {
     /// One that can keep so many lines.
     pub fn new(lines: usize) -> Self {
         let (undo, conflicts, open, aged_at, answers, unanswered, unready) = Default::default();
-        let (lines, runahead) = (Peeked::new(lines), Runahead::new(RunaheadOptions::default()));
+        let (lines, runahead) = (
+            Peeked::new(lines),
+            Runahead::new(RunaheadOptions { tariff: Tariff::PEEKED, ..Default::default() }),
+        );
         let ticket = Ticket { epoch: Epoch(0), serial: 0 };
-        Self { lines, undo, runahead, conflicts, open, aged_at, ticket, answers, unanswered, unready }
+        Self {
+            lines,
+            undo,
+            runahead,
+            conflicts,
+            open,
+            end_of_trail: None,
+            aged_at,
+            ticket,
+            answers,
+            unanswered,
+            unready,
+        }
     }
 
     pub fn begin(&mut self, hart: &Hart, now: Duration) {
@@ -160,7 +177,8 @@ impl Chunker {
             frame.write(0, bytes);
         }
         self.undo.0.clear();
-        self.lines.end_chunk(has_committed, &self.conflicts);
+        let has_spun = matches!(chunk.stage, Stage::Voting(_, Sequel::Spin));
+        self.lines.end_chunk(has_committed, !(has_committed && has_spun), &self.conflicts);
         chunk.bought.iter().for_each(|&page| _ = self.lines.drop_page(page));
         if has_committed && chunk.instructions() >= SIZABLE_INSTRUCTIONS {
             self.age_lines(1, now);
@@ -168,8 +186,8 @@ impl Chunker {
         chunk
     }
 
-    pub fn age_lines(&mut self, generations: u32, now: Duration) {
-        self.lines.age(generations.min(3));
+    fn age_lines(&mut self, generations: u32, now: Duration) {
+        self.lines.age(generations);
         self.aged_at = now;
     }
 

@@ -10,12 +10,19 @@ use spanvm_memory::{LineBytes, LineCache, prefetch, sparse_table};
 use spanvm_policy::Conflicts;
 use spanvm_units::{Access, Footprint, LineNumber, NodeId, PAGE_LINES, PageNumber, Rights, Use, Words};
 
+/// How many more generations a line lasts once it has come, has been used, and has been used by a second chunk.
+const FETCHED_LIFE: u32 = 2;
+const USED_LIFE: u32 = 1;
+const REUSED_LIFE: u32 = 8;
+
 pub(crate) struct Peeked {
     cache: LineCache,
     /// For each way.
     seen: Box<[LineWords]>,
     /// For each way, the last generation of its line, or zero if it is not `listed`.
     lasts_until: Box<[u32]>,
+    /// For each way, whether a chunk that used its line has committed.
+    was_used: Box<[bool]>,
     listed: Vec<u32>,
     generation: u32,
     /// What the open chunk has assumed of the counters that it has loaded.
@@ -26,7 +33,15 @@ impl Peeked {
     pub fn new(lines: usize) -> Self {
         let cache = LineCache::with_footprints(lines).expect("the host has room for a cache of lines");
         let (seen, lasts_until) = (sparse_table(cache.ways()), sparse_table(cache.ways()));
-        Self { cache, seen, lasts_until, listed: Vec::new(), generation: 1, slacks: FxHashMap::default() }
+        Self {
+            was_used: vec![false; cache.ways()].into(),
+            cache,
+            seen,
+            lasts_until,
+            listed: Vec::new(),
+            generation: 1,
+            slacks: FxHashMap::default(),
+        }
     }
 
     pub fn cache(&self) -> &LineCache {
@@ -38,11 +53,12 @@ impl Peeked {
         let Some(way) = self.way_for(line) else { return };
         if self.cache.line_in(way) != Some(line) {
             self.cache.assign(way, Some(line));
+            self.was_used[way] = false;
         }
         conflicts.rights_to(line).inspect(|&rights| self.cache.restrict(way, rights));
         self.cache.frame(way).write(bytes);
         self.seen[way] = bytemuck::cast(*bytes);
-        if std::mem::replace(&mut self.lasts_until[way], self.generation + 2) == 0 {
+        if std::mem::replace(&mut self.lasts_until[way], self.generation + FETCHED_LIFE) == 0 {
             self.listed.push(way as u32);
         }
     }
@@ -106,7 +122,10 @@ impl Peeked {
     /// What the open chunk has done, for each home.
     pub fn proposals(&self, home_of: impl Fn(PageNumber) -> NodeId) -> FxHashMap<NodeId, Proposal> {
         let (mut proposals, used) = (FxHashMap::<_, Proposal>::default(), Vec::from_iter(self.used()));
-        used.iter().for_each(|&(way, _)| prefetch(self.seen[way].as_ptr().addr()));
+        for &(way, _) in &used {
+            prefetch(self.seen[way].as_ptr().addr());
+            prefetch(self.cache.frame(way).address());
+        }
         for (way, footprint) in used {
             let line = self.cache.line_in(way).expect("a line with a footprint stays");
             let slack_of = |words| self.slacks.get(&(way, words)).copied();
@@ -116,8 +135,8 @@ impl Peeked {
         proposals
     }
 
-    /// The open chunk has committed, or is undone.
-    pub fn end_chunk(&mut self, has_committed: bool, conflicts: &Conflicts) {
+    /// The open chunk has committed, or is undone. The lines that it used may stay for the next.
+    pub fn end_chunk(&mut self, has_committed: bool, may_stay: bool, conflicts: &Conflicts) {
         for way in
             self.listed.iter().map(|&way| way as usize).filter(|&way| self.cache.footprint(way).is_some())
         {
@@ -127,7 +146,12 @@ impl Peeked {
             }
             self.cache.clear_footprint(way);
             self.cache.restrict(way, Access::Write.into());
-            self.lasts_until[way] = self.generation + 1;
+            self.lasts_until[way] =
+                self.generation + if self.was_used[way] { REUSED_LIFE } else { USED_LIFE };
+            self.was_used[way] |= has_committed;
+            if !may_stay {
+                self.cache.assign(way, None);
+            }
         }
         self.slacks.clear();
         for line in conflicts.lines() {
@@ -138,9 +162,9 @@ impl Peeked {
         }
     }
 
-    /// Lets so many generations pass, between two chunks. Three drop every line.
+    /// Lets so many generations pass, between two chunks.
     pub fn age(&mut self, generations: u32) {
-        self.generation += generations;
+        self.generation += generations.min(REUSED_LIFE + 1);
         let is_wrapping = self.generation > u32::MAX / 2;
         self.listed.retain(|&way| {
             let stays = self.lasts_until[way as usize] >= self.generation && !is_wrapping;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use spanvm_chunks::{Request as ChunkRequest, Ticket};
+use spanvm_chunks::{Change, Proposal, Request as ChunkRequest, Ticket};
 use spanvm_coherence::HolderId;
 use spanvm_profile::Count;
 use spanvm_units::{Access, LineNumber, NodeId, PageNumber};
@@ -13,6 +13,9 @@ use super::chunk_run::{self, Need};
 use crate::chunker::{Answer, Ask, Chunker, Sequel, Stage};
 use crate::vcpus::{Request, VcpuState};
 use crate::wire::{Message, Refused};
+
+/// Policy hears of one written line in so many, and so of none in a chunk that writes only a few hot ones.
+const SAMPLED_WRITES: usize = 8;
 
 /// A vCPU that has run chunks, and is out of its slot.
 pub(super) struct Chunks<'a> {
@@ -80,6 +83,11 @@ impl Chunks<'_> {
     fn prepare(&mut self, sequel: Sequel) -> bool {
         let (node, chunker) = (&self.guest.node, self.state.chunker.as_mut().expect("a chunk is open"));
         let proposals = chunker.lines.proposals(|page| node.view.home_of(page));
+        let written = proposals.values().flat_map(Proposal::changes).filter(Change::writes);
+        written
+            .step_by(SAMPLED_WRITES)
+            .skip(1)
+            .for_each(|change| node.policy.grains.on_far_write(change.line.page()));
         let ticket = chunker.next_ticket(node.epoch, proposals.len());
         let chunk = chunker.open.as_mut().expect("a chunk is open");
         chunk.stage = Stage::Voting(proposals.keys().copied().collect(), sequel);
@@ -136,14 +144,13 @@ impl Chunks<'_> {
     }
 
     fn follow_with(&mut self, sequel: Sequel) {
-        let (node, has_wakeup) = (&self.guest.node, self.state.vcpu.hart.has_wakeup(self.guest.node.now()));
+        let has_wakeup = self.state.vcpu.hart.has_wakeup(self.guest.node.now());
         let chunker = self.chunker();
         match sequel {
             Sequel::Chunk if !has_wakeup && !chunker.awaits_homes() && !chunker.conflicts.is_stuck() => {
                 self.begin()
             }
-            Sequel::Spin => chunker.age_lines(u32::MAX, node.host_time()),
-            Sequel::Chunk | Sequel::Hart => {}
+            Sequel::Chunk | Sequel::Hart | Sequel::Spin => {}
         }
     }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use spanvm_coherence::TlbId;
-use spanvm_cpu::{Bus, Exit, Lookup, Runahead, Tlb};
+use spanvm_cpu::{Bus, Exit, Lookup, Runahead, Tlb, Want};
 use spanvm_memory::{Frame, LineCache};
 use spanvm_policy::{Conflicts, Grain, History};
 use spanvm_profile::Count;
@@ -22,6 +22,8 @@ use crate::vcpus::VcpuState;
 const LONGEST_CHUNK: Duration = Duration::from_millis(8);
 /// A chunk that should end goes on for so many blocks to leave a lock.
 const MOST_OVERTIME: u32 = 200;
+/// So many lines of a trail are left for leaving a lock.
+const LINES_AFTER_END: usize = 3;
 /// An instruction that has missed so often is left to the vCPU's own hart, whose pins ensure progress.
 const MOST_MISSES: u32 = 8;
 
@@ -39,6 +41,7 @@ struct Run<'a> {
     chunk: &'a mut Chunk,
     runahead: &'a mut Runahead,
     conflicts: &'a Conflicts,
+    end_of_trail: &'a mut Option<LineNumber>,
     executor: Executor<'a>,
     tlb: &'a mut Tlb,
     bus: ChunkBus<'a>,
@@ -61,7 +64,7 @@ struct ChunkBus<'a> {
 /// Runs for at most a slice, and counts the instructions.
 pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instructions: &mut u64) -> Need {
     let VcpuState { vcpu, context, history, chunker, .. } = state;
-    let Chunker { lines, undo, runahead, conflicts, open, .. } =
+    let Chunker { lines, undo, runahead, conflicts, end_of_trail, open, .. } =
         chunker.as_deref_mut().expect("it has chunks");
     let chunk = open.as_mut().expect("a chunk is open");
     let (before, ahead_before) = (chunk.instructions(), runahead.instructions());
@@ -80,7 +83,7 @@ pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instr
             is_refused,
             bought,
         };
-        let mut run = Run { chunk, runahead, conflicts, executor, tlb, bus };
+        let mut run = Run { chunk, runahead, conflicts, end_of_trail, executor, tlb, bus };
         let need = run.go_on();
         run.chunk.bought.append(&mut run.bus.bought);
         need
@@ -104,6 +107,9 @@ impl Run<'_> {
                 }
                 Stage::Ahead { is_deep, .. } | Stage::Fetching { is_deep } => {
                     self.chunk.is_ending |= is_deep && self.chunk.instructions() >= SIZABLE_INSTRUCTIONS;
+                    let cache = self.bus.lines.cache();
+                    let last = self.end_of_trail.filter(|_| is_deep).and_then(|line| cache.way_of(line));
+                    last.inspect(|&way| cache.restrict(way, Rights::default()));
                     self.chunk.stage = Stage::Running;
                     None
                 }
@@ -122,7 +128,15 @@ impl Run<'_> {
             return Need::Core;
         }
         self.chunk.stage = Stage::Fetching { is_deep };
-        let mut lines = prefetch::sort_by_grain(self.bus.guest, &self.runahead.take_wanted());
+        let wanted = self.runahead.take_wanted();
+        // Only arrays that are read pay towards their pages. What is written, or found by a pointer, is likely to be shared.
+        let read =
+            wanted.iter().filter(|want| missed.is_some() && matches!(want, Want::Line(_, Access::Read)));
+        self.bus.guest.node.policy.grains.on_finds(read.filter_map(Want::line));
+        let mut lines = prefetch::sort_by_grain(self.bus.guest, &wanted);
+        if is_deep && missed.is_some() {
+            *self.end_of_trail = lines.iter().nth_back(LINES_AFTER_END).map(|&(line, _)| line);
+        }
         lines.extend(missed.filter(|missed| lines.first().is_none_or(|first| first.0 != missed.0)));
         self.bus.guest.node.cpus.tlbs().keep_unguarded(self.bus.slot, &mut lines);
         if lines.is_empty() { Need::Core } else { Need::Lines(lines) }
@@ -199,14 +213,22 @@ impl Run<'_> {
         })
     }
 
-    /// The line is here, but some of the words are hot or claimed.
+    /// The line is here, but it ends a trail, or some of the words are hot or claimed.
     fn handle_troubled(&mut self, line: LineNumber, words: Words, access: Access) -> Option<Need> {
         let lines = &self.bus.lines;
-        if lines.cache().standing(line).0.allow(Access::Write, words) {
+        if self.end_of_trail.take_if(|last| *last == line).is_some() {
+            lines.allow(line, self.conflicts.rights_to(line).unwrap_or(Access::Write.into()));
+            self.chunk.is_ending |= self.chunk.instructions() >= SIZABLE_INSTRUCTIONS;
+        } else if self.conflicts.rights_to(line).is_none() {
+            lines.allow(line, Access::Write.into());
+        } else if lines.cache().standing(line).0.allow(Access::Write, words) {
             self.bus.guest.node.count(Count::FollowedLoads, 1);
-            let slack = spanvm_cpu::follow_load(&mut self.chunk.hart, self.tlb, &mut self.bus);
-            self.bus.lines.note_followed(line, words, slack);
-        } else if self.chunk.claims.is_empty() && self.chunk.instructions() > 0 {
+            let loads = spanvm_cpu::follow_load(&mut self.chunk.hart, self.tlb, &mut self.bus);
+            loads.iter().for_each(|load| self.bus.lines.note_followed(load.line, load.words, load.slack));
+            if loads.is_empty() {
+                self.bus.lines.note_followed(line, words, None);
+            }
+        } else if self.chunk.claims.is_empty() && self.chunk.instructions() > 0 && !lines.holds_lock() {
             return Some(Need::Commit(Sequel::Chunk));
         } else if self.chunk.claims.contains(&line) || !lines.used_words(line).is_empty() {
             lines.allow(line, Rights { readable: Words::NONE, writable: Words::ALL });

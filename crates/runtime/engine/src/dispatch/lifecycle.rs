@@ -401,6 +401,7 @@ impl Dispatcher {
         let is_repairing = self.node.is_protected() && !self.checkpoints.is_whole();
         let tally = Tally {
             relies_on_lines: self.node.policy.grains.renting.is_on(),
+            is_busy_with_lines: self.node.policy.grains.calls_for_chunks(),
             is_repairing,
             repair_pages: if is_repairing { self.memory.rows_left() as u64 } else { 0 },
             is_repair_awaited: self.devices.as_mut().is_some_and(Devices::awaits_repair),

@@ -209,7 +209,7 @@ impl Dispatcher {
         };
         let due_at = self.cut_due_at().into_iter().chain(node.policy.grace.next_step_at()).min();
         self.memory(|memory| memory.sweep_if_due(now));
-        node.policy.grains.renting.on_time(now, node.is_gathered());
+        node.policy.grains.on_time(now, node.is_gathered());
         prefetch::keep_working_set(self, now);
         scouts::handle_time(self, now);
         turns::handle_time(self);

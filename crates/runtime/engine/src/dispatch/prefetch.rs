@@ -20,10 +20,6 @@ const MOST_PAGES_PER_PASS: usize = 128;
 /// Prefetches what runahead wants of the pages that should come whole, and returns the lines that it wants of the others.
 pub(super) fn sort_by_grain(guest: &Dispatcher, wanted: &[Want]) -> Vec<(LineNumber, Access)> {
     let (node, grains) = (&guest.node, &guest.node.policy.grains);
-    let pays = |want: &&Want| {
-        !(node.cx.switches.lines.are_in_chunks() && matches!(want, Want::Line(_, Access::Write)))
-    };
-    grains.on_finds(wanted.iter().filter(pays).filter_map(Want::line));
     for want in wanted {
         if let Want::Line(line, Access::Write) = want {
             node.rents_to_write(line.page());
@@ -74,6 +70,7 @@ pub(super) fn look_ahead(guest: &Dispatcher, state: &mut VcpuState, missed: Gues
     let node = &guest.node;
     match node.policy.on_wait(&mut state.history, missed, node.epoch) {
         Some(Lookahead::Stride) => follow_stride(guest, &mut state.history),
+        Some(Lookahead::Runahead) if state.is_in_chunk() => {}
         Some(Lookahead::Runahead) => {
             worker.runahead =
                 is_core_free(guest).then(|| node.policy.approve_runahead(state.cpu().pc)).flatten();

@@ -1,7 +1,7 @@
 //! A slice: a worker takes a vCPU out of its slot, runs it until it must wait or has had its share, and puts it back.
 
 use spanvm_coherence::TlbId;
-use spanvm_cpu::{Delegation, Exit, Hart, Lookup};
+use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Want};
 use spanvm_memory::Frame;
 use spanvm_policy::{Advice, Conflicts, Cpu, Effort, Ending, Grain, HEADWAY_INSTRUCTIONS, History, Miss};
 use spanvm_profile::Count;
@@ -112,7 +112,9 @@ impl Slice<'_> {
         self.state.pins.clear(|page| guest.memory(|memory| memory.unpin(page)));
         if let Some((page, access)) = missed {
             self.update_pins(exit, cpu, false);
-            self.handle_miss(page, access, cpu);
+            if self.handle_miss(page, access, cpu) {
+                prefetch::look_ahead(guest, self.state, (page, access), self.worker);
+            }
         }
         guest.route(slot, self.state.handle_stop(node, stop));
         exit
@@ -211,6 +213,7 @@ impl Slice<'_> {
     /// Requests a line that the vCPU has missed and those that runahead has found, and parks it until they have come.
     fn fetch_lines(&mut self, missed: Option<(LineNumber, Access, Words)>, ahead: Option<Ahead>) {
         let (guest, node) = (self.guest, &self.guest.node);
+        ahead.iter().for_each(|it| node.policy.grains.on_finds(it.wanted.iter().filter_map(Want::line)));
         let found =
             ahead.as_ref().map(|ahead| prefetch::sort_by_grain(guest, &ahead.wanted)).unwrap_or_default();
         if missed.is_none() && found.is_empty() {

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use spanvm_chunks::{FarPage, Home, LineWords, Proposal, Request, Vote};
-use spanvm_coherence::{BY_LINES, Need};
+use spanvm_coherence::{BY_CHUNKS, Need};
 use spanvm_memory::{Frame, LineBytes, LineFrame, prefetch};
 use spanvm_planted::planted;
 use spanvm_sync::{Level, Mutex};
@@ -69,10 +69,10 @@ impl OpenShard<'_> {
 
     fn release_unless_held(&mut self, page: PageNumber) {
         if let Some(keep) = self.common.far.change(self.pending, |far| far.poll_release(page)) {
-            if self.home.may_write(page, BY_LINES) {
+            if self.home.may_write(page, BY_CHUNKS) {
                 self.record_far(page, None);
             }
-            self.home.handle_release(page, BY_LINES, keep).expect(OWN_MESSAGE);
+            self.home.handle_release(page, BY_CHUNKS, keep).expect(OWN_MESSAGE);
         }
     }
 
@@ -84,7 +84,9 @@ impl OpenShard<'_> {
     fn want_for_chunks(&mut self, page: PageNumber, access: Access) {
         if self.common.far.0.lock().want(page, access) {
             let need = if access == Access::Write { Need::Write } else { Need::ReadOrWrite };
-            self.home.request_for_lines(self.node, &self.common.undo, page, need).expect(OWN_MESSAGE);
+            self.home
+                .request_for_lines(self.node, &self.common.undo, page, BY_CHUNKS, need)
+                .expect(OWN_MESSAGE);
         }
     }
 }

@@ -5,7 +5,8 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use spanvm_coherence::{
-    BY_LINES, Directory, HolderId, HomeAction, LineAction, LineDirectory, LineRequest, Need, Violation,
+    BY_CHUNKS, BY_LINES, Directory, HolderId, HomeAction, LineAction, LineDirectory, LineRequest, Need,
+    Violation,
 };
 use spanvm_membership::View;
 use spanvm_memory::{Frame, LineBytes, LineFrame};
@@ -79,7 +80,7 @@ impl Home {
             self.awaiting_rebuild.entry(page).or_default().push((from, request));
             self.store.demand(page, &mut self.store_actions);
         } else if request.access == Access::Write
-            && from != BY_LINES
+            && ![BY_LINES, BY_CHUNKS].contains(&from)
             && !self.reserve_undo(node, undo, page, request.claim)
         {
             self.awaiting_cut.push((page, from));
@@ -122,7 +123,7 @@ impl Home {
         page: PageNumber,
         keep: Option<Access>,
     ) -> Result<(), Violation> {
-        let has_lines = self.directory.access_of(page, BY_LINES).is_some();
+        let has_lines = [BY_LINES, BY_CHUNKS].iter().any(|&by| self.directory.access_of(page, by).is_some());
         if keep.is_none() && !has_lines && node.policy.uses(Heuristic::ShedFrames) {
             node.count(Count::ShedFrames, self.store.shed_if_blank(page).into());
         }
@@ -260,16 +261,17 @@ impl Home {
         self.lines.handle_request(LineRequest { need, ..request }, &self.directory, &mut self.line_actions)
     }
 
-    /// A page's lines ask for it.
+    /// A page's lines ask for it, or the chunks do.
     pub fn request_for_lines(
         &mut self,
         node: &LocalNode,
         undo: &UndoBudget,
         page: PageNumber,
+        by: NodeId,
         need: Need,
     ) -> Result<(), Violation> {
         let request = Request { access: self.directory.access_for(page, need), claim: Claim::Ordinary };
-        self.handle_request(node, undo, page, BY_LINES, request)
+        self.handle_request(node, undo, page, by, request)
     }
 
     /// The directory has granted a page to its lines.

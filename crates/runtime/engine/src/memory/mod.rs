@@ -55,7 +55,7 @@ use crate::wire::{Message, Refused};
 
 const MOST_SHARDS: u32 = 64;
 /// What so many written lines cost an epoch, a written page does.
-const LINES_PER_WRITTEN_PAGE: usize = 8;
+const LINES_PER_WRITTEN_PAGE: usize = 16;
 /// A new view asks for this many of its old copies all at once, which on a slow link saves seconds of faults.
 const BUSIEST_PER_SHARD: usize = 24;
 

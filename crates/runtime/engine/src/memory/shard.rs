@@ -7,7 +7,7 @@
 //! grants itself a write, and when another node returns a page; that message says which epoch wrote it.
 
 use spanvm_coherence::{
-    BY_LINES, HolderAction, HolderId, HomeAction, LineAction, Place, Reason, TlbId, Waiter,
+    BY_CHUNKS, BY_LINES, HolderAction, HolderId, HomeAction, LineAction, Place, Reason, TlbId, Waiter,
 };
 use spanvm_memory::{Compressor, Frame};
 use spanvm_planted::strikes;
@@ -436,14 +436,10 @@ impl OpenShard<'_> {
     }
 
     fn act_as_home(&mut self, action: HomeAction) {
-        let (node, has_chunks) = (self.node, self.node.cx.switches.lines.are_in_chunks());
+        let node = self.node;
         match action {
-            HomeAction::Recall { page, from: BY_LINES, keep } if has_chunks => {
-                self.recall_from_chunks(page, keep)
-            }
-            HomeAction::Grant { page, to: BY_LINES, access, .. } if has_chunks => {
-                self.grant_to_chunks(page, access)
-            }
+            HomeAction::Recall { page, from: BY_CHUNKS, keep } => self.recall_from_chunks(page, keep),
+            HomeAction::Grant { page, to: BY_CHUNKS, access, .. } => self.grant_to_chunks(page, access),
             HomeAction::Recall { page, from: BY_LINES, keep } => self.home.recall_lines(page, keep),
             HomeAction::Grant { page, to: BY_LINES, access, .. } => self.home.serve_lines(page, access),
             HomeAction::Recall { page, from, keep } if from == node.id => {
@@ -471,7 +467,7 @@ impl OpenShard<'_> {
                 post.answer(from, line, Answer::Recall(keep), self.pending)
             }
             LineAction::RequestPage(page, need) => {
-                self.home.request_for_lines(node, &self.common.undo, page, need).expect(OWN_MESSAGE)
+                self.home.request_for_lines(node, &self.common.undo, page, BY_LINES, need).expect(OWN_MESSAGE)
             }
             LineAction::ReleasePage(page, keep) => {
                 self.home.handle_release(page, BY_LINES, keep).expect(OWN_MESSAGE)

@@ -1,0 +1,45 @@
+//! What lines and waits cost a runahead, which decides how hard it looks.
+
+/// Costs are in instructions.
+#[derive(Clone, Copy, Debug)]
+pub struct Tariff {
+    /// For one more line in a batch.
+    pub(super) line_instructions: u64,
+    /// For a miss that blocks the real hart.
+    pub(super) miss_instructions: u64,
+    pub(super) most_rounds: u32,
+    /// A round takes a round trip, as a miss does, so it needs so many resumptions.
+    pub(super) least_resumptions: usize,
+    /// A site that is known is explored at one miss in so many.
+    pub(super) explored_one_in: u32,
+    /// What a pointer leads to is taken to go on in the next line, if it starts so far into its own.
+    pub(super) overhang_from_byte: u64,
+}
+
+impl Tariff {
+    /// For lines that must be given back, on cores that other vCPUs use during a wait.
+    pub const OWNED: Self = Self {
+        line_instructions: 2_000,
+        miss_instructions: 30_000,
+        most_rounds: 8,
+        least_resumptions: 4,
+        explored_one_in: 128,
+        overhang_from_byte: u64::MAX,
+    };
+
+    /// For lines that are only peeked at, on a core that has nothing else to do.
+    pub const PEEKED: Self = Self {
+        line_instructions: 600,
+        miss_instructions: 120_000,
+        most_rounds: 16,
+        least_resumptions: 2,
+        explored_one_in: 1024,
+        overhang_from_byte: 24,
+    };
+}
+
+impl Default for Tariff {
+    fn default() -> Self {
+        Self::OWNED
+    }
+}
