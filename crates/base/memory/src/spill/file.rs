@@ -60,3 +60,20 @@ impl SpillFile {
         (allocated < bytes).then(|| [allocated, bytes - allocated].map(|it| it as libc::off_t))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserved_blocks_are_not_asked_for_again() {
+        const BYTES: u64 = 1 << 20;
+        let spill = SpillFile::new(tempfile::tempfile().unwrap());
+        spill.reserve(BYTES).unwrap();
+        // This takes the blocks away, so that a second request would show.
+        [BYTES, 0].into_iter().for_each(|bytes| spill.file.set_len(bytes).unwrap());
+        spill.reserve(BYTES).and_then(|()| spill.grow(BYTES)).unwrap();
+        assert_eq!(spill.file.metadata().unwrap().len(), BYTES);
+        assert!(spill.held_bytes() < BYTES / 2);
+    }
+}

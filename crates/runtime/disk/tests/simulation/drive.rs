@@ -130,11 +130,11 @@ impl Storage for Mount {
         Ok(())
     }
 
-    /// Any fault refuses it, so that the others' records must expose the copy.
     fn restore_copy(&mut self) -> io::Result<()> {
         Ok(())
     }
 
+    /// Any fault refuses it, so that the others' records must expose the copy.
     fn unseal_copy(&mut self) {
         let has_fault = self.drive.borrow().fault != Fault::None;
         self.with_copy(|copy| copy.sealed &= has_fault);
