@@ -98,6 +98,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [undo-room](undo-room.md) | A store across two pages that could starve. |
 | [placement](placement.md) | Where slabs and parity go. |
 | [rebuild](rebuild.md) | One mechanism for rebuilding, moving and reseeding. |
+| [second-parity](second-parity.md) | Surviving any two losses, and why that is not the default. |
 | [views-and-the-log](views-and-the-log.md) | Agreeing on commits and views, with Raft. |
 | [failure-detection](failure-detection.md) | Telling a crash from a cut. |
 | [progress](progress.md) | Nodes that send heartbeats while the guest stands still. |

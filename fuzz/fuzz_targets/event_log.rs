@@ -55,6 +55,8 @@ fn status() -> GuestStatus {
         shape: Shape::new(1, 4096, 3, true),
         state: GuestState::Running,
         protected: true,
+        survives: 1,
+        confirmed: Default::default(),
         epoch,
         leader: None,
         roster: Roster { view, ..Roster::default() },

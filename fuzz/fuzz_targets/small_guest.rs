@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 
 use spanvm_board::Config;
 use spanvm_membership::{Member, Shape, View, first_view};
-use spanvm_units::{NodeId, PAGE_BYTES};
+use spanvm_units::{Tolerance, NodeId, PAGE_BYTES};
 
 const SHAPE: Shape =
-    Shape { vcpus: 0, ram_pages: 24, slab_pages: 4, protect: true, interpret: true, disk_pages: 0, allows_hub: true };
+    Shape { vcpus: 0, ram_pages: 24, slab_pages: 4, protect: true, interpret: true, disk_pages: 0, allows_hub: true, tolerance: Tolerance::OneLoss };
 
 pub fn view(vcpus: u16) -> View {
     let address = |id| SocketAddr::from(([127, 0, 0, 1], id as u16));

@@ -6,6 +6,7 @@ mod check;
 mod footprint;
 mod load;
 mod room;
+mod tolerance;
 mod view;
 mod words;
 
@@ -21,6 +22,7 @@ pub use check::Violation;
 pub use footprint::{Footprint, Use};
 pub use load::Load;
 pub use room::Room;
+pub use tolerance::{MIN_MEMBERS_FOR_TWO_LOSSES, Tolerance};
 pub use view::{Code, DiskNews, Inheritance, Member, Parity, Replica, Resume, Ruling, Shape, Stripe, View};
 pub use view::{MAX_STRIPE_WIDTH, MIN_COPIES, MIN_PROTECTED_MEMBERS, REPLICAS};
 pub use words::{LINE_WORDS, Rights, WORD_BYTES, Words};

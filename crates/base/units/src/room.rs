@@ -54,7 +54,8 @@ impl Room {
             _ => (eighth, Some(divided_lasting_pages(budget))),
         };
         let file_pages = load.pages().saturating_sub(lasting_pages.unwrap_or(budget - working_pages));
-        let mut undo_pages = working_pages / 4;
+        // Two epochs have undo, each parity has an epoch's deltas, and as much is left for copies.
+        let mut undo_pages = working_pages / (3 + shape.tolerance.losses() as u64);
         if working_pages < budget / TIGHT_SHARE {
             undo_pages = undo_pages.min(LEAST_TIGHT_UNDO_PAGES.max(budget / TIGHT_UNDO_SHARE));
         }
@@ -126,7 +127,7 @@ impl View {
     pub fn cramped_undo_pages(&self, node: NodeId) -> u64 {
         let Some((member, room)) = self.member(node).zip(self.room(node)) else { return 0 };
         let seeded = Vec::from_iter(self.stripes.iter().filter(|stripe| stripe.seeded).cloned());
-        let load = Load::of_all(self.shape, &self.homes, &seeded).remove(&node).unwrap_or_default();
+        let load = Self { stripes: seeded, ..self.clone() }.loads().remove(&node).unwrap_or_default();
         let without_file = Room::of(self.shape, &Member { spill_pages: 0, ..*member }, load, true);
         room.undo_pages.min(without_file.undo_pages) / 2
     }

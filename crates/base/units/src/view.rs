@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId, VcpuId, ViewId};
+use crate::{Epoch, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId, Tolerance, VcpuId, ViewId};
 
 /// The most slabs in a stripe. Rebuilding a page reads this many.
 pub const MAX_STRIPE_WIDTH: usize = 9;
@@ -40,6 +40,9 @@ pub struct Shape {
     pub disk_pages: u32,
     /// Whether a member may be left without slabs, as a hub. It is forbidden only to measure what a hub is worth.
     pub allows_hub: bool,
+    /// How many losses it should survive, if it is protected.
+    #[serde(default)]
+    pub tolerance: Tolerance,
 }
 
 /// A node that belongs to a view.
@@ -202,6 +205,7 @@ impl Shape {
             interpret: false,
             disk_pages: 0,
             allows_hub: true,
+            tolerance: Tolerance::OneLoss,
         }
     }
 
@@ -274,6 +278,13 @@ impl View {
     /// The node that runs a vCPU.
     pub fn host_of(&self, vcpu: VcpuId) -> NodeId {
         self.hosts[vcpu.index()]
+    }
+
+    /// The nodes that keep a member's checkpoints: itself, its backup and, for two losses, that node's backup.
+    pub fn keepers_of(&self, host: NodeId) -> impl Iterator<Item = NodeId> {
+        let next = move |node: &NodeId| self.backups.get(node).copied().filter(|&backup| backup != host);
+        let first = self.backups.contains_key(&host).then_some(host);
+        std::iter::successors(first, next).take(1 + self.shape.tolerance.losses())
     }
 
     /// The vCPUs that a node runs.

@@ -10,7 +10,7 @@ use spanvm_board::boot::Segment;
 use spanvm_engine::{BootSpec, Engine};
 use spanvm_membership::{Shape, first_view};
 use spanvm_profile::Count;
-use spanvm_units::{NodeId, PAGE_BYTES, PageNumber};
+use spanvm_units::{NodeId, PAGE_BYTES, PageNumber, Tolerance};
 
 use crate::node::{Node, Skew};
 use crate::scenario::member;
@@ -25,6 +25,7 @@ const SHAPE: Shape = Shape {
     interpret: false,
     disk_pages: 0,
     allows_hub: true,
+    tolerance: Tolerance::OneLoss,
 };
 const STEPS: u64 = 2000;
 /// The steps are a few quanta's work, and so should take a few rounds of 40 million instructions.

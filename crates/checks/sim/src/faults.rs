@@ -19,14 +19,15 @@ use spanvm_units::{Epoch, NodeId};
 
 use crate::Faults;
 use crate::node::Node;
+use crate::pairs::Step;
 use crate::scenario::member;
 use crate::world::{Event, World};
 
 /// After a pause or a cut has ended, the eviction that it caused may still be on its way for this long.
 const AFTERMATH: Duration = Duration::from_secs(2);
 /// The engine's, in a failover's view.
-const RECOVERY_GRACE: Duration = Duration::from_secs(1);
-const LOOK_AGAIN: Duration = Duration::from_millis(20);
+pub(crate) const RECOVERY_GRACE: Duration = Duration::from_secs(1);
+pub(crate) const LOOK_AGAIN: Duration = Duration::from_millis(20);
 const LOOK_CLOSELY: Duration = Duration::from_millis(1);
 
 #[derive(Debug)]
@@ -36,6 +37,7 @@ pub(crate) enum Fault {
     /// The same, a little after this epoch has committed.
     NextAfter(Epoch),
     SurvivableCrash,
+    Pair(Step),
     Resume(NodeId),
     Heal(NodeId, NodeId),
     /// A new process on the server of an old one. It remembers nothing, whatever its disk holds.
@@ -49,14 +51,16 @@ pub(crate) struct Nemesis {
     disturbances: Vec<(Duration, Option<NodeId>)>,
     pub last_fault_at: Duration,
     pub may_have_lost_two: bool,
+    /// The guest must stay frozen until then.
+    pub no_view_before: Duration,
 }
 
 impl Nemesis {
     pub fn new(rng: &mut ChaCha8Rng, faults: Faults, first: &View) -> Self {
         let faults_left = match faults {
-            Faults::Network => 0,
+            Faults::Network | Faults::Pairs => 0,
             Faults::All | Faults::Survivable => rng.random_range(1..=6),
-            Faults::Late | Faults::InRepair => rng.random_range(2..=8),
+            Faults::Late | Faults::InRepair | Faults::SecondParity => rng.random_range(2..=8),
         };
         let (disturbances, last_fault_at, may_have_lost_two) = Default::default();
         Self {
@@ -65,6 +69,7 @@ impl Nemesis {
             disturbances,
             last_fault_at,
             may_have_lost_two,
+            no_view_before: Duration::ZERO,
         }
     }
 
@@ -83,7 +88,17 @@ impl World {
 
     pub fn handle_new_view(&mut self, has_lost_member: bool) {
         let faults = self.scenario.setup.faults;
-        if let Some(resume) = self
+        if faults == Faults::Pairs {
+            self.plan_second_crash();
+        } else if faults == Faults::SecondParity
+            && has_lost_member
+            && self.nemesis.faults_left > 0
+            && self.rng.random()
+        {
+            self.nemesis.faults_left -= 1;
+            let delay = RECOVERY_GRACE.mul_f64(self.rng.random_range(0.0..1.05));
+            self.plan(self.now + delay, Event::Fault(Fault::SurvivableCrash));
+        } else if let Some(resume) = self
             .view
             .resume
             .as_ref()
@@ -103,6 +118,10 @@ impl World {
 
     pub fn inject(&mut self, fault: Fault) {
         match fault {
+            Fault::Pair(step) => return self.take_pair_step(step),
+            Fault::Next if self.scenario.setup.faults == Faults::Pairs => {
+                return self.take_pair_step(Step::First);
+            }
             Fault::Next if self.nemesis.faults_left == 0 => return,
             Fault::Next => self.strike(),
             Fault::NextAfter(epoch) => {
@@ -140,7 +159,9 @@ impl World {
         let both_ways = |other: &NodeId| [(victim, *other), (*other, victim)];
         match self.rng.random_range(0..20) {
             0..6 => self.inject(Fault::SurvivableCrash),
-            6 if self.scenario.setup.faults == Faults::Survivable => self.inject(Fault::SurvivableCrash),
+            6 if matches!(self.scenario.setup.faults, Faults::Survivable | Faults::SecondParity) => {
+                self.inject(Fault::SurvivableCrash)
+            }
             6 => {
                 self.nemesis.may_have_lost_two |= !self.can_survive_a_crash();
                 self.crash();
@@ -175,7 +196,7 @@ impl World {
     }
 
     /// Whether a failover's view has committed, and is not protected yet.
-    fn is_in_repair(&self) -> bool {
+    pub fn is_in_repair(&self) -> bool {
         let is_repairing = |node: &Node| {
             let Status { membership, rollback, .. } = node.engine.status();
             rollback.is_some_and(|it| it.view == self.view.id && it.epoch < membership.epoch)
@@ -192,10 +213,11 @@ impl World {
             && self.nodes.values().any(has_rolled_back)
     }
 
-    fn can_survive_a_crash(&self) -> bool {
+    pub fn can_survive_a_crash(&self) -> bool {
         let is_protected = |node: &Node| {
             let status = node.engine.status().membership;
-            status.protected && status.view == self.view.id
+            (status.protected || self.view.shape.tolerance.losses() > 1 && status.survives > 0)
+                && status.view == self.view.id
         };
         let mut members = self.view.members.iter().map(|member| self.nodes.get(&member.id));
         self.nemesis.disturbances.iter().all(|&(until, _)| until < self.now)
@@ -204,15 +226,20 @@ impl World {
 
     fn crash(&mut self) {
         let Some(victim) = self.any_member() else { return };
+        self.cut_some_lanes_of(victim);
+        // Output that always waits for protection would wait for ever on two nodes.
+        let restart = self.rng.random_ratio(3, 4) || self.view.shape.tolerance.always_protects_output();
+        self.stop(victim, restart);
+    }
+
+    /// Of what a node had sent when it crashed, some lanes still deliver.
+    pub fn cut_some_lanes_of(&mut self, victim: NodeId) {
         self.note(format!("node {victim} crashes"));
-        // Of what it had sent, some lanes still deliver.
         for other in self.nodes.keys().copied().collect::<Vec<_>>() {
             if self.rng.random() {
                 self.network.cut(victim, other);
             }
         }
-        let restart = self.rng.random_ratio(3, 4);
-        self.stop(victim, restart);
     }
 
     pub fn stop(&mut self, id: NodeId, restart: bool) {

@@ -11,6 +11,7 @@ mod faults;
 mod ledger;
 mod network;
 mod node;
+mod pairs;
 mod replay;
 mod scenario;
 mod threads;
@@ -19,6 +20,7 @@ mod world;
 use std::fmt;
 use std::time::Duration;
 
+pub use pairs::PAIR_SEEDS;
 pub use scenario::{Cores, Faults, Frames, Setup, Work};
 pub use spanvm_engine::{LineUse, Switches};
 
@@ -113,6 +115,12 @@ pub struct Coverage {
     pub temporary_frames: u64,
     /// And for good.
     pub promotions: u64,
+    /// Runs in which both nodes of a chosen pair crashed.
+    pub lost_pairs: u64,
+    /// Views that went on with a rebuild which the view before had left unfinished.
+    pub resumed_rebuilds: u64,
+    /// Views that rebuilt two slabs of one stripe.
+    pub double_rebuilds: u64,
     /// Runs that lost two nodes at once, and rightly never finished.
     pub frozen_for_good: u64,
 }
@@ -175,6 +183,9 @@ impl std::ops::AddAssign for Coverage {
         self.promotions += other.promotions;
         self.working_set_pages += other.working_set_pages;
         self.prefetches += other.prefetches;
+        self.lost_pairs += other.lost_pairs;
+        self.resumed_rebuilds += other.resumed_rebuilds;
+        self.double_rebuilds += other.double_rebuilds;
         self.frozen_for_good += other.frozen_for_good;
     }
 }

@@ -11,9 +11,11 @@ use spanvm_board::Config;
 use spanvm_board::boot::Segment;
 use spanvm_engine::{BootSpec, Switches};
 use spanvm_membership::{Member, Shape, first_view};
-use spanvm_units::{GuestTime, NodeId, PAGE_BYTES, PageNumber, ViewId};
+use spanvm_units::{GuestTime, NodeId, PAGE_BYTES, PageNumber, Tolerance, ViewId};
 
 use crate::threads;
+
+use crate::pairs::Pair;
 
 const GUEST_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/guest.bin"));
 const SWEEPING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/sweeping.bin"));
@@ -51,6 +53,10 @@ pub enum Faults {
     InRepair,
     /// As `all`, but every crash waits until it can be survived, so that no run is excused from finishing.
     Survivable,
+    /// As `survivable`, with a second parity, so that crashes come in the midst of repairs.
+    SecondParity,
+    /// Two nodes of a guest with a second parity crash. The seed counts through every pair, and every timing.
+    Pairs,
 }
 
 impl Faults {
@@ -154,10 +160,12 @@ pub(crate) struct Scenario {
 }
 
 impl Scenario {
-    pub fn choose(rng: &mut ChaCha8Rng, setup: Setup, switches: Switches) -> Self {
+    pub fn choose(seed: u64, rng: &mut ChaCha8Rng, setup: Setup, switches: Switches) -> Self {
         let Setup { faults, work, .. } = setup;
         let (nodes, protect, seconds) = match faults {
             Faults::Network => (rng.random_range(1..=6), rng.random(), 1),
+            Faults::SecondParity => (rng.random_range(3..=8), true, rng.random_range(2..=8)),
+            Faults::Pairs => (Pair::of(seed).nodes, true, 4),
             Faults::All | Faults::Late | Faults::InRepair | Faults::Survivable => {
                 (rng.random_range(3..=6), true, rng.random_range(2..=8))
             }
@@ -174,6 +182,14 @@ impl Scenario {
             interpret: false,
             disk_pages: 0,
             allows_hub: true,
+            tolerance: match faults {
+                Faults::SecondParity => Tolerance::TwoLosses {
+                    evict_after_s: seed.is_multiple_of(2).then_some(3),
+                    unprotected_output: false,
+                },
+                Faults::Pairs => Pair::of(seed).tolerance(),
+                _ => Tolerance::OneLoss,
+            },
         };
 
         let steps = rng.random_range(50..=300);
@@ -232,7 +248,10 @@ fn boot_spec(rng: &mut ChaCha8Rng, shape: Shape, nodes: u32, frames: Frames) -> 
     // The least that placement accepts gives the widest stripes, and plenty gives mirrors.
     let with_budget = |pages| (1..=nodes).map(|id| member(NodeId(id), id as u16, pages)).collect();
     let least = if rng.random_ratio(1, 4) { ROOMY_BUDGET_PAGES } else { rng.random_range(1..60) };
-    let mut view = (least..).step_by(4).find_map(|pages| first_view(shape, with_budget(pages)).ok()).unwrap();
+    let mut views = (least..).step_by(4).filter_map(|pages| first_view(shape, with_budget(pages)).ok());
+    let mut view = views
+        .find(|view| view.stripes.iter().all(|it| it.holders().count() == shape.tolerance.losses()))
+        .unwrap();
     if rng.random() {
         // So little room that epochs fill up all the time.
         for index in 0..view.members.len() {

@@ -36,7 +36,7 @@ pub(crate) enum Event {
 }
 
 pub(crate) struct World {
-    seed: u64,
+    pub seed: u64,
     pub rng: ChaCha8Rng,
     pub now: Duration,
     pub scenario: Scenario,
@@ -63,7 +63,7 @@ pub(crate) struct World {
 impl World {
     pub fn new(seed: u64, setup: Setup, switches: Switches) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let scenario = Scenario::choose(&mut rng, setup, switches);
+        let scenario = Scenario::choose(seed, &mut rng, setup, switches);
         let view = View::clone(&scenario.spec.view);
         let (now, events, planned, nodes, held, client, fingerprint, timeline, coverage) = Default::default();
         let (network, ledger) = (Network::new(scenario.latency), Ledger::new(&view, &scenario.segments));
@@ -278,7 +278,9 @@ impl World {
             let status = engine.status();
             status.membership.view == view.id && status.rollback.is_some_and(|it| it.view == view.id)
         };
-        if is_quick && self.can_be_protected() && is_failovers() {
+        if view.shape.tolerance.always_protects_output()
+            || is_quick && self.can_be_protected() && view.shape.tolerance.losses() == 1 && is_failovers()
+        {
             ensure!(engine.is_protected(), "node {id} released output that one more loss would take back");
             self.coverage.outputs_after_repair += 1;
         }
@@ -297,7 +299,9 @@ impl World {
             return Err(Violation(format!("view {}: the disks have one replica", view.id)));
         }
         if view.id == self.view.id.next() {
+            // Only a guest with a second parity may leave a view in the midst of a rebuild.
             view.check_follows(&self.view, true)
+                .or_else(|_| view.check_follows(&self.view, view.shape.tolerance.losses() == 1))
                 .map_err(|flaw| Violation(format!("view {}: {flaw}", view.id)))?;
         }
         let covered: BTreeSet<_> = view.stripes.iter().flat_map(|stripe| &stripe.slabs).collect();
@@ -305,6 +309,15 @@ impl World {
         let members: Vec<u32> = view.members.iter().map(|member| member.id.0).collect();
         self.note(format!("view {} of {members:?} starts from epoch {commit}", view.id));
         self.ledger.enter(view.id, commit);
+        ensure!(
+            self.now >= self.nemesis.no_view_before,
+            "view {} goes on without two nodes that may be alive",
+            view.id
+        );
+        let stripes: BTreeSet<_> = view.inheritances.iter().map(|it| it.from.stripe).collect();
+        self.coverage.double_rebuilds += u64::from(stripes.len() < view.inheritances.len());
+        self.coverage.resumed_rebuilds +=
+            u64::from(view.inheritances.iter().any(|it| self.view.inheritances.contains(it)));
         self.coverage.views += 1;
         self.coverage.rebuilds += u64::from(view.inheritances.iter().any(|slab| slab.from.slabs.len() > 1));
         let has_lost_member = view.members.len() < self.view.members.len();

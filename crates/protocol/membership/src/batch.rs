@@ -87,8 +87,12 @@ impl Batch {
 /// Keeps the stripes that still hold after the move, and makes new ones for all other slabs.
 fn patch(view: &View, striper: &Striper, homes: &[NodeId], next_stripe: &mut StripeId) -> Vec<Stripe> {
     let covered: BTreeSet<SlabId> = view.stripes.iter().flat_map(|stripe| &stripe.slabs).copied().collect();
-    let (mut kept, broken): (Vec<Stripe>, Vec<Stripe>) = (view.stripes.iter().cloned())
-        .partition(|stripe| striper.may_hold_parity(stripe.holder) && stripe.is_spread_over(homes));
+    let parities = striper.parities();
+    let has_holders = |stripe: &Stripe| {
+        stripe.holders().count() >= parities && stripe.holders().all(|holder| striper.may_hold_parity(holder))
+    };
+    let (mut kept, broken): (Vec<Stripe>, Vec<Stripe>) =
+        view.stripes.iter().cloned().partition(|stripe| has_holders(stripe) && stripe.is_spread_over(homes));
     let bare = all_slabs(view).filter(|slab| !covered.contains(slab));
     let uncovered = broken.into_iter().flat_map(|stripe| stripe.slabs).chain(bare);
     kept.extend(striper.cover(uncovered, &kept, next_stripe));

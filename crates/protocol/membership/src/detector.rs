@@ -214,8 +214,9 @@ impl Detector {
     /// hears no relay cannot be told that it is in doubt, so it assumes that it is.
     fn send_heartbeats(&mut self, call: Option<Call>, confirms: bool, out: &mut Outbox) {
         let hears_a_relay = self.members().any(|(_, link)| link.is_close() && !link.is_silent(self.awake));
-        let is_in_doubt =
-            |node: NodeId| self.troubled.contains(&node) || call.is_some_and(|call| call.suspect == node);
+        let is_in_doubt = |node: NodeId| {
+            self.troubled.contains(&node) || call.is_some_and(|call| call.suspects.nodes().contains(&node))
+        };
         let probes_all = !self.is_member || !hears_a_relay || is_in_doubt(self.me);
         let probe_period = PROBE_PERIOD.max(PROBE_SPACING * self.member_links as u32);
         for (&node, link) in self.links.iter_mut().filter(|(_, link)| link.next_beat_at <= self.now) {
@@ -275,6 +276,11 @@ impl Detector {
         let &[suspect] = self.report.silent.as_slice() else { return None };
         let may_heal = self.is_in_grace(suspect, self.wider_trouble_at);
         (self.is_silent(suspect) && self.troubled.len() == 1 && !may_heal).then_some(suspect)
+    }
+
+    /// The two members that are silent here, if nothing else is wrong.
+    pub fn silent_pair(&self) -> Option<[NodeId; 2]> {
+        self.report.silent.as_slice().try_into().ok().filter(|_| self.troubled.len() == 2)
     }
 
     /// Whether the present trouble has been wider, and so is the tail of a freeze and not a crash.
@@ -342,22 +348,20 @@ impl Detector {
         self.report = report;
     }
 
-    /// Whether the suspect is silent here, and everyone else has been heard since the call. Every member
-    /// keeps the grace, since an old message that reaches the leader late ends it there.
+    /// Whether the suspects are silent here, and everyone else has been heard since the call. Every member keeps a lone
+    /// suspect's grace, since an old message that reaches the leader late ends it there.
     fn can_confirm(&self, call: Call) -> bool {
-        let Some(suspect) = self.links.get(&call.suspect).filter(|_| call.view == self.view) else {
-            return false;
-        };
-        let called_at = self.roll.joined_at;
-        let had_its_chance = if suspect.is_close() {
-            suspect.is_silent(self.awake) && suspect.heard_at < called_at
-        } else {
+        let (suspects, called_at) = (call.suspects.nodes(), self.roll.joined_at);
+        let had_its_chance = |node: &NodeId| match self.links.get(node) {
+            Some(link) if link.is_close() => link.is_silent(self.awake) && link.heard_at < called_at,
             // The call reaches the suspect behind a probe, and its answer comes behind one. No other word of its proves both.
-            self.awake >= called_at + FAR_PATIENCE && !self.roll.is_present(call.suspect)
+            Some(_) => self.awake >= called_at + FAR_PATIENCE && !self.roll.is_present(*node),
+            None => false,
         };
-        let mut others = self.members().filter(|&(node, _)| node != call.suspect);
-        had_its_chance
-            && !self.is_in_grace(call.suspect, self.several_silent_at)
+        let mut others = self.members().filter(|(node, _)| !suspects.contains(node));
+        call.view == self.view
+            && suspects.iter().all(had_its_chance)
+            && !matches!(suspects, &[node] if self.is_in_grace(node, self.several_silent_at))
             && others.all(|(node, link)| self.roll.is_present(node) && !link.is_silent(self.awake))
     }
 

@@ -22,6 +22,10 @@ pub struct Layout {
     pub stripe_width: usize,
     /// Whether it survives a loss, once its parity is whole.
     pub protected: bool,
+    /// How many parities all of its stripes have.
+    pub parities: usize,
+    /// How many members it can lose at once, when its parity is whole.
+    pub survives: usize,
     /// The fullest member's memory.
     pub room: Room,
 }
@@ -42,7 +46,10 @@ pub struct Aftermath {
 pub fn layout_of(view: &View) -> Layout {
     let fullness = |room: &Room| (room.file_pages, room.ram_pages());
     let vcpus = view.members.iter().map(|member| view.vcpus_on(member.id).count());
+    let parities = view.stripes.iter().map(|stripe| stripe.holders().count()).min().unwrap_or(0);
     Layout {
+        parities,
+        survives: parities.min((view.members.len() - 1) / 2),
         nodes: view.members.len(),
         vcpus: vcpus.max().unwrap_or(0),
         stripe_width: view.stripes.iter().map(|stripe| stripe.slabs.len()).max().unwrap_or(0),
@@ -64,7 +71,7 @@ pub fn aftermath_of(view: &View) -> Option<Aftermath> {
 fn aftermath_of_losing(view: &View, lost: NodeId) -> Aftermath {
     let (mut planner, mut rest) = (Planner::new(view), view.successor(true));
     let mut replacements: Vec<_> = rest.members.extract_if(.., |member| member.id == lost).collect();
-    let mut after = planner.fail_over(rest, lost, &[]);
+    let mut after = planner.fail_over(rest, &[lost], &[]);
     let (layout, traffic_pages) = (layout_of(&after), busiest_link_pages(&after));
     let mut most_file_pages = layout.room.most_file_pages();
     while let Some(next) = planner.plan(after.successor(true), &std::mem::take(&mut replacements)) {

@@ -51,14 +51,22 @@ fn is_worth_keeping(shape: Shape, members: &[Member]) -> bool {
         let even = spare_pages(shape, members, members.len());
         5 * even < shape.ram_pages.into()
             && 2 * least_budget_pages(members) >= 3 * even
-            && spare_pages(shape, members, members.len() - 1) >= shape.reserve_pages().into()
+            && spare_pages(shape, members, members.len() - 1) >= least_spare_pages(shape, members)
     }
+}
+
+/// A hub must not cost the guest its second parity, which is made only beside a full eighth of working room.
+fn least_spare_pages(shape: Shape, members: &[Member]) -> i64 {
+    let working_pages = least_budget_pages(members) / 8 + 2 * i64::from(shape.slab_pages);
+    i64::from(shape.reserve_pages()) + if shape.tolerance.losses() > 1 { working_pages } else { 0 }
 }
 
 /// The least that a member has to spare, if so many of them keep the slabs and parity.
 fn spare_pages(shape: Shape, members: &[Member], storage_nodes: usize) -> i64 {
     let share = i64::from(shape.ram_pages) / storage_nodes as i64;
-    let parity = if shape.protect { share / MAX_STRIPE_WIDTH.min(storage_nodes - 1) as i64 } else { 0 };
+    let parities = shape.tolerance.losses();
+    let width = MAX_STRIPE_WIDTH.min(storage_nodes - parities) as i64;
+    let parity = if shape.protect { share * parities as i64 / width } else { 0 };
     least_budget_pages(members) - share - parity - 2 * i64::from(shape.slab_pages)
 }
 

@@ -6,13 +6,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use spanvm_units::{Epoch, NodeId, ViewId};
+use spanvm_units::{Epoch, NodeId, Tolerance, ViewId};
 
 use crate::detector::Detector;
 use crate::ledger::{Command, Ledger};
 use crate::log::Log;
 use crate::record::Role;
-use crate::roll_call::Call;
+use crate::roll_call::{Call, Suspects};
 use crate::stagings::Stagings;
 
 /// How long a silent applicant is waited for. It holds up nothing but the compaction of the log.
@@ -69,7 +69,7 @@ impl Leader {
         }
     }
 
-    /// Calls the roll on a suspect that can be spared, evicts it if all confirm, and gives up on applicants.
+    /// Calls the roll on suspects that can be spared, evicts them if all confirm, and gives up on applicants.
     pub fn watch_peers(&mut self, me: NodeId, log: &mut Log, detector: &mut Detector) {
         let mut applicants = ledger(log).admission.applicants.iter().map(|applicant| applicant.member.id);
         let absent = applicants.find(|&node| detector.unheard_for(node) >= APPLICANT_PATIENCE);
@@ -84,18 +84,25 @@ impl Leader {
         }
 
         let view = ledger(log).view.clone();
-        let Some(suspect) = detector.suspect().filter(|&node| ledger(log).can_spare(node)) else {
+        let Some(suspects) = suspects(ledger(log), detector).filter(|it| ledger(log).can_spare(it.nodes()))
+        else {
             self.call = None;
             return;
         };
         let open = detector.roll.open_call(detector.awake());
-        if self.call != open || open.is_none_or(|call| (call.view, call.suspect) != (view.id, suspect)) {
+        if self.call != open || open.is_none_or(|call| (call.view, call.suspects) != (view.id, suspects)) {
             self.rounds += 1;
-            let call = Call { term: self.term, round: self.rounds, caller: me, view: view.id, suspect };
+            let call = Call { term: self.term, round: self.rounds, caller: me, view: view.id, suspects };
             detector.join_call(*self.call.insert(call));
-        } else if detector.roll.is_confirmed_by(view.peers_of(me).filter(|&node| node != suspect)) {
+        } else if detector
+            .roll
+            .is_confirmed_by(view.peers_of(me).filter(|node| !suspects.nodes().contains(node)))
+        {
             let doubtful_disks = detector.doubtful_disks();
-            self.propose(log, Command::Evict { view: view.id, node: suspect, doubtful_disks });
+            self.propose(
+                log,
+                Command::Evict { view: view.id, nodes: suspects.nodes().into(), doubtful_disks },
+            );
         }
     }
 
@@ -128,6 +135,18 @@ impl Leader {
             log.propose_role(node, Role::Learner);
         }
     }
+}
+
+fn suspects(ledger: &Ledger, detector: &Detector) -> Option<Suspects> {
+    let has_timed_out = |node| match ledger.view.shape.tolerance {
+        Tolerance::TwoLosses { evict_after_s: Some(seconds), .. } => {
+            detector.unheard_for(node).as_secs() >= seconds.into()
+        }
+        _ => false,
+    };
+    let is_gone = |&node: &NodeId| ledger.admission.gone.contains(&node) || has_timed_out(node);
+    let pair = detector.silent_pair().filter(|pair| pair.iter().all(is_gone)).map(Suspects::Two);
+    detector.suspect().map(|node| Suspects::One([node])).or(pair)
 }
 
 fn ledger(log: &Log) -> &Ledger {

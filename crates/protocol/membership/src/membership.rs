@@ -11,7 +11,7 @@ use spanvm_units::{DiskNews, Epoch, Member, NodeId, View, ViewId};
 use crate::claim::Claim;
 use crate::connections::Connections;
 use crate::detector::{Detector, HEARTBEAT};
-use crate::event::{Departure, Event, Staged};
+use crate::event::{Departure, Event, FreezeReason, Staged};
 use crate::leader::Leader;
 use crate::ledger::{Change, Command, DrainRefused, Ledger};
 use crate::log::Log;
@@ -174,6 +174,16 @@ impl Membership {
         Ok(())
     }
 
+    /// Tells the log once that a member is gone for good, if it is silent. Repeat it until the member is evicted.
+    pub fn declare_gone(&mut self, node: NodeId) {
+        let is_silent = matches!(self.detector.freeze_reason(), Some(FreezeReason::Silent(nodes)) if nodes.contains(&node));
+        let is_news = self.ledger().is_some_and(|ledger| !ledger.admission.gone.contains(&node));
+        if is_silent && is_news && self.departure.is_none() {
+            self.ask_leader(Body::Gone(node));
+            self.settle(false);
+        }
+    }
+
     /// Asks once for leave to stop as if by a crash. Once [`Membership::status`] shows that, this node must stop.
     pub fn ask_to_be_excused(&mut self) {
         if self.departure.is_none() && self.ledger().is_some_and(|ledger| ledger.can_excuse(self.me.id)) {
@@ -277,6 +287,7 @@ impl Membership {
                 }
             }
             Body::Drain(node) => self.propose(Command::Drain(node)),
+            Body::Gone(node) => self.propose(Command::Gone(node)),
             Body::Excuse => self.propose(Command::Excuse(from)),
             Body::SpillRoom(pages) => self.propose(Command::SpillRoom(from, pages)),
             Body::Suspension(view, step) => self.propose(Command::Suspension(view, step)),
@@ -412,7 +423,7 @@ impl Membership {
             Change::Applied(member) if member.id != self.me.id => {
                 self.connections.connect(member, &mut self.out)
             }
-            Change::Excused => {}
+            Change::Excused | Change::GoneNoted => {}
             Change::Applied(_) | Change::RoomNoted | Change::DiskNoted | Change::SuspensionAdvanced => {}
             Change::Departed(node, departure) if node == self.me.id => self.leave(departure),
             Change::Departed(node, departure) => self.connections.dismiss(node, departure, &mut self.out),

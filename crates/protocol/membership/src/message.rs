@@ -46,6 +46,8 @@ pub(crate) enum Body {
     Claim(ViewId, bool),
     /// To the leader, from a member that cannot be drained, until the log shows that it may just go.
     Excuse,
+    /// To the leader: a silent member is known to be gone. Whoever knows that repeats it.
+    Gone(NodeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,8 @@
 //! Heartbeats can be old, and most links of a large cluster carry few. So a leader that suspects a member
 //! calls the roll, and whoever learns of the call answers it to everyone. A member confirms while it has an
 //! answer from all but the suspect, and nothing from the suspect. The leader evicts when all confirm.
+//!
+//! Silence cannot tell two deaths from a partition. So a call names two suspects only once both are known to be gone.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,7 +22,23 @@ pub(crate) struct Call {
     pub round: u32,
     pub caller: NodeId,
     pub view: ViewId,
-    pub suspect: NodeId,
+    pub suspects: Suspects,
+}
+
+/// One member, or two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Suspects {
+    One([NodeId; 1]),
+    Two([NodeId; 2]),
+}
+
+impl Suspects {
+    pub fn nodes(&self) -> &[NodeId] {
+        match self {
+            Self::One(nodes) => nodes,
+            Self::Two(nodes) => nodes,
+        }
+    }
 }
 
 /// One node's part in the latest roll call. Times are awake times.

@@ -38,6 +38,8 @@ pub struct Status {
     pub state: State,
     /// Whether it would survive the loss of any one member now, and has made up the replicas that the last one cost.
     pub protected: bool,
+    /// How many members it could lose together now.
+    pub survives: usize,
     /// The current view, or zero on a joiner that has heard nothing yet.
     pub view: ViewId,
     /// The last committed epoch, or zero.
@@ -88,8 +90,10 @@ impl Membership {
         let mut voters: Vec<NodeId> = log.into_iter().flat_map(Log::voters).collect();
         voters.sort_unstable();
         let Ruling { view, replicas, bad_disks } = self.ruling();
+        let survives = ledger.filter(|_| state == State::Running).map_or(0, Ledger::survives);
         Status {
             state,
+            survives: survives.min(voters.len().saturating_sub(1) / 2),
             protected: state == State::Running
                 && ledger.is_some_and(|it| it.is_protected() && !it.replicas.is_refilling),
             view,
@@ -106,7 +110,7 @@ impl Membership {
                 .collect(),
             draining: ledger.and_then(|ledger| ledger.planner.leaving),
             excused: ledger
-                .and_then(|ledger| ledger.admission.excused.filter(|&node| ledger.can_spare(node))),
+                .and_then(|ledger| ledger.admission.excused.filter(|&node| ledger.can_spare(&[node]))),
             moving: ledger.is_some_and(|ledger| ledger.unsettled),
             lacks_room: ledger.is_some_and(|ledger| ledger.lacks_room() && !ledger.unsettled),
             replicas,
@@ -115,7 +119,11 @@ impl Membership {
             last_snapshot: ledger.and_then(|ledger| ledger.snapshots.last.clone()),
             failovers: ledger.map_or(0, |ledger| ledger.commits.failovers),
             history: ledger.iter().flat_map(|ledger| &ledger.history).cloned().collect(),
-            advice: self.advice(state, freeze),
+            advice: self
+                .advice(state, freeze)
+                .into_iter()
+                .chain(self.describe_output(state))
+                .reduce(|a, b| a + " " + &b),
         }
     }
 
@@ -133,8 +141,11 @@ impl Membership {
         }
     }
 
+    /// The log could not record the eviction of half of its voters.
     fn can_spare(&self, silent: &[NodeId]) -> bool {
-        matches!(silent, &[node] if self.ledger().is_some_and(|ledger| ledger.can_spare(node)))
+        let voters = || self.log.iter().flat_map(Log::voters);
+        let has_majority = 2 * voters().filter(|voter| silent.contains(voter)).count() < voters().count();
+        self.ledger().is_some_and(|ledger| ledger.can_spare(silent) && has_majority)
     }
 
     fn state(&self, is_frozen: bool, silent: &[NodeId]) -> State {
@@ -150,6 +161,12 @@ impl Membership {
             Some(ledger) if ledger.commits.exposed => State::Recovering,
             _ => State::Running,
         }
+    }
+
+    fn describe_output(&self, state: State) -> Option<String> {
+        let ledger = self.ledger().filter(|_| state == State::Running)?;
+        let waits = ledger.view.shape.tolerance.always_protects_output() && !ledger.is_protected();
+        waits.then(|| "Output waits, since one more loss would take the state behind it.".into())
     }
 
     /// A sentence for each of the first few.
@@ -176,8 +193,16 @@ impl Membership {
             {
                 Some("The guest's output and writes wait until two nodes have marked its snapshot as spent. If that lasts, check their disks.".into())
             }
+            (State::Frozen, Some(ref reason @ FreezeReason::Silent(ref nodes)), _) if nodes.len() == 2 && self.can_spare(nodes) => {
+                let (links, first, second) = (self.describe_broken_links(), nodes[0], nodes[1]);
+                Some(format!(
+                    "The guest is frozen: {reason}. {links}Resume or reconnect the nodes, and it goes on unharmed. \
+                     If both are gone for good, `spanvm evict {first} {second}` lets it go on without them."
+                ))
+            }
             (State::Frozen, Some(reason), ledger) => {
                 let cause = match ledger {
+                    Some(ledger) if ledger.survives() == 2 => "only the loss of two whole nodes can be survived",
                     Some(ledger) if ledger.is_protected() => {
                         "only the loss of one whole node can be survived"
                     }

@@ -49,12 +49,16 @@ impl<'a> Striper<'a> {
         next_id: &mut StripeId,
     ) -> Vec<Stripe> {
         let mut columns = self.columns(slabs, kept);
-        let width = self.width(&columns);
+        let parities = self.parities();
+        let width = self.width(&columns, parities);
         let mut stripes = Vec::new();
         while columns.iter().any(|column| !column.uncovered.is_empty()) {
-            let (slabs, taken) = self.take_slabs(&mut columns, width);
+            let (slabs, mut taken) = self.take_slabs(&mut columns, width, parities);
             let holder = self.take_holder(&mut columns, &taken, slabs[0]);
-            stripes.push(Stripe { id: *next_id, slabs, holder, second_holder: None, seeded: false });
+            taken.push(holder);
+            let has_second = parities == 2 && self.members.iter().any(|member| !taken.contains(&member.id));
+            let second_holder = has_second.then(|| self.take_holder(&mut columns, &taken, slabs[0]));
+            stripes.push(Stripe { id: *next_id, slabs, holder, second_holder, seeded: false });
             *next_id = next_id.next();
         }
         stripes
@@ -75,22 +79,51 @@ impl<'a> Striper<'a> {
         self.members.iter().map(column).collect()
     }
 
-    /// The narrowest width whose even share of the parity leaves ample room on every member.
-    fn width(&self, columns: &[Column]) -> usize {
-        let widest = MAX_STRIPE_WIDTH.min(columns.len() - 1);
-        let share_pages = u64::from(self.shape.ram_pages).div_ceil(columns.len() as u64);
-        let is_ample = |width: &usize| {
-            let parity_pages = share_pages.div_ceil(*width as u64) + u64::from(self.shape.slab_pages);
-            columns.iter().all(|column| {
-                let load = Load { parity_pages, ..column.load };
-                leaves_ample_room(self.shape, &column.member, load)
-            })
+    /// How many parities new stripes get: two if the guest asks for them, and every member's share of them stays in RAM.
+    pub fn parities(&self) -> usize {
+        let stays_in_ram = |member: &Member, load| {
+            Room::of(self.shape, &Member { spill_pages: u32::MAX, ..*member }, load, true).file_pages == 0
+                && load.spare_on(member) >= self.shape.reserve_pages().into()
         };
-        (1..widest).find(is_ample).unwrap_or(widest)
+        let has_two = self.shape.tolerance.losses() == 2
+            && self.members.len() > 2
+            && self.holds_for_even_shares(&self.columns([], &[]), self.widest(2), 2, stays_in_ram);
+        1 + usize::from(has_two)
+    }
+
+    fn widest(&self, parities: usize) -> usize {
+        MAX_STRIPE_WIDTH.min(self.members.len() - parities)
+    }
+
+    /// The narrowest width whose even share of the parity leaves ample room on every member.
+    fn width(&self, columns: &[Column], parities: usize) -> usize {
+        let is_ample = |member: &Member, load| leaves_ample_room(self.shape, member, load);
+        let widest = self.widest(parities);
+        (1..widest)
+            .find(|&width| self.holds_for_even_shares(columns, width, parities, is_ample))
+            .unwrap_or(widest)
+    }
+
+    fn holds_for_even_shares(
+        &self,
+        columns: &[Column],
+        width: usize,
+        parities: usize,
+        rule: impl Fn(&Member, Load) -> bool,
+    ) -> bool {
+        let share_pages = u64::from(self.shape.ram_pages).div_ceil(columns.len() as u64);
+        let parity_pages =
+            (share_pages.div_ceil(width as u64) + u64::from(self.shape.slab_pages)) * parities as u64;
+        columns.iter().all(|column| rule(&column.member, Load { parity_pages, ..column.load }))
     }
 
     /// Takes a slab from each of the fullest columns, so that all run out together. Also returns their homes.
-    fn take_slabs(&self, columns: &mut [Column], width: usize) -> (Vec<SlabId>, Vec<NodeId>) {
+    fn take_slabs(
+        &self,
+        columns: &mut [Column],
+        width: usize,
+        parities: usize,
+    ) -> (Vec<SlabId>, Vec<NodeId>) {
         let mut order: Vec<usize> = (0..columns.len()).collect();
         order.sort_by_key(|&at| Reverse((columns[at].uncovered.len(), columns[at].load.pages())));
         let (mut slabs, mut taken) = (Vec::new(), Vec::new());
@@ -98,8 +131,10 @@ impl<'a> Striper<'a> {
             let Some(&slab) = columns[at].uncovered.front().filter(|_| slabs.len() < width) else { break };
             let homes = [self.homes[slab.index()], self.targets[slab.index()]];
             let is_free = |node: &NodeId| !taken.contains(node);
-            let leaves_holder = self.members.iter().any(|m| is_free(&m.id) && !homes.contains(&m.id));
-            if homes.iter().all(is_free) && leaves_holder {
+            // Among three members, a slab that is moving leaves only one free.
+            let holders = if slabs.is_empty() { 1 } else { parities };
+            let mut free = self.members.iter().filter(|m| is_free(&m.id) && !homes.contains(&m.id));
+            if homes.iter().all(is_free) && free.nth(holders - 1).is_some() {
                 columns[at].uncovered.pop_front();
                 slabs.push(slab);
                 taken.extend(homes);

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use spanvm_membership::{DoesNotFit, MAX_STRIPE_WIDTH, Member, Shape, View, first_view, hub_of, numa_ranges};
-use spanvm_units::NodeId;
+use spanvm_membership::{
+    DoesNotFit, MAX_STRIPE_WIDTH, Member, Shape, View, first_view, hub_of, layout_of, numa_ranges,
+};
+use spanvm_units::{NodeId, Tolerance};
 
 const MIB: u32 = 256;
 const GIB: u32 = 1024 * MIB;
@@ -146,4 +148,35 @@ fn disk_is_used_only_if_ram_is_not_enough_and_only_so_much() {
         }
     }
     assert!(on(7, None).is_err() && on(7, Some(120 * GIB)).is_ok() && on(9, Some(0)).is_err());
+}
+
+#[test]
+fn home_of_a_short_slab_takes_no_more_of_a_repair_than_the_others() {
+    for nodes in [8, 16] {
+        let view = place(8, nodes * 3068 * MIB + 3, nodes, 64 * GIB, true).unwrap();
+        for (lost, heir) in
+            (1..=nodes).flat_map(|lost| (1..=nodes).map(move |heir| (NodeId(lost), NodeId(heir))))
+        {
+            let mirrors =
+                Vec::from_iter(view.stripes.iter().filter(|it| view.homes[it.slabs[0].index()] == lost));
+            let inherited = mirrors.iter().filter(|it| it.holder == heir).count();
+            assert!(
+                2 * inherited <= 3 * mirrors.len().div_ceil(nodes as usize - 1),
+                "{inherited} of {} slabs",
+                mirrors.len()
+            );
+        }
+    }
+}
+
+#[test]
+fn second_parity_is_made_only_where_it_stays_in_ram() {
+    let tolerance = Tolerance::TwoLosses { evict_after_s: None, unprotected_output: false };
+    let survives = |nodes: u32| {
+        let shape = Shape { tolerance, ..Shape::new(320, 1536 * GIB, nodes as usize, true) };
+        let view = first_view(shape, members(nodes, 174 * GIB)).unwrap();
+        view.check().unwrap();
+        layout_of(&view).survives
+    };
+    assert_eq!([11, 13].map(survives), [1, 2]);
 }

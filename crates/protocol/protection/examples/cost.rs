@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use spanvm_membership::{Member, Shape, Stripe, first_view};
 use spanvm_memory::{LineFrame, PageBytes, Pool, prefetch};
 use spanvm_protection::{Action, HomeStore, Piece, Shard};
-use spanvm_units::{Epoch, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId};
+use spanvm_units::{Epoch, NodeId, PAGE_BYTES, PageNumber, SlabId, StripeId, Tolerance};
 
 /// Too many for the host's caches.
 const PAGES: u32 = 16_384;
@@ -20,6 +20,7 @@ const SHAPE: Shape = Shape {
     interpret: false,
     disk_pages: 0,
     allows_hub: true,
+    tolerance: Tolerance::OneLoss,
 };
 const NODES: [NodeId; 2] = [NodeId(1), NodeId(2)];
 const EPOCHS: u64 = 7;

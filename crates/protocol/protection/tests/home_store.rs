@@ -9,7 +9,9 @@ use rand_chacha::ChaCha8Rng;
 use spanvm_membership::{Inheritance, Member, Resume, Shape, Stripe, View};
 use spanvm_memory::{Frame, PageBytes, Pool};
 use spanvm_protection::{Action, Changes, Delta, HomeStore, Message, Piece, Shard, Violation};
-use spanvm_units::{Epoch, LINE_BYTES, NodeId, PAGE_BYTES, PAGE_LINES, PageNumber, SlabId, StripeId, ViewId};
+use spanvm_units::{
+    Epoch, LINE_BYTES, NodeId, PAGE_BYTES, PAGE_LINES, PageNumber, SlabId, StripeId, Tolerance, ViewId,
+};
 
 const SHAPE: Shape = Shape {
     vcpus: 1,
@@ -19,6 +21,7 @@ const SHAPE: Shape = Shape {
     interpret: false,
     disk_pages: 0,
     allows_hub: true,
+    tolerance: Tolerance::OneLoss,
 };
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const HOLDER: usize = 2;

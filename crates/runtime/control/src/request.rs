@@ -48,6 +48,8 @@ pub enum Request {
     Visit { run: RunId, view: ViewId, mac: [u8; 6] },
     /// Begins to take a member out.
     Drain { run: RunId, node: NodeId },
+    /// Says that these silent members are gone for good.
+    Evict { run: RunId, nodes: Vec<NodeId> },
     /// The guest is over. The node leaves it, if it is in it, and never joins it. It tells watchers whether it `is_lost`.
     Stop { run: RunId, is_lost: bool },
     /// What does your folder hold of a run's disks? The reply is [`Reply::Holdings`].

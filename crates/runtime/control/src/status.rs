@@ -87,6 +87,8 @@ pub struct GuestStatus {
     pub state: GuestState,
     /// Whether it would survive the loss of any one node.
     pub protected: bool,
+    /// How many nodes it could lose together now.
+    pub survives: usize,
     /// The last commit.
     pub epoch: Epoch,
     /// The member that leads the log, if this one knows.
@@ -158,6 +160,9 @@ pub struct Roster {
     /// How often the guest has lost a member, up to this view.
     #[serde(default)]
     pub failovers: u32,
+    /// Whether the next view may go on without two of the members.
+    #[serde(default)]
+    pub may_lose_two: bool,
 }
 
 /// One member of a [`Roster`], and what it is given to do.
@@ -204,6 +209,11 @@ impl Activity {
 }
 
 impl Roster {
+    /// The fewest members that no next view can do without.
+    pub fn vital_members(&self) -> usize {
+        2 + usize::from(self.may_lose_two)
+    }
+
     /// The members, oldest first.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.assignments.iter().map(|assignment| &assignment.member)
@@ -227,6 +237,8 @@ impl From<&View> for Roster {
         Self {
             view: view.id,
             protect: view.shape.protect,
+            may_lose_two: view.shape.tolerance.losses() > 1
+                && view.members.len() >= spanvm_units::MIN_MEMBERS_FOR_TWO_LOSSES,
             assignments: view.members.iter().map(assignment).collect(),
             devices: view.devices,
             replicas: view.replicas.clone(),

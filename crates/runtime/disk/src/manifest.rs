@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use spanvm_units::{Member, NodeId, Replica, Resume, Shape, SlabId, Stripe, StripeId, View, ViewId};
+use spanvm_units::{
+    Member, NodeId, Replica, Resume, Shape, SlabId, Stripe, StripeId, Tolerance, View, ViewId,
+};
 
 use crate::Manifest;
 
@@ -38,11 +40,22 @@ struct StoredShape {
     allows_hub: bool,
 }
 
+/// What follows that, unless the share is older than the second parity.
+#[derive(Default, Serialize, Deserialize)]
+struct SecondParities {
+    tolerance: Tolerance,
+    /// One for each stripe.
+    holders: Vec<Option<NodeId>>,
+}
+
 impl Manifest {
     pub(crate) fn encode(&self) -> Vec<u8> {
         let View { id, shape, members, homes, stripes, hosts, devices, replicas, backups, resume, .. } =
             View::clone(&self.view);
-        let Shape { vcpus, ram_pages, slab_pages, protect, interpret, disk_pages, allows_hub } = shape;
+        let Shape { vcpus, ram_pages, slab_pages, protect, interpret, disk_pages, allows_hub, tolerance } =
+            shape;
+        let second =
+            SecondParities { tolerance, holders: stripes.iter().map(|it| it.second_holder).collect() };
         let stored = StoredManifest {
             version: self.version,
             node: self.node,
@@ -58,17 +71,35 @@ impl Manifest {
             backups,
             resume,
         };
-        postcard::to_stdvec(&stored).expect("a manifest can be encoded")
+        postcard::to_stdvec(&(stored, second)).expect("a manifest can be encoded")
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
-        let stored: StoredManifest = postcard::from_bytes(bytes).ok()?;
+        let (stored, rest): (StoredManifest, _) = postcard::take_from_bytes(bytes).ok()?;
+        let second =
+            if rest.is_empty() { SecondParities::default() } else { postcard::from_bytes(rest).ok()? };
+        let (tolerance, mut holders) = (second.tolerance, second.holders.into_iter());
         let StoredShape { vcpus, ram_pages, slab_pages, protect, interpret, disk_pages, allows_hub } =
             stored.shape;
-        let stripe = |(id, slabs, holder, seeded)| Stripe { id, slabs, holder, second_holder: None, seeded };
+        let stripe = |(id, slabs, holder, seeded)| Stripe {
+            id,
+            slabs,
+            holder,
+            second_holder: holders.next().flatten(),
+            seeded,
+        };
         let view = View {
             id: stored.id,
-            shape: Shape { vcpus, ram_pages, slab_pages, protect, interpret, disk_pages, allows_hub },
+            shape: Shape {
+                vcpus,
+                ram_pages,
+                slab_pages,
+                protect,
+                interpret,
+                disk_pages,
+                allows_hub,
+                tolerance,
+            },
             members: stored.members,
             homes: stored.homes,
             stripes: stored.stripes.into_iter().map(stripe).collect(),

@@ -7,6 +7,7 @@
 //! After a failover a commit is not enough, since one more loss would take it. While a [`Hold`] lasts, the streams and frames
 //! stay where they were until the guest is protected again, and so does what the last view had committed and not yet sent. The
 //! disks have replicas of their own, and do not wait. Nor does a guest that has halted: its output is all that is left to lose.
+//! A guest with two parities is seldom unprotected, so its output goes on waiting after the hold has ended.
 //!
 //! Its effects must happen in the order in which it made them: a line that is raised and then lowered must not arrive the
 //! other way round. So they are not returned, but handed to the caller's [`Wiring`] while the board is still locked.
@@ -49,6 +50,8 @@ pub(crate) struct Devices {
     halt_waits: AtomicBool,
     /// Whether there is a hold, for those who do not lock the board.
     is_holding: AtomicBool,
+    /// The same for a hold or a wait for protection.
+    withholds_output: AtomicBool,
 }
 
 struct State {
@@ -58,6 +61,8 @@ struct State {
     committed: Mark,
     at_cut: Mark,
     hold: Option<Hold>,
+    /// Whether output waits, with no deadline, until this view is known to be protected.
+    awaits_protection: bool,
     next_disk_request: u64,
     alarm: Option<GuestTime>,
     pressure: Pressure,
@@ -69,13 +74,25 @@ impl Devices {
         board.allow_windows(output_window_bytes(node.least_budget_bytes()));
         let (released, next_disk_request, alarm, pressure) = Default::default();
         let (committed, at_cut) = (board.mark(), board.mark());
-        let mut state =
-            State { board, released, committed, at_cut, hold, next_disk_request, alarm, pressure };
+        let awaits_protection =
+            node.view.resume.is_some() && node.view.shape.tolerance.always_protects_output();
+        let mut state = State {
+            board,
+            released,
+            committed,
+            at_cut,
+            hold,
+            awaits_protection,
+            next_disk_request,
+            alarm,
+            pressure,
+        };
         state.release();
         let (is_scheduled, pins, output_waits, exchange_waits, pressing_output_waits, halt_waits) =
             Default::default();
         Self {
             is_holding: state.hold.is_some().into(),
+            withholds_output: state.withholds_output().into(),
             state: Mutex::new(Level::Board, state),
             is_scheduled,
             pins,
@@ -109,6 +126,10 @@ impl Devices {
 
     pub fn is_holding(&self) -> bool {
         self.is_holding.load(SeqCst)
+    }
+
+    pub fn withholds_output(&self) -> bool {
+        self.withholds_output.load(SeqCst)
     }
 
     /// Whether output is held for a repair that is worth hurrying.
@@ -194,7 +215,7 @@ impl Devices {
                 }
                 !hold.handle_commit(tally.repair_pages, tally.has_waits(), node.host_time())
             };
-            if state.hold.take_if(is_in_vain).is_some() {
+            if state.hold.take_if(is_in_vain).is_some() && !state.awaits_protection {
                 tracing::info!("protection will not be back in time, so output leaves without it");
             }
             state.committed = state.at_cut.clone();
@@ -207,17 +228,26 @@ impl Devices {
     pub fn review_hold(&self, node: &LocalNode, membership: &Membership, wiring: &mut impl Wiring) {
         let state = &mut *self.state.lock();
         let is_due = |hold: &mut Hold| hold.ends_at() <= node.host_time() && !membership.expects_loss();
+        state.awaits_protection &= !membership.is_protected() || membership.lacks_room();
         if membership.is_protected() || membership.lacks_room() {
             state.hold = None;
-        } else if state.hold.take_if(is_due).is_some() {
+        } else if state.hold.take_if(is_due).is_some() && !state.awaits_protection {
             tracing::info!("protection is not back in time, so output leaves without it");
         }
+        self.release(node, state, wiring);
+    }
+
+    /// The view's new parity has been given up, so its protection may end with its next commit.
+    pub fn doubt_protection(&self, node: &LocalNode, wiring: &mut impl Wiring) {
+        let state = &mut *self.state.lock();
+        state.awaits_protection = node.view.shape.tolerance.always_protects_output();
         self.release(node, state, wiring);
     }
 
     fn release(&self, node: &LocalNode, state: &mut State, wiring: &mut impl Wiring) {
         let has_moved = state.release();
         self.is_holding.store(state.hold.is_some(), SeqCst);
+        self.withholds_output.store(state.withholds_output(), SeqCst);
         if has_moved {
             self.follow_board(node, state, wiring);
             node.cx.host.wake_clients();
@@ -263,10 +293,15 @@ impl Devices {
 }
 
 impl State {
+    fn withholds_output(&self) -> bool {
+        (self.hold.is_some() || self.awaits_protection) && !self.committed.halted
+    }
+
     /// Releases what has been committed, as far as a hold allows. Says whether that is anything new.
     fn release(&mut self) -> bool {
         self.hold.take_if(|_| self.committed.halted);
-        let Mark { output, frames, .. } = if self.hold.is_some() { &self.released } else { &self.committed };
+        let Mark { output, frames, .. } =
+            if self.withholds_output() { &self.released } else { &self.committed };
         let released = Mark { output: *output, frames: *frames, ..self.committed };
         std::mem::replace(&mut self.released, released) != self.released
     }

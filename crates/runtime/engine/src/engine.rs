@@ -201,6 +201,11 @@ impl Engine {
         self.consult(|membership, _| membership.handle_claim(view, is_met));
     }
 
+    /// Says that a silent member is gone for good. Repeat it until the member is evicted.
+    pub fn declare_gone(&self, node: NodeId) {
+        self.consult(|membership, _| membership.declare_gone(node));
+    }
+
     /// The present view, unless this node is still joining.
     pub fn view(&self) -> Option<Arc<View>> {
         self.with_guest(|guest| guest.view().clone())

@@ -20,7 +20,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
     let has_halted = board.is_some_and(|(has_halted, _)| has_halted);
     let has_hung_worker = guest.has_hung_worker();
     if has_hung_worker {
-        membership.protected = false;
+        (membership.protected, membership.survives) = (false, 0);
         membership.advice = Some("A worker of this node hangs: check its server's disk and memory.".into());
     }
     let state = match membership.state {
@@ -47,6 +47,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
         shape: view.shape,
         state,
         protected: membership.protected,
+        survives: membership.survives,
         epoch: membership.epoch,
         leader: membership.leader,
         roster,

@@ -183,6 +183,10 @@ impl Guest {
         self.engine.drain(node)
     }
 
+    pub fn declare_gone(&self, node: NodeId) {
+        self.engine.declare_gone(node);
+    }
+
     /// Asks once for leave to stop as if by a crash.
     pub fn ask_to_be_excused(&self) {
         self.engine.ask_to_be_excused();

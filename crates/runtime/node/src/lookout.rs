@@ -127,6 +127,8 @@ impl Lookout<'_> {
                 self.node.part(Parting::Dropped(guest.departure().unwrap_or(Departure::Evicted)));
             } else if self.is_deserted(&peers, &ours) && !self.node.has_session() {
                 self.node.part(Parting::Deserted);
+            } else if ours.shape.tolerance.losses() > 1 {
+                self.replaced.iter().for_each(|&node| guest.declare_gone(node));
             }
         } else {
             self.review_application(run, &peers);
@@ -151,7 +153,8 @@ impl Lookout<'_> {
             |address, id| peers.iter().any(|it| it.member.address == address && it.member.id != id);
         let members = || ours.roster.members();
         self.replaced.extend(members().filter(|it| is_replaced(it.address, it.id)).map(|it| it.id));
-        let is_saving = matches!(ours.suspension, Suspension::Saving(_));
+        let can_go_on = ours.shape.tolerance.losses() > 1 && ours.awaited.is_empty();
+        let is_saving = matches!(ours.suspension, Suspension::Saving(_)) && !can_go_on;
         is_beyond_hope(
             members().count(),
             members().filter(|it| self.replaced.contains(&it.id)).count(),

@@ -68,6 +68,9 @@ fn answer_all(node: &Node, mut client: ClientStream) -> Result<(), WireError> {
                 Ok(guest) => return Visit { node, run, guest: &guest, view, mac }.serve(client),
                 Err(refusal) => Reply::Refused(refusal),
             },
+            Request::Evict { run, nodes } => reply(
+                guest_of(node, run).map(|guest| nodes.iter().for_each(|&gone| guest.declare_gone(gone))),
+            ),
             Request::Drain { run, node: leaver } => reply(
                 guest_of(node, run).and_then(|guest| guest.drain(leaver).map_err(|why| why.to_string())),
             ),

@@ -224,6 +224,17 @@ pub enum Command {
         /// Its id or its address
         node: NodeName,
     },
+    /// Say that silent nodes are gone for good, so that the rest go on
+    #[command(after_help = examples::EVICT)]
+    Evict {
+        #[command(flatten)]
+        state: State,
+        #[command(flatten)]
+        cluster: Cluster,
+        /// The id or the address of each
+        #[arg(required = true, value_name = "NODE")]
+        nodes: Vec<NodeName>,
+    },
     /// Write the guest's --disk to a file from its replicas
     #[command(after_help = examples::RECOVER_DISK)]
     RecoverDisk {
@@ -339,6 +350,8 @@ pub struct Run {
     /// Do without protection, which is on with three nodes or more
     #[arg(long)]
     no_protect: bool,
+    #[command(flatten)]
+    survival: crate::tolerance::Survival,
     /// Interpret the guest's code instead of translating it, which is several times slower
     #[arg(long)]
     interpret: bool,
@@ -460,6 +473,7 @@ impl From<Run> for RunOptions {
             nodes,
             node_disk: run.node_disk,
             protect: !run.no_protect,
+            tolerance: run.survival.tolerance(),
             interpret: run.interpret,
             request: spanvm_job::Request {
                 command,

@@ -97,6 +97,10 @@ pub const ADD_NODE: &str = "\
 Example:
   spanvm add-node --state run1";
 
+pub const EVICT: &str = "\
+Examples:
+  spanvm evict --state run1 10.0.0.3:7100 10.0.0.4:7100";
+
 pub const DRAIN: &str = "\
 Examples:
   spanvm drain --state run1 10.0.0.3:7100

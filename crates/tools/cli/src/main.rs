@@ -8,6 +8,7 @@ mod init;
 mod manuals;
 mod plan;
 mod qemu;
+mod tolerance;
 mod version;
 
 use std::fmt::Display;
@@ -110,6 +111,7 @@ fn execute(Arguments { command, mut reserved, .. }: Arguments) -> Result<u8> {
         Command::AddNode { state, node_memory } => {
             writeln!(io::stdout(), "{}", client::add_node(&find(state)?, node_memory)?)?;
         }
+        Command::Evict { state, cluster, nodes } => client::evict(&target(state, cluster)?, &nodes)?,
         Command::Drain { state, cluster, node } => client::drain(&target(state, cluster)?, node)?,
         Command::RecoverDisk { from, run, stale, to: Some(to), unchecked, .. } if !from.is_empty() => {
             client::Folders { paths: from, run }.recover_disk(&to, leniency(unchecked, stale))?;

@@ -36,6 +36,8 @@ pub struct Plan {
     /// Do without protection, which is on with three nodes or more
     #[arg(long)]
     no_protect: bool,
+    #[command(flatten)]
+    survival: crate::tolerance::Survival,
     /// The speed of each server's link, in Gbit/s
     #[arg(long, value_name = "N", default_value_t = 25.0, value_parser = speed)]
     link_gbit: f64,
@@ -73,7 +75,15 @@ impl Plan {
         let cores = self.server_cores.map_or(vcpus.div_ceil(nodes).clamp(1, 4096), usize::from);
         let safe = self.server_memory.map(|server| Size(spanvm_capacity::budget_within(server.0, cores)));
         let node_memory = self.node_memory.or(safe).expect("one of the two is required");
-        let options = PlanOptions { vcpus, memory, nodes, node_memory, node_disk, protect };
+        let options = PlanOptions {
+            vcpus,
+            memory,
+            nodes,
+            node_memory,
+            node_disk,
+            protect,
+            tolerance: self.survival.tolerance(),
+        };
         let Self {
             image, disk, input_paths: inputs, inputs: more_inputs, scratch, results, server_disk, ..
         } = self;

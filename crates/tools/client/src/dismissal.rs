@@ -89,7 +89,7 @@ impl<'a> Dismissal<'a> {
         self.answers.iter().filter_map(|(address, answer)| Some((*address, answer.as_ref().ok()?)))
     }
 
-    /// Whether the guest cannot go on without these nodes. No view outlives two members that are still in it.
+    /// Whether the guest cannot go on without these nodes. No view outlives two members that are still in it, or three with a second parity.
     fn can_end<'n>(&self, nodes: impl Iterator<Item = (SocketAddr, &'n Description)>) -> bool {
         let nodes = Vec::from_iter(nodes);
         let witnesses =
@@ -99,7 +99,8 @@ impl<'a> Dismissal<'a> {
         nodes.iter().for_each(|(_, node)| knowing.handle_answer(node, self.run));
         is_decisive(witnesses.len(), &self.roster, self.answers.len())
             && knowing.rule_out_a_move(&self.roster)
-            || statuses.filter(|status| status.roster.view == self.roster.view).count() >= 2
+            || statuses.filter(|status| status.roster.view == self.roster.view).count()
+                >= self.roster.vital_members()
             || witnesses.iter().any(|node| node.ended == Some(self.run))
     }
 

@@ -242,6 +242,10 @@ pub enum Error {
     NotLocal,
     #[error("{0} is not a member: `spanvm status` lists them")]
     NotAMember(NodeName),
+    #[error("cannot evict node {node}: {reason}")]
+    EvictionRefused { node: NodeId, reason: &'static str },
+    #[error("the guest cannot survive two losses: {0}")]
+    NoSecondParity(&'static str),
     #[error("cannot drain node {node}: {reason}")]
     DrainRefused { node: NodeId, reason: String },
     #[error("this run has no --disk")]

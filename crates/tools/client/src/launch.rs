@@ -18,7 +18,7 @@ use spanvm_units::{NodeId, PAGE_BYTES, PageNumber, REPLICAS};
 use crate::evidence::Origin;
 use crate::fanout::try_fan_out;
 use crate::machine::Machine;
-use crate::plan::allows_hub;
+use crate::plan::{allows_hub, check_tolerance};
 use crate::recruit::Recruit;
 use crate::state::{Run, Stage};
 use crate::watch::progress::{self, Step};
@@ -29,6 +29,7 @@ pub(crate) struct Launch {
     pub machine: Machine,
     pub addresses: Vec<SocketAddr>,
     pub protect: bool,
+    pub tolerance: spanvm_units::Tolerance,
     pub interpret: bool,
     pub node_disk: Option<Size>,
 }
@@ -70,8 +71,15 @@ impl Launch {
         let board = &self.machine.board;
         let shape =
             Shape::new(board.vcpus as u16, Size(board.ram_bytes).pages(), members.len(), self.protect);
-        let shape = Shape { interpret: self.interpret, allows_hub: allows_hub()?, ..shape };
-        place(shape, members, self.node_disk.map(Size::pages)).map_err(Error::DoesNotFit)
+        let shape = Shape {
+            interpret: self.interpret,
+            allows_hub: allows_hub()?,
+            tolerance: self.tolerance,
+            ..shape
+        };
+        place(shape, members, self.node_disk.map(Size::pages))
+            .map_err(Error::DoesNotFit)
+            .and_then(check_tolerance)
     }
 
     /// The first few nodes whose folders have room for a replica, beside their files of memory. Local nodes share theirs.

@@ -69,6 +69,41 @@ pub fn drain(subject: &Subject, name: NodeName) -> Result<(), Error> {
     Ok(())
 }
 
+/// Says that silent members are gone for good, and waits until the guest has gone on without them.
+pub fn evict(subject: &Subject, names: &[NodeName]) -> Result<(), Error> {
+    let mut target = Target::find(subject)?;
+    let mut status = status_of(&mut target)?;
+    let find = |name: &NodeName| {
+        status
+            .roster
+            .members()
+            .find(|member| name.names(member))
+            .map(|it| it.id)
+            .ok_or(Error::NotAMember(*name))
+    };
+    let nodes = names.iter().map(find).collect::<Result<Vec<_>, _>>()?;
+    let (first_epoch, mut wait) = (status.epoch, Wait::begin());
+    while let Some(&node) = nodes.iter().find(|&&node| status.roster.member(node).is_some()) {
+        // The first two commits may be of epochs that the node had staged before it went.
+        if status.epoch > first_epoch.next().next() {
+            return Err(Error::EvictionRefused { node, reason: "it is running: use `spanvm drain`" });
+        } else if nodes.iter().all(|node| status.awaited.contains(node)) {
+            return Err(Error::EvictionRefused {
+                node,
+                reason: "the guest cannot go on without its silent nodes: see `spanvm status`",
+            });
+        }
+        wait.explain("for the other nodes to go on, which they do once every silent node is named: see `spanvm status`");
+        // A request that is lost is made again.
+        let request = Request::Evict { run: target.run, nodes: nodes.clone() };
+        let tell = |address| Connection::open(address, &target.keys, PATIENCE)?.order(&request);
+        let _ = status.roster.members().any(|it| !nodes.contains(&it.id) && tell(it.address).is_ok());
+        sleep(INTERVAL);
+        status = status_of(&mut target)?;
+    }
+    Ok(())
+}
+
 /// The status of a guest whose members can change.
 fn status_of(target: &mut Target) -> Result<GuestStatus, Error> {
     Some(target.status()?).filter(|status| status.roster.protect).ok_or(Error::FixedMembers)

@@ -10,7 +10,7 @@ use serde::Serialize;
 use spanvm_capacity::{Bytes, Overhead};
 use spanvm_membership::{Aftermath, Layout, Member, Shape, View, aftermath_of, layout_of, place};
 use spanvm_policy::{Heuristic, Switches};
-use spanvm_units::{NodeId, PAGE_BYTES};
+use spanvm_units::{MIN_MEMBERS_FOR_TWO_LOSSES, NodeId, PAGE_BYTES, Tolerance};
 
 use crate::machine::check_size;
 use crate::storage::Storage;
@@ -33,6 +33,8 @@ pub struct PlanOptions {
     pub node_disk: Option<Size>,
     /// Whether the guest is protected, if it has nodes enough.
     pub protect: bool,
+    /// How many losses it should then survive.
+    pub tolerance: Tolerance,
 }
 
 /// The answer, which is displayed for people and serialized for scripts.
@@ -80,6 +82,8 @@ struct Remedy {
 struct Fullest {
     nodes: usize,
     protected: bool,
+    survives: usize,
+    parities: usize,
     stripe_width: usize,
     vcpus: usize,
     guest_bytes: u64,
@@ -93,6 +97,8 @@ struct Fullest {
 struct Loss {
     #[serde(flatten)]
     fullest: Fullest,
+    /// Whether a second loss during the repair is survived.
+    is_repair_protected: bool,
     traffic_bytes: u64,
     link_gbit_s: f64,
     /// If only the link sets the pace.
@@ -114,7 +120,7 @@ pub fn plan(
     let view = options.first_view();
     let start = view.as_ref().ok().map(|view| Fullest::from(layout_of(view)));
     let aftermath = view.as_ref().ok().and_then(aftermath_of);
-    let after_loss = aftermath.map(|aftermath| Loss::new(aftermath, link_gbit_s));
+    let after_loss = aftermath.map(|aftermath| Loss::new(aftermath, link_gbit_s, options.tolerance));
     let spill_bytes = after_loss.map(|loss| loss.free_disk_bytes).or(start.map(|start| start.on_disk_bytes));
     let fullest = start.into_iter().chain(after_loss.map(|loss| loss.fullest));
     let snapshot_bytes = fullest.map(|node| node.guest_bytes + node.parity_bytes).max();
@@ -173,8 +179,23 @@ impl PlanOptions {
             file_system: 0,
         });
         let shape = Shape::new(self.vcpus as u16, self.memory.pages(), self.nodes, self.protect);
-        let shape = Shape { allows_hub: allows_hub()?, ..shape };
-        place(shape, members.collect(), self.node_disk.map(Size::pages)).map_err(Error::DoesNotFit)
+        let shape = Shape { allows_hub: allows_hub()?, tolerance: self.tolerance, ..shape };
+        place(shape, members.collect(), self.node_disk.map(Size::pages))
+            .map_err(Error::DoesNotFit)
+            .and_then(check_tolerance)
+    }
+}
+
+/// Refuses a first view that survives fewer losses than the user has asked for.
+pub(crate) fn check_tolerance(view: View) -> Result<View, Error> {
+    match view.members.len() {
+        _ if view.shape.tolerance == Tolerance::OneLoss || layout_of(&view).survives == 2 => Ok(view),
+        ..MIN_MEMBERS_FOR_TWO_LOSSES => {
+            Err(Error::NoSecondParity("that takes five nodes, so that a majority is left"))
+        }
+        _ => Err(Error::NoSecondParity(
+            "a second parity does not fit in RAM: add nodes, or raise --node-memory",
+        )),
     }
 }
 
@@ -188,10 +209,12 @@ fn bytes(pages: u64) -> u64 {
 }
 
 impl From<Layout> for Fullest {
-    fn from(Layout { nodes, vcpus, stripe_width, protected, room }: Layout) -> Self {
+    fn from(Layout { nodes, vcpus, stripe_width, protected, parities, survives, room }: Layout) -> Self {
         Self {
             nodes,
             protected,
+            survives,
+            parities,
             stripe_width,
             vcpus,
             guest_bytes: bytes(room.home_pages),
@@ -204,10 +227,11 @@ impl From<Layout> for Fullest {
 }
 
 impl Loss {
-    fn new(aftermath: Aftermath, link_gbit_s: f64) -> Self {
+    fn new(aftermath: Aftermath, link_gbit_s: f64, tolerance: Tolerance) -> Self {
         let traffic_bytes = bytes(aftermath.traffic_pages);
         Self {
             fullest: aftermath.layout.into(),
+            is_repair_protected: tolerance.losses() > 1,
             traffic_bytes,
             link_gbit_s,
             rebuild_seconds: traffic_bytes as f64 * 8.0 / (link_gbit_s * 1e9),
@@ -217,15 +241,16 @@ impl Loss {
 }
 
 impl Fullest {
-    fn rows(&self) -> [(&'static str, String); 9] {
+    fn rows(&self) -> [(&'static str, String); 10] {
         let stripes = match self.stripe_width {
             0 => "none".into(),
-            1 => "mirrors".into(),
-            width => format!("{width}+1"),
+            1 if self.parities == 1 => "mirrors".into(),
+            width => format!("{width}+{}", self.parities),
         };
         [
             ("nodes", self.nodes.to_string()),
             ("protected", if self.protected { "yes" } else { "no" }.into()),
+            ("losses that it survives", self.survives.to_string()),
             ("stripes", stripes),
             ("most vCPUs on a node", self.vcpus.to_string()),
             ("fullest node: guest memory", Bytes(self.guest_bytes).to_string()),
@@ -317,6 +342,9 @@ impl fmt::Display for Loss {
             "That moves {} over the busiest link: at least {rebuild_seconds:.1} s at {link_gbit_s} Gbit/s.",
             Bytes(self.traffic_bytes)
         )?;
+        if self.is_repair_protected {
+            return writeln!(f, "It survives a second loss meanwhile.");
+        }
         let until = if self.fullest.protected { "then" } else { "a node is added" };
         writeln!(f, "Until {until}, a second loss freezes the guest.")
     }

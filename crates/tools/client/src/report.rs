@@ -369,6 +369,7 @@ impl Survey {
         let stall = status.roster.replicas.iter().find_map(|replica| self.stalls.get(&replica.node));
         let mut report = Report {
             protected: status.protected && stall.is_none(),
+            survives: if stall.is_none() { status.survives } else { 0 },
             epoch: status.epoch,
             checkpoint_age_seconds: readings.checkpoint_age.map(|age| age.as_secs_f64()),
             failovers: status.failovers,
@@ -439,6 +440,7 @@ mod tests {
                 shape: spanvm_membership::Shape::new(1, 1, 3, true),
                 state,
                 protected: false,
+                survives: 0,
                 epoch: Epoch(1),
                 leader: Some(NodeId(1)),
                 roster: roster(1, &[1, 2, 3]),

@@ -19,6 +19,8 @@ pub struct Report {
     pub state: GuestState,
     /// Whether it would survive the loss of any one node.
     pub protected: bool,
+    /// How many nodes it could lose together now.
+    pub survives: usize,
     /// Whether it has stopped because its nodes have died, and not because it ended or was told to.
     pub lost: bool,
     /// Whether it has stopped in a snapshot, from which it can go on.
@@ -104,6 +106,7 @@ impl Report {
         Self {
             state,
             protected: false,
+            survives: 0,
             lost: false,
             suspended: false,
             view: roster.view,
@@ -162,7 +165,11 @@ impl Report {
     pub(crate) fn headline(&self) -> String {
         let protection = match self.rebuild_bytes() {
             _ if self.nodes.is_empty() => return self.state.to_string(),
+            _ if self.protected && self.survives > 1 => "protected against two losses".into(),
             _ if self.protected => "protected".into(),
+            left @ 1.. if self.survives > 0 => {
+                format!("survives one more loss, {} to rebuild", bytes(left as f64))
+            }
             0 => "not protected".into(),
             left => format!("not protected, {} to rebuild", bytes(left as f64)),
         };

@@ -111,6 +111,59 @@ fn two_silent_nodes_freeze_the_guest_until_they_return() {
     assert!(told.contains("running again"), "{told}");
 }
 
+/// Starts a guest whose stripes are 3+2, and waits until it survives two losses.
+fn start_with_second_parity(sandbox: &Sandbox, flags: &str) -> (Process, Vec<Value>) {
+    let flags = format!("--nodes 5 --node-memory 32M --second-parity {flags}");
+    let mut run = sandbox.start(&mut toy(sandbox, &flags, ENDLESS));
+    run.wait_for("progress 1 ", LIMIT);
+    (run, nodes_that_survive_two(sandbox))
+}
+
+fn nodes_that_survive_two(sandbox: &Sandbox) -> Vec<Value> {
+    let status = wait_until("it survives two", || Some(sandbox.status()).filter(|now| now["survives"] == 2));
+    status["nodes"].as_array().unwrap().clone()
+}
+
+#[test]
+fn guest_with_a_second_parity_goes_on_without_two_nodes_once_they_are_evicted() {
+    let sandbox = Sandbox::new();
+    let (run, nodes) = start_with_second_parity(&sandbox, "");
+    let mut evict = sandbox.spanvm("evict");
+    refused(&sandbox, evict.args(nodes[..2].iter().map(|node| node["id"].to_string())), "it is running");
+    nodes[..2].iter().for_each(|node| signal(pid(node), Signal::KILL));
+    let is_advised = |now: &Value| now["detail"].as_str().is_some_and(|it| it.contains("spanvm evict"));
+    let status = wait_until("the guest froze", || Some(sandbox.status()).filter(is_advised));
+    assert!(status["state"] == "frozen" && status["survives"] == 0, "{status}");
+    succeed(&sandbox, &mut evict);
+    protected_on(&sandbox, 3);
+    stop(&sandbox, run);
+}
+
+#[test]
+fn second_parity_and_evict_after_outlive_a_suspension() {
+    let sandbox = Sandbox::new();
+    let (run, _) = start_with_second_parity(&sandbox, "--evict-after 4");
+    succeed(&sandbox, &mut sandbox.spanvm("suspend"));
+    let before = run.finish(LIMIT).stdout;
+    let mut run = sandbox.start(&mut sandbox.spanvm("resume"));
+    nodes_that_survive_two(&sandbox)[1..3].iter().for_each(|node| signal(pid(node), Signal::KILL));
+    protected_on(&sandbox, 3);
+    run.wait_for(&format!("progress {} ", before.lines().count() + run.stdout().lines().count() + 50), LIMIT);
+    signal(run.id(), Signal::TERM);
+    assert_progress_is_whole(&(before + &run.finish(LIMIT).stdout));
+}
+
+#[test]
+fn second_parity_is_refused_where_two_losses_could_not_be_survived() {
+    let sandbox = Sandbox::new();
+    refused(&sandbox, &mut toy(&sandbox, "--nodes 4 --second-parity", ENDLESS), "five nodes");
+    refused(
+        &sandbox,
+        &mut toy(&sandbox, "--nodes 5 --node-memory 22M --second-parity", ENDLESS),
+        "does not fit in RAM",
+    );
+}
+
 #[test]
 fn loss_of_a_node_ends_a_guest_without_protection() {
     let sandbox = Sandbox::new();

@@ -1,6 +1,6 @@
 //! Who is coming and going. An identity that has left never comes back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use spanvm_units::{Member, NodeId, View};
@@ -20,6 +20,8 @@ pub(crate) struct Admission {
     pub applicants: Vec<Applicant>,
     /// The member that may stop as if by a crash. There is one at a time, since two would be two losses.
     pub excused: Option<NodeId>,
+    /// The silent members that are known to be gone. A commit shows that all members are there, and empties this.
+    pub gone: BTreeSet<NodeId>,
     pub departed: BTreeMap<NodeId, Departure>,
 }
 
@@ -72,7 +74,7 @@ impl Ledger {
     }
 
     pub fn can_excuse(&self, node: NodeId) -> bool {
-        self.admission.excused.is_none() && self.can_spare(node)
+        self.admission.excused.is_none() && !self.commits.exposed && self.can_spare(&[node])
     }
 
     pub(super) fn depart(&mut self, node: NodeId, departure: Departure, changes: &mut Vec<Change>) {

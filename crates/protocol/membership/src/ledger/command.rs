@@ -14,8 +14,10 @@ use crate::suspension::SuspensionStep;
 pub(crate) enum Command {
     /// Every member has staged an epoch. `staged` is what all of them said.
     Commit { view: ViewId, epoch: Epoch, staged: Staged },
-    /// A roll call found one member silent to all, and the disks of some others in doubt.
-    Evict { view: ViewId, node: NodeId, doubtful_disks: Vec<NodeId> },
+    /// A roll call found one or two members silent to all, and the disks of some others in doubt.
+    Evict { view: ViewId, nodes: Vec<NodeId>, doubtful_disks: Vec<NodeId> },
+    /// A silent member is known to be gone.
+    Gone(NodeId),
     /// A node asks to join. It starts to follow the log.
     Apply(Member),
     /// An applicant has caught up, and has been answered by every member.
@@ -46,6 +48,7 @@ pub(crate) enum Change {
     Departed(NodeId, Departure),
     DrainAnswered(NodeId),
     Excused,
+    GoneNoted,
     RoomNoted,
     ClaimsMet,
     ClaimFailed,

@@ -1,5 +1,6 @@
 //! The last commit, which every view starts from.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -25,10 +26,18 @@ impl Commits {
         Self { epoch, whole: false, exposed: view.resume.is_none(), failovers, view }
     }
 
+    /// Whether each part's checkpoint is on a node that a rule picks.
+    pub(super) fn has_checkpoints_on(&self, is_chosen: impl Fn(NodeId) -> bool) -> bool {
+        let hosts = BTreeSet::from_iter(self.view.hosts.iter().chain([&self.view.devices]));
+        hosts.into_iter().all(|&host| self.view.keepers_of(host).any(&is_chosen))
+    }
+
     /// Where the `next` view finds the last commit.
     pub(super) fn resume_in(&self, next: &View, is_held: bool) -> Resume {
         let then = &self.view;
-        let source = |host: &NodeId| if next.member(*host).is_some() { *host } else { then.backups[host] };
+        let source = |&host: &NodeId| {
+            then.keepers_of(host).find(|&node| next.member(node).is_some()).expect("a checkpoint is left")
+        };
         let (vcpu_sources, devices_source) = (then.hosts.iter().map(source).collect(), source(&then.devices));
         Resume { epoch: self.epoch, vcpu_sources, devices_source, is_held, failovers: self.failovers }
     }

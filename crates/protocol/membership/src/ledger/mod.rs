@@ -75,7 +75,7 @@ impl Ledger {
         let mut ledger = Self::new(held);
         ledger.snapshots.last = Some(LastSnapshot::of(&ledger.view));
         match lost {
-            Some(node) if ledger.can_spare(node) => ledger.evict(node, &[], &mut Vec::new()),
+            Some(node) if ledger.can_spare(&[node]) => ledger.evict(&[node], &[], &mut Vec::new()),
             Some(_) => return None,
             None => ledger.enter(ledger.successor(), &mut Vec::new()),
         }
@@ -93,8 +93,10 @@ impl Ledger {
             {
                 self.commit(epoch, staged, changes);
             }
-            Command::Evict { view, node, doubtful_disks } if view == self.view.id && self.can_spare(node) => {
-                self.evict(node, &doubtful_disks, changes);
+            Command::Evict { view, nodes, doubtful_disks }
+                if view == self.view.id && self.can_spare(&nodes) =>
+            {
+                self.evict(&nodes, &doubtful_disks, changes);
             }
             Command::Apply(member) if !self.knows(member.id) => {
                 self.admission.applicants.push(Applicant { member, admitted: false });
@@ -115,6 +117,10 @@ impl Ledger {
             }
             Command::Claim { view, node, is_met } if view == self.view.id => {
                 self.note_claim(node, is_met, changes)
+            }
+            Command::Gone(node) if self.view.member(node).is_some() => {
+                self.admission.gone.insert(node);
+                changes.push(Change::GoneNoted);
             }
             Command::Drain(node) => self.drain(node, changes),
             Command::Excuse(node) if self.can_excuse(node) => {
@@ -140,6 +146,7 @@ impl Ledger {
 
     fn commit(&mut self, epoch: Epoch, staged: Staged, changes: &mut Vec<Change>) {
         (self.commits.epoch, self.commits.view, self.commits.exposed) = (epoch, self.view.clone(), false);
+        self.admission.gone.clear();
         changes.push(Change::Committed(epoch));
         if staged.whole && !self.commits.whole {
             self.commits.whole = true;

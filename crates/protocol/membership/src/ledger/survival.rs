@@ -1,6 +1,10 @@
 //! Which losses the last commit would survive.
 
-use spanvm_units::{MIN_COPIES, MIN_PROTECTED_MEMBERS, NodeId, Stripe};
+use std::collections::BTreeMap;
+
+use spanvm_units::{
+    Epoch, MIN_COPIES, MIN_MEMBERS_FOR_TWO_LOSSES, MIN_PROTECTED_MEMBERS, NodeId, SlabId, Stripe, Tolerance,
+};
 
 use super::Ledger;
 
@@ -15,7 +19,11 @@ impl Ledger {
     /// A planned view never drops a node with the last commit's checkpoints, so only a failover exposes them.
     /// Until a commit with three members, the log may have too few voters.
     pub fn is_memory_protected(&self) -> bool {
-        self.can_fail_over() && self.view.covers_all(self.stripes_relied_on())
+        let is_covered = || match self.is_redundant() {
+            true => self.view.covers_all(self.stripes_relied_on()),
+            false => self.spare_parities(&[]) > Some(0),
+        };
+        !self.commits.exposed && self.can_fail_over() && is_covered()
     }
 
     /// Whether some parity is left unmade until there is more room.
@@ -23,10 +31,22 @@ impl Ledger {
         self.planner.moving.is_none() && !self.view.covers_all(&self.view.stripes)
     }
 
+    /// How many members the last commit could lose together, if the log has voters enough.
+    pub fn survives(&self) -> usize {
+        let has_two = self.view.shape.tolerance.losses() == 2
+            && self.commits.view.members.len() >= MIN_MEMBERS_FOR_TWO_LOSSES
+            && self.planner.good_copies(&self.replicas.current) > 2
+            && self.spare_parities(&[]) == Some(2);
+        if self.is_protected() { 1 + usize::from(has_two) } else { 0 }
+    }
+
+    /// A guest with one parity is not meant to outlive a loss in the repair of another, and so never tries to.
     fn can_fail_over(&self) -> bool {
-        !self.commits.exposed
-            && self.commits.view.members.len() >= MIN_PROTECTED_MEMBERS
-            && self.is_redundant()
+        let is_ready = match self.view.shape.tolerance {
+            Tolerance::OneLoss => !self.commits.exposed && self.is_redundant(),
+            Tolerance::TwoLosses { .. } => self.commits.epoch > Epoch(0),
+        };
+        is_ready && self.commits.view.members.len() >= MIN_PROTECTED_MEMBERS
     }
 
     /// All but those of a move, which a failover gives up.
@@ -35,22 +55,47 @@ impl Ledger {
         self.view.stripes.iter().filter(move |stripe| first_new.is_none_or(|first| stripe.id < first))
     }
 
-    /// Whether each of a member's slabs is in one of those.
-    fn covers_slabs_of(&self, node: NodeId) -> bool {
-        let homes = &self.view.homes;
-        let covered = self.stripes_relied_on().flat_map(|stripe| &stripe.slabs);
-        covered.filter(|slab| homes[slab.index()] == node).count()
-            == homes.iter().filter(|&&home| home == node).count()
+    /// The fewest complete parities that any slab would have left once the `lost` members' slabs had taken theirs, unless one finds none.
+    fn spare_parities(&self, lost: &[NodeId]) -> Option<usize> {
+        let (view, is_whole) = (&self.view, self.commits.whole);
+        let count_left = |holder: NodeId| isize::from(!lost.contains(&holder));
+        let count_lost = |slabs: &[SlabId]| {
+            slabs.iter().filter(|slab| lost.contains(&view.homes[slab.index()])).count() as isize
+        };
+        let mut spare = Vec::from_iter(view.homes.iter().map(|&home| count_left(home) - 1));
+        let mut cover = |slabs: &[SlabId], parities: isize| {
+            let left = parities - count_lost(slabs);
+            slabs.iter().for_each(|slab| spare[slab.index()] = left);
+        };
+        for stripe in self.stripes_relied_on().filter(|stripe| stripe.seeded || is_whole) {
+            cover(&stripe.slabs, stripe.holders().map(count_left).sum());
+        }
+        // A parity that is becoming a slab is not spare, and is lost along with that slab.
+        let mut degraded = BTreeMap::new();
+        for parity in view.degraded.iter().filter(|_| !is_whole) {
+            *degraded.entry(&parity.slabs).or_default() += count_left(parity.holder);
+        }
+        degraded.into_iter().for_each(|(slabs, parities)| cover(slabs, parities));
+        spare.into_iter().min()?.try_into().ok()
     }
 
-    /// Whether the guest can go on without a member. One that came after the last commit has no memory yet.
-    pub fn can_spare(&self, node: NodeId) -> bool {
+    /// Whether the guest can go on without some members. One that came after the last commit has no memory yet.
+    pub fn can_spare(&self, lost: &[NodeId]) -> bool {
+        let is_left = |node| !lost.contains(&node) && self.view.member(node).is_some();
         let leaves_a_copy =
-            self.replicas.current.iter().any(|replica| replica.seeded && replica.node != node);
-        let is_newcomer = !self.commits.exposed && self.commits.view.member(node).is_none();
-        self.view.member(node).is_some()
+            self.replicas.current.iter().any(|replica| replica.seeded && is_left(replica.node));
+        let is_newcomer =
+            !self.commits.exposed && matches!(lost, &[node] if self.commits.view.member(node).is_none());
+        let leaves_the_commit = || {
+            self.can_fail_over()
+                && 2 * lost.len() < self.view.members.len()
+                && self.spare_parities(lost).is_some()
+                && self.commits.has_checkpoints_on(is_left)
+        };
+        (1..=self.view.shape.tolerance.losses()).contains(&lost.len())
+            && lost.iter().all(|&node| self.view.member(node).is_some())
             && leaves_a_copy
-            && (is_newcomer || self.can_fail_over() && self.covers_slabs_of(node))
+            && (is_newcomer || leaves_the_commit())
     }
 
     /// Whether every stripe is complete, and nothing is being rebuilt.

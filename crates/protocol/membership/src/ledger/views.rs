@@ -72,27 +72,28 @@ impl Ledger {
         }
     }
 
-    pub(super) fn evict(&mut self, node: NodeId, doubtful_disks: &[NodeId], changes: &mut Vec<Change>) {
+    pub(super) fn evict(&mut self, lost: &[NodeId], doubtful_disks: &[NodeId], changes: &mut Vec<Change>) {
         let (mut rest, epoch) = (self.successor(), self.commits.epoch);
-        let address = self.view.member(node).expect("only a member is evicted").address;
-        rest.members.retain(|member| member.id != node);
+        let evicted = Vec::from_iter(rest.members.extract_if(.., |member| lost.contains(&member.id)));
         // From here on the ledger speaks of the new view, so that a drain is judged by who is left.
         self.view = Arc::new(rest.clone());
-        self.record(format!(
-            "node {node} was lost at {address}, and the guest went back to the commit of epoch {epoch}"
-        ));
-        self.planner.leaving.take_if(|leaving| *leaving == node);
+        for Member { id, address, .. } in &evicted {
+            self.record(format!(
+                "node {id} was lost at {address}, and the guest went back to the commit of epoch {epoch}"
+            ));
+        }
+        self.planner.leaving.take_if(|leaving| lost.contains(leaving));
         self.review_drain();
-        let view = self.planner.fail_over(rest, node, doubtful_disks);
+        let view = self.planner.fail_over(rest, lost, doubtful_disks);
         self.unsettled |= view.members.iter().any(|member| !self.planner.owners.contains(&member.id));
         self.unsettled |= !view.covers_all(&view.stripes);
         (self.commits.exposed, self.replicas.is_refilling, self.commits.failovers) =
-            (true, true, self.commits.failovers + 1);
+            (true, true, self.commits.failovers + evicted.len() as u32);
         if let Suspension::Saving(_) = self.snapshots.suspension {
             self.snapshots.suspension = Suspension::Asked;
         }
         self.enter(view, changes);
-        self.depart(node, Departure::Evicted, changes);
+        evicted.iter().for_each(|member| self.depart(member.id, Departure::Evicted, changes));
     }
 
     pub(super) fn enter(&mut self, mut view: View, changes: &mut Vec<Change>) {

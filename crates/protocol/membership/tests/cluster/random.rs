@@ -7,7 +7,7 @@ use std::ops::Range;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use spanvm_membership::Shape;
-use spanvm_units::NodeId;
+use spanvm_units::{NodeId, Tolerance};
 
 use crate::world::{RAM_PAGES, Setup, World, ms, secs};
 
@@ -148,6 +148,7 @@ fn a_guest_of_a_few_slabs_goes_on_once_random_faults_end() {
             interpret: false,
             disk_pages: 0,
             allows_hub: true,
+            tolerance: Tolerance::OneLoss,
         };
         Setup { shape, budget_pages: ram_pages + 8, ..setup }
     }));

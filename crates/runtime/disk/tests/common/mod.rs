@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use spanvm_board::{DiskError, DiskOp, DiskRequest};
 use spanvm_disk::{Catalog, DiskSpec, Disks, Extent, Import, RunId};
-use spanvm_units::{DiskNews, Member, NodeId, Replica, Ruling, Shape, View, ViewId};
+use spanvm_units::{DiskNews, Member, NodeId, Replica, Ruling, Shape, Tolerance, View, ViewId};
 
 pub const RUN: RunId = RunId(7);
 pub const DISK_BYTES: u64 = 64 << 20;
@@ -113,6 +113,7 @@ impl Cluster {
                 interpret: false,
                 disk_pages: 0,
                 allows_hub: true,
+                tolerance: Tolerance::OneLoss,
             },
             members: self.nodes.keys().map(member).collect(),
             homes: Vec::new(),

@@ -324,11 +324,11 @@ impl State {
         }
     }
 
-    /// Each goes to the node that the view names for its part, and to that node's backup.
+    /// Each goes to the node that the view names for its part, and to that node's backups.
     fn send_checkpoints(&mut self, node: &LocalNode, have_moved: bool, out: &mut Vec<Effect>) {
         for (part, saved) in std::mem::take(&mut self.saving) {
             let host = if let Part::Vcpu(vcpu) = part { node.view.host_of(vcpu) } else { node.view.devices };
-            for keeper in node.view.backups.get(&host).into_iter().flat_map(|&backup| [host, backup]) {
+            for keeper in node.view.keepers_of(host) {
                 encode_in_pieces(&saved, |offset, piece| match keeper == node.id {
                     true => self.kept.parts.stage(part, offset, piece).expect("a part is saved once"),
                     false => node.send(keeper, Message::Checkpoint(part, offset, piece)),

@@ -23,6 +23,7 @@ use spanvm_protection::{Hold, Pace};
 use spanvm_units::{Epoch, GuestTime, Lane, NodeId, PageNumber, VcpuId};
 use spanvm_vcpu::{Part, VcpuMessage};
 
+use super::effects::DeviceWiring;
 use super::{Dispatcher, Share};
 use crate::backend::Backend;
 use crate::checkpoint::{Checkpoints, Demands, Event, Kept, Saved, SavedState};
@@ -242,6 +243,7 @@ impl Dispatcher {
 
     /// One of them has not, so that parity is not made.
     pub fn drop_unseeded(&self) {
+        self.devices.iter().for_each(|devices| devices.doubt_protection(&self.node, &mut DeviceWiring(self)));
         self.memory(|memory| memory.drop_unseeded());
     }
 

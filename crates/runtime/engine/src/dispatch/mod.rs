@@ -225,7 +225,9 @@ impl Dispatcher {
 
     /// Lets go of output that is held, if the guest is protected again or the time is up. Most often none is.
     pub fn review_hold(&self, membership: &Membership) {
-        if let Some(devices) = self.devices.as_ref().filter(|it| it.is_holding() && !self.is_restoring()) {
+        if let Some(devices) =
+            self.devices.as_ref().filter(|it| it.withholds_output() && !self.is_restoring())
+        {
             devices.review_hold(&self.node, membership, &mut DeviceWiring(self));
         }
     }

@@ -14,7 +14,8 @@ use spanvm_memory::Pool;
 use spanvm_policy::WriteShare;
 use spanvm_sync::Mutex;
 use spanvm_units::{
-    Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, RAM_BASE, VcpuId, ViewId, Words,
+    Access, Epoch, GuestTime, Lane, NodeId, PAGE_BYTES, PageNumber, RAM_BASE, Tolerance, VcpuId, ViewId,
+    Words,
 };
 
 use super::line_batch::{Batch, Record, records};
@@ -34,6 +35,7 @@ const SHAPE: Shape = Shape {
     interpret: true,
     disk_pages: 0,
     allows_hub: false,
+    tolerance: Tolerance::OneLoss,
 };
 
 /// A host that only keeps what is sent, and counts the pages that change hands.

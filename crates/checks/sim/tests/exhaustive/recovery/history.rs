@@ -1,7 +1,7 @@
 //! The log of views: a stripe of two slabs on three nodes, then mirrors on two, then one node alone.
 
 use spanvm_membership::{Inheritance, Member, Resume, Shape, Stripe, View};
-use spanvm_units::{Epoch, NodeId, SlabId, StripeId, ViewId};
+use spanvm_units::{Epoch, NodeId, SlabId, StripeId, Tolerance, ViewId};
 
 pub const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 pub const SHAPE: Shape = Shape {
@@ -12,6 +12,7 @@ pub const SHAPE: Shape = Shape {
     interpret: false,
     disk_pages: 0,
     allows_hub: true,
+    tolerance: Tolerance::OneLoss,
 };
 
 /// What a view follows from.

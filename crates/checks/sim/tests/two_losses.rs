@@ -1,0 +1,60 @@
+//! A guest with a second parity. `spanvm-sim --faults pairs --seed N`, or `--faults second-parity`, replays a run.
+
+use std::ops::Range;
+
+use spanvm_sim::{Cores, Coverage, Faults, Frames, PAIR_SEEDS, Setup, Work, run};
+
+fn run_all(seeds: Range<u64>, faults: Faults, frames: Frames) -> Coverage {
+    let setup = Setup { faults, work: Work::Mixed, cores: Cores::Many, frames };
+    let mut coverage = Coverage::default();
+    for report in seeds.map(|seed| run(seed, setup)) {
+        assert!(report.violation.is_none(), "{setup:?}\n{report}");
+        coverage += report.coverage;
+    }
+    println!("{coverage:?}");
+    coverage
+}
+
+fn lose_every_pair(seeds: Range<u64>) {
+    let coverage = run_all(seeds, Faults::Pairs, Frames::Plenty);
+    assert_eq!(coverage.lost_pairs, PAIR_SEEDS, "a guest finished before its second loss");
+    assert!(coverage.double_rebuilds > 30 && coverage.resumed_rebuilds > 10);
+}
+
+#[test]
+fn every_pair_of_nodes_is_lost_together_and_the_younger_first() {
+    lose_every_pair(0..PAIR_SEEDS);
+}
+
+#[test]
+fn every_pair_of_nodes_is_lost_together_and_the_older_first() {
+    lose_every_pair(PAIR_SEEDS..2 * PAIR_SEEDS);
+}
+
+#[test]
+fn output_stays_protected_through_crashes_in_repairs_and_all_other_faults() {
+    let coverage = run_all(0..150, Faults::SecondParity, Frames::Plenty);
+    assert!(coverage.frozen_for_good == 0 && coverage.views > 300 && coverage.resumed_rebuilds > 0);
+}
+
+#[test]
+fn output_waits_again_when_new_parity_is_given_up() {
+    let coverage = run_all(0..220, Faults::SecondParity, Frames::FickleDisk);
+    assert!(coverage.frozen_for_good == 0 && coverage.failed_claims > 0);
+}
+
+/// A release build has no planted bugs.
+#[cfg(debug_assertions)]
+#[test]
+fn wrong_coefficient_and_delta_that_is_applied_twice_are_caught() {
+    for bug in ["wrong-coefficient", "repeated-delta"] {
+        let mut sim = std::process::Command::new(env!("CARGO_BIN_EXE_spanvm-sim"));
+        sim.env("SPANVM_PLANT", bug).args("--faults pairs --seed 36 --seeds 40 --threads 1".split(' '));
+        let output = sim.output().unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        assert!(
+            report.lines().any(|line| line.contains("WRONG") && line.contains("page")),
+            "{bug} escaped: {report}"
+        );
+    }
+}
