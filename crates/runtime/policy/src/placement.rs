@@ -9,8 +9,10 @@ use spanvm_units::{GuestTime, NodeId, View};
 
 use crate::{Activity, Grouping, Hosts, Offer, Placement, Steering, Tally, WINDOW_TICKS};
 
-/// With more, even a trial of gathering takes seconds to give each vCPU a few slices, which a failover does not have.
-const MOST_GATHERED_PER_CORE: usize = 48;
+/// With more, even a trial of gathering takes seconds to give each vCPU a few slices.
+const MOST_GATHERED_PER_CORE: usize = 256;
+/// A failover has no time for a long trial, and parity is made by the epoch, which a crowded node makes long.
+const MOST_PER_CORE_IN_REPAIR: u64 = 48;
 
 /// What some nodes' vCPUs did in an epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,6 +30,7 @@ pub struct Placer {
     since: GuestTime,
     /// What this node offers, but for its room, which changes.
     offer: Option<Offer>,
+    vcpus: u64,
     shuffles: bool,
     tallies: Mutex<Tallies>,
 }
@@ -71,11 +74,12 @@ impl Placer {
         let Tallies { running, staging, steering, .. } = self.tallies.get_mut();
         let lesson = steering.lesson().or(staging.tally.lesson).or(running.lesson);
         let tallies = Tallies { running: Tally { lesson, ..Tally::default() }, ..Tallies::default() };
-        *self = Self { since: now, offer, shuffles, tallies: Mutex::leaf(tallies) };
+        *self = Self { since: now, offer, vcpus: 0, shuffles, tallies: Mutex::leaf(tallies) };
     }
 
     /// Learns the members of the view that has just been entered, and where it has the vCPUs.
     pub fn learn_hosts(&mut self, view: &View) {
+        self.vcpus = view.shape.vcpus.into();
         let members = view.members.iter().map(|member| member.id).collect();
         self.tallies.get_mut().grouping = Grouping::new(members, view.hosts[..].into());
     }
@@ -124,6 +128,9 @@ impl Placer {
     pub fn decide(&self, ended_with_move: bool) -> Tally {
         let tallies = &mut *self.tallies.lock();
         let Report { tally, activities } = std::mem::take(&mut tallies.staging);
+        let [offer, devices_offer] =
+            [tally.offer, tally.devices_offer].map(|offer| self.acceptable(offer, tally.is_repairing));
+        let tally = Tally { offer, devices_offer, ..tally };
         tallies.last = tally;
         if ended_with_move {
             return tally;
@@ -136,6 +143,10 @@ impl Placer {
         }
         *next = steering.handle_tally(tally);
         tally
+    }
+
+    fn acceptable(&self, offer: Option<Offer>, is_repairing: bool) -> Option<Offer> {
+        offer.filter(|offer| !is_repairing || self.vcpus.div_ceil(MOST_PER_CORE_IN_REPAIR) <= offer.cores)
     }
 
     /// That sum, of the last epoch for which it is known.
@@ -152,9 +163,10 @@ impl Placer {
     /// Whether the running epoch may lead to a move, and so should end soon.
     pub fn awaits_tally(&self, now: GuestTime) -> bool {
         let tallies = &mut *self.tallies.lock();
+        let offer = self.acceptable(self.offer, tallies.last.is_repairing);
         let so_far = |tally, since: GuestTime| Tally {
             elapsed: now.0.saturating_sub(since.0),
-            offer: self.offer,
+            offer,
             ..tally
         };
         let lately = so_far(tallies.lately, tallies.lately_since);
