@@ -48,7 +48,7 @@ pub use grouping::{Activity, Grouping, Hosts, Space};
 pub use load_control::{Effort, LoadControl, Term};
 pub use placement::{CachePages, Placer, Report};
 pub use policy::{Advice, History, Lookahead, Miss, Policy, Situation};
-pub use quantum::Quantum;
+pub use quantum::{LONGEST_SLICE_INSTRUCTIONS, Quantum};
 pub use renting::Renting;
 pub use retention::Retention;
 pub use runahead::Account;

@@ -164,11 +164,8 @@ impl Placer {
     pub fn awaits_tally(&self, now: GuestTime) -> bool {
         let tallies = &mut *self.tallies.lock();
         let offer = self.acceptable(self.offer, tallies.last.is_repairing);
-        let so_far = |tally, since: GuestTime| Tally {
-            elapsed: now.0.saturating_sub(since.0),
-            offer,
-            ..tally
-        };
+        let so_far =
+            |tally, since: GuestTime| Tally { elapsed: now.0.saturating_sub(since.0), offer, ..tally };
         let lately = so_far(tallies.lately, tallies.lately_since);
         let awaits = tallies.steering.awaits_tally(&so_far(tallies.running, self.since), &lately);
         if lately.elapsed >= WINDOW_TICKS && !awaits {

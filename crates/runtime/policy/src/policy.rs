@@ -250,6 +250,7 @@ impl Policy {
             looks_for_spin: self.uses(Heuristic::SpinDetection)
                 && out_of_turn != Some(1)
                 && history.backs_off_until(cpu).is_none_or(|until| until <= now),
+            leaves_lock: cpu.is_user && (usual.is_some() || history.quantum.is_ending()),
             thins_ticks: backs_off,
             timer_hold: holds_timer.then(|| TimerHold::after(contested_ticks)),
             waited_instructions: if resumes_program { INSTRUCTIONS_PER_MISS } else { 0 },

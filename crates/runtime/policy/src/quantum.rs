@@ -10,6 +10,8 @@
 
 /// Some tens of milliseconds.
 const ROUND_INSTRUCTIONS: u64 = 40_000_000;
+/// The longest that a worker stays away from the network and the other vCPUs.
+pub const LONGEST_SLICE_INSTRUCTIONS: u64 = 200_000;
 /// A slice that ends early still takes time.
 const LEAST_SLICE_INSTRUCTIONS: u64 = 8192;
 
@@ -35,6 +37,11 @@ impl Quantum {
     /// Whether the vCPU must wait for the next round.
     pub fn is_spent(&self) -> bool {
         self.instructions_left == 0
+    }
+
+    /// Whether the next slice may be its last.
+    pub fn is_ending(&self) -> bool {
+        self.instructions_left <= LONGEST_SLICE_INSTRUCTIONS
     }
 
     /// Whether its last slice ended early.

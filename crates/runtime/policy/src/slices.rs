@@ -39,6 +39,8 @@ pub struct SliceAdvice {
     pub limit: Option<u64>,
     /// Whether to stop now and then, and see if the vCPU spins.
     pub looks_for_spin: bool,
+    /// Whether it should try to end outside any lock, since others will have its core or its pages next.
+    pub leaves_lock: bool,
     /// For how long to hold its timer back first.
     pub timer_hold: Option<TimerHold>,
     /// How many instructions the wait before the slice stands for, in the spacing of timer interrupts.

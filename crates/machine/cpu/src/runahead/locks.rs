@@ -12,21 +12,20 @@ use crate::{Bus, Exit, Hart, Tlb};
 
 /// What a runahead reads as zero, in a word that [may be a lock](may_take_lock).
 pub const HELD_LOCK: RangeInclusive<i32> = -1..=2;
-const MOST_INSTRUCTIONS_TO_LOCK: usize = 2000;
 
 /// Whether an atomic instruction is of a kind that takes locks. An LR counts only if it `writes`, by a later SC.
 pub fn may_take_lock(atomic: &Atomic, writes: bool) -> bool {
     atomic.width == Width::Word && matches!(atomic.op, AtomicOp::Lr | AtomicOp::Swap) && writes
 }
 
-/// Runs a hart until it is about to take a lock, or for a few thousand instructions. It then most likely holds none,
-/// so no other waits for it while it waits for a runahead's lines. Fails with any exit that comes sooner.
+/// Runs a hart until it is about to take a lock, or for `most` instructions. It then most likely holds none,
+/// so no other waits for it while it waits. Fails with any exit that comes sooner.
 ///
 /// Like any run, it reads the clock on entry and takes interrupts.
-pub fn run_to_lock(hart: &mut Hart, tlb: &mut Tlb, bus: &mut impl Bus) -> Result<(), Exit> {
+pub fn run_to_lock(hart: &mut Hart, tlb: &mut Tlb, bus: &mut impl Bus, most: u32) -> Result<(), Exit> {
     static AT_ONCE: AtomicBool = AtomicBool::new(true);
     hart.observe_time(bus.now());
-    for _ in 0..MOST_INSTRUCTIONS_TO_LOCK {
+    for _ in 0..most {
         if let Some(Instruction::Atomic(atomic)) = tlb.next_instruction(hart)
             && may_take_lock(&atomic, true)
             && (atomic.op == AtomicOp::Lr || hart.get(atomic.operands.rs2) != 0)

@@ -62,9 +62,9 @@ fn a_hart_that_pauses_on_its_way_to_a_lock_gets_its_timer() {
         "li t0, 32; csrw sie, t0; li t0, 1000; csrw 0x14d, t0; csrsi sstatus, 2; 1: .4byte 0x0100000f; j 1b",
     );
     let Machine { hart, tlb, ram } = &mut machine;
-    assert_eq!(run_to_lock(hart, tlb, ram), Err(Exit::Spin));
+    assert_eq!(run_to_lock(hart, tlb, ram, 2000), Err(Exit::Spin));
     ram.now = GuestTime(1000);
-    assert_eq!(run_to_lock(hart, tlb, ram), Err(Exit::Sbi), "it has not entered its handler");
+    assert_eq!(run_to_lock(hart, tlb, ram, 2000), Err(Exit::Sbi), "it has not entered its handler");
 }
 
 /// Each slice is ten instructions and a millisecond, as for a hart that misses all the time. The handler takes about

@@ -254,7 +254,7 @@ fn a_lock_that_another_holds_does_not_stop_a_pass() {
 fn a_hart_can_be_stopped_just_before_it_takes_a_lock() {
     let Guest { mut hart, mut tlb, mut ram, .. } =
         Guest::new("li t1, 1; amoswap.w t0, zero, (s1); li a0, 1; amoswap.w t0, t1, (s1); ecall", |_| 0);
-    assert_eq!(spanvm_cpu::run_to_lock(&mut hart, &mut tlb, &mut ram), Ok(()));
+    assert_eq!(spanvm_cpu::run_to_lock(&mut hart, &mut tlb, &mut ram, 2000), Ok(()));
     assert_eq!(hart.retired(), 3);
 }
 

@@ -11,7 +11,7 @@ use spanvm_cpu::{Bus, Delegation, Exit, Hart, Lookup, Privilege, Runahead, Satp,
 use spanvm_jit::Translator;
 use spanvm_membership::View;
 use spanvm_memory::{Frame, LineCache};
-use spanvm_policy::{Advice, Guess, Miss, SliceAdvice};
+use spanvm_policy::{Advice, Guess, LONGEST_SLICE_INSTRUCTIONS, Miss, SliceAdvice};
 use spanvm_profile::CodePage;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 use spanvm_vcpu::Vcpu;
@@ -23,11 +23,12 @@ use super::{Ahead, Backend, Depth, GuestMemory, Run, Serial, Stop, Survey, obser
 use crate::context::Context;
 use crate::probe::Clues;
 
-/// The longest that a worker stays away from the network and the other vCPUs.
-const INTERPRETED_SLICE_INSTRUCTIONS: u64 = 20_000;
-const TRANSLATED_SLICE_INSTRUCTIONS: u64 = 200_000;
+const INTERPRETED_SLICE_INSTRUCTIONS: u64 = LONGEST_SLICE_INSTRUCTIONS / 10;
 /// A slice looks for a spin after these too, since a parked vCPU often holds the lock that another wants.
 const EARLY_PIECES_INSTRUCTIONS: [u64; 2] = [8_000, 32_000];
+/// How far a hart goes on to leave a lock, before it waits for a runahead's lines, and before it gives up its core or a page.
+const TO_LOCK_BEFORE_RUNAHEAD: u32 = 2000;
+const TO_LOCK_BEFORE_YIELDING: u32 = 48;
 
 pub(crate) struct Emulator {
     translator: Option<Arc<Translator>>,
@@ -89,7 +90,7 @@ impl Executor<'_> {
     }
 
     pub fn slice_instructions(self) -> u64 {
-        if self.translator.is_some() { TRANSLATED_SLICE_INSTRUCTIONS } else { INTERPRETED_SLICE_INSTRUCTIONS }
+        if self.translator.is_some() { LONGEST_SLICE_INSTRUCTIONS } else { INTERPRETED_SLICE_INSTRUCTIONS }
     }
 }
 
@@ -168,12 +169,14 @@ impl Backend for Emulator {
             Phase::Real | Phase::Following => {
                 (core.run_slice(advice, run.time_slice, self.kicks.len()), None)
             }
-            Phase::Due => match spanvm_cpu::run_to_lock(core.hart, core.tlb, &mut core.bus) {
-                Ok(()) => {
-                    (Exit::Limit, core.begin_pass(lookout, Depth::Deep).then(|| core.run_ahead(lookout)))
+            Phase::Due => {
+                match spanvm_cpu::run_to_lock(core.hart, core.tlb, &mut core.bus, TO_LOCK_BEFORE_RUNAHEAD) {
+                    Ok(()) => {
+                        (Exit::Limit, core.begin_pass(lookout, Depth::Deep).then(|| core.run_ahead(lookout)))
+                    }
+                    Err(exit) => (exit, None),
                 }
-                Err(exit) => (exit, None),
-            },
+            }
             Phase::Ahead | Phase::Fetching => (Exit::Limit, Some(core.run_ahead(lookout))),
         };
         if let Exit::Miss { page, access } = &mut exit {
@@ -320,7 +323,18 @@ impl<M: GuestMemory> Core<'_, M> {
             None if advice.looks_for_spin => self.execute_in_pieces(limit),
             None => self.execute(limit),
         };
-        if advice.looks_for_spin { self.look_for_spin(exit) } else { exit }
+        if !advice.looks_for_spin {
+            return exit;
+        }
+        match self.look_for_spin(exit) {
+            // That look stops at the first store, which is often just inside a lock.
+            Exit::Limit if self.may_go_on() && (advice.leaves_lock || time_slice.is_some()) => {
+                spanvm_cpu::run_to_lock(self.hart, self.tlb, &mut self.bus, TO_LOCK_BEFORE_YIELDING)
+                    .err()
+                    .unwrap_or(Exit::Limit)
+            }
+            exit => exit,
+        }
     }
 
     fn execute_in_pieces(&mut self, mut left: u64) -> Exit {
