@@ -343,7 +343,7 @@ impl Policy {
             self.grains.renting.on_refetch(page, cpu.retired.wrapping_sub(last));
         }
         if miss.line.is_some() && (self.grains.is_split(page) || self.may_split(page, cpu, situation)) {
-            self.grains.splits.handle_miss(page, situation.now, situation.vcpus);
+            self.grains.splits.handle_miss(page, situation.now, situation.vcpus, history.was_spinning);
         }
         self.turns.handle_miss(&mut history.taker, miss, is_remote, situation.now);
         // Only pages are pinned, and served in turn. And on a slow link a line takes as long as its page.

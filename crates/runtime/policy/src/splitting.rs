@@ -22,6 +22,8 @@ const QUIET_ERAS: u64 = 100;
 const ENOUGH_MISSES: u32 = 4;
 /// Each vCPU may miss so often while the words are being shared out.
 const ALLOWED_MISSES: u32 = 64;
+/// A vCPU that spins on a word shares it truly. It also misses less the longer it has to wait, so its misses count many times.
+const SPINNERS_MISS: u32 = 32;
 const MOST_FAILURES: u32 = 4;
 
 /// Pages share the places.
@@ -69,7 +71,7 @@ impl Splits {
     }
 
     /// One of so many vCPUs has missed a page that is split, or that its program fights for.
-    pub fn handle_miss(&self, page: PageNumber, now: GuestTime, vcpus: usize) {
+    pub fn handle_miss(&self, page: PageNumber, now: GuestTime, vcpus: usize, was_spinning: bool) {
         let (trial, era) = (&mut *self.trials[page.index() % PLACES].lock(), now.0 / ERA_TICKS);
         if trial.page != page {
             if trial.is_worth_its_place(era) {
@@ -77,7 +79,7 @@ impl Splits {
             }
             *trial = Trial { page, ..Trial::default() };
         }
-        trial.handle_miss(era, ALLOWED_MISSES * vcpus as u32);
+        trial.handle_miss(era, ALLOWED_MISSES * vcpus as u32, if was_spinning { SPINNERS_MISS } else { 1 });
         self.publish(trial);
     }
 
@@ -105,7 +107,7 @@ impl Splits {
 }
 
 impl Trial {
-    fn handle_miss(&mut self, era: u64, allowance: u32) {
+    fn handle_miss(&mut self, era: u64, allowance: u32, cost: u32) {
         let eras = era.saturating_sub(std::mem::replace(&mut self.era, era));
         let may_begin = eras == 1 && era.is_multiple_of(1 << (2 * self.failures));
         self.stage = match self.stage {
@@ -117,8 +119,9 @@ impl Trial {
             Stage::Lapsed { rate } => Stage::Split { rate, left: allowance },
             Stage::Split { rate, left } => {
                 let left = (u64::from(left) + eras * u64::from(rate)).min((allowance + rate).into()) as u32;
-                self.failures = if left == 0 { MOST_FAILURES.min(self.failures + 1) } else { self.failures };
-                left.checked_sub(1).map_or(Stage::Whole(0), |left| Stage::Split { rate, left })
+                self.failures =
+                    if left < cost { MOST_FAILURES.min(self.failures + 1) } else { self.failures };
+                left.checked_sub(cost).map_or(Stage::Whole(0), |left| Stage::Split { rate, left })
             }
         };
     }

@@ -1,6 +1,6 @@
 //! When a page that a program fights for is served by the line, and when it is whole again.
 
-use spanvm_policy::{Advice, Cpu, Grains, History, LineUse, Miss, Policy, Situation};
+use spanvm_policy::{Advice, Cpu, Ending, Grains, History, LineUse, Miss, Policy, Situation};
 use spanvm_units::{Access, Epoch, GuestTime, PageNumber, Words};
 
 const PAGE: PageNumber = PageNumber(7);
@@ -65,4 +65,12 @@ fn a_quiet_page_is_tried_whole_and_is_split_again_at_the_first_fight() {
     node.now.0 += 3 * GuestTime::TICKS_PER_SECOND;
     assert!(hits_end_split(&node) && !node.policy.grains.is_split(PAGE));
     assert_eq!(node.miss(1, 50), 1);
+}
+
+#[test]
+fn a_page_that_a_vcpu_spins_on_does_not_stay_split_though_its_misses_get_rarer() {
+    let mut node = Node::new();
+    node.miss(410, 50);
+    node.policy.on_slice_end(&mut node.history, node.now, 200, Ending::Spinning);
+    assert!(node.miss(10_000, 200) < 100);
 }
