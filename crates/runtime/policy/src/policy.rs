@@ -16,7 +16,6 @@ use crate::recent_pages::{RecentPages, RecentRequests};
 use crate::runahead::Accounts;
 use crate::seniority::{FEW_VCPUS, Polling};
 use crate::slices::SPINNERS_SLICE_INSTRUCTIONS;
-use crate::stride_prefetch::IdleVcpus;
 use crate::time_slicing::{HotPages, WriteStreak};
 use crate::timesheet::{Between, Timesheet};
 use crate::turns::Taker;
@@ -57,7 +56,6 @@ pub struct Policy {
     /// Pages that boosted vCPUs have missed lately, here or on a node that asked this home.
     urgent: RecentPages<251>,
     requested: RecentRequests,
-    without_streams: IdleVcpus,
     runahead: Accounts,
     /// Whether the [dirty limit](crate::dirty_limit) is in force.
     limits_dirtying: AtomicBool,
@@ -169,7 +167,7 @@ impl Policy {
         let graced_since = failed_over_at.filter(|_| self.uses(Heuristic::RecoveryGrace));
         self.grace = graced_since.map(RecoveryGrace::after_failover).unwrap_or_default();
         (self.urgent, self.requested, self.runahead, self.limits_dirtying) = Default::default();
-        (self.contested, self.hot_pages, self.without_streams) = Default::default();
+        (self.contested, self.hot_pages) = Default::default();
     }
 
     /// An epoch is about to be cut, at this host time. Says whether a grace begins.
@@ -199,7 +197,6 @@ impl Policy {
     /// The vCPUs have moved between nodes.
     pub fn on_move(&mut self, now: Duration, was_gathered: bool) {
         self.grains.on_move(self.placer.next().0.is_some());
-        self.without_streams = IdleVcpus::default();
         match self.placer.next().0 {
             Some(_) => self.grains.renting.on_gathering(),
             None if !was_gathered => return,
@@ -210,7 +207,6 @@ impl Policy {
 
     /// An epoch ends for a vCPU.
     pub fn on_cut(&self, vcpu: VcpuId, history: &mut History, now: GuestTime) {
-        history.streams.handle_cut(&self.without_streams);
         let (sheet, activity) = history.timesheet.close(vcpu, now);
         self.placer.on_timesheet(sheet);
         if activity.active > 0 && self.uses(Heuristic::Grouping) {
@@ -496,7 +492,7 @@ impl Policy {
 
     /// Names the pages that lie ahead of a vCPU's latest stream.
     pub fn prefetches(&self, history: &mut History, situation: Situation, prefetch: impl FnMut(Guess)) {
-        history.streams.extend_in_share(&self.without_streams, situation, prefetch);
+        history.streams.extend(|access| Streams::widest_window(access, situation), prefetch);
     }
 
     /// A page is requested ahead of need.

@@ -4,12 +4,7 @@
 //! vCPU's TLB, since those that were fetched in time are not missed. It asks for no more pages ahead than it has
 //! behind it, so at most half of what it fetches is wasted, and it asks for many at once, so that messages batch.
 //!
-//! A node has only so many pages ahead. Its vCPUs share those, but for the ones that have gone an epoch without a stream.
-//!
 //! A stream may also *stride* over a few pages at each step, as a walk through large records does. That takes more to start.
-
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
 use spanvm_units::{Access, PageNumber};
 
@@ -25,7 +20,6 @@ const WIDEST_WINDOW: usize = 128;
 const MOST_AHEAD_PER_NODE: usize = 2560;
 /// A cut takes back what was fetched for writing, so a window is small beside what an epoch may write.
 const WINDOWS_PER_EPOCH: usize = 4;
-const CUTS_UNTIL_IDLE: u8 = 2;
 
 /// One vCPU's streams.
 pub struct Streams {
@@ -34,13 +28,7 @@ pub struct Streams {
     waited_for: [Option<PageNumber>; REMEMBERED_WAITS],
     /// Two, since a walk may touch both ends of each record.
     last_waits: [PageNumber; 2],
-    /// How many cuts it has seen since it last extended one, up to [`CUTS_UNTIL_IDLE`].
-    cuts: u8,
 }
-
-/// How many of a node's vCPUs have no use for a window.
-#[derive(Default)]
-pub(crate) struct IdleVcpus(AtomicUsize);
 
 struct Stream {
     /// The page that the vCPU has reached, and the most that it has done with it.
@@ -56,36 +44,15 @@ struct Stream {
 
 impl Default for Streams {
     fn default() -> Self {
-        Self {
-            streams: Vec::new(),
-            waited_for: [None; REMEMBERED_WAITS],
-            last_waits: [PageNumber(0); 2],
-            cuts: 0,
-        }
+        Self { streams: Vec::new(), waited_for: [None; REMEMBERED_WAITS], last_waits: [PageNumber(0); 2] }
     }
 }
 
 impl Streams {
-    pub(crate) fn handle_cut(&mut self, idle: &IdleVcpus) {
-        if self.cuts < CUTS_UNTIL_IDLE {
-            self.cuts += 1;
-            idle.0.fetch_add((self.cuts == CUTS_UNTIL_IDLE).into(), Relaxed);
-        }
-    }
-
-    /// As [`Self::extend`], within the vCPU's share of what its node may have ahead.
-    pub(crate) fn extend_in_share(&mut self, idle: &IdleVcpus, situation: Situation, ask: impl FnMut(Guess)) {
-        if std::mem::take(&mut self.cuts) == CUTS_UNTIL_IDLE {
-            idle.0.fetch_sub(1, Relaxed);
-        }
-        let sharers = situation.vcpus.saturating_sub(idle.0.load(Relaxed)).max(1);
-        self.extend(|access| Self::widest_window(access, situation, sharers), ask);
-    }
-
-    fn widest_window(access: Access, situation: Situation, sharers: usize) -> u32 {
+    pub(crate) fn widest_window(access: Access, situation: Situation) -> u32 {
         let limit = situation.write_limit_pages.filter(|_| access == Access::Write);
         let room = limit.map_or(usize::MAX, |limit| limit.div_ceil(WINDOWS_PER_EPOCH));
-        WIDEST_WINDOW.min(MOST_AHEAD_PER_NODE / sharers).min(room) as u32
+        WIDEST_WINDOW.min(MOST_AHEAD_PER_NODE / situation.vcpus).min(room) as u32
     }
 
     /// The vCPU wants a page in its TLB. Says whether that is within a stream.
