@@ -64,6 +64,8 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [deep-runahead](deep-runahead.md) | Hits on single lines, and finding a thousand misses at once. |
 | [remote-runahead](remote-runahead.md) | Finding a gathered thread's lines on the other nodes' cores. |
 | [split-lines](split-lines.md) | A writer for each word of a line that is shared falsely. |
+| [first-touch](first-touch.md) | What a blank page costs. |
+| [spin-locks](spin-locks.md) | Why `pthread_spin_lock` starved all but one thread. |
 | [hot-page](hot-page.md) | A page that 128 vCPUs fight for. |
 | [delegation](delegation.md) | Sending the vCPU to the page. |
 | [split-pages](split-pages.md) | Sharing by the cache line: built, measured, and not kept. |
@@ -115,6 +117,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [markers](markers.md) | Epochs and lanes with hundreds of nodes. |
 | [sharing-a-host](sharing-a-host.md) | Hundreds of nodes on 32 cores. |
 | [riding](riding.md) | The pause with hundreds of nodes, and lanes without connections. |
+| [crowded-gathering](crowded-gathering.md) | Gathering over a hundred vCPUs for each core. |
 | [full-size](full-size.md) | Booting Linux with 384 vCPUs and 1,536 GiB, and on 64 nodes. |
 | [separate-machines](separate-machines.md) | Ten machines on a slow network, and two pauses that were too long. |
 | [slabs-on-disk](slabs-on-disk.md) | A guest that does not fit in RAM. |

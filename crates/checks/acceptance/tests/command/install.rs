@@ -30,6 +30,9 @@ fn assert_works(sandbox: &Sandbox, prefix: &str, final_prefix: &str) {
     );
     let mut manuals = fs::read_dir(prefix.join("share/man/man1")).unwrap().flatten();
     assert!(manuals.any(|page| page.file_name().to_string_lossy().starts_with("spanvm-run.1")));
+    assert!(
+        prefix.join("share/doc/spanvm/docs").is_dir() && !prefix.join("share/doc/spanvm/journal").exists()
+    );
 }
 
 #[test]
