@@ -10,7 +10,7 @@ use spanvm_units::{GuestTime, NodeId, View};
 use crate::{Activity, Grouping, Hosts, Offer, Placement, Steering, Tally, WINDOW_TICKS};
 
 /// With more, even a trial of gathering takes seconds to give each vCPU a few slices.
-const MOST_GATHERED_PER_CORE: usize = 256;
+const MOST_GATHERED_PER_CORE: usize = 128;
 /// A failover has no time for a long trial, and parity is made by the epoch, which a crowded node makes long.
 const MOST_PER_CORE_IN_REPAIR: u64 = 48;
 

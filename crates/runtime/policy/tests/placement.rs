@@ -36,8 +36,8 @@ fn gathers_after_a_stall(vcpus: u16, is_repairing: bool) -> bool {
 }
 
 #[test]
-fn the_largest_linux_is_gathered_but_thousands_of_vcpus_are_not() {
-    assert!(gathers_after_a_stall(512, false));
+fn the_full_size_guest_is_gathered_but_thousands_of_vcpus_are_not() {
+    assert!(gathers_after_a_stall(384, false));
     assert!(!gathers_after_a_stall(2048, false));
 }
 
