@@ -205,9 +205,14 @@ impl Lookout<'_> {
         self.peers.rotate_left(count);
         let ask = |peer| call(node, peer)?.describe();
         thread::scope(|scope| {
-            let asking: Vec<_> =
-                self.peers[..count].iter().map(|&peer| scope.spawn(move || ask(peer))).collect();
-            asking.into_iter().map(|thread| thread.join().expect("a panic ends the process")).collect()
+            let begin = |&peer| (peer, thread::Builder::new().spawn_scoped(scope, move || ask(peer)));
+            let asking = Vec::from_iter(self.peers[..count].iter().map(begin));
+            let answers = asking.into_iter().map(|(peer, thread)| match thread {
+                Ok(thread) => thread.join().expect("a panic ends the process"),
+                // Linux refuses a new thread while the node starts its next life.
+                Err(_) => ask(peer),
+            });
+            answers.collect()
         })
     }
 

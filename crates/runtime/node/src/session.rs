@@ -100,12 +100,12 @@ pub(crate) fn serve(
     };
     let (mut reader, mut writer) = client.split();
     thread::scope(|scope| {
-        let listening = scope.spawn(|| {
+        let listening = thread::Builder::new().spawn_scoped(scope, || {
             let outcome = session.listen(&mut reader);
             session.closed.store(true, Ordering::Relaxed);
             let _ = reader.socket().shutdown(Shutdown::Both);
             outcome
-        });
+        })?;
         node.open_sessions.fetch_add(1, Ordering::Relaxed);
         let told = session.tell(node, run, wanted, &mut writer);
         node.open_sessions.fetch_sub(1, Ordering::Relaxed);

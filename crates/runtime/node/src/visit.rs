@@ -42,10 +42,10 @@ impl Visit<'_> {
         wire::send(&mut client, &Reply::Done)?;
         let (mut reader, mut writer) = client.split();
         thread::scope(|scope| {
-            scope.spawn(|| {
+            thread::Builder::new().spawn_scoped(scope, || {
                 self.listen(&mut reader);
                 let _ = reader.socket().shutdown(Shutdown::Both);
-            });
+            })?;
             let told = self.tell(&mut writer);
             let _ = writer.socket().shutdown(Shutdown::Both);
             told
