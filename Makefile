@@ -110,6 +110,10 @@ test-services: programs linux
 	@scripts/install-packages tests/defects/services/packages.txt
 	$(AS_ROOT) tests/defects/run services
 
+# Apart from the other tests, because the largest models of recovery take minutes and gigabytes.
+test-models: packages
+	cargo test --locked -p spanvm-sim --test exhaustive -- --ignored recovery::
+
 # Real nodes under real power cuts and packet loss, judged against docs/promise-list.md. It needs root and an hour, so it is
 # apart from the other tests. CHECK takes its arguments, as in `make promises CHECK="--seed 7 power"`.
 promises: programs toy linux
@@ -137,5 +141,5 @@ protocol: packages
 clean:
 	rm -rf build target fuzz/target
 
-.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools sysroot stock-linux planted lint check audit test test-gigabytes test-tools test-services promises prove-promises demo install deb protocol clean
+.PHONY: all programs guests packages qemu fuzzers toy linux pooled tools sysroot stock-linux planted lint check audit test test-gigabytes test-tools test-services test-models promises prove-promises demo install deb protocol clean
 .DELETE_ON_ERROR:

@@ -42,5 +42,5 @@ Only a miss, which takes the pages lane, can get an answer that is too old. It i
 6 to receive and 28 to commit. With merged deltas it cost 1,137 ns and 29 bytes. A read for a repair needs one page's records, so it indexes the log when it first asks.
 
 **The exhaustive model grew** from 0.8 to 17.8 million states, since answers are now in flight across every step of an epoch. Delivering at once the messages whose order cannot matter,
-and reading both rows of a slab together, leaves 3.2 million. The two models with writes during the repair have demands only in an ignored test, and a smaller one has them always.
+and reading both rows of a slab together, leaves 3.2 million. The two models with writes during the repair have demands only in `make test-models`, and a smaller one has them always.
 `protection/tests/repair.rs` tries long columns, and views at any step.
