@@ -2,6 +2,7 @@
 //!
 //! Run with `--nocapture` to see how many there are.
 
+mod chunks;
 mod directory;
 mod lines;
 mod printed;
