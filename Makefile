@@ -16,7 +16,7 @@ all: programs guests qemu
 programs: packages
 	cargo build --release --locked --workspace
 
-guests: toy linux stock-linux sysroot $(GUESTS)/kmers $(GUESTS)/witness $(GUESTS)/ballast $(GUESTS)/pump $(GUESTS)/contend
+guests: toy linux stock-linux sysroot $(GUESTS)/kmers $(GUESTS)/witness $(GUESTS)/ballast $(GUESTS)/pump $(GUESTS)/contend $(GUESTS)/races
 
 packages:
 	@scripts/install-packages
@@ -64,6 +64,10 @@ $(GUESTS)/ballast: guest/ballast/ballast.c | packages
 $(GUESTS)/pump: guest/pump/pump.c | packages
 	@mkdir -p $(@D)
 	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $<
+
+$(GUESTS)/races: $(wildcard guest/races/*) | packages
+	@mkdir -p $(@D)
+	riscv64-linux-gnu-gcc -std=gnu17 -O2 -Wall -Wextra -Werror -pthread -o $@ $(filter %.c,$^)
 
 $(GUESTS)/contend: guest/contend/contend.c | packages
 	@mkdir -p $(@D)

@@ -75,6 +75,8 @@ const MIRRORED: Shape = shape(4, 8, "128M", "1G");
 const PAIRS: Shape = Shape { cores: Some(2), ..MIRRORED };
 const STRIPED: Shape = shape(5, 8, "512M", "200M");
 const SMALL_LINUX: Shape = shape(5, 5, "512M", "200M");
+/// Each node has two vCPUs, which share its near pages.
+const PAIRED_LINUX: Shape = Shape { cores: Some(2), ..shape(4, 8, "512M", "320M") };
 const TEN_CAPPED: Shape = shape(10, 10, "1G", "180M");
 const OVERCOMMITTED: Shape = Shape { cores: Some(2), ..shape(4, 16, "128M", "1G") };
 /// Each node's share of the cores is enough for a dedicated poller, and too few for its vCPUs.
@@ -115,6 +117,8 @@ const MUCH_MEMORY: Workload = Toy("test=memory rounds=1 bytes=4M");
 const LINES_FOUGHT_OVER: &[&str] =
     &["line_requests", "line_recalls", "line_write_backs", "runahead_instructions"];
 const LINES_GATHERED: &[&str] = &["line_requests", "line_write_backs", "runahead_instructions", "gatherings"];
+/// A chunk is stale only if another has changed what it read, so chunks have raced.
+const CHUNKS_RACED: &[&str] = &["chunks", "stale_chunks", "followed_loads"];
 
 const DEVICES: Target = Target::Role("devices");
 const IN_RECOVERY: &[Kind] = &[
@@ -168,6 +172,10 @@ const fn by_lines(shape: Shape) -> Shape {
     Shape { lines: Some("eager"), ..shape }
 }
 
+const fn in_chunks(shape: Shape) -> Shape {
+    Shape { lines: Some("eager-chunks"), ..shape }
+}
+
 const fn on_faulty_disks(shape: Shape) -> Shape {
     Shape { has_faulty_disks: true, ..shape }
 }
@@ -214,6 +222,34 @@ pub const SCENARIOS: &[Scenario] = {
             "runahead_instructions",
             "scout_findings",
         ]),
+        scenario(
+            "chunk-counter",
+            SkewedLinux,
+            spread(in_chunks(PAIRED_LINUX)),
+            Listed(&[Kill, LongPause, Isolate]),
+        )
+        .reaching(CHUNKS_RACED),
+        scenario(
+            "chunk-litmus",
+            RacingLinux("litmus 300"),
+            spread(in_chunks(PAIRED_LINUX)),
+            Listed(&[Kill, Drain]),
+        )
+        .reaching(CHUNKS_RACED),
+        scenario(
+            "chunk-upsets",
+            RacingLinux("upsets 10"),
+            spread(in_chunks(PAIRED_LINUX)),
+            Listed(&[Kill, Silence]),
+        )
+        .reaching(CHUNKS_RACED),
+        scenario(
+            "gathered-chunk-upsets",
+            RacingLinux("upsets 10"),
+            in_chunks(PAIRED_LINUX),
+            MixedThen(1, &[Kill]),
+        )
+        .reaching(&["chunks", "stale_chunks", "gatherings"]),
         scenario("spread-line-linux", Linux, spread(by_lines(SMALL_LINUX)), Listed(&[Kill, Silence, Drain]))
             .reaching(LINES_FOUGHT_OVER),
         scenario("line-linux", Linux, by_lines(SMALL_LINUX), MixedThen(3, &[Kill, Isolate, Drain]))

@@ -35,6 +35,9 @@ const COUNTS: &[&str] = &[
     "line_write_backs",
     "runahead_instructions",
     "scout_findings",
+    "chunks",
+    "stale_chunks",
+    "followed_loads",
 ];
 
 /// How often each path was taken. Beside the nodes' counts, it has the faults that struck soon after `status` showed
