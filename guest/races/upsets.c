@@ -7,7 +7,7 @@
 #include <signal.h>
 #include <sys/wait.h>
 
-enum { WORKERS = 5, TABLE_PAGES = 1024, HOT_PAGES = 2, VIEWS = 3, WATCH_US = 3000 };
+enum { WORKERS = 5, TABLE_PAGES = 1024, HOT_PAGES = 2, NEAR_PAGES = 8, VIEWS = 3, WATCH_US = 3000 };
 enum { LUI_A0 = 0x537, RET = 0x8067 };
 
 struct bucket {
@@ -69,11 +69,22 @@ static void count_in(volatile struct bucket *bucket, uint64_t way) {
     }
 }
 
+// Any page, a hot one, or one that this vCPU shares with its neighbour. Reading all of that makes it worth having whole.
+static size_t choose_page(uint64_t *random, size_t neighbourhood) {
+    if (below(random, 2))
+        return below(random, below(random, 4) ? TABLE_PAGES : HOT_PAGES);
+    size_t page = neighbourhood + below(random, NEAR_PAGES);
+    for (size_t at = below(random, 8) ? PAGE : 2 * LINE; at < PAGE; at += LINE)
+        REQUIRE(((volatile char *)&table[page])[at] == 0, "page %zu has a byte that nobody stored", page);
+    return page;
+}
+
 static void work(size_t me) {
     uint64_t random = now() + me, in_table = 0, in_protected = 0, in_views = 0;
     uint8_t bytes[TABLE_PAGES] = {};
+    size_t neighbourhood = (1 + sched_getcpu() / 2) * NEAR_PAGES % TABLE_PAGES;
     for (; !published.is_over; in_table++) {
-        size_t page = below(&random, below(&random, 4) ? TABLE_PAGES : HOT_PAGES);
+        size_t page = choose_page(&random, neighbourhood);
         uint64_t generation = published.generation, version = published.version;
         count_in(&table[page], below(&random, 8));
         REQUIRE(table[page].bytes[me]++ == bytes[page]++, "thread %zu has lost its byte of page %zu", me, page);

@@ -205,7 +205,8 @@ PROGRAM void burst(struct thread *me) {
 }
 
 // Calls a function in user mode, with all addresses so much `lower`. An interrupt sets the next tick, which is in `gp`.
-// A breakpoint or a store to the protected page waits for one.
+// Each is longer than the last, since with no heuristics a vCPU gets nowhere while its misses outlast its ticks.
+// A breakpoint or a store to the protected page waits for an interrupt.
 void as_program(struct thread *me, void (*function)(struct thread *), uint64_t lower, uint64_t tick);
 __asm__("as_program: addi sp, sp, -32; sd ra, 0(sp); csrw sscratch, sp; mv gp, a3\n"
         "   lla t0, 2f; csrw stvec, t0; lla ra, 1f; rdtime t0; add t0, t0, gp; csrw 0x14d, t0\n"
@@ -213,7 +214,7 @@ __asm__("as_program: addi sp, sp, -32; sd ra, 0(sp); csrw sscratch, sp; mv gp, a
         "   csrw sepc, a1; li t0, 0x120; csrc sstatus, t0; sret\n"
         "1: ecall\n"
         "   .option push; .option rvc; .balign 4; .option pop\n"
-        "2: csrr tp, scause; bltz tp, 4f\n"
+        "2: csrr tp, scause; bltz tp, 7f\n"
         "   addi tp, tp, -8; beqz tp, 5f\n"
         "   addi tp, tp, -7; beqz tp, 3f\n"
         "   addi tp, tp, 12; bnez tp, 6f\n"
@@ -221,7 +222,8 @@ __asm__("as_program: addi sp, sp, -32; sd ra, 0(sp); csrw sscratch, sp; mv gp, a
         "3: wfi; sfence.vma\n"
         "4: csrci sip, 2; rdtime tp; add tp, tp, gp; csrw 0x14d, tp; li tp, 0; sret\n"
         "5: csrr sp, sscratch; ld ra, 0(sp); addi sp, sp, 32; ret\n"
-        "6: j stray_trap");
+        "6: j stray_trap\n"
+        "7: srli tp, gp, 3; add gp, gp, tp; j 4b");
 
 void stray_trap(void) {
     CHECK(!"a thread has a fault");

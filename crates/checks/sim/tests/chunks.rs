@@ -62,6 +62,16 @@ fn chunks_are_atomic_while_vcpus_move_or_take_turns() {
     }
 }
 
+/// Most pages are then near, and the same pages are used by owned lines while the vCPUs are gathered.
+#[test]
+fn chunks_are_atomic_where_policy_chooses_the_far_pages() {
+    let (mut spread, mut free) = (without("gathering"), without(""));
+    (spread.lines, free.lines) = (LineUse::Chunks, LineUse::Chunks);
+    let mut coverage = run_all(0..40, Faults::Survivable, Cores::One, Frames::Plenty, spread);
+    coverage += run_all(0..30, Faults::Late, Cores::Unequal, Frames::Few, free);
+    assert!(coverage.near_chunks > 100 && coverage.stale_chunks > 100);
+}
+
 /// A node with eight frames evicts a chunk's code for its page tables. An access across two far pages must then get both whole.
 #[test]
 fn thread_goes_on_where_no_chunk_can() {

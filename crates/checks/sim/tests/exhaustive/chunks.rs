@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use spanvm_chunks::{FarPage, Home, LineWords, Proposal, Ticket, Vote};
-use spanvm_coherence::{BY_LINES, Directory, HolderId, HomeAction, Need};
+use spanvm_coherence::{BY_CHUNKS, Directory, HolderId, HomeAction, Need};
 use spanvm_units::{Access, Epoch, Footprint, LineNumber, NodeId, PageNumber, Use, VcpuId, Words};
 
 use self::Deed::*;
@@ -321,7 +321,7 @@ impl State {
         {
             let need = if access == Access::Write { Need::Write } else { Need::ReadOrWrite };
             self.direct(home, |it, out| {
-                it.handle_request(PAGE, BY_LINES, it.access_for(PAGE, need), out).unwrap()
+                it.handle_request(PAGE, BY_CHUNKS, it.access_for(PAGE, need), out).unwrap()
             })?;
         }
         Ok(())
@@ -333,7 +333,7 @@ impl State {
             let (epoch, proposal) =
                 site.far.0.prepared(holder).ok_or("a chunk commits that is not prepared")?;
             for change in proposal.changes().filter(|change| change.writes()) {
-                let may_write = site.directory.0.access_of(PAGE, BY_LINES) == Some(Access::Write);
+                let may_write = site.directory.0.access_of(PAGE, BY_CHUNKS) == Some(Access::Write);
                 require(may_write, "a chunk writes a page that is not far")?;
                 let mut line = Content(site.word).read(LINE);
                 change.apply(&mut line);
@@ -349,7 +349,7 @@ impl State {
 
     fn release_unless_held(&mut self, home: usize) -> Result<(), Flaw> {
         let Some(keep) = self.homes[home].far(|far| far.poll_release(PAGE)) else { return Ok(()) };
-        self.direct(home, |directory, out| directory.handle_release(PAGE, BY_LINES, keep, out).unwrap())
+        self.direct(home, |directory, out| directory.handle_release(PAGE, BY_CHUNKS, keep, out).unwrap())
     }
 
     /// Tells a directory something, and does what it asks.

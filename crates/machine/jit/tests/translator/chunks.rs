@@ -16,7 +16,6 @@ use spanvm_units::{Access, Footprint, GuestTime, LineNumber, PageNumber, Rights,
 use crate::random::code::ECALL;
 
 const DATA: PageNumber = PageNumber(0);
-const CODE: PageNumber = PageNumber(1);
 const LINES: [LineNumber; 2] = [LineNumber(0), LineNumber(1)];
 /// Programs keep to the four words about the border of the lines. Each of these registers points to one.
 const FIRST_WORD: usize = 14;
@@ -37,6 +36,7 @@ struct Memory {
 struct Rig {
     tlb: Tlb,
     memory: Memory,
+    code_page: PageNumber,
 }
 
 struct Chunk {
@@ -48,7 +48,7 @@ struct Chunk {
 impl Bus for Memory {
     fn frame(&mut self, page: PageNumber, _: Access) -> Lookup {
         match page {
-            CODE => Lookup::Present(self.code),
+            _ if page != DATA => Lookup::Present(self.code),
             _ if self.are_lines_used => Lookup::Missing,
             _ => Lookup::Present(self.data),
         }
@@ -88,12 +88,19 @@ impl Rig {
     fn new() -> Self {
         let (code, data, cache) =
             (Frame::leak(), Frame::leak(), LineCache::with_footprints(LINES.len()).unwrap());
-        Self { tlb: Tlb::new(), memory: Memory { code, data, cache, are_lines_used: false, missed: None } }
+        Self {
+            code_page: DATA,
+            tlb: Tlb::new(),
+            memory: Memory { code, data, cache, are_lines_used: false, missed: None },
+        }
     }
 
-    fn load(&mut self, program: &[u32]) {
-        self.tlb.forget(CODE, None);
+    /// Each program is on a page of its own, since code that keeps changing is not translated.
+    fn load(&mut self, program: &[u32]) -> u64 {
+        self.tlb.forget(self.code_page, None);
+        self.code_page.0 += 1;
         self.memory.code.write(0, &Vec::from_iter(program.iter().flat_map(|bits| bits.to_le_bytes())));
+        self.code_page.address()
     }
 
     fn run_plainly(&mut self, mut hart: Hart, lines: &Lines) -> (Hart, Lines) {
@@ -115,7 +122,7 @@ impl Rig {
         seen: &Lines,
         hot: Words,
     ) -> Chunk {
-        let (Self { tlb, memory }, attention) = (self, AtomicBool::new(false));
+        let (Self { tlb, memory, .. }, attention) = (self, AtomicBool::new(false));
         tlb.forget(DATA, None);
         memory.are_lines_used = true;
         for (way, line) in LINES.into_iter().enumerate() {
@@ -135,13 +142,18 @@ impl Rig {
                 Exit::Miss { .. } => memory.missed.take().unwrap(),
                 _ => continue,
             };
-            if let Some((least, most)) = follow_load(&mut hart, tlb, memory) {
-                let known = slacks.entry((line.0 as usize, words)).or_insert((least, most));
-                *known = (known.0.max(least), known.1.min(most));
-            } else {
-                let readable = memory.cache.standing(line).0.readable | words;
-                memory.cache.note(line.0 as usize, Use::Load, words);
-                memory.cache.restrict(line.0 as usize, Rights { readable, writable: Words::ALL });
+            let loads = follow_load(&mut hart, tlb, memory);
+            let unfollowed = loads.is_empty().then_some((line, words, None));
+            for (line, words, slack) in loads.iter().map(|it| (it.line, it.words, it.slack)).chain(unfollowed)
+            {
+                if let Some((least, most)) = slack {
+                    let known = slacks.entry((line.0 as usize, words)).or_insert((least, most));
+                    *known = (known.0.max(least), known.1.min(most));
+                } else {
+                    let readable = memory.cache.standing(line).0.readable | words;
+                    memory.cache.note(line.0 as usize, Use::Load, words);
+                    memory.cache.restrict(line.0 as usize, Rights { readable, writable: Words::ALL });
+                }
             }
         }
         let (footprints, mut proposal) =
@@ -253,8 +265,7 @@ fn drift(random: &mut ChaCha8Rng, mut lines: Lines, proposal: &Proposal) -> Line
 fn case(seed: u64, rig: &mut Rig) -> (ChaCha8Rng, Hart, Lines) {
     let (mut random, mut hart, mut seen) =
         (ChaCha8Rng::seed_from_u64(seed), Hart::new(VcpuId(0)), Lines::default());
-    rig.load(&program(&mut random));
-    hart.start(CODE.address(), 0);
+    hart.start(rig.load(&program(&mut random)), 0);
     REGISTERS[1..].iter().for_each(|&register| hart.x[register as usize] = value(&mut random));
     for (word, register) in (FIRST_WORD..).zip(POINTERS) {
         hart.x[register as usize] = DATA.address() + 4 * word as u64;
