@@ -154,6 +154,29 @@ fn second_parity_and_evict_after_outlive_a_suspension() {
 }
 
 #[test]
+fn memory_outlives_two_losses_at_once_and_then_one_in_the_repair_of_another() {
+    let sandbox = Sandbox::new();
+    let flags = "--nodes 7 --cpus 2 --memory 256M --node-memory 192M --second-parity --evict-after 4";
+    let job = "head -c 24M /dev/urandom >/dev/shm/data; md5sum /dev/shm/data >/dev/shm/sum; echo ready
+               for ((n = 1; ; n++)); do md5sum --quiet -c /dev/shm/sum; echo checked $n; done";
+    let mut run = crate::start(&sandbox, flags, job);
+    let lose_devices_and = |others: usize, survives: u64, members: usize| {
+        let is_due = |now: &Value| {
+            now["survives"].as_u64() >= Some(survives) && now["nodes"].as_array().unwrap().len() == members
+        };
+        let status = wait_until("it survives that", || Some(sandbox.status()).filter(is_due));
+        let mut nodes = status["nodes"].as_array().unwrap().clone();
+        nodes.sort_by_key(|node| !crate::has_role(node, "devices"));
+        nodes[..=others].iter().for_each(|node| signal(pid(node), Signal::KILL));
+    };
+    lose_devices_and(1, 2, 7);
+    lose_devices_and(0, 2, 5);
+    lose_devices_and(0, 1, 4);
+    protected_on(&sandbox, 3);
+    run.wait_for(&format!("checked {}\n", run.stdout().lines().count() + 2), LIMIT);
+}
+
+#[test]
 fn second_parity_is_refused_where_two_losses_could_not_be_survived() {
     let sandbox = Sandbox::new();
     refused(&sandbox, &mut toy(&sandbox, "--nodes 4 --second-parity", ENDLESS), "five nodes");
