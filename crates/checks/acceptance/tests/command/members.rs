@@ -177,6 +177,23 @@ fn memory_outlives_two_losses_at_once_and_then_one_in_the_repair_of_another() {
 }
 
 #[test]
+fn two_nodes_count_as_gone_once_new_processes_have_their_addresses() {
+    let sandbox = Sandbox::new();
+    let (run, nodes) = start_with_second_parity(&sandbox, "");
+    let victims = [&nodes[0], &nodes[3]];
+    let lines = victims.map(|victim| fs::read_to_string(format!("/proc/{}/cmdline", pid(victim))).unwrap());
+    victims.iter().for_each(|victim| signal(pid(victim), Signal::KILL));
+    victims.iter().for_each(|victim| wait_until_dead(&sandbox, victim));
+    let _restarted = lines.map(|line| {
+        let words: Vec<_> = line.trim_end_matches('\0').split('\0').collect();
+        sandbox.start(Command::new(words[0]).args(&words[1..]))
+    });
+    victims.iter().for_each(|victim| _ = protected_without(&sandbox, victim, 5));
+    nodes_that_survive_two(&sandbox);
+    stop(&sandbox, run);
+}
+
+#[test]
 fn second_parity_is_refused_where_two_losses_could_not_be_survived() {
     let sandbox = Sandbox::new();
     refused(&sandbox, &mut toy(&sandbox, "--nodes 4 --second-parity", ENDLESS), "five nodes");
