@@ -15,6 +15,8 @@ The simulator samples whole clusters. A flaw that needs one exact order of a doz
 | | 2 writes and 2 epochs, a loss, 1 write and 2 epochs; writers on any node | 1,275,298 | 14 |
 | | 2 writes and 1 epoch, a loss, 2 writes and 3 epochs | 1,271,639 | 24 |
 
+The last three rows are from before [repair by reading](rebuild.md#repair-by-reading), which has more states.
+
 ## How the models stay small
 
 The search is 70 lines of our own. `stateright` was not tried: it wants states that can be copied and hashed, and a vault

@@ -36,6 +36,20 @@ a shard rebuilt one page at a time, and the home of the short last slab won ever
 
 Only a miss, which takes the pages lane, can get an answer that is too old. It is asked again on the bulk lane, since on a congested pages lane it could be overtaken every time.
 
+**Measured** with `spanvm-bench storm --gigabytes 3 --nodes 8 --cpus 128 --home victim`, with all nodes on four cores of a busy host. Old and new ran alternately.
+
+| | Pause, s | Protection back, s | Misses' 99th percentile, ms | Worst miss, ms | `repair_vs_floor` |
+|---|---|---|---|---|---|
+| Mirrors, before | 2.62, 2.56, 2.33 | 8.2, 10.1, 10.2 | 11, 25, 25 | 188, 200, 183 | |
+| Mirrors, by reading | 2.75, 2.92, 2.63 | 6.4, 7.3, 5.5 | 26, 29, 24 | 456, 474, 426 | 33, 41, 25 |
+| `--tight`, before | 2.40, 2.40, 2.41 | 19.2, 17.5, 15.8 | 40, 40, 36 | 124, 92, 99 | |
+| `--tight`, by reading | 1.88, 1.89, 1.91 | 10.9, 12.7, 14.9 | 23, 31, 32 | 154, 256, 406 | 47, 65, 71 |
+| Mirrors with a second parity, once | 1.99 | 20.7 | 35 | 204 | 68 |
+
+The bar of 3 for `repair_vs_floor` is far off. The floor is 0.2 s for the busiest node's 0.58 GB, while detection alone takes 1.6 s, and seven nodes and their vCPUs share the four cores.
+With mirrors the pause grew by 0.3 s. The likely cause, which was not isolated, is that `Hold` keeps output back for longer when the repair looks quick enough to end in time.
+The gains of reading and of even holders were not measured apart.
+
 **Holders** are chosen by load in whole slabs, and then by the fewest stripes shared with the same homes.
 
 **Writes by the line** go into a log of 14-byte records, which is never merged. A random 8-byte update costs 134 ns in `examples/cost.rs`: 78 to write and log it, 22 to stage,
