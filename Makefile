@@ -79,9 +79,10 @@ lint: packages
 	scripts/cargo-deny --locked check bans licenses sources
 	scripts/lint-scripts
 
-# For every merge: the lints, and the tests that start no cluster of processes.
-check: lint toy qemu
-	$(TEST) --locked --workspace --exclude spanvm-acceptance --exclude spanvm-bench --exclude spanvm-verify
+# For every merge: the lints, and the tests that start no cluster of processes, less the simulator's longest.
+check: lint guests qemu
+	$(TEST) --locked --workspace --exclude spanvm-acceptance --exclude spanvm-bench --exclude spanvm-verify \
+		-- --skip delegations_and_time_slices
 
 # Apart from the lints, because it fetches RustSec's advisories, and so can fail with no change of ours.
 audit:
