@@ -34,7 +34,8 @@ A link that dangles in the guest gives 125, even if it looks harmless: `ln -s wo
 ## Containers
 
 To follow every link of an `--in` would put the host's `/usr/bin/awk` into a container, in silence. So the question is asked of each link, and not of the folder: one that also leads
-to a file when its folder is the root is left as it is, and the client says so if the host has a file there too.
+to a file when its folder is the root is left as it is, or refused if the host has a file there too. A notice in its place let a job read the wrong file with status 0.
+Only the user can choose, with `--container`. To give both meanings, by a copy that `in-container` hides, would break `chroot` and copy the host's `/run` for `/var/run`.
 
 `in-container` mounts the guest's paths after its `chroot`, so the container's own links resolve as they should. The kernel has no overlayfs, so a read-only folder that lacks a
 mount point is mirrored in a tmpfs.

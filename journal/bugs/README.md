@@ -144,7 +144,8 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [report-fails-socket](report-fails-socket.md) | A guest's TCP socket with `IP_RECVERR` got "No route to host" after an outage (partly open) | **partly open** |
 | [resting-writer-killed](resting-writer-killed.md) | A writer that seemed to be at rest was killed, and the run exited 0 | mended |
 | [resume-forgets-failovers](resume-forgets-failovers.md) | After a resume, `--summary` and `status` counted no earlier failover | mended |
-| [restored-folder-repeats-output](restored-folder-repeats-output.md) | A restored state folder can repeat output | **open** |
+| [restored-folder-repeats-output](restored-folder-repeats-output.md) | A restored state folder could repeat output | mended |
+| [rolled-back-folder-repeats-output](rolled-back-folder-repeats-output.md) | A state folder whose file system is rolled back can repeat output | **open** |
 | [rotated-log-repeats-a-write](rotated-log-repeats-a-write.md) | `attach` can repeat one write to a log that was appended to | mended |
 | [runner-drops-errors](runner-drops-errors.md) | The guest's runner took errors for answers | mended |
 | [self-pipe-fails-the-run](self-pipe-fails-the-run.md) | A job that left two harmless daemons exited 125 | mended |

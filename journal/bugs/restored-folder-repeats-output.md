@@ -1,10 +1,9 @@
-# A restored state folder can repeat output
+# A restored state folder could repeat output
 
-**This bug is open.** No output is lost.
+**Cause.** A folder from a backup showed its age only when the guest had forgotten bytes that it asked for, or when the file went on as the stream did. Neither showed if the backup was from a clean end or
+from before any output, and the newer client died before its first acknowledgment, or only read a detached job's logs.
 
-**Cause.** A folder from a backup shows its age when the guest has forgotten bytes that it asks for, or when the file goes on as the stream does. Neither may show if the backup is from a clean end or
-from before any output, and the newer client died before its first acknowledgment, or only read a detached job's logs. That client's writes then come again, and what it had read ahead from a pipe on stdin is missed.
+**Fix.** Each client records the time of change of an empty file, which no copy keeps (`copied.rs`). With a copy, a file must hold exactly the stream beyond the record, and a pipe is refused.
+An inode or a time of birth would miss `cp` over the old files, and one stamp for the whole run would miss `rsync`.
 
-**Weighed, and not built.** The guest could count its clients, which changes the protocol and does not help with a detached job's logs. See [the rule](../append-only.md).
-
-**Test.** `tests/defects/job/restored-folder-repeats-output`, an expected failure.
+**Test.** `tests/defects/job/restored-folder-repeats-output`, and `stdin::same_pipe_is_refused_with_a_restored_folder`.

@@ -263,11 +263,16 @@ impl Nemesis {
         self.client.kill();
         files::replace(&backup, &folder)?;
         self.linger(200..500)?;
+        let attach = || {
+            let mut attach = self.cluster.client_command("attach");
+            attach.arg("--new-stdin");
+            attach
+        };
+        self.client.start(attach())?;
+        self.client.await_refusal(PATIENCE)?;
         self.client.forgive_repeats();
         self.client.set_chatty(true);
-        let mut attach = self.cluster.client_command("attach");
-        attach.arg("--new-stdin");
-        Ok(self.client.start(attach)?)
+        Ok(self.client.start_on_another_pipe(attach())?)
     }
 
     fn reset_repeatedly(&mut self, node: usize) -> Result<()> {

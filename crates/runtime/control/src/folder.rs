@@ -71,20 +71,28 @@ impl NodeFolder {
 
     /// Removes all that nodes have left in the folder, and the folder too unless it holds something else or is a mount point.
     pub fn clear(&self) -> io::Result<()> {
-        const RECORDS: [&str; 6] = ["node", "peers", "past", "stopped", "superseded", "ended"];
-        for entry in fs::read_dir(&self.0)? {
-            let entry = entry?;
-            let name = entry.file_name();
-            match name.to_string_lossy().rsplit_once('.').unwrap_or((name.to_str().unwrap_or_default(), "")) {
-                ("disks", "") => fs::remove_dir_all(entry.path())?,
-                ("lock" | "probe" | "spill", "") | ("node", "log") => fs::remove_file(entry.path())?,
-                (stem, "json" | "draft") if RECORDS.contains(&stem) => fs::remove_file(entry.path())?,
-                (stem, "log") if stem.starts_with("audit-") => fs::remove_file(entry.path())?,
-                _ => {}
-            }
+        for path in self.own_entries()? {
+            if path.ends_with("disks") { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
         }
         let _ = fs::remove_dir(&self.0);
         Ok(())
+    }
+
+    /// What a node has made here. The folder may hold the user's own files too.
+    pub fn own_entries(&self) -> io::Result<Vec<PathBuf>> {
+        const RECORDS: [&str; 6] = ["node", "peers", "past", "stopped", "superseded", "ended"];
+        let is_own = |name: &str| match name.rsplit_once('.').unwrap_or((name, "")) {
+            ("disks" | "lock" | "probe" | "spill", "") | ("node", "log") => true,
+            (stem, "json" | "draft") => RECORDS.contains(&stem),
+            (stem, "log") => stem.starts_with("audit-"),
+            _ => false,
+        };
+        let entries = fs::read_dir(&self.0)?.collect::<io::Result<Vec<_>>>()?;
+        Ok(entries
+            .iter()
+            .filter(|it| it.file_name().to_str().is_some_and(is_own))
+            .map(|it| it.path())
+            .collect())
     }
 
     /// The node's log.

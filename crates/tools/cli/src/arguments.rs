@@ -386,6 +386,9 @@ pub struct Run {
     /// A file or folder to copy into the guest, at /job/NAME
     #[arg(long = "in", value_name = "SOURCE[:NAME]")]
     inputs: Vec<PathBuf>,
+    /// Like --in, for an unpacked container, whose links lead to its own files and never to the host's
+    #[arg(long = "container", value_name = "DIR[:NAME]")]
+    containers: Vec<PathBuf>,
     /// A folder or file to show to the guest where it lies, read-only [default place: /job/NAME]
     #[arg(long = "share", value_name = "DIR[:GUEST_PATH]")]
     shares: Vec<PathBuf>,
@@ -477,7 +480,8 @@ impl From<Run> for RunOptions {
             interpret: run.interpret,
             request: spanvm_job::Request {
                 command,
-                inputs,
+                inputs: [&inputs[..], &run.containers].concat(),
+                containers: run.containers,
                 shares,
                 out,
                 environment,

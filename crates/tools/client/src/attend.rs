@@ -32,7 +32,7 @@ use crate::state::{Run, Stage};
 use crate::stdin::{self, OtherStdin};
 use crate::stop::StopRequest;
 use crate::stopping::{Stopping, signal_status};
-use crate::streams::Streams;
+use crate::streams::{Streams, check_for_copy};
 use crate::tenure::Tenure;
 use crate::terminal::{Escape, RawTerminal};
 use crate::watch::events::{self, Event};
@@ -165,6 +165,9 @@ impl Client {
     fn resume(self, run: &Run) -> Result<u8, Error> {
         let _disk = run.disk.as_deref().map(claim_disk).transpose()?;
         let job = run.has_job.then(|| Job::resume(&self.state.streams().join("job"))).transpose()?;
+        if run.has_job && !run.detached {
+            check_for_copy(&self.state)?;
+        }
         if let Some(job) = job.as_ref().filter(|_| self.takes_stdin) {
             stdin::check(&self.state, job, self.other_stdin)?;
         }
@@ -332,9 +335,10 @@ impl Client {
             };
             match (notice.or_else(lost), stopping.status_if_cut_short()) {
                 (None | Some(Notice::Finished(_)), None) if hands_over && streams.has_job_started() => {
-                    return Ok(Outcome::HandedOver);
+                    return boot.check().map(|()| Outcome::HandedOver);
                 }
                 (Some(Notice::Finished(status)), _) => {
+                    boot.check()?;
                     return Ok(Outcome::Finished {
                         status: self.wait_for_callers(stopping.status(status)),
                         reported: status,

@@ -20,7 +20,7 @@ use crate::outlet::{Kind, Outlet};
 use crate::state::Stage;
 use crate::stop::StopRequest;
 use crate::stopping::{Insistence, signal_status};
-use crate::streams::open_outlets;
+use crate::streams::{check_for_copy, open_outlets};
 use crate::suspend::SUSPENDED;
 use crate::{Error, OWN_ERROR, OtherStdin, StateFolder};
 
@@ -88,6 +88,7 @@ pub(crate) fn attach(state: &StateFolder) -> Result<u8, Error> {
         Stage::Ended => {}
         _ => start_background_client(state)?,
     }
+    check_for_copy(state)?;
     let outlets = open_outlets(state, Kind::Job, |name| state.streams().join(format!("{name}.shown")))?;
     let follow = |(name, outlet): (_, Outlet)| Ok((Tail::follow(state, name, outlet.offset())?, outlet));
     let mut outputs = STREAMS.into_iter().zip(outlets).map(follow).collect::<Result<Vec<_>, Error>>()?;

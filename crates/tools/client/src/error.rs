@@ -17,10 +17,12 @@ use crate::{NodeName, Size};
 pub enum Error {
     #[error("a guest cannot have {0} vCPUs: give --cpus from 1 to {MAX_VCPUS}")]
     Vcpus(usize),
-    #[error(
-        "the image's Linux cannot use {vcpus} vCPUs: give --cpus {most} or fewer, or a --kernel that is built for more"
-    )]
+    #[error("the image's Linux cannot use {vcpus} vCPUs: give --cpus {most} or fewer")]
     TooManyForLinux { vcpus: usize, most: usize },
+    #[error(
+        "the guest's kernel cannot use all of its vCPUs: give --cpus {0} or fewer, or a --kernel that is built for more"
+    )]
+    KernelDropsVcpus(usize),
     #[error(
         "the image's disk cannot hold {files} files: pack them in an archive, use --share, or build the image with a larger --size"
     )]
@@ -292,6 +294,7 @@ impl Error {
                 | Self::Lost(_)
                 | Self::HaltedEarly(_)
                 | Self::Panicked { .. }
+                | Self::KernelDropsVcpus(_)
                 | Self::DiskFailed
                 | Self::CalledOff(_)
                 | Self::Job(Runner(_) | Version(_) | InputChanged(_))

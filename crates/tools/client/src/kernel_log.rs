@@ -52,7 +52,7 @@ fn emulation_in(line: &str) -> Option<String> {
 }
 
 /// Finds a panic that comes before the kernel's clock has started. Linux has not read `panic=-1` by then, and spins for ever
-/// unless it was built to reset, as an image's kernel is.
+/// unless it was built to reset, as an image's kernel is. It also finds a kernel that leaves vCPUs unused.
 pub(crate) struct BootWatch {
     /// The console's log, until it shows that the kernel has got further. So no program can have written what is looked at.
     log: Option<PathBuf>,
@@ -73,7 +73,8 @@ impl BootWatch {
                 Some(text) if text.starts_with(b"Kernel panic - ") => {
                     return Err(Error::Panicked { quote: panic_in(&log).unwrap_or_default(), log });
                 }
-                Some(_) => {}
+                Some(text) => vcpu_limit_in(&printable(text))
+                    .map_or(Ok(()), |most| Err(Error::KernelDropsVcpus(most)))?,
                 None => {
                     self.log = None;
                     break;
@@ -82,6 +83,12 @@ impl BootWatch {
         }
         Ok(())
     }
+}
+
+/// How many vCPUs Linux can use, if this is its line about one that is beyond them.
+fn vcpu_limit_in(line: &str) -> Option<usize> {
+    let limit = || Some(line.split_once("is greater than nr_cpus option value [")?.1);
+    line.strip_prefix("Invalid cpuid [").or_else(limit)?.split_once(']')?.0.parse().ok()
 }
 
 /// The reason that the kernel gave, if the log ends with a panic.

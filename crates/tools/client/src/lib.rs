@@ -16,6 +16,7 @@ mod attend;
 mod backup;
 mod canvass;
 mod console;
+mod copied;
 mod copy;
 mod data_disk;
 mod detach;

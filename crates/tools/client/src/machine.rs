@@ -140,8 +140,8 @@ impl Machine {
             )
             .join(" "),
         };
-        if options.kernel.is_none() && options.vcpus > MOST_LINUX_VCPUS {
-            return Err(Error::TooManyForLinux { vcpus: options.vcpus, most: MOST_LINUX_VCPUS });
+        if options.kernel.is_none() {
+            check_linux_can_use(options.vcpus)?;
         }
         let least = Size(LINUX_BYTES + options.vcpus as u64 * LINUX_BYTES_PER_VCPU);
         if options.kernel.is_none() && options.memory < least {
@@ -214,6 +214,10 @@ impl Machine {
         boot::prepare(&self.kernel, self.initrd.as_deref(), &self.command_line, &self.board, &numa)
             .map_err(|reason| Error::Boot { kernel: self.kernel_path.clone(), reason })
     }
+}
+
+pub(crate) fn check_linux_can_use(vcpus: usize) -> Result<(), Error> {
+    (vcpus <= MOST_LINUX_VCPUS).then_some(()).ok_or(Error::TooManyForLinux { vcpus, most: MOST_LINUX_VCPUS })
 }
 
 pub(crate) fn check_size(vcpus: usize, memory: Size) -> Result<(), Error> {

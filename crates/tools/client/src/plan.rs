@@ -12,7 +12,7 @@ use spanvm_membership::{Aftermath, Layout, Member, Shape, View, aftermath_of, la
 use spanvm_policy::{Heuristic, Switches};
 use spanvm_units::{MIN_MEMBERS_FOR_TWO_LOSSES, NodeId, PAGE_BYTES, Tolerance};
 
-use crate::machine::check_size;
+use crate::machine::{check_linux_can_use, check_size};
 use crate::storage::Storage;
 use crate::{Error, Size, StorageOptions};
 
@@ -116,6 +116,7 @@ pub fn plan(
     link_gbit_s: f64,
 ) -> Result<Forecast, Error> {
     check_size(options.vcpus, options.memory)?;
+    check_linux_can_use(options.vcpus)?;
     let server = Server { available_bytes: server_memory.map(|size| size.0), ..Server::of(options, cores) };
     let view = options.first_view();
     let start = view.as_ref().ok().map(|view| Fullest::from(layout_of(view)));

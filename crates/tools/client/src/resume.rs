@@ -27,6 +27,7 @@ use crate::report::Survey;
 use crate::snapshot::{Place, Snapshot};
 use crate::state::{Nodes, Run, Stage};
 use crate::stdin::{self, OtherStdin};
+use crate::streams::check_for_copy;
 use crate::waiting::Wait;
 use crate::watch::events::{self, Event};
 use crate::{Error, StateFolder, attach, detach, load_keys, say, suspend};
@@ -55,7 +56,8 @@ pub fn resume(
     }
     run.stage = catch_up(state, run.clone())?.stage;
     if let Some(snapshot) = snapshot_to_go_on_from(state, &run)? {
-        if run.has_job {
+        if run.has_job && !run.detached {
+            check_for_copy(state)?;
             stdin::check(state, &Job::resume(&state.streams().join("job"))?, other_stdin)?;
         }
         let _disk = run.disk.as_deref().map(claim_disk).transpose()?;

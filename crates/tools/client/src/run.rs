@@ -28,8 +28,8 @@ use crate::state::{LocalSettings, Nodes, Run, Stage};
 use crate::tenure::Tenure;
 use crate::watch::events::{self, Event};
 use crate::{
-    Error, MachineOptions, PlanOptions, Size, StateFolder, Subject, ending, keygen, list, load_keys,
-    replicas, say, status,
+    Error, MachineOptions, PlanOptions, Size, StateFolder, Subject, ending, keygen, list, load_keys, remains,
+    say, status,
 };
 
 /// All that `spanvm run` is given.
@@ -87,12 +87,13 @@ pub fn run(options: &RunOptions) -> Result<u8, Error> {
     vacate(&state)?;
     let mut client = Client::new(&state, signals, Tenure::first())?;
     if let Some(earlier) = state.run_if_any()? {
+        list::unregister(&earlier);
         if earlier.holds_results {
-            say("this run takes the place of an earlier one in its folder, whose disk had been kept");
-            replicas::discard(&state, &earlier);
+            let kept = state.set_aside(&earlier)?;
+            list::register(&kept, &Run { temporary: false, ..earlier.clone() });
+            say(format_args!("the last run in this folder has been moved, since {}", remains::advice(&kept)));
         }
         state.clear(&earlier)?;
-        list::unregister(&earlier);
     }
     let run = options.record(id, &state, &machine)?;
     state.save_run(&run)?;
@@ -146,6 +147,7 @@ fn set_up(
         fs::remove_dir(&streams).map_err(Error::file("use", &streams))?;
     }
     folder::create_private(&streams).map_err(Error::file("make", &streams))?;
+    crate::streams::check_for_copy(&client.state)?;
     crate::generation::create_files(&client.state, run)?;
     if run.is_local() {
         folder::create_private(&run.keys).map_err(Error::file("keep the key in", &run.keys))?;

@@ -11,8 +11,8 @@ use std::time::{Duration, SystemTime};
 use std::{env, io};
 
 use serde::{Deserialize, Serialize};
-use spanvm_control::Roster;
 use spanvm_control::folder::{self, NodeFolder};
+use spanvm_control::{Roster, key_file};
 use spanvm_disk::RunId;
 use spanvm_forward::Forward;
 use spanvm_job::{Place, if_present, resolve};
@@ -24,6 +24,8 @@ use crate::{Error, Size};
 
 /// The name of an empty file that marks a folder whose removal has yet to be finished.
 const REMOVED: &str = "removed";
+/// How the name begins of the folder to which an earlier run has been moved.
+const KEPT: &str = "kept-";
 
 /// The folder of one guest.
 #[derive(Clone, Debug)]
@@ -259,6 +261,7 @@ impl StateFolder {
         let own = fs::canonicalize(&self.path).map_err(Error::file("use", &self.path))?;
         let is_part = |name: &str| {
             ["streams", "keys"].contains(&name)
+                || name.strip_prefix(KEPT).is_some_and(|id| id.parse::<RunId>().is_ok())
                 || name.strip_prefix("node").is_some_and(|n| n.parse::<usize>().is_ok())
         };
         match resolve(folder)
@@ -349,6 +352,38 @@ impl StateFolder {
         let others = temporary_homes().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
         others.filter(|other| other.join(REMOVED).exists()).for_each(|other| _ = remove_or_mark(&other));
         remove_or_mark(&self.path).map_err(Error::file("remove", &self.path))
+    }
+
+    /// Moves an earlier run to a folder of its own in this one, which `rm` removes. After a kill, this can be done again.
+    pub(crate) fn set_aside(&self, earlier: &Run) -> Result<Self, Error> {
+        let kept = Self::create(Some(&self.path.join(format!("{KEPT}{}", earlier.id))), earlier.id)?;
+        let (mut parts, mut to_sync) = (vec![self.streams()], vec![self.path.clone()]);
+        let logs: &[_] = if earlier.detached { &["stdout.log", "stderr.log"] } else { &[] };
+        parts.extend(
+            logs.iter().chain(&["console.log", "view.json", "events.jsonl"]).map(|it| self.path.join(it)),
+        );
+        let there =
+            |path: &Path| kept.path.join(path.strip_prefix(&self.path).expect("it is a part of the folder"));
+        let mut carry_over = || {
+            if earlier.is_local() {
+                for node in self.list_nodes()? {
+                    folder::create_private(&there(&node.0))?;
+                    parts.extend(node.own_entries()?);
+                    to_sync.push(node.0);
+                }
+                // The next run uses the key too.
+                let key = key_file(&self.keys());
+                folder::create_private(&kept.keys())?;
+                if if_present(fs::copy(&key, there(&key)))?.is_some() {
+                    to_sync.extend([key, self.keys()]);
+                }
+            }
+            parts.iter().try_for_each(|part| if_present(fs::rename(part, there(part))).map(drop))?;
+            to_sync.iter().try_for_each(|path| File::open(there(path))?.sync_all())
+        };
+        carry_over().map_err(Error::file("move the last run to", &kept.path))?;
+        let keys = if earlier.is_local() { kept.keys() } else { earlier.keys.clone() };
+        kept.save_run(&Run { keys, temporary: true, ..earlier.clone() }).map(|()| kept)
     }
 
     /// Removes what an earlier run left, and nothing else: the folder may hold the user's own files too.

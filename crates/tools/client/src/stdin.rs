@@ -1,7 +1,7 @@
 //! Whether this client's stdin goes on where the last client's stopped.
 //!
 //! A job's unfinished input goes on only from the same pipe, or from the same unchanged file at its recorded offset. Anything else
-//! needs `--new-stdin`. The source is recorded once, before any of it is read, so reading costs nothing more.
+//! needs `--new-stdin`, unless the input has not begun. The source is recorded once, before any of it is read, so reading costs nothing more.
 
 use std::fs::{self, File};
 use std::io::{self, IsTerminal, Seek, SeekFrom};
@@ -18,7 +18,7 @@ use spanvm_control::folder::{load_json, save_json_durably};
 use spanvm_job::{Job, JobError, if_present};
 
 use crate::outlet::this_boot;
-use crate::{Error, StateFolder};
+use crate::{Error, StateFolder, copied};
 
 /// The file system of the pipes that have no name, from statfs(2).
 const PIPEFS_MAGIC: FsWord = 0x5049_5045;
@@ -69,6 +69,8 @@ pub(crate) struct Stdin {
     file: File,
     record: Record,
     is_same: bool,
+    /// Whether it takes the place of a pipe that gave nothing. It counts only once it has a byte, since its mere end could cut the input.
+    is_on_trial: bool,
     other: OtherStdin,
 }
 
@@ -76,8 +78,12 @@ pub(crate) struct Stdin {
 pub(crate) fn check(state: &StateFolder, job: &Job, other: OtherStdin) -> Result<(), Error> {
     let Some(taken) = job.unfinished_stdin().filter(|_| other == OtherStdin::Refuse) else { return Ok(()) };
     let source = open().and_then(|file| Source::of(&file)).map_err(JobError::Stdin)?;
+    let is_copy = copied::is_in_doubt(&record_path(state)).map_err(Error::file("read", &state.streams()))?;
     let advice = match load(state)? {
+        // What a newer client has read from the pipe is lost with the newer folder.
+        _ if is_copy && matches!(source, Source::Pipe { .. }) => String::new(),
         Some(last) if last.source == Source::Empty || last.source.is_continued_by(source) => return Ok(()),
+        Some(last) if taken == 0 && last.source.can_give_way_to(source) => return Ok(()),
         // Format version 1 has no record of the source.
         None if taken == 0 => return Ok(()),
         Some(Record { source: Source::File { .. }, name, .. }) => {
@@ -100,6 +106,9 @@ impl Stdin {
         let Some(offset) = job.map_or(Some(typed), Job::unfinished_stdin) else { return Ok(None) };
         let mut file = open().map_err(JobError::Stdin)?;
         let (source, last) = (Source::of(&file).map_err(JobError::Stdin)?, load(state)?);
+        let is_on_trial = job.is_some()
+            && other == OtherStdin::Refuse
+            && last.as_ref().is_some_and(|it| it.source.can_give_way_to(source));
         let same = last.filter(|last| last.source.is_continued_by(source));
         let is_same = same.is_some();
         let record = match same {
@@ -115,14 +124,16 @@ impl Stdin {
             }
         };
         let other = if job.is_some() { other } else { OtherStdin::Take };
-        let stdin = Self { path: record_path(state), file, record, is_same, other };
+        let stdin = Self { path: record_path(state), file, record, is_same, is_on_trial, other };
         match (job, source) {
+            _ if is_on_trial => {}
             _ if !is_same => stdin.save()?,
             (Some(job), Source::File { .. }) => {
                 job.reread_stdin(&stdin.file, stdin.record.offset, stdin.record.position)?
             }
             _ => {}
         }
+        copied::end_doubt(&stdin.path).map_err(Error::file("write", &stdin.path))?;
         Ok(Some(stdin))
     }
 
@@ -140,15 +151,21 @@ impl Stdin {
             self.record.offset = committed;
             self.save()?;
         }
-        if self.file.is_terminal() && self.wait_for_typing().map_err(JobError::Stdin)? {
+        if self.is_on_trial {
+            if !self.wait_for_a_byte().map_err(JobError::Stdin)? {
+                return Err(Error::OtherStdin { taken, advice: "give it the same pipe, or ".into() });
+            }
+            self.save()?;
+        }
+        if self.file.is_terminal() && self.wait_for_a_byte().map_err(JobError::Stdin)? {
             self.record.source = Source::Other;
             self.save()?;
         }
         Ok(())
     }
 
-    /// It is false if the terminal has ended or hung up instead.
-    fn wait_for_typing(&self) -> io::Result<bool> {
+    /// It is false if the source has ended or hung up instead.
+    fn wait_for_a_byte(&self) -> io::Result<bool> {
         retry_on_intr(|| poll(&mut [PollFd::new(&self.file, PollFlags::IN)], None))?;
         Ok(ioctl_fionread(&self.file).is_ok_and(|count| count > 0))
     }
@@ -177,6 +194,11 @@ impl Source {
         } else {
             Self::Other
         })
+    }
+
+    /// A named pipe cannot take over, since it may be the old one, less the bytes that it has lost.
+    fn can_give_way_to(self, next: Self) -> bool {
+        self != next && matches!((self, next), (Self::Pipe { .. }, Self::Pipe { capacity: None, .. }))
     }
 
     fn is_continued_by(self, next: Self) -> bool {

@@ -33,7 +33,7 @@ use crate::stdin::{OtherStdin, Stdin};
 use crate::terminal::{Escape, Keyboard};
 use crate::watch::events::{self, Event};
 use crate::watch::progress::{self, Step};
-use crate::{Error, StateFolder, detach, say};
+use crate::{Error, StateFolder, copied, detach, say};
 
 /// Some of a stream's output, with its offset.
 type Piece = (u64, Vec<u8>);
@@ -412,7 +412,21 @@ pub(crate) fn open_outlets(
             if kind == Kind::OwnLog { detach::open_log(state, name)? } else { own.map_err(&failed)?.into() };
         streams.push((target, record(name)));
     }
-    Outlet::open(streams, kind).inspect(|all| all.iter().for_each(Outlet::keep_until_exit)).map_err(failed)
+    let is_in_doubt = kind == Kind::Job && copied::is_in_doubt(&record("stdout")).map_err(&failed)?;
+    let outlets = Outlet::open(streams, kind).map_err(failed)?;
+    outlets.iter().for_each(Outlet::keep_until_exit);
+    if is_in_doubt {
+        say(format_args!(
+            "the state folder may be an old copy, and knows of {} bytes of stdout",
+            outlets[0].offset()
+        ));
+    }
+    Ok(outlets)
+}
+
+/// Comes before any use of a job's streams, by the one process that passes them to the user.
+pub(crate) fn check_for_copy(state: &StateFolder) -> Result<(), Error> {
+    copied::check(&state.streams()).map_err(Error::file("use", &state.streams()))
 }
 
 /// Where the outlet of `stdout` or `stderr` keeps its record.

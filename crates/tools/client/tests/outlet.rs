@@ -266,3 +266,25 @@ fn folder_of_format_version_1_goes_on() {
     assert_eq!(idle.attach("log", 0).unwrap(), "first line\nagain\nsecond line\nthird line\n");
     Scene::of_version_1("first line\nsecond\0\0\0", THIRD - SECOND).assert_refused(0, SECOND);
 }
+
+#[test]
+fn pipe_is_refused_after_a_loss_of_power_or_a_gap_and_another_gets_the_rest() {
+    for (loses_power, forgotten) in [(true, 0), (true, 3), (false, THIRD)] {
+        let (scene, (mut reader, writer), mut piped) = (Scene::new(), io::pipe().unwrap(), String::new());
+        let open = |pipe: &io::PipeWriter| {
+            scene.open(std::os::fd::OwnedFd::from(pipe.try_clone().unwrap()).into(), Kind::Job).unwrap()
+        };
+        let attach = |pipe: &_| open(pipe).pass(forgotten as u64, &STREAM.as_bytes()[forgotten..]);
+        open(&writer).pass(0, &STREAM.as_bytes()[..SECOND]).unwrap();
+        if loses_power {
+            let record = File::options().write(true).open(scene.path("state/out")).unwrap();
+            record.write_all_at(b"old boot", 8).unwrap();
+        }
+        assert!(attach(&writer).is_err() && attach(&writer).is_err());
+        let (mut next_reader, next_writer) = io::pipe().unwrap();
+        attach(&next_writer).unwrap();
+        drop((writer, next_writer));
+        reader.read_to_string(&mut piped).and_then(|_| next_reader.read_to_string(&mut piped)).unwrap();
+        assert_eq!(piped, [&STREAM[..SECOND], &STREAM[forgotten..]].concat());
+    }
+}

@@ -17,6 +17,11 @@ pub enum JobError {
     InputName(PathBuf),
     #[error("{} holds spanvm's key or state, which no guest is given", .0.display())]
     InputSecret(PathBuf),
+    #[error(
+        "the link {} leads to the host's {}, and to another file if its input is a container: give that input with --container, or the host's file with an --in of its own",
+        link.display(), end.display()
+    )]
+    LinkIsAmbiguous { link: PathBuf, end: PathBuf },
     #[error("--in {} changed while it was being sent: run the job again", .0.display())]
     InputChanged(PathBuf),
     #[error("the command is empty, or has an argument that Linux cannot take")]

@@ -2,7 +2,8 @@
 //!
 //! A link must lead the guest to what it leads the host to. So it stays a link if the guest has that file too, among the
 //! inputs or the shared folders, and otherwise gives way to a copy of the file. One that can do neither is reported.
-//! So is one with a second meaning inside its own input, as in a container, and no file of the host takes its place.
+//! One with a second meaning inside its own input is refused, unless the user has said that the input is a container. No file of
+//! the host ever takes the place of a container's link.
 //!
 //! Secrets are left out, by whichever name or link they are reached.
 
@@ -47,32 +48,29 @@ struct Walk<'a> {
     secrets: Vec<(u64, u64)>,
     /// The folders that are being listed, outermost first. A link to one of them, or to above one, would never end.
     open_folders: Vec<PathBuf>,
-    /// The links that lead to one file on the host, and to another if their input is taken as the root.
-    ambiguous: Vec<PathBuf>,
+    /// The inputs that are the root for their own links.
+    containers: &'a [Place],
     found: Inputs,
 }
 
 impl Inputs {
-    pub fn list(inputs: &[Place], shares: &[Place], secrets: &[PathBuf]) -> Result<Self, JobError> {
+    pub fn list(
+        inputs: &[Place],
+        containers: &[Place],
+        shares: &[Place],
+        secrets: &[PathBuf],
+    ) -> Result<Self, JobError> {
         let places = [inputs, shares].concat();
         Place::check_apart(&places)?;
         let secrets = secrets.iter().flat_map(|path| identity(path).transpose()).collect::<Result<_, _>>()?;
-        let mut walk = Walk {
-            places: &places,
-            secrets,
-            open_folders: Vec::new(),
-            ambiguous: Vec::new(),
-            found: Self::default(),
-        };
+        let mut walk =
+            Walk { places: &places, secrets, open_folders: Vec::new(), containers, found: Self::default() };
         for place in &places {
             if walk.is_secret(&place.source)? {
                 return Err(JobError::InputSecret(place.source.clone()));
             }
         }
         inputs.iter().try_for_each(|tree| walk.add(tree, &tree.source, &tree.guest_path))?;
-        if !walk.ambiguous.is_empty() {
-            walk.found.remarks.push(Remark::LinksAreAmbiguous { links: walk.ambiguous });
-        }
         Ok(walk.found)
     }
 
@@ -121,17 +119,22 @@ impl Walk<'_> {
         let find_end = || io::Result::Ok((fs::metadata(&link.source)?, fs::canonicalize(&link.source)?));
         let (kind, end) = if_present(find_end()).map_err(unreadable)?.unzip();
         let retarget = |end: &PathBuf| tree.retarget(&link.source, &own_target, end, self.places);
+        let is_container = self.containers.contains(tree);
         // The guest has devices and a /proc of its own.
         let target = if own_target.starts_with("/proc")
             || kind.is_some_and(|kind| !kind.is_file() && !kind.is_dir())
+            || is_container && tree.has_own_end(&link.source).map_err(unreadable)?
         {
             own_target
         } else if let Some(target) = end.as_ref().and_then(retarget) {
             target
         } else if tree.has_own_end(&link.source).map_err(unreadable)? {
-            self.ambiguous.extend(end.map(|_| link.source.clone()));
+            if let Some(end) = end {
+                return Err(JobError::LinkIsAmbiguous { link: link.source, end });
+            }
             own_target
-        } else if let Some(source) = end.filter(|end| !self.open_folders.iter().any(|it| it.starts_with(end)))
+        } else if let Some(source) =
+            end.filter(|end| !is_container && !self.open_folders.iter().any(|it| it.starts_with(end)))
         {
             // The input itself may lie in a state folder, among the user's own files.
             for above in source.ancestors().filter(|it| !tree.source.starts_with(it)) {

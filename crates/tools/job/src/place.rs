@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::paths::Trace;
 use crate::{JobError, if_present};
 
-const JOB_PATH: &str = "/job";
+pub(crate) const JOB_PATH: &str = "/job";
 
 /// One `--in` or `--share`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::file_time::FileTime;
 use crate::file_version::FileVersion;
 use crate::inputs::{Entry, Inputs};
+use crate::place::JOB_PATH;
 use crate::record::{KILLS_LEFTOVERS, Kind, Record, WANTS_RESULTS};
 use crate::{Destination, JobError, Place, RESULTS_PATH, Remark, Staged, Unreadable};
 
@@ -38,6 +39,8 @@ pub struct Request {
     pub unreadable: Option<Unreadable>,
     /// Files and trees to copy to the guest, each as [`Place::parse`] reads it.
     pub inputs: Vec<PathBuf>,
+    /// Those of the inputs that are unpacked containers.
+    pub containers: Vec<PathBuf>,
     /// Files and trees to mount there, written in the same way.
     pub shares: Vec<PathBuf>,
     /// The size of the root disk, if that is more than the image's file system has.
@@ -73,7 +76,15 @@ impl Request {
     }
 
     fn list_inputs(&self) -> Result<Inputs, JobError> {
-        Inputs::list(&self.input_places()?, &self.share_places()?, &self.secrets)
+        let (inputs, mut containers) =
+            (self.input_places()?, Place::parse_all("--container", &self.containers)?);
+        if let [program, folder, ..] = &self.command[..]
+            && program == "in-container"
+        {
+            let root = Path::new(JOB_PATH).join(folder);
+            containers.extend(inputs.iter().find(|it| it.guest_path == root).cloned());
+        }
+        Inputs::list(&inputs, &containers, &self.share_places()?, &self.secrets)
     }
 }
 

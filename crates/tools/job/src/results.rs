@@ -46,8 +46,6 @@ const DIVERTED: &str = ".from-guest";
 const OWN_PREFIX: &str = ".spanvm-";
 const DRAFT_GONE: &str = "what was written to it is gone, and `spanvm cp` fetches it again";
 
-/// The most links that one remark names.
-const MOST_NAMED: usize = 5;
 /// A wait for the folder that is over sooner than this needs no explaining.
 const MOMENT: Duration = Duration::from_secs(3);
 
@@ -86,7 +84,6 @@ pub enum Remark {
     Diverted { name: String },
     LinkLeftOut { name: String, target: String },
     LinkLeadsNowhere { name: String, target: String },
-    LinksAreAmbiguous { links: Vec<PathBuf> },
     LinkDangles { link: PathBuf, target: PathBuf },
     SecretLeftOut { path: PathBuf },
     FolderBusy { path: PathBuf },
@@ -339,18 +336,6 @@ impl fmt::Display for Remark {
                     f,
                     "the link {name} is left out, since {target} is missing, is no file, or holds the link itself"
                 )
-            }
-            Self::LinksAreAmbiguous { links } => {
-                write!(
-                    f,
-                    "these links are not followed, since they also lead to files of their own folder, as a container's do:"
-                )?;
-                links.iter().take(MOST_NAMED).try_for_each(|link| write!(f, " {}", link.display()))?;
-                if links.len() > MOST_NAMED {
-                    write!(f, " and {} more", links.len() - MOST_NAMED)
-                } else {
-                    Ok(())
-                }
             }
             Self::LinkDangles { link, target } => {
                 let (link, target) = (link.display(), target.display());

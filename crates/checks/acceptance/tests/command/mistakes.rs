@@ -101,3 +101,16 @@ fn guest_too_small_for_linux_is_told_a_size_that_boots() {
     succeed(&sandbox, &mut script(&sandbox, "--cpus 8 --memory 40M", "true"));
     succeed(&sandbox, &mut script(&sandbox, "--cpus 8 --memory 0.1G", "true"));
 }
+
+#[test]
+fn more_vcpus_than_the_kernel_uses_are_refused() {
+    let sandbox = Sandbox::new();
+    let mut run = linux(&sandbox, "--cpus 3 --append nr_cpus=2 --kernel");
+    let finished = crate::exits(&sandbox, run.arg(guest("linux").join("Image")).args(["--", "true"]), 125);
+    assert!(finished.stderr.contains("--cpus 2 or fewer"), "{finished}");
+    refused(
+        &sandbox,
+        &mut crate::spanvm("plan --memory 8G --nodes 4 --node-memory 8G --cpus 513"),
+        "--cpus 512 or fewer",
+    );
+}

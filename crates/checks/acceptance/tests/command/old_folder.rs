@@ -93,8 +93,9 @@ fn job_is_not_over_before_its_stdout_though_the_guest_has_forgotten_results() {
 
     let attach = sandbox.spanvm("attach");
     let mut slow = Command::new("bash");
-    slow.args(["-c", r#""$@" | { sleep 2; tail -1; }"#, "-"]).arg(attach.get_program());
-    assert_eq!(succeed(&sandbox, slow.args(attach.get_args())).stdout, "100000\n");
+    let steps = r#""$@" | wc -c; echo ${PIPESTATUS[0]}; "$@" | { sleep 2; tail -1; }"#;
+    slow.args(["-c", steps, "-"]).arg(attach.get_program());
+    assert_eq!(succeed(&sandbox, slow.args(attach.get_args())).stdout, "0\n125\n100000\n");
 }
 
 fn forget_start(sandbox: &Sandbox) {

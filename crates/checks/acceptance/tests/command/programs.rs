@@ -71,7 +71,8 @@ fn x86_assembler_in_a_container_gives_right_contigs() {
         in-container /mnt/box sh -ec '[ ! -e /usr/bin/bash ]; echo ready
             minia -in reads.fa -kmer-size 31 -abundance-min 3 -nb-cores 2 -out out/genome >/dev/null 2>&1; read line'
         [ \"$before\" = \"$(cat /proc/mounts)\" ]";
-    let flags = "--nodes 4 --cpus 2 --memory 1G --in box --share box:/mnt/box --in reads.fa --out result";
+    let flags =
+        "--nodes 4 --cpus 2 --memory 1G --container box --share box:/mnt/box --in reads.fa --out result";
     through_a_loss(&sandbox, &mut script(&sandbox, flags, job));
     succeed(
         &sandbox,
@@ -88,7 +89,7 @@ fn container_keeps_its_links_and_sees_the_guests_inputs_shares_and_mounts() {
         ln -s /usr/bin/dash box/bin/sh; ln -s /etc/passwd box/users; ln -s /opt box/srv; touch box/opt/clash
         echo own >box/etc/passwd; echo tool >box/opt/tool; echo read >reads/a",
     );
-    let flags = "--in box:copied --share box:shared --share reads:/data --in reads/a:/opt/deep/a --in reads:/srv/clash";
+    let flags = "--container box:copied --share box:shared --share reads:/data --in reads/a:/opt/deep/a --in reads:/srv/clash";
     let job = r#"mkdir -p '/mnt/my disk' /scratch; mount -t tmpfs none '/mnt/my disk'; cd /scratch
         for box in copied shared; do in-container /job/$box sh -ec '
             for file in /users /opt/tool /data/a /opt/deep/a /srv/clash/a; do read line <$file; echo $line; done
@@ -97,7 +98,25 @@ fn container_keeps_its_links_and_sees_the_guests_inputs_shares_and_mounts() {
         done"#;
     let finished = succeed(&sandbox, &mut script(&sandbox, flags, job));
     assert_eq!(finished.stdout, "own\ntool\nread\nread\nread\n/scratch\nmounted\n".repeat(2));
-    assert!(finished.stderr.contains("box/users"), "{finished}");
+}
+
+#[test]
+fn link_with_two_meanings_is_refused_unless_the_user_has_chosen_one() {
+    let sandbox = Sandbox::new();
+    on_host(
+        &sandbox,
+        r#"mkdir -p box/etc; echo host >other; echo own >box/etc/passwd; ln -s "$PWD"/other box; ln -s /etc/passwd box/both
+        cp -L --parents /usr/bin/dash $(ldd /usr/bin/dash | grep -o '[[:space:]]/[^ ]*') box"#,
+    );
+    crate::refused(&sandbox, &mut script(&sandbox, "--in box", "cat box/both"), "--container");
+    let hosts = succeed(
+        &sandbox,
+        &mut script(&sandbox, "--in box --in /etc/passwd", "cmp passwd box/both; cat box/other"),
+    );
+    assert_eq!(hosts.stdout, "host\n");
+    let mut run = crate::linux(&sandbox, "--in box -- in-container box /usr/bin/dash -ec");
+    let own = succeed(&sandbox, run.arg("[ ! -e /other ]; read line </both; echo $line"));
+    assert!(own.stdout == "own\n" && own.stderr.contains("box/other"), "{own}");
 }
 
 #[test]

@@ -91,3 +91,16 @@ fn modification_times_are_kept_on_every_way() {
     succeed(&sandbox, sandbox.spanvm("cp").args(["out", "rescued"]));
     assert_eq!(on_host(&sandbox, &times("rescued")), original);
 }
+
+#[test]
+fn kept_disk_outlives_later_runs_in_its_folder() {
+    let sandbox = Sandbox::new();
+    exits(&sandbox, &mut script(&sandbox, "--nodes 3 --memory 256M", "echo whole >k55; exit 3"), 3);
+    let next = succeed(&sandbox, &mut script(&sandbox, "", "true"));
+    let kept = on_host(&sandbox, "printf %s state/kept-*");
+    assert!(next.stderr.contains(&kept), "{next}");
+    succeed(&sandbox, &mut crate::spanvm(&format!("cp --state {kept} k55 rescued")));
+    assert_eq!(read(&sandbox, "rescued/k55"), "whole\n");
+    succeed(&sandbox, &mut crate::spanvm(&format!("rm --state {kept}")));
+    assert!(!sandbox.path(&kept).exists());
+}

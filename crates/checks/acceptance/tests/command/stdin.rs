@@ -54,3 +54,20 @@ fn named_pipe_that_all_have_closed_is_another_pipe() {
         echo rest >rest; finish attach --new-stdin <rest; md5sum <rest | cmp - sum",
     );
 }
+
+#[test]
+fn same_pipe_is_refused_with_a_restored_folder() {
+    check(
+        "mkfifo gate; exec 3<>gate; begin <&3; kill_client; cp -a state/streams backup; cp -a backup/. state/streams
+        refused attach <&3; refused attach <&3
+        finish attach --new-stdin </dev/null; md5sum </dev/null | cmp - sum",
+    );
+}
+
+#[test]
+fn pipe_that_gave_nothing_gives_way_to_one_that_is_not_empty() {
+    check(
+        "mkfifo gate; begin <>gate; kill_client; refused attach </dev/null; : | { refused attach; refused attach; }
+        echo all | finish attach; echo all | md5sum | cmp - sum",
+    );
+}

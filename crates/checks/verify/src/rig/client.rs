@@ -89,6 +89,14 @@ impl Client {
         Ok(())
     }
 
+    /// Its stdout is a new pipe, which is copied to the usual one.
+    pub fn start_on_another_pipe(&mut self, command: Command) -> io::Result<()> {
+        let ((mut relay, stdout), mut onward) = (io::pipe()?, self.stdio.1.try_clone()?);
+        thread::spawn(move || io::copy(&mut relay, &mut onward));
+        let usual = std::mem::replace(&mut self.stdio.1, stdout);
+        self.start(command).map(|()| self.stdio.1 = usual)
+    }
+
     pub fn kill(&mut self) {
         self.recorder.record(Event::Did("kill the client".into()));
         self.process = None;
@@ -115,14 +123,23 @@ impl Client {
 
     /// Waits for the exit status that says that the guest is suspended, which is no end of the run.
     pub fn await_suspension(&mut self, limit: Duration) -> Result<()> {
+        self.await_status(75, "the guest to be suspended", limit)
+    }
+
+    /// The same, for a client that must refuse its pipe.
+    pub fn await_refusal(&mut self, limit: Duration) -> Result<()> {
+        self.await_status(125, "the pipe to be refused", limit)
+    }
+
+    fn await_status(&mut self, code: i32, what: &str, limit: Duration) -> Result<()> {
         let (mut process, began) = (self.process.take().context("the client has gone")?, Instant::now());
         while process.0.try_wait()?.is_none() {
-            ensure!(began.elapsed() < limit, "waited {limit:?} for the guest to be suspended");
+            ensure!(began.elapsed() < limit, "waited {limit:?} for {what}");
             thread::sleep(POLL);
         }
         let status = process.0.wait()?;
         self.recorder.record(Event::Did(format!("see the client end with {status}")));
-        ensure!(status.code() == Some(75), "the client of a suspended guest ended with {status}");
+        ensure!(status.code() == Some(code), "waited for {what}, and the client ended with {status}");
         Ok(())
     }
 

@@ -18,6 +18,7 @@ use super::replay::Replay;
 use super::rule::Stage;
 use super::takeover::{Takeover, refusal};
 use super::version1;
+use crate::copied;
 
 /// The streams of one file share this, and hold it for each write. It says whether the file's end is in doubt.
 pub(super) type Turn = Arc<Mutex<bool>>;
@@ -54,8 +55,8 @@ impl OutputFile {
             .map_or((Mark::new(id, offset, size), Vec::new()), |it| (it.mark, it.bytes));
         let (next, replay) = (mark.after(bytes.len()), replay.flatten());
         let journal = Journal::open(record, &LastWrite { mark, path: path.clone(), bytes })?;
-        if replay.as_ref().is_none_or(|it| it.expected.is_empty()) {
-            version1::remove(record)?;
+        if replay.as_ref().is_none_or(|it| !it.is_behind()) {
+            forget_older(record)?;
         }
         Ok(Self { target, own, path, record: record.into(), journal, next, replay, turn })
     }
@@ -94,12 +95,12 @@ impl OutputFile {
 
     /// Whether the file seems to have more of the stream than this client has passed. No record may be made of such a place.
     pub fn is_behind(&self) -> bool {
-        self.replay.as_ref().is_some_and(|it| !it.expected.is_empty())
+        self.replay.as_ref().is_some_and(Replay::is_behind)
     }
 
     fn skip_present(&mut self, missing: u64, bytes: &[u8]) -> io::Result<usize> {
         let Some(replay) = &mut self.replay else { return Ok(0) };
-        let was_behind = missing > 0 || !replay.expected.is_empty();
+        let was_behind = missing > 0 || replay.is_behind();
         let Some(count) = replay.count_present(missing, self.next.offset, bytes) else {
             *self.turn.lock() = true;
             self.enter(Mark { stage: Stage::Outdated, refused: Some(self.next.file), ..self.next })?;
@@ -114,7 +115,7 @@ impl OutputFile {
     }
 
     fn enter(&mut self, mark: Mark) -> io::Result<()> {
-        self.journal.add(mark, &self.path, &[]).and_then(|()| version1::remove(&self.record))
+        self.journal.add(mark, &self.path, &[]).and_then(|()| forget_older(&self.record))
     }
 
     fn append_some(&mut self, rest: &mut &[u8], is_message: bool) -> io::Result<()> {
@@ -153,6 +154,11 @@ impl OutputFile {
         *is_in_doubt = false;
         written.map(drop)
     }
+}
+
+/// The journal alone now says where the stream stands.
+fn forget_older(record: &Path) -> io::Result<()> {
+    version1::remove(record).and_then(|()| copied::end_doubt(record))
 }
 
 /// Writes at the file's end, however it was opened, and leaves the position there for any program that shares it.

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use super::file::OutputFile;
 use super::identity::sync_data;
+use super::pipe::Pipe;
 
 /// How long the process's exit waits for a write.
 const EXIT_PATIENCE: Duration = Duration::from_secs(5);
@@ -16,6 +17,11 @@ const STDERR: &str = "/proc/self/fd/2";
 
 /// The files that take this process's streams, each with whether it is stderr.
 static FILES: Mutex<Vec<(Arc<Mutex<OutputFile>>, bool)>> = Mutex::new(Vec::new());
+static PIPES: Mutex<Vec<Arc<Mutex<Pipe>>>> = Mutex::new(Vec::new());
+
+pub(super) fn register_pipe(pipe: Arc<Mutex<Pipe>>) {
+    PIPES.lock().push(pipe);
+}
 
 pub(super) fn register(file: Arc<Mutex<OutputFile>>, is_stderr: bool) {
     FILES.lock().push((file, is_stderr));
@@ -38,6 +44,11 @@ pub(crate) fn write_own(mut bytes: &[u8]) -> io::Result<()> {
 
 /// Lets each write to a file end, and no other begin, and records that clean end. Nothing may be printed afterwards.
 pub fn stop_writing() {
+    // A write to a pipe may wait for ever, and its record holds as it is until the machine restarts.
+    for mut pipe in PIPES.lock().iter().filter_map(|pipe| pipe.try_lock()) {
+        let _ = pipe.close();
+        std::mem::forget(pipe);
+    }
     for (file, _) in FILES.lock().iter() {
         if let Some(mut file) = file.try_lock_for(EXIT_PATIENCE) {
             // Without the record, the next client asks the file's tail, as after a kill.

@@ -29,6 +29,7 @@ use self::file::{OutputFile, Turn};
 use self::pipe::Pipe;
 use self::rule::Stage;
 use self::takeover::{Earlier, Takeover};
+use crate::copied;
 
 /// What is passed on, and to whom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +47,7 @@ pub struct Outlet(Target);
 
 enum Target {
     File { file: Arc<Mutex<OutputFile>>, is_stderr: bool, lock: Arc<File> },
-    Pipe(Pipe),
+    Pipe(Arc<Mutex<Pipe>>),
 }
 
 impl Outlet {
@@ -71,7 +72,7 @@ impl Outlet {
         let mut turns = HashMap::<_, Turn>::new();
         let open = |(((target, record), lock), takeover): (((File, PathBuf), File), _)| {
             let turn = turns.entry(inode_of(&target)?).or_default().clone();
-            Self::go_on(target, &record, lock, takeover, turn)
+            Self::go_on(target, &record, lock, takeover, turn, kind)
         };
         streams.into_iter().zip(locks).zip(takeovers).map(open).collect()
     }
@@ -80,28 +81,44 @@ impl Outlet {
         target: File,
         record: &Path,
         lock: File,
-        takeover: Option<Takeover>,
+        mut takeover: Option<Takeover>,
         turn: Turn,
+        kind: Kind,
     ) -> io::Result<Self> {
         let offset = match &takeover {
             Some(Takeover { write, .. }) => write.mark.after(write.bytes.len()).offset,
-            None => pipe::passed(&lock)?,
+            None => match pipe::passed(&lock)? {
+                Some(offset) => offset,
+                None => copied::put_in_doubt(record).map(|()| 0)?,
+            },
         };
+        // A takeover with no replay follows a refusal, which has told the offset.
+        let was_told = takeover.as_ref().is_some_and(|it| it.replay.is_none());
+        let is_in_doubt = kind == Kind::Job && !was_told && copied::is_in_doubt(record)?;
+        if !is_in_doubt {
+            copied::end_doubt(record)?;
+        }
         if target.metadata()?.is_file() {
+            if is_in_doubt {
+                takeover = Some(Takeover::in_doubt(takeover, &target, offset)?);
+            }
             let is_stderr = inode_of(&target)? == inode_of(io::stderr())?;
             let file = Arc::new(Mutex::new(OutputFile::open(target, record, offset, takeover, turn)?));
             return Ok(Self(Target::File { file, is_stderr, lock: lock.into() }));
         }
-        let pipe = Pipe::open(target, &lock, offset)?;
+        let pipe = Arc::new(Mutex::new(Pipe::open(target, record, &lock, offset, kind)?));
         journal::remove(record).and_then(|()| version1::remove(record))?;
         lock.unlock().map(|()| Self(Target::Pipe(pipe)))
     }
 
     /// Has a file stay open for spanvm's own messages, until [`stop_writing`] closes it.
     pub(crate) fn keep_until_exit(&self) {
-        if let Target::File { file, is_stderr, lock } = &self.0 {
-            messages::register(file.clone(), *is_stderr);
-            std::mem::forget(lock.clone());
+        match &self.0 {
+            Target::File { file, is_stderr, lock } => {
+                messages::register(file.clone(), *is_stderr);
+                std::mem::forget(lock.clone());
+            }
+            Target::Pipe(pipe) => messages::register_pipe(pipe.clone()),
         }
     }
 
@@ -109,7 +126,7 @@ impl Outlet {
     pub fn close(self) -> io::Result<()> {
         match self.0 {
             Target::File { file, .. } => file.lock().close(),
-            Target::Pipe(mut pipe) => pipe.close(),
+            Target::Pipe(pipe) => pipe.lock().close(),
         }
     }
 
@@ -117,7 +134,7 @@ impl Outlet {
     pub fn offset(&self) -> u64 {
         match &self.0 {
             Target::File { file, .. } => file.lock().offset(),
-            Target::Pipe(pipe) => pipe.offset(),
+            Target::Pipe(pipe) => pipe.lock().offset(),
         }
     }
 
@@ -125,7 +142,7 @@ impl Outlet {
     pub fn pass(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         match &mut self.0 {
             Target::File { file, .. } => file.lock().pass(offset, bytes),
-            Target::Pipe(pipe) => pipe.pass(offset, bytes),
+            Target::Pipe(pipe) => pipe.lock().pass(offset, bytes),
         }
     }
 }
@@ -145,13 +162,13 @@ fn inode_of(file: impl AsFd) -> io::Result<(u64, u64)> {
     Ok(rustix::fs::fstat(file).map(|it| (it.st_dev, it.st_ino))?)
 }
 
-fn beside(record: &Path, ending: &str) -> PathBuf {
+pub(crate) fn beside(record: &Path, ending: &str) -> PathBuf {
     let mut path = record.as_os_str().to_owned();
     path.push(ending);
     path.into()
 }
 
-fn sync_folder_of(record: &Path) -> io::Result<()> {
+pub(crate) fn sync_folder_of(record: &Path) -> io::Result<()> {
     File::open(record.parent().expect("a file is in a folder"))?.sync_all()
 }
 

@@ -4,22 +4,26 @@
 //! in one: it stores the new offset before it returns, and we have it store that in a shared mapping of a file
 //! in the state folder. A terminal does not allow that, and may show one write twice.
 //!
-//! A loss of power ends the reader too. The next one gets the stream from the oldest byte that the guest still has.
+//! After a loss of power, or with a copy of the state folder, nothing proves what the last reader got. So a job's next pipe is refused,
+//! and told the offset from which any other target then gets the stream. A terminal or a device is not refused.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, IsTerminal};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::path::{Path, PathBuf};
 
 use bytemuck::{Pod, Zeroable};
 use memmap2::MmapMut;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
 use rustix::io::Errno;
+use spanvm_job::if_present;
 
-use super::this_boot;
+use super::{Kind, beside, inode_of, this_boot};
 use crate::watch::progress;
+use crate::{copied, say};
 
+const NEVER_USED: u64 = 0;
 const ANY_BOOT: u64 = u64::MAX;
 
 pub(super) struct Pipe {
@@ -27,6 +31,9 @@ pub(super) struct Pipe {
     mapping: MmapMut,
     takes_sendfile: bool,
     is_terminal: bool,
+    record: PathBuf,
+    is_in_doubt: bool,
+    can_be_refused: bool,
 }
 
 /// The file in the state folder.
@@ -40,16 +47,21 @@ struct Record {
 }
 
 impl Pipe {
-    pub fn open(target: File, record: &File, offset: u64) -> io::Result<Self> {
-        let was_used = read(record)?.boot != 0 || offset > 0;
+    pub fn open(target: File, path: &Path, record: &File, offset: u64, kind: Kind) -> io::Result<Self> {
         record.write_all_at(bytemuck::bytes_of(&Record { offset, boot: this_boot() }), 0)?;
-        if was_used {
-            record.sync_data()?;
-        }
+        record.sync_data()?;
         #[allow(unsafe_code)]
         // SAFETY: only the client that holds the state folder's lock touches this file, and never shortens it.
         let mapping = unsafe { memmap2::MmapOptions::new().len(size_of::<Record>()).map_mut(record)? };
-        Ok(Self { is_terminal: target.is_terminal(), target, mapping, takes_sendfile: true })
+        Ok(Self {
+            is_terminal: target.is_terminal(),
+            record: path.into(),
+            is_in_doubt: copied::is_in_doubt(path)?,
+            can_be_refused: kind == Kind::Job && !target.metadata()?.file_type().is_char_device(),
+            target,
+            mapping,
+            takes_sendfile: true,
+        })
     }
 
     pub fn offset(&self) -> u64 {
@@ -57,6 +69,9 @@ impl Pipe {
     }
 
     pub fn pass(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.can_be_refused && offset > self.offset() || self.is_in_doubt && !bytes.is_empty() {
+            self.settle_doubt(offset.max(self.offset()))?;
+        }
         match self.is_terminal {
             true => progress::make_way(bytes, || self.pass_all(offset, bytes)),
             false => self.pass_all(offset, bytes),
@@ -67,6 +82,25 @@ impl Pipe {
     pub fn close(&mut self) -> io::Result<()> {
         bytemuck::from_bytes_mut::<Record>(&mut self.mapping).boot = ANY_BOOT;
         self.mapping.flush()
+    }
+
+    /// Goes on from `offset` only if another pipe has been refused, and told that offset.
+    fn settle_doubt(&mut self, offset: u64) -> io::Result<()> {
+        let note = beside(&self.record, ".refused");
+        let (place, pipe) = (format!("{offset} "), format!("{:?}", (this_boot(), inode_of(&self.target)?)));
+        let refusal = if_present(fs::read(&note))?.unwrap_or_default();
+        if self.can_be_refused
+            && refusal.strip_prefix(place.as_bytes()).is_none_or(|it| it == pipe.as_bytes())
+        {
+            say(format_args!(
+                "nothing proves where {} stopped: attach with a file or another pipe, which gets all but the first {offset} bytes of it",
+                self.record.file_stem().unwrap_or_default().display()
+            ));
+            fs::write(note, place + &pipe)?;
+            return Err(io::Error::other("this pipe could miss some of it, or get some twice"));
+        }
+        self.is_in_doubt = false;
+        if_present(fs::remove_file(note)).and_then(|_| copied::end_doubt(&self.record))
     }
 
     fn pass_all(&mut self, start: u64, bytes: &[u8]) -> io::Result<()> {
@@ -88,9 +122,9 @@ pub(super) fn open_record(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-/// How much of the stream is sure to have been passed on.
-pub(super) fn passed(record: &File) -> io::Result<u64> {
-    read(record).map(|it| if [ANY_BOOT, this_boot()].contains(&it.boot) { it.offset } else { 0 })
+/// How much of the stream has been passed on, or `None` after a loss of power.
+pub(super) fn passed(record: &File) -> io::Result<Option<u64>> {
+    read(record).map(|it| [NEVER_USED, ANY_BOOT, this_boot()].contains(&it.boot).then_some(it.offset))
 }
 
 fn read(file: &File) -> io::Result<Record> {

@@ -29,6 +29,8 @@ pub(super) struct Replay {
     /// Where the last write that is on record ends in it, until the guest has shown how old that record is.
     pub recorded_size: Option<u64>,
     pub was_closed: bool,
+    /// Whether the record is a copy, so that all of the file beyond it must be the stream's.
+    pub is_in_doubt: bool,
     /// Whether the guest also forgets what no client has had.
     pub is_lossy: bool,
     pub expected: Vec<Extent>,
@@ -37,6 +39,11 @@ pub(super) struct Replay {
 }
 
 impl Replay {
+    /// Whether the file may have more of the stream than has been compared with it.
+    pub fn is_behind(&self) -> bool {
+        !self.expected.is_empty() || self.is_in_doubt && self.recorded_size.is_some_and(|it| it < self.size)
+    }
+
     /// The guest sends `bytes` at `offset`, and has forgotten the `missing` ones before them.
     /// Returns how many of them the file has already, or `None` in doubt.
     pub fn count_present(&mut self, missing: u64, offset: u64, bytes: &[u8]) -> Option<usize> {
@@ -45,7 +52,7 @@ impl Replay {
             self.recorded_size = None;
         } else if let Some(position) = self.recorded_size.take() {
             match self.size.checked_sub(position + missing) {
-                Some(length) if missing > 0 => {
+                Some(length) if missing > 0 || self.is_in_doubt => {
                     self.expected.push(Extent { offset, position: position + missing, length });
                     self.least_bytes = length.min(PAGE_BYTES);
                 }

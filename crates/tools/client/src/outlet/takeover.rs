@@ -9,11 +9,12 @@ use std::path::Path;
 
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl};
 
-use super::identity::{self, FileId, NO_FILE, identify, modified_ns, read_from};
+use super::identity::{self, FileId, NO_FILE, identify, modified_ns, path_of, read_from};
 use super::journal::{self, Journal, LastWrite, Mark};
 use super::replay::{Extent, Replay};
 use super::rule::{Stage, proven_bytes};
 use super::{Kind, version1};
+use crate::copied;
 
 /// What the last client has left in the state folder.
 pub(super) struct Earlier {
@@ -33,6 +34,28 @@ struct Doubt {
     from: Mark,
     /// Whether all is well if the file is cut there.
     can_cut: bool,
+}
+
+impl Takeover {
+    /// A newer client than the record knows may have written to the last file, or to this `target`.
+    pub fn in_doubt(proven: Option<Self>, target: &File, offset: u64) -> io::Result<Self> {
+        let (id, size) = (identify(target)?, target.metadata()?.len());
+        if let Some(Self { write, replay }) = proven.filter(|it| it.write.mark.file == id || size == 0) {
+            return Ok(Self { write, replay: replay.map(|it| Replay { is_in_doubt: true, ..it }) });
+        }
+        let replay = Replay {
+            file: Some(identity::reopen(target)?),
+            size,
+            recorded_size: (size > 0).then_some(0),
+            was_closed: false,
+            is_in_doubt: true,
+            is_lossy: false,
+            expected: Vec::new(),
+            least_bytes: 0,
+        };
+        let write = LastWrite { mark: Mark::new(id, offset, 0), path: path_of(target), bytes: Vec::new() };
+        Ok(Self { write, replay: Some(replay) })
+    }
 }
 
 impl Earlier {
@@ -65,6 +88,11 @@ impl Earlier {
                 || mark.after(bytes.len()).offset == 0);
         let proof = match kind {
             _ if is_given_up => Ok(bytes.len()),
+            Kind::Job
+                if mark.stage == Stage::Closed && size < mark.position && copied::is_in_doubt(record)? =>
+            {
+                Err(Doubt { from: mark.after(0), can_cut: false })
+            }
             Kind::OwnLog if !self.unsynced.is_empty() => {
                 Err(Doubt { from: mark.after(0), can_cut: size >= mark.position })
             }
@@ -84,6 +112,7 @@ impl Earlier {
                     size,
                     recorded_size: Some(shared_size.max(mark.after(count).position)),
                     was_closed: mark.stage == Stage::Closed,
+                    is_in_doubt: false,
                     is_lossy: kind == Kind::Console,
                     expected: self.unsynced.iter().map(fit).filter(|it| it.length > 0).collect(),
                     least_bytes: 0,
