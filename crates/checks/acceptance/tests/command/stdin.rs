@@ -12,7 +12,9 @@ const PRELUDE: &str = r#"spanvm=$1 run=("$@"); seq 1200000 >input
     kill_client() { kill -9 $!; wait $! || :; }
     refused() { if "$spanvm" $1 --state state 2>why; then false; else [ $? = 125 ]; grep -e --new-stdin why; fi; }
     finish() {
-        "$spanvm" "$@" --state state <&0 >>sum &
+        "$spanvm" "$@" --state state <&0 >>sum & let_go
+    }
+    let_go() {
         until "$spanvm" exec --state state -- touch go </dev/null || ! kill -0 $!; do sleep .05; done
         wait $!
     }
@@ -69,5 +71,15 @@ fn pipe_that_gave_nothing_gives_way_to_one_that_is_not_empty() {
     check(
         "mkfifo gate; begin <>gate; kill_client; refused attach </dev/null; : | { refused attach; refused attach; }
         echo all | finish attach; echo all | md5sum | cmp - sum",
+    );
+}
+
+#[test]
+fn file_that_a_shell_has_emptied_is_taken_although_resume_has_spoken_in_it() {
+    check(
+        r#"begin </dev/null; "$spanvm" add-node --state state; until grep -q spanvm: said; do sleep .05; done
+        kill_client; "$spanvm" suspend --state state
+        for share in state/node0/disks/*/share; do truncate -s -4096 $share; done
+        "$spanvm" resume --state state </dev/null >>sum 2>said & let_go; grep 'goes on without' said; md5sum </dev/null | cmp - sum"#,
     );
 }

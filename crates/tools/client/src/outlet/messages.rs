@@ -3,12 +3,14 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use super::file::OutputFile;
 use super::identity::sync_data;
+use super::inode_of;
 use super::pipe::Pipe;
 
 /// How long the process's exit waits for a write.
@@ -17,6 +19,7 @@ const STDERR: &str = "/proc/self/fd/2";
 
 /// The files that take this process's streams, each with whether it is stderr.
 static FILES: Mutex<Vec<(Arc<Mutex<OutputFile>>, bool)>> = Mutex::new(Vec::new());
+static UNRECORDED_BYTES: AtomicU64 = AtomicU64::new(0);
 static PIPES: Mutex<Vec<Arc<Mutex<Pipe>>>> = Mutex::new(Vec::new());
 
 pub(super) fn register_pipe(pipe: Arc<Mutex<Pipe>>) {
@@ -25,6 +28,12 @@ pub(super) fn register_pipe(pipe: Arc<Mutex<Pipe>>) {
 
 pub(super) fn register(file: Arc<Mutex<OutputFile>>, is_stderr: bool) {
     FILES.lock().push((file, is_stderr));
+}
+
+/// How much of a file is this process's messages that have no record, such as those from before its outlet was opened.
+pub(super) fn unrecorded_bytes(file: &File) -> io::Result<u64> {
+    let is_stderr = inode_of(file)? == inode_of(io::stderr())?;
+    Ok(if is_stderr { UNRECORDED_BYTES.load(Ordering::Relaxed) } else { 0 })
 }
 
 /// Writes a message of our own to stderr.
@@ -39,6 +48,7 @@ pub(crate) fn write_own(mut bytes: &[u8]) -> io::Result<()> {
     }
     // The message matters more than its record, since it may say why there can be none.
     let own = std::path::Path::new(STDERR).is_file().then(|| File::open(STDERR).ok()).flatten();
+    UNRECORDED_BYTES.fetch_add(bytes.len() as u64, Ordering::Relaxed);
     io::stderr().write_all(bytes).and_then(|()| own.iter().try_for_each(sync_data))
 }
 

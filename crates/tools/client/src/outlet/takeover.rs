@@ -11,6 +11,7 @@ use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl};
 
 use super::identity::{self, FileId, NO_FILE, identify, modified_ns, path_of, read_from};
 use super::journal::{self, Journal, LastWrite, Mark};
+use super::messages::unrecorded_bytes;
 use super::replay::{Extent, Replay};
 use super::rule::{Stage, proven_bytes};
 use super::{Kind, version1};
@@ -82,8 +83,8 @@ impl Earlier {
             all.iter().flatten().filter(|it| !std::ptr::eq(*it, self) && it.write.mark.file == mark.file);
         let shared_size = sharers.map(Self::end_position).max().unwrap_or(0);
         // A shell's `>` empties the file on purpose, and a file that never had any of the stream is not missed.
-        let is_given_up = size == 0
-            && mark.stage == Stage::Synced
+        let is_given_up = (size == 0 || is_same && size == unrecorded_bytes(target)?)
+            && (mark.stage == Stage::Synced || mark.is_message)
             && (is_same && !fcntl_getfl(target)?.contains(OFlags::APPEND)
                 || mark.after(bytes.len()).offset == 0);
         let proof = match kind {
