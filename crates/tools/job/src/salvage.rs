@@ -7,6 +7,7 @@
 use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::io;
+use std::mem::{replace, take};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
@@ -26,6 +27,8 @@ struct Salvage<'a> {
     /// By their inodes. A folder has one name, and room of its own.
     folders: HashSet<u64>,
     folder_bytes_left: u64,
+    /// Whether a link has led to the folder that is being read, or to one above it.
+    is_in_copy: bool,
     unread: Vec<JobError>,
 }
 
@@ -37,7 +40,15 @@ pub fn salvage(disk: &Path, origin: &Path, results: &Results) -> Result<Vec<JobE
     let disk = &Ext4::open(disk).map_err(unreadable)?;
     let inode = disk.find(path).map_err(unreadable)?;
     let (folders, unread) = Default::default();
-    let mut salvage = Salvage { disk, results, top: path, folders, folder_bytes_left: disk.bytes(), unread };
+    let mut salvage = Salvage {
+        disk,
+        results,
+        top: path,
+        folders,
+        folder_bytes_left: disk.bytes(),
+        is_in_copy: false,
+        unread,
+    };
     if inode.kind() == InodeKind::Folder {
         salvage.copy_contents(&inode, b"", 0)?;
     } else {
@@ -75,21 +86,7 @@ impl Salvage<'_> {
     fn copy(&mut self, inode: &Inode, name: &[u8], depth: usize) -> Result<(), JobError> {
         let record = |kind| Record { name, mode: inode.mode, ..Record::new(kind) };
         match inode.kind() {
-            InodeKind::Link => {
-                let target = self.disk.link_target(inode).map_err(|reason| self.unreadable(name, reason))?;
-                let FileTime { seconds, nanos } = inode.modified;
-                let top = Path::new(OsStr::from_bytes(self.top));
-                let leads_out = links::confine(OsStr::from_bytes(&target).as_ref(), depth, top).is_none();
-                return match leads_out.then(|| self.disk.find(&[self.top, b"/", name].concat())) {
-                    Some(Ok(end)) if end.kind() == InodeKind::File => self.copy(&end, name, depth),
-                    _ => self.results.apply(&Record {
-                        data: &target,
-                        number: seconds as u64,
-                        mode: nanos as u32,
-                        ..record(Kind::Link)
-                    }),
-                };
-            }
+            InodeKind::Link => return self.copy_link(inode, name, depth),
             InodeKind::Folder => {
                 self.results.apply(&record(Kind::Folder))?;
                 self.copy_contents(inode, &[name, b"/"].concat(), depth + 1)?;
@@ -101,6 +98,31 @@ impl Salvage<'_> {
             InodeKind::Other => return Ok(()),
         }
         self.results.close_salvaged(name, inode.mode, inode.modified)
+    }
+
+    /// As in the runner, a link stays one if it leads to another result. Any other gives way to a copy, or is reported.
+    fn copy_link(&mut self, link: &Inode, name: &[u8], depth: usize) -> Result<(), JobError> {
+        let data = &self.disk.link_target(link).map_err(|reason| self.unreadable(name, reason))?;
+        let top = Path::new(OsStr::from_bytes(self.top));
+        let path = top.join(OsStr::from_bytes(name));
+        let find = |path: &Path| self.disk.find(path.as_os_str().as_bytes()).ok();
+        let end = find(&path).filter(|end| matches!(end.kind(), InodeKind::File | InodeKind::Folder));
+        let stays =
+            !self.is_in_copy && links::confine(OsStr::from_bytes(data).as_ref(), depth, top).is_some();
+        match end {
+            Some(_) if stays => {
+                let FileTime { seconds, nanos } = link.modified;
+                let (number, mode) = (seconds as u64, nanos as u32);
+                self.results.apply(&Record { name, data, number, mode, ..Record::new(Kind::Link) })
+            }
+            Some(end) if path.ancestors().skip(1).filter_map(find).all(|it| it.number != end.number) => {
+                let outer = (take(&mut self.folders), replace(&mut self.is_in_copy, true));
+                let outcome = self.copy(&end, name, depth);
+                (self.folders, self.is_in_copy) = outer;
+                outcome
+            }
+            _ => self.results.apply(&Record { name, data, ..Record::new(Kind::LeftOut) }),
+        }
     }
 
     /// A hole stays one, since a file may be far larger than its disk.

@@ -76,9 +76,10 @@ fn holes_deep_trees_large_folders_and_links_are_read() {
             File::create(out.join("empty")).unwrap();
             fs::create_dir(out.join("many")).unwrap();
             (0..600).for_each(|name| symlink("../comb", out.join(format!("many/{name:0>250}"))).unwrap());
-            [59, 60, 200]
-                .iter()
-                .for_each(|&bytes| symlink("x".repeat(bytes), out.join(bytes.to_string())).unwrap());
+            for bytes in [59, 60, 200] {
+                File::create(out.join("x".repeat(bytes))).unwrap();
+                symlink("x".repeat(bytes), out.join(bytes.to_string())).unwrap();
+            }
             symlink("/out/many/..", out.join("../door")).unwrap();
         });
         disk.run("e2fsck -fyD disk || :; debugfs -R 'htree /out/many' disk | grep -q 'Root node'");
@@ -221,4 +222,25 @@ fn junk_is_an_error_at_worst() {
         }
         edits.iter().map(|(at, _)| *at.get(&used)).for_each(|at| file.write_all_at(&sound[at..=at], at as u64).unwrap());
     });
+}
+
+#[test]
+fn link_to_a_folder_gives_way_to_a_copy_and_one_with_no_end_is_left_out() {
+    let disk = Disk::new(LAYOUTS[0], 8, |out| {
+        fs::create_dir_all(out.join("../work/k31")).unwrap();
+        fs::write(out.join("../work/a"), "whole").unwrap();
+        symlink("../a", out.join("../work/k31/up")).unwrap();
+        for (name, target) in
+            [("one", "/work/k31"), ("two", "../work/k31"), ("dangles", "absent"), ("all", "/")]
+        {
+            symlink(target, out.join(name)).unwrap();
+        }
+    });
+    assert_eq!(disk.fetch("/out").unwrap().len(), 0);
+    for name in ["got/out/one/up", "got/out/two/up"] {
+        assert_eq!(fs::read(disk.path(name)).unwrap(), b"whole");
+    }
+    for name in ["got/out/dangles", "got/out/all"] {
+        assert!(disk.path(name).symlink_metadata().is_err(), "{name}");
+    }
 }
