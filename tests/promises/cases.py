@@ -60,7 +60,7 @@ print(count)'); wait $client; right_or_failed $? "$got" 3000000"""),
             spanvm run $three --disk d -- sh -ec "$how; seq 500000 >/mnt/f"; status=$?; e2fsck -fy d &>/dev/null
             right_or_failed $status $(debugfs -R 'cat f' d 2>/dev/null | wc -l) 500000
         done
-        spanvm run $three --disk d -- sh -c 'exec 3<>/dev/vdb; printf held >&3; setsid sleep 999 </dev/null >/dev/null 2>&1 &'; right_or_failed $? "$(head -c 4 d)" held"""),
+        spanvm run $three --kill-leftovers --disk d -- sh -c 'exec 3<>/dev/vdb; printf held >&3; setsid sleep 999 </dev/null >/dev/null 2>&1 &'; right_or_failed $? "$(head -c 4 d)" held"""),
     ("whole-output", r"""for job in 'seq 200000 > >(exec 2>/dev/null >out/f; tac | { sleep 3; cat; })' 'seq 200000 | tee >(sleep 2; sort -R >tmp; mv tmp out/f) >/dev/null' \
                 '(sleep 3; seq 200000 >out/f) &' 'mkfifo p; (sleep 2; cat p >out/f) & seq 200000 >p &' '(read -t 3 <> <(:); seq 200000 >out/f) &'; do
             rm -rf o; spanvm run $three --out o -- bash -c "$job"; right_or_failed $? "$(wc -l <o/f) from $job" "200000 from $job"
@@ -72,8 +72,8 @@ print(count)'); wait $client; right_or_failed $? "$got" 3000000"""),
         begin $three --disk d -- sh -c "$(write first 0); echo up; sleep 999"; kill -KILL $client; wait $client
         spanvm run --memory 64M --disk d -- sh -c "$(write second 1)" || exit 0
         for verb in stop recover-disk stop attach; do spanvm $verb --state s; grep -q second d || no "$verb undid another run's writes"; done"""),
-    ("result-names", r"""mkdir o; truncate -s 1M o/d; spanvm run --memory 64M --out o --disk o/d -- sh -c 'cd out; echo a >a; ln -s a b; ln -s /etc c; echo guest >d' 2>err
-        is "$? $(readlink o/b) $(cat o/d.from-guest) $(grep -c spanvm: err)" '0 a guest 2'; [ ! -e o/c ]"""),
+    ("result-names", r"""mkdir o; truncate -s 1M o/d; spanvm run --memory 64M --out o --disk o/d -- sh -c 'cd out; echo a >a; ln -s a b; ln -s /nowhere c; echo guest >d' 2>err
+        is "$? $(readlink o/b) $(cat o/d.from-guest) $(grep -c 'spanvm:.*left out' err) $(grep -c 'spanvm:.*d.from-guest' err)" '125 a guest 1 1'; [ ! -L o/c ] && [ ! -e o/c ]"""),
     ("share-changes", r"""mkdir d; yes A | head -c 30M >d/f; touch -r d/f stamp; mkfifo go
         spanvm run --state s --memory 128M --share d -- sh -c '{ head -c 2 >/dev/null; echo up; read go <&3; uniq; } 3<&0 <d/f' <>go >log & await grep -q up log
         yes C | head -c 30M | dd of=d/f conv=notrunc status=none; touch -r stamp d/f; echo >go
@@ -146,7 +146,7 @@ MISHAPS = [
         kill -KILL $(holder devices); await says failovers 1; await says protected True; is $(field 'len(s["nodes"])') 3"""),
     ("written-back", r"""slow=40000 cluster 5; head -c 300M /dev/urandom >d; mkfifo go
         was=$(stat -c %i d); spanvm run $on --state s --cpus 1 --memory 64M --disk d --kernel $toy --append 'test=timer witness=1' <>go >log & client=$!; await grep -q progress log
-        set -- $(holder disk); kill -KILL $2; await says failovers 1; kill -TERM $1 $3; sleep .5; printf q >go
+        set -- $(holder disk); kill -KILL $2; await says failovers 1; kill -TERM $1 $3; sleep 2.5; printf q >go
         wait $client; is $? 0; [ $(stat -c %i d) != $was ] || no "the disk was not replaced" """),
     ("snapshot-kept", r"""cluster 3; truncate -s 1M d; begin $on --memory 128M --disk d -- sh -c 'echo up; sleep 8; echo on'; kill -KILL $client; wait $client; spanvm suspend $on; is $? 0
         await says suspended True; spanvm recover-disk --state s; spanvm run --state s -- true; is $? 125
@@ -193,7 +193,8 @@ ENDINGS = [
         truncate -s 1M d; spanvm run $three --disk d -- bash -c '(sleep 3; echo late >/dev/vdb) &>/dev/null &'; is "$? $(head -c 4 d)" '0 late'"""),
     ("late-writers", r"""spanvm run $three --grace 4 --out o -- bash -c '(sleep 20; echo x >out/f) &>/dev/null &' 2>err; is "$? $(grep -c -m1 spanvm: err)" '125 1'
         for job in 'tail -f /dev/null' 'sleep infinity' 'while sleep .5; do :; done &>/dev/null' 'setsid sh -c "while :; do :; done" &>/dev/null'; do
-            timeout 40 spanvm run $three --grace 4 --out o -- bash -c "$job &"; is "$? from $job" "0 from $job"; done
+            timeout 40 spanvm run $three --grace 4 --out o -- bash -c "$job &" 2>err; is "$? $(grep -cEm1 'spanvm:.*(tail|sleep|sh)\b' err) from $job" "125 1 from $job"
+            timeout 20 spanvm run $three --kill-leftovers --out o -- bash -c "$job &"; is "$? from $job" "0 from $job"; done
         spanvm run --state s $three --out p -- bash -c '(sleep 6; echo x >out/f) &>/dev/null & echo up' >log & client=$!; await grep -q up log
         kill -KILL $(holder devices); wait $client; is "$? $(cat p/f)" '0 x'"""),
     ("whole-output", r"""spanvm run $three --grace 4 --out o -- bash -c '(for _ in {1..15}; do sleep 1; done; echo x >out/f) &>/dev/null &'; right_or_failed $? "$(cat o/f)" x"""),
@@ -205,7 +206,7 @@ ENDINGS = [
     ("sigterm-spares", r"""cluster 3; begin $on --no-protect --memory 128M -- sh -c 'echo up; sleep 20; echo on'
         kill -TERM ${pid[2]}; wait $client; is "$? $(xargs <log)" '0 up on'"""),
     ("sigterm-spares", r"""cluster 3; begin $on --memory 128M -- sh -c 'echo up; sleep 25; echo on'; kill -KILL ${pid[3]}; await says failovers 1
-        kill -TERM ${pid[2]}; sleep 3; up 3; wait $client; is "$? $(xargs <log)" '0 up on'; wait ${pid[2]}; is $? 0"""),
+        kill -TERM ${pid[2]}; sleep 5; up 3; wait $client; is "$? $(xargs <log)" '0 up on'; wait ${pid[2]}; is $? 0"""),
     ("connection", r"""begin --nodes 4 --cpus 2 --memory 128M --forward 7001:7001 --in ../errand -- ./errand echo 7001
         victim=$(field "[n['pid'] for n in s['nodes'] if 'devices' not in n['roles']][0]")
         python3 -c 'import os, socket, threading, time
@@ -301,11 +302,55 @@ BLEMISHES = [
         forget() { dd if=old of=$(echo $1/disks/*/copy-*/1.img) conv=notrunc,nocreat status=none || exit 1; }
         forget $first; echo >go; await grep -q up log; is "$(sed -n 3p log)" "$(md5sum <new)"
         kill -KILL $client ${pid[@]}; wait; forget n1; forget n2
-        spanvm recover-disk --from n1 --to alone; is $? 125; spanvm recover-disk --from n1 --from n2 --from n3 --to all && cmp all new"""),
+        spanvm recover-disk --from n1 --stale --to alone; is $? 125; spanvm recover-disk --from n1 --from n2 --from n3 --to all && cmp all new"""),
     ("long-boot", r"""export SPANVM_NO_GATHER=1; slow=200 cluster 4
         spanvm run $on --state s --cpus 16 --memory 256M --in ../errand -- ./errand nap 16 >log & client=$!
         await says state running; sleep 6; ! grep -q job_started s/events.jsonl || no "the boot was too short to show anything"
         kill -KILL ${pid[$(($(cat seed) % 4 + 1))]}; wait $client; is "$? $(cat log)" '0 '; ! grep 'soft lockup\|detected stall' s/console.log"""),
+]
+
+RULES = [
+    ("delivered", r"""spanvm run --memory 128M --out o -- sh -c 'mkdir -p w/d; seq 99999 | tee w/f >w/d/g; ln -s ../w/f out/f; ln -s /job/w/d out/d; ln -s ../f w/d/h'; is $? 0
+        for name in f d/g d/h; do seq 99999 | cmp - o/$name || exit 1; done
+        for job in 'ln -s nowhere out/l' 'ln -s l out/l' 'ln -s /job out/l'; do
+            rm -rf o; spanvm run --state s --memory 128M --out o -- sh -c "echo a >out/a; $job"; is "$? $(cat o/a) from $job" "125 a from $job"
+            spanvm cp --state s /job/out kept; is "$? from cp after $job" "125 from cp after $job"; done"""),
+    ("disk-kept", r"""for job in 'exit 3' true; do rm -rf kept; spanvm run --state s $three --out o -- sh -c "seq 9999 >beside; $job" 2>err
+            grep -q spanvm: err || no "nothing was said after $job"; spanvm cp --state s /job/beside kept; is $? 0; seq 9999 | cmp - kept/beside || exit 1; done"""),
+    ("times", r"""mkdir d; touch -d @1000000000 d/f; spanvm run --state s --memory 128M --in d --out o -- sh -c 'cp -p d/f out; exit 1'
+        spanvm cp --state s /job/out kept; is "$(stat -c %Y o/f kept/f | xargs)" '1000000000 1000000000'"""),
+    ("same-stdin", r"""seq 2000000 >all; cp all twin; spanvm run --state s $three -- sh -c 'echo up; sleep 8; md5sum' <all >log & client=$!; await grep -q up log; kill -KILL $client; wait $client
+        spanvm attach --state s >>log; is $? 125; spanvm attach --state s <twin >>log; is $? 125; cat all | spanvm attach --state s >>log; is $? 125
+        kill -KILL $(holder devices); spanvm attach --state s <all >>log; is "$? $(xargs <log)" "0 up $(md5sum <all | xargs)" """),
+    ("append-only", r"""cluster 4; job='for i in $(seq 1500); do echo job $i; sleep .01; done'; : >log
+        (for i in $(seq 1500); do echo other $i; sleep .01; done >>log) & other=$!
+        spanvm run $on --state s --memory 128M -- sh -c "$job" >>log & client=$!; await grep -q job log; RANDOM=$(cat seed); to=log
+        for turn in 1 2 3 4 5 6 7 8; do sleep 1.$((RANDOM % 10)); [ $turn != 3 ] || kill -KILL $(holder devices)
+            kill -$((turn % 2 ? 9 : 1)) $client; wait $client; status=$?; [ $status != 0 ] || break
+            [ $status != 125 ] || { is "refused after a kill: $((turn % 2))" 'refused after a kill: 0'; to=log$turn; }
+            spanvm attach --state s >>$to & client=$!; done
+        wait $client; is $? 0; wait $other; seq -f 'job %g' 1500 | cmp - <(grep -hv ^other log*) && seq -f 'other %g' 1500 | cmp - <(grep ^other log)"""),
+    ("append-only", r"""begin $three -- sh -c 'echo up; for i in $(seq 500); do echo $i; sleep .01; done'; sleep 1; kill -KILL $client; wait $client; cp log first; : >log
+        spanvm attach --state s >>log 2>err; is "$? $(wc -c <log)" '125 0'; cat err; spanvm attach --state s >rest; is $? 0
+        (echo up; seq 500) >right; from=$(($(wc -c <right) - $(wc -c <rest))); grep -qw $from err && cat <(head -c $from first) rest | cmp - right"""),
+    ("generation", r"""cluster 3; truncate -s 1M d; mkfifo go
+        spanvm run $on --state s --memory 128M --disk d -- sh -c 'for age in old new; do echo $age | dd of=/dev/vdb conv=fsync status=none; echo $age; read go; done' <>go >log & client=$!
+        await grep -q old log; mkdir backup; cp -a --sparse=always s n? backup; echo >go; await grep -q new log; sleep 2; kill -KILL $client ${pid[@]}; wait
+        mkdir newer; mv s n? newer; mv backup/* .; spanvm recover-disk --from n1 --from n2 --from n3 --to d; is $? 125; up 1 2 3
+        for command in 'recover-disk --state s' 'stop --force --state s' 'cp --state s /job/out kept'; do spanvm $command; is "$? $command" "125 $command"; done
+        cmp -n 3 d /dev/zero || exit 1; kill -KILL ${pid[@]}; wait; rm -r s n?; mv newer/* .; up 1 2 3; spanvm recover-disk --state s; is "$? $(head -c 3 d)" '0 new'"""),
+    ("newest-proof", r"""cluster 3; truncate -s 1M d; begin $on --memory 128M --disk d -- sh -c "$mark; echo up; sleep 999"; kill -KILL $client ${pid[3]}
+        spanvm exec $on -- sh -c 'echo newer | dd of=/dev/vdb conv=fsync status=none' || exit 1; kill -KILL ${pid[@]}; wait; up 3
+        for command in 'stop --force --state s' 'recover-disk --state s' 'recover-disk --state s --stale' 'cp --state s /job/out kept'; do spanvm $command && no "$command took a lost node's copy"; done
+        cmp -n 4 d /dev/zero || exit 1; up 1 2; spanvm recover-disk --state s; is "$? $(head -c 5 d)" '0 newer'"""),
+    ("lost-ends", r"""cluster 3; truncate -s 1M d; begin $on --memory 128M --disk d -- sh -c "$mark; echo up; sleep 999"; kill -KILL ${pid[@]}; wait ${pid[@]}; up 1 2
+        wait $client; is $? 125; ! cmp -s -n 4 d /dev/zero || spanvm recover-disk --state s; is "$(head -c 4 d)" kept"""),
+    ("large-sync", r"""head -c 400M /dev/urandom >big
+        spanvm run --nodes 3 --cpus 3 --memory 4G --scratch 1G --in big --out o --summary sum -- sh -c 'cp big out; sync'; is $? 0; cmp big o/big && grep -q '"failovers": *0' sum"""),
+    ("root-kept", r"""begin $three -- bash -c 'echo up; for ((i = 1; ; i++)); do seq $i 30000 >next; sync next; mv next out/$i; sync out; echo $i; rm -f out/$((i - 5)); seq 9999 >junk$((i % 7)); done'
+        await grep -qx 12 log; sleep .$(($(cat seed) % 1000)); kill -KILL $(nodes); wait $client; spanvm cp --state s /job/out kept; is $? 0
+        [ $(ls kept | sort -n | tail -1) -ge $(tail -1 log) ] || no "a synced file is missing"; for i in $(ls kept); do seq $i 30000 | cmp - kept/$i || exit 1; done"""),
+    ("refusals", r"""timeout 20 spanvm run --cpus 513 --memory 2G -- true; is $? 125"""),
 ]
 
 ESCAPES = [
@@ -313,9 +358,10 @@ ESCAPES = [
         begin $on --memory 128M -- sh -c "mkdir -p out/lab/keys out/s; echo evil | tee out/lab/cluster.toml out/lab/keys/$name out/s/run.json; echo up; sleep 999"
         intact() { cmp before lab/cluster.toml && is "$(cat lab/keys/* | md5sum)" "$key" && ! grep -q '^evil' s/run.json || no "$1 replaced a file of spanvm's"; }
         spanvm cp $on --state s /job/out .; intact "cp of a running guest"; spanvm stop --force --state s; sleep 1; spanvm cp $on --state s /job/out .; intact "cp of a kept disk" """),
-    ("no-escape", r"""mkdir -p o/deep far; echo safe >far/victim; ln -s ../../far o/deep/way
-        spanvm run --memory 64M --out o --summary o/sum -- sh -c 'cd out; mkdir -p deep; ln -s deep/way/victim through; ln -s deep/way/victim sum; ln -s . self; ln -s self/../far/victim up'
-        is "$(cat far/victim)" safe; for link in through up sum.from-guest; do [ "$(cat o/$link 2>/dev/null)" != safe ] || no "the link $link leads out"; done"""),
+    *[("no-escape", r"""mkdir -p o/deep far; echo safe >far/victim; ln -s ../../far o/deep/way
+        spanvm run --memory 64M --out o --summary o/sum -- sh -c 'cd out; mkdir -p deep; """ + targets + r"""ln -s deep/way/victim through; ln -s deep/way/victim sum; ln -s . self; ln -s self/../far/victim up'
+        is "$(cat far/victim)" safe; for link in through up sum.from-guest; do [ "$(cat o/$link 2>/dev/null)" != safe ] || no "the link $link leads out"; done""")
+      for targets in ["", "mkdir deep/way ../far; echo evil | tee deep/way/victim ../far/victim; "]],
     ("no-escape", r"""mkdir -m 700 o o/private; umask 077; spanvm run --memory 64M --out o -- sh -c 'mkdir -m 777 out/private; chmod 777 out'; is "$(stat -c %a o o/private | xargs)" '700 700'"""),
     ("share-confined", r"""echo given >f; echo secret >far
         spanvm run --state s --memory 64M --share f --out . -- sh -c 'echo secret >out/far; ln -s far out/f'; is "$(cat f)" given"""),
@@ -355,4 +401,4 @@ def settle(setting, cases):
         list(pool.map(lambda number: one(number, seeds[number]), setting.cases or range(len(cases))))
 
 
-answers, mishaps, endings, remains, escapes, blemishes = (lambda setting, cases=cases: settle(setting, cases) for cases in (ANSWERS, MISHAPS, ENDINGS, REMAINS, ESCAPES, BLEMISHES))
+answers, mishaps, endings, remains, escapes, blemishes, rules = (lambda setting, cases=cases: settle(setting, cases) for cases in (ANSWERS, MISHAPS, ENDINGS, REMAINS, ESCAPES, BLEMISHES, RULES))
