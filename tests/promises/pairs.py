@@ -1,5 +1,5 @@
 """A guest with a second parity, which loses two nodes at a time."""
-import signal
+import shutil, signal
 import faults
 from clients import Linux
 from cluster import GaveUp
@@ -53,6 +53,18 @@ def loss_in_repair(guest):
     second.kill(), rest(guest, 2, 3), guest.cluster.widen(), guest.cluster.start(), goes_on(guest, first, second)
 
 
+def two_replicas(lag_s):
+    """Two replicas go with their nodes, the moment that `status` allows it. The third one's disk has been slow."""
+    def fault(guest):
+        first = guest.holders("devices")[0]
+        second, slow = guest.random.sample([server for server in guest.holders("disk") if server is not first], 2)
+        strike(guest, f"two replicas are lost, and the third is {lag_s} s behind", "either", first, second)
+        slow.disk.hang(), rest(guest, lag_s, lag_s), guest.see("two-losses", "two losses to be survivable", lambda now: now["survives"] == 2, 60)
+        first.kill(), second.kill(), slow.disk.mend(), shutil.rmtree(first.folder), shutil.rmtree(second.folder)
+        guest.cluster.start(), goes_on(guest, first, second), rest(guest, 15, 16)  # until every block has been read back
+    return fault
+
+
 def third_at_output(guest):
     """The first line after two losses says that one more would be survived."""
     two = choose(guest)
@@ -81,7 +93,7 @@ def halves(guest):
     strike(guest, "split in halves", "freeze", *half)
     guest.cluster.cut(half), guest.note("struck"), rest(guest, EVICT_AFTER_S + 2, EVICT_AFTER_S + 3)
     done = guest.ask("evict", *(guest.members[server.address][0] for server in half), seconds=40)
-    guest.fact("evict", done.returncode == 125, f"evicting half of the nodes gave {done.returncode}: {done.said}")
+    guest.fact("evict", done.returncode != 0 and guest.status["state"] == "frozen", f"evicting half of the nodes gave {done.returncode}: {done.said}")
 
 
 def scenario(menu, *flags, **shape):
@@ -96,5 +108,6 @@ parted = evicted("partition, and two evicted", lambda cluster, two: cluster.cut(
 ALL = {
     "pairs": scenario([power_strip, stopped, loss_in_repair, third_at_output, faults.kill]),
     "pairs-spread": scenario([power_strip, parted, loss_in_repair], nodes=5, SPANVM_NO_GATHER="1", SPANVM_LINES="eager"),
+    "pairs-disks": scenario([two_replicas(0.7), two_replicas(3)]),
     "pairs-unasked": scenario([left_alone, halves], "--evict-after", EVICT_AFTER_S),
 }
