@@ -259,7 +259,8 @@ REMAINS = [
         spanvm attach --state s || { is $? 125; rmdir o; mv moved o; spanvm attach --state s; is $? 0; }
         for name in a b c d; do yes $name | head -c 24M | cmp - o/$name || exit 1; done"""),
     ("one-client", r"""begin $three --out o -- sh -c 'echo up; sleep 8; echo a >out/a; echo on'; cp -a --sparse=always s backup
-        for verb in attach 'rm --force'; do timeout 20 spanvm $verb --state backup; is "$? $verb" "125 $verb"; done
+        timeout 20 spanvm attach --state backup; is $? 125; original() { nodes; cksum s/run.json; stat -c %i s/node?/disks/*/copy-*/*.img; }; was=$(original)
+        timeout 20 spanvm rm --force --state backup; is "$? $(find backup -name '*.img')" '0 '; is "$(original)" "$was"
         wait $client; is "$? $(xargs <log) $(cat o/a)" '0 up on a'"""),
     ("all-told", r"""cluster 3; truncate -s 1M d; begin $on --no-protect --memory 128M --disk d -- sh -c "$mark; echo up; sleep 999"
         kill -TERM ${pid[1]} ${pid[2]}; sleep 15; is $(field 's["state"], len(s["nodes"])' | tr -d ' ') running3
