@@ -31,9 +31,11 @@ Several new rules are refusals, so an old test that expected 125 would have pass
 | Each write to a log is synced at once. | Old blocks in it (P145). | The client is killed between the write and the sync. The check fails if no old block shows. |
 | Full disks are waited for. | Errors on all disks (P57). | The disks fail instead, and `no-room` has the full ones. |
 | Daemons give 125. | A disk that one holds open (P124). | That case has `--kill-leftovers`. P144's daemons are tried with it and without. |
+| Repair is quicker. | A copy that is given up during one (P153, P154): it ended in 2 s, before any write. | The links have 20 MB/s, not 65. The limits are the same. |
 | The runner leaves out dangling links. | The client's own guard (P107). | The links are also tried with targets in the guest. |
 
-Two expectations were changed after they had failed. Both await a review.
+Three expectations were changed after they had failed. They await a review.
 
+- **P45.** `last-replica` still read a lone replica through its node without `--stale`. It now needs the refusal first, and then the same bytes.
 - **P77.** `rm --force` of a copy of a live run's folder now exits 0, by design, and the case wanted 125. The promise is that the copy ends nothing. The case now compares the original's nodes, record and replicas before and after.
 - **P169.** The new `pairs-unasked` wanted `evict` to refuse half of the nodes, which no document promises. It waits instead, and says so. The guest stayed frozen, and that is what is now required.
