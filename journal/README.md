@@ -172,6 +172,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [exhaustive-checks](exhaustive-checks.md) | Visiting every state of the protocols. |
 | [interleavings](interleavings.md) | Checking the code in which threads meet. |
 | [checking-lines](checking-lines.md) | Auditing lines beside pages, and a stall that their checks found. |
+| [checking-chunks](checking-chunks.md) | Replaying every chunk that commits, and racing them on real nodes. |
 | [fuzzing](fuzzing.md) | Everything that reads input. |
 | [reach](reach.md) | Showing that the fault tests reach what they claim to. |
 | [runner-errors](runner-errors.md) | The errors that the guest's runner dropped. |

@@ -35,6 +35,8 @@ pub const PLANTS: &[(&str, &str, &[Check])] = &[
     ("usable-recalled-line", "spread-line-memory", &[Guest, OneWriter]),
     ("recall-under-running-vcpu", "spread-line-litmus", &[Guest, OneWriter]),
     ("unmasked-line", "spread-line-memory", &[Guest, OneWriter]),
+    ("no-read-hold", "chunk-litmus", &[Guest]),
+    ("siblings-write", "gathered-chunk-upsets", &[Guest]),
     ("accepted-old-view", "spread-zombies", &[Guest, Output, Tso, OneWriter]),
     ("rewound-clock", "crashes", &[Time]),
     ("slow-failover", "crashes", &[Pause]),
