@@ -293,6 +293,14 @@ impl LineCache {
         Some(self.tag(way).load(Relaxed)).filter(|&tag| tag != 0).map(tag::line)
     }
 
+    /// As [`Self::expect`], for one way.
+    #[inline]
+    pub fn expect_way(&self, way: usize) {
+        [self.tag(way).as_ptr().addr(), self.frame(way).address(), self.footprints[way].as_ptr().addr()]
+            .into_iter()
+            .for_each(prefetch);
+    }
+
     /// Gives a way to a line, or frees it. The hart may do anything with that line.
     #[inline]
     pub fn assign(&self, way: usize, line: Option<LineNumber>) {

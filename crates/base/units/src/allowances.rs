@@ -28,6 +28,11 @@ pub fn line_cache_lines(budget_bytes: usize, vcpus: usize) -> usize {
     MOST_LINES.min(budget_bytes / BUDGET_PER_LINE).min(share)
 }
 
+/// A vCPU's chunks keep so many lines for each of those. Their TLB has one entry for so many of its own.
+pub const PEEKED_PER_OWNED_LINE: usize = 3;
+/// See [`PEEKED_PER_OWNED_LINE`].
+pub const TLB_ENTRIES_PER_CHUNK_ENTRY: usize = 4;
+
 /// How many scouts a guest can use: one for each of its busy threads.
 pub fn useful_scouts(vcpus: usize) -> usize {
     vcpus * 5 / 4 + 1

@@ -3,7 +3,7 @@
 //! Nothing here walks a page table, asks the bus or changes anything, so the guest cannot tell.
 
 use spanvm_memory::Frame;
-use spanvm_units::{Access, PAGE_BYTES, PageNumber};
+use spanvm_units::{Access, LineNumber, PAGE_BYTES, PageNumber};
 
 use crate::decode::{decode, length};
 use crate::instruction::AtomicOp;
@@ -32,6 +32,11 @@ impl Tlb {
     pub fn address_in(&self, hart: &Hart, page: PageNumber) -> Option<u64> {
         let address = accessed_by(self.next_instruction(hart)?, hart)?;
         (self.translation(self.shown(), address)?.base == page.address()).then_some(address)
+    }
+
+    /// The line that a virtual address leads to, if the hart has used lines near it.
+    pub fn far_line_at(&self, address: u64) -> Option<LineNumber> {
+        LineNumber::containing(self.leaf(address)?.base + offset_of(address) as u64)
     }
 
     /// What the hart's next instruction does to `page`, if anything.

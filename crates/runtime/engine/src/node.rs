@@ -12,8 +12,8 @@ use spanvm_membership::View;
 use spanvm_policy::{Grain, Hosts, Placement, Policy};
 use spanvm_profile::Count;
 use spanvm_units::{
-    Access, Epoch, GuestTime, Lane, LineNumber, NodeId, PAGE_BYTES, PAGE_LINES, PageNumber, VcpuId,
-    line_cache_lines,
+    Access, Epoch, GuestTime, Lane, LineNumber, NodeId, PAGE_BYTES, PAGE_LINES, PEEKED_PER_OWNED_LINE,
+    PageNumber, VcpuId, line_cache_lines,
 };
 use spanvm_vcpu::Part;
 
@@ -210,7 +210,7 @@ impl LocalNode {
 
     /// How many lines a vCPU's chunks may have peeked at.
     pub fn peeked_lines(&self) -> usize {
-        3 * self.line_cache_lines()
+        PEEKED_PER_OWNED_LINE * self.line_cache_lines()
     }
 
     pub fn crossing(&self, sent_in: Epoch) -> Crossing {

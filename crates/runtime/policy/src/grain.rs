@@ -184,6 +184,14 @@ impl Grains {
         self.pay(line.page(), rent);
     }
 
+    /// A page is in the way of a stream of reads. Says whether it should come whole.
+    pub(crate) fn on_stream(&self, page: PageNumber) -> bool {
+        if !self.regions.is_scattered(page) {
+            _ = self.pay(page, PRICE) || self.pay(page, PRICE);
+        }
+        self.of(page) == Grain::Page
+    }
+
     /// Whether a page that is missed has been here before.
     pub fn was_lost(&self, page: PageNumber) -> bool {
         matches!(self.state(page), LOST | CONTESTED)
@@ -218,7 +226,14 @@ impl Grains {
         self.usage == LineUse::Chunks && self.renting.is_busy()
     }
 
-    /// Some node does.
+    /// A slice has ended after so many instructions, since it had decompressed so many copies.
+    pub fn on_full_slice(&self, copies: usize, instructions: u64) {
+        if self.usage == LineUse::Chunks {
+            self.renting.on_full_slice(copies, instructions);
+        }
+    }
+
+    /// Some node calls for chunks.
     pub(crate) fn on_call_for_chunks(&self) {
         if !self.is_gathered {
             self.renting.join();

@@ -16,6 +16,7 @@ mod dirty_limit;
 mod grace;
 mod grain;
 mod grouping;
+mod line_streams;
 mod load_control;
 mod placement;
 mod policy;

@@ -16,7 +16,7 @@ use spanvm_cpu::{Hart, Tlb, TlbSizes};
 use spanvm_membership::View;
 use spanvm_policy::Heuristic;
 use spanvm_sync::Mutex;
-use spanvm_units::{Access, LineNumber, PAGE_BYTES, PageNumber};
+use spanvm_units::{Access, LineNumber, PAGE_BYTES, PageNumber, TLB_ENTRIES_PER_CHUNK_ENTRY};
 use spanvm_vcpu::{FenceClock, TlbLedger};
 pub(crate) use spanvm_vcpu::{Fenced, Serial};
 
@@ -69,11 +69,19 @@ impl Tlbs {
         let cores = if cx.switches.is_on(Heuristic::SharedTlbs) { cx.host.cores() } else { vcpus.max(1) };
         let budget_pages = view.member(cx.me).map_or(0, |me| me.budget_pages as usize);
         let TlbSizes { count, entries } = TlbSizes::of(vcpus, cores, budget_pages * PAGE_BYTES);
+        let chunk_entries = entries * count / vcpus.max(count).max(1) / TLB_ENTRIES_PER_CHUNK_ENTRY;
         let entry = |number| Entry {
             space: u64::MAX.into(),
             lent_at: 0.into(),
             ledger: Mutex::leaf(TlbLedger::new(number)),
-            state: Mutex::leaf((State::Free(Box::new(Tlb::with_most_entries(entries))), Guards::default())),
+            state: Mutex::leaf((
+                State::Free(Box::new(Tlb::with_most_entries(if number < count {
+                    entries
+                } else {
+                    chunk_entries
+                }))),
+                Guards::default(),
+            )),
         };
         let of_chunks = count..count + if cx.switches.lines.are_in_chunks() { vcpus } else { 0 };
         Self {

@@ -11,6 +11,7 @@
 //! [told to end](Chunker::hurry). A cut undoes it.
 
 mod peeked;
+mod pointers;
 mod wire;
 
 use std::time::Duration;
@@ -22,6 +23,7 @@ use spanvm_policy::Conflicts;
 use spanvm_units::{Access, Epoch, LineNumber, NodeId, PageNumber};
 
 pub(crate) use self::peeked::Peeked;
+pub(crate) use self::pointers::Pointers;
 pub(crate) use self::wire::{Answer, Ask, Lines};
 
 /// A chunk of so many instructions ends a generation of lines, and is worth a commit of its own.
@@ -34,6 +36,7 @@ pub(crate) struct Chunker {
     pub lines: Peeked,
     pub undo: NearUndo,
     pub runahead: Runahead,
+    pub pointers: Pointers,
     pub conflicts: Conflicts,
     pub open: Option<Chunk>,
     /// One of the last lines that a deep pass has found. Its use ends a chunk, which so commits before the next pass.
@@ -138,6 +141,7 @@ impl Chunker {
             conflicts,
             open,
             end_of_trail: None,
+            pointers: Pointers::default(),
             aged_at,
             ticket,
             answers,

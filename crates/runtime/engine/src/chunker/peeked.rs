@@ -11,7 +11,7 @@ use spanvm_policy::Conflicts;
 use spanvm_units::{Access, Footprint, LineNumber, NodeId, PAGE_LINES, PageNumber, Rights, Use, Words};
 
 /// How many more generations a line lasts once it has come, has been used, and has been used by a second chunk.
-const FETCHED_LIFE: u32 = 2;
+const FETCHED_LIFE: u32 = 3;
 const USED_LIFE: u32 = 1;
 const REUSED_LIFE: u32 = 8;
 
@@ -24,6 +24,7 @@ pub(crate) struct Peeked {
     /// For each way, whether a chunk that used its line has committed.
     was_used: Box<[bool]>,
     listed: Vec<u32>,
+    fetched: Vec<u32>,
     generation: u32,
     /// What the open chunk has assumed of the counters that it has loaded.
     slacks: FxHashMap<(usize, Words), Slack>,
@@ -39,6 +40,7 @@ impl Peeked {
             seen,
             lasts_until,
             listed: Vec::new(),
+            fetched: Vec::new(),
             generation: 1,
             slacks: FxHashMap::default(),
         }
@@ -58,6 +60,7 @@ impl Peeked {
         conflicts.rights_to(line).inspect(|&rights| self.cache.restrict(way, rights));
         self.cache.frame(way).write(bytes);
         self.seen[way] = bytemuck::cast(*bytes);
+        self.fetched.push(way as u32);
         if std::mem::replace(&mut self.lasts_until[way], self.generation + FETCHED_LIFE) == 0 {
             self.listed.push(way as u32);
         }
@@ -74,6 +77,11 @@ impl Peeked {
         cache
             .way_of(line)
             .map_or_else(|| cache.free_way_for(line).or_else(oldest), |way| Some(way).filter(is_unused))
+    }
+
+    /// This core is about to use the lines that have come lately. Another may have taken them in, and this one would stall at each.
+    pub fn expect_fetched(&mut self) {
+        self.fetched.drain(..).for_each(|way| self.cache.expect_way(way as usize));
     }
 
     /// The words of a line that the open chunk has used.

@@ -8,14 +8,15 @@ use std::time::Duration;
 use spanvm_coherence::TlbId;
 use spanvm_cpu::{Bus, Exit, Lookup, Runahead, Tlb, Want};
 use spanvm_memory::{Frame, LineCache};
-use spanvm_policy::{Conflicts, Grain, History};
+use spanvm_policy::{Conflicts, History};
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Rights, Words};
 
 use super::chunk::Chunks;
+use super::prefetch::is_rented;
 use super::{Dispatcher, prefetch};
 use crate::backend::{Backend, Executor};
-use crate::chunker::{Chunk, Chunker, NearUndo, Peeked, SIZABLE_INSTRUCTIONS, Sequel, Stage};
+use crate::chunker::{Chunk, Chunker, NearUndo, Peeked, Pointers, SIZABLE_INSTRUCTIONS, Sequel, Stage};
 use crate::vcpus::VcpuState;
 
 /// The vCPU's timer waits for the chunk.
@@ -53,6 +54,7 @@ struct ChunkBus<'a> {
     tlb: TlbId,
     lines: &'a mut Peeked,
     undo: &'a mut NearUndo,
+    pointers: &'a mut Pointers,
     history: &'a mut History,
     is_ahead: bool,
     missed_line: Option<(LineNumber, Words)>,
@@ -64,7 +66,7 @@ struct ChunkBus<'a> {
 /// Runs for at most a slice, and counts the instructions.
 pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instructions: &mut u64) -> Need {
     let VcpuState { vcpu, context, history, chunker, .. } = state;
-    let Chunker { lines, undo, runahead, conflicts, end_of_trail, open, .. } =
+    let Chunker { lines, undo, pointers, runahead, conflicts, end_of_trail, open, .. } =
         chunker.as_deref_mut().expect("it has chunks");
     let chunk = open.as_mut().expect("a chunk is open");
     let (before, ahead_before) = (chunk.instructions(), runahead.instructions());
@@ -77,6 +79,7 @@ pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instr
             tlb: id,
             lines,
             undo,
+            pointers,
             history,
             is_ahead,
             missed_line,
@@ -84,7 +87,18 @@ pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instr
             bought,
         };
         let mut run = Run { chunk, runahead, conflicts, end_of_trail, executor, tlb, bus };
-        let need = run.go_on();
+        let mut need = run.go_on();
+        if let Need::Lines(lines) = &mut need {
+            let is_far = |line: LineNumber| is_rented(guest, line.page());
+            lines.extend(
+                run.bus
+                    .pointers
+                    .take_lines(run.tlb, run.bus.lines.cache(), is_far)
+                    .into_iter()
+                    .map(|line| (line, Access::Read)),
+            );
+            guest.node.cpus.tlbs().keep_unguarded(slot, lines);
+        }
         run.chunk.bought.append(&mut run.bus.bought);
         need
     });
@@ -132,13 +146,17 @@ impl Run<'_> {
         // Only arrays that are read pay towards their pages. What is written, or found by a pointer, is likely to be shared.
         let read =
             wanted.iter().filter(|want| missed.is_some() && matches!(want, Want::Line(_, Access::Read)));
-        self.bus.guest.node.policy.grains.on_finds(read.filter_map(Want::line));
+        let (read, policy) = (read.filter_map(Want::line), &self.bus.guest.node.policy);
+        policy.grains.on_finds(read.clone());
+        let is_next = |line: &LineNumber| {
+            self.bus.lines.cache().is_used(LineNumber(line.0.saturating_sub(1))) == Some(true)
+        };
+        read.filter(is_next).for_each(|line| policy.on_next_line(self.bus.history, line));
         let mut lines = prefetch::sort_by_grain(self.bus.guest, &wanted);
         if is_deep && missed.is_some() {
             *self.end_of_trail = lines.iter().nth_back(LINES_AFTER_END).map(|&(line, _)| line);
         }
         lines.extend(missed.filter(|missed| lines.first().is_none_or(|first| first.0 != missed.0)));
-        self.bus.guest.node.cpus.tlbs().keep_unguarded(self.bus.slot, &mut lines);
         if lines.is_empty() { Need::Core } else { Need::Lines(lines) }
     }
 
@@ -147,6 +165,7 @@ impl Run<'_> {
         let (done, length) =
             (chunk.instructions(), self.conflicts.chunk_instructions(!chunk.claims.is_empty()));
         chunk.is_ending |= done >= length || done > 0 && node.host_time() >= chunk.began_at + LONGEST_CHUNK;
+        self.bus.lines.expect_fetched();
         (self.bus.missed_line, self.bus.is_refused) = (None, false);
         let exit = if chunk.is_ending {
             chunk.overtime += 1;
@@ -250,7 +269,9 @@ impl Bus for ChunkBus<'_> {
         self.is_refused = writes && self.undo.is_full() && !self.undo.has(page);
         if self.is_refused || !self.lines.drop_page(page) {
             return Lookup::Missing;
-        } else if !self.is_ahead && guest.node.policy.on_tlb_fill(self.history, page, access, true) {
+        }
+        let is_in_stride = guest.node.policy.on_tlb_fill(self.history, page, access, true);
+        if is_in_stride {
             prefetch::follow_stride(guest, self.history);
         }
         match guest.memory(|memory| memory.map_near(page, access, self.tlb, self.is_ahead)) {
@@ -258,7 +279,18 @@ impl Bus for ChunkBus<'_> {
                 self.undo.keep(page, frame);
                 Lookup::Writable(frame)
             }
-            Some(frame) => Lookup::Present(frame),
+            Some(frame) => {
+                let next = guest
+                    .node
+                    .policy
+                    .on_near_read(self.history, page)
+                    .filter(|&next| guest.node.is_ram(next));
+                next.inspect(|&next| _ = guest.memory(|memory| memory.prefetch((next, Access::Read))));
+                if is_in_stride || next.is_some() {
+                    self.pointers.scan(frame);
+                }
+                Lookup::Present(frame)
+            }
             None => Lookup::Missing,
         }
     }
@@ -282,7 +314,7 @@ impl Bus for ChunkBus<'_> {
     }
 
     fn is_rented(&self, page: PageNumber) -> bool {
-        self.guest.node.is_ram(page) && self.guest.node.policy.grains.of(page) == Grain::Line
+        is_rented(self.guest, page)
     }
 
     fn may_write(&self, page: PageNumber) -> bool {

@@ -49,6 +49,11 @@ pub(super) fn sort_by_grain(guest: &Dispatcher, wanted: &[Want]) -> Vec<(LineNum
     lines
 }
 
+/// Whether a page is RAM, and is to be fetched by the line.
+pub(super) fn is_rented(guest: &Dispatcher, page: PageNumber) -> bool {
+    guest.node.is_ram(page) && guest.node.policy.grains.of(page) == Grain::Line
+}
+
 /// A sample of a vCPU's accesses has found it using a line. Says whether the page should be used whole.
 pub(super) fn handle_sampled_hit(guest: &Dispatcher, history: &mut History, line: LineNumber) -> bool {
     let grains = &guest.node.policy.grains;

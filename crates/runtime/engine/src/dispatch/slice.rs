@@ -3,7 +3,8 @@
 use spanvm_coherence::TlbId;
 use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Want};
 use spanvm_memory::Frame;
-use spanvm_policy::{Advice, Conflicts, Cpu, Effort, Ending, Grain, HEADWAY_INSTRUCTIONS, History, Miss};
+use spanvm_policy::compression::TEMPORARY_FRAMES_PER_SLICE;
+use spanvm_policy::{Advice, Conflicts, Cpu, Effort, Ending, HEADWAY_INSTRUCTIONS, History, Miss};
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
@@ -159,6 +160,10 @@ impl Slice<'_> {
         }
         if written_pages > 0 && cpu.is_user && self.state.cpu().is_user {
             node.policy.on_program_writes(&mut self.state.history, node.epoch, written_pages, node.now());
+        }
+        if self.worker.temporary_frames.are_many() {
+            let instructions = self.state.cpu().retired.wrapping_sub(cpu.retired);
+            node.policy.grains.on_full_slice(TEMPORARY_FRAMES_PER_SLICE, instructions);
         }
         guest.memory(|memory| {
             lines.inspect(|_| memory.return_lines(id));
@@ -329,7 +334,7 @@ impl GuestMemory for SliceMemory<'_> {
     }
 
     fn is_rented(&self, page: PageNumber) -> bool {
-        self.guest.node.is_ram(page) && self.guest.node.policy.grains.of(page) == Grain::Line
+        prefetch::is_rented(self.guest, page)
     }
 
     fn may_write(&self, page: PageNumber) -> bool {
