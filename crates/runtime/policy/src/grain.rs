@@ -199,7 +199,10 @@ impl Grains {
 
     /// Runahead has found that a vCPU will miss some lines.
     pub fn on_finds(&self, lines: impl Iterator<Item = LineNumber>) {
-        lines.step_by(FINDS_PER_PAYMENT.into()).for_each(|line| _ = self.pay(line.page(), FINDS_PER_PAYMENT));
+        let pages = lines.step_by(FINDS_PER_PAYMENT.into()).map(|line| line.page());
+        pages
+            .filter(|&page| !self.regions.is_scattered(page))
+            .for_each(|page| _ = self.pay(page, FINDS_PER_PAYMENT));
     }
 
     /// A vCPU has been found using a line that is here. Says whether that has bought the page, or ended its split.

@@ -285,7 +285,9 @@ fn run_resumption<C: Core>(core: &mut C) {
     let Assist { hart, tlb, .. } = core.assist();
     let (before, Speculation { resumptions, buffer, .. }) = (hart.retired(), speculation(tlb));
     let from = resumptions.restore_next(hart, buffer).expect("the round has one left");
-    let has_found = core.run(from.reach.instructions - C::OVERRUN, &NEVER) == Speculation::FOUND;
+    speculation(tlb).longest_instructions = from.longest_instructions;
+    let has_found = core.run(from.reach.instructions.min(from.longest_instructions) - C::OVERRUN, &NEVER)
+        == Speculation::FOUND;
     if from.reach.explores {
         let Assist { hart, tlb, .. } = core.assist();
         let Speculation { sites, last_miss, .. } = speculation(tlb);

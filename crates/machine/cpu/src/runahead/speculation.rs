@@ -16,6 +16,7 @@ use crate::{Exit, Hart};
 
 /// A pass ends when it has saved so many, which take about 0.8 MiB.
 const MOST_RESUMPTIONS: usize = 1024;
+const MOST_MISSES_IN_LOOP: usize = 4;
 const MOST_WANTED_PAGES: usize = 64;
 
 /// Those that are not in use. There are only as many as have been at once.
@@ -32,6 +33,8 @@ pub(crate) struct Speculation {
     pub(super) sites: Sites,
     /// How many have begun.
     pub(super) rounds: u32,
+    /// That of the resumption that is running.
+    pub(super) longest_instructions: u64,
     guess: Guess,
     pub frees_locks: bool,
     /// Whether it has lately come to a new line of a page that the node lacks.
@@ -82,8 +85,21 @@ impl Speculation {
 
     /// A line has been guessed for the hart's next instruction. Returns an exit if the hart is not to go on.
     pub fn handle_guess(&mut self, hart: &Hart) -> Option<Exit> {
+        for earlier in self
+            .resumptions
+            .queue
+            .iter_mut()
+            .take(MOST_MISSES_IN_LOOP)
+            .filter(|it| self.rounds == 0 && it.pc == hart.pc)
+        {
+            let lap = (hart.retired - earlier.saved_at).saturating_add(self.sites.tariff.detour_instructions);
+            earlier.longest_instructions = earlier.longest_instructions.min(lap);
+        }
         if let Some(reach) = self.sites.handle_miss(hart.pc) {
-            let resumption = self.resumptions.save(hart, self.last_miss, reach, &self.buffer);
+            let mut resumption = self.resumptions.save(hart, self.last_miss, reach, &self.buffer);
+            if self.rounds > 0 {
+                resumption.longest_instructions = self.longest_instructions;
+            }
             let add = if self.rounds == 0 { VecDeque::push_front } else { VecDeque::push_back };
             add(&mut self.resumptions.queue, resumption);
         }

@@ -14,6 +14,9 @@ pub struct Tariff {
     pub(super) explored_one_in: u32,
     /// What a pointer leads to is taken to go on in the next line, if it starts so far into its own.
     pub(super) overhang_from_byte: u64,
+    /// A resumption goes so much further than the pass went before the same instruction missed again. Beyond that it would
+    /// only repeat the pass.
+    pub(super) detour_instructions: u64,
 }
 
 impl Tariff {
@@ -25,6 +28,7 @@ impl Tariff {
         least_resumptions: 4,
         explored_one_in: 128,
         overhang_from_byte: u64::MAX,
+        detour_instructions: u64::MAX,
     };
 
     /// For lines that are only peeked at, on a core that has nothing else to do.
@@ -35,6 +39,7 @@ impl Tariff {
         least_resumptions: 2,
         explored_one_in: 1024,
         overhang_from_byte: 24,
+        detour_instructions: 96,
     };
 }
 

@@ -230,10 +230,10 @@ impl Tlbs {
         self.all[self.for_harts + slot].state.lock().1.has(page)
     }
 
-    /// Leaves out the lines of guarded pages.
-    pub fn keep_unguarded(&self, slot: usize, lines: &mut Vec<(LineNumber, Access)>) {
+    /// Takes out the lines of guarded pages, and returns those pages.
+    pub fn take_guarded(&self, slot: usize, lines: &mut Vec<(LineNumber, Access)>) -> Vec<PageNumber> {
         let guards = &self.all[self.for_harts + slot].state.lock().1;
-        lines.retain(|(line, _)| !guards.has(line.page()));
+        lines.extract_if(.., |(line, _)| guards.has(line.page())).map(|(line, _)| line.page()).collect()
     }
 
     /// Takes a page out of some TLBs, unless one would have to be waited for. A chunk's may keep it as a page table.

@@ -29,7 +29,7 @@ pub(crate) use self::wire::{Answer, Ask, Lines};
 /// A chunk of so many instructions ends a generation of lines, and is worth a commit of its own.
 pub(crate) const SIZABLE_INSTRUCTIONS: u64 = 20_000;
 /// So does this much time.
-const LONGEST_GENERATION: Duration = Duration::from_millis(20);
+const LONGEST_GENERATION: Duration = Duration::from_millis(100);
 
 /// All of it may be dropped while no chunk is open.
 pub(crate) struct Chunker {

@@ -12,7 +12,7 @@ use spanvm_units::{Access, Footprint, LineNumber, NodeId, PAGE_LINES, PageNumber
 
 /// How many more generations a line lasts once it has come, has been used, and has been used by a second chunk.
 const FETCHED_LIFE: u32 = 3;
-const USED_LIFE: u32 = 1;
+const USED_LIFE: u32 = 2;
 const REUSED_LIFE: u32 = 8;
 
 pub(crate) struct Peeked {

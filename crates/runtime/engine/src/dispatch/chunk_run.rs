@@ -97,7 +97,10 @@ pub(super) fn run(&mut Chunks { guest, slot, ref mut state }: &mut Chunks, instr
                     .into_iter()
                     .map(|line| (line, Access::Read)),
             );
-            guest.node.cpus.tlbs().keep_unguarded(slot, lines);
+            // Runahead must guess what counts as rented, even if the chunk has the whole page.
+            for page in guest.node.cpus.tlbs().take_guarded(slot, lines) {
+                guest.node.policy.grains.on_prefetch(page);
+            }
         }
         run.chunk.bought.append(&mut run.bus.bought);
         need
