@@ -63,6 +63,7 @@ The counters `visits`, `turns`, `loans`, `letters`, `scouted_pages`, `warmed_pag
 | [spread-lines](spread-lines.md) | Lines with the vCPUs on all nodes. |
 | [deep-runahead](deep-runahead.md) | Hits on single lines, and finding a thousand misses at once. |
 | [remote-runahead](remote-runahead.md) | Finding a gathered thread's lines on the other nodes' cores. |
+| [chunks](chunks.md) | Shared tables on every node's cores, by chunks that commit by value. |
 | [split-lines](split-lines.md) | A writer for each word of a line that is shared falsely. |
 | [first-touch](first-touch.md) | What a blank page costs. |
 | [spin-locks](spin-locks.md) | Why `pthread_spin_lock` starved all but one thread. |

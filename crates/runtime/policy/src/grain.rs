@@ -63,6 +63,9 @@ pub enum LineUse {
     /// For three pages in four, and for the others unless they have been bought since they last changed hands. This is for tests.
     Eager,
     /// As `Adaptive`, but spread vCPUs leave the lines at their homes, and use them in chunks that commit by value.
+    ///
+    /// It gives a table that fits in no node the cores of all. It is off until its fault scenarios are in `make test` and it
+    /// wins on every assembler. Turn it on for threads that update one large table. See `journal/chunks.md`.
     Chunks,
     /// As `Eager`, in chunks. This is for tests.
     EagerChunks,

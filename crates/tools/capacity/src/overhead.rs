@@ -7,8 +7,8 @@
 use serde::Serialize;
 use spanvm_cpu::{Tlb, TlbSizes};
 use spanvm_units::{
-    PEEKED_PER_OWNED_LINE, TLB_ENTRIES_PER_CHUNK_ENTRY, compression_table_bytes, line_cache_lines,
-    output_window_bytes, scouts_per_node, translated_code_bytes, useful_scouts,
+    compression_table_bytes, line_cache_lines, output_window_bytes, scouts_per_node, translated_code_bytes,
+    useful_scouts,
 };
 
 /// The program itself, the devices' checkpoints with their pending disk writes, and what the allocator keeps.
@@ -26,9 +26,6 @@ const MOST_HISTORY_BYTES: u64 = 256 << 20;
 const BYTES_PER_LINE: u64 = 400;
 /// A home takes back a line whatever room it has for undo. That is a delta and its entry, in each of two open epochs.
 const UNDO_BYTES_PER_LINE: u64 = 2 * 112;
-/// A line that a chunk has peeked at is kept twice, and is held at its home. Only spread vCPUs run chunks, so a node has
-/// those of half of them at most.
-const BYTES_PER_PEEKED_LINE: u64 = 240;
 /// A scout's pages, which outlast it, and then its lines, its TLB's table, its runahead and its mail.
 const SCOUT_PAGE_BYTES: u64 = 3 << 20;
 const SCOUT_BYTES: u64 = SCOUT_PAGE_BYTES + (5 << 20);
@@ -80,12 +77,10 @@ impl Overhead {
                 + cores.min(vcpus + 1) as u64 * WORKER_BYTES
                 + vcpus as u64 * VCPU_BYTES,
             code_bytes: translated_code_bytes(budget_bytes as usize) as u64,
-            tlb_bytes: (tlbs.table_bytes() + tlbs.table_bytes() / TLB_ENTRIES_PER_CHUNK_ENTRY) as u64,
+            tlb_bytes: tlbs.table_bytes() as u64,
             window_bytes: (tlbs.window_bytes() as u64).max(scouts * Tlb::window_bytes(0) as u64),
             table_bytes: budget_bytes / BUDGET_PER_TABLE_BYTE + history_bytes + packing_bytes,
-            line_bytes: budget_bytes / BUDGET_PER_GRAIN_BYTE
-                + lines * (BYTES_PER_LINE + UNDO_BYTES_PER_LINE)
-                + lines / 2 * PEEKED_PER_OWNED_LINE as u64 * BYTES_PER_PEEKED_LINE,
+            line_bytes: budget_bytes / BUDGET_PER_GRAIN_BYTE + lines * (BYTES_PER_LINE + UNDO_BYTES_PER_LINE),
             scout_bytes: (scouts * SCOUT_BYTES).max(scouts * SCOUT_PAGE_BYTES + trails * TRAIL_BYTES),
             output_bytes: output_window_bytes(budget_bytes as usize) as u64 * BYTES_PER_OUTPUT_WINDOW_BYTE,
             lane_bytes: lane_bytes(budget_bytes),

@@ -61,7 +61,9 @@ impl Slice<'_> {
             if let Some(Advice::FetchLine(line, words)) = advice { Some((line, words)) } else { None };
         if advice == Some(Advice::Chunk) {
             stop.exit = Exit::Limit;
-            Chunks { guest, slot, state: self.state }.begin();
+            if self.state.vcpu.hart.may_be_tentative() {
+                Chunks { guest, slot, state: self.state }.begin();
+            }
         }
         let (exit, cpu) = (stop.exit, self.state.cpu());
         let (retired, ahead) =
@@ -298,7 +300,7 @@ impl GuestMemory for SliceMemory<'_> {
     }
 
     fn may_use_lines(&self, hart: &Hart) -> bool {
-        hart.may_be_tentative() || !self.guest.node.cx.switches.lines.are_in_chunks()
+        hart.may_be_tentative() || !self.guest.node.policy.grains.are_far()
     }
 
     fn handle_miss(&mut self, mut miss: Miss) -> Advice {
