@@ -318,6 +318,13 @@ RULES = [
             spanvm cp --state s /job/out kept; is "$? from cp after $job" "125 from cp after $job"; done"""),
     ("disk-kept", r"""for job in 'exit 3' true; do rm -rf kept; spanvm run --state s $three --out o -- sh -c "seq 9999 >beside; $job" 2>err
             grep -q spanvm: err || no "nothing was said after $job"; spanvm cp --state s /job/beside kept; is $? 0; seq 9999 | cmp - kept/beside || exit 1; done"""),
+    ("disk-kept", r"""spanvm run --state s $three -- sh -c 'seq 9999 >first; exit 3'; spanvm run --state s $three -- true; is $? 0
+        spanvm cp --state s/kept-* /job/first kept; is $? 0; seq 9999 | cmp - kept/first"""),
+    ("append-only", r"""cluster 3; mkfifo pipe; cat pipe >log & exec 3>pipe
+        spanvm run $on --state s --memory 128M -- sh -c 'echo up; for i in $(seq 500); do echo $i; sleep .01; done' >&3 & client=$!; await grep -q up log
+        cp -a s backup; sleep 2; kill -KILL $client; wait $client; rm -r s; mv backup s
+        for _ in 1 2; do spanvm attach --state s >&3 2>err; is $? 125; done; cat err; spanvm attach --state s 2>notices >rest; is $? 0
+        (echo up; seq 500) >right; from=$(($(wc -c <right) - $(wc -c <rest))); grep -qw $from err && cat <(head -c $from log) rest | cmp - right"""),
     ("times", r"""mkdir d; touch -d @1000000000 d/f; spanvm run --state s --memory 128M --in d --out o -- sh -c 'cp -p d/f out; exit 1'
         spanvm cp --state s /job/out kept; is "$(stat -c %Y o/f kept/f | xargs)" '1000000000 1000000000'"""),
     ("same-stdin", r"""seq 2000000 >all; cp all twin; spanvm run --state s $three -- sh -c 'echo up; sleep 8; md5sum' <all >log & client=$!; await grep -q up log; kill -KILL $client; wait $client
