@@ -5,15 +5,28 @@ It read the code only to trace P77 and P162, and for the name of a snapshot's fi
 
 ## What ran
 
-Seed 190366, at f5727cf and 9731a4e. No run lost or repeated a confirmed write, or a byte of input or output.
+No run lost or repeated a confirmed write, or a byte of input or output. There was time for 61 of the 75 scenarios.
+
+| Commit | Seed | Scenarios | Faults | Reported |
+|---|---|---|---|---|
+| f5727cf | 190366 | `chunk-freezes`, `default`, `detached`, `errors`, `lines`, `litmus`, `no-room`, `old-blocks`, `own-copy-fails`, `power-in-repair`, `power`, `rack`, `repairs`, `rules`, `spilled`, `spread`†, `stale-folder`, `stale`, `two-copies`, `two-lost` | 89 | P4, P8, P11, P20, P162 |
+| 9731a4e | 190366 | `absent`, `answers`, `at-output`, `bad-disks`, `blemishes`, `chunks`, `churn`, `commands`, `crowd`, `cut-resume`, `disk`, `disks`, `doubts`, `endings`, `escapes`, `freezes`, `interrupts`, `last-replica`, `late-hangs`, `mishaps`, `network`, `no-room`, `outages`, `own-copy-fills`, `own-copy`, `pairs-disks`, `pairs-spread`, `pairs-unasked`, `pairs`, `power-in-writes`, `remains`, `security`, `shootdown`†, `shown`, `sigterm`, `spill-fills`, `suspend`, `three-disks`, `three`, `twelve`, `two-full`, `upgrade` | 146 | P4, P8, P20, P45, P48, P51, P77, P153, P169 |
+| aa03c7c | 694903 | `answers`, `chunks`, `commands`, `default`, `detached`, `errors`, `lines`, `litmus`, `old-blocks`, `pairs`, `power-in-repair`, `power`, `rack`, `remains`, `rules`, `stale-folder`, `stale`, `two-lost` | 62 | P4, P20 |
+
+† With `SPANVM_LINES=eager-chunks`, which `chunks` and `chunk-freezes` set themselves. The first `default` and `spread` used the ninth check unchanged.
+P45, P48, P51, P77 and P169 were reported by [wrong expectations](#what-changed-in-the-check). A scenario was repeated on its seed only after it had been changed.
+
+**Not run:** `spill-hangs`, `slow-spells`, `workers`, `slow`, `slow-spread`, `loaded`, `timer`, `net`, `asid`, `code`, `thin-ticks`, `hot-page`, `spilled-start`, `turns`. Nor was `prove`, so of the new checks only that of P162 has been seen to catch a bug.
+Nothing here tries `--second-parity` with spilling, a suspension or `--unprotected-output`, a pipe on stdout after a real reboot, or containers. Commits after aa03c7c are unchecked.
 
 ## What broke
 
 | | What happened | Among the known issues? |
 |---|---|---|
-| P162 | `cp` from a kept disk exited 0 beside a dangling link. It also leaves out a link to a folder, which `run` copies. | [New](bugs/kept-disk-mishandles-links.md). |
+| P162 | `cp` from a kept disk exited 0 beside a dangling link. It also left out a link to a folder, which `run` copies. | [New](bugs/kept-disk-mishandles-links.md), and mended by the last run. |
 | P4 | With one parity, output still leaves before protection. It also flows while every disk is full and `status` says "not protected". | [Yes](bugs/stdout-on-two-nodes.md). |
-| P8, P11, P20 | One wait spanned two losses: 5.7 s at 65 MB/s, 6.1 s by the line, and 5.7 and 7.2 s in chunks. With one loss, a spread guest waited 5.4 s in chunks, and 8.5 s by the line. | [Yes](bugs/stall-behind-held-output.md). |
+| P8, P11, P20 | One wait spanned two losses: 5.7 s at 65 MB/s, 6.1 s by the line, and 5.7 and 7.2 s in chunks. With one loss, a spread guest waited 5.4 s in chunks, and 8.5 and 8.8 s by the line. | [Yes](bugs/stall-behind-held-output.md). |
+| P153 | A synced file waited 6.5 s, for held output and then for a full disk. That was at 65 MB/s, in the run that missed its case. | [Yes](bugs/disk-fills-behind-held-output.md). |
 | P20 | In `default`, a loss just after a drain left three nodes, too few for the guest's RAM. A synced file waited 5.3 s. | It was not traced. [The row for guests that spill](bugs/slow-answer-spans-a-loss.md) now names it. |
 
 ## What changed in the check

@@ -271,7 +271,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [full-size-probe](full-size-probe.md) | The full-size benchmark reported pauses that the guest did not have | mended |
 | [good-disk-blamed-for-a-fill](good-disk-blamed-for-a-fill.md) | A good disk was called failing, because the replica that it was being given had lost its source | mended |
 | [hung-up-stop-succeeds](hung-up-stop-succeeds.md) | `stop` exited 0 while its guest ran on | mended |
-| [kept-disk-mishandles-links](kept-disk-mishandles-links.md) | `cp` from a kept disk does not treat links as `run` does | **open** |
+| [kept-disk-mishandles-links](kept-disk-mishandles-links.md) | `cp` from a kept disk did not treat links as `run` does | mended |
 | [kernel-threads-lose-ticks](kernel-threads-lose-ticks.md) | A kernel that switches its own threads at each tick had a tick only every five seconds | **partly open** |
 | [last-words-renew-the-grace](last-words-renew-the-grace.md) | A guest stays frozen for over five seconds after the mending, if a node has died during the freeze | **open** |
 | [late-client-speaks-in-log](late-client-speaks-in-log.md) | `attach` could add an error to the log of a detached job that had ended well | mended |
