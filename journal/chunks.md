@@ -40,8 +40,8 @@ Ending a chunk just before the end of its trail, and following several hot loads
 
 - **Chunks for a lone thread.** idba writes its table out with an iterator that hashes each item to find the next bucket, so runahead
   finds nothing. That ran at 10 MIPS, one round trip for each item.
-- **Chunks on a small table.** While idba counts, its table has some 300,000 buckets. A chunk reads 400 of their heads, and the others write
-  about 2,800 meanwhile, so more instructions were undone than committed. Gathering wins there, and steering finds that.
+- **Chunks on a small table.** While idba counts *H. pylori*, more instructions were undone than committed, nearly always for a different line. By our estimate a chunk
+  reads 400 of 300,000 buckets while the others write 2,800. Gathering wins there.
 - **A run queue for each worker,** to keep a vCPU's lines in one core's cache. Runahead's time fell by 31% and the waits rose by as much.
 - **Ending resumptions that meet,** forcing the deepest plan, 60 rounds, or 8,192 ways for 18,432. None beat the noise.
 - **A wrong guess:** the counter's blocking misses looked like a learner that had given up. Cheaper trials did not cure them. Its table of
@@ -67,6 +67,6 @@ host's caches. The floor for a line is about 0.7 µs of CPU, and this is 2.9 µs
 ## What is left
 
 - A pass, its rounds, the real run and the commit take turns, though a node has a core to spare. They could overlap.
-- A chunk that must trap inside a lock publishes the lock, and others then spin on it. Without huge pages that is every 128th insertion.
+- A chunk that must trap inside a lock publishes the lock, and others then spin on it. Without huge pages, each new page of items does that.
 - Runahead learns anew after each move of the vCPUs.
 - `plan` does not count the tables of chunks. A spread vCPU has up to 3 MiB of lines, and the TLBs grow by a quarter.
