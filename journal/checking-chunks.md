@@ -51,7 +51,8 @@ Three things were mended.
 
 - The first real scenario passed with `siblings-write` planted. Nearly all of its pages were far. Threads now read whole pages that they share with a neighbour, which makes those near.
 - The first test of translated footprints ran almost no translated code, since the translator puts off a page that keeps changing. A count of blind stores showed that.
-- One simulated hang had nothing to do with chunks. With no heuristics and links of 4 ms, every miss outlasted the guest's tick. Its ticks now grow.
+- One simulated hang had nothing to do with chunks. With no heuristics and links of 4 ms, every miss outlasted the guest's tick. Its ticks grow
+  where `timer-hold` is off, which is the heuristic for that case. They first grew in every run, and a separate review found that weaker.
 - Translated code notes an SC that has another size than its LR, and the interpreter does not. That only validates more.
 - Searches with more requests for the whole page took 330 CPU-seconds for 11 million states, and found nothing. The tests keep smaller ones.
 

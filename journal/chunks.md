@@ -7,6 +7,17 @@ lines, and an assembler takes a lock or adds to a counter at every insertion, so
 chunk. [The architecture](../docs/architecture.md#chunks) has the rules, and [checking-chunks](checking-chunks.md) the checks.
 It is off by default (`SPANVM_LINES=chunks`) until its fault scenarios are in `make test` and it wins on all three assemblers.
 
+## From start to end
+
+Ten protected nodes of three cores and 20 vCPUs, on a machine that ran nothing else. The two builds took turns, and every answer was checked.
+
+| Seconds | a5f9634 | With chunks | At |
+|---|---|---|---|
+| idba, *E. coli* (`assemble --genome coli --job idba --guest-mib 768`) | 611, 553, 664 | 649, 585 | 6a72221 |
+
+**idba gained nothing.** Its third run was cut off, and its second spilled 1.7 MiB, which the benchmark counts as a failure. That build has only the
+first three changes of the table below. By its counts of runahead, it was gathered for most of the time.
+
 ## The design, and what else was weighed
 
 | Question | Chosen | Not chosen, and why |

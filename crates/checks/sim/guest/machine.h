@@ -11,7 +11,7 @@ enum { SBI_IPI = 0x735049, SBI_RFENCE = 0x52464e43, SBI_HSM = 0x48534d, SBI_SRST
 #define ADD(word, n) __atomic_fetch_add(&(word), n, __ATOMIC_SEQ_CST)
 
 struct plan {
-    uint64_t seed, vcpus, shared_pages, steps, longest_sleep, contends, most_scattered;
+    uint64_t seed, vcpus, shared_pages, steps, longest_sleep, contends, most_scattered, ticks_grow;
 };
 
 static long sbi(long extension, long function, long first, long second, long third) {

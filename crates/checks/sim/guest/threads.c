@@ -205,7 +205,7 @@ PROGRAM void burst(struct thread *me) {
 }
 
 // Calls a function in user mode, with all addresses so much `lower`. An interrupt sets the next tick, which is in `gp`.
-// Each is longer than the last, since with no heuristics a vCPU gets nowhere while its misses outlast its ticks.
+// An odd one grows each time, since without `timer-hold` a vCPU gets nowhere while its misses outlast its ticks.
 // A breakpoint or a store to the protected page waits for an interrupt.
 void as_program(struct thread *me, void (*function)(struct thread *), uint64_t lower, uint64_t tick);
 __asm__("as_program: addi sp, sp, -32; sd ra, 0(sp); csrw sscratch, sp; mv gp, a3\n"
@@ -223,7 +223,7 @@ __asm__("as_program: addi sp, sp, -32; sd ra, 0(sp); csrw sscratch, sp; mv gp, a
         "4: csrci sip, 2; rdtime tp; add tp, tp, gp; csrw 0x14d, tp; li tp, 0; sret\n"
         "5: csrr sp, sscratch; ld ra, 0(sp); addi sp, sp, 32; ret\n"
         "6: j stray_trap\n"
-        "7: srli tp, gp, 3; add gp, gp, tp; j 4b");
+        "7: andi tp, gp, 1; beqz tp, 4b; srli tp, gp, 3; add gp, gp, tp; ori gp, gp, 1; j 4b");
 
 void stray_trap(void) {
     CHECK(!"a thread has a fault");
@@ -307,7 +307,7 @@ void run(uint64_t id) {
     __asm__ volatile("csrw sie, %0; csrs sstatus, %1; csrwi scounteren, 7; csrw satp, %2" : : "r"(0x22), "r"(0x2000), "r"(SATP));
 
     // All wake at the same moments, so that their chunks meet.
-    uint64_t period = 2 * plan->longest_sleep, tick = period / 16;
+    uint64_t period = 2 * plan->longest_sleep, tick = period / 32 * 2 + plan->ticks_grow;
     for (uint64_t steps = 0; steps < plan->steps / 4; steps++) {
         step(me, tick);
         if (steps % 4 == 3) sleep(period - now() % period);

@@ -214,7 +214,9 @@ impl Scenario {
             Work::Scattering => 20,
             _ => 0,
         };
-        let plan: Vec<u8> = plan.into_iter().chain([most_scattered]).flat_map(u64::to_le_bytes).collect();
+        let ticks_grow = !switches.is_on(spanvm_engine::Heuristic::TimerHold);
+        let plan: Vec<u8> =
+            plan.into_iter().chain([most_scattered, ticks_grow.into()]).flat_map(u64::to_le_bytes).collect();
         let mut segments = vec![segment(0, code.to_vec()), segment(1, plan)];
         if work == Work::Threads {
             segments.extend(threads::program(ram_pages));
