@@ -9,14 +9,20 @@ It is off by default (`SPANVM_LINES=chunks`) until its fault scenarios are in `m
 
 ## From start to end
 
-Ten protected nodes of three cores and 20 vCPUs, on a machine that ran nothing else. The two builds took turns, and every answer was checked.
+Ten protected nodes of three cores and 20 vCPUs, on a machine that ran nothing else. The two builds took turns, and the answer of every run that ended was checked.
 
 | Seconds | a5f9634 | With chunks | At |
 |---|---|---|---|
 | idba, *E. coli* (`assemble --genome coli --job idba --guest-mib 768`) | 611, 553, 664 | 649, 585 | 6a72221 |
+| The counter, tight (`assemble --genome coli --job kmers --guest-mib 1472 --figure kmers`) | 92, 82, 112 | over 125, 56, 91 | 5103389 |
 
 **idba gained nothing.** Its third run was cut off, and its second spilled 1.7 MiB, which the benchmark counts as a failure. That build has only the
 first three changes of the table below. By its counts of runahead, it was gathered for most of the time.
+
+**The counter gained nothing reliably,** where the aim was 13 s. The run that timed out had the busiest host. Why ten nodes are slower than four has not
+been traced. The suspects are trials of gathering, the first touch of the table, and batches that are split ten ways. Take a timeline on ten nodes first.
+
+With default settings, idba on *H. pylori* took 86, 93 and 84 s at 5103389, against 88, 79 and 82.
 
 ## The design, and what else was weighed
 
