@@ -1,4 +1,4 @@
-//! Builds the simulated guest, plain, with sweeps and with a program, the guest with threads, and the guest of the tests of fairness.
+//! Builds the simulated guest, plain, with sweeps, with clearing and with a program, the guest with threads, and the guest of the tests of fairness.
 
 use std::env;
 use std::path::PathBuf;
@@ -8,6 +8,7 @@ fn main() {
     println!("cargo::rerun-if-changed=guest");
     build("guest.elf", &["-DSWEEPS=0", "guest/guest.c"]);
     build("sweeping.elf", &["-DSWEEPS=1", "guest/guest.c"]);
+    build("clearing.elf", &["-DSWEEPS=0", "-DCLEARS", "guest/guest.c"]);
     build("scattering.elf", &["-DSWEEPS=0", "-DSCATTERS", "guest/guest.c"]);
     build("threads.elf", &["-fno-jump-tables", "guest/threads.c"]);
     build("rivals.elf", &["guest/rivals.S"]);

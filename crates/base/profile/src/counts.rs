@@ -68,6 +68,7 @@ counts! {
     Promotions "promotions" "Compressed copies that were decompressed to stay",
     CreditedWrites "credited_writes" "First writes to a copy in an epoch that needed no round trip",
     WriteBacks "write_backs" "Copies that were sent home at a cut, and kept",
+    SkippedClears "skipped_clears" "Times that a vCPU was about to clear memory, and found its page blank",
     ShedFrames "shed_frames" "Frames of home pages that were freed because they held only zeros",
     RepairBytesSent "repair_bytes_sent" "Bytes of this node's pages that other nodes have read, to rebuild slabs or fill parity",
     RepairBytesReceived "repair_bytes_received" "Bytes that this node has read for the same purposes",

@@ -3,11 +3,12 @@
 // It checks what it can see, and halts with the number of the line that found something wrong. It sleeps
 // between its steps, so that seconds of faults cost few instructions.
 //
-// Page 0 is this code and page 1 the plan. Then comes a stack page for each vCPU, and then the shared pages.
+// Page 0 is this code and page 1 the plan. Then comes a stack page for each vCPU, the shared pages, and any that are cleared.
 
 #include "machine.h"
 
 enum { PAGE = 4096, MAX_VCPUS = 16, MAX_SHARED = 128, VECTORS = 8, SWEPT_PAGES = 12, STEPS_PER_SWEEP = 40 };
+enum { CLEARED_PAGES = 96, CLEARED_AT_ONCE = 8 };
 
 // Every shared page has all of these, though some are used on one page only.
 struct shared {
@@ -27,6 +28,9 @@ struct vcpu {
     uint32_t own[MAX_SHARED], straddled[MAX_SHARED];
 #ifdef SCATTERS
     uint32_t scattered[MAX_SHARED];
+#endif
+#ifdef CLEARS
+    uint32_t since_clearing[CLEARED_PAGES];
 #endif
 };
 
@@ -130,6 +134,22 @@ __asm__("as_program: addi sp, sp, -16; sd ra, 0(sp); csrrw t0, sie, zero; sd t0,
         "2: ld t0, 8(sp); csrw sie, t0; ld ra, 0(sp); addi sp, sp, 16; ret");
 #endif
 
+#ifdef CLEARS
+// Each vCPU has a line in each of these pages, which it clears, reads or counts in. All move on to new pages at about one pace.
+static void clear(struct vcpu *me, uint64_t steps) {
+    uint64_t n = steps * (CLEARED_PAGES - CLEARED_AT_ONCE) / plan->steps + below(me, CLEARED_AT_ONCE);
+    volatile uint32_t *count = (void *)(RAM + (2 + plan->vcpus + plan->shared_pages + n) * PAGE + me->id * 64);
+    switch (below(me, 4 * plan->vcpus)) {
+    case 0: CHECK(ADD(*count, 1) == me->since_clearing[n]++); break;
+    case 1: CHECK(*count == me->since_clearing[n]); break;
+    default:
+        __asm__ volatile(".insn i 0x0f, 2, x0, %0, 4" : : "r"(count) : "memory"); // cbo.zero
+        if (me->since_clearing[n]) CHECK(*count == 0);
+        me->since_clearing[n] = 0;
+    }
+}
+#endif
+
 static void step(struct vcpu *me) {
     uint64_t n = below(me, 2) ? below(me, plan->shared_pages) : below(me, 2), other = below(me, plan->vcpus);
     switch (below(me, 11)) {
@@ -215,6 +235,9 @@ void run(uint64_t id) {
         if (SWEEPS && steps % STEPS_PER_SWEEP == id) sweep(me, me->random >> 40);
 #ifdef SCATTERS
         if (below(me, 4) == 0) CHECK(as_program(me, scatter));
+#endif
+#ifdef CLEARS
+        clear(me, steps);
 #endif
         plan->contends ? contend(me) : step(me);
         if (below(me, 4) == 0) sleep(me, below(me, plan->longest_sleep));

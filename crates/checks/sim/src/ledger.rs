@@ -5,6 +5,7 @@
 //! - **Latest value:** whoever gets or gives up a word has what its last writer left. A view starts with
 //!   each word as its last writer up to the view's commit left it, whichever node was lost.
 //! - **Chunks:** at its commit, a chunk holds each far page that it has used for an instant, under the same two rules.
+//! - **Leases:** a node that skips a store of zeros reads a page of zeros for an instant.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -85,6 +86,27 @@ impl Ledger {
         let words = (line.offset() + part.start) / WORD_BYTES..(line.offset() + part.end) / WORD_BYTES;
         let holding = Holding { node, vcpu: Some(vcpu), words };
         self.apply(Change { view, epoch, page: line.page(), holding, access, bytes: &bytes[part] })
+    }
+
+    pub fn check_blank(
+        &mut self,
+        node: NodeId,
+        view: ViewId,
+        epoch: Epoch,
+        page: PageNumber,
+    ) -> Result<(), Violation> {
+        // No vCPU has this number, so the node's hold on the page stays as it is.
+        let holding = Holding { node, vcpu: Some(VcpuId(u16::MAX)), words: 0..PAGE_WORDS };
+        [Some(Access::Read), None].into_iter().try_for_each(|access| {
+            self.apply(Change {
+                view,
+                epoch,
+                page,
+                holding: holding.clone(),
+                access,
+                bytes: &[0; PAGE_BYTES],
+            })
+        })
     }
 
     /// A page as its last writer left it.

@@ -111,6 +111,8 @@ pub struct Coverage {
     pub evictions: u64,
     /// Dormant copies that were woken.
     pub credited_writes: u64,
+    /// Stores of zeros that were skipped under a lease.
+    pub skipped_clears: u64,
     /// Compressed copies that were decompressed for a slice.
     pub temporary_frames: u64,
     /// And for good.
@@ -178,6 +180,7 @@ impl std::ops::AddAssign for Coverage {
         self.turns += other.turns;
         self.runahead_pages += other.runahead_pages;
         self.evictions += other.evictions;
+        self.skipped_clears += other.skipped_clears;
         self.credited_writes += other.credited_writes;
         self.temporary_frames += other.temporary_frames;
         self.promotions += other.promotions;

@@ -8,7 +8,7 @@ use spanvm_board::DiskRequest;
 use spanvm_engine::{CommittedChunk, Engine, Handover, Host, LineHandover, Switches, Translation, Worker};
 use spanvm_membership::{Member, View};
 use spanvm_memory::{PageBytes, Pool};
-use spanvm_units::{DiskNews, Lane, NodeId, ViewId};
+use spanvm_units::{DiskNews, Epoch, Lane, NodeId, PageNumber, ViewId};
 
 use crate::{Frames, Setup};
 
@@ -49,6 +49,7 @@ pub(crate) enum Effect {
     /// With the hash of the page at that moment.
     Handover(Handover, Box<PageBytes>),
     LineHandover(LineHandover),
+    Blank(ViewId, Epoch, PageNumber),
     Chunk(Box<CommittedChunk>),
     Enter(View),
     Vcpus(usize),
@@ -175,6 +176,10 @@ impl Host for SimulatedHost {
 
     fn record_line_handover(&self, handover: LineHandover) {
         self.effects.lock().push(Effect::LineHandover(handover));
+    }
+
+    fn record_blank(&self, view: ViewId, epoch: Epoch, page: PageNumber) {
+        self.effects.lock().push(Effect::Blank(view, epoch, page));
     }
 
     fn replays_chunks(&self) -> bool {

@@ -19,8 +19,11 @@ use crate::pairs::Pair;
 
 const GUEST_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/guest.bin"));
 const SWEEPING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/sweeping.bin"));
+const CLEARING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/clearing.bin"));
 const SCATTERING_CODE: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/scattering.bin"));
 const SLAB_PAGES: u32 = 4;
+/// As in `guest.c`.
+const CLEARED_PAGES: u32 = 96;
 const ROOMY_BUDGET_PAGES: u32 = 4096;
 
 /// The kind of a run. Its seed chooses the rest.
@@ -79,6 +82,8 @@ pub enum Work {
     ContendedSweeping,
     /// As `mixed`, with a program that counts at random in a table, which reaches scouts.
     Scattering,
+    /// As `mixed`, with new memory that is cleared and now and then written, which reaches leases.
+    Clearing,
     /// The threads of one program share locks and counters in user mode, with paging, which reaches chunks.
     Threads,
 }
@@ -172,7 +177,11 @@ impl Scenario {
         };
         let vcpus = rng.random_range(2..=10);
         let shared_pages = rng.random_range(9..=100);
-        let fixed_pages = if work == Work::Threads { threads::FIXED_PAGES } else { 2 };
+        let fixed_pages = match work {
+            Work::Threads => threads::FIXED_PAGES,
+            Work::Clearing => 2 + CLEARED_PAGES,
+            _ => 2,
+        };
         let ram_pages = (fixed_pages + u32::from(vcpus) + shared_pages).max(nodes * SLAB_PAGES);
         let shape = Shape {
             vcpus,
@@ -200,6 +209,7 @@ impl Scenario {
             Work::Mixed | Work::Contended => GUEST_CODE,
             Work::Sweeping | Work::ContendedSweeping => SWEEPING_CODE,
             Work::Scattering => SCATTERING_CODE,
+            Work::Clearing => CLEARING_CODE,
             Work::Threads => threads::kernel(),
         };
         let plan = [rng.random(), vcpus.into(), shared_pages.into(), steps, longest_sleep, contends.into()];

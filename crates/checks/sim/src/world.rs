@@ -235,6 +235,10 @@ impl World {
                     self.coverage.word_handovers += u64::from(handover.word.is_some());
                     self.ledger.check_line(id, &handover)?;
                 }
+                Effect::Blank(view, epoch, page) => {
+                    self.coverage.skipped_clears += 1;
+                    self.ledger.check_blank(id, view, epoch, page)?;
+                }
                 Effect::Chunk(chunk) => {
                     self.coverage.chunks += 1;
                     self.coverage.near_chunks += u64::from(chunk.near.iter().any(|it| it.before != it.after));

@@ -42,6 +42,12 @@ pub trait Bus {
         true
     }
 
+    /// Whether a page that is about to be cleared holds only zeros, and cannot be written until this is next asked or the run ends.
+    /// The hart then skips its stores of zeros there. With no answer, it misses the page.
+    fn is_blank(&mut self, _page: PageNumber) -> Option<bool> {
+        Some(false)
+    }
+
     /// Asks to run translated code from a page that the hart may read. Nothing may write the page from then
     /// on, until the hart's TLB has been told to forget it wholly. A bus that cannot promise that yet says
     /// no, and the page is interpreted.

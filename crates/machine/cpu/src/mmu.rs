@@ -176,6 +176,18 @@ impl<'a> Mmu<'a> {
         block.ok_or(Exception::AccessFault(Purpose::Store, address).into())
     }
 
+    /// Whether a store of zeros at an address is allowed, and [can be skipped](Bus::is_blank).
+    pub fn is_blank(&mut self, address: u64) -> Result<bool, Obstacle> {
+        if self.tlb.is_speculating() || self.hit(address, 1, Purpose::Store).is_some() {
+            return Ok(false);
+        }
+        let page = PageNumber::containing(self.translate(address, Purpose::Store)?.base);
+        let is_blank = page
+            .map_or(Ok(false), |page| self.bus.is_blank(page).ok_or(Obstacle::Miss(page, Access::Write)))?;
+        self.tlb.blank_page = is_blank.then_some(address - offset_of(address) as u64);
+        Ok(is_blank)
+    }
+
     /// The frame to fetch an address from, and the physical address of its page.
     #[inline]
     pub fn code(&mut self, address: u64) -> Result<(Frame, u64), Obstacle> {

@@ -26,6 +26,8 @@ pub(crate) const SPARE_POINTERS: usize = 3;
 pub(crate) const DATA_BIAS: usize = PAGE_BYTES.ilog2() as usize;
 /// No LR can use an odd address.
 pub(crate) const UNRESERVED: u64 = 1;
+/// No page starts at one either.
+const NO_PAGE: u64 = 1;
 /// Added to the address of an LR or an SC that has found a line. Until the guest's next fence, a window and a leaf may
 /// lead one address to different words, so an SC matches only an LR that went the same way.
 pub(crate) const BY_LINE: u64 = 2;
@@ -60,6 +62,8 @@ pub(crate) struct Context<'a> {
     until_sample: u32,
     /// It is zeros unless the hart is running ahead, and then the leaves are.
     buffer: Buffer,
+    /// The virtual page in which the last errand has skipped a store of zeros. Others there are skipped too.
+    blank_page: u64,
     /// The virtual address of an LR, if translated code has run it since the hart was last exact.
     reserved: u64,
     data: usize,
@@ -106,6 +110,7 @@ pub(crate) mod at {
     pub const UNTIL_SAMPLE: i32 = field(offset_of!(Context, until_sample));
     pub const BUFFER: i32 = field(offset_of!(Context, buffer.slots));
     pub const FREES_LOCKS: i32 = field(offset_of!(Context, buffer.frees_locks));
+    pub const BLANK_PAGE: i32 = field(offset_of!(Context, blank_page));
     pub const RESERVED: i32 = field(offset_of!(Context, reserved));
     pub const DATA: i32 = field(offset_of!(Context, data));
     pub const POINTERS: i32 = field(offset_of!(Context, pointers));
@@ -185,6 +190,7 @@ impl Context<'_> {
             is_user: false,
             is_float_lent: false,
             old_mxcsr: 0,
+            blank_page: NO_PAGE,
             reserved: UNRESERVED,
             data: 0,
             pointers: [0; _],
@@ -218,6 +224,9 @@ impl Context<'_> {
         let budget = allowance.min(QUANTUM_INSTRUCTIONS);
         (self.horizon, self.end) = (retired + budget, retired.saturating_add(allowance));
         (self.page, self.attention) = (self.hart.pc & !(PAGE_BYTES as u64 - 1), attention);
+        // What an earlier instruction has found may be of another run, or another address space.
+        self.tlb.take_blank_page();
+        self.blank_page = NO_PAGE;
         self.refresh();
         type Enter = unsafe extern "sysv64" fn(*mut Context, usize, u64) -> Departure;
         // SAFETY: the stub has this signature, and translated code touches only the context, its own stack,
@@ -242,6 +251,7 @@ impl Context<'_> {
             return false;
         }
         self.refresh();
+        self.blank_page = self.tlb.take_blank_page().unwrap_or(NO_PAGE);
         if wants_float && self.hart.is_float_ordinary() {
             self.is_float_lent = true;
             clear_host_flags();

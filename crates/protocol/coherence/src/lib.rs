@@ -12,16 +12,19 @@
 //! At the end of an epoch a holder may also *write back* a copy and keep it, which the directory does not see.
 //!
 //! A page may instead be served by the line, which two more state machines see to: [`LineDirectory`] and [`LineHolder`].
+//! [`Leases`] let a node clear blank memory without holding it.
 //!
 //! All rely on one thing: messages about a page between two nodes arrive in the order in which they were made.
 
 mod directory;
 mod eviction;
+mod leases;
 mod lines;
 mod page_cache;
 mod page_map;
 
 pub use directory::{BY_CHUNKS, Directory, HomeAction};
+pub use leases::{Extent, LeaseAction, LeaseMessage, Leases};
 pub use lines::{
     BY_LINES, HolderId, LineAction, LineDirectory, LineHolder, LineHolderAction, LineRequest, Need, Ways,
 };

@@ -137,6 +137,8 @@ pub trait Host: Send + Sync {
     fn record_line_handover(&self, _handover: LineHandover) {}
     /// This home's chunks have gained the right to write a page, or have lost it. One with no frame is zero.
     fn record_far_page(&self, _: (ViewId, Epoch), _: PageNumber, _: Option<Access>, _: Option<Frame>) {}
+    /// A vCPU has skipped a store of zeros to a page, which must be blank, and which nobody may be writing.
+    fn record_blank(&self, _: ViewId, _: Epoch, _: PageNumber) {}
     /// Whether anybody replays chunks. They are reported only then, since each report copies pages.
     fn replays_chunks(&self) -> bool {
         false

@@ -62,6 +62,8 @@ pub(crate) enum Message<'a> {
     CreditWanted,
     /// The answer, in pages.
     Credit(u16),
+    /// About the extent that starts at this page.
+    Lease(PageNumber, spanvm_coherence::LeaseMessage),
     Vcpu(VcpuMessage),
     /// About this vCPU's delegation to a page.
     Delegation(VcpuId, PageNumber, Step),
@@ -184,7 +186,7 @@ impl Message<'_> {
             Self::Report(_) | Self::Staged | Self::Committed(_) => Lane::Urgent,
             Self::Marked(..) | Self::MarkersDue(..) => Lane::Urgent,
             Self::Delegation(_, _, Step::Return(_) | Step::Recall | Step::RunBoosted(_)) => Lane::Urgent,
-            Self::Coherence(..) | Self::Delegation(..) => Lane::Pages,
+            Self::Coherence(..) | Self::Lease(..) | Self::Delegation(..) => Lane::Pages,
             Self::Checkpoint(..) | Self::Arrival(..) | Self::Restore(..) => Lane::Bulk,
             Self::Hint(Hint::WorkingSet(_)) => Lane::Bulk,
             Self::Hint(_) | Self::Turn(_) => Lane::Urgent,

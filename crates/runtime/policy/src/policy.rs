@@ -138,6 +138,8 @@ pub enum Advice {
     TimeSlice,
     /// Run the next few instructions at the page's home. If they cannot travel, request the page.
     Delegate(Access),
+    /// Wait to hear whether the page is blank, since the instruction only clears it.
+    AwaitLease,
 }
 
 /// How to find the misses that come after one that is being waited for.

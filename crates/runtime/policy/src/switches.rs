@@ -45,6 +45,7 @@ heuristics! {
     Compression "compression" "Cold copies are compressed before they are evicted",
     WorkingSet "working-set" "On a slow link, the working set follows the vCPUs",
     Refetch "refetch" "A new view requests the busiest copies of the last",
+    Leases "leases" "A node that clears blank memory takes a lease on its extent, and skips the stores",
     ShedFrames "shed-frames" "A new home page that holds only zeros gives its frame back",
     LoadControl "load-control" "When the cache thrashes, each worker prefers one vCPU",
     Quantum "quantum" "A vCPU that runs a program keeps its core for many slices",

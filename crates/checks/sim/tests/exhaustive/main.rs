@@ -4,6 +4,7 @@
 
 mod chunks;
 mod directory;
+mod leases;
 mod lines;
 mod printed;
 mod recovery;

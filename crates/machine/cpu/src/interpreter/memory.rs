@@ -67,8 +67,10 @@ impl Stretch<'_> {
         if self.hart.privilege == Privilege::User && !self.hart.csrs.lets_user_zero_blocks() {
             return Err(Stop::Illegal);
         }
-        let Spot { frame, offset, .. } = self.mmu.writable(self.hart.get(rs1), CACHE_BLOCK_BYTES)?;
-        (0..CACHE_BLOCK_BYTES / 8).for_each(|word| frame.store::<8>(offset + 8 * word, 0));
+        if !self.mmu.is_blank(self.hart.get(rs1))? {
+            let Spot { frame, offset, .. } = self.mmu.writable(self.hart.get(rs1), CACHE_BLOCK_BYTES)?;
+            (0..CACHE_BLOCK_BYTES / 8).for_each(|word| frame.store::<8>(offset + 8 * word, 0));
+        }
         self.hart.end_reservation();
         Ok(())
     }

@@ -65,6 +65,8 @@ pub struct Tlb {
     /// A runahead's, while that runs with this TLB.
     speculation: Option<Box<Speculation>>,
     frees_locks: bool,
+    /// The virtual page in which a store of zeros was last skipped.
+    pub(crate) blank_page: Option<u64>,
 }
 
 /// Whose pages a hart's loads and stores reach.
@@ -103,6 +105,11 @@ impl Tlb {
     /// No table is ever larger.
     pub const MOST_ENTRIES: usize = 1 << 20;
 
+    /// The virtual page in which the hart has [skipped](crate::Bus::is_blank) a store of zeros since the last call, if it has.
+    pub fn take_blank_page(&mut self) -> Option<u64> {
+        self.blank_page.take()
+    }
+
     /// The most that the leaves and the windows for data take besides, in a TLB that can grow to so many entries.
     pub fn window_bytes(most_entries: usize) -> usize {
         most_patches(most_entries).iter().sum::<usize>() * window::PATCH_BYTES + leaves::MOST_BYTES
@@ -127,6 +134,7 @@ impl Tlb {
             code_generation: 0,
             speculation: None,
             frees_locks: false,
+            blank_page: None,
         }
     }
 

@@ -220,10 +220,18 @@ impl Emitter<'_> {
         const BYTES: i32 = spanvm_cpu::CACHE_BLOCK_BYTES as i32;
         self.require_supervisor(op);
         self.copy(RDX, rs1);
-        x64!(self.ops; and rdx, -BYTES);
+        let done = self.ops.new_dynamic_label();
+        x64!(self.ops
+            ; mov rax, rdx
+            ; and rax, -(PAGE_BYTES as i32)
+            ; cmp rax, [rbp + at::BLANK_PAGE]
+            ; je =>done
+            ; and rdx, -BYTES
+        );
         self.look_up(op, BYTES, true);
         x64!(self.ops; vpxor xmm0, xmm0, xmm0);
         (0..BYTES).step_by(16).for_each(|offset| x64!(self.ops; vmovdqa [BYTE rdx + offset as i8], xmm0));
+        x64!(self.ops; =>done);
     }
 }
 

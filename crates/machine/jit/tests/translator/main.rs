@@ -1,5 +1,6 @@
 //! The translator against the interpreter, which has been checked against QEMU.
 
+mod blank;
 mod chunks;
 mod fences;
 mod hostile;

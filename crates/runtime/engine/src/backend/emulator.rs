@@ -288,7 +288,7 @@ impl<M: GuestMemory> Core<'_, M> {
                     memory.delegate(page, delegation, cpu);
                 }
             }
-            Advice::Chunk => return access,
+            Advice::Chunk | Advice::AwaitLease => return access,
             Advice::FetchPage(_) | Advice::TimeSlice => {}
         }
         // The page will be pinned, and the instruction must be the next to run.
@@ -397,6 +397,10 @@ impl<M: GuestMemory> Bus for MemoryBus<'_, M> {
 
     fn is_rented(&self, page: PageNumber) -> bool {
         self.memory.is_rented(page)
+    }
+
+    fn is_blank(&mut self, page: PageNumber) -> Option<bool> {
+        self.memory.is_blank(page)
     }
 
     fn may_write(&self, page: PageNumber) -> bool {

@@ -143,6 +143,9 @@ pub(crate) trait GuestMemory {
     /// The same for a page that code is translated from, which must not change until then.
     fn seal(&mut self, page: PageNumber, tlb: TlbId) -> Option<Frame>;
 
+    /// As [`Bus::is_blank`](spanvm_cpu::Bus::is_blank).
+    fn is_blank(&mut self, page: PageNumber) -> Option<bool>;
+
     /// The TLB has given up a page that was revoked while it was in use.
     fn handle_revoked(&mut self, page: PageNumber);
 

@@ -123,6 +123,7 @@ impl Dispatcher {
                 Ok(())
             }
             Message::Credit(pages) => self.memory.handle_credit(from, pages),
+            Message::Lease(page, message) => self.memory(|memory| memory.handle_lease(from, page, message)),
             Message::Vcpu(message) => self.receive(crossing, message),
             Message::Delegation(vcpu, page, step) => self.handle_delegation(from, crossing, vcpu, page, step),
             // A move ends every TLB, and so all fences. The device accesses that they waited for have crossed the cut,

@@ -4,14 +4,14 @@ use spanvm_coherence::TlbId;
 use spanvm_cpu::{Delegation, Exit, Hart, Lookup, Want};
 use spanvm_memory::Frame;
 use spanvm_policy::compression::TEMPORARY_FRAMES_PER_SLICE;
-use spanvm_policy::{Advice, Conflicts, Cpu, Effort, Ending, HEADWAY_INSTRUCTIONS, History, Miss};
+use spanvm_policy::{Advice, Conflicts, Cpu, Effort, Ending, HEADWAY_INSTRUCTIONS, Heuristic, History, Miss};
 use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
 use super::chunk::{Chunks, Pause};
 use super::{Dispatcher, Worked, Worker, prefetch, turns};
 use crate::backend::{Ahead, Backend, Depth, GuestMemory, Lead, Run, Stop};
-use crate::memory::{Requester, TemporaryFrames, WantedLines};
+use crate::memory::{LeaseUse, Requester, TemporaryFrames, WantedLines};
 use crate::probe::Clues;
 use crate::scheduler::Rank;
 use crate::scouts::Next;
@@ -70,9 +70,14 @@ impl Slice<'_> {
             (cpu.retired.wrapping_sub(before.retired), stop.ahead.as_ref().map_or(0, |it| it.instructions));
         guest.node.count(Count::RunaheadInstructions, ahead);
         self.account(&stop, cpu, retired, retired + ahead);
-        self.update_pins(exit, cpu, missed_line.is_some() || stop.ahead.is_some() || awaits_scout);
+        let awaits_lease = advice == Some(Advice::AwaitLease);
+        self.update_pins(
+            exit,
+            cpu,
+            missed_line.is_some() || stop.ahead.is_some() || awaits_scout || awaits_lease,
+        );
         let awaited = match (exit, missed_line) {
-            _ if awaits_scout => {
+            _ if awaits_scout || awaits_lease => {
                 self.state.park(Wait::Lines);
                 None
             }
@@ -154,9 +159,10 @@ impl Slice<'_> {
             awaits_scout: false,
             written_pages: 0,
             own_grants: 0,
+            lease: LeaseUse::default(),
         };
         let stop = node.cpus.run(run, &mut memory);
-        let SliceMemory { advice, awaits_scout, written_pages, .. } = memory;
+        let SliceMemory { advice, awaits_scout, written_pages, mut lease, .. } = memory;
         if let Some(page) = memory.delegated_to {
             self.state.park(Wait::Delegation { page, is_recalled: false });
         }
@@ -169,6 +175,7 @@ impl Slice<'_> {
         }
         guest.memory(|memory| {
             lines.inspect(|_| memory.return_lines(id));
+            memory.end_lease_use(&mut lease);
             memory.return_temporary_frames(&mut self.worker.temporary_frames);
         });
         (stop, advice, awaits_scout)
@@ -272,6 +279,7 @@ struct SliceMemory<'a> {
     awaits_scout: bool,
     written_pages: u32,
     own_grants: u32,
+    lease: LeaseUse,
 }
 
 impl GuestMemory for SliceMemory<'_> {
@@ -295,6 +303,17 @@ impl GuestMemory for SliceMemory<'_> {
         self.guest.memory(|memory| memory.seal(page, tlb))
     }
 
+    fn is_blank(&mut self, page: PageNumber) -> Option<bool> {
+        let (guest, node) = (self.guest, &self.guest.node);
+        if !node.is_ram(page) || !node.policy.uses(Heuristic::Leases) {
+            return Some(false);
+        }
+        let is_blank =
+            guest.memory(|memory| memory.is_blank(page, guest.vcpus.id_in(self.slot), &mut self.lease));
+        self.advice = is_blank.is_none().then_some(Advice::AwaitLease);
+        is_blank
+    }
+
     fn handle_revoked(&mut self, page: PageNumber) {
         self.guest.memory(|memory| memory.handle_revoked(page));
     }
@@ -304,6 +323,9 @@ impl GuestMemory for SliceMemory<'_> {
     }
 
     fn handle_miss(&mut self, mut miss: Miss) -> Advice {
+        if self.advice == Some(Advice::AwaitLease) {
+            return Advice::AwaitLease;
+        }
         if let Some(conflicts) = &mut self.conflicts {
             miss.line.take_if(|_| conflicts.falls_back(miss.cpu.retired));
         }

@@ -1,7 +1,9 @@
 //! The home's half of a shard: the directory, and the store of pages with their undo and parity.
 //!
 //! A request reaches the directory only once its page exists, which after a loss means that it has been rebuilt, and only
-//! once the epoch has room for the page's undo, if it is to be written.
+//! once the epoch has room for the page's undo and no node has a lease on it, if it is to be written.
+
+use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use spanvm_coherence::{
@@ -17,6 +19,7 @@ use spanvm_protection::{self as protection, HomeStore, Piece, StagedShard};
 use spanvm_units::{Access, Epoch, LineNumber, NodeId, PageNumber, Words};
 
 use super::LINES_PER_WRITTEN_PAGE;
+use super::extents::Extents;
 use super::line_batch::{Record, ZEROS};
 use super::undo_budget::UndoBudget;
 use crate::node::LocalNode;
@@ -26,8 +29,9 @@ pub(super) struct Home {
     directory: Directory,
     lines: LineDirectory,
     store: HomeStore,
-    /// Requests for pages that are being rebuilt.
-    awaiting_rebuild: FxHashMap<PageNumber, Vec<(NodeId, Request)>>,
+    extents: Arc<Extents>,
+    /// Requests for pages that are being rebuilt, or whose leases are being recalled.
+    deferred: FxHashMap<PageNumber, Vec<(NodeId, Request)>>,
     /// The pages that this epoch has room to change.
     reserved: FxHashSet<PageNumber>,
     /// Requests to write for which this epoch has no room.
@@ -45,9 +49,8 @@ pub(super) struct Home {
 
 /// Coherence.
 impl Home {
-    pub fn new(me: NodeId, store: HomeStore) -> Self {
-        let (awaiting_rebuild, reserved, awaiting_cut, new_pages, actions, store_actions) =
-            Default::default();
+    pub fn new(me: NodeId, store: HomeStore, extents: Arc<Extents>) -> Self {
+        let (deferred, reserved, awaiting_cut, new_pages, actions, store_actions) = Default::default();
         let (directory, (lines, lines_awaiting_cut, line_actions)) = (Directory::new(me), Default::default());
         Self {
             directory,
@@ -56,7 +59,8 @@ impl Home {
             line_actions,
             uncharged_lines: 0,
             store,
-            awaiting_rebuild,
+            extents,
+            deferred,
             reserved,
             awaiting_cut,
             new_pages,
@@ -77,8 +81,10 @@ impl Home {
             node.policy.on_urgent_miss(page);
         }
         if self.store.is_lost(page) {
-            self.awaiting_rebuild.entry(page).or_default().push((from, request));
+            self.deferred.entry(page).or_default().push((from, request));
             self.store.demand(page, &mut self.store_actions);
+        } else if request.access == Access::Write && !self.extents.handle_write(node, page) {
+            self.deferred.entry(page).or_default().push((from, request));
         } else if request.access == Access::Write
             && ![BY_LINES, BY_CHUNKS].contains(&from)
             && !self.reserve_undo(node, undo, page, request.claim)
@@ -88,6 +94,13 @@ impl Home {
             self.directory.handle_request(page, from, request.access, &mut self.actions)?;
         }
         Ok(())
+    }
+
+    /// A page has been rebuilt, or the leases on it have come back.
+    pub fn serve_deferred(&mut self, node: &LocalNode, undo: &UndoBudget, page: PageNumber) {
+        for (from, request) in self.deferred.remove(&page).unwrap_or_default() {
+            report_if_refused(from, self.handle_request(node, undo, page, from, request));
+        }
     }
 
     /// A request that waits for room may have been a guess, which a vCPU has come to need.
@@ -389,11 +402,7 @@ impl Home {
                     node.count(Count::RepairBytesSent, message.repair_bytes());
                     node.send(to, Message::Store(page, message))
                 }
-                protection::Action::Found(page) => {
-                    for (from, request) in self.awaiting_rebuild.remove(&page).unwrap_or_default() {
-                        report_if_refused(from, self.handle_request(node, undo, page, from, request));
-                    }
-                }
+                protection::Action::Found(page) => self.serve_deferred(node, undo, page),
             }
         }
     }

@@ -12,6 +12,7 @@ mod compression;
 mod credit;
 mod deferred_free;
 mod delegation;
+mod extents;
 mod far;
 mod home;
 mod line_batch;
@@ -43,6 +44,8 @@ pub(crate) use self::compression::TemporaryFrames;
 use self::credit::Credits;
 pub(crate) use self::deferred_free::DeferredFree;
 use self::delegation::WaitQueues;
+use self::extents::Extents;
+pub(crate) use self::extents::LeaseUse;
 use self::far::Far;
 use self::line_post::LinePost;
 use self::lines::Lines;
@@ -88,7 +91,7 @@ pub(crate) enum Requester {
 pub(crate) enum Wake {
     /// The page is pinned until its requester unpins it.
     Page(Requester, PageNumber),
-    /// Every line that this vCPU has asked for has come. It may have left the node since.
+    /// Every line that this vCPU has asked for has come, or the answer about a lease. It may have left the node since.
     Lines(VcpuId),
     /// A batch of lines waits for the end of this vCPU's run.
     Inbox(VcpuId),
@@ -143,12 +146,14 @@ impl Memory {
         let shards = lasting.shards();
         // Copies also have whatever the rest is not using.
         let least_copies = (working_pages / 4 / shards).max(1);
-        let shard = |store| Mutex::new(Level::Shard, Shard::new(node, store, least_copies));
+        let extents = Arc::new(Extents::new(node));
+        let shard = |store| Mutex::new(Level::Shard, Shard::new(node, store, least_copies, extents.clone()));
         Self {
             shards: lasting.stores.into_iter().map(shard).collect(),
             common: Common {
                 shards,
                 undo: UndoBudget::new(node, pace),
+                extents,
                 credits: Credits::new(&node.view),
                 line_post: LinePost::new(node),
                 far: Far::new(),

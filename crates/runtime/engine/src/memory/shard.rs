@@ -6,6 +6,8 @@
 //! Every page that an epoch wrote reaches its home at the epoch's end, if not before. So a home keeps undo when it
 //! grants itself a write, and when another node returns a page; that message says which epoch wrote it.
 
+use std::sync::Arc;
+
 use spanvm_coherence::{
     BY_CHUNKS, BY_LINES, HolderAction, HolderId, HomeAction, LineAction, Place, Reason, TlbId, Waiter,
 };
@@ -20,6 +22,7 @@ use super::cache::Cache;
 use super::compression::TemporaryFrames;
 use super::credit::Credits;
 use super::delegation::{Delegated, WaitQueues};
+use super::extents::Extents;
 use super::far::Far;
 use super::home::Home;
 use super::line_batch::Record;
@@ -50,6 +53,7 @@ pub(super) struct Shard {
 pub(super) struct Common {
     pub shards: usize,
     pub undo: UndoBudget,
+    pub extents: Arc<Extents>,
     pub credits: Credits,
     pub line_post: LinePost,
     pub far: Far,
@@ -67,11 +71,11 @@ pub(super) struct OpenShard<'a> {
 }
 
 impl Shard {
-    pub fn new(node: &LocalNode, store: HomeStore, least_copies: usize) -> Self {
+    pub fn new(node: &LocalNode, store: HomeStore, least_copies: usize, extents: Arc<Extents>) -> Self {
         Self {
             epoch: node.epoch,
             commits: 0,
-            home: Home::new(node.id, store),
+            home: Home::new(node.id, store, extents),
             cache: Cache::new(least_copies),
         }
     }
@@ -374,7 +378,13 @@ impl OpenShard<'_> {
             home if home == node.id => {
                 self.home.handle_request(node, &self.common.undo, page, home, request).expect(OWN_MESSAGE)
             }
-            home => self.tell(home, page, Coherence::Request(request), true),
+            home => {
+                if access == Access::Write {
+                    // Its lease goes back ahead of the request, which spares the home a recall.
+                    self.common.extents.handle_write(node, page);
+                }
+                self.tell(home, page, Coherence::Request(request), true)
+            }
         }
     }
 
