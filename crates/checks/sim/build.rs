@@ -10,7 +10,8 @@ fn main() {
     build("sweeping.elf", &["-DSWEEPS=1", "guest/guest.c"]);
     build("clearing.elf", &["-DSWEEPS=0", "-DCLEARS", "guest/guest.c"]);
     build("scattering.elf", &["-DSWEEPS=0", "-DSCATTERS", "guest/guest.c"]);
-    build("threads.elf", &["-fno-jump-tables", "guest/threads.c"]);
+    build("threads.elf", &["-DCALLS=0", "-fno-jump-tables", "guest/threads.c"]);
+    build("calling.elf", &["-DCALLS=1", "-fno-jump-tables", "guest/threads.c"]);
     build("rivals.elf", &["guest/rivals.S"]);
 }
 

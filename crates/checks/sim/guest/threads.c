@@ -3,14 +3,16 @@
 // The threads share locks and counters of every kind. Their kernel does the same now and then, and also interrupts them,
 // protects a page and rewrites code under them. A failed check halts the guest with the number of its line.
 //
+// With CALLS it also sends numbered vectors, which must each come once and in order.
+//
 // Page 0 is the kernel, 1 the plan, 2 and 3 the program, and 5 to 7 the page tables. The shared pages begin at 12, and the
 // stacks follow them. The program sees all of that 1 GiB lower. Every fourth page can be near, and the rest are always far.
 
 #include "machine.h"
 
-enum { PAGE = 4096, LINE = 64, MAX_VCPUS = 16, MAX_SHARED = 128, MOST_DEEDS = 24 };
+enum { PAGE = 4096, LINE = 64, MAX_VCPUS = 16, MAX_SHARED = 128, MOST_DEEDS = 24, VECTORS = 8 };
 enum { PLAN_PAGE = 1, ROOT_PAGE = 5, LEAF_PAGE = 7, REWRITTEN_PAGE = 9, PROTECTED_PAGE = 10, KERNEL_PAGE = 11, SHARED_PAGE = 12 };
-enum { PTE_W = 4, LUI_A0 = 0x537, RET = 0x8067 };
+enum { PTE_W = 4, PTE_OF_DEVICES = 0xc7, LUI_A0 = 0x537, RET = 0x8067 };
 
 #define LOWER (1ul << 30)
 #define SATP (8ul << 60 | (RAM / PAGE + ROOT_PAGE))
@@ -36,12 +38,14 @@ struct shared {
 
 struct kernel {
     uint32_t lock, version, tickets, total, finished, checked;
+    uint16_t calls[MAX_VCPUS][MAX_VCPUS];
 };
 
 struct thread {
     uint64_t id, random, vcpus, pages, mark, digest, may_nap;
     uint32_t counted, sent, sized, failed_line;
     uint16_t bytes[MAX_SHARED], across_lines[MAX_SHARED], across_pages[MAX_SHARED];
+    uint16_t calls_taken[MAX_VCPUS];
 };
 
 extern char entry[];
@@ -204,6 +208,14 @@ PROGRAM void burst(struct thread *me) {
     }
 }
 
+// For long enough that a shootdown may come meanwhile.
+PROGRAM void write_protected(struct thread *me) {
+    for (uint64_t left = below(me, 8); left; left--) {
+        ADD(*(volatile uint32_t *)page(PROTECTED_PAGE), 1);
+        count(me, shared(me, left));
+    }
+}
+
 // Calls a function in user mode, with all addresses so much `lower`. An interrupt sets the next tick, which is in `gp`.
 // An odd one grows each time, since without `timer-hold` a vCPU gets nowhere while its misses outlast its ticks.
 // A breakpoint or a store to the protected page waits for an interrupt.
@@ -264,8 +276,31 @@ static void burst_in_bare_mode(struct thread *me, uint64_t tick) {
     __asm__ volatile("csrw satp, %0" : : "r"(SATP) : "memory");
 }
 
+static void call(struct thread *me, uint64_t other) {
+    volatile struct kernel *kernel = page(KERNEL_PAGE);
+    uint32_t sent = kernel->calls[me->id][other]++;
+    *(volatile uint32_t *)(IMSIC + other * PAGE) = 1 + me->id * VECTORS + sent / 2 % VECTORS;
+}
+
+static void take_calls(struct thread *me) {
+    volatile struct kernel *kernel = page(KERNEL_PAGE);
+    // These are the IMSIC's eidelivery, eie0 and eie2.
+    __asm__ volatile("csrw 0x150, %0; csrwi 0x151, 1" : : "r"(0x70));
+    for (uint64_t eie = 0xc0; eie <= 0xc2; eie += 2) __asm__ volatile("csrw 0x150, %0; csrw 0x151, %1" : : "r"(eie), "r"(-1l));
+    for (uint64_t top;;) {
+        __asm__ volatile("csrrw %0, 0x15c, zero" : "=r"(top) : : "memory");
+        if (!top) return;
+        uint64_t vector = (top >> 16) - 1, from = vector / VECTORS;
+        CHECK(vector % VECTORS == me->calls_taken[from] / 2u % VECTORS);
+        CHECK(++me->calls_taken[from] <= kernel->calls[from][me->id]);
+    }
+}
+
 static void step(struct thread *me, uint64_t tick) {
     volatile struct kernel *kernel = page(KERNEL_PAGE);
+    if (CALLS) call(me, below(me, me->vcpus)), take_calls(me);
+    if (CALLS && below(me, 4) == 0) change_under_threads(me, tick);
+    if (CALLS && below(me, 2) == 0) as_program(me, write_protected, LOWER, tick);
     switch (below(me, 16)) {
     case 0: me->may_nap = 0, burst(me), me->may_nap = 1; break;
     case 1: change_under_threads(me, tick); break;
@@ -286,6 +321,8 @@ static void finish(struct thread *me, uint64_t tick) {
     ADD(kernel->total, me->counted);
     ADD(kernel->finished, 1);
     while (kernel->finished < me->vcpus) sleep(4 * tick);
+    for (uint64_t from = 0; CALLS && from < me->vcpus; from++)
+        while (take_calls(me), me->calls_taken[from] < kernel->calls[from][me->id]) sleep(4 * tick);
     uint32_t total = 0;
     for (uint64_t n = 0; n < me->pages; n++) {
         volatile struct shared *it = shared(me, n);
@@ -303,6 +340,7 @@ void run(uint64_t id) {
     me->id = id, me->random = plan->seed + id * 0x9e3779b97f4a7c15ul;
     me->vcpus = plan->vcpus, me->pages = plan->shared_pages, me->may_nap = 1;
     if (id == 0) *(volatile uint64_t *)page(REWRITTEN_PAGE) = (uint64_t)RET << 32 | LUI_A0;
+    if (CALLS && id == 0) *(volatile uint64_t *)page(ROOT_PAGE) = PTE_OF_DEVICES;
     if (id + 1 < plan->vcpus) CHECK(sbi(SBI_HSM, 0, id + 1, (long)entry, 0) == 0);
     __asm__ volatile("csrw sie, %0; csrs sstatus, %1; csrwi scounteren, 7; csrw satp, %2" : : "r"(0x22), "r"(0x2000), "r"(SATP));
 

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 pub use pairs::PAIR_SEEDS;
 pub use scenario::{Cores, Faults, Frames, Setup, Work};
-pub use spanvm_engine::{LineUse, Switches};
+pub use spanvm_engine::{Lending, LineUse, Switches};
 
 /// What went wrong in a run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -91,6 +91,10 @@ pub struct Coverage {
     pub gatherings: u64,
     /// Times that a node was given some vCPUs, but neither all nor as many as the view says.
     pub groupings: u64,
+    /// Times that a hart was lent.
+    pub loans: u64,
+    /// Harts that were lent at a cut.
+    pub crossing_loans: u64,
     /// Delegations to a page's home, by the nodes that lived to the end.
     pub delegations: u64,
     /// Of those, the ones that waited for a word to change.
@@ -173,6 +177,8 @@ impl std::ops::AddAssign for Coverage {
         self.outputs_after_repair += other.outputs_after_repair;
         self.gatherings += other.gatherings;
         self.groupings += other.groupings;
+        self.loans += other.loans;
+        self.crossing_loans += other.crossing_loans;
         self.delegations += other.delegations;
         self.delegation_waits += other.delegation_waits;
         self.crossing_delegations += other.crossing_delegations;

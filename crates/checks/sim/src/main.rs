@@ -6,7 +6,7 @@ use std::thread;
 
 use clap::Parser;
 use parking_lot::Mutex;
-use spanvm_sim::{Coverage, LineUse, Setup, Switches};
+use spanvm_sim::{Coverage, Lending, LineUse, Setup, Switches};
 
 /// Runs whole clusters under a seeded clock, network and faults.
 #[derive(Parser)]
@@ -25,6 +25,9 @@ struct Arguments {
     /// When to fetch single lines: never, adaptive or eager.
     #[arg(long, default_value = "")]
     lines: LineUse,
+    /// Whether to lend harts: never, adaptive or random.
+    #[arg(long, default_value = "")]
+    lending: Lending,
     /// Keep moving the vCPUs to any nodes, as groups might have them.
     #[arg(long)]
     shuffle: bool,
@@ -37,7 +40,9 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, seeds, setup, mut without, lines, shuffle, turns, threads } = Arguments::parse();
+    let Arguments { seed, seeds, setup, mut without, lines, lending, shuffle, turns, threads } =
+        Arguments::parse();
+    without.lending = lending;
     (without.lines, without.shuffles, without.forces_turns) = (lines, shuffle, turns);
     let (next, failures, coverage) = (AtomicU64::new(0), AtomicU64::new(0), Mutex::new(Coverage::default()));
     let run_seeds = || {

@@ -86,6 +86,8 @@ pub enum Work {
     Clearing,
     /// The threads of one program share locks and counters in user mode, with paging, which reaches chunks.
     Threads,
+    /// As `threads`, with numbered interrupts and many shootdowns, which must reach harts that are lent.
+    CallingThreads,
 }
 
 /// How many cores the nodes take themselves to have.
@@ -177,8 +179,10 @@ impl Scenario {
         };
         let vcpus = rng.random_range(2..=10);
         let shared_pages = rng.random_range(9..=100);
+        let has_threads = matches!(work, Work::Threads | Work::CallingThreads);
+        let image = if work == Work::Threads { threads::IMAGE } else { threads::CALLING_IMAGE };
         let fixed_pages = match work {
-            Work::Threads => threads::FIXED_PAGES,
+            _ if has_threads => threads::FIXED_PAGES,
             Work::Clearing => 2 + CLEARED_PAGES,
             _ => 2,
         };
@@ -204,13 +208,13 @@ impl Scenario {
         let steps = rng.random_range(50..=300);
         // The guest sleeps after one step in four, for half of the longest sleep on average.
         let longest_sleep = seconds * GuestTime::TICKS_PER_SECOND * 8 / steps;
-        let contends = matches!(work, Work::Contended | Work::ContendedSweeping | Work::Threads);
+        let contends = has_threads || matches!(work, Work::Contended | Work::ContendedSweeping);
         let code = match work {
             Work::Mixed | Work::Contended => GUEST_CODE,
             Work::Sweeping | Work::ContendedSweeping => SWEEPING_CODE,
             Work::Scattering => SCATTERING_CODE,
             Work::Clearing => CLEARING_CODE,
-            Work::Threads => threads::kernel(),
+            Work::Threads | Work::CallingThreads => threads::kernel(image),
         };
         let plan = [rng.random(), vcpus.into(), shared_pages.into(), steps, longest_sleep, contends.into()];
         let segment = |page, bytes| Segment { address: PageNumber(page).address(), bytes };
@@ -228,8 +232,8 @@ impl Scenario {
         let plan: Vec<u8> =
             plan.into_iter().chain([most_scattered, ticks_grow.into()]).flat_map(u64::to_le_bytes).collect();
         let mut segments = vec![segment(0, code.to_vec()), segment(1, plan)];
-        if work == Work::Threads {
-            segments.extend(threads::program(ram_pages));
+        if has_threads {
+            segments.extend(threads::program(image, ram_pages));
         }
         Self {
             setup,

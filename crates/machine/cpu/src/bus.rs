@@ -72,14 +72,19 @@ pub trait Bus {
     /// The hart has fenced these translations in the TLB that it runs with, which may not be its only one.
     fn note_fence(&mut self, _range: Option<Range<u64>>, _asid: Option<u16>) {}
 
+    /// A handler has returned to user mode. Says whether the run should end there, with [`Exit::Limit`].
+    fn note_return_to_program(&mut self) -> bool {
+        false
+    }
+
     /// Whether frames may be stand-ins, because nothing that the hart does will count. It then ends its run at an
     /// exception, with [`Exit::Idle`].
     fn is_rehearsal(&self) -> bool {
         false
     }
 
-    /// Whether what a hart does in user mode may be undone. Its run then ends with [`Exit::Idle`] before any instruction
-    /// that would trap, reach a device or read a counter.
+    /// Whether what a hart does in user mode may be undone, or is done away from its kernel. Its run then ends with
+    /// [`Exit::Idle`] before any instruction that would trap, reach a device or read a counter.
     fn is_tentative(&self) -> bool {
         false
     }

@@ -139,6 +139,19 @@ impl Hart {
         Self { interrupts: InterruptController::default(), csrs, ..*self }
     }
 
+    /// The same, but it can still [tell](Self::poll_timer) when this hart's timer would interrupt it.
+    pub fn for_loan(&self) -> Self {
+        let mut copy = self.without_interrupts();
+        copy.csrs.stimecmp = self.timer_deadline().unwrap_or(Csrs::NEVER);
+        copy
+    }
+
+    /// Whether the timer's line is raised by now.
+    pub fn poll_timer(&mut self, now: GuestTime) -> bool {
+        self.observe_time(now);
+        self.csrs.timer_pending
+    }
+
     /// Whether such a copy may run on a [tentative](crate::Bus::is_tentative) bus. With no translation, its loads would find
     /// in the TLB the page tables that it has walked before, and the bus would not hear of them.
     pub fn may_be_tentative(&self) -> bool {

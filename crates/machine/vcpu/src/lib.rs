@@ -16,5 +16,5 @@ mod vcpu;
 pub use fences::Fences;
 pub use message::{Part, Payload, VcpuMessage};
 pub use room::most_queued_runs;
-pub use shared_tlb::{FenceClock, Fenced, Serial, TlbLedger};
+pub use shared_tlb::{FenceClock, Fenced, Forgotten, Serial, TlbLedger};
 pub use vcpu::{Action, Vcpu};

@@ -82,12 +82,17 @@ pub struct Fenced {
     recent: VecDeque<Fence>,
     count: u64,
     heard: Vec<u64>,
+    /// The same for the node that borrows its hart.
+    told: u64,
     /// The spaces that it has been in, the most recent first, and whether it is still in that.
     visits: VecDeque<Visits>,
     is_in_first: bool,
     /// When it last gave a TLB back.
     stopped_at: Moment,
 }
+
+/// The addresses and the address space of a fence. `None` stands for all.
+pub type Forgotten = (Option<Range<u64>>, Option<u16>);
 
 struct Fence {
     range: Option<Range<u64>>,
@@ -204,7 +209,22 @@ impl Fenced {
     /// A vCPU that has not run since its `satp` changed may be taken to have changed it only now.
     fn leave_unless_in(&mut self, satp: Satp, clock: &FenceClock) {
         if self.is_in_first && self.visits[0].satp != satp {
-            (self.visits[0].left_at, self.is_in_first) = (clock.tick(), false);
+            self.leave(clock);
+        }
+    }
+
+    /// The vCPU may be in any address space, until it next has a TLB of this node.
+    pub fn leave(&mut self, clock: &FenceClock) {
+        if std::mem::take(&mut self.is_in_first) {
+            self.visits[0].left_at = clock.tick();
+        }
+    }
+
+    /// What the vCPU has fenced since this was last asked, for another node's TLBs.
+    pub fn take_untold(&mut self) -> Vec<Forgotten> {
+        match (self.count - std::mem::replace(&mut self.told, self.count)) as usize {
+            news if news > KEPT_FENCES => vec![(None, None)],
+            news => self.recent.range(..news).map(|fence| (fence.range.clone(), fence.asid)).collect(),
         }
     }
 

@@ -69,6 +69,17 @@ impl Vcpu {
         self.activity = Activity::Running;
     }
 
+    /// Makes it the stand-in for a vCPU on another node, whose program it runs.
+    pub fn borrow(&mut self, hart: Hart) {
+        (self.hart, self.activity) = (hart, Activity::Running);
+        self.hart.retry();
+    }
+
+    /// Whether it is neither stopped nor idle, and awaits no answer.
+    pub fn is_running(&self) -> bool {
+        self.activity == Activity::Running
+    }
+
     /// Whether it has instructions to run. The clock is read only if it is idle.
     pub fn poll_runnable(&mut self, now: impl FnOnce() -> GuestTime) -> bool {
         // A `wfi` may end for no reason, and the PLIC tells no more until this vCPU has run and sent a receipt.

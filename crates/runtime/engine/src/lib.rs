@@ -38,5 +38,5 @@ pub use dispatch::{BootSpec, Share, ShareCursor, Worked, Worker};
 pub use engine::{Engine, ViewEnded};
 pub use host::{CommittedChunk, Handover, Host, LineHandover, NearPage, Translation};
 pub use probe::Recording;
-pub use spanvm_policy::{Heuristic, LineUse, Switches};
+pub use spanvm_policy::{Heuristic, Lending, LineUse, Switches};
 pub use status::{Counters, Rollback, Status};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use spanvm_membership::View;
-use spanvm_policy::{Grain, Hosts, Placement, Policy};
+use spanvm_policy::{Crowd, Grain, Hosts, Placement, Policy};
 use spanvm_profile::Count;
 use spanvm_units::{
     Access, Epoch, GuestTime, Lane, LineNumber, NodeId, PAGE_BYTES, PAGE_LINES, PEEKED_PER_OWNED_LINE,
@@ -35,6 +35,9 @@ pub(crate) struct LocalNode {
     pub cpus: Cpus,
     pub policy: Policy,
     placement: Placement,
+    /// The node that has every vCPU and lends their harts, if one does.
+    lender: Option<NodeId>,
+    pub crowd: Crowd,
     /// Unless the vCPUs are gathered, or are where the view has them.
     grouped_hosts: Option<Hosts>,
     /// The first epoch in which the vCPUs have been where they are.
@@ -78,6 +81,8 @@ impl LocalNode {
             cpus: Cpus::new(&cx, &view, vcpus),
             policy,
             placement: None,
+            lender: None,
+            crowd: Crowd::default(),
             grouped_hosts: None,
             moved_in: Epoch(0),
             unmarked: is_large.then(|| view.peers_of(id).map(|peer| (peer, Default::default())).collect()),
@@ -163,9 +168,28 @@ impl LocalNode {
         self.placement == Some(self.id)
     }
 
+    /// The node that has every vCPU, if one has.
+    pub fn kernel_node(&self) -> Option<NodeId> {
+        self.lender.or(self.placement)
+    }
+
+    /// Whether no other node runs a hart just now.
+    pub fn runs_alone(&self) -> bool {
+        self.kernel_node() == Some(self.id) && !self.crowd.has_lent()
+    }
+
+    pub fn is_borrower(&self) -> bool {
+        self.lender.is_some_and(|lender| lender != self.id)
+    }
+
+    /// Where a hart goes from here, while harts are lent. That is this node itself for one that never leaves.
+    pub fn loan_peer(&self, vcpu: VcpuId) -> Option<NodeId> {
+        self.lender.map(|lender| if lender == self.id { self.view.host_of(vcpu) } else { lender })
+    }
+
     pub fn host_of(&self, vcpu: VcpuId) -> NodeId {
         let grouped = || Some(self.grouped_hosts.as_ref()?[vcpu.index()]);
-        self.placement.or_else(grouped).unwrap_or_else(|| self.view.host_of(vcpu))
+        self.kernel_node().or_else(grouped).unwrap_or_else(|| self.view.host_of(vcpu))
     }
 
     pub fn node_of(&self, part: Part) -> NodeId {
@@ -175,22 +199,28 @@ impl LocalNode {
         }
     }
 
-    /// The vCPUs that this node runs, in order.
+    /// The vCPUs that this node runs or may borrow, in order.
     pub fn vcpus(&self) -> impl Iterator<Item = VcpuId> {
-        (0..self.view.shape.vcpus).map(VcpuId).filter(|&vcpu| self.host_of(vcpu) == self.id)
+        let host = |vcpu| if self.is_borrower() { self.view.host_of(vcpu) } else { self.host_of(vcpu) };
+        (0..self.view.shape.vcpus).map(VcpuId).filter(move |&vcpu| host(vcpu) == self.id)
     }
 
     /// Whether the next cut moves the vCPUs.
     pub fn is_move_due(&self) -> bool {
         let (placement, hosts) = self.policy.placer.next();
-        placement != self.placement || hosts != self.grouped_hosts
+        placement != self.placement
+            || hosts != self.grouped_hosts
+            || self.policy.placer.next_lender() != self.lender
     }
 
     /// Makes that move, at the start of an epoch. It ends every task and every TLB.
     pub fn move_vcpus(&mut self) {
         let was_gathered = self.is_gathered();
         ((self.placement, self.grouped_hosts), self.moved_in) = (self.policy.placer.next(), self.epoch);
-        tracing::debug!(gathered_on = ?self.placement, "the vCPUs move in epoch {}", self.epoch);
+        self.lender = self.policy.placer.next_lender();
+        let cores = if self.cx.host.may_gather() { self.cx.host.cores() } else { 0 };
+        self.crowd = Crowd::new(self.cx.switches.lending, cores);
+        tracing::debug!(gathered_on = ?self.placement, lender = ?self.lender, "the vCPUs move in epoch {}", self.epoch);
         self.count(Count::Groupings, self.grouped_hosts.is_some().into());
         self.count(Count::Gatherings, self.is_gathered_here().into());
         let vcpus = self.vcpus().count();

@@ -17,6 +17,7 @@ use spanvm_vcpu::{Part, VcpuMessage};
 
 use crate::chunker::{Answer, Ask};
 use crate::scouts::{ScoutMessage, Trip};
+use crate::vcpus::LoanStep;
 
 /// A checkpoint can be larger than any frame, so it travels in pieces of this size.
 pub(crate) const PIECE_BYTES: usize = 32 << 10;
@@ -100,6 +101,8 @@ pub(crate) enum Message<'a> {
     /// From a vCPU's chunks.
     ForFarHome(VcpuId, Ticket, Ask),
     FromFarHome(VcpuId, Ticket, Answer),
+    /// Between the kernel's node and the borrower of this vCPU's hart.
+    Loan(VcpuId, LoanStep),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -182,7 +185,7 @@ impl Message<'_> {
 
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Vcpu(_) | Self::Fence(..) | Self::Fenced(_) => Lane::Urgent,
+            Self::Vcpu(_) | Self::Fence(..) | Self::Fenced(_) | Self::Loan(..) => Lane::Urgent,
             Self::Report(_) | Self::Staged | Self::Committed(_) => Lane::Urgent,
             Self::Marked(..) | Self::MarkersDue(..) => Lane::Urgent,
             Self::Delegation(_, _, Step::Return(_) | Step::Recall | Step::RunBoosted(_)) => Lane::Urgent,

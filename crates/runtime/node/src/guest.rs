@@ -270,6 +270,8 @@ fn stop_for_spill(error: SpillError) -> ! {
 fn switches() -> io::Result<Switches> {
     let mut switches = Switches::from_environment().map_err(io::Error::other)?;
     switches.lines = std::env::var("SPANVM_LINES").unwrap_or_default().parse().map_err(io::Error::other)?;
+    switches.lending =
+        std::env::var("SPANVM_LENDING").unwrap_or_default().parse().map_err(io::Error::other)?;
     switches.shuffles = std::env::var_os("SPANVM_SHUFFLE").is_some();
     Ok(switches)
 }

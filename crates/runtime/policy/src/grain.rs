@@ -135,6 +135,11 @@ impl Grains {
         self.set(page, LOST);
     }
 
+    /// A page has followed a hart to another node. That is no sign of a cache that is too small.
+    pub(crate) fn on_loan(&self, page: PageNumber) {
+        self.set(page, UNKNOWN);
+    }
+
     /// A page is requested ahead of need. A request for one of its lines would only recall it.
     pub fn on_prefetch(&self, page: PageNumber) {
         self.set(page, BOUGHT);

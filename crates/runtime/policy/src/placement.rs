@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use spanvm_sync::Mutex;
 use spanvm_units::{GuestTime, NodeId, View};
 
-use crate::{Activity, Grouping, Hosts, Offer, Placement, Steering, Tally, WINDOW_TICKS};
+use crate::{Activity, Grouping, Hosts, Lending, Offer, Placement, Steering, Switches, Tally, WINDOW_TICKS};
 
 /// With more, even a trial of gathering takes seconds to give each vCPU a few slices.
 const MOST_GATHERED_PER_CORE: usize = 128;
@@ -31,7 +31,8 @@ pub struct Placer {
     /// What this node offers, but for its room, which changes.
     offer: Option<Offer>,
     vcpus: u64,
-    shuffles: bool,
+    devices: Option<NodeId>,
+    switches: Switches,
     tallies: Mutex<Tallies>,
 }
 
@@ -51,6 +52,8 @@ struct Tallies {
     grouping: Grouping,
     /// Where the vCPUs are to be after the next cut.
     next: Placement,
+    /// The node that is then to have the kernel, and to lend harts.
+    lender: Option<NodeId>,
 }
 
 impl Report {
@@ -70,16 +73,17 @@ impl Offer {
 
 impl Placer {
     /// Starts afresh in a new view, with only the lesson of the last.
-    pub(crate) fn enter_view(&mut self, now: GuestTime, offer: Option<Offer>, shuffles: bool) {
+    pub(crate) fn enter_view(&mut self, now: GuestTime, offer: Option<Offer>, switches: Switches) {
         let Tallies { running, staging, steering, .. } = self.tallies.get_mut();
         let lesson = steering.lesson().or(staging.tally.lesson).or(running.lesson);
         let tallies = Tallies { running: Tally { lesson, ..Tally::default() }, ..Tallies::default() };
-        *self = Self { since: now, offer, vcpus: 0, shuffles, tallies: Mutex::leaf(tallies) };
+        *self = Self { since: now, offer, vcpus: 0, devices: None, switches, tallies: Mutex::leaf(tallies) };
     }
 
     /// Learns the members of the view that has just been entered, and where it has the vCPUs.
     pub fn learn_hosts(&mut self, view: &View) {
-        self.vcpus = view.shape.vcpus.into();
+        (self.vcpus, self.devices) =
+            (view.shape.vcpus.into(), Some(view.devices).filter(|_| view.members.len() > 1));
         let members = view.members.iter().map(|member| member.id).collect();
         self.tallies.get_mut().grouping = Grouping::new(members, view.hosts[..].into());
     }
@@ -135,13 +139,17 @@ impl Placer {
         if ended_with_move {
             return tally;
         }
-        let Tallies { steering, grouping, next, .. } = tallies;
-        if self.shuffles {
+        let Tallies { steering, grouping, next, lender, .. } = tallies;
+        let lends = self.switches.lending != Lending::Never && tally.has_booted;
+        if lends {
+            steering.handle_lending(&tally);
+        } else if self.switches.shuffles {
             grouping.shuffle(tally.elapsed);
         } else if grouping.handle_epoch(tally.elapsed, &activities, tally.offer, next.is_some()) {
             steering.handle_new_group();
         }
         *next = steering.handle_tally(tally);
+        *lender = next.or(*lender).or(self.devices).filter(|_| lends);
         tally
     }
 
@@ -157,7 +165,12 @@ impl Placer {
     /// Where the vCPUs are to be after the next cut: gathered, or else on these hosts, or else where the view says.
     pub fn next(&self) -> (Placement, Option<Hosts>) {
         let tallies = self.tallies.lock();
-        (tallies.next, tallies.next.is_none().then(|| tallies.grouping.hosts()).flatten())
+        (tallies.next, tallies.next.or(tallies.lender).is_none().then(|| tallies.grouping.hosts()).flatten())
+    }
+
+    /// The node that is then to have every vCPU, gathered or not, and to [lend](Lending) their harts.
+    pub fn next_lender(&self) -> Option<NodeId> {
+        self.tallies.lock().lender
     }
 
     /// Whether the running epoch may lead to a move, and so should end soon.

@@ -22,8 +22,9 @@ use crate::timesheet::{Between, Timesheet};
 use crate::turns::Taker;
 use crate::write_predictor::{RecentLoads, WritePredictor};
 use crate::{
-    Account, Cpu, Ending, Grain, Grains, Guess, Heuristic, LineUse, Offer, PinHold, Placer, Quantum,
-    RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, Turns, WorkingSet, WriteShare,
+    Account, Cpu, Crowd, Ending, Grain, Grains, Guess, Heuristic, Lending, LineUse, Offer, Outings, PinHold,
+    Placer, Quantum, RecoveryGrace, SliceAdvice, Streams, Switches, Tally, TimerHold, Turns, WorkingSet,
+    WriteShare,
 };
 
 /// An instruction may need two lines, and only one is kept for it. So one that has missed so often asks for pages.
@@ -166,7 +167,7 @@ impl Policy {
     /// A view begins, after a failover at that host time if `failed_over_at` says so.
     pub fn on_view(&mut self, time: GuestTime, offer: Option<Offer>, failed_over_at: Option<Duration>) {
         let offer = offer.filter(|_| self.uses(Heuristic::Gathering));
-        self.placer.enter_view(time, offer, self.switches.shuffles);
+        self.placer.enter_view(time, offer, self.switches);
         self.working_set.enter_view();
         let graced_since = failed_over_at.filter(|_| self.uses(Heuristic::RecoveryGrace));
         self.grace = graced_since.map(RecoveryGrace::after_failover).unwrap_or_default();
@@ -190,7 +191,8 @@ impl Policy {
             return self.turns.force();
         }
         // A boot passes its work from one vCPU to another, each of which would wait for its turn.
-        self.turns.allow(tally.offer.is_none() && tally.has_booted && self.uses(Heuristic::Turns));
+        let is_kernel_spread = tally.offer.is_none() && self.placer.next_lender().is_none();
+        self.turns.allow(is_kernel_spread && tally.has_booted && self.uses(Heuristic::Turns));
     }
 
     /// Whether any vCPU is known to have run a program.
@@ -265,6 +267,18 @@ impl Policy {
     pub fn on_chunk_slice(&self, history: &mut History, cpu: Cpu, now: GuestTime) {
         history.timesheet.vote(cpu.space);
         history.timesheet.begin_slice(now);
+    }
+
+    /// Whether the kernel's node should lend a hart that is about to run its program. Gathered vCPUs own their lines, and
+    /// so all stay for as long as the node rents.
+    pub fn should_lend(&self, outings: &mut Outings, cpu: Cpu, crowd: &Crowd, is_gathered: bool) -> bool {
+        outings.should_leave(cpu, crowd, is_gathered && self.grains.renting.is_on())
+    }
+
+    /// A hart leaves for another node, instead of running.
+    pub fn on_departure(&self, history: &mut History, now: GuestTime) {
+        history.timesheet.begin_slice(now);
+        self.on_slice_end(history, now, 0, Ending::Other);
     }
 
     /// Until when a vCPU should rest for the sake of the [turns](Turns).
@@ -432,7 +446,9 @@ impl Policy {
     /// A page has been recalled from this node.
     pub fn on_recall(&self, page: PageNumber, is_gathered: bool) {
         self.contested.add(page);
-        if is_gathered && !self.grains.are_far() {
+        if is_gathered && self.switches.lending != Lending::Never && !self.grains.renting.is_on() {
+            self.grains.on_loan(page)
+        } else if is_gathered && !self.grains.are_far() {
             self.grains.on_loss(page)
         } else {
             self.grains.on_rivals_recall(page)

@@ -146,6 +146,8 @@ pub struct Steering {
     link_is_slow_until: u64,
     /// As the last window outside a trial was.
     is_busy_with_lines: bool,
+    /// Whether gathered vCPUs can have the other nodes' cores too, as long as they use whole pages.
+    lends: bool,
     trial: Option<Trial>,
     /// How long the vCPUs were kept gathered after the last stall.
     stay_after_stall: u64,
@@ -267,7 +269,7 @@ impl Steering {
         let may_leave = self.winner.is_none_or(|winner| self.now + so_far.elapsed >= winner.stays_until);
         self.trial.is_some()
             || if self.placement.is_some() {
-                may_leave && so_far.lacks_cores()
+                may_leave && so_far.lacks_cores() && !self.lends
             } else {
                 lately.elapsed >= WINDOW_TICKS / 2 && lately.is_thrashing()
             }
@@ -314,6 +316,14 @@ impl Steering {
         self.is_window_void = true;
     }
 
+    /// Harts are [lent](crate::Lending) after this epoch. Spreading then adds nothing, unless the vCPUs rely on lines.
+    pub fn handle_lending(&mut self, tally: &Tally) {
+        self.lends = !tally.relies_on_lines;
+        if let Some(offer) = tally.best_offer().filter(|_| self.lends && self.winner.is_none()) {
+            (self.placement, self.trial) = (self.placement.or(Some(offer.node)), None);
+        }
+    }
+
     /// What the next view should know.
     pub fn lesson(&self) -> Option<Lesson> {
         let winner = self.winner.filter(|winner| winner.is_gathered)?;
@@ -356,7 +366,7 @@ impl Steering {
         let is_in_slow_exchange =
             self.now < self.exchange_lasts_until && (window.is_link_slow || window.is_host_loaded);
         let is_promising = match self.placement {
-            Some(_) if is_in_slow_exchange => false,
+            Some(_) if is_in_slow_exchange || self.lends => false,
             Some(_) => has_stayed && window.lacks_cores(),
             None if self.best_gathered_speed > 0 && window.speed() > self.best_gathered_speed => false,
             None => (has_stayed || has_collapsed) && (window.is_thrashing() || window.only_waits_for_lines()),

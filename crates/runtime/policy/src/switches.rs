@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use crate::LineUse;
+use crate::{Lending, LineUse};
 
 macro_rules! heuristics {
     ($($kind:ident $name:literal $meaning:literal,)*) => {
@@ -73,6 +73,8 @@ pub struct Switches {
     off: u64,
     /// When to fetch single lines.
     pub lines: LineUse,
+    /// Whether to lend harts.
+    pub lending: Lending,
     /// Whether the vCPUs keep moving to any nodes, as groups might have them. This is for tests.
     pub shuffles: bool,
     /// Whether nodes that cannot gather take turns with no stall. This is for the simulator.
@@ -90,8 +92,13 @@ fn names() -> String {
 
 impl Switches {
     /// No heuristic at all.
-    pub const ALL_OFF: Self =
-        Self { off: u64::MAX, lines: LineUse::Never, shuffles: false, forces_turns: false };
+    pub const ALL_OFF: Self = Self {
+        off: u64::MAX,
+        lines: LineUse::Never,
+        lending: Lending::Never,
+        shuffles: false,
+        forces_turns: false,
+    };
 
     /// All but those that `SPANVM_WITHOUT` names.
     pub fn from_environment() -> Result<Self, UnknownHeuristic> {

@@ -30,7 +30,8 @@ pub(super) fn execute(
         System::Sret => {
             hart.retired += 1;
             hart.leave_handler();
-            return Ok(None);
+            let stops = hart.privilege == Privilege::User && bus.note_return_to_program();
+            return Ok(stops.then_some(Exit::Limit));
         }
         System::Wfi => {
             hart.reset_timer_holds(0);

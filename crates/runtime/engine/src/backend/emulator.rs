@@ -14,7 +14,7 @@ use spanvm_memory::{Frame, LineCache};
 use spanvm_policy::{Advice, Guess, LONGEST_SLICE_INSTRUCTIONS, Miss, SliceAdvice};
 use spanvm_profile::CodePage;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
-use spanvm_vcpu::Vcpu;
+use spanvm_vcpu::{Forgotten, Vcpu};
 
 use super::page_runahead::PageRunahead;
 use super::runahead::{Lookout, Phase};
@@ -100,6 +100,8 @@ struct MemoryBus<'a, M> {
     fenced: &'a mut Fenced,
     lines: Option<&'a LineCache>,
     is_ahead: bool,
+    /// Whether the hart has stopped in order to be lent.
+    is_leaving: bool,
     has_missed_load: bool,
     missed_line: Option<(LineNumber, Words)>,
 }
@@ -133,6 +135,22 @@ impl Emulator {
         result
     }
 
+    /// A hart leaves this node. Returns the fences that its borrower has yet to hear of.
+    pub fn depart(&self, vcpu: &mut EmulatorVcpu, was_borrowed: bool) -> Vec<Forgotten> {
+        vcpu.lookout.phase = Phase::Real;
+        if was_borrowed {
+            vcpu.fenced.leave(self.tlbs.clock());
+            return Vec::new();
+        }
+        vcpu.fenced.take_untold()
+    }
+
+    /// A hart has come from another node, where it has run until now and has done these fences.
+    pub fn arrive(&self, vcpu: &mut EmulatorVcpu, hart: &Hart, fences: Vec<Forgotten>) {
+        vcpu.fenced.handle_stop(hart, self.tlbs.clock());
+        fences.into_iter().for_each(|(range, asid)| vcpu.fenced.add(range, asid, None));
+    }
+
     fn executor(&self, slot: usize) -> Executor<'_> {
         Executor { translator: self.translator.as_deref(), kick: &self.kicks[slot].0 }
     }
@@ -160,6 +178,7 @@ impl Backend for Emulator {
                 fenced,
                 lines: run.lines,
                 is_ahead: false,
+                is_leaving: false,
                 has_missed_load: false,
                 missed_line: None,
             },
@@ -374,7 +393,7 @@ impl<M: GuestMemory> Core<'_, M> {
 
     /// Whether the hart may still use its TLB. For any other address space, that may have another vCPU's old translations.
     pub fn may_go_on(&self) -> bool {
-        self.hart.satp() == self.satp
+        self.hart.satp() == self.satp && !self.bus.is_leaving
     }
 
     pub fn slice_instructions(&self) -> u64 {
@@ -429,6 +448,15 @@ impl<M: GuestMemory> Bus for MemoryBus<'_, M> {
 
     fn note_fence(&mut self, range: Option<Range<u64>>, asid: Option<u16>) {
         self.fenced.add_done(self.tlb.0.into(), range, asid);
+    }
+
+    fn note_return_to_program(&mut self) -> bool {
+        self.is_leaving = self.memory.handle_return_to_program();
+        self.is_leaving
+    }
+
+    fn is_tentative(&self) -> bool {
+        self.memory.is_borrowed()
     }
 
     fn now(&self) -> GuestTime {

@@ -181,6 +181,12 @@ pub(crate) trait GuestMemory {
     /// A time slice has ended, in which the vCPU `kept_writing` the page or not. Says whether another node wants it.
     fn end_time_slice(&mut self, page: PageNumber, kept_writing: bool) -> bool;
 
+    /// The kernel has returned to a program. Says whether the run should end there.
+    fn handle_return_to_program(&mut self) -> bool;
+
+    /// Whether the run must end, with [`Exit::Idle`], before anything that needs the kernel's node.
+    fn is_borrowed(&self) -> bool;
+
     fn now(&self) -> GuestTime;
 }
 

@@ -99,6 +99,10 @@ impl Tlbs {
         self.all.len()
     }
 
+    pub fn clock(&self) -> &FenceClock {
+        &self.clock
+    }
+
     pub fn next_serial(&self) -> Serial {
         self.clock.next_serial()
     }

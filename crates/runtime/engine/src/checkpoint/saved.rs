@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use spanvm_board::Board;
-use spanvm_cpu::Progress;
+use spanvm_cpu::{Hart, Progress};
 use spanvm_units::{GuestTime, VcpuId};
 use spanvm_vcpu::{Part, Payload, Vcpu, VcpuMessage};
 
@@ -26,6 +26,8 @@ pub(crate) enum InFlight<'a> {
     Message(VcpuMessage),
     /// What a delegation has done. The vCPU was parked at the cut, so its checkpoint is the state in which it left.
     Delegation(VcpuId, &'a Progress),
+    /// How far a borrower has got with the vCPU's program.
+    Loan(&'a Hart),
 }
 
 impl InFlight<'_> {
@@ -33,6 +35,7 @@ impl InFlight<'_> {
         match *self {
             Self::Message(message) => message.recipient(),
             Self::Delegation(vcpu, _) => Part::Vcpu(vcpu),
+            Self::Loan(hart) => Part::Vcpu(hart.id()),
         }
     }
 }
@@ -47,7 +50,8 @@ impl Saved {
             ) => vcpu.queue_interrupt(from, interrupt),
             (InFlight::Message(message), _) => self.crossing.push(message),
             (InFlight::Delegation(_, progress), SavedState::Vcpu(vcpu)) => vcpu.handle_delegation(progress),
-            (InFlight::Delegation(..), SavedState::Devices(_)) => unreachable!("a delegation is a vCPU's"),
+            (InFlight::Loan(hart), SavedState::Vcpu(vcpu)) => vcpu.hart.catch_up_with(hart),
+            (_, SavedState::Devices(_)) => unreachable!("only a vCPU runs instructions"),
         }
     }
 }

@@ -144,7 +144,8 @@ impl Chunks<'_> {
     }
 
     fn follow_with(&mut self, sequel: Sequel) {
-        let has_wakeup = self.state.vcpu.hart.has_wakeup(self.guest.node.now());
+        let has_wakeup = self.state.vcpu.hart.has_wakeup(self.guest.node.now())
+            || self.state.is_due_to_hop(&self.guest.node);
         let chunker = self.chunker();
         match sequel {
             Sequel::Chunk if !has_wakeup && !chunker.awaits_homes() && !chunker.conflicts.is_stuck() => {

@@ -26,7 +26,7 @@ use crate::chunker::Answer;
 use crate::devices::Wiring;
 use crate::memory::{Call, Requester, Wake};
 use crate::node::Crossing;
-use crate::vcpus::{Effects, Request};
+use crate::vcpus::{Effects, LoanStep, Request};
 use crate::wire::{Claim, Message, Outcome, Refused, Step};
 
 /// Calling the owners.
@@ -67,13 +67,20 @@ impl Dispatcher {
         self.route(slot, self.vcpus.request(&self.node, slot, request));
     }
 
-    pub(super) fn route(&self, slot: usize, Effects { withdraw, recall, fenced, actions }: Effects) {
+    pub(super) fn route(
+        &self,
+        slot: usize,
+        Effects { withdraw, recall, recall_from, fenced, actions }: Effects,
+    ) {
         let id = self.vcpus.id_in(slot);
         if withdraw.is_some_and(|page| self.memory(|memory| memory.withdraw(page, slot))) {
             self.request(slot, Request::Withdrawn);
         }
         if let Some(page) = recall {
             self.node.send(self.node.view.home_of(page), Message::Delegation(id, page, Step::Recall));
+        }
+        if let Some(borrower) = recall_from {
+            self.node.send(borrower, Message::Loan(id, LoanStep::Recall));
         }
         for sender in fenced {
             self.acknowledge_fence(sender).expect("a fence is counted before its targets hear of it");

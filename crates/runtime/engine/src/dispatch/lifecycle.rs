@@ -381,9 +381,10 @@ impl Dispatcher {
 
     fn save_parts(&mut self) -> BTreeMap<Part, Saved> {
         let time = self.node.now();
-        let vcpus = self
-            .vcpus
-            .iter_mut()
+        let (borrowed, own): (Vec<_>, Vec<_>) = self.vcpus.iter_mut().partition(|state| state.is_borrowed());
+        borrowed.into_iter().for_each(|state| super::lending::report(&self.node, state));
+        let vcpus = own
+            .into_iter()
             .map(|state| (Part::Vcpu(state.vcpu.id()), SavedState::Vcpu(state.vcpu.clone().into())));
         let devices =
             self.devices.as_mut().map(|devices| (Part::Devices, SavedState::Devices(devices.cut().into())));
@@ -396,7 +397,8 @@ impl Dispatcher {
     fn close_report(&mut self, written_lines: usize, has_exchange: bool) -> Report {
         let (node, now) = (&self.node, self.node.now());
         self.vcpus.iter_mut().for_each(|state| node.policy.on_cut(state.vcpu.id(), &mut state.history, now));
-        let (pages, has_vcpus) = (self.memory.cache_pages(node, written_lines), node.is_gathered_here());
+        let (pages, has_vcpus) =
+            (self.memory.cache_pages(node, written_lines), node.kernel_node() == Some(node.id));
         let is_output_pressing =
             self.devices.as_mut().is_some_and(|devices| devices.is_output_pressing(node));
         let report = self.node.policy.placer.on_cut(now, pages, has_vcpus, self.devices.is_some());

@@ -6,6 +6,7 @@
 //! | [`effects`] | What one owner needs of another. |
 //! | [`slice`], [`prefetch`] | A running vCPU's dealings with memory. |
 //! | [`chunk`], [`chunk_run`], [`chunk_audit`] | Programs that use far pages. |
+//! | [`lending`] | Harts that run their programs away from the kernel's node. |
 //! | [`scouts`] | Remote runahead. |
 //! | [`turns`] | Nodes that run one at a time. |
 //! | [`lifecycle`] | Cuts and views, which concern every owner at once. |
@@ -17,6 +18,7 @@ mod chunk_audit;
 mod chunk_run;
 mod effects;
 mod inbox;
+mod lending;
 mod lifecycle;
 mod planted;
 mod prefetch;
@@ -126,6 +128,7 @@ impl Dispatcher {
             Message::Lease(page, message) => self.memory(|memory| memory.handle_lease(from, page, message)),
             Message::Vcpu(message) => self.receive(crossing, message),
             Message::Delegation(vcpu, page, step) => self.handle_delegation(from, crossing, vcpu, page, step),
+            Message::Loan(vcpu, step) => lending::handle_step(self, from, crossing, vcpu, step),
             // A move ends every TLB, and so all fences. The device accesses that they waited for have crossed the cut,
             // and so reach the board before anything runs.
             Message::Fence(..) | Message::Fenced(_) if crossing == Crossing::Move => Ok(()),
@@ -285,7 +288,7 @@ impl Dispatcher {
             epoch: self.node.epoch,
             now: self.node.now(),
             vcpus: self.vcpus.len(),
-            is_gathered: self.node.is_gathered(),
+            is_gathered: self.node.runs_alone(),
             write_limit_pages: self.memory.write_limit_pages(&self.node),
         }
     }

@@ -131,7 +131,7 @@ impl Survey for Surveyor<'_> {
 pub(super) fn keep_working_set(guest: &Dispatcher, now: Duration) {
     let node = &guest.node;
     let backup = node.view.backups.get(&node.id).copied().filter(|_| node.policy.uses(Heuristic::WorkingSet));
-    for advice in node.policy.working_set.on_time(now, node.id, backup, node.placement()) {
+    for advice in node.policy.working_set.on_time(now, node.id, backup, node.kernel_node()) {
         follow(guest, advice);
     }
 }
@@ -141,7 +141,7 @@ pub(super) fn handle_hint(guest: &Dispatcher, from: NodeId, hint: Hint) -> Resul
     if matches!(&hint, Hint::WorkingSet(pages) if !pages.iter().all(|&(page, _)| node.is_ram(page))) {
         return Err(Refused::Misplaced("a page that is not in RAM"));
     }
-    let (has_vcpus, is_host_loaded) = (node.is_gathered_here(), node.cx.host.is_loaded());
+    let (has_vcpus, is_host_loaded) = (node.kernel_node() == Some(node.id), node.cx.host.is_loaded());
     if let Some(advice) =
         node.policy.working_set.on_hint(node.host_time(), from, hint, has_vcpus, is_host_loaded)
     {

@@ -9,13 +9,13 @@ use spanvm_profile::Count;
 use spanvm_units::{Access, GuestTime, LineNumber, PageNumber, Words};
 
 use super::chunk::{Chunks, Pause};
-use super::{Dispatcher, Worked, Worker, prefetch, turns};
+use super::{Dispatcher, Worked, Worker, lending, prefetch, turns};
 use crate::backend::{Ahead, Backend, Depth, GuestMemory, Lead, Run, Stop};
 use crate::memory::{LeaseUse, Requester, TemporaryFrames, WantedLines};
 use crate::probe::Clues;
 use crate::scheduler::Rank;
 use crate::scouts::Next;
-use crate::vcpus::{Pins, Request, VcpuState, Wait};
+use crate::vcpus::{Loans, Pins, Request, VcpuState, Wait};
 use crate::wire::{Message, Step};
 
 /// A page that a node grants itself takes as long as thousands of instructions, so a slice ends after this many.
@@ -23,12 +23,14 @@ const MOST_OWN_GRANTS: u32 = 64;
 
 pub(super) fn run(guest: &Dispatcher, slot: usize, worker: &mut Worker) -> Worked {
     let Some(mut state) = guest.vcpus.take(slot) else { return Worked::Yes };
-    let exit = if state.time_slice.is_none_or(|page| guest.vcpus.begin_time_slice(slot, page)) {
-        let slice = Slice { guest, slot, state: &mut state, worker };
-        Some(slice.run())
-    } else {
+    let exit = if state.time_slice.is_some_and(|page| !guest.vcpus.begin_time_slice(slot, page)) {
         state.park(Wait::TimeSlice);
         None
+    } else if state.begin_slice_or_hop(&guest.node) {
+        lending::hop(guest, &mut state);
+        None
+    } else {
+        Some(Slice { guest, slot, state: &mut state, worker }.run())
     };
     guest.route(slot, guest.vcpus.put_back(&guest.node, slot, state, &mut worker.runner));
     if exit.is_some() {
@@ -64,6 +66,10 @@ impl Slice<'_> {
             if self.state.vcpu.hart.may_be_tentative() {
                 Chunks { guest, slot, state: self.state }.begin();
             }
+        }
+        if let Some(loans) = self.state.loans.as_mut().filter(|it| it.is_borrower && stop.exit == Exit::Idle)
+        {
+            (loans.has_trapped, stop.exit) = (true, Exit::Limit);
         }
         let (exit, cpu) = (stop.exit, self.state.cpu());
         let (retired, ahead) =
@@ -131,7 +137,7 @@ impl Slice<'_> {
     /// Also returns the advice for a miss that ends the slice, and whether the vCPU waits for a scout instead.
     fn execute(&mut self, cpu: Cpu) -> (Stop, Option<Advice>, bool) {
         let (guest, slot, node) = (self.guest, self.slot, &self.guest.node);
-        let VcpuState { vcpu, context, history, pins, time_slice, chunker, .. } = self.state;
+        let VcpuState { vcpu, context, history, pins, time_slice, chunker, loans, .. } = self.state;
         let pinned = pins.instructions_left(cpu.retired);
         let (id, lines) = (vcpu.id(), guest.memory.lend_lines(vcpu.id()));
         let run = Run {
@@ -139,7 +145,7 @@ impl Slice<'_> {
             vcpu,
             context,
             worker: &mut self.worker.context,
-            advice: node.policy.on_slice_start(history, cpu, node.now(), pinned, node.is_gathered()),
+            advice: node.policy.on_slice_start(history, cpu, node.now(), pinned, node.runs_alone()),
             time_slice: time_slice.take(),
             lines,
             miss_instructions: node.policy.miss_instructions(lines.is_some() && !node.scheduler.is_slack()),
@@ -153,6 +159,7 @@ impl Slice<'_> {
             pins,
             temporary_frames,
             time_slice,
+            loans: loans.as_mut(),
             delegated_to: None,
             conflicts: chunker.as_mut().map(|chunker| &mut chunker.conflicts),
             advice: None,
@@ -192,7 +199,7 @@ impl Slice<'_> {
             .handle_slice(instructions, exit != Exit::Limit || awaits_homes || instructions < full_slice / 2);
         let effort = Effort { instructions, misses: matches!(exit, Exit::Miss { .. }).into() };
         let is_thrashing =
-            exit != Exit::Spin && node.policy.controls_load(node.is_gathered()) && node.cx.pool.is_full();
+            exit != Exit::Spin && node.policy.controls_load(node.runs_alone()) && node.cx.pool.is_full();
         node.scheduler.handle_slice(&mut self.worker.runner, self.slot, effort, cpu.is_user, is_thrashing);
         let ending = match exit {
             _ if awaits_homes => Ending::Homes,
@@ -205,6 +212,9 @@ impl Slice<'_> {
         };
         let now = node.now();
         node.policy.on_slice_end(&mut self.state.history, now, retired, ending);
+        if let Some(loans) = &mut self.state.loans {
+            loans.outings.end_slice(now, retired, cpu.is_user, ending);
+        }
         if retired >= HEADWAY_INSTRUCTIONS {
             self.state.vcpu.hart.headway_at = now;
         }
@@ -273,6 +283,7 @@ struct SliceMemory<'a> {
     pins: &'a mut Pins,
     temporary_frames: &'a mut TemporaryFrames,
     time_slice: &'a mut Option<PageNumber>,
+    loans: Option<&'a mut Loans>,
     delegated_to: Option<PageNumber>,
     conflicts: Option<&'a mut Conflicts>,
     advice: Option<Advice>,
@@ -291,7 +302,7 @@ impl GuestMemory for SliceMemory<'_> {
         if node.policy.turns.are_taken() {
             node.policy.turns.on_use((page, access), node.now());
         }
-        if node.policy.on_tlb_fill(self.history, page, access, node.is_gathered()) {
+        if node.policy.on_tlb_fill(self.history, page, access, node.runs_alone()) {
             prefetch::follow_stride(guest, self.history);
         }
         let lookup = self.map_now(page, access, tlb);
@@ -333,7 +344,12 @@ impl GuestMemory for SliceMemory<'_> {
         if miss.access == Access::Write {
             node.rents_to_write(page);
         }
-        let advice = node.policy.on_miss(self.history, miss, !node.is_home_of(page), self.guest.situation());
+        let advice =
+            match node.policy.on_miss(self.history, miss, !node.is_home_of(page), self.guest.situation()) {
+                // A borrower has no checkpoint to add a delegation to.
+                Advice::Delegate(access) if self.loans.is_some() => Advice::FetchPage(access),
+                advice => advice,
+            };
         *self.time_slice = (advice == Advice::TimeSlice).then_some(page);
         self.advice = Some(advice);
         advice
@@ -389,6 +405,14 @@ impl GuestMemory for SliceMemory<'_> {
             guest.request(next, Request::TimeSlice);
         }
         is_wanted
+    }
+
+    fn handle_return_to_program(&mut self) -> bool {
+        self.loans.as_mut().is_some_and(|loans| loans.outings.handle_return())
+    }
+
+    fn is_borrowed(&self) -> bool {
+        self.loans.as_ref().is_some_and(|loans| loans.is_borrower)
     }
 
     fn now(&self) -> GuestTime {

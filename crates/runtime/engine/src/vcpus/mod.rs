@@ -3,6 +3,7 @@
 //! Whatever a vCPU needs of memory, the devices or another vCPU comes back to the caller as [`Effects`].
 
 mod arrivals;
+mod loan;
 mod pins;
 mod slot;
 mod state;
@@ -19,6 +20,7 @@ use spanvm_units::{GuestTime, PageNumber, VcpuId};
 use spanvm_vcpu::{Fences, Vcpu, VcpuMessage};
 
 use self::arrivals::Arrivals;
+pub(crate) use self::loan::{LoanStep, Loans};
 pub(crate) use self::pins::Pins;
 use self::slot::{Driver, Slot, Whereabouts};
 pub(crate) use self::state::{Effects, Request, VcpuState, Wait};
@@ -67,7 +69,7 @@ impl Vcpus {
     /// The same after a move. Nothing runs until each has [arrived](Vcpus::handle_arrival).
     pub fn arriving(node: &LocalNode) -> Self {
         let vcpus = Self::new(node);
-        Self { arrivals: Arrivals::expecting(vcpus.len()), ..vcpus }
+        Self { arrivals: Arrivals::expecting(if node.is_borrower() { 0 } else { vcpus.len() }), ..vcpus }
     }
 
     pub fn len(&self) -> usize {
@@ -103,7 +105,7 @@ impl Vcpus {
     /// What the busiest vCPU is doing.
     pub fn bustle(&self) -> Bustle {
         let of_waiting = |state: &VcpuState| match state.wait() {
-            Wait::Interrupt => Bustle::Still,
+            Wait::Interrupt | Wait::Hart => Bustle::Still,
             _ if state.cpu().is_user => Bustle::Calm,
             _ => Bustle::Busy,
         };

@@ -6,12 +6,13 @@
 use spanvm_board::sbi::Fence;
 use spanvm_chunks::Ticket;
 use spanvm_cpu::Exit;
-use spanvm_planted::strikes;
+use spanvm_planted::{planted, strikes};
 use spanvm_policy::{Cpu, History};
 use spanvm_profile::Doing;
-use spanvm_units::{Access, Epoch, GuestTime, Lane, PageNumber, VcpuId};
+use spanvm_units::{Access, Epoch, GuestTime, Lane, NodeId, PageNumber, VcpuId};
 use spanvm_vcpu::{Action, Payload, Vcpu, VcpuMessage};
 
+use super::loan::{LoanStep, Loans};
 use super::pins::Pins;
 use crate::backend::{Backend, Serial, Stop, VcpuContext, observe};
 use crate::chunker::{Answer, Chunker};
@@ -30,8 +31,10 @@ pub(crate) struct VcpuState {
     pub chunker: Option<Box<Chunker>>,
     /// The hot page on which it has a time slice when it next runs.
     pub time_slice: Option<PageNumber>,
+    /// While one node has the kernel.
+    pub loans: Option<Loans>,
     /// Only those waits that a checkpoint forgets. The others are part of `vcpu`.
-    parked: Option<Wait>,
+    pub(super) parked: Option<Wait>,
     alarm: Option<GuestTime>,
     /// The count of retired instructions when it last missed a page that it would write.
     write_missed_at: Option<u64>,
@@ -61,6 +64,8 @@ pub(crate) enum Wait {
     Reply,
     /// For an interrupt, or to be started.
     Interrupt,
+    /// For its hart, which another node has.
+    Hart,
 }
 
 /// Something that concerns a vCPU, from any thread.
@@ -83,6 +88,7 @@ pub(crate) enum Request {
     TimeSlice,
     Fence(VcpuId, Fence, Serial),
     FenceDone,
+    Loan(LoanStep),
     Alarm,
     Probe(Probe),
 }
@@ -95,6 +101,8 @@ pub(crate) struct Effects {
     pub withdraw: Option<PageNumber>,
     /// Ask its delegation to come back from this page.
     pub recall: Option<PageNumber>,
+    /// Ask this node to give its hart back.
+    pub recall_from: Option<NodeId>,
     /// Tell these senders that it has done their fences.
     pub fenced: Vec<VcpuId>,
     pub actions: Vec<Action>,
@@ -102,7 +110,7 @@ pub(crate) struct Effects {
 
 impl VcpuState {
     pub(super) fn new(id: VcpuId, node: &LocalNode) -> Self {
-        let (context, history, time_slice, parked, alarm, write_missed_at, fences_owed, missed, clues) =
+        let (context, history, time_slice, alarm, write_missed_at, fences_owed, missed, clues) =
             Default::default();
         let (vcpu, pins) = (Vcpu::new(id), Pins::new(node.policy.pin_hold()));
         Self {
@@ -112,7 +120,8 @@ impl VcpuState {
             pins,
             chunker: None,
             time_slice,
-            parked,
+            loans: node.loan_peer(id).map(|peer| Loans::new(peer, node.is_borrower())),
+            parked: node.is_borrower().then_some(Wait::Hart),
             alarm,
             write_missed_at,
             fences_owed,
@@ -199,10 +208,14 @@ impl VcpuState {
         {
             effects.recall = Some(*page);
         }
+        if matches!(request, Request::Deliver(_) | Request::Fence(..)) {
+            self.recall_hart(effects);
+        }
         let hurries = match request {
-            Request::Deliver(_) | Request::Fence(..) | Request::EndChunk => {
-                self.chunker.as_mut().is_some_and(|it| it.hurry())
-            }
+            Request::Deliver(_)
+            | Request::Fence(..)
+            | Request::EndChunk
+            | Request::Loan(LoanStep::Recall) => self.chunker.as_mut().is_some_and(|it| it.hurry()),
             _ => false,
         };
         match request {
@@ -210,6 +223,8 @@ impl VcpuState {
                 _ = self.chunker.as_mut().map(|it| it.handle_answer(ticket, answer))
             }
             Request::EndChunk => {}
+            Request::Deliver(Payload::Interrupt { .. })
+                if self.is_away() && strikes("interrupt-left-behind", 5) => {}
             Request::Deliver(payload) => self.deliver(node, payload, effects),
             Request::Granted => {
                 self.parked = None;
@@ -234,7 +249,10 @@ impl VcpuState {
                 self.fences_owed.push(sender);
             }
             Request::FenceDone | Request::TimeSlice => self.parked = None,
+            Request::Loan(step) => self.handle_loan(node, step, effects),
             Request::Alarm => self.alarm = None,
+            // The node that has the hart accounts for it.
+            Request::Probe(_) if self.is_away() => {}
             Request::Probe(probe) => probe.look_at(self.subject()),
         }
         match self.parked {
@@ -253,7 +271,10 @@ impl VcpuState {
 
     /// Whether an access that it has translated is still under way, which a fence must wait for.
     fn is_using_translation(&self) -> bool {
-        self.vcpu.is_accessing_device() || self.is_delegated() || self.is_in_chunk()
+        self.vcpu.is_accessing_device()
+            || self.is_delegated()
+            || self.is_in_chunk()
+            || self.is_away() && !planted("fence-passes-loan")
     }
 
     fn deliver(&mut self, node: &LocalNode, payload: Payload, effects: &mut Effects) {
@@ -280,6 +301,7 @@ impl VcpuState {
             return false;
         }
         let is_runnable = self.parked.is_none() && self.vcpu.poll_runnable(|| node.now());
+        self.attend(node);
         if let Some(alarm) = self.vcpu.alarm() {
             node.set_alarm(Task::Vcpu(slot), &mut self.alarm, Some(alarm));
         }
@@ -300,6 +322,7 @@ impl VcpuState {
             _ if self.chunker.as_ref().is_some_and(|chunker| chunker.is_awaited()) => Rank::Pinning,
             _ if self.history.was_spinning() && !cpu.is_interrupt_due => Rank::Spinning,
             _ if self.history.is_boosted(cpu) || self.history.resumes_first(cpu) => Rank::Boosted,
+            _ if self.is_visiting() => Rank::Boosted,
             _ if !self.pins.is_empty() => Rank::Pinning,
             _ if self.history.quantum.is_spent() => Rank::Ordinary,
             _ if self.history.quantum.was_cut_short() => Rank::Resuming,
@@ -332,7 +355,7 @@ impl From<Wait> for Doing {
             }
             Wait::Fence => Self::Fence,
             Wait::Reply => Self::Device,
-            Wait::Interrupt => Self::Idle,
+            Wait::Interrupt | Wait::Hart => Self::Idle,
         }
     }
 }
