@@ -267,3 +267,29 @@ fn repair_needs_no_commit_and_reads_just_what_it_said_was_left() {
     assert!(staged.iter().all(|shard| shard.is_whole));
     assert_eq!((staged.iter().map(|shard| shard.read_pages).sum(), left(&cluster)), (announced, 0));
 }
+
+#[test]
+fn reads_and_answers_for_misses_may_come_after_the_repair_is_over() {
+    let mut late_answers = 0;
+    for seed in 0..100 {
+        let (mut cluster, mut late) = (Cluster::new(seed), Vec::new());
+        (0..1000).for_each(|_| cluster.step(true));
+        (0..1 + seed % 2).for_each(|_| cluster.lose_a_node());
+        for _ in 0..5000 {
+            cluster.step(true);
+            let is_held = |&(from, to, lane): &Route, _: &mut _| lane == Lane::Pages && from < to;
+            late.extend(cluster.lanes.extract_if(.., is_held));
+        }
+        assert!(cluster.is_whole && cluster.demanded.is_empty());
+        cluster.nodes.values_mut().for_each(|node| node.store.drop_degraded());
+        for (route, mut queue) in late {
+            late_answers += queue.iter().flatten().filter(|it| matches!(it.1, Message::Answer(_))).count();
+            cluster.lanes.entry(route).or_default().append(&mut queue);
+        }
+        while !cluster.lanes.is_empty() {
+            cluster.deliver();
+        }
+        (0..SLABS * SLAB_PAGES).for_each(|page| _ = cluster.checked_content(PageNumber(page)));
+    }
+    assert!(late_answers > 10, "only {late_answers} answers were late");
+}

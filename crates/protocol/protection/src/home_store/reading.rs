@@ -86,7 +86,8 @@ impl HomeStore {
         out: &mut Vec<Action>,
     ) -> Result<(), Violation> {
         let ((slab, rows), stripe) = (self.check_answer(first, answer)?, answer.read.stripe);
-        let term = self.parities.term(stripe, slab).ok_or(Violation::NotTheHolder(first))?;
+        // No commit waits for an answer on the pages lane, so one may outlast its repair.
+        let Some(term) = self.parities.term(stripe, slab) else { return Ok(()) };
         let lost =
             self.rebuilds.iter().find_map(|(&lost, rebuild)| (rebuild.stripe == stripe).then_some(lost));
         self.parities.commit(answer.epoch);
