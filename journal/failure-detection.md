@@ -54,6 +54,26 @@ meanwhile, since staging needs every link.
 The grace is tied to the overlap, and is not a quiet period after any trouble. Otherwise a crash soon after a harmless
 hiccup would pause the guest for more than 5 s.
 
+## Keepalives
+
+Even a killed node took 1.55 s to notice, since heartbeats share the workers.
+
+| Option | |
+|---|---|
+| Move the heartbeats to a thread, and shorten the silence. | They prove that work progresses, and need membership's lock. One late link would also freeze the guest. |
+| A fourth connection for each pair. | It costs sockets and handshakes, and the host already knows when bytes came. |
+| A refused redial starts the roll call. | It finds only killed processes, and no proxy passes it on. |
+| **A thread repeats the last acknowledgment on the urgent lane, and reads `TCP_INFO`.** | Built. It can only bring the roll call and the election forward. The silence, the watchdog and the probes keep their limits. |
+
+The limit is six times the longest gap of the last ten minutes, and at least 0.4 s. A node's own late wakes count as gaps. Three rules came from reading the old ones:
+
+- A keepalive does not count as hearing the peer. Otherwise the lanes to a node whose workers are 0.8 s late would count as stuck.
+- No peer is overdue until this node's disk has passed its test, since the failover relies on those tests.
+- Nobody is given up on early in a repair, a move or a suspension, or beside a bad disk, where a false eviction costs most.
+
+On real nodes the new view begins 0.48 s after a SIGSTOP of the leader, against 1.65 s. Seven nodes that had been calm were given 15 to 120 busy, forking and allocating processes at once, on their three
+cores, for 8 s. In seven such runs no peer was ever overdue. An hour of load was run only in the seeded model. Tests that aim a second event at the 1.6 s run without keepalives.
+
 ## What it cannot do
 
 - A node that hears everything and can send nothing looks like a crash to the rest, and is evicted.

@@ -92,6 +92,8 @@ const SHORT_OF_PAGES: Shape =
 const STARVED: Shape = Shape { cores: Some(2), round_trip_us: Some(1000), ..shape(5, 8, "2G", "1G") };
 /// Slow links draw each step of a failover out, so that `status` is sure to be asked during it.
 const MONITORED: Shape = Shape { is_monitored: true, round_trip_us: Some(10_000), ..STRIPED };
+/// A loss goes unnoticed for long enough that a second fault can be aimed at that time.
+const SLOW_TO_NOTICE: Shape = Shape { without: Some("keepalives"), ..STRIPED };
 /// The guest is larger than all of its nodes' RAM.
 const SPILLING: Shape = Shape { node_disk: Some("64M"), ..shape(4, 8, "64M", "12M") };
 
@@ -355,7 +357,7 @@ pub const SCENARIOS: &[Scenario] = {
         scenario("pauses", RACE, MIRRORED, Listed(&[ShortPause, LongPause, PauseTwo, ShortPause, LongPause])),
         scenario("zombies", MEMORY, STRIPED, Listed(&[Isolate, LongPause, Isolate, LongPause])),
         scenario("links", INTERRUPTS, STRIPED, Listed(&[Reset, SlowLinks, SlowLoss, ResetInRecovery])),
-        scenario("second-fault", MEMORY, STRIPED, Listed(IN_RECOVERY)).reaching(&[
+        scenario("second-fault", MEMORY, SLOW_TO_NOTICE, Listed(IN_RECOVERY)).reaching(&[
             "old_view",
             "unprotected",
             "first_output",

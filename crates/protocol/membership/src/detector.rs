@@ -6,6 +6,9 @@
 //!
 //! Heartbeats are small, and would pass where pages do not. So some of them follow a probe of full size in their
 //! lane, and a path that loses large packets falls silent like one that is cut.
+//!
+//! A member that is [overdue](crate::gaps) is a suspect before it is silent. That freezes nobody, so unless a roll call finds
+//! it overdue everywhere, nothing comes of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -82,6 +85,19 @@ pub(crate) struct Detector {
     pub roll: RollCall,
     /// Whether this node's disk is in doubt.
     pub doubts_disk: bool,
+    /// The member that is overdue, and since when.
+    overdue: Option<(NodeId, Duration)>,
+}
+
+fn is_relay(view: &View, node: NodeId) -> bool {
+    view.members.iter().take(RELAYS).any(|member| member.id == node)
+}
+
+pub(crate) fn heartbeat_period(view: &View, a: NodeId, b: NodeId) -> Duration {
+    match is_relay(view, a) || is_relay(view, b) {
+        true => HEARTBEAT,
+        false => HEARTBEAT.max(FAR_SPACING * view.members.len() as u32),
+    }
 }
 
 impl Link {
@@ -114,16 +130,15 @@ impl Detector {
             wider_trouble_at: None,
             roll: RollCall::default(),
             doubts_disk: false,
+            overdue: None,
         }
     }
 
     /// Watches the members of a view, and keeps in touch with the applicants.
     pub fn watch(&mut self, view: &View, applicants: impl Iterator<Item = NodeId>) {
-        let is_relay = |node| view.members.iter().take(RELAYS).any(|member| member.id == node);
         (self.view, self.is_member, self.is_relay) =
-            (view.id, view.member(self.me).is_some(), is_relay(self.me));
+            (view.id, view.member(self.me).is_some(), is_relay(view, self.me));
         self.member_links = view.peers_of(self.me).count();
-        let far_period = HEARTBEAT.max(FAR_SPACING * view.members.len() as u32);
         let peers =
             view.peers_of(self.me).map(|node| (node, true)).chain(applicants.map(|node| (node, false)));
         let mut known = std::mem::take(&mut self.links);
@@ -135,7 +150,7 @@ impl Detector {
         };
         let my_rank = view.members.iter().position(|member| member.id == self.me).unwrap_or(0);
         for (rank, (node, is_member)) in peers.filter(|&(node, _)| node != self.me).enumerate() {
-            let period = if self.is_relay || is_relay(node) { HEARTBEAT } else { far_period };
+            let period = heartbeat_period(view, self.me, node);
             let turn = (rank + view.members.len() - my_rank) % view.members.len();
             let next_beat_at =
                 if period == HEARTBEAT { Duration::ZERO } else { self.now + spacing * turn as u32 };
@@ -144,7 +159,7 @@ impl Detector {
             if period == HEARTBEAT && !link.is_close() {
                 (link.heard_at, link.next_beat_at, link.report) = (self.awake, self.now, Report::default());
             }
-            self.links.insert(node, Link { is_member, is_relay: is_relay(node), period, ..link });
+            self.links.insert(node, Link { is_member, is_relay: is_relay(view, node), period, ..link });
         }
     }
 
@@ -167,6 +182,16 @@ impl Detector {
         if let Some(link) = self.links.get_mut(&from) {
             link.heard_at = self.awake;
         }
+    }
+
+    /// Takes the member whose keepalives are overdue. That may be old news, so its heartbeat must be late too.
+    pub fn set_overdue(&mut self, node: Option<NodeId>) {
+        let node = node.filter(|&node| self.unheard_for(node) > HEARTBEAT);
+        self.overdue = node.map(|node| (node, self.overdue_since(node).unwrap_or(self.awake)));
+    }
+
+    pub fn overdue_since(&self, node: NodeId) -> Option<Duration> {
+        self.overdue.and_then(|(overdue, since)| (overdue == node).then_some(since))
     }
 
     /// Says whether the heartbeat had news, which should not wait for the next tick.
@@ -258,7 +283,12 @@ impl Detector {
     /// Whether a member is late or silent, so that a failover may be near.
     pub fn expects_loss(&self) -> bool {
         let is_late = |link: &Link| link.is_close() && self.awake - link.heard_at >= LATE;
-        !self.troubled.is_empty() || self.members().any(|(_, link)| is_late(link))
+        let call = self.roll.open_call(self.awake);
+        let is_called_in_vain = |node| {
+            call.is_some_and(|call| call.suspects.nodes().contains(&node)) && !self.roll.is_present(node)
+        };
+        !self.troubled.is_empty()
+            || self.members().any(|(node, link)| is_late(link) || is_called_in_vain(node))
     }
 
     /// The members whose disks are in doubt, by their last heartbeats. A roll call makes those fresh.
@@ -273,9 +303,14 @@ impl Detector {
 
     /// The one member that may have crashed: nothing else is wrong, and no wider cut may still be healing.
     pub fn suspect(&self) -> Option<NodeId> {
-        let &[suspect] = self.report.silent.as_slice() else { return None };
+        let suspect = self.report.silent.first().copied().or(self.overdue.map(|(node, _)| node))?;
         let may_heal = self.is_in_grace(suspect, self.wider_trouble_at);
-        (self.is_silent(suspect) && self.troubled.len() == 1 && !may_heal).then_some(suspect)
+        let is_alone = self.troubled.iter().all(|&node| node == suspect);
+        (self.is_missing(suspect) && is_alone && !may_heal).then_some(suspect)
+    }
+
+    fn is_missing(&self, node: NodeId) -> bool {
+        self.is_silent(node) || self.overdue_since(node).is_some()
     }
 
     /// The two members that are silent here, if nothing else is wrong.
@@ -348,12 +383,12 @@ impl Detector {
         self.report = report;
     }
 
-    /// Whether the suspects are silent here, and everyone else has been heard since the call. Every member keeps a lone
+    /// Whether the suspects are missing here, and everyone else has been heard since the call. Every member keeps a lone
     /// suspect's grace, since an old message that reaches the leader late ends it there.
     fn can_confirm(&self, call: Call) -> bool {
         let (suspects, called_at) = (call.suspects.nodes(), self.roll.joined_at);
         let had_its_chance = |node: &NodeId| match self.links.get(node) {
-            Some(link) if link.is_close() => link.is_silent(self.awake) && link.heard_at < called_at,
+            Some(link) if link.is_close() => self.is_missing(*node) && link.heard_at < called_at,
             // The call reaches the suspect behind a probe, and its answer comes behind one. No other word of its proves both.
             Some(_) => self.awake >= called_at + FAR_PATIENCE && !self.roll.is_present(*node),
             None => false,

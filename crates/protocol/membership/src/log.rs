@@ -135,7 +135,9 @@ impl Log {
         if self.is_leader() {
             (self.last_led, self.stood.0) = ((Some(me), awake), 0);
         }
-        let Some(ledger) = self.ledger().filter(|_| awake >= self.last_led.1 + ELECTION_AFTER) else {
+        let overdue_since = self.last_led.0.and_then(|leader| detector.overdue_since(leader));
+        let vacant_at = (self.last_led.1 + ELECTION_AFTER).min(overdue_since.unwrap_or(Duration::MAX));
+        let Some(ledger) = self.ledger().filter(|_| awake >= vacant_at) else {
             return;
         };
         let is_heard_voter = |node: &NodeId| self.voters().any(|v| v == *node) && !detector.is_silent(*node);
@@ -144,7 +146,7 @@ impl Log {
         heard.sort_by_key(|&node| Some(node) == self.last_led.0);
         let Some(rank) = heard.iter().position(|&node| node == me) else { return };
         let due = match self.stood {
-            (0, _) => self.last_led.1 + ELECTION_AFTER + ELECTION_TURN * rank as u32,
+            (0, _) => vacant_at + ELECTION_TURN * rank as u32,
             (rounds, last) => {
                 let turn = ELECTION_TURN * (1 << (rounds - 1).min(MAX_TURN_DOUBLINGS));
                 last + turn * (MAX_VOTERS + rank) as u32

@@ -208,6 +208,12 @@ impl Membership {
         }
     }
 
+    /// Names the member that is [overdue](crate::Gaps), if one is. Call it before each tick.
+    pub fn set_overdue(&mut self, node: Option<NodeId>) {
+        let node = node.filter(|_| self.ledger().is_some_and(Ledger::can_afford_false_eviction));
+        self.detector.set_overdue(node);
+    }
+
     /// Whether a failover may be near, so that this node should test its disk.
     pub fn expects_loss(&self) -> bool {
         self.log.is_some() && self.detector.expects_loss()
@@ -457,8 +463,20 @@ impl Membership {
             self.stagings.forget_through(view.id, Epoch(0));
             self.claim.begin(&view, self.detector.awake());
             self.is_quiescing = false;
+            self.freeze_for_failover(&view);
             self.view = Some(view.clone());
             self.out.emit(Event::Enter(view));
+        }
+    }
+
+    /// A failover always finds the guest frozen, even if the lost member was only overdue.
+    fn freeze_for_failover(&mut self, next: &View) {
+        let failovers = |view: &View| view.resume.as_ref().map_or(0, |resume| resume.failovers);
+        if let Some(last) = self.view.as_ref().filter(|last| failovers(last) < failovers(next))
+            && !std::mem::replace(&mut self.is_frozen, true)
+        {
+            let lost = last.peers_of(self.me.id).filter(|&node| next.member(node).is_none());
+            self.out.emit(Event::Freeze(FreezeReason::Silent(lost.collect())));
         }
     }
 

@@ -178,6 +178,11 @@ impl Disks {
         }
     }
 
+    /// Whether that write is done, and the thread has gone on answering.
+    pub fn has_passed_test(&self) -> bool {
+        matches!(*self.test.lock(), Test::Passed) && self.is_answering()
+    }
+
     /// Whether that write has failed or is overdue, or the thread has stopped answering since.
     pub fn is_in_doubt(&self) -> bool {
         match *self.test.lock() {

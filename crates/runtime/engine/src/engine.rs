@@ -298,6 +298,7 @@ impl Engine {
         }
         if now >= group.next_tick {
             group.next_tick = now + MEMBERSHIP_TICK;
+            group.membership.set_overdue(self.cx.host.overdue_peer());
             group.membership.handle_tick(self.cx.host.now());
         }
         self.cx.alarm.ring_by(group.next_tick);

@@ -97,6 +97,10 @@ pub trait Host: Send + Sync {
     fn is_stuck(&self, _peer: NodeId) -> bool {
         false
     }
+    /// The peer whose keepalives are [overdue](spanvm_membership::Gaps), if one's are.
+    fn overdue_peer(&self) -> Option<NodeId> {
+        None
+    }
 
     /// The most members that all send each other markers. Every node must give the same answer.
     fn most_meshed(&self) -> usize;

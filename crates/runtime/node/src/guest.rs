@@ -19,15 +19,17 @@ use spanvm_engine::{
     BootSpec, Engine, Handover, Host, LineHandover, Share, ShareCursor, Status, Switches, Translation,
     ViewEnded, wire,
 };
-use spanvm_membership::{Departure, DrainRefused, Member, SuspensionStep, View};
+use spanvm_membership::{Departure, DrainRefused, Member, SuspensionStep, View, keepalive_peers};
 use spanvm_memory::Frame;
 use spanvm_memory::{Pool, SpillError};
+use spanvm_policy::Heuristic;
 use spanvm_policy::workers::Neighbours;
 use spanvm_profile::{Count, Meter, Profile, Readings};
 use spanvm_transport::Transport;
 use spanvm_units::{Access, DiskNews, Epoch, Lane, NodeId, PageNumber, Ruling, ViewId};
 
 use crate::audit::Audit;
+use crate::keepalive::{self, Overdue};
 use crate::sampler::{self, Timesheet};
 use crate::spill_room::{Claim, SpillRoom};
 use crate::workers::{self, WorkerPool};
@@ -77,6 +79,8 @@ struct NodeHost {
     workers: Arc<WorkerPool>,
     audit: Option<Audit>,
     claims: Sender<Claim>,
+    keepalive_peers: Sender<Vec<NodeId>>,
+    overdue: Overdue,
     may_gather: bool,
     switches: Switches,
     most_meshed: usize,
@@ -93,8 +97,11 @@ impl Guest {
         let traffic = Arc::new(Meter::default());
         let switches = switches()?;
         let (claims, claimed) = mpsc::channel();
+        let (keepalive_peers, kept_alive) = mpsc::channel();
         let host = Arc::new(NodeHost {
             claims,
+            keepalive_peers,
+            overdue: Overdue::default(),
             started: Instant::now(),
             disks: start_disks(&setup, engine_for_disks.clone(), traffic.clone()),
             traffic,
@@ -120,6 +127,9 @@ impl Guest {
         let (its_host, watched) = (host.clone(), engine.clone());
         let watch = move || its_host.setup.spill_room.watch(&watched, &its_host.disks, &claimed);
         thread::Builder::new().name("spill room".into()).spawn(watch)?;
+        let it = host.clone();
+        let keep_alive = move || keepalive::run(&it.setup.transport, &it.disks, &kept_alive, &it.overdue);
+        thread::Builder::new().name("keepalive".into()).spawn(keep_alive)?;
         let scrubbed = engine.clone();
         thread::Builder::new()
             .name("spill scrub".into())
@@ -328,6 +338,10 @@ impl Host for NodeHost {
         self.setup.transport.is_stuck(peer) || self.workers.watchdog.is_alarmed()
     }
 
+    fn overdue_peer(&self) -> Option<NodeId> {
+        self.overdue.get()
+    }
+
     fn translation(&self) -> Option<Translation> {
         let budget_bytes = self.setup.me.budget_pages as usize * spanvm_units::PAGE_BYTES;
         Some(Translation::beside(budget_bytes))
@@ -377,8 +391,11 @@ impl Host for NodeHost {
     fn enter_view(&self, view: &View) {
         // The disks come first, so that the claim leaves room for this view's replicas.
         self.disks.enter_view(view);
-        // The receiver lasts as long as the process.
+        // The receivers last as long as the process.
         let _ = self.claims.send(Claim::of(view, &self.setup.me));
+        if self.switches.is_on(Heuristic::Keepalives) {
+            let _ = self.keepalive_peers.send(keepalive_peers(view, self.setup.me.id));
+        }
         if !self.setup.is_pinned {
             self.workers.share_host(Neighbours::of(view, &self.setup.me));
         }

@@ -12,6 +12,7 @@ mod disk_watch;
 mod farewell;
 mod guest;
 mod heritage;
+mod keepalive;
 mod loading;
 mod log;
 mod lookout;

@@ -53,6 +53,7 @@ heuristics! {
     WorkerQueues "worker-queues" "Each worker has a run queue of its own",
     SharedTlbs "shared-tlbs" "vCPUs in one address space share TLBs",
     BackgroundWork "background-work" "Staging is left to idle cores where it can be",
+    Keepalives "keepalives" "A node whose keepalives are overdue is given up on before its heartbeats are",
     RecoveryGrace "recovery-grace" "Rebuilding and planned views wait after a failover, and while they stall a vCPU",
     Hub "hub" "Where memory is short, one node is home to nothing, so that all of its memory is a cache",
     AdaptiveSpin "adaptive-spin" "A worker with nothing to do polls for a while before it sleeps",

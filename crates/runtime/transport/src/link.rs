@@ -9,11 +9,11 @@ use std::net::{Shutdown, TcpStream};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use spanvm_units::NodeId;
 
-use crate::ConnectionError;
 use crate::combining::CombiningLock;
 use crate::opening::Secured;
 use crate::outbox::Priority;
@@ -23,6 +23,7 @@ use crate::record::{BATCH_BYTES, MAX_CONTENT_BYTES, RecordReader, RecordWriter};
 use crate::socket::{Socket, briefly};
 use crate::stream::{Feedback, Receiver, SEGMENT_HEADER_BYTES, Segment, Sender};
 use crate::watch::Sample;
+use crate::{ConnectionError, sys};
 
 /// This much is acknowledged at once. Less is piggybacked on a frame, or waits for the manager.
 const ACKNOWLEDGE_BYTES: u64 = 128 << 10;
@@ -203,7 +204,7 @@ impl Link {
         state.sender.has_unsent() && !state.is_held
     }
 
-    /// Delivers what has come, or leaves that to the thread that is reading now. True if anything had.
+    /// Delivers what has come, or leaves that to the thread that is reading now. True if anything had, other than a keepalive.
     ///
     /// `receive` makes the system call.
     pub fn read(
@@ -246,8 +247,10 @@ impl Link {
         let more = reader.read_from(Source(&connection.socket, &receive))?;
         while let Some(content) = reader.open()? {
             let segment = Segment::parse(reader.content(content))?;
-            *heard = true;
-            self.state().sender.handle_acknowledgment(segment.feedback.received)?;
+            let mut state = self.state();
+            *heard |= !segment.data.is_empty() || segment.feedback.received > state.sender.acknowledged();
+            state.sender.handle_acknowledgment(segment.feedback.received)?;
+            drop(state);
             self.contact.can_dial_back.store(segment.feedback.can_dial, Ordering::Relaxed);
             receiver.handle_segment(&segment, &mut *deliver)?;
             self.received.store(receiver.received(), Ordering::Release);
@@ -259,6 +262,17 @@ impl Link {
     pub fn acknowledge(&self) {
         self.state().must_acknowledge = true;
         self.write();
+    }
+
+    /// Repeats the last acknowledgment, which needs no answer.
+    pub fn send_keepalive(&self) {
+        self.state().sender.forget_announcement();
+        self.acknowledge();
+    }
+
+    pub fn quiet_for(&self) -> Option<Duration> {
+        // If the host cannot tell, the peer must not be blamed.
+        Some(sys::quiet_for(&self.connection()?.socket.stream).unwrap_or_default())
     }
 
     /// Gives the peer something to acknowledge, so that a dead connection shows.

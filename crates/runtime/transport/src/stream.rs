@@ -179,6 +179,11 @@ impl Sender {
         self.announced = 0;
     }
 
+    /// Makes the last acknowledgment count as news again.
+    pub fn forget_announcement(&mut self) {
+        self.announced = 0;
+    }
+
     /// Gives up every frame so far. The receiver gets some prefix of them, and then the frames that follow.
     pub fn abandon(&mut self) {
         self.gap_end = self.acknowledged + self.kept.len() as u64;

@@ -92,6 +92,18 @@ pub fn read_stamped(socket: &impl AsRawFd, buffer: &mut [u8]) -> io::Result<(usi
     Ok((count, SystemTime::UNIX_EPOCH.checked_add(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))))
 }
 
+/// How long ago data last reached this host on a connection, whether or not it has been read.
+pub fn quiet_for(socket: &impl AsRawFd) -> io::Result<Duration> {
+    // SAFETY: it holds only numbers, for which zero is valid.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (socket, mut length) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the kernel writes at most `length` bytes of `info`, and both outlive the call.
+    check(unsafe {
+        libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length)
+    })?;
+    Ok(Duration::from_millis(info.tcpi_last_data_recv.into()))
+}
+
 /// Lets as many connections wait to be accepted as the host allows, since a whole cluster dials at once.
 pub fn lengthen_queue(listener: &impl AsRawFd) -> io::Result<()> {
     // SAFETY: the call takes no pointer.

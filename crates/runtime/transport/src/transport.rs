@@ -342,7 +342,18 @@ impl Transport {
         self.shared.peers.find(peer).is_some_and(|peer| peer.links.iter().any(is_stuck))
     }
 
-    /// When a poll last found anything from `peer`, if only an acknowledgment or a piece of a frame.
+    /// Sends a few bytes on the urgent lane at once, for the peer's [`Self::quiet_for`]. No handler sees them, and since they show no
+    /// progress, they do not count for [`Self::last_heard`] or [`Self::is_stuck`]. The peer must have sent something on that lane.
+    pub fn send_keepalive(&self, peer: NodeId) {
+        self.shared.peers.find(peer).inspect(|peer| peer.urgent().send_keepalive());
+    }
+
+    /// How long ago anything of the urgent lane from `peer` reached this host, polled or not. It is unknown without a connection.
+    pub fn quiet_for(&self, peer: NodeId) -> Option<Duration> {
+        self.shared.peers.find(peer)?.urgent().quiet_for()
+    }
+
+    /// When a poll last found anything from `peer`, if only a new acknowledgment or a piece of a frame.
     pub fn last_heard(&self, peer: NodeId) -> Option<Instant> {
         let heard_ns = self.shared.peers.find(peer)?.contact.heard_ns.load(Ordering::Relaxed);
         (heard_ns != 0).then(|| self.started + Duration::from_nanos(heard_ns))

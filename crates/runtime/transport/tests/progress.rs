@@ -106,6 +106,26 @@ fn lane_to_a_peer_that_is_wholly_paused_is_stuck_only_after_seconds() {
 }
 
 #[test]
+fn keepalives_are_seen_without_a_poll_and_show_no_progress() {
+    let (node, peer) = pair();
+    let (me, nap) = (node.id(), Some(Duration::from_millis(1)));
+    peer.add_peer(me, node.address());
+    peer.send(me, Lane::Urgent, &0u64.to_le_bytes());
+    wait_until("the frame is acknowledged", || {
+        peer.poll(nap, |_, _, _| Ok(()));
+        peer.backlog_bytes(me, Lane::Urgent) == 0
+    });
+    wait_until("the lane is quiet", || peer.quiet_for(me) > Some(HEARTBEAT));
+    let last_heard = peer.last_heard(me);
+    wait_until("a keepalive has come", || {
+        node.transport.send_keepalive(peer.me());
+        peer.quiet_for(me).is_some_and(|gap| gap < HEARTBEAT)
+    });
+    assert!(!peer.poll(nap, |_, _, _| Ok(())));
+    assert_eq!(peer.last_heard(me), last_heard);
+}
+
+#[test]
 fn probe_fills_a_packet_unseen_and_only_one_is_on_its_way() {
     let keys = Keys::generate();
     let (a, b) = (Node::start(1, &keys), Node::start(2, &keys));

@@ -9,7 +9,7 @@ use crate::{Bytes, FolderNeeds, Limit, Limits, Overhead, budget_within, cores};
 /// Logs, disks, the listener, the connections of clients, and those that confinement sets aside.
 const FILES_BESIDE_LANES: u64 = 42;
 /// Its own five, and those that serve clients and ask peers.
-const THREADS_BESIDE_WORKERS: u64 = 10;
+const THREADS_BESIDE_WORKERS: u64 = 11;
 const CLIENT_THREADS: u64 = 12;
 const NODE_BYTES: u64 = 6 << 20;
 /// With the kernel's side of its sockets.

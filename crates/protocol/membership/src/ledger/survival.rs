@@ -26,6 +26,12 @@ impl Ledger {
         !self.commits.exposed && self.can_fail_over() && is_covered()
     }
 
+    /// Whether a needless eviction would cost only time: no repair, move or suspension is under way, and no disk is bad.
+    pub fn can_afford_false_eviction(&self) -> bool {
+        let is_busy = self.unsettled || self.quiescing || self.view.is_held() || self.replicas.is_refilling;
+        self.is_protected() && self.is_redundant() && !is_busy && self.planner.bad_disks.is_empty()
+    }
+
     /// Whether some parity is left unmade until there is more room.
     pub fn lacks_room(&self) -> bool {
         self.planner.moving.is_none() && !self.view.covers_all(&self.view.stripes)

@@ -10,7 +10,7 @@ use spanvm_units::NodeId;
 use crate::world::{RAM_PAGES, Setup, World, ms, secs};
 
 /// Runs until every member but the victim runs in a view without it.
-fn await_failover(world: &mut World, victim: NodeId) -> Duration {
+pub fn await_failover(world: &mut World, victim: NodeId) -> Duration {
     world.run_until(secs(20), |world| {
         let runs = |node| world.engine(node).view == Some(world.view()) && !world.engine(node).is_frozen;
         world.view().member(victim).is_none() && world.members().into_iter().all(runs)

@@ -4,6 +4,7 @@
 
 mod failover;
 mod freeze;
+mod keepalives;
 mod large_packets;
 mod moves;
 mod random;

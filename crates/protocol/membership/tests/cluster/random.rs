@@ -126,6 +126,11 @@ fn nodes_whose_disks_fail_and_mend_too_go_on_once_random_faults_end() {
 }
 
 #[test]
+fn nodes_with_keepalives_go_on_once_random_faults_end() {
+    survive(seeds().step_by(13).map(setup).map(|setup| Setup { has_keepalives: true, ..setup }));
+}
+
+#[test]
 fn many_nodes_go_on_once_random_faults_end() {
     survive(seeds().map(setup).filter(|setup| setup.nodes >= 10));
 }

@@ -12,7 +12,10 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use spanvm_membership::{DrainRefused, Event, Member, Membership, Shape, State, Status, View, first_view};
+use spanvm_membership::{
+    DrainRefused, Event, Gaps, KEEPALIVE, Member, Membership, Shape, State, Status, View, first_view,
+    keepalive_peers,
+};
 use spanvm_units::{DiskNews, NodeId};
 
 use self::engine::Engine;
@@ -44,6 +47,8 @@ pub struct Setup {
     pub epoch_length: Duration,
     /// How long seeding and rebuilding take, in a view that has any.
     pub seeding: Range<Duration>,
+    /// Without them a cluster behaves as on a loaded host.
+    pub has_keepalives: bool,
 }
 
 impl Setup {
@@ -59,6 +64,7 @@ impl Setup {
             delay: ms(1)..ms(3),
             epoch_length: ms(100),
             seeding: ms(300)..ms(900),
+            has_keepalives: false,
         }
     }
 
@@ -74,6 +80,8 @@ pub struct Node {
     /// Its clock is `offset + rate * now`.
     offset: Duration,
     rate: f64,
+    gaps: Gaps,
+    heard_at: BTreeMap<NodeId, Duration>,
 }
 
 pub struct World {
@@ -260,7 +268,8 @@ impl World {
     fn spawn(&mut self, id: NodeId, engine: Engine, start: impl FnOnce(Duration) -> Membership) {
         let (offset, rate) = (self.rng.random_range(secs(0)..secs(1000)), self.rng.random_range(0.95..1.05));
         let membership = start(offset + self.now.mul_f64(rate));
-        self.nodes.insert(id, Box::new(Node { membership, engine, offset, rate }));
+        let (gaps, heard_at) = Default::default();
+        self.nodes.insert(id, Box::new(Node { membership, engine, offset, rate, gaps, heard_at }));
         self.pump(id);
     }
 
@@ -300,6 +309,14 @@ impl World {
         membership.handle_claim(view.id, is_met);
     }
 
+    fn keep_alive(&mut self, id: NodeId) {
+        let (now, node) = (self.now, &mut **self.nodes.get_mut(&id).unwrap());
+        let peers = node.engine.view.as_ref().map(|view| keepalive_peers(view, id)).unwrap_or_default();
+        node.gaps.watch(peers.clone());
+        node.gaps.handle_look(now, |peer| Some(now - *node.heard_at.get(&peer)?));
+        peers.into_iter().for_each(|peer| self.send((id, peer), Packet::Keepalive));
+    }
+
     fn tick(&mut self) {
         let end = self.now + TICK;
         while let Some((at, link, packet)) = self.network.receive(end) {
@@ -309,7 +326,11 @@ impl World {
         self.now = end;
         for id in self.nodes.keys().copied().collect::<Vec<_>>() {
             if !self.network.is_paused(id) {
+                if self.setup.has_keepalives && end.as_millis() % KEEPALIVE.as_millis() < TICK.as_millis() {
+                    self.keep_alive(id);
+                }
                 let node = self.nodes.get_mut(&id).unwrap();
+                node.membership.set_overdue(node.gaps.overdue());
                 node.membership.handle_tick(node.offset + end.mul_f64(node.rate));
                 let is_in_doubt =
                     node.membership.expects_loss() && (node.engine.has_bad_disk || node.engine.has_slow_disk);
@@ -323,7 +344,9 @@ impl World {
 
     fn deliver(&mut self, (from, to): Link, packet: Packet) {
         let Some(node) = self.nodes.get_mut(&to) else { return };
+        node.heard_at.insert(from, self.now);
         match packet {
+            Packet::Keepalive => return,
             Packet::Membership(bytes) => {
                 let now = node.offset + self.now.mul_f64(node.rate);
                 node.membership.handle_message(from, postcard::from_bytes(&bytes).unwrap(), now);

@@ -13,6 +13,7 @@ pub enum Packet {
     Membership(Vec<u8>),
     /// The model engine has cut an epoch.
     Marker(ViewId, Epoch),
+    Keepalive,
 }
 
 #[derive(Default)]
