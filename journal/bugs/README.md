@@ -97,7 +97,7 @@ At `b40ad0e`, [the full size](lockups-at-full-size.md) paused for 3.1 s, and wai
 | [brief-writer-killed](brief-writer-killed.md) | A file on `--disk` or a result was cut short with status 0, while a loop kept adding to it | mended |
 | [changes-behind-a-link](changes-behind-a-link.md) | Results that a daemon was still changing were cut short, and the run exited 0 | mended |
 | [client-power-cut-repeats-output](client-power-cut-repeats-output.md) | Output was in a file twice after a power cut early in a run | mended |
-| [clock-behind-after-resume](clock-behind-after-resume.md) | The guest's date is behind after `resume` | **open** |
+| [clock-behind-after-resume](clock-behind-after-resume.md) | The guest's date is behind after `resume` | mended |
 | [disk-under-another-name-not-synced](disk-under-another-name-not-synced.md) | Files were missing from a disk that the job had mounted by another name | mended |
 | [exec-cuts-nonblocking-stdin](exec-cuts-nonblocking-stdin.md) | `exec` cut a non-blocking stdin at its first pause | mended |
 | [failed-sync-of-stdout-forgotten](failed-sync-of-stdout-forgotten.md) | A file on stdout had a hole after its sync had failed | mended |

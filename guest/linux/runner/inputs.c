@@ -22,9 +22,7 @@ static struct timespec time_in(struct record record) {
 
 // Linux sets its clock only to the nearest second, so a result could seem older than an input that was just made.
 void advance_clock(struct record record) {
-    struct timespec now, least = time_in(record);
-    clock_gettime(CLOCK_REALTIME, &now);
-    if (is_earlier(now, least) && clock_settime(CLOCK_REALTIME, &least) != 0)
+    if (!advance_date(time_in(record)))
         fail("set", "the clock");
 }
 

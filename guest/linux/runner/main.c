@@ -97,6 +97,7 @@ static void run_job(void) {
     open_ports();
     send_record((struct header){.kind = READY, .mode = VERSION}, "", "");
     hand_over_foreign_programs();  // The host's answer takes longer than this.
+    start_thread(follow_real_time_clock, NULL);
     if (chdir("/job") != 0)
         fail("enter", "/job");
     struct request request = receive_request();
@@ -128,11 +129,16 @@ static void set_up_for_shell(void) {
     fail("start", "init");
 }
 
+static void serve_beside_shell(void) {
+    start_thread(follow_real_time_clock, NULL);
+    listen_for_visits(NULL);
+}
+
 int main(int count, char **arguments) {
     if (count == 3 && strcmp(arguments[1], "visit") == 0)
         serve_visit(atoi(arguments[2]));
     else if (count == 2 && strcmp(arguments[1], "listen") == 0)
-        listen_for_visits(NULL);
+        serve_beside_shell();
     else if (count == 2 && strcmp(arguments[1], "setup") == 0)
         set_up_for_shell();
     else if (count == 2 && strcmp(arguments[1], "formats") == 0)

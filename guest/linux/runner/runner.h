@@ -58,6 +58,10 @@ void make_parents(const char *path);
 const char *path_below(const char *folder, const char *path);
 int is_child(const struct dirent *entry);
 
+// clock.c
+bool advance_date(struct timespec least);
+void *follow_real_time_clock(void *unused);
+
 // inputs.c
 void advance_clock(struct record record);
 void receive_entry(struct record record);

@@ -207,6 +207,11 @@ impl Board {
         self.outside.at_snapshot = self.mark();
     }
 
+    /// Sets the real-time clock forward, if it is behind. An alarm that it passes rings.
+    pub fn advance_wall_clock(&mut self, since_1970_ns: u64, now: GuestTime) {
+        self.rtc.advance_to(since_1970_ns, now);
+    }
+
     /// Whether a client would learn anything that the snapshot does not hold: output, a frame, the halt, or that input has been taken.
     pub fn has_outrun_snapshot(&self, released: &Mark) -> bool {
         let shown =

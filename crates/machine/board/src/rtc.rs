@@ -1,7 +1,7 @@
 //! The goldfish real-time clock: nanoseconds since 1970, and one alarm.
 //!
 //! It is guest time plus a constant, so it never looks at a host's clock, and a failover cannot turn
-//! it back.
+//! it back. The constant grows when the guest is resumed.
 
 use serde::{Deserialize, Serialize};
 use spanvm_units::GuestTime;
@@ -68,6 +68,11 @@ impl Rtc {
             CLEAR_INTERRUPT => self.rung = false,
             _ => {}
         }
+    }
+
+    pub fn advance_to(&mut self, time_ns: u64, now: GuestTime) {
+        self.at_boot_ns = self.at_boot_ns.wrapping_add(time_ns.saturating_sub(self.time_ns(now)));
+        self.schedule_alarm(now);
     }
 
     pub fn handle_time(&mut self, now: GuestTime) {

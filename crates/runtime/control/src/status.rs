@@ -113,6 +113,8 @@ pub struct GuestStatus {
     pub suspension: Suspension,
     /// The snapshots of this view and all before it must never be resumed.
     pub spent_through: Option<ViewId>,
+    /// Whether its last snapshot could still be resumed.
+    pub has_unspent_snapshot: bool,
     /// Whose the streams are, if this member runs the devices.
     pub client: Option<ClientId>,
 }

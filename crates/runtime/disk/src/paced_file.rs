@@ -91,10 +91,14 @@ impl PacedFile {
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         match rustix::fs::fallocate(&self.file, punch, range.start, range.end - range.start) {
             Err(Errno::NOTSUP | Errno::NOSYS) => {
+                // A discard may cover the whole disk, and must not fill its holes.
                 let (zeros, end) = (vec![0; CHUNK_BYTES as usize], range.end);
-                let mut starts = range.step_by(zeros.len());
-                starts
-                    .try_for_each(|start| self.write(start, &zeros[..CHUNK_BYTES.min(end - start) as usize]))
+                let mut found = zeros.clone();
+                range.step_by(zeros.len()).try_for_each(|start| {
+                    let count = CHUNK_BYTES.min(end - start) as usize;
+                    self.read(start, &mut found[..count])?;
+                    if found[..count] == zeros[..count] { Ok(()) } else { self.write(start, &zeros[..count]) }
+                })
             }
             other => other.map_err(io::Error::from).map_err(at(&self.path)),
         }

@@ -73,6 +73,10 @@ pub struct NearPage {
 pub trait Host: Send + Sync {
     /// The time since some moment. It never goes back.
     fn now(&self) -> Duration;
+    /// The time since 1970, which a resumed guest's date is set forward to.
+    fn wall_clock(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// Queues a message. A lane delivers each once, in order, for as long as both nodes live.
     fn send(&self, to: NodeId, lane: Lane, message: &[u8]);

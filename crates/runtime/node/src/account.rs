@@ -15,6 +15,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
     let status = guest.status();
     let mut membership = status.membership;
     let spent_through = spending::spent_through(&membership);
+    let has_unspent_snapshot = membership.last_snapshot.as_ref().is_some_and(|it| !it.is_given_up);
     let board =
         guest.with_board(view.id, |board, released| (board.halt(released).is_some(), released.client));
     let has_halted = board.is_some_and(|(has_halted, _)| has_halted);
@@ -64,6 +65,7 @@ pub(crate) fn status(run: RunId, guest: &Guest) -> Option<GuestStatus> {
         confirmed: guest.disks().confirmed(),
         suspension: membership.suspension,
         spent_through,
+        has_unspent_snapshot,
         client: board.map(|(_, client)| client),
     })
 }

@@ -303,6 +303,10 @@ impl Host for NodeHost {
         self.started.elapsed()
     }
 
+    fn wall_clock(&self) -> Duration {
+        std::time::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
     fn send(&self, to: NodeId, lane: Lane, message: &[u8]) {
         self.traffic.add_message(lane, message);
         self.workers.send(to, lane, message);

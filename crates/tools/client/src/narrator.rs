@@ -4,6 +4,7 @@
 //! is told only once it has lasted, since a failover passes through it and is told for itself. Once a freeze
 //! has been told, the next word on the guest's state is that it runs again, whatever it passes through meanwhile.
 
+use std::cell::Cell;
 use std::collections::HashSet;
 use std::fmt::Display;
 use std::io::{self, IsTerminal};
@@ -36,8 +37,18 @@ pub(crate) struct Narrator {
     trouble_told: Option<(GuestState, String)>,
 }
 
+thread_local!(static IS_SILENT: Cell<bool> = const { Cell::new(false) });
+
+/// For a thread whose waits are not the user's.
+pub(crate) fn silence_this_thread() {
+    IS_SILENT.set(true);
+}
+
 /// Prints one line of spanvm's own on stderr.
 pub fn say(message: impl Display) {
+    if IS_SILENT.get() {
+        return;
+    }
     // One write, so that it is not torn by other output; and if stderr has gone, there is nobody to tell.
     let write = || drop(outlet::write_own(format!("spanvm: {message}\n").as_bytes()));
     if io::stderr().is_terminal() { progress::on_own_line(write) } else { write() }

@@ -451,6 +451,7 @@ mod tests {
                 disks: Default::default(),
                 suspension: Default::default(),
                 spent_through: None,
+                has_unspent_snapshot: false,
                 confirmed: Default::default(),
                 client: None,
             };

@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 use spanvm_control::GuestState::*;
 use spanvm_profile::{Count, Doing};
 
-use crate::{Dials, NodeReport, Output, Report};
+use crate::{Dials, NodeReport, Output, Report, Room};
 
 const MOST_REQUEST_BYTES: u64 = 16 << 10;
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -27,6 +27,7 @@ struct Page(Registry);
 pub fn text(report: &Report) -> String {
     let mut page = Page(Registry::with_prefix("spanvm"));
     page.add_guest(report);
+    page.add_rooms(&report.rooms);
     page.add_output(report.output);
     page.add_members(&report.nodes);
     page.add_dials(&report.nodes);
@@ -70,6 +71,22 @@ impl Page {
             "failovers",
             "Members that the guest has lost and outlived",
             [alone(report.failovers.into())],
+        );
+    }
+
+    fn add_rooms(&mut self, rooms: &[Room]) {
+        let each = |value: fn(&Room) -> u64| {
+            rooms.iter().map(move |room| (vec![("of", room.name.into())], value(room) as f64))
+        };
+        self.gauge(
+            "guest_total_bytes",
+            "The size of the guest's memory, or of a mounted disk",
+            each(|it| it.total_bytes),
+        );
+        self.gauge(
+            "guest_free_bytes",
+            "What its programs could still have of that",
+            each(|it| it.free_bytes),
         );
     }
 

@@ -10,6 +10,7 @@ use spanvm_control::{Assignment, Backlog, GuestState, Roster, Usage};
 use spanvm_profile::{Count, Doing, Tally};
 use spanvm_units::{Epoch, NodeId, PAGE_BYTES, ViewId};
 
+use crate::Room;
 use crate::words::{bytes, duration, plural};
 
 /// The state of a guest.
@@ -43,6 +44,9 @@ pub struct Report {
     pub nodes: Vec<NodeReport>,
     /// Those of a cluster's nodes that said that they have no guest.
     pub idle: Vec<SocketAddr>,
+    /// What the guest has left, if it was asked and has answered.
+    #[serde(skip)]
+    pub rooms: Vec<Room>,
 }
 
 /// A job's output on its way to the client.
@@ -117,6 +121,7 @@ impl Report {
             output: None,
             history: Vec::new(),
             idle: Vec::new(),
+            rooms: Vec::new(),
             nodes: roster
                 .assignments
                 .iter()

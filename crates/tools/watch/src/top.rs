@@ -60,7 +60,8 @@ impl Top {
             .into_iter()
             .filter(|&(_, share)| share >= 0.5)
             .flat_map(|(doing, share)| [cells(doing, 1), format!(" {} {share:.0}%  ", doing.name()).into()]);
-        Paragraph::new(vec![first, Line::from_iter(key)])
+        let rooms = Vec::from_iter(report.rooms.iter().map(ToString::to_string)).join(", ");
+        Paragraph::new(vec![first, Line::from_iter(key), format!("free: {rooms}").into()])
     }
 
     /// What is wrong, or else the last thing that happened.
@@ -114,7 +115,9 @@ impl Top {
 impl Widget for &Top {
     fn render(self, area: Rect, screen: &mut Buffer) {
         let news_lines = 1 + (self.news().len() / usize::from(area.width.max(1))).min(4) as u16;
-        let [heading, news, rest] = Layout::vertical([Length(2), Length(news_lines), Fill(1)]).areas(area);
+        let heading_lines = 2 + u16::from(!self.report.rooms.is_empty());
+        let [heading, news, rest] =
+            Layout::vertical([Length(heading_lines), Length(news_lines), Fill(1)]).areas(area);
         let room = rest.height.saturating_sub(LEAST_LIST_LINES).max(4);
         let node_lines = (self.report.nodes.len() + 1).min(room.into()) as u16;
         let [nodes, pages, functions] =

@@ -20,6 +20,7 @@ mod inputs;
 mod install;
 mod jobs;
 mod key_holder;
+mod large_jobs;
 mod leftovers;
 mod liveness;
 mod members;

@@ -18,11 +18,14 @@ use crate::outside::{DiskQueue, Outside};
 use crate::{DiskConfig, DiskOp, Halt};
 
 const SECTOR_BYTES: u64 = 512;
+const SECTORS_PER_HOLE: u32 = 8;
 const HEADER_BYTES: usize = 16;
 const ZERO_RANGE_BYTES: usize = 16;
 const MAX_SEGMENTS: u32 = 128;
 const MAX_SEGMENT_BYTES: u32 = 32 << 10;
 const MAX_REQUEST_BYTES: u32 = MAX_SEGMENTS * MAX_SEGMENT_BYTES;
+/// A discard is a hint, and a shorter one is not worth the commit that it would wait for.
+const LEAST_DISCARD_BYTES: u32 = 256 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Block {
@@ -107,7 +110,13 @@ impl Block {
             VIRTIO_BLK_T_OUT => {
                 DiskOp::Write { offset: self.offset(sector, request.len() as u64)?, data: request.into() }
             }
-            VIRTIO_BLK_T_WRITE_ZEROES => self.decode_zero_range(&request)?,
+            VIRTIO_BLK_T_WRITE_ZEROES => {
+                self.decode_zero_range(&request, VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP)?
+            }
+            VIRTIO_BLK_T_DISCARD => match self.decode_zero_range(&request, 0)? {
+                DiskOp::Zero { len: ..LEAST_DISCARD_BYTES, .. } => return Ok(Action::Answer(Vec::new())),
+                zero => zero,
+            },
             VIRTIO_BLK_T_FLUSH => DiskOp::Flush,
             VIRTIO_BLK_T_GET_ID => {
                 return Ok(Action::Answer(self.serial.iter().copied().take(room as usize).collect()));
@@ -117,11 +126,11 @@ impl Block {
         Ok(Action::Disk(op))
     }
 
-    fn decode_zero_range(&self, range: &[u8]) -> Result<DiskOp, Status> {
+    fn decode_zero_range(&self, range: &[u8], known_flags: u32) -> Result<DiskOp, Status> {
         let range: [u8; ZERO_RANGE_BYTES] = range.try_into().map_err(|_| Status::IoError)?;
         let range = u128::from_le_bytes(range);
         let (sector, sectors, flags) = (range as u64, (range >> 64) as u32, (range >> 96) as u32);
-        if flags & !VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP != 0 {
+        if flags & !known_flags != 0 {
             return Err(Status::Unsupported);
         }
         let len = u64::from(sectors) * SECTOR_BYTES;
@@ -169,20 +178,22 @@ impl Device for Block {
         let features = 1 << VIRTIO_BLK_F_SIZE_MAX
             | 1 << VIRTIO_BLK_F_SEG_MAX
             | 1 << VIRTIO_BLK_F_FLUSH
+            | 1 << VIRTIO_BLK_F_DISCARD
             | 1 << VIRTIO_BLK_F_WRITE_ZEROES;
         Description { id: VIRTIO_ID_BLOCK, features, queues: 1, max_queue_size: MAX_QUEUE_SIZE }
     }
 
     fn config(&self) -> Vec<u8> {
-        let zero_sectors = MAX_REQUEST_BYTES / SECTOR_BYTES as u32;
-        let (unused_fields, zero_ranges) = ([0; 32], 1u32);
+        let (unused_fields, sectors, ranges) = ([0; 20], MAX_REQUEST_BYTES / SECTOR_BYTES as u32, 1);
+        let discard_limits = [sectors, ranges, SECTORS_PER_HOLE].map(u32::to_le_bytes);
+        let zero_limits = [sectors, ranges].map(u32::to_le_bytes);
         [
             &self.sectors.to_le_bytes()[..],
             &MAX_SEGMENT_BYTES.to_le_bytes(),
             &MAX_SEGMENTS.to_le_bytes(),
             &unused_fields,
-            &zero_sectors.to_le_bytes(),
-            &zero_ranges.to_le_bytes(),
+            discard_limits.as_flattened(),
+            zero_limits.as_flattened(),
         ]
         .concat()
     }

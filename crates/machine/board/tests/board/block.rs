@@ -8,6 +8,7 @@ const READ: u64 = 0;
 const WRITE: u64 = 1;
 const FLUSH: u64 = 4;
 const GET_ID: u64 = 8;
+const DISCARD: u64 = 11;
 const WRITE_ZEROES: u64 = 13;
 
 const OK: u8 = 0;
@@ -130,6 +131,8 @@ fn bad_requests_never_reach_the_disk() {
         (header(READ, 0), 5 << 20, IO_ERROR),
         ([header(WRITE, last_sector + 1), vec![0; 512]].concat(), 0, IO_ERROR),
         ([header(WRITE_ZEROES, 0), header(last_sector, 2)].concat(), 0, IO_ERROR),
+        ([header(DISCARD, 0), header(last_sector, 1024)].concat(), 0, IO_ERROR),
+        ([header(DISCARD, 0), header(0, 1 << 32 | 1024)].concat(), 0, UNSUPPORTED),
         (vec![0; 15], 0, IO_ERROR),
         (header(99, 0), 0, UNSUPPORTED),
     ] {
@@ -189,4 +192,15 @@ fn resets_cannot_pile_up_requests() {
         }
     }
     assert_eq!(pending(&rig).len(), 1024);
+}
+
+#[test]
+fn discard_makes_a_hole_unless_it_is_short() {
+    let mut rig = Rig::new(1);
+    let [mut ring] = start(&mut rig, ROOT_DISK, [0]);
+    ring.send(&mut rig, &[&header(DISCARD, 0), &header(8, 8)], &[1]);
+    assert_eq!(ring.reap(&mut rig).unwrap().bytes, [OK]);
+    ring.send(&mut rig, &[&header(DISCARD, 0), &header(8, 1024)], &[1]);
+    let op = DiskOp::Zero { offset: 4096, len: 512 << 10 };
+    assert_eq!(pending(&rig), [DiskRequest { id: 0, disk: 0, op }]);
 }

@@ -48,3 +48,15 @@ fn alarm_rings_once_and_never_early() {
     rig.store(RTC.base + 0x1c, 4, 1);
     assert!(!rig.is_pending(RTC_IRQ));
 }
+
+#[test]
+fn clock_that_is_advanced_never_goes_back_and_rings_the_alarm_that_it_passes() {
+    let mut rig = Rig::new(1);
+    rig.store(RTC.base + 0x10, 4, 1);
+    set(&mut rig, ALARM, BOOT_TIME_NS + 5000);
+    for (given, shown) in [(0, BOOT_TIME_NS), (BOOT_TIME_NS + 9000, BOOT_TIME_NS + 9000)] {
+        rig.board.advance_wall_clock(given, rig.now);
+        rig.settle();
+        assert_eq!((rig.is_pending(RTC_IRQ), time(&mut rig)), (given > 0, shown));
+    }
+}

@@ -209,6 +209,7 @@ impl Dispatcher {
             (Part::Devices, SavedState::Devices(mut board)) => {
                 if self.node.cx.current_snapshot().is_some_and(|epoch| epoch.next() == self.node.epoch) {
                     board.handle_snapshot();
+                    board.advance_wall_clock(self.node.cx.host.wall_clock().as_nanos() as u64, time);
                 }
                 self.devices = Some(Devices::new(&self.node, *board, self.restoring.hold))
             }

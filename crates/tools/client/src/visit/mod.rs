@@ -136,6 +136,22 @@ impl Visit {
         Ok(stage.ok_or(JobError::Protocol("an unknown stage"))?)
     }
 
+    /// Runs a command, and returns the start of what it prints.
+    pub fn output_of(mut self, command: &[&str], patience: Duration) -> Result<Vec<u8>, Error> {
+        let command = encode_command(&Vec::from_iter(command.iter().map(Into::into)), &[])?;
+        self.set_patience(Some(patience))?;
+        self.send(&[command, Record::new(Kind::Start).encode()].concat());
+        let mut output = Vec::new();
+        while output.len() < MAX_RECORD_BYTES {
+            match self.receive()? {
+                Record { kind: Kind::Data, data, .. } => output.extend(data),
+                Record { kind: Kind::Exit, .. } => break,
+                _ => {}
+            }
+        }
+        Ok(output)
+    }
+
     /// Tells the guest's console how large the user's terminal is.
     pub fn resize_console(self, (rows, columns): (u16, u16)) -> Result<(), Error> {
         let command = ["stty", "-F", "/dev/console", "rows", &rows.to_string(), "cols", &columns.to_string()];

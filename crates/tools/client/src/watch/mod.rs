@@ -5,6 +5,7 @@ mod metrics;
 mod monitor;
 mod profile;
 pub(crate) mod progress;
+mod rooms;
 pub(crate) mod summary;
 mod top;
 

@@ -10,13 +10,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use spanvm_control::{Activity, CallError, Connection, Description, Roster};
+use spanvm_control::{Activity, CallError, Connection, Description, GuestState, Roster};
 use spanvm_disk::RunId;
 use spanvm_profile::Profile;
 use spanvm_transport::Keys;
 use spanvm_watch::{NodeProfile, Report};
 
 use super::profile::{PATIENCE, PIECE, take_piece};
+use super::rooms::Rooms;
 use crate::report::{Survey, lost, stopped, unknown};
 use crate::{Error, Subject, status};
 
@@ -25,6 +26,7 @@ const OLD: Duration = Duration::from_secs(3);
 pub(super) struct Monitor {
     subject: Subject,
     takes_profiles: bool,
+    rooms: Rooms,
     /// A node's thread ends soon after its post has gone.
     posts: HashMap<SocketAddr, Arc<Mutex<Post>>>,
     members: Vec<SocketAddr>,
@@ -45,10 +47,13 @@ impl Monitor {
     /// Returns when the nodes have had time for their first answers.
     pub fn start(subject: Subject, takes_profiles: bool) -> Result<Self, Error> {
         let members = status(&subject)?.nodes.iter().map(|node| node.address).collect();
-        let mut monitor = Self { subject, takes_profiles, posts: HashMap::new(), members, unended: None };
+        let rooms = Rooms::start(subject.clone());
+        let mut monitor =
+            Self { subject, takes_profiles, rooms, posts: HashMap::new(), members, unended: None };
         monitor.look();
         let deadline = Instant::now() + OLD;
-        while Instant::now() < deadline && !monitor.posts.values().all(|post| post.lock().is_tried) {
+        let is_tried = || monitor.rooms.is_tried() && monitor.posts.values().all(|post| post.lock().is_tried);
+        while Instant::now() < deadline && !is_tried() {
             thread::sleep(Duration::from_millis(10));
         }
         Ok(monitor)
@@ -78,7 +83,11 @@ impl Monitor {
             Err(error) => unknown(&error),
         };
         self.members = report.nodes.iter().map(|node| node.address).collect();
-        report
+        if report.state == GuestState::Stopped {
+            report
+        } else {
+            Report { rooms: self.rooms.latest(), ..report }
+        }
     }
 
     /// The latest profiles of the members that answer, and their sum.

@@ -1,0 +1,52 @@
+//! What a large assembly asks of the guest's kernel and disk, and what its user watches.
+
+use spanvm_acceptance::Sandbox;
+
+use crate::{LIMIT, blank_disk, on_host, script, start, succeed, wait_until};
+
+#[test]
+fn kernel_has_huge_pages_io_counts_and_room_for_mappings() {
+    let sandbox = Sandbox::new();
+    let job = "echo 2 >/proc/sys/vm/nr_hugepages; mount -t hugetlbfs none /mnt; busybox fallocate -l 2097152 /mnt/table
+        awk '/HugePages_Free/ { print $2 }' /proc/meminfo; grep -c ^write_bytes /proc/self/io
+        echo $(($(</proc/sys/vm/max_map_count) >> 30))";
+    assert_eq!(succeed(&sandbox, &mut script(&sandbox, "--memory 256M", job)).stdout, "1\n1\n1\n");
+}
+
+#[test]
+fn deleted_file_frees_its_room_on_the_node_and_its_neighbour_stays_whole() {
+    let sandbox = Sandbox::new();
+    let job = "for name in first kept last; do seq 2000000 >$name; done; sync; echo ready
+        read line; rm first last; sync
+        read line; echo 3 >/proc/sys/vm/drop_caches; seq 2000000 | cmp - kept";
+    let mut run = start(&sandbox, "--memory 256M", job);
+    let used_mib = || on_host(&sandbox, "du -sm state/node0/disks | cut -f1").trim().parse::<u64>().unwrap();
+    let full_mib = used_mib();
+    run.send(b"\n");
+    wait_until("the room is freed", || (used_mib() + 20 < full_mib).then_some(()));
+    run.send(b"\n");
+    assert_eq!(run.finish(LIMIT).code, Some(0));
+}
+
+#[test]
+fn top_and_the_metrics_show_what_the_guest_has_left() {
+    let sandbox = Sandbox::new();
+    blank_disk(&sandbox);
+    let job =
+        "mke2fs /dev/vdb >&2; mount /dev/vdb /mnt; head -c 8M /dev/zero >/mnt/half; echo ready; read line";
+    let mut run = start(&sandbox, "--memory 256M --disk data.img", job);
+    let shown = |words: &[&str], wanted: &str| {
+        let look = || succeed(&sandbox, sandbox.spanvm(words[0]).args(&words[1..])).stdout;
+        wait_until("the guest answers", || Some(look()).filter(|text| text.contains(wanted)))
+    };
+    let page = shown(&["metrics", "--print"], "spanvm_guest_free_bytes{");
+    for (name, mib) in [("memory", 128.0..256.0), ("root", 15000.0..16384.0), ("data", 4.0..8.0)] {
+        let series = format!("spanvm_guest_free_bytes{{of=\"{name}\"}} ");
+        let bytes = page.lines().find_map(|line| line.strip_prefix(&series)?.parse::<f64>().ok());
+        assert!(bytes.is_some_and(|bytes| mib.contains(&(bytes / 1048576.0))), "{name}: {page}");
+    }
+    let screen = shown(&["top"], "free: memory");
+    assert!(screen.contains("root disk") && screen.contains("data disk"), "{screen}");
+    run.send(b"\n");
+    assert_eq!(run.finish(LIMIT).code, Some(0));
+}

@@ -1,0 +1,59 @@
+//! Asking the guest how much memory and disk it has left, for as long as somebody watches.
+//!
+//! Each question is a visit, and so costs the guest a few commits. A look never waits for one.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use spanvm_watch::{ROOM_SCRIPT, Room};
+
+use crate::target::Target;
+use crate::visit::Visit;
+use crate::{Error, Subject, narrator};
+
+const INTERVAL: Duration = Duration::from_secs(10);
+const OLD: Duration = Duration::from_secs(30);
+
+pub(super) struct Rooms(Arc<Mutex<Option<Answer>>>);
+
+struct Answer {
+    at: Instant,
+    rooms: Vec<Room>,
+}
+
+impl Rooms {
+    /// Its thread ends soon after it is dropped.
+    pub fn start(subject: Subject) -> Self {
+        let answer = Arc::new(Mutex::new(None));
+        let wanted = Arc::downgrade(&answer);
+        thread::spawn(move || {
+            narrator::silence_this_thread();
+            while let Some(answer) = wanted.upgrade() {
+                let rooms = ask(&subject).unwrap_or_default();
+                *answer.lock() = Some(Answer { at: Instant::now(), rooms });
+                thread::sleep(INTERVAL);
+            }
+        });
+        Self(answer)
+    }
+
+    pub fn is_tried(&self) -> bool {
+        self.0.lock().is_some()
+    }
+
+    pub fn latest(&self) -> Vec<Room> {
+        self.0.lock().iter().filter(|it| it.at.elapsed() < OLD).flat_map(|it| it.rooms.clone()).collect()
+    }
+}
+
+fn ask(subject: &Subject) -> Result<Vec<Room>, Error> {
+    let mut target = Target::find(subject)?;
+    // An answer would make that snapshot stale.
+    if target.status()?.has_unspent_snapshot || !target.has_image()? {
+        return Ok(Vec::new());
+    }
+    let output = Visit::open(&target, Some(OLD))?.output_of(&["/usr/bin/sh", "-c", ROOM_SCRIPT], OLD)?;
+    Ok(Room::parse(&String::from_utf8_lossy(&output)))
+}
